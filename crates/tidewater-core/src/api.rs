@@ -1,0 +1,452 @@
+//! What a client says to a node and hears from it. The HTTP API is these types as JSON.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{EpochHash, GroupId, KeyFingerprint, MessageId, PersonId, UpdateId};
+
+/// The most members that a group takes.
+pub const MAX_MEMBERS: usize = 500;
+/// The longest text of a message, in bytes of UTF-8.
+pub const MAX_TEXT_BYTES: usize = 16 * 1024;
+/// The longest name of a person or a group, in bytes of UTF-8.
+pub const MAX_NAME_BYTES: usize = 80;
+/// The longest key that makes a send safe to retry, in bytes.
+pub const MAX_RETRY_KEY_BYTES: usize = 128;
+
+/// Why a node turned a command down. Nothing was changed, and the text says what to do.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)] // Each variant's text is its documentation.
+pub enum Error {
+    #[error("this is not a valid contact card; ask its owner to show it again, and copy all of it")]
+    BadCard,
+    #[error("this node knows no such group; list the groups to find its ID")]
+    UnknownGroup,
+    #[error("this node sent no such message in this group; check the message's ID")]
+    UnknownMessage,
+    #[error("that person has never been in this group; list its members to find their ID")]
+    UnknownPerson,
+    #[error("you are not a member of this group any more; ask a member to invite you again")]
+    NotAMember,
+    #[error("the text is {0} bytes and the limit is {MAX_TEXT_BYTES}; send it in several parts")]
+    MessageTooLong(usize),
+    #[error("latitude must be within 90 degrees and longitude within 180; check the position")]
+    BadPosition,
+    #[error("a name needs 1 to {MAX_NAME_BYTES} bytes; choose another")]
+    BadName,
+    #[error("a group holds at most {MAX_MEMBERS} members; remove someone, or start a second group")]
+    GroupFull,
+    #[error(
+        "a retry key has at most {MAX_RETRY_KEY_BYTES} bytes and stands for one message; use a new one"
+    )]
+    BadRetryKey,
+    #[error("too many of your messages are still on their way; wait a moment and send this again")]
+    Busy,
+    #[error(
+        "this cursor is not from this node's disk, which may have been restored or wiped; read from cursor 0"
+    )]
+    UnknownCursor,
+    #[error(
+        "this group has no open question about that person; list the group to see its questions"
+    )]
+    NoQuestion,
+}
+
+/// What a message says.
+#[derive(Clone, Debug, PartialEq, Default, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Content {
+    /// At most [`MAX_TEXT_BYTES`].
+    pub text: String,
+    /// The message that this one answers.
+    #[serde(default)]
+    pub reply_to: Option<MessageId>,
+    /// Where the sender is.
+    #[serde(default)]
+    pub position: Option<Position>,
+    /// Goes ahead of other senders' traffic, and alerts the reader.
+    #[serde(default)]
+    pub urgent: bool,
+}
+
+/// A place on Earth, in ten-millionths of a degree.
+#[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Position {
+    /// North is positive.
+    pub lat_e7: i32,
+    /// East is positive.
+    pub lon_e7: i32,
+}
+
+/// An epoch's ID and hash. The derived order is the winner rule's.
+#[derive(
+    Clone, Debug, PartialEq, Copy, Default, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct EpochId {
+    /// How many commits lie between the group's founding and this epoch.
+    pub height: u64,
+    /// Tells apart the epochs of one height.
+    pub hash: EpochHash,
+}
+
+/// One entry of a node's event log. It is on disk before any client sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Event {
+    /// Rises, with gaps. Reading after it resumes the log; 0 is before the first event.
+    pub cursor: u64,
+    /// The group that it happened in.
+    pub group: GroupId,
+    /// What happened.
+    pub what: Happening,
+}
+
+/// The kinds of event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Happening {
+    /// Another member's message is shown. These events, in order, are the inbox.
+    Shown(Message),
+    /// This node accepted a message of its own, or got one back after losing its disk.
+    Accepted(Message),
+    /// One of this node's messages changed state.
+    Delivery(Delivery),
+    /// An update that this node started changed state.
+    Update(UpdateReport),
+    /// This node entered an epoch.
+    Epoch(EpochEntry),
+    /// This node's ledger changed someone's seat.
+    Seat(SeatChange),
+    /// This node's own place in the group changed.
+    Standing(Standing),
+    /// The group has this name now.
+    Named(String),
+}
+
+/// A message, as a reader sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Message {
+    /// The same at every node.
+    pub id: MessageId,
+    /// Who signed it.
+    pub sender: PersonId,
+    /// The epoch that it was sealed under. A message that was only just accepted has none yet.
+    pub epoch: Option<EpochId>,
+    /// What it says.
+    pub content: Content,
+    /// A logical clock: higher than that of every message which its sender had been shown.
+    pub clock: u64,
+    /// The sender's wall clock in seconds since 1970, which may be wrong. Never sort by it.
+    pub sent_at_unix_s: u64,
+    /// Its sender has been removed, and the removal had not seen this message. A thief may have
+    /// written it, so set it apart.
+    pub after_removal: bool,
+}
+
+/// How far one of this node's messages has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Delivery {
+    /// The message.
+    pub id: MessageId,
+    /// Its state.
+    pub state: DeliveryState,
+    /// The epoch that it was sealed under, once it has been.
+    pub epoch: Option<EpochId>,
+    /// Other members who have said that it is synced on their disks.
+    pub holders: Vec<PersonId>,
+}
+
+/// The states of a message at its sender.
+#[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum DeliveryState {
+    /// On this disk, and held back by the send gate.
+    Waiting(WaitReason),
+    /// Sealed and on its way. In a group of one or two it stays here: see `holders`.
+    Sent,
+    /// Synced here and at two other members, and so is all that this node sent before it.
+    Saved,
+    /// It will never be sent, because this node lost its seat while it waited.
+    Unsent,
+}
+
+/// Why the send gate is shut.
+#[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum WaitReason {
+    /// This node has just started, and its disk may be old: it listens to the group first.
+    Listening,
+    /// This node has no keys for the group yet.
+    Joining,
+    /// The epoch still lists someone who has been removed.
+    Rekeying,
+    /// The user must repeat or withdraw a removal: see [`Group::questions`].
+    Question,
+}
+
+/// What an update asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum UpdateKind {
+    /// Give this person a seat.
+    Join(PersonId),
+    /// End this person's seat. A leave names oneself.
+    Remove(PersonId),
+    /// Replace this node's key.
+    Refresh,
+}
+
+/// The latest word on an update. A late arrival can change it, and then there is another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct UpdateReport {
+    /// The update.
+    pub id: UpdateId,
+    /// What it asks for.
+    pub kind: UpdateKind,
+    /// Its state.
+    pub state: UpdateState,
+    /// This node's epoch when the state changed.
+    pub epoch: Option<EpochId>,
+    /// Whether another member is known to hold it. Until then a removal is not settled.
+    pub settled: bool,
+}
+
+/// The states of an update at its starter.
+#[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum UpdateState {
+    /// This node's epoch does not carry it out: not yet, or its commit lost and it is being
+    /// proposed again.
+    Pending,
+    /// This node's epoch carries it out (for a join: or did, until a later removal).
+    Applied,
+    /// It will not be carried out.
+    Refused(Refusal),
+}
+
+/// The only reasons for refusing an update.
+#[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    /// Its starter was removed by someone who had not seen it, or is no longer seated.
+    StarterLostSeat,
+    /// Concurrent joins filled the group first.
+    GroupFull,
+    /// The person was already in, or already out.
+    AlreadyDone,
+}
+
+/// A node's entry into an epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct EpochEntry {
+    /// The epoch.
+    pub id: EpochId,
+    /// The epoch that it was committed on; none for a root.
+    pub parent: Option<EpochHash>,
+    /// Who committed it.
+    pub author: PersonId,
+    /// Computed from the read key that this node holds.
+    pub key_fingerprint: KeyFingerprint,
+    /// How this node got in.
+    pub via: Via,
+    /// Whom the roster lists that the one in this group's previous such event did not.
+    pub added: Vec<PersonId>,
+    /// Whom that roster listed and this one does not.
+    pub removed: Vec<PersonId>,
+}
+
+/// The ways into an epoch.
+#[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Via {
+    /// This node made the commit.
+    Committed,
+    /// It processed this many commits, from its last epoch or from a kept state.
+    Processed(u32),
+    /// It opened a Welcome: a join or a rejoin.
+    Welcomed,
+}
+
+/// A change to a seat in this node's ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct SeatChange {
+    /// Whose seat.
+    pub person: PersonId,
+    /// Counts the person's seats in this group from 0.
+    pub generation: u32,
+    /// What became of it.
+    pub state: SeatState,
+    /// Who invited or removed them.
+    pub by: PersonId,
+}
+
+/// The states of a seat.
+#[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum SeatState {
+    /// The person is a member. Not reported for the seats that a node finds when it joins.
+    Standing,
+    /// Ended for good. From this event on, the node seals nothing that this seat can read.
+    Removed,
+    /// Its join fell, because the inviter was removed by someone who had not seen it, or the
+    /// group was full. Any member can invite the person again.
+    Overturned,
+}
+
+/// This node's place in a group.
+#[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It has a seat, and no keys yet.
+    Joining,
+    /// It has a seat and is in an epoch.
+    Member,
+    /// It has no seat. It can still read what was sent while it had one.
+    Out,
+    /// It is a member, and so believe others who have no seat here and give it none: two groups.
+    Schism,
+}
+
+/// A group, as this node sees it now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Group {
+    /// Its ID.
+    pub id: GroupId,
+    /// Its name.
+    pub name: String,
+    /// This node's place in it.
+    pub standing: Standing,
+    /// The epoch that this node is in, or was last in.
+    pub epoch: Option<Epoch>,
+    /// Everyone whose seat stands.
+    pub members: Vec<Member>,
+    /// Everyone who had a seat and has none now.
+    pub former: Vec<Member>,
+    /// Why a message sent now would wait.
+    pub waiting: Option<WaitReason>,
+    /// How many messages this node knows that it has yet to fetch.
+    pub to_go: u64,
+    /// People whom this node removed before it was invited again, and who are still in the
+    /// group. Its messages wait until each removal arrives, or is repeated or withdrawn.
+    pub questions: Vec<PersonId>,
+    /// How many superseded key states this node holds.
+    pub old_states: usize,
+}
+
+/// An epoch in full.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Epoch {
+    /// Its ID and hash.
+    pub id: EpochId,
+    /// Computed from the read key that this node holds.
+    pub key_fingerprint: KeyFingerprint,
+    /// Who can read what is sealed under it, in order of ID.
+    pub roster: Vec<PersonId>,
+}
+
+/// A person in a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Member {
+    /// Their ID.
+    pub id: PersonId,
+    /// The name on their card.
+    pub name: String,
+    /// The state of their latest seat.
+    pub seat: SeatState,
+    /// Who invited them. A founder names themselves.
+    pub added_by: PersonId,
+    /// When a datagram or a new message last came from them, if one has since this node started.
+    pub last_heard_ms_ago: Option<u64>,
+    /// False once they have failed to answer this node or a member who said so.
+    pub in_reach: bool,
+}
+
+/// An epoch that this node has heard of lately: one vertex of the epoch tree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct TreeEpoch {
+    /// Its ID and hash.
+    pub id: EpochId,
+    /// The epoch that it was committed on; none for a root.
+    pub parent: Option<EpochHash>,
+    /// Who committed it.
+    pub author: PersonId,
+    /// Whether it is this node's epoch or an ancestor of it.
+    pub on_my_branch: bool,
+}
+
+/// What a contact card says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Contact {
+    /// The person.
+    pub id: PersonId,
+    /// What they call themselves.
+    pub name: String,
+    /// Where they were when they made the card.
+    #[cfg_attr(feature = "schema", schema(value_type = String))]
+    pub address: SocketAddr,
+}
+
+/// Someone whom this node has tried to talk to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Peer {
+    /// The person.
+    pub id: PersonId,
+    /// Where this node sends to.
+    #[cfg_attr(feature = "schema", schema(value_type = String))]
+    pub address: SocketAddr,
+    /// When a datagram last came from them.
+    pub last_heard_ms_ago: Option<u64>,
+    /// The smoothed round trip.
+    pub round_trip_ms: Option<u64>,
+    /// Whether they answer.
+    pub in_reach: bool,
+}
+
+/// Counts since the node started.
+#[derive(Clone, Debug, PartialEq, Copy, Default, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Stats {
+    /// Datagrams handed to the driver.
+    pub datagrams_sent: u64,
+    /// Their payloads.
+    pub bytes_sent: u64,
+    /// Datagrams that authenticated.
+    pub datagrams_received: u64,
+    /// Their payloads.
+    pub bytes_received: u64,
+    /// Datagrams that did not authenticate, or were replays.
+    pub datagrams_rejected: u64,
+    /// Handshakes from a node that speaks another version of the wire format.
+    pub version_mismatches: u64,
+    /// Datagrams whose frames were sent again for want of an ack.
+    pub retransmissions: u64,
+    /// Commits that this node made.
+    pub commits_made: u64,
+    /// Other members' commits that it processed.
+    pub commits_processed: u64,
+    /// The most superseded key states that it has held for one group at once.
+    pub old_states_max: u64,
+}

@@ -1,0 +1,47 @@
+//! What the core needs from a disk.
+
+/// A key and its value.
+pub type Row = (Vec<u8>, Vec<u8>);
+
+/// An ordered map of bytes, with one open transaction at all times.
+///
+/// A write is visible to reads at once, and durable only when the driver syncs: see
+/// [`Node::begin_sync`](crate::Node::begin_sync). The driver syncs only between calls into the
+/// node, and a sync is all or nothing, so after any crash the disk holds a state that the node
+/// really was in.
+///
+/// No method returns an error. A disk that fails remembers it, answers as best it can, and fails
+/// every later sync. The node says nothing that depends on the disk before a sync has succeeded,
+/// so the driver only has to drop it and open it again.
+pub trait Disk: Send {
+    /// The value under `key`.
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
+
+    /// The first `limit` rows with `from <= key < to`, in ascending order.
+    fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<Row>;
+
+    /// Sets the value under `key`.
+    fn put(&mut self, key: &[u8], value: &[u8]);
+
+    /// Removes `key`, if it is there.
+    fn delete(&mut self, key: &[u8]);
+
+    /// Removes `key`, whose value is a secret: within a minute of the next sync, no copy of any
+    /// value that it has had may be left in the disk's files or logs.
+    fn erase(&mut self, key: &[u8]) {
+        self.delete(key);
+    }
+}
+
+/// How soon the node wants its writes synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SyncNeed {
+    /// Nobody waits for these writes: a few seconds are soon enough.
+    Lazy,
+    /// An ack, an event or a send waits for them.
+    Now,
+}
+
+/// Stands for all writes made before [`Node::begin_sync`](crate::Node::begin_sync) returned it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SyncMark(pub(crate) u64);

@@ -1,0 +1,94 @@
+//! Names for things. Each is a few bytes on the wire and on disk, and hex to people and JSON.
+
+use std::{fmt, str::FromStr};
+
+use data_encoding::HEXLOWER_PERMISSIVE as HEX;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// A string that is not the hex form of the ID that was wanted.
+#[derive(Debug, thiserror::Error)]
+#[error("expected {digits} hexadecimal digits")]
+pub struct ParseIdError {
+    digits: usize,
+}
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident, $len:literal, $pattern:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $len]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                HEX.encode_write(&self.0, f)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                HEX.encode_write(&self.0[..4], f)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = ParseIdError;
+
+            fn from_str(text: &str) -> Result<Self, ParseIdError> {
+                let bytes = HEX.decode(text.as_bytes()).ok().and_then(|b| b.try_into().ok());
+                bytes.map(Self).ok_or(ParseIdError { digits: 2 * $len })
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, s: S) -> Result<S::Ok, S::Error> {
+                if s.is_human_readable() { s.collect_str(self) } else { self.0.serialize(s) }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(d: D) -> Result<Self, D::Error> {
+                if d.is_human_readable() {
+                    String::deserialize(d)?.parse().map_err(de::Error::custom)
+                } else {
+                    Deserialize::deserialize(d).map(Self)
+                }
+            }
+        }
+
+        #[cfg(feature = "schema")]
+        impl utoipa::PartialSchema for $name {
+            fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+                let text = utoipa::openapi::ObjectBuilder::new().schema_type(utoipa::openapi::Type::String);
+                text.pattern(Some($pattern)).into()
+            }
+        }
+
+        #[cfg(feature = "schema")]
+        impl utoipa::ToSchema for $name {}
+    };
+}
+
+id!(
+    /// A person: the public half of their identity key.
+    PersonId, 32, "^[0-9a-fA-F]{64}$"
+);
+id!(
+    /// A group: the ID of the update that founded it.
+    GroupId, 16, "^[0-9a-fA-F]{32}$"
+);
+id!(
+    /// An epoch: covers its group, height, MLS context, roster and a commitment to its read key.
+    EpochHash, 32, "^[0-9a-fA-F]{64}$"
+);
+id!(
+    /// A commitment to a read key. It reveals nothing about the key.
+    KeyFingerprint, 16, "^[0-9a-fA-F]{32}$"
+);
+id!(
+    /// A message. It is the same at the sender and at every reader.
+    MessageId, 16, "^[0-9a-fA-F]{32}$"
+);
+id!(
+    /// An update, as its starter's client knows it.
+    UpdateId, 16, "^[0-9a-fA-F]{32}$"
+);
