@@ -1,0 +1,89 @@
+//! What can go wrong, in words for whoever has to fix it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Why a store can't be opened, or can't sync any more.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// Another store has the folder open.
+    #[error(
+        "the data folder {0} is already in use by another Tidewater node: \
+         stop that node, or give this one a different folder"
+    )]
+    InUse(PathBuf),
+    /// The files were written by another version of the program. They were left as they are.
+    #[error(
+        "the data is in disk format {found}, and this program reads format {expected}: \
+         run the version of Tidewater that wrote it, or use a new data folder"
+    )]
+    Version {
+        /// The format of the files.
+        found: u32,
+        /// [`FORMAT_VERSION`](crate::FORMAT_VERSION).
+        expected: u32,
+    },
+    /// The files were encrypted under another key. They were left as they are.
+    #[error(
+        "the data folder belongs to another identity: \
+         start with the identity file that created it, or use a new data folder"
+    )]
+    WrongKey,
+    /// There is no room to write.
+    #[error("the disk that holds {0} is full: free some space")]
+    Full(PathBuf),
+    /// Writing is not allowed.
+    #[error("{0} is read-only: check its owner, its permissions and how its disk is mounted")]
+    ReadOnly(PathBuf),
+    /// A file doesn't hold what was written to it. The next open sets the store aside.
+    #[error("{path} is damaged ({detail})")]
+    Damaged {
+        /// The damaged file.
+        path: PathBuf,
+        /// What was wrong with it.
+        detail: String,
+    },
+    /// A read, a write or a sync failed for any other reason.
+    #[error("could not read or write {path} ({detail}): check the disk")]
+    Io {
+        /// The file in question.
+        path: PathBuf,
+        /// The system's own words.
+        detail: String,
+    },
+}
+
+impl Error {
+    pub(crate) fn damaged(path: &Path, detail: impl ToString) -> Error {
+        Error::Damaged { path: path.to_owned(), detail: detail.to_string() }
+    }
+}
+
+/// Turns a library's error into ours, naming the file that it is about.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T, Error>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T, Error> {
+        use io::ErrorKind::*;
+        self.map_err(|error| match error.kind() {
+            StorageFull | QuotaExceeded | FileTooLarge => Error::Full(path.to_owned()),
+            ReadOnlyFilesystem | PermissionDenied => Error::ReadOnly(path.to_owned()),
+            _ => Error::Io { path: path.to_owned(), detail: error.to_string() },
+        })
+    }
+}
+
+impl<T> At<T> for rusqlite::Result<T> {
+    fn at(self, path: &Path) -> Result<T, Error> {
+        use rusqlite::ErrorCode::*;
+        self.map_err(|error| match error.sqlite_error_code() {
+            Some(DiskFull) => Error::Full(path.to_owned()),
+            Some(ReadOnly | PermissionDenied) => Error::ReadOnly(path.to_owned()),
+            Some(DatabaseCorrupt | NotADatabase) => Error::damaged(path, error),
+            _ => Error::Io { path: path.to_owned(), detail: error.to_string() },
+        })
+    }
+}
