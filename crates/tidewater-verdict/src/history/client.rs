@@ -1,0 +1,94 @@
+//! What the drill asks of a node, and what it finds out by asking.
+
+use serde::{Deserialize, Serialize};
+
+use super::{EpochId, Group, Id, Micros, Node, Standing, Text};
+
+/// A command, written before the node can have seen it. Set-up's commands may be left out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    /// Unique in the history, also across machines. Retries of one command are one call.
+    pub call: u64,
+    /// Whose client calls.
+    pub node: Node,
+    /// The group that it is about.
+    pub group: Group,
+    /// When the load wanted it made. Waits count from here.
+    pub due: Micros,
+    /// What it asks for.
+    pub command: Command,
+}
+
+/// The commands that bear on the promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Command {
+    /// Send a message.
+    Send(Text),
+    /// Send the message that a started node is given at once, to time its rejoin.
+    Probe(Text),
+    /// Give this person a seat.
+    Join(Node),
+    /// End this person's seat. A leave names the caller.
+    Remove(Node),
+    /// Replace the caller's key.
+    Refresh,
+    /// Withdraw an earlier removal of this person, which the group lacks.
+    Withdraw(Node),
+}
+
+/// The end of a [`Call`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    /// The call's number.
+    pub call: u64,
+    /// What came of it.
+    pub outcome: Outcome,
+}
+
+/// What came of a call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The node took the message or update, and gave it this ID. It claims to have it on disk.
+    Accepted(Id),
+    /// The node did it, and there is no ID.
+    Done,
+    /// The node turned it down with this error code, and changed nothing.
+    Rejected(String),
+    /// The node died before it answered, and may or may not have done it.
+    Lost,
+}
+
+/// A group, as one node sees it. Written for each running node and each of its groups when the
+/// drain begins and when it ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The node.
+    pub node: Node,
+    /// The group.
+    pub group: Group,
+    /// The node's place in it.
+    pub standing: Standing,
+    /// The epoch that it is in or was last in, and that epoch's key fingerprint.
+    pub epoch: Option<(EpochId, Id)>,
+    /// That epoch's roster.
+    pub roster: Vec<Node>,
+    /// How many superseded key states it holds.
+    pub old_states: u64,
+}
+
+/// The result of trying every key that a node holds, or can derive, on a group's sealed messages.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attack {
+    /// Whose keys.
+    pub node: Node,
+    /// Whose messages.
+    pub group: Group,
+    /// How many keys it had.
+    pub keys: u64,
+    /// How many messages they were tried on.
+    pub tried: u64,
+    /// Every message that opened, rightly or not: judging that is the verdict's business.
+    pub opened: Vec<Id>,
+}

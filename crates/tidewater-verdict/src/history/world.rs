@@ -1,0 +1,80 @@
+//! What the drill does to the mesh and to the nodes.
+
+use serde::{Deserialize, Serialize};
+
+use super::Node;
+
+/// As much of the links as decides who can hear whom.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Links {
+    /// The default link's share of lost datagrams. At 1 there is no link.
+    pub loss: f64,
+    /// The default link's share of corrupted datagrams. At 1 there is no link.
+    pub corrupt: f64,
+    /// The scenario's `[[between]]` entries, in order. For each key, later entries win.
+    pub between: Vec<Between>,
+}
+
+/// Overrides for the traffic between two sets, both ways.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Between {
+    /// One set.
+    pub a: Vec<Node>,
+    /// The other.
+    pub b: Vec<Node>,
+    /// As in [`Links::loss`], if the entry gives it.
+    pub loss: Option<f64>,
+    /// As in [`Links::corrupt`], if the entry gives it.
+    pub corrupt: Option<f64>,
+    /// Whether the two never reach each other directly, if the entry says.
+    pub cut: Option<bool>,
+}
+
+/// A scenario's event, naming only the nodes that it really acted on.
+///
+/// A fault that stops a node is written after the last event read from that process, and one that
+/// starts a node before the first.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    /// Replaces the last partition.
+    Partition {
+        /// Nodes on no side reach all.
+        sides: Vec<Vec<Node>>,
+        /// Only what a side sends to later sides is lost.
+        one_way: bool,
+    },
+    /// The partition ends.
+    Heal,
+    /// These nodes hear only each other, and what they send to others is kept back.
+    Hold(Vec<Node>),
+    /// The earliest open hold of exactly these nodes ends.
+    Release(Vec<Node>),
+    /// SIGKILL.
+    Kill(Vec<Node>),
+    /// A kill that also drops unsynced writes.
+    PowerLoss(Vec<Node>),
+    /// SIGSTOP.
+    Pause(Vec<Node>),
+    /// SIGCONT.
+    Resume(Vec<Node>),
+    /// Their processes are being started.
+    Start(Vec<Node>),
+    /// Their disks were copied aside.
+    Backup(Vec<Node>),
+    /// Killed, and given the last copy of their disks. Their logs will be read from the start.
+    Restore(Vec<Node>),
+    /// Killed, and their disks emptied. Their logs will be read from the start.
+    Wipe(Vec<Node>),
+    /// Gone for good, with their disks.
+    Destroy(Vec<Node>),
+    /// Killed and given new addresses. A [`Fault::Start`] follows.
+    Move(Vec<Node>),
+    /// Their wall clocks are wrong from now on.
+    Clock {
+        /// The nodes.
+        nodes: Vec<Node>,
+        /// By this much.
+        offset_s: f64,
+    },
+}
