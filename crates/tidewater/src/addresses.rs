@@ -1,0 +1,136 @@
+//! Which addresses a node binds, and which one it gives to others.
+
+use std::{
+    io::{self, ErrorKind},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+};
+
+use anyhow::{Result, anyhow, ensure};
+use tokio::net::TcpListener;
+
+use crate::{config::Settings, driver::Socket};
+
+/// The UDP port of a node that is given none.
+pub const MESH_PORT: u16 = 4747;
+/// The TCP port of the API, likewise. It is fixed so that a bookmark goes on working.
+pub const API_PORT: u16 = 4748;
+
+/// Binds the UDP socket. An address that the user chose is kept to; only the default gives way.
+pub fn bind_mesh(settings: &Settings) -> Result<Socket> {
+    if let Some(address) = settings.listen {
+        return Socket::bind(address).map_err(|error| explain(&error, address, "--listen"));
+    }
+    let everywhere = |port| match Socket::bind((Ipv6Addr::UNSPECIFIED, port).into()) {
+        // This system has no IPv6.
+        Err(error) if error.kind() != ErrorKind::AddrInUse => {
+            Socket::bind((Ipv4Addr::UNSPECIFIED, port).into())
+        }
+        bound => bound,
+    };
+    let port = settings.advertise.map_or(MESH_PORT, |address| address.port());
+    match everywhere(port) {
+        Err(error) if error.kind() == ErrorKind::AddrInUse && settings.advertise.is_none() => {
+            tracing::warn!(port, "the usual UDP port is taken, so another is used");
+            everywhere(0)
+        }
+        bound => bound,
+    }
+    .map_err(|error| explain(&error, (Ipv4Addr::UNSPECIFIED, port).into(), "--listen"))
+}
+
+/// Binds the API's socket, by the same rule.
+pub async fn bind_api(settings: &Settings) -> Result<TcpListener> {
+    let address = settings.api.unwrap_or((Ipv4Addr::LOCALHOST, API_PORT).into());
+    if !address.ip().is_loopback() {
+        tracing::warn!(%address, "the API is open to the network, without encryption");
+    }
+    match TcpListener::bind(address).await {
+        Err(error) if error.kind() == ErrorKind::AddrInUse && settings.api.is_none() => {
+            tracing::warn!(port = API_PORT, "the usual API port is taken, so another is used");
+            TcpListener::bind((address.ip(), 0)).await
+        }
+        bound => bound,
+    }
+    .map_err(|error| explain(&error, address, "--api"))
+}
+
+fn explain(error: &io::Error, address: SocketAddr, flag: &str) -> anyhow::Error {
+    match error.kind() {
+        ErrorKind::AddrInUse => anyhow!(
+            "the port of {address} is taken; stop the program that has it, or choose another \
+             with {flag}"
+        ),
+        ErrorKind::AddrNotAvailable => anyhow!(
+            "{} is not an address of this machine; bring its link up, or choose another with {flag}",
+            address.ip()
+        ),
+        _ => anyhow!("can't bind {address} ({error}); choose another address with {flag}"),
+    }
+}
+
+/// The address on this node's card.
+pub fn advertised(settings: &Settings, bound: SocketAddr) -> Result<SocketAddr> {
+    if let Some(address) = settings.advertise {
+        ensure!(
+            !address.ip().is_unspecified() && address.port() != 0,
+            "nobody can send to {address}; give --advertise the address and port that others reach"
+        );
+        return Ok(address);
+    }
+    if !bound.ip().is_unspecified() {
+        return Ok(bound);
+    }
+    let ip = best_of(of_this_machine(), bound.is_ipv6()).unwrap_or_else(|| {
+        tracing::warn!("no network is up, so only this machine can use this node's card");
+        Ipv4Addr::LOCALHOST.into()
+    });
+    Ok((ip, bound.port()).into())
+}
+
+/// Where a client on this machine finds a server that is bound to `bound`.
+pub fn from_this_machine(bound: SocketAddr) -> SocketAddr {
+    match bound.ip() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => (Ipv4Addr::LOCALHOST, bound.port()).into(),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => (Ipv6Addr::LOCALHOST, bound.port()).into(),
+        _ => bound,
+    }
+}
+
+/// The addresses of this machine's links that are up, loopback aside.
+pub fn of_this_machine() -> Vec<IpAddr> {
+    let links = if_addrs::get_if_addrs().unwrap_or_default();
+    // Some drivers, those of tunnels and radios among them, never say whether they are up.
+    let is_up = |link: &&if_addrs::Interface| link.oper_status != if_addrs::IfOperStatus::Down;
+    links.iter().filter(is_up).map(if_addrs::Interface::ip).filter(|ip| !ip.is_loopback()).collect()
+}
+
+/// IPv4 first, since every peer can send to it. A link-local IPv6 address is never chosen: it
+/// means nothing without the name of a link, which differs on each machine.
+fn best_of(addresses: Vec<IpAddr>, may_be_ipv6: bool) -> Option<IpAddr> {
+    let rank = |ip: IpAddr| match ip {
+        IpAddr::V4(ip) if !ip.is_link_local() => Some(0),
+        IpAddr::V6(ip) => (may_be_ipv6 && !ip.is_unicast_link_local()).then_some(1),
+        IpAddr::V4(_) => Some(2),
+    };
+    let ranked = addresses.into_iter().filter_map(|ip| Some((rank(ip)?, ip)));
+    ranked.min_by_key(|&(rank, _)| rank).map(|(_, ip)| ip)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn best(addresses: &[&str], may_be_ipv6: bool) -> Option<String> {
+        let addresses = addresses.iter().map(|ip| ip.parse().unwrap()).collect();
+        best_of(addresses, may_be_ipv6).map(|ip| ip.to_string())
+    }
+
+    #[test]
+    fn the_card_gets_the_address_that_most_peers_can_use() {
+        let all = ["fe80::1", "169.254.0.9", "fd00::7", "192.0.2.4"];
+        assert_eq!(best(&all, true).unwrap(), "192.0.2.4");
+        assert_eq!(best(&all[..3], true).unwrap(), "fd00::7");
+        assert_eq!(best(&all[..3], false).unwrap(), "169.254.0.9");
+        assert_eq!(best(&all[..1], true), None);
+    }
+}

@@ -1,0 +1,140 @@
+//! The event log, by pages or as a stream that resumes from a cursor.
+
+use std::{sync::Arc, vec};
+
+use axum::{
+    http::HeaderMap,
+    response::{
+        IntoResponse,
+        sse::{self, KeepAlive, Sse},
+    },
+};
+use serde::Deserialize;
+use tidewater_core::api::Event;
+use tokio::sync::broadcast::{self, error::RecvError};
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::{Api, Json, Problem, Query, Reply, Routes};
+use crate::driver::{CallError, Feed, NodeHandle};
+
+/// Events read from the disk in one call. Forwarding waits meanwhile, so it is kept small.
+const PAGE: usize = 128;
+/// The most events in one answer.
+const MAX_LIMIT: usize = 1000;
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(list_events)).routes(routes!(stream_events))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct After {
+    /// The cursor of the last event that the client has. The default, 0, is before the first.
+    #[serde(default)]
+    after: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Limit {
+    /// The most events to give. The default and the maximum are 1,000.
+    limit: Option<usize>,
+}
+
+/// The events after a cursor. An empty list means that there are no more for now.
+#[utoipa::path(get, path = "/v1/events", tag = "events", params(After, Limit),
+    responses((status = OK, body = [Event])))]
+async fn list_events(
+    api: Api,
+    Query(After { after }): Query<After>,
+    Query(Limit { limit }): Query<Limit>,
+) -> Reply<Vec<Event>> {
+    let limit = limit.unwrap_or(MAX_LIMIT).min(MAX_LIMIT);
+    let mut events: Vec<Event> = Vec::new();
+    loop {
+        let cursor = events.last().map_or(after, |event| event.cursor);
+        let wanted = PAGE.min(limit - events.len());
+        let page = api.node.read(move |node, _| node.events_after(cursor, wanted)).await?;
+        let is_last = page.is_empty();
+        events.extend(page);
+        if is_last || events.len() >= limit {
+            return Ok(Json(events));
+        }
+    }
+}
+
+/// The events after a cursor, and then each new one, as server-sent events.
+///
+/// Each has its cursor as `id` and an `Event` as `data`. `Last-Event-ID` overrides `after`.
+#[utoipa::path(get, path = "/v1/events/stream", tag = "events", params(After),
+    responses((status = OK, body = String, content_type = "text/event-stream")))]
+async fn stream_events(
+    api: Api,
+    headers: HeaderMap,
+    Query(After { after }): Query<After>,
+) -> Result<impl IntoResponse, Problem> {
+    let resumed = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
+    let follower = Follower::start(api.node.clone(), resumed.unwrap_or(after)).await?;
+    let stream = futures_util::stream::unfold(follower, async |mut follower| {
+        let event = follower.next().await?;
+        let frame = sse::Event::default().id(event.cursor.to_string()).json_data(&*event);
+        Some((frame, follower))
+    });
+    Ok(Sse::new(stream).keep_alive(KeepAlive::default()))
+}
+
+/// Gives every event after a cursor once and in order: from the live feed while it keeps up, and
+/// from the disk when it doesn't. So a slow client costs one page of memory, however far behind.
+struct Follower {
+    node: NodeHandle,
+    feed: broadcast::Receiver<Feed>,
+    cursor: u64,
+    page: vec::IntoIter<Event>,
+    is_behind: bool,
+}
+
+impl Follower {
+    async fn start(node: NodeHandle, cursor: u64) -> Result<Follower, CallError> {
+        let feed = node.subscribe();
+        let page = vec::IntoIter::default();
+        let mut follower = Follower { node, feed, cursor, page, is_behind: true };
+        follower.read_page().await?;
+        Ok(follower)
+    }
+
+    /// None once the node is closed. The client then connects again, and is told why.
+    async fn next(&mut self) -> Option<Arc<Event>> {
+        loop {
+            let event = if let Some(event) = self.page.next() {
+                Arc::new(event)
+            } else if self.is_behind {
+                self.read_page().await.ok()?;
+                continue;
+            } else {
+                match self.feed.recv().await {
+                    Ok(Feed::Event(event)) => event,
+                    Ok(Feed::Interrupted) | Err(RecvError::Closed) => return None,
+                    Err(RecvError::Lagged(_)) => {
+                        self.is_behind = true;
+                        continue;
+                    }
+                }
+            };
+            // The feed is heard from before the disk is read, so the two overlap.
+            if event.cursor > self.cursor {
+                self.cursor = event.cursor;
+                return Some(event);
+            }
+        }
+    }
+
+    async fn read_page(&mut self) -> Result<(), CallError> {
+        self.feed = self.feed.resubscribe();
+        let cursor = self.cursor;
+        let page = self.node.read(move |node, _| node.events_after(cursor, PAGE)).await?;
+        self.is_behind = !page.is_empty();
+        self.page = page.into_iter();
+        Ok(())
+    }
+}

@@ -1,0 +1,153 @@
+//! Routes about groups, their members and their epochs.
+
+use serde::{Deserialize, Serialize};
+use tidewater_core::{
+    GroupId, Node, Now, PersonId, UpdateId,
+    api::{Error, Group, TreeEpoch, UpdateReport},
+};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::{Api, Json, Path, Reply, Routes, node::Name};
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_groups, create_group))
+        .routes(routes!(show_group))
+        .routes(routes!(rename_group))
+        .routes(routes!(add_members))
+        .routes(routes!(remove_member))
+        .routes(routes!(leave))
+        .routes(routes!(refresh))
+        .routes(routes!(withdraw))
+        .routes(routes!(updates))
+        .routes(routes!(epochs))
+}
+
+/// A new group.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Created {
+    /// Its ID.
+    pub id: GroupId,
+}
+
+/// People to add.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Cards {
+    /// Their contact cards. If one is bad, nobody is added.
+    pub cards: Vec<String>,
+}
+
+/// An update that is on this node's disk. Events tell what becomes of it.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Started {
+    /// Its ID.
+    pub update: UpdateId,
+}
+
+/// Joins that are on this node's disk. Events tell what becomes of them.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Joins {
+    /// One for each card, in order.
+    pub updates: Vec<UpdateId>,
+}
+
+/// Every group of a node, as it sees them now.
+pub(super) fn all(node: &Node, now: Now) -> Result<Vec<Group>, Error> {
+    node.groups().into_iter().map(|group| node.group(now, group)).collect()
+}
+
+/// Every group that this node is or was in.
+#[utoipa::path(get, path = "/v1/groups", tag = "groups", responses((status = OK, body = [Group])))]
+async fn list_groups(api: Api) -> Reply<Vec<Group>> {
+    Ok(Json(api.node.read(all).await?))
+}
+
+/// Founds a group, with this node as its only member.
+#[utoipa::path(post, path = "/v1/groups", tag = "groups", responses((status = OK, body = Created)))]
+async fn create_group(api: Api, Json(body): Json<Name>) -> Reply<Created> {
+    let id = api.node.command(move |node, now| node.create_group(now, &body.name)).await?;
+    Ok(Json(Created { id }))
+}
+
+/// One group, with its members and its epoch's ID, hash, roster and key fingerprint.
+#[utoipa::path(get, path = "/v1/groups/{group}", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Group)))]
+async fn show_group(api: Api, Path(group): Path<GroupId>) -> Reply<Group> {
+    Ok(Json(api.node.read(move |node, now| node.group(now, group)).await?))
+}
+
+/// Renames a group for all its members.
+#[utoipa::path(put, path = "/v1/groups/{group}/name", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Group)))]
+async fn rename_group(
+    api: Api,
+    Path(group): Path<GroupId>,
+    Json(body): Json<Name>,
+) -> Reply<Group> {
+    api.node.command(move |node, now| node.rename(now, group, &body.name)).await?;
+    show_group(api, Path(group)).await
+}
+
+/// Adds people by their cards, in one commit. They need not be in reach.
+#[utoipa::path(post, path = "/v1/groups/{group}/members", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Joins)))]
+async fn add_members(
+    api: Api,
+    Path(group): Path<GroupId>,
+    Json(body): Json<Cards>,
+) -> Reply<Joins> {
+    let updates = api.node.command(move |node, now| node.add(now, group, &body.cards)).await?;
+    Ok(Json(Joins { updates }))
+}
+
+/// Removes a member. This node seals nothing more that they can read.
+#[utoipa::path(delete, path = "/v1/groups/{group}/members/{person}", tag = "groups",
+    params(("group" = GroupId, Path), ("person" = PersonId, Path)),
+    responses((status = OK, body = Started)))]
+async fn remove_member(
+    api: Api,
+    Path((group, person)): Path<(GroupId, PersonId)>,
+) -> Reply<Started> {
+    let update = api.node.command(move |node, now| node.remove(now, group, person)).await?;
+    Ok(Json(Started { update }))
+}
+
+/// Leaves a group. What was sent until now can still be read.
+#[utoipa::path(post, path = "/v1/groups/{group}/leave", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Started)))]
+async fn leave(api: Api, Path(group): Path<GroupId>) -> Reply<Started> {
+    let update = api.node.command(move |node, now| node.remove(now, group, node.id())).await?;
+    Ok(Json(Started { update }))
+}
+
+/// Replaces this node's key in a group.
+#[utoipa::path(post, path = "/v1/groups/{group}/refresh", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Started)))]
+async fn refresh(api: Api, Path(group): Path<GroupId>) -> Reply<Started> {
+    let update = api.node.command(move |node, now| node.refresh(now, group)).await?;
+    Ok(Json(Started { update }))
+}
+
+/// Withdraws a removal that the group lacks. To repeat it instead, remove the member again.
+#[utoipa::path(delete, path = "/v1/groups/{group}/questions/{person}", tag = "groups",
+    params(("group" = GroupId, Path), ("person" = PersonId, Path)),
+    responses((status = OK, body = Group)))]
+async fn withdraw(api: Api, Path((group, person)): Path<(GroupId, PersonId)>) -> Reply<Group> {
+    api.node.command(move |node, now| node.withdraw(now, group, person)).await?;
+    show_group(api, Path(group)).await
+}
+
+/// This node's latest updates, oldest first, each with its state and any reason for refusal.
+#[utoipa::path(get, path = "/v1/groups/{group}/updates", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = [UpdateReport])))]
+async fn updates(api: Api, Path(group): Path<GroupId>) -> Reply<Vec<UpdateReport>> {
+    Ok(Json(api.node.read(move |node, _| node.updates(group)).await?))
+}
+
+/// The recent part of the epoch tree, with its forks.
+#[utoipa::path(get, path = "/v1/groups/{group}/epochs", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = [TreeEpoch])))]
+async fn epochs(api: Api, Path(group): Path<GroupId>) -> Reply<Vec<TreeEpoch>> {
+    Ok(Json(api.node.read(move |node, _| node.epoch_tree(group)).await?))
+}

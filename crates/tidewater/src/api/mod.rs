@@ -1,0 +1,91 @@
+//! The local HTTP API. Each handler is one call on the [`NodeHandle`], and the OpenAPI document
+//! is built from the same routes, so the two can't drift apart. See `docs/api.md`.
+
+mod events;
+pub mod groups;
+mod guard;
+pub mod messages;
+mod metrics;
+pub mod node;
+pub mod people;
+mod problem;
+mod schema;
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    body::Bytes,
+    extract::DefaultBodyLimit,
+    http::{StatusCode, header},
+    middleware,
+    routing::get,
+};
+pub use problem::{Json, Path, Problem, Query, Reply};
+use tidewater_core::Identity;
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::{discovery::Discovery, driver::NodeHandle, folder::Folder};
+
+/// The longest request body: the cards of a full group, with room to spare.
+const MAX_BODY_BYTES: usize = 1 << 20;
+
+/// What handlers work with.
+pub struct Context {
+    /// The node.
+    pub node: NodeHandle,
+    /// Whose node it is.
+    pub identity: Identity,
+    /// Its data folder.
+    pub folder: Folder,
+    /// The search for people nearby.
+    pub discovery: Discovery,
+}
+
+/// The extractor that gives a handler its [`Context`].
+pub type Api = axum::extract::State<Arc<Context>>;
+
+/// Routes, with their part of the OpenAPI document.
+pub type Routes = OpenApiRouter<Arc<Context>>;
+
+/// Every route behind the token.
+fn routes() -> Routes {
+    Routes::new()
+        .merge(node::routes())
+        .merge(groups::routes())
+        .merge(messages::routes())
+        .merge(events::routes())
+        .merge(people::routes())
+        .merge(metrics::routes())
+}
+
+/// The API's description.
+pub fn openapi() -> utoipa::openapi::OpenApi {
+    schema::complete(routes().into_openapi())
+}
+
+/// The whole server.
+pub fn router(context: Context, token: &str) -> Router {
+    let describe = async || {
+        let document = openapi().to_json().expect("the document is plain data");
+        ([(header::CONTENT_TYPE, "application/json")], Bytes::from(document))
+    };
+    Router::from(routes())
+        .route("/v1/openapi.json", get(describe))
+        .method_not_allowed_fallback(wrong_method)
+        .route_layer(middleware::from_fn_with_state(Arc::from(token), guard::require_token))
+        .fallback(no_such_route)
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(middleware::from_fn(guard::refuse_other_pages))
+        .with_state(Arc::new(context))
+}
+
+/// The answer for a path that the server does not have.
+pub async fn no_such_route() -> Problem {
+    Problem::new(StatusCode::NOT_FOUND, "no_such_route", "/v1/openapi.json lists the routes")
+}
+
+async fn wrong_method() -> Problem {
+    let advice = "this route does not take that method; the Allow header lists those it does";
+    Problem::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", advice)
+}

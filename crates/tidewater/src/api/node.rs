@@ -1,0 +1,68 @@
+//! Routes about this node itself.
+
+use serde::{Deserialize, Serialize};
+use tidewater_core::{
+    Node, PersonId,
+    api::{Peer, Stats},
+};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::{Api, Json, Reply, Routes};
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(me, set_name)).routes(routes!(stats)).routes(routes!(peers))
+}
+
+/// The person whose node this is.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Me {
+    /// Their ID.
+    pub id: PersonId,
+    /// None until they have chosen one.
+    pub name: Option<String>,
+    /// Their contact card, with which others add them to groups.
+    pub card: String,
+    /// The cursor of the node's last event, or 0.
+    pub cursor: u64,
+}
+
+impl Me {
+    fn of(node: &Node) -> Me {
+        let name = node.name().map(str::to_owned);
+        Me { id: node.id(), name, card: node.card(), cursor: node.cursor() }
+    }
+}
+
+/// A name for a person or a group.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Name {
+    /// 1 to 80 bytes of UTF-8.
+    pub name: String,
+}
+
+/// Who this node is.
+#[utoipa::path(get, path = "/v1/me", tag = "node", responses((status = OK, body = Me)))]
+async fn me(api: Api) -> Reply<Me> {
+    Ok(Json(api.node.read(|node, _| Ok(Me::of(node))).await?))
+}
+
+/// Chooses the name on this node's card.
+#[utoipa::path(put, path = "/v1/me", tag = "node", responses((status = OK, body = Me)))]
+async fn set_name(api: Api, Json(body): Json<Name>) -> Reply<Me> {
+    api.node.command(move |node, now| node.set_name(now, &body.name)).await?;
+    api.discovery.card_changed();
+    me(api).await
+}
+
+/// Counts since the node started.
+#[utoipa::path(get, path = "/v1/stats", tag = "node", responses((status = OK, body = Stats)))]
+async fn stats(api: Api) -> Reply<Stats> {
+    Ok(Json(api.node.read(|node, _| Ok(node.stats())).await?))
+}
+
+/// Those whom this node has tried to talk to, and whether they answer.
+#[utoipa::path(get, path = "/v1/peers", tag = "node", responses((status = OK, body = [Peer])))]
+async fn peers(api: Api) -> Reply<Vec<Peer>> {
+    Ok(Json(api.node.read(|node, now| Ok(node.peers(now))).await?))
+}

@@ -1,0 +1,132 @@
+//! Routes about other people: their cards, their lost devices, and who is nearby.
+
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use tidewater_core::{
+    GroupId, PersonId, UpdateId,
+    api::{Contact, Error, Standing},
+    safety_number,
+};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::{Api, Json, Path, Problem, Reply, Routes, groups};
+use crate::discovery::Nearby;
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(read_card))
+        .routes(routes!(show_person))
+        .routes(routes!(report_lost))
+        .routes(routes!(nearby))
+        .routes(routes!(discovery, set_discovery))
+}
+
+/// A contact card.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Card {
+    /// `tidewater:` and about 600 characters.
+    pub card: String,
+}
+
+/// Someone who has been in one of this node's groups.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Person {
+    /// Their ID.
+    pub id: PersonId,
+    /// The name on their card.
+    pub name: String,
+    /// Their card, with which to invite them again.
+    pub card: String,
+    /// The same on their screen as on this one, unless someone stands between you.
+    pub safety_number: String,
+}
+
+/// The removals that were started for a lost device.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Removals {
+    /// One for each group that both were in.
+    pub updates: Vec<Removal>,
+}
+
+/// A removal from one group.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Removal {
+    /// The group.
+    pub group: GroupId,
+    /// The update.
+    pub update: UpdateId,
+}
+
+/// Whether this node looks for people nearby, and lets them find it.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Switch {
+    /// While true, anyone on the local network can read this node's card.
+    pub enabled: bool,
+}
+
+/// Checks a card and says whose it is, without adding them to anything.
+#[utoipa::path(post, path = "/v1/cards/read", tag = "people",
+    responses((status = OK, body = Contact)))]
+async fn read_card(Json(body): Json<Card>) -> Reply<Contact> {
+    Ok(Json(tidewater_core::read_card(&body.card)?))
+}
+
+/// A person's card and safety number.
+#[utoipa::path(get, path = "/v1/people/{person}", tag = "people",
+    params(("person" = PersonId, Path)), responses((status = OK, body = Person)))]
+async fn show_person(api: Api, Path(id): Path<PersonId>) -> Reply<Person> {
+    let card = api.node.read(move |node, _| Ok(node.card_of(id))).await?.ok_or_else(stranger)?;
+    let name = tidewater_core::read_card(&card)?.name;
+    Ok(Json(Person { id, name, card, safety_number: safety_number(api.identity.id(), id) }))
+}
+
+/// Removes a person from every group that this node shares with them.
+#[utoipa::path(post, path = "/v1/people/{person}/lost", tag = "people",
+    params(("person" = PersonId, Path)), responses((status = OK, body = Removals)))]
+async fn report_lost(api: Api, Path(person): Path<PersonId>) -> Reply<Removals> {
+    api.node.read(move |node, _| Ok(node.card_of(person))).await?.ok_or_else(stranger)?;
+    let updates = api.node.command(move |node, now| {
+        let mut updates = Vec::new();
+        for group in groups::all(node, now)? {
+            if group.standing == Standing::Out || group.members.iter().all(|m| m.id != person) {
+                continue;
+            }
+            match node.remove(now, group.id, person) {
+                Ok(update) => updates.push(Removal { group: group.id, update }),
+                Err(Error::NotAMember) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(updates)
+    });
+    Ok(Json(Removals { updates: updates.await? }))
+}
+
+fn stranger() -> Problem {
+    let advice = "that person has been in none of your groups; list a group to find their ID";
+    Problem::new(StatusCode::NOT_FOUND, "unknown_person", advice)
+}
+
+/// People found on the local network.
+#[utoipa::path(get, path = "/v1/nearby", tag = "people", responses((status = OK, body = [Nearby])))]
+async fn nearby(api: Api) -> Json<Vec<Nearby>> {
+    Json(api.discovery.nearby())
+}
+
+/// Whether discovery is on.
+#[utoipa::path(get, path = "/v1/discovery", tag = "people", responses((status = OK, body = Switch)))]
+async fn discovery(api: Api) -> Json<Switch> {
+    Json(Switch { enabled: api.discovery.is_enabled() })
+}
+
+/// Switches discovery on or off. Off is remembered across restarts.
+#[utoipa::path(put, path = "/v1/discovery", tag = "people", responses((status = OK, body = Switch)))]
+async fn set_discovery(api: Api, Json(switch): Json<Switch>) -> Reply<Switch> {
+    api.discovery.set_enabled(switch.enabled);
+    api.folder.remember_hidden(!switch.enabled).map_err(|error| {
+        let advice = format!("switched, but only until the node restarts: {error}; check the disk");
+        Problem::new(StatusCode::SERVICE_UNAVAILABLE, "disk_failing", advice)
+    })?;
+    Ok(Json(switch))
+}

@@ -1,0 +1,49 @@
+//! The parts of the OpenAPI document that all routes share: the token and the errors.
+
+use utoipa::{
+    Modify, OpenApi,
+    openapi::{
+        self, Content, Ref, ResponseBuilder,
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+
+use super::Problem;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Tidewater", description = "The local API of one responder's node."),
+    components(schemas(Problem)),
+    security(("token" = [])),
+    modifiers(&Token)
+)]
+struct Shared;
+
+struct Token;
+
+impl Modify for Token {
+    fn modify(&self, document: &mut openapi::OpenApi) {
+        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    }
+}
+
+/// Adds the shared parts to what the routes say of themselves.
+pub(super) fn complete(routes: openapi::OpenApi) -> openapi::OpenApi {
+    let mut document = Shared::openapi().merge_from(routes);
+    for path in document.paths.paths.values_mut() {
+        let operations = [&mut path.get, &mut path.put, &mut path.post, &mut path.delete];
+        for operation in operations.into_iter().flatten() {
+            for (status, meaning) in [
+                ("4XX", "Refused, and nothing changed. The message says what to do."),
+                ("503", "The node's disk is failing, or the node is stopping."),
+            ] {
+                let body = Content::new(Some(Ref::from_schema_name("Problem")));
+                let response =
+                    ResponseBuilder::new().description(meaning).content("application/json", body);
+                operation.responses.responses.insert(status.to_owned(), response.into());
+            }
+        }
+    }
+    document
+}

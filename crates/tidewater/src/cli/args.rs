@@ -1,0 +1,216 @@
+//! The command line's grammar. The doc comments here are its help.
+
+use std::{path::PathBuf, sync::LazyLock};
+
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use tidewater_core::{MessageId, WIRE_VERSION, api::Position};
+use tidewater_store::FORMAT_VERSION;
+
+use crate::config::Settings;
+
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let program = env!("CARGO_PKG_VERSION");
+    format!("{program} (wire format {WIRE_VERSION}, disk format {FORMAT_VERSION})")
+});
+
+/// Serverless, end-to-end encrypted group chat for a mesh. With no command, it runs a node.
+///
+/// A GROUP or a PERSON is a name, an ID, or the start of an ID.
+#[derive(Parser)]
+#[command(name = "tidewater", version = VERSION.as_str())]
+pub struct Cli {
+    /// The node's data folder [default: ~/.local/share/tidewater]
+    #[arg(long, global = true, value_name = "DIR", env = "TIDEWATER_DATA")]
+    pub data: Option<PathBuf>,
+    /// Print JSON, errors included
+    #[arg(long, global = true)]
+    pub json: bool,
+    #[command(subcommand)]
+    pub command: Option<Command>,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run a node, and print the link that opens its app
+    Node(Settings),
+    #[command(flatten)]
+    Remote(Remote),
+    /// Find out what is wrong, such as why nobody can be reached
+    Doctor,
+    /// Back up, restore, lock or unlock this node's identity
+    Identity(IdentityArgs),
+    /// Make a data folder for each person in a CSV file, with their groups
+    Provision {
+        /// The columns are name, address (IP:PORT) and groups (separated by semicolons)
+        csv: PathBuf,
+        /// A new folder to put the data folders in
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Print the API's OpenAPI document
+    Openapi,
+    /// Print a completion script for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+/// The commands that need a running node.
+#[derive(Subcommand)]
+pub enum Remote {
+    /// Show who this node is, and how each of its groups is doing
+    Status,
+    /// Print the link that opens the app. Whoever has it can read and write as you
+    Link,
+    /// Stop the node cleanly
+    Stop,
+    /// Choose the name on your card
+    Name { name: String },
+    /// Print your contact card, or say whose card this is
+    Card { card: Option<String> },
+    /// Create, inspect and change groups
+    #[command(subcommand)]
+    Group(GroupCommand),
+    /// Send a message
+    Send(SendArgs),
+    /// Show whether one of your messages is saved, and who holds it
+    Delivery { group: String, message: MessageId },
+    /// Print messages, oldest first
+    Read(ReadArgs),
+    /// Print every event as a line of JSON, oldest first
+    Events(ReadArgs),
+    /// Show a person's ID, card and safety number
+    Person { person: String },
+    /// Remove a person whose device is lost from all of your groups
+    Lost { person: String },
+    /// List the people found on the local network
+    Nearby,
+    /// Show or switch the search for people nearby
+    Discovery { switch: Option<OnOff> },
+    /// List whom this node talks to, and whether they answer
+    Peers,
+    /// Show counts of datagrams and commits
+    Stats,
+}
+
+#[derive(Subcommand)]
+pub enum GroupCommand {
+    /// List your groups
+    List,
+    /// Found a group, and print its ID
+    Create { name: String },
+    /// Show a group's members and epoch
+    Show { group: String },
+    /// Rename a group for all its members
+    Rename { group: String, name: String },
+    /// Add people by their cards. They need not be in reach
+    Add {
+        group: String,
+        /// Contact cards [default: one a line from stdin]
+        cards: Vec<String>,
+    },
+    /// Remove a member
+    Remove { group: String, person: String },
+    /// Leave a group
+    Leave { group: String },
+    /// Replace your key in a group
+    Refresh { group: String },
+    /// Withdraw an earlier removal of yours that the group lacks
+    Withdraw { group: String, person: String },
+    /// List your latest updates, and what became of each
+    Updates { group: String },
+    /// List the recent epochs, forks included
+    Epochs { group: String },
+}
+
+#[derive(Args)]
+pub struct SendArgs {
+    pub group: String,
+    /// The text [default: all of stdin]
+    pub text: Option<String>,
+    /// Go ahead of other traffic, and alert the readers
+    #[arg(long)]
+    pub urgent: bool,
+    /// The message that this one answers
+    #[arg(long, value_name = "MESSAGE")]
+    pub reply_to: Option<MessageId>,
+    /// Where you are, in degrees
+    #[arg(long, value_name = "LAT,LON", value_parser = position, allow_hyphen_values = true)]
+    pub position: Option<Position>,
+    /// Makes it safe to run this again: one key sends one message
+    #[arg(long, value_name = "KEY")]
+    pub retry_key: Option<String>,
+}
+
+#[derive(Args)]
+pub struct ReadArgs {
+    /// Only this group
+    pub group: Option<String>,
+    /// Start after this cursor
+    #[arg(long, value_name = "CURSOR", default_value_t = 0)]
+    pub after: u64,
+    /// Go on printing as more arrive
+    #[arg(long, short)]
+    pub follow: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum OnOff {
+    On,
+    Off,
+}
+
+#[derive(Args)]
+pub struct IdentityArgs {
+    /// The identity file [default: as for `tidewater node`]
+    #[arg(long, global = true, value_name = "FILE")]
+    pub identity: Option<PathBuf>,
+    /// A file with the passphrase [default: ask at the terminal]
+    #[arg(long, global = true, value_name = "FILE")]
+    pub passphrase_file: Option<PathBuf>,
+    #[command(subcommand)]
+    pub command: IdentityCommand,
+}
+
+#[derive(Subcommand)]
+pub enum IdentityCommand {
+    /// Show the ID, and whether the file is locked
+    Show,
+    /// Write a copy, locked with a passphrase
+    Backup { file: PathBuf },
+    /// Become the person in a backup. Groups and messages come back from other members
+    Restore { file: PathBuf },
+    /// Require a passphrase to start the node
+    Lock,
+    /// Stop requiring one
+    Unlock,
+}
+
+fn position(text: &str) -> Result<Position, &'static str> {
+    let e7 = |degrees: &str, limit: f64| {
+        let degrees: f64 = degrees.trim().parse().ok()?;
+        (degrees.abs() <= limit).then_some((degrees * 1e7).round() as i32)
+    };
+    text.split_once(',')
+        .and_then(|(lat, lon)| Some(Position { lat_e7: e7(lat, 90.0)?, lon_e7: e7(lon, 180.0)? }))
+        .ok_or("give latitude and longitude in degrees, such as 29.95,-90.07")
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn the_grammar_has_no_conflicts() {
+        Cli::command().debug_assert();
+    }
+
+    #[test]
+    fn a_position_is_two_angles_on_earth() {
+        let expected = Position { lat_e7: 299_500_000, lon_e7: -900_700_000 };
+        assert_eq!(position("29.95, -90.07"), Ok(expected));
+        for bad in ["91,0", "0,181", "NaN,0", "12"] {
+            assert!(position(bad).is_err(), "{bad}");
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Sending and reading messages at the command line.
+
+use std::collections::HashMap;
+
+use anyhow::{Result, bail};
+use tidewater_core::{
+    GroupId, MessageId, PersonId,
+    api::{Content, Delivery, DeliveryState, Event, Group, Happening, Message},
+};
+
+use super::{
+    args::{ReadArgs, SendArgs},
+    groups::why_waiting,
+    lookup,
+    output::{Output, short},
+};
+use crate::{
+    api::messages::{Accepted, Draft},
+    client::Client,
+};
+
+pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
+    let SendArgs { group, text, urgent, reply_to, position, retry_key } = args;
+    let path = format!("/v1/groups/{}/messages", lookup::group(client, &group)?);
+    let text = match text {
+        Some(text) => text,
+        None => std::io::read_to_string(std::io::stdin())?.trim_end_matches('\n').to_owned(),
+    };
+    let draft = Draft { content: Content { text, reply_to, position, urgent }, retry_key };
+    out.show(client.post(&path, draft)?, |Accepted { id }| id.to_string())
+}
+
+pub fn delivery(group: &str, id: MessageId, client: &Client, out: Output) -> Result<()> {
+    let path = format!("/v1/groups/{}/messages/{id}", lookup::group(client, group)?);
+    out.show(client.get(&path)?, |delivery: &Delivery| {
+        let state = match delivery.state {
+            DeliveryState::Waiting(reason) => format!("waiting {}", why_waiting(reason)),
+            DeliveryState::Sent => "sent, not saved yet".to_owned(),
+            DeliveryState::Saved => "saved".to_owned(),
+            DeliveryState::Unsent => "never sent, because you lost your seat".to_owned(),
+        };
+        let holders: Vec<String> = delivery.holders.iter().map(short).collect();
+        let holders =
+            if holders.is_empty() { "nobody else".to_owned() } else { holders.join(", ") };
+        format!("{state}; held by {holders}")
+    })
+}
+
+pub fn events(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
+    each_event(args, client, |event| out.line(&serde_json::to_string(&event)?))
+}
+
+pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
+    let mut names = Names::default();
+    each_event(args, client, |event| {
+        let (Happening::Shown(message) | Happening::Accepted(message)) = &event.what else {
+            if matches!(event.what, Happening::Named(_)) {
+                names.groups.remove(&event.group);
+            }
+            return Ok(());
+        };
+        names.learn(client, event.group, message.sender)?;
+        out.show(&event, |_| {
+            let (group, sender) = (&names.groups[&event.group], &names.people[&message.sender]);
+            format!("[{group}] {sender}: {}", describe(message))
+        })
+    })
+}
+
+fn each_event(
+    args: &ReadArgs,
+    client: &Client,
+    mut take: impl FnMut(Event) -> Result<()>,
+) -> Result<()> {
+    let only = args.group.as_ref().map(|group| lookup::group(client, group)).transpose()?;
+    let mut cursor = args.after;
+    let mut take = |event: Event| {
+        let cursor = event.cursor;
+        if only.is_none_or(|group| group == event.group) {
+            take(event)?;
+        }
+        anyhow::Ok(cursor)
+    };
+    if args.follow {
+        for event in client.follow(cursor)? {
+            cursor = take(event?)?;
+        }
+        bail!("the node has stopped; once it runs again, go on with --after {cursor}");
+    }
+    loop {
+        let page: Vec<Event> = client.get(&format!("/v1/events?after={cursor}"))?;
+        if page.is_empty() {
+            return Ok(());
+        }
+        for event in page {
+            cursor = take(event)?;
+        }
+    }
+}
+
+fn describe(message: &Message) -> String {
+    let Content { text, reply_to, position, urgent } = &message.content;
+    let mut parts = Vec::new();
+    parts.extend(message.after_removal.then(|| "(SENT AFTER THEIR REMOVAL)".to_owned()));
+    parts.extend(urgent.then(|| "(URGENT)".to_owned()));
+    parts.extend(reply_to.map(|id| format!("(reply to {})", short(id))));
+    parts.extend(position.map(|at| {
+        format!("(at {:.5},{:.5})", f64::from(at.lat_e7) / 1e7, f64::from(at.lon_e7) / 1e7)
+    }));
+    // Indented, so that a line of the text can't pass for someone else's message.
+    parts.push(text.replace('\n', "\n    "));
+    parts.join(" ")
+}
+
+/// What groups and people are called, fetched when one is first met.
+#[derive(Default)]
+struct Names {
+    groups: HashMap<GroupId, String>,
+    people: HashMap<PersonId, String>,
+}
+
+impl Names {
+    fn learn(&mut self, client: &Client, group: GroupId, person: PersonId) -> Result<()> {
+        if !self.groups.contains_key(&group) || !self.people.contains_key(&person) {
+            let seen: [Group; 1] = [client.get(&format!("/v1/groups/{group}"))?];
+            self.people.extend(lookup::everyone(&seen).map(|m| (m.id, m.name.clone())));
+            self.people.entry(person).or_insert_with(|| short(person));
+            self.groups.insert(group, seen[0].name.clone());
+        }
+        Ok(())
+    }
+}

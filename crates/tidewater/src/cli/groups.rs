@@ -1,0 +1,138 @@
+//! `tidewater group`, and a group's state in plain words.
+
+use anyhow::Result;
+use tidewater_core::{
+    GroupId,
+    api::{
+        Group, Member, Refusal, SeatState, Standing, TreeEpoch, UpdateKind, UpdateReport,
+        UpdateState, WaitReason,
+    },
+};
+
+use super::{
+    args::GroupCommand,
+    lookup,
+    output::{Output, heard, short},
+};
+use crate::{
+    api::{
+        groups::{Cards, Created, Joins, Started},
+        node::Name,
+    },
+    client::Client,
+};
+
+pub fn run(command: GroupCommand, client: &Client, out: Output) -> Result<()> {
+    let path = |group: &str, rest: &str| {
+        lookup::group(client, group).map(|id: GroupId| format!("/v1/groups/{id}{rest}"))
+    };
+    let started = |update: Started| out.show(update, |it| format!("Started update {}.", it.update));
+    match command {
+        GroupCommand::List => out.list(client.get("/v1/groups")?, "No groups yet.", summary),
+        GroupCommand::Create { name } => {
+            out.show(client.post("/v1/groups", Name { name })?, |Created { id }| id.to_string())
+        }
+        GroupCommand::Show { group } => out.show(client.get(&path(&group, "")?)?, details),
+        GroupCommand::Rename { group, name } => {
+            out.show(client.put(&path(&group, "/name")?, Name { name })?, summary)
+        }
+        GroupCommand::Add { group, mut cards } => {
+            let path = path(&group, "/members")?;
+            if cards.is_empty() {
+                let text = std::io::read_to_string(std::io::stdin())?;
+                cards = text.split_whitespace().map(str::to_owned).collect();
+            }
+            let joins: Joins = client.post(&path, Cards { cards })?;
+            out.show(joins, |joins| format!("People invited: {}.", joins.updates.len()))
+        }
+        GroupCommand::Remove { group, person } => {
+            let member = format!("/members/{}", lookup::person(client, &person)?);
+            started(client.delete(&path(&group, &member)?)?)
+        }
+        GroupCommand::Leave { group } => started(client.post(&path(&group, "/leave")?, ())?),
+        GroupCommand::Refresh { group } => started(client.post(&path(&group, "/refresh")?, ())?),
+        GroupCommand::Withdraw { group, person } => {
+            let question = format!("/questions/{}", lookup::person(client, &person)?);
+            out.show(client.delete(&path(&group, &question)?)?, summary)
+        }
+        GroupCommand::Updates { group } => {
+            out.list(client.get(&path(&group, "/updates")?)?, "None yet.", describe_update)
+        }
+        GroupCommand::Epochs { group } => {
+            out.list(client.get(&path(&group, "/epochs")?)?, "None yet.", describe_epoch)
+        }
+    }
+}
+
+/// A group in one line.
+pub fn summary(group: &Group) -> String {
+    let in_reach = group.members.iter().filter(|member| member.in_reach).count();
+    let mut notes = vec![match group.standing {
+        Standing::Out => "you are not a member".to_owned(),
+        _ => format!("{in_reach} of {} members in reach", group.members.len()),
+    }];
+    notes.extend(group.epoch.as_ref().map(|epoch| format!("epoch {}", epoch.id.height)));
+    notes.extend((group.standing == Standing::Schism).then(|| "split into two groups".to_owned()));
+    notes.extend((group.to_go > 0).then(|| format!("catching up, {} to go", group.to_go)));
+    notes.extend(group.waiting.map(|reason| format!("messages wait {}", why_waiting(reason))));
+    format!("{}  {}: {}", short(group.id), group.name, notes.join("; "))
+}
+
+/// Follows "messages wait".
+pub fn why_waiting(reason: WaitReason) -> &'static str {
+    match reason {
+        WaitReason::Listening => "until this node has heard from the group",
+        WaitReason::Joining => "until this node has the group's keys",
+        WaitReason::Rekeying => "until the keys have changed after a removal",
+        WaitReason::Question => "until you repeat or withdraw an earlier removal",
+    }
+}
+
+fn details(group: &Group) -> String {
+    let mut text = vec![summary(group), format!("ID               {}", group.id)];
+    if let Some(epoch) = &group.epoch {
+        text.push(format!("epoch hash       {}", epoch.id.hash));
+        text.push(format!("key fingerprint  {}", epoch.key_fingerprint));
+    }
+    text.extend(group.members.iter().chain(&group.former).map(describe_member));
+    text.extend(group.questions.iter().map(|&person| {
+        let person = short(person);
+        format!("You once removed {person}, who is still in. `group remove` or `group withdraw`?")
+    }));
+    text.join("\n")
+}
+
+fn describe_member(member: &Member) -> String {
+    let state = match member.seat {
+        SeatState::Standing if member.in_reach => "in reach".to_owned(),
+        SeatState::Standing => format!("out of reach, {}", heard(member.last_heard_ms_ago)),
+        SeatState::Removed => "removed".to_owned(),
+        SeatState::Overturned => "their join was overturned; add them again".to_owned(),
+    };
+    let (id, inviter) = (short(member.id), short(member.added_by));
+    format!("  {id}  {} (added by {inviter}): {state}", member.name)
+}
+
+fn describe_update(update: &UpdateReport) -> String {
+    let what = match update.kind {
+        UpdateKind::Join(person) => format!("add {}", short(person)),
+        UpdateKind::Remove(person) => format!("remove {}", short(person)),
+        UpdateKind::Refresh => "refresh".to_owned(),
+    };
+    let state = match update.state {
+        UpdateState::Pending => "being applied",
+        UpdateState::Applied if update.settled => "applied",
+        UpdateState::Applied => "applied here, and no other member holds it yet",
+        UpdateState::Refused(Refusal::StarterLostSeat) => "refused, because you lost your seat",
+        UpdateState::Refused(Refusal::GroupFull) => "refused, because the group is full",
+        UpdateState::Refused(Refusal::AlreadyDone) => "refused, because it was already done",
+    };
+    format!("{}  {what}: {state}", short(update.id))
+}
+
+fn describe_epoch(epoch: &TreeEpoch) -> String {
+    let parent = epoch.parent.map_or("a root".to_owned(), |hash| format!("on {}", short(hash)));
+    let branch = if epoch.on_my_branch { "" } else { " (another branch)" };
+    let (hash, author) = (short(epoch.id.hash), short(epoch.author));
+    format!("{:5}  {hash}  {parent}, by {author}{branch}", epoch.id.height)
+}

@@ -1,0 +1,51 @@
+//! The command line. It exits with 0 on success, 1 on failure, and 2 on a mistake in the arguments.
+
+mod args;
+mod chat;
+mod doctor;
+mod groups;
+mod identity;
+mod lookup;
+mod output;
+mod provision;
+mod remote;
+
+use std::{io, process::ExitCode};
+
+use anyhow::Result;
+use args::{Cli, Command};
+use clap::{CommandFactory, Parser};
+use output::Output;
+
+use crate::{api, client::Client, daemon, folder::Folder};
+
+/// Runs the program with this process's arguments.
+pub fn main() -> ExitCode {
+    let mut cli = Cli::parse();
+    if cli.command.is_none() {
+        cli = Cli::parse_from(std::env::args_os().chain(["node".into()]));
+    }
+    let out = Output { json: cli.json };
+    run(cli, out).unwrap_or_else(|error| out.fail(&error))
+}
+
+fn run(cli: Cli, out: Output) -> Result<ExitCode> {
+    let folder = || cli.data.clone().map_or_else(Folder::of_user, |path| Ok(Folder::at(path)));
+    match cli.command.expect("a missing command was filled in") {
+        Command::Node(flags) => daemon::run(folder()?, flags)?,
+        Command::Remote(command) => {
+            let folder = folder()?;
+            remote::run(command, &Client::of(&folder)?, &folder, out)?;
+        }
+        Command::Doctor => return doctor::run(&folder()?, out),
+        Command::Identity(args) => identity::run(args, &folder()?, out)?,
+        Command::Provision { csv, out: into } => provision::run(&csv, &into, out)?,
+        Command::Openapi => out.line(&api::openapi().to_pretty_json()?)?,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "tidewater", &mut script);
+            io::Write::write_all(&mut io::stdout(), &script)?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}

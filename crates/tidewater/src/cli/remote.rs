@@ -1,0 +1,130 @@
+//! The commands that talk to a running node. Groups and messages have files of their own.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Map, Value, json};
+use tidewater_core::api::{Contact, Group, Peer};
+
+use super::{
+    args::{OnOff, Remote},
+    chat, groups, lookup,
+    output::{Output, heard, lines, short},
+};
+use crate::{
+    api::{
+        node::{Me, Name},
+        people::{Card, Person, Removals, Switch},
+    },
+    client::Client,
+    discovery::Nearby,
+    folder::Folder,
+};
+
+/// How long `stop` waits for the node to be gone.
+const STOP_TRIES: u32 = 600;
+const STOP_PAUSE: Duration = Duration::from_millis(50);
+
+pub fn run(command: Remote, client: &Client, folder: &Folder, out: Output) -> Result<()> {
+    match command {
+        Remote::Status => status(client, out),
+        Remote::Link => {
+            let link = client.endpoint().link();
+            out.show(json!({ "link": link }), |_| link.clone())
+        }
+        Remote::Stop => stop(client, folder, out),
+        Remote::Name { name } => {
+            let me: Me = client.put("/v1/me", Name { name })?;
+            out.show(me, |_| "Your card has the new name.".to_owned())
+        }
+        Remote::Card { card: None } => out.show(client.get("/v1/me")?, |me: &Me| me.card.clone()),
+        Remote::Card { card: Some(card) } => {
+            let contact: Contact = client.post("/v1/cards/read", Card { card })?;
+            out.show(contact, |c| format!("{}\nID       {}\naddress  {}", c.name, c.id, c.address))
+        }
+        Remote::Group(command) => groups::run(command, client, out),
+        Remote::Send(args) => chat::send(args, client, out),
+        Remote::Delivery { group, message } => chat::delivery(&group, message, client, out),
+        Remote::Read(args) => chat::read(&args, client, out),
+        Remote::Events(args) => chat::events(&args, client, out),
+        Remote::Person { person } => {
+            let person = client.get(&format!("/v1/people/{}", lookup::person(client, &person)?))?;
+            out.show(person, |Person { id, name, card, safety_number }| {
+                format!("{name}\nID             {id}\nsafety number  {safety_number}\n{card}")
+            })
+        }
+        Remote::Lost { person } => {
+            let path = format!("/v1/people/{}/lost", lookup::person(client, &person)?);
+            out.show(client.post(&path, ())?, |Removals { updates }| {
+                format!(
+                    "Groups that they are being removed from: {}. A removal is settled once \
+                     another member holds it; see `tidewater group updates`.",
+                    updates.len()
+                )
+            })
+        }
+        Remote::Nearby => out.list(client.get("/v1/nearby")?, "Nobody was found.", |n: &Nearby| {
+            format!("{}  {}\n{}", short(n.id), n.name, n.card)
+        }),
+        Remote::Discovery { switch } => {
+            let switch: Switch = match switch {
+                None => client.get("/v1/discovery")?,
+                Some(to) => client.put("/v1/discovery", Switch { enabled: to == OnOff::On })?,
+            };
+            out.show(switch, |switch| if switch.enabled { "on" } else { "off" }.to_owned())
+        }
+        Remote::Peers => out.list(client.get("/v1/peers")?, "None yet.", describe_peer),
+        Remote::Stats => out.show(client.get("/v1/stats")?, |stats: &Map<String, Value>| {
+            lines(&Vec::from_iter(stats), |(name, count)| format!("{name:20} {count}"))
+        }),
+    }
+}
+
+fn status(client: &Client, out: Output) -> Result<()> {
+    let me: Me = client.get("/v1/me")?;
+    let groups: Vec<Group> = client.get("/v1/groups")?;
+    let peers: Vec<Peer> = client.get("/v1/peers")?;
+    let address = tidewater_core::read_card(&me.card)?.address;
+    let (listen, pid) = (client.endpoint().listen, client.endpoint().pid);
+    let in_reach = peers.iter().filter(|peer| peer.in_reach).count();
+
+    let value = json!({
+        "id": me.id, "name": me.name, "address": address, "listen": listen, "pid": pid,
+        "peers": peers.len(), "peers_in_reach": in_reach, "groups": groups,
+    });
+    out.show(value, |_| {
+        let name = me.name.as_deref().unwrap_or("(none yet: `tidewater name NAME`)");
+        let mut text = format!(
+            "name     {name}\nID       {}\naddress  {address} (listening on {listen}, process {pid})\n\
+             peers    {in_reach} of {} in reach\ngroups   {}",
+            me.id,
+            peers.len(),
+            groups.len()
+        );
+        text.extend(groups.iter().map(|group| format!("\n  {}", groups::summary(group))));
+        text
+    })
+}
+
+fn stop(client: &Client, folder: &Folder, out: Output) -> Result<()> {
+    let pid = client.endpoint().pid;
+    let process = pid.try_into().ok().and_then(Pid::from_raw).context("api.json is damaged")?;
+    kill_process(process, Signal::TERM).with_context(|| format!("can't stop process {pid}"))?;
+    for _ in 0..STOP_TRIES {
+        if !folder.is_claimed() {
+            return out.show(json!({ "stopped": pid }), |_| "Stopped.".to_owned());
+        }
+        std::thread::sleep(STOP_PAUSE);
+    }
+    bail!(
+        "process {pid} is still running, so its disk may be stuck; killing it loses nothing saved"
+    )
+}
+
+fn describe_peer(peer: &Peer) -> String {
+    let reach = if peer.in_reach { "in reach" } else { "out of reach" };
+    let round_trip = peer.round_trip_ms.map_or(String::new(), |ms| format!(", round trip {ms} ms"));
+    let heard = heard(peer.last_heard_ms_ago);
+    format!("{}  {:21}  {reach}, {heard}{round_trip}", short(peer.id), peer.address)
+}

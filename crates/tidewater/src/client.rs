@@ -1,0 +1,104 @@
+//! A small blocking client of the HTTP API, for the command line and the tests.
+
+use std::{
+    io::{BufRead, BufReader},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use serde::{Serialize, de::DeserializeOwned};
+use tidewater_core::api::Event;
+use ureq::{Agent, Body, http};
+
+use crate::{
+    api::Problem,
+    folder::{Endpoint, Folder},
+};
+
+/// How long a node may take to begin its answer. Adding 499 people on a slow device fits in it.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Talks to one node. A refusal comes back as an error that downcasts to [`Problem`].
+#[derive(Clone)]
+pub struct Client {
+    agent: Agent,
+    endpoint: Endpoint,
+}
+
+impl Client {
+    /// A client of the node that is running in `folder`.
+    pub fn of(folder: &Folder) -> Result<Client> {
+        let endpoint = folder.endpoint().with_context(|| {
+            let folder = folder.path().display();
+            format!(
+                "no node is running in {folder}; start one with `tidewater node`, or check --data"
+            )
+        })?;
+        // A proxy from the environment would be handed the token and the messages.
+        let config = Agent::config_builder().proxy(None).http_status_as_error(false);
+        let agent = config.timeout_recv_response(Some(PATIENCE)).build().into();
+        Ok(Client { agent, endpoint })
+    }
+
+    /// Where the node is.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    /// `GET`s a path, such as `/v1/me`.
+    pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        json(self.request("GET", path, Vec::new())?)
+    }
+
+    /// `POST`s a JSON body.
+    pub fn post<T: DeserializeOwned>(&self, path: &str, body: impl Serialize) -> Result<T> {
+        json(self.request("POST", path, serde_json::to_vec(&body)?)?)
+    }
+
+    /// `PUT`s a JSON body.
+    pub fn put<T: DeserializeOwned>(&self, path: &str, body: impl Serialize) -> Result<T> {
+        json(self.request("PUT", path, serde_json::to_vec(&body)?)?)
+    }
+
+    /// `DELETE`s a path.
+    pub fn delete<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        json(self.request("DELETE", path, Vec::new())?)
+    }
+
+    /// `GET`s a path that gives text.
+    pub fn text(&self, path: &str) -> Result<String> {
+        Ok(self.request("GET", path, Vec::new())?.read_to_string()?)
+    }
+
+    /// The events after a cursor, then each new one as it comes. It ends when the node does.
+    pub fn follow(&self, after: u64) -> Result<impl Iterator<Item = Result<Event>> + use<>> {
+        let body = self.request("GET", &format!("/v1/events/stream?after={after}"), Vec::new())?;
+        let lines = BufReader::new(body.into_reader()).lines().map_while(Result::ok);
+        Ok(lines.filter_map(|line| {
+            line.strip_prefix("data:").map(|data| Ok(serde_json::from_str(data)?))
+        }))
+    }
+
+    fn request(&self, method: &str, path: &str, body: Vec<u8>) -> Result<Body> {
+        let Endpoint { url, token, .. } = &self.endpoint;
+        let request = http::Request::builder()
+            .method(method)
+            .uri(format!("{url}{path}"))
+            .header("authorization", format!("Bearer {token}"))
+            .header("content-type", "application/json")
+            .body(body)?;
+        let response = self.agent.run(request);
+        let response = response.with_context(|| format!("the node at {url} does not answer"))?;
+        let status = response.status();
+        if !status.is_success() {
+            bail!(Problem { status, ..json(response.into_body())? });
+        }
+        Ok(response.into_body())
+    }
+}
+
+fn json<T: DeserializeOwned>(body: Body) -> Result<T> {
+    serde_json::from_reader(BufReader::new(body.into_reader())).context(
+        "the node's answer was not understood; if it is another version of tidewater, restart it",
+    )
+}

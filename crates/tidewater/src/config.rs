@@ -1,0 +1,124 @@
+//! A node's settings. Each comes from its flag, else from `config.toml`, else from a default.
+
+use std::{
+    fs, io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::folder::Folder;
+
+/// The settings of `tidewater node`, as flags and as keys of the config file.
+#[derive(Clone, Debug, Default, PartialEq, clap::Args, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+pub struct Settings {
+    /// The identity file, created if missing [default: DIR/identity]
+    #[arg(long, value_name = "FILE")]
+    pub identity: Option<PathBuf>,
+    /// A file with the passphrase of a locked identity [default: ask at the terminal]
+    #[arg(long, value_name = "FILE")]
+    pub passphrase_file: Option<PathBuf>,
+    /// The UDP address to listen on [default: port 4747 of every address]
+    #[arg(long, value_name = "ADDR")]
+    pub listen: Option<SocketAddr>,
+    /// The address that others should send to [default: this machine's]
+    #[arg(long, value_name = "ADDR")]
+    pub advertise: Option<SocketAddr>,
+    /// The address of the app and the HTTP API [default: 127.0.0.1:4748]
+    #[arg(long, value_name = "ADDR")]
+    pub api: Option<SocketAddr>,
+    /// Neither look for people on the local network nor be found there
+    #[arg(long)]
+    pub no_discovery: bool,
+    /// How often keys refresh by themselves; 0 is never [default: 24]
+    #[arg(long, value_name = "HOURS")]
+    pub refresh_hours: Option<u32>,
+    /// What to log: a level, or a list such as `warn,tidewater_core=debug` [default: info]
+    #[arg(long, value_name = "FILTER", env = "TIDEWATER_LOG")]
+    pub log: Option<String>,
+    /// Log one JSON object a line
+    #[arg(long)]
+    pub log_json: bool,
+}
+
+impl Settings {
+    /// Reads a config file. A missing one sets nothing. Its paths are relative to its own folder.
+    pub fn read(path: &Path) -> Result<Settings> {
+        let text = match fs::read_to_string(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Settings::default()),
+            text => text.with_context(|| format!("can't read {}", path.display()))?,
+        };
+        let file: Settings = toml::from_str(&text)
+            .with_context(|| format!("{} has a mistake; correct it", path.display()))?;
+        let beside = |relative: PathBuf| path.with_file_name("").join(relative);
+        Ok(Settings {
+            identity: file.identity.map(beside),
+            passphrase_file: file.passphrase_file.map(beside),
+            ..file
+        })
+    }
+
+    /// These settings, with the gaps filled from the folder's config file.
+    pub fn or_config_of(self, folder: &Folder) -> Result<Settings> {
+        let file = Settings::read(&folder.config())?;
+        Ok(Settings {
+            identity: self.identity.or(file.identity),
+            passphrase_file: self.passphrase_file.or(file.passphrase_file),
+            listen: self.listen.or(file.listen),
+            advertise: self.advertise.or(file.advertise),
+            api: self.api.or(file.api),
+            no_discovery: self.no_discovery || file.no_discovery,
+            refresh_hours: self.refresh_hours.or(file.refresh_hours),
+            log: self.log.or(file.log),
+            log_json: self.log_json || file.log_json,
+        })
+    }
+
+    /// Where the identity file is.
+    pub fn identity_in(&self, folder: &Folder) -> PathBuf {
+        self.identity.clone().unwrap_or_else(|| folder.identity())
+    }
+
+    /// The part that the core needs.
+    pub fn for_core(&self, advertise: SocketAddr) -> tidewater_core::Config {
+        let mut config = tidewater_core::Config::new(advertise);
+        if let Some(hours) = self.refresh_hours {
+            config.refresh_every = (hours > 0).then(|| Duration::from_hours(hours.into()));
+        }
+        config
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with_config(text: &str, flags: Settings) -> (Folder, Result<Settings>) {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::at(dir.path());
+        fs::write(folder.config(), text).unwrap();
+        let settings = flags.or_config_of(&folder);
+        (folder, settings)
+    }
+
+    #[test]
+    fn a_flag_beats_the_file_and_the_file_fills_the_gaps() {
+        let flags = Settings { api: "127.0.0.1:1".parse().ok(), ..Settings::default() };
+        let text = "api = '127.0.0.1:2'\nlisten = '[::]:3'\nidentity = 'keys/me'";
+        let (folder, settings) = with_config(text, flags);
+        let settings = settings.unwrap();
+        assert_eq!(settings.api.unwrap().port(), 1);
+        assert_eq!(settings.listen.unwrap().port(), 3);
+        assert_eq!(settings.identity_in(&folder), folder.path().join("keys/me"));
+    }
+
+    #[test]
+    fn an_unknown_key_is_named() {
+        let (_, settings) = with_config("lisen = '[::]:3'", Settings::default());
+        assert!(format!("{:#}", settings.unwrap_err()).contains("lisen"));
+    }
+}

@@ -1,0 +1,97 @@
+//! `tidewater node`: puts the parts together, and runs them until a signal says to stop.
+
+use std::{io::Write, time::Duration};
+
+use anyhow::Result;
+use axum::serve::ListenerExt;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::oneshot,
+};
+
+use crate::{
+    addresses, api,
+    config::Settings,
+    discovery::Discovery,
+    driver::{Driver, Recipe},
+    folder::{Claim, Endpoint, Folder},
+    identity::{Passphrase, Secret},
+};
+
+/// How long a stop waits for the last answers to reach their clients.
+const LAST_ANSWERS: Duration = Duration::from_secs(1);
+
+/// Runs a node in `folder`.
+pub fn run(folder: Folder, flags: Settings) -> Result<()> {
+    let settings = flags.or_config_of(&folder)?;
+    crate::log::start(&settings)?;
+    keep_secrets_off_the_disk();
+    let claim = folder.claim()?;
+    // The driver is the runtime's main future, so a panic in the node ends the process.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(serve(folder, &claim, &settings))
+}
+
+async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()> {
+    let passphrase = Passphrase(settings.passphrase_file.as_deref());
+    let identity = Secret::load_or_create(&settings.identity_in(&folder), passphrase)?.identity();
+    let stop = stop_signal()?;
+
+    let socket = addresses::bind_mesh(settings)?;
+    let listener = addresses::bind_api(settings).await?;
+    let listen = socket.address();
+    let advertise = addresses::advertised(settings, listen)?;
+    let endpoint = Endpoint {
+        url: format!("http://{}", addresses::from_this_machine(listener.local_addr()?)),
+        token: claim.token()?,
+        listen,
+        pid: std::process::id(),
+    };
+
+    let config = settings.for_core(advertise);
+    let recipe = Recipe { folder: folder.path().to_owned(), identity: identity.clone(), config };
+    let (driver, opened) = Driver::open(recipe, socket)?;
+    tracing::info!(id = %identity.id(), %listen, %advertise, api = endpoint.url, "started");
+
+    let node = driver.handle();
+    let is_findable = !settings.no_discovery && !folder.is_hidden();
+    let discovery = Discovery::spawn(node.clone(), listen, is_findable);
+    let router = api::router(api::Context { node, identity, folder, discovery }, &endpoint.token);
+    // Without this, an event could sit for 40 ms behind the unacknowledged one before it.
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    let (close, closed) = oneshot::channel::<()>();
+    let server = axum::serve(listener, router.into_make_service())
+        .with_graceful_shutdown(async { closed.await.unwrap_or_default() });
+    let server = tokio::spawn(server.into_future());
+
+    claim.publish(&endpoint)?;
+    // Nobody may be reading, and that is no reason to stop.
+    writeln!(std::io::stdout(), "{}", endpoint.link()).ok();
+
+    let outcome = driver.run(opened, stop).await;
+    drop(close);
+    tokio::time::timeout(LAST_ANSWERS, server).await.ok();
+    tracing::info!("stopped");
+    outcome
+}
+
+fn stop_signal() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    // A file over its size limit must fail the write, like a full disk, and not kill the node.
+    drop(signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// No core dump may hold the keys, and every file that any library creates is private.
+fn keep_secrets_off_the_disk() {
+    use rustix::{fs::Mode, process};
+    let none = process::Rlimit { current: Some(0), maximum: Some(0) };
+    process::setrlimit(process::Resource::Core, none).ok();
+    process::umask(Mode::RWXG | Mode::RWXO);
+}

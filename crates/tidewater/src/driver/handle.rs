@@ -1,0 +1,115 @@
+//! How the rest of the program reaches the node.
+
+use std::sync::Arc;
+
+use tidewater_core::{
+    Node, Now,
+    api::{self, Event},
+};
+use tokio::sync::{broadcast, mpsc, oneshot};
+
+use super::health::Health;
+
+/// Calls that may wait for the driver. Further callers wait their turn.
+const CALL_QUEUE: usize = 256;
+/// Events kept in memory for listeners. One that falls further behind reads from the disk.
+const FEED_QUEUE: usize = 128;
+
+/// Why a call gave no result.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum CallError {
+    /// The node turned it down, and nothing changed.
+    #[error(transparent)]
+    Refused(#[from] api::Error),
+    /// The node is stopped until its disk works again. A command may or may not have taken effect.
+    #[error("{0}; the node will then carry on by itself")]
+    Disk(Arc<str>),
+    /// The program is ending.
+    #[error("the node is stopping; start it again, then repeat this")]
+    Stopping,
+}
+
+/// What listeners hear.
+#[derive(Clone, Debug)]
+pub enum Feed {
+    /// An event that has become durable.
+    Event(Arc<Event>),
+    /// The node was closed, so events may be missing from here on.
+    Interrupted,
+}
+
+/// Tells a command's caller whether the sync that covers it succeeded.
+pub(super) type Answer = Box<dyn FnOnce(Result<(), CallError>) + Send>;
+
+/// A call on its way to the driver. It gives back an [`Answer`] if its caller must wait for a sync.
+pub(super) type Call = Box<dyn FnOnce(Result<&mut Node, CallError>, Now) -> Option<Answer> + Send>;
+
+/// A cheap, cloneable way to run closures on the node.
+///
+/// The closures run between datagrams, on the thread that forwards them, so keep them short.
+#[derive(Clone)]
+pub struct NodeHandle {
+    calls: mpsc::Sender<Call>,
+    pub(super) feed: broadcast::Sender<Feed>,
+    pub(super) health: Arc<Health>,
+}
+
+impl NodeHandle {
+    pub(super) fn new() -> (NodeHandle, mpsc::Receiver<Call>) {
+        let (calls, queue) = mpsc::channel(CALL_QUEUE);
+        let feed = broadcast::Sender::new(FEED_QUEUE);
+        (NodeHandle { calls, feed, health: Arc::default() }, queue)
+    }
+
+    /// Looks at the node, and answers at once.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Node, Now) -> Result<T, api::Error> + Send + 'static,
+    ) -> Result<T, CallError> {
+        self.call(|reply| {
+            Box::new(move |node, now| {
+                reply.send(node.and_then(|node| Ok(look(node, now)?))).ok();
+                None
+            })
+        })
+        .await
+    }
+
+    /// Changes the node, and answers once the change is on the disk. A refusal comes at once.
+    pub async fn command<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&mut Node, Now) -> Result<T, api::Error> + Send + 'static,
+    ) -> Result<T, CallError> {
+        self.call(|reply| {
+            Box::new(move |node, now| match node.and_then(|node| Ok(change(node, now)?)) {
+                Ok(value) => Some(Box::new(move |synced| {
+                    reply.send(synced.map(|()| value)).ok();
+                })),
+                Err(error) => {
+                    reply.send(Err(error)).ok();
+                    None
+                }
+            })
+        })
+        .await
+    }
+
+    /// Hears the events that become durable from now on.
+    pub fn subscribe(&self) -> broadcast::Receiver<Feed> {
+        self.feed.subscribe()
+    }
+
+    /// The driver's own counts, which are there even while the node is closed.
+    pub fn health(&self) -> &Health {
+        &self.health
+    }
+
+    async fn call<T>(
+        &self,
+        make: impl FnOnce(oneshot::Sender<Result<T, CallError>>) -> Call,
+    ) -> Result<T, CallError> {
+        let (reply, answer) = oneshot::channel();
+        self.calls.send(make(reply)).await.map_err(|_| CallError::Stopping)?;
+        answer.await.map_err(|_| CallError::Stopping)?
+    }
+}

@@ -1,0 +1,184 @@
+//! Drives the core with a real socket, clock and disk.
+//!
+//! One task owns the node, on the same thread as the HTTP server, so that a datagram is forwarded
+//! and its event written to a client without waking another thread. Only the wait for the disk
+//! happens elsewhere. Each turn takes one input (or batch of datagrams), sends what the node has
+//! to send, and only then turns to the disk.
+//!
+//! When a sync fails, what the node remembers is ahead of what is stored. So the node is dropped,
+//! as in a crash, and opened again once the disk works.
+
+mod clock;
+mod handle;
+mod health;
+mod opened;
+mod socket;
+mod syncer;
+
+use std::{pin::Pin, sync::Arc, time::Duration};
+
+use anyhow::Result;
+pub use clock::Clock;
+use handle::Call;
+pub use handle::{CallError, Feed, NodeHandle};
+pub use health::Health;
+pub use opened::{Opened, Recipe};
+pub use socket::Socket;
+use syncer::{Begun, Syncer};
+use tidewater_core::Node;
+use tokio::sync::mpsc;
+
+/// The pause before opening a failed disk again. It doubles while failures follow each other.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(15);
+
+/// Everything around the node that outlives a failure of its disk.
+pub struct Driver {
+    recipe: Recipe,
+    socket: Socket,
+    clock: Clock,
+    syncer: Syncer,
+    calls: mpsc::Receiver<Call>,
+    handle: NodeHandle,
+}
+
+impl Driver {
+    /// Opens the node. A disk that can't be used at the start is an error, not a wait.
+    pub fn open(recipe: Recipe, socket: Socket) -> Result<(Driver, Opened)> {
+        let clock = Clock::start();
+        let opened = recipe.open(clock.now())?;
+        let (handle, calls) = NodeHandle::new();
+        Ok((Driver { recipe, socket, clock, syncer: Syncer::spawn()?, calls, handle }, opened))
+    }
+
+    /// The way to call the node while [`Driver::run`] runs.
+    pub fn handle(&self) -> NodeHandle {
+        self.handle.clone()
+    }
+
+    /// Runs the node until `stop` completes. It is an error if the last writes are not on disk.
+    pub async fn run(mut self, mut opened: Opened, stop: impl Future<Output = ()>) -> Result<()> {
+        let mut stop = std::pin::pin!(stop);
+        let mut pause = FIRST_PAUSE;
+        loop {
+            let since = self.clock.now().instant;
+            let failure = match self.serve(&mut opened, stop.as_mut()).await {
+                Ok(()) => return Ok(self.close(opened).await?),
+                Err(failure) => failure.into(),
+            };
+            drop(opened);
+            self.handle.feed.send(Feed::Interrupted).ok();
+            if self.clock.now().instant - since > LONGEST_PAUSE {
+                pause = FIRST_PAUSE;
+            }
+            opened = tokio::select! {
+                opened = self.reopen(failure, &mut pause) => opened,
+                () = &mut stop => anyhow::bail!("stopped while the disk was failing"),
+            };
+        }
+    }
+
+    /// Takes turns until told to stop, or until the disk fails.
+    async fn serve(
+        &mut self,
+        opened: &mut Opened,
+        mut stop: Pin<&mut impl Future<Output = ()>>,
+    ) -> Result<(), tidewater_store::Error> {
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        loop {
+            self.emit(&mut opened.node);
+            self.syncer.poll(opened, self.clock.now().instant);
+
+            let deadline = opened.node.deadline().into_iter().chain(self.syncer.deadline()).min();
+            if let Some(at) = deadline.map(|at| self.clock.real(at))
+                && at != timer.deadline()
+            {
+                timer.as_mut().reset(at);
+            }
+
+            tokio::select! {
+                () = self.socket.readable() => {
+                    let now = self.clock.now();
+                    let node = &mut opened.node;
+                    if self.socket.receive_batch(|from, bytes| node.receive(now, from, bytes)) {
+                        // A flood never runs dry, and the API needs its turn too.
+                        self.emit(node);
+                        tokio::task::yield_now().await;
+                    }
+                }
+                sync = self.syncer.finished() => self.synced(&mut opened.node, sync?),
+                Some(call) = self.calls.recv() => {
+                    if let Some(answer) = call(Ok(&mut opened.node), self.clock.now()) {
+                        self.syncer.answer_later(answer);
+                    }
+                }
+                () = &mut timer, if deadline.is_some() => {}
+                () = &mut stop => return Ok(()),
+            }
+        }
+    }
+
+    /// Passes on all that the node has for the network and for clients, and runs its timers.
+    fn emit(&self, node: &mut Node) {
+        let now = self.clock.now();
+        while let Some(transmit) = node.poll_transmit(now) {
+            if let Err(error) = self.socket.send(transmit.to, &transmit.bytes) {
+                self.handle.health.send_failures.inc();
+                tracing::debug!(to = %transmit.to, %error, "could not send a datagram");
+            }
+        }
+        while let Some(event) = node.poll_event() {
+            crate::log::event(&event);
+            self.handle.feed.send(Feed::Event(Arc::new(event))).ok();
+        }
+    }
+
+    fn synced(&self, node: &mut Node, sync: Begun) {
+        let now = self.clock.now();
+        node.synced(now, sync.mark);
+        self.handle.health.sync_seconds.observe((now.instant - sync.began).as_secs_f64());
+        for answer in sync.answers {
+            answer(Ok(()));
+        }
+    }
+
+    /// Makes every write durable, and sends the acks that were waiting for that.
+    async fn close(mut self, mut opened: Opened) -> Result<(), tidewater_store::Error> {
+        self.calls.close();
+        if self.syncer.is_syncing() {
+            let sync = self.syncer.finished().await?;
+            self.synced(&mut opened.node, sync);
+        }
+        self.syncer.begin(&mut opened, self.clock.now().instant);
+        let sync = self.syncer.finished().await?;
+        self.synced(&mut opened.node, sync);
+        self.emit(&mut opened.node);
+        self.handle.feed.send(Feed::Interrupted).ok();
+        Ok(())
+    }
+
+    /// Tells every caller what is wrong, until the node opens again.
+    async fn reopen(&mut self, mut failure: anyhow::Error, pause: &mut Duration) -> Opened {
+        loop {
+            let reason: Arc<str> = format!("{failure:#}").into();
+            self.handle.health.disk_failures.inc();
+            tracing::error!(%reason, retry_in = ?pause, "the node is stopped: its disk is failing");
+
+            let refuse_calls = async {
+                while let Some(call) = self.calls.recv().await {
+                    call(Err(CallError::Disk(reason.clone())), self.clock.now());
+                }
+            };
+            tokio::time::timeout(*pause, refuse_calls).await.ok();
+            *pause = LONGEST_PAUSE.min(*pause * 2);
+
+            match self.recipe.open(self.clock.now()) {
+                Ok(opened) => {
+                    tracing::info!("the disk works again");
+                    return opened;
+                }
+                Err(error) => failure = error,
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! A node together with its store.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use tidewater_core::{Config, Identity, Node, Now, OpenError, SyncMark};
+use tidewater_store::{Flush, Store};
+
+use crate::identity::random_bytes;
+
+/// All that it takes to open a node, and to open it again after its disk has failed.
+pub struct Recipe {
+    /// The data folder.
+    pub folder: PathBuf,
+    /// Whose node it is.
+    pub identity: Identity,
+    /// The core's settings.
+    pub config: Config,
+}
+
+/// An open node.
+pub struct Opened {
+    /// The protocol.
+    pub node: Node,
+    store: Store,
+}
+
+impl Recipe {
+    /// Opens the node and syncs once, so that its card is valid. A damaged store is set aside.
+    pub fn open(&self, now: Now) -> Result<Opened> {
+        let key = self.identity.derive_key("database");
+        let opened = match self.open_on(Store::open(&self.folder, &key)?, now) {
+            Err(OpenError::Damaged) => {
+                let reason = "its rows make no sense";
+                self.open_on(Store::start_over(&self.folder, &key, reason)?, now)
+            }
+            other => other,
+        };
+        let mut opened = match opened {
+            Ok(opened) => opened,
+            Err(OpenError::Version { found, expected }) => {
+                bail!(tidewater_store::Error::Version { found, expected })
+            }
+            Err(OpenError::WrongIdentity) => bail!(tidewater_store::Error::WrongKey),
+            Err(OpenError::Damaged) => {
+                bail!("even an empty store reads as damaged; check the disk")
+            }
+        };
+        opened.sync(now)?;
+        Ok(opened)
+    }
+
+    fn open_on(&self, store: Store, now: Now) -> Result<Opened, OpenError> {
+        if let Some(aside) = store.set_aside() {
+            tracing::error!(
+                moved_to = %aside.moved_to.display(),
+                reason = aside.reason,
+                "the store was damaged and has been set aside; starting empty, to get the rest \
+                 back from other members"
+            );
+        }
+        let (identity, config) = (self.identity.clone(), self.config.clone());
+        let node = Node::open(identity, store.disk(), config, *random_bytes(), now)?;
+        Ok(Opened { node, store })
+    }
+}
+
+impl Opened {
+    /// Makes all writes so far durable, blocking meanwhile.
+    pub fn sync(&mut self, now: Now) -> Result<(), tidewater_store::Error> {
+        let (mark, flush) = self.begin_sync();
+        flush.wait()?;
+        self.node.synced(now, mark);
+        Ok(())
+    }
+
+    /// The half of a sync that does not block. Nothing may come between its two steps.
+    pub(super) fn begin_sync(&mut self) -> (SyncMark, Flush) {
+        (self.node.begin_sync(), self.store.commit())
+    }
+}

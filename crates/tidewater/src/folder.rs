@@ -1,0 +1,237 @@
+//! The data folder: which files it holds, and how they are kept private and whole.
+
+use std::{
+    fs::{self, DirBuilder, File, TryLockError},
+    io::{self, Write},
+    net::SocketAddr,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use data_encoding::BASE64URL_NOPAD;
+use serde::{Deserialize, Serialize};
+
+use crate::identity::random_bytes;
+
+/// How long to try for the lock. A node that was just killed holds it until it is quite gone.
+const LOCK_TRIES: u32 = 20;
+const LOCK_PAUSE: Duration = Duration::from_millis(25);
+
+/// `api.json`: how a client on this machine reaches the running node.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Endpoint {
+    /// The HTTP API's base, such as `http://127.0.0.1:4748`.
+    pub url: String,
+    /// The API's bearer token.
+    pub token: String,
+    /// The UDP address that the node is bound to.
+    pub listen: SocketAddr,
+    /// The node's process.
+    pub pid: u32,
+}
+
+impl Endpoint {
+    /// The link that opens the app. A browser sends no fragment, so the token stays out of requests.
+    pub fn link(&self) -> String {
+        format!("{}/#token={}", self.url, self.token)
+    }
+}
+
+/// One node's data folder.
+#[derive(Clone, Debug)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    /// The folder at `path`, which need not exist yet.
+    pub fn at(path: impl Into<PathBuf>) -> Folder {
+        Folder(path.into())
+    }
+
+    /// The folder for a user who names none: `tidewater` in the XDG data home.
+    pub fn of_user() -> Result<Folder> {
+        let xdg = std::env::var_os("XDG_DATA_HOME").map(PathBuf::from);
+        let base = xdg
+            .filter(|path| path.is_absolute())
+            .or_else(|| Some(std::env::home_dir()?.join(".local/share")))
+            .context("this user has no home folder; name a data folder with --data")?;
+        Ok(Folder(base.join("tidewater")))
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// The config file.
+    pub fn config(&self) -> PathBuf {
+        self.0.join("config.toml")
+    }
+
+    /// The identity file, unless the settings name another.
+    pub fn identity(&self) -> PathBuf {
+        self.0.join("identity")
+    }
+
+    /// Creates the folder if need be, and takes it for this process until the result is dropped.
+    pub fn claim(&self) -> Result<Claim> {
+        let shown = self.0.display();
+        let lock = create_private_dir(&self.0)
+            .and_then(|()| File::options().create(true).append(true).mode(0o600).open(self.lock()))
+            .with_context(|| format!("can't write to {shown}; name another folder with --data"))?;
+        for _ in 0..LOCK_TRIES {
+            match lock.try_lock() {
+                Ok(()) => {
+                    // Left by a node that was killed; clients must not take it for ours.
+                    fs::remove_file(self.endpoint_file()).ok();
+                    return Ok(Claim { folder: self.clone(), _lock: lock });
+                }
+                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
+                Err(TryLockError::Error(error)) => {
+                    return Err(error).with_context(|| format!("can't lock {shown}"));
+                }
+            }
+        }
+        bail!(
+            "the data folder {shown} is in use by a running node; stop it with `tidewater stop`, \
+             or name another folder with --data"
+        )
+    }
+
+    /// Whether some process has claimed the folder.
+    pub fn is_claimed(&self) -> bool {
+        File::open(self.lock())
+            .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
+    /// How to reach the node that runs here, if one does.
+    pub fn endpoint(&self) -> Option<Endpoint> {
+        // A dead node's port may be someone else's by now, and they must not be sent the token.
+        let text = self.is_claimed().then(|| fs::read(self.endpoint_file()))?.ok()?;
+        serde_json::from_slice(&text).ok()
+    }
+
+    /// Whether the user has switched discovery off.
+    pub fn is_hidden(&self) -> bool {
+        self.hidden_mark().exists()
+    }
+
+    /// Keeps the user's choice about discovery for the next start.
+    pub fn remember_hidden(&self, hidden: bool) -> io::Result<()> {
+        let mark = self.hidden_mark();
+        match (hidden, self.is_hidden()) {
+            (true, false) => {
+                File::options().create(true).append(true).mode(0o600).open(mark).map(drop)
+            }
+            (false, true) => fs::remove_file(mark),
+            _ => Ok(()),
+        }
+    }
+
+    fn hidden_mark(&self) -> PathBuf {
+        self.0.join("discovery-off")
+    }
+
+    fn lock(&self) -> PathBuf {
+        self.0.join("node.lock")
+    }
+
+    fn endpoint_file(&self) -> PathBuf {
+        self.0.join("api.json")
+    }
+}
+
+/// The sole right to a data folder.
+pub struct Claim {
+    folder: Folder,
+    _lock: File,
+}
+
+impl Claim {
+    /// The API's token, made on first use. Deleting its file revokes it at the next start.
+    pub fn token(&self) -> Result<String> {
+        let path = self.folder.0.join("api-token");
+        match fs::read_to_string(&path) {
+            Ok(token) if !token.trim().is_empty() => return Ok(token.trim().to_owned()),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                return Err(error).with_context(|| format!("can't read {}", path.display()));
+            }
+            _ => {}
+        }
+        let token = BASE64URL_NOPAD.encode(&*random_bytes::<24>());
+        write_private(&path, token.as_bytes())?;
+        Ok(token)
+    }
+
+    /// Tells clients where the node is, for as long as the claim lasts.
+    pub fn publish(&self, endpoint: &Endpoint) -> Result<()> {
+        let path = self.folder.endpoint_file();
+        // It means nothing after a power cut, so the start does not wait for a sync.
+        let write = || anyhow::Ok(stage(&path, &serde_json::to_vec(endpoint)?)?.persist(&path)?);
+        write().map(drop).with_context(|| format!("can't write {}", path.display()))
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        fs::remove_file(self.folder.endpoint_file()).ok();
+    }
+}
+
+/// Creates a folder, and any that are missing above it, for its owner's eyes only.
+pub fn create_private_dir(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Replaces a file with one that only its owner can read. A power cut leaves the old or the new.
+pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
+    let write = || {
+        let staged = stage(path, bytes)?;
+        staged.as_file().sync_all()?;
+        staged.persist(path)?;
+        File::open(parent_of(path))?.sync_all()
+    };
+    write().with_context(|| format!("can't write {}", path.display()))
+}
+
+/// Writes a temporary file, with mode 0600, beside `path`.
+fn stage(path: &Path, bytes: &[u8]) -> io::Result<tempfile::NamedTempFile> {
+    create_private_dir(parent_of(path))?;
+    let mut staged = tempfile::NamedTempFile::new_in(parent_of(path))?;
+    staged.write_all(bytes)?;
+    Ok(staged)
+}
+
+fn parent_of(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_has_one_claim_at_a_time_and_keeps_its_token() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::at(dir.path().join("node"));
+        let claim = folder.claim().unwrap();
+        let token = claim.token().unwrap();
+        assert!(folder.claim().is_err_and(|error| error.to_string().contains("in use")));
+        drop(claim);
+        assert_eq!(folder.claim().unwrap().token().unwrap(), token);
+    }
+
+    #[test]
+    fn a_dead_nodes_endpoint_is_not_offered() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::at(dir.path());
+        let left = r#"{"url":"http://127.0.0.1:1","token":"t","listen":"127.0.0.1:2","pid":3}"#;
+        let claim = folder.claim().unwrap();
+        claim.publish(&serde_json::from_str(left).unwrap()).unwrap();
+        assert!(folder.endpoint().is_some());
+        drop(claim);
+        fs::write(folder.endpoint_file(), left).unwrap();
+        assert!(folder.endpoint().is_none());
+    }
+}

@@ -1,0 +1,211 @@
+//! The identity file: a person's one secret, plain or locked with a passphrase.
+//!
+//! The file is one line, so that a backup can be printed and typed in again:
+//!
+//! ```text
+//! tidewater-identity 1 plain  BASE64URL(secret, check)
+//! tidewater-identity 1 locked BASE64URL(salt, ChaCha20-Poly1305(secret))
+//! ```
+//!
+//! The database's key is derived from the secret, so locking this file locks everything.
+
+use std::{fs, io::IsTerminal, path::Path};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use argon2::{Algorithm, Argon2, Block, Params, Version};
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
+use data_encoding::BASE64URL_NOPAD as BASE64;
+use sha2::{Digest, Sha256};
+use tidewater_core::Identity;
+use zeroize::Zeroizing;
+
+use crate::folder::write_private;
+
+const MAGIC: &str = "tidewater-identity";
+/// The format's version. It fixes the cost of the passphrase hash too.
+const VERSION: &str = "1";
+const SALT_BYTES: usize = 16;
+/// Without a check, a slip in typing a backup would silently make another person.
+const CHECK_BYTES: usize = 4;
+/// RFC 9106's choice for small machines: Argon2id with 64 MiB, three passes and four lanes.
+const HASH_COST: (u32, u32, u32) = (64 * 1024, 3, 4);
+
+/// Fresh randomness from the operating system, zeroed when dropped.
+pub fn random_bytes<const N: usize>() -> Zeroizing<[u8; N]> {
+    let mut bytes = Zeroizing::new([0; N]);
+    getrandom::fill(&mut *bytes).expect("the operating system has no randomness to give");
+    bytes
+}
+
+/// The 32 bytes that are a person.
+pub struct Secret(Zeroizing<[u8; 32]>);
+
+impl Secret {
+    /// A new person.
+    pub fn generate() -> Secret {
+        Secret(random_bytes())
+    }
+
+    /// The keys that follow from it.
+    pub fn identity(&self) -> Identity {
+        Identity::from_secret(&self.0)
+    }
+
+    /// Reads an identity file. The passphrase is asked for only if the file is locked.
+    pub fn load(path: &Path, passphrase: Passphrase) -> Result<Secret> {
+        let read = || {
+            let text = Zeroizing::new(fs::read_to_string(path)?);
+            Secret::decode(&text, || passphrase.read(&format!("Passphrase for {}", path.display())))
+        };
+        read().with_context(|| format!("can't use the identity file {}", path.display()))
+    }
+
+    /// Like [`Secret::load`], but a missing file is created. A passphrase file locks the new one.
+    pub fn load_or_create(path: &Path, passphrase: Passphrase) -> Result<Secret> {
+        if !matches!(fs::exists(path), Ok(false)) {
+            return Secret::load(path, passphrase);
+        }
+        let lock = passphrase.0.map(|_| passphrase.choose()).transpose()?;
+        let secret = Secret::generate();
+        secret.save(path, lock.as_deref().map(String::as_str))?;
+        tracing::info!(path = %path.display(), "created a new identity");
+        Ok(secret)
+    }
+
+    /// Writes an identity file, locked if a passphrase is given.
+    pub fn save(&self, path: &Path, passphrase: Option<&str>) -> Result<()> {
+        write_private(path, self.encode(passphrase).as_bytes())
+    }
+
+    fn encode(&self, passphrase: Option<&str>) -> Zeroizing<String> {
+        let (kind, payload) = match passphrase {
+            None => ("plain", [&self.0[..], &self.check()].concat()),
+            Some(passphrase) => {
+                let salt = random_bytes::<SALT_BYTES>();
+                // The salt is new, so the key is used this once, and a fixed nonce is safe.
+                let sealed = cipher(passphrase, &*salt)
+                    .encrypt(&Nonce::default(), &self.0[..])
+                    .expect("32 bytes are not too long to encrypt");
+                ("locked", [&salt[..], &sealed].concat())
+            }
+        };
+        let payload = Zeroizing::new(BASE64.encode(&Zeroizing::new(payload)));
+        Zeroizing::new([MAGIC, " ", VERSION, " ", kind, " ", &payload, "\n"].concat())
+    }
+
+    fn decode(text: &str, ask: impl FnOnce() -> Result<Zeroizing<String>>) -> Result<Secret> {
+        let damaged = || anyhow!("it is damaged; restore it with `tidewater identity restore`");
+        let words: Vec<&str> = text.split_whitespace().collect();
+        let (kind, payload) = match words[..] {
+            [MAGIC, VERSION, kind, payload] => (kind, payload),
+            [MAGIC, version, ..] if version != VERSION => bail!(
+                "it has format {version}, and this program reads format {VERSION}; use the \
+                 version of tidewater that wrote it"
+            ),
+            _ => return Err(damaged()),
+        };
+        let payload = Zeroizing::new(BASE64.decode(payload.as_bytes()).map_err(|_| damaged())?);
+        match kind {
+            "plain" => {
+                let (secret, check) = payload.split_first_chunk().ok_or_else(damaged)?;
+                let secret = Secret(Zeroizing::new(*secret));
+                ensure!(secret.check() == check, damaged());
+                Ok(secret)
+            }
+            "locked" => {
+                let (salt, sealed) = payload.split_at_checked(SALT_BYTES).ok_or_else(damaged)?;
+                let opened = cipher(&ask()?, salt).decrypt(&Nonce::default(), sealed);
+                let opened = Zeroizing::new(opened.map_err(|_| anyhow!("wrong passphrase"))?);
+                Ok(Secret(Zeroizing::new(opened[..].try_into().map_err(|_| damaged())?)))
+            }
+            _ => Err(damaged()),
+        }
+    }
+
+    fn check(&self) -> [u8; CHECK_BYTES] {
+        let hash = Sha256::new().chain_update(MAGIC).chain_update(&self.0[..]).finalize();
+        std::array::from_fn(|index| hash[index])
+    }
+}
+
+/// Whether the identity file at `path` needs a passphrase.
+pub fn is_locked(path: &Path) -> bool {
+    fs::read_to_string(path)
+        .map(Zeroizing::new)
+        .is_ok_and(|text| text.split_whitespace().nth(2) == Some("locked"))
+}
+
+fn cipher(passphrase: &str, salt: &[u8]) -> ChaCha20Poly1305 {
+    let (memory_kib, passes, lanes) = HASH_COST;
+    let params = Params::new(memory_kib, passes, lanes, None).expect("the cost is within range");
+    let mut memory = Zeroizing::new(vec![Block::default(); params.block_count()]);
+    let mut key = Zeroizing::new([0; 32]);
+    Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
+        .hash_password_into_with_memory(passphrase.as_bytes(), salt, &mut *key, &mut memory[..])
+        .expect("the salt and the key have legal lengths");
+    ChaCha20Poly1305::new((&*key).into())
+}
+
+/// Where a passphrase comes from: this file, or else the terminal. Never an argument or a
+/// variable, which other processes can see.
+#[derive(Clone, Copy)]
+pub struct Passphrase<'a>(pub Option<&'a Path>);
+
+impl Passphrase<'_> {
+    /// Gets a new passphrase. At a terminal it is typed twice.
+    pub fn choose(self) -> Result<Zeroizing<String>> {
+        let chosen = self.read("New passphrase")?;
+        ensure!(!chosen.is_empty(), "the passphrase is empty; choose a few words");
+        ensure!(
+            self.0.is_some() || chosen == self.read("The same again")?,
+            "the two differ; try again"
+        );
+        Ok(chosen)
+    }
+
+    fn read(self, prompt: &str) -> Result<Zeroizing<String>> {
+        let Some(path) = self.0 else {
+            ensure!(
+                std::io::stdin().is_terminal(),
+                "a passphrase is needed; run this at a terminal, or give --passphrase-file"
+            );
+            return Ok(Zeroizing::new(rpassword::prompt_password(format!("{prompt}: "))?));
+        };
+        let text = fs::read_to_string(path)
+            .map(Zeroizing::new)
+            .with_context(|| format!("can't read the passphrase file {}", path.display()))?;
+        Ok(Zeroizing::new(text.trim_end_matches(['\r', '\n']).to_owned()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn decode(text: &str, passphrase: &str) -> Result<[u8; 32], String> {
+        let secret = Secret::decode(text, || Ok(Zeroizing::new(passphrase.to_owned())));
+        secret.map(|secret| *secret.0).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn a_locked_identity_opens_only_with_its_passphrase() {
+        let secret = Secret::generate();
+        let text = secret.encode(Some("high water"));
+        assert_eq!(decode(&text, "high water"), Ok(*secret.0));
+        assert_eq!(decode(&text, "low water"), Err("wrong passphrase".to_owned()));
+    }
+
+    #[test]
+    fn a_slip_in_typing_a_backup_is_caught() {
+        let secret = Secret(Zeroizing::new([0; 32]));
+        let text = secret.encode(None);
+        assert_eq!(decode(&text, ""), Ok([0; 32]));
+        assert!(decode(&text.replacen("AAAA", "AABA", 1), "").unwrap_err().contains("damaged"));
+    }
+
+    #[test]
+    fn a_later_format_is_named() {
+        let error = decode("tidewater-identity 2 whatever", "").unwrap_err();
+        assert!(error.contains("format 2") && error.contains("format 1"), "{error}");
+    }
+}

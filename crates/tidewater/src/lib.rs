@@ -1,0 +1,17 @@
+//! The `tidewater` program: one responder's node, its HTTP API and its command line.
+//!
+//! The protocol is in [`tidewater_core`]. This crate gives it a socket, a clock and a disk
+//! ([`driver`]), puts an [`api`] in front of it, and is started by [`daemon`]. The [`cli`] is a
+//! [`client`] of that API like any other.
+
+pub mod addresses;
+pub mod api;
+pub mod cli;
+pub mod client;
+pub mod config;
+pub mod daemon;
+pub mod discovery;
+pub mod driver;
+pub mod folder;
+pub mod identity;
+mod log;

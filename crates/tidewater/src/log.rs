@@ -1,0 +1,43 @@
+//! Structured logs on stderr. They hold IDs and counts: never a secret, a name or a message's text.
+
+use std::io::{IsTerminal, stderr};
+
+use anyhow::{Context, Result};
+use tidewater_core::api::{Event, Happening};
+use tracing::{debug, info};
+use tracing_subscriber::{filter::Targets, fmt, prelude::*};
+
+use crate::config::Settings;
+
+/// Starts logging as the settings say.
+pub fn start(settings: &Settings) -> Result<()> {
+    let filter = settings.log.as_deref().unwrap_or("info");
+    let filter: Targets = filter.parse().with_context(|| {
+        format!("{filter:?} is no log filter; try `debug`, or `warn,tidewater_core=debug`")
+    })?;
+    // A log on a full disk must not take the node down with it.
+    let lines = fmt::layer().with_writer(stderr).log_internal_errors(false);
+    let lines = if settings.log_json {
+        lines.json().flatten_event(true).boxed()
+    } else {
+        lines.with_ansi(stderr().is_terminal()).boxed()
+    };
+    Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
+}
+
+/// Logs an event. Each field is picked by hand, so that no content can slip in.
+pub(crate) fn event(event: &Event) {
+    let group = event.group;
+    match &event.what {
+        Happening::Standing(standing) => info!(?group, ?standing, "this node's place changed"),
+        Happening::Update(update) => {
+            info!(?group, id = ?update.id, kind = ?update.kind, state = ?update.state, "update");
+        }
+        Happening::Epoch(epoch) => debug!(?group, id = ?epoch.id, via = ?epoch.via, "new epoch"),
+        Happening::Seat(seat) => debug!(?group, person = ?seat.person, state = ?seat.state, "seat"),
+        Happening::Shown(message) => debug!(?group, id = ?message.id, "message shown"),
+        Happening::Accepted(message) => debug!(?group, id = ?message.id, "message accepted"),
+        Happening::Delivery(own) => debug!(?group, id = ?own.id, state = ?own.state, "delivery"),
+        Happening::Named(_) => debug!(?group, "group renamed"),
+    }
+}

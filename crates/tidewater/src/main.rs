@@ -1,0 +1,5 @@
+//! The `tidewater` binary.
+
+fn main() -> std::process::ExitCode {
+    tidewater::cli::main()
+}
