@@ -78,3 +78,54 @@ pub enum Fault {
         offset_s: f64,
     },
 }
+
+impl Fault {
+    /// The nodes that it names.
+    pub fn nodes(&self) -> impl Iterator<Item = Node> {
+        let sets = match self {
+            Fault::Partition { sides, .. } => sides.as_slice(),
+            Fault::Heal => &[],
+            Fault::Hold(nodes)
+            | Fault::Release(nodes)
+            | Fault::Kill(nodes)
+            | Fault::PowerLoss(nodes)
+            | Fault::Pause(nodes)
+            | Fault::Resume(nodes)
+            | Fault::Start(nodes)
+            | Fault::Backup(nodes)
+            | Fault::Restore(nodes)
+            | Fault::Wipe(nodes)
+            | Fault::Destroy(nodes)
+            | Fault::Move(nodes)
+            | Fault::Clock { nodes, .. } => std::slice::from_ref(nodes),
+        };
+        sets.iter().flatten().copied()
+    }
+
+    /// Its name, as in a scenario file.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Fault::Partition { .. } => "partition",
+            Fault::Heal => "heal",
+            Fault::Hold(_) => "hold",
+            Fault::Release(_) => "release",
+            Fault::Kill(_) => "kill",
+            Fault::PowerLoss(_) => "power_loss",
+            Fault::Pause(_) => "pause",
+            Fault::Resume(_) => "resume",
+            Fault::Start(_) => "start",
+            Fault::Backup(_) => "backup",
+            Fault::Restore(_) => "restore",
+            Fault::Wipe(_) => "wipe",
+            Fault::Destroy(_) => "destroy",
+            Fault::Move(_) => "move",
+            Fault::Clock { .. } => "clock",
+        }
+    }
+
+    /// Whether it does harm, as opposed to ending some or doing none.
+    pub fn harms(&self) -> bool {
+        use Fault::{Backup, Heal, Release, Resume, Start};
+        !matches!(self, Heal | Release(_) | Resume(_) | Start(_) | Backup(_))
+    }
+}

@@ -1,0 +1,63 @@
+//! One group's facts, read in the terms that the promises use: who had a seat, who could reach
+//! whom, who agreed with whom, and what is owed.
+
+mod camps;
+mod debts;
+mod reach;
+mod seats;
+
+pub use camps::{Camp, Camps};
+pub use debts::{Debt, Repaid};
+pub use reach::Reach;
+pub use seats::{Seats, most_common};
+
+use crate::{
+    facts::{Facts, GroupFacts, Moment},
+    history::{Group, Micros, Node, Phase},
+};
+
+pub struct Case<'a> {
+    pub run: &'a Facts,
+    pub number: Group,
+    pub group: &'a GroupFacts,
+    pub seats: Seats<'a>,
+    pub reach: Reach<'a>,
+    /// When the drain ended, or the present if it has not.
+    pub end: Micros,
+}
+
+impl<'a> Case<'a> {
+    /// Every group of a run, one at a time.
+    pub fn all(run: &'a Facts) -> impl Iterator<Item = Case<'a>> {
+        let end = run.began(Phase::End);
+        run.groups.iter().map(move |(&number, group)| {
+            let seats = Seats::new(group, end);
+            let reach = Reach::new(&run.mesh, &seats, end);
+            Case { run, number, group, seats, reach, end }
+        })
+    }
+
+    pub fn is_running(&self, node: Node, at: Micros) -> bool {
+        self.run.mesh.at(at).is_running(node)
+    }
+
+    /// `from`, and each later time up to `to` at which some node's view of the group changed.
+    pub fn changes(&self, from: Micros, to: Micros) -> Vec<Micros> {
+        let views = self.group.logs.values().flat_map(|log| log.views_from(from));
+        let later = views.map(|view| view.since).filter(|&at| from < at && at <= to);
+        let mut times: Vec<Micros> = later.chain([from]).collect();
+        times.sort_unstable();
+        times.dedup();
+        times
+    }
+
+    /// A time, for the text of a violation.
+    pub fn time(&self, at: Micros) -> String {
+        format!("{:.3} s", self.run.seconds(at))
+    }
+
+    /// A place in the history, for the text of a violation.
+    pub fn place(&self, moment: Moment) -> String {
+        format!("{} (line {})", self.time(moment.at), moment.line)
+    }
+}

@@ -1,0 +1,130 @@
+//! Who had a seat when, put together from what all the nodes said of their ledgers.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use crate::{
+    facts::{GroupFacts, Roster, SeatReport, UpdateFacts},
+    history::{EpochId, Micros, Node, SeatState, UpdateKind},
+};
+
+pub struct Seats<'a> {
+    group: &'a GroupFacts,
+    /// For each person and generation: from the first word that the seat stands to the first that
+    /// it does not, unless the group kept it in the end.
+    terms: BTreeMap<Node, BTreeMap<u32, Range<Micros>>>,
+    /// The roster of the epoch that most nodes ended in.
+    pub prevailing: Roster,
+}
+
+impl<'a> Seats<'a> {
+    pub fn new(group: &'a GroupFacts, end: Micros) -> Seats<'a> {
+        let claims = group.logs.values().filter_map(|log| log.view_at(end).claim());
+        let last_epoch = most_common(claims).and_then(|epoch| group.epochs.get(epoch));
+        let prevailing = last_epoch.map(|epoch| epoch.roster.clone()).unwrap_or_default();
+
+        let founded = |member| (member, BTreeMap::from([(0, 0..Micros::MAX)]));
+        let mut terms: BTreeMap<_, _> = group.first_members.iter().map(founded).collect();
+        for (&person, reports) in &group.seat_reports {
+            let seats = terms.entry(person).or_default();
+            for report in reports {
+                let term = seats.entry(report.generation).or_insert(report.said.at..Micros::MAX);
+                if report.state != SeatState::Standing {
+                    term.end = term.end.min(report.said.at);
+                }
+            }
+            let Some(last) = seats.values_mut().next_back() else { continue };
+            if prevailing.lists(person) {
+                last.end = Micros::MAX;
+            } else if last.end == Micros::MAX && group.view(person, end).claim().is_none() {
+                // A join that died with its starter, or never left its island.
+                last.end = last.start;
+            }
+        }
+        Seats { group, terms, prevailing }
+    }
+
+    pub fn is_member(&self, person: Node, at: Micros) -> bool {
+        self.until(person, at).is_some()
+    }
+
+    /// The end of the seat that a person had at this time, if they had one.
+    pub fn until(&self, person: Node, at: Micros) -> Option<Micros> {
+        Some(self.terms.get(&person)?.values().find(|term| term.contains(&at))?.end)
+    }
+
+    pub fn members(&self, at: Micros) -> impl Iterator<Item = Node> {
+        let seated = move |seats: &BTreeMap<_, Range<_>>| seats.values().any(|t| t.contains(&at));
+        self.terms.iter().filter(move |(_, seats)| seated(seats)).map(|(&person, _)| person)
+    }
+
+    /// Each time at which someone's seat began or ended, in order.
+    pub fn changes(&self) -> Vec<Micros> {
+        let terms = self.terms.values().flat_map(BTreeMap::values);
+        let mut times: Vec<Micros> = terms.flat_map(|term| [term.start, term.end]).collect();
+        times.sort_unstable();
+        times.dedup();
+        times
+    }
+
+    /// The generation of a person's newest seat that anyone had heard of by this time.
+    pub fn generation(&self, person: Node, at: Micros) -> u32 {
+        let mut seats = self.terms.get(&person).into_iter().flatten();
+        seats.rfind(|(_, term)| term.start <= at).map_or(0, |(&generation, _)| generation)
+    }
+
+    /// The reports, by this time, that a person's newest seat is gone. An overturned seat can be
+    /// given again under the same generation, so only what was said since the last join counts.
+    pub fn endings(&self, person: Node, at: Micros) -> impl Iterator<Item = &'a SeatReport> {
+        let generation = self.generation(person, at);
+        let joins = self.group.updates.iter().filter(move |u| u.kind == UpdateKind::Join(person));
+        let last_join = joins.map(|join| join.started).filter(|started| started.at <= at).max();
+        let reports = self.group.reports_on(person).iter().take_while(move |r| r.said.at <= at);
+        reports.filter(move |report| {
+            report.generation == generation
+                && match report.state {
+                    SeatState::Standing => false,
+                    SeatState::Removed => true,
+                    SeatState::Overturned => Some(report.said) > last_join,
+                }
+        })
+    }
+
+    /// The seat that a join or a removal is about. Its starter's ledger names it on taking it.
+    pub fn named_by(&self, update: &UpdateFacts) -> Option<(Node, u32)> {
+        let (person, state) = match update.kind {
+            UpdateKind::Join(person) => (person, SeatState::Standing),
+            UpdateKind::Remove(person) => (person, SeatState::Removed),
+            UpdateKind::Refresh => return None,
+        };
+        let reports = self.group.reports_on(person);
+        let mut effects = reports.iter().filter(|report| {
+            report.said > update.started && report.state == state && report.by == update.starter
+        });
+        let own = effects.clone().find(|r| (r.reporter, r.life) == (update.starter, update.life));
+        let newest = self.generation(person, update.started.at);
+        let ended = reports.iter().any(|report| {
+            (report.generation, report.state) == (newest, SeatState::Removed)
+                && report.said < update.started
+        });
+        let likely = newest + u32::from(ended && state == SeatState::Standing);
+        Some((person, own.or(effects.next()).map_or(likely, |report| report.generation)))
+    }
+
+    /// Whether someone ended a person's seat, other than one from before they last came back.
+    pub fn was_lost(&self, person: Node, as_of: Micros) -> bool {
+        let views = self.group.logs.get(&person).map_or(&[][..], |log| log.views_until(as_of));
+        let came_back = views.windows(2).rfind(|pair| pair[0].is_out() && !pair[1].is_out());
+        let since = came_back.map_or(0, |pair| pair[1].since);
+        let endings = self.group.reports_on(person).iter();
+        let last = endings.filter(|r| r.state != SeatState::Standing).map(|r| r.said.at).max();
+        let told = self.group.views_from(person, since).iter().any(|view| view.is_out());
+        last.is_some_and(|last| last >= since || told)
+    }
+}
+
+/// The epoch that most of these are, the higher of two that tie.
+pub fn most_common(epochs: impl Iterator<Item = EpochId>) -> Option<EpochId> {
+    let mut counts = BTreeMap::<EpochId, usize>::new();
+    epochs.for_each(|epoch| *counts.entry(epoch).or_default() += 1);
+    counts.into_iter().max_by_key(|&(_, count)| count).map(|(epoch, _)| epoch)
+}

@@ -1,0 +1,215 @@
+//! What the history says of one group. Every promise is about one group at a time.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+use super::{Life, Log, MessageFacts, Moment, Roster, UpdateFacts, View, Word, epochs::Epochs};
+use crate::history::{
+    Attack, Call, Command, Event, Happening, Id, Micros, Node, Outcome, SeatState, Snapshot, Text,
+    UpdateKind,
+};
+
+#[derive(Default)]
+pub struct GroupFacts {
+    pub name: String,
+    pub first_members: Roster,
+    pub epochs: Epochs,
+    pub logs: BTreeMap<Node, Log>,
+    pub messages: Vec<MessageFacts>,
+    pub updates: Vec<UpdateFacts>,
+    /// By whose seat it is about, in order of time.
+    pub seat_reports: BTreeMap<Node, Vec<SeatReport>>,
+    /// Calls that no message or update is known to have come of. Some may yet have had effect.
+    pub unanswered: Vec<CallFacts>,
+    pub withdrawals: Vec<CallFacts>,
+    pub snapshots: Vec<(Moment, Snapshot)>,
+    pub attacks: Vec<Attack>,
+    message_index: FxHashMap<Id, usize>,
+    update_index: FxHashMap<Id, usize>,
+}
+
+#[derive(Clone, Copy)]
+pub struct CallFacts {
+    pub made: Moment,
+    pub due: Micros,
+    pub node: Node,
+    pub life: Life,
+    pub command: Command,
+}
+
+/// One node's word that its ledger changed a seat.
+#[derive(Clone, Copy)]
+pub struct SeatReport {
+    pub said: Moment,
+    pub reporter: Node,
+    pub life: Life,
+    pub generation: u32,
+    pub state: SeatState,
+    pub by: Node,
+}
+
+impl CallFacts {
+    pub fn new(call: &Call, made: Moment, life: Life) -> CallFacts {
+        CallFacts { made, due: call.due, node: call.node, life, command: call.command }
+    }
+
+    pub fn update_kind(&self) -> Option<UpdateKind> {
+        match self.command {
+            Command::Join(person) => Some(UpdateKind::Join(person)),
+            Command::Remove(person) => Some(UpdateKind::Remove(person)),
+            Command::Refresh => Some(UpdateKind::Refresh),
+            Command::Send(_) | Command::Probe(_) | Command::Withdraw(_) => None,
+        }
+    }
+
+    fn sends(&self, text: Text) -> bool {
+        matches!(self.command, Command::Send(sent) | Command::Probe(sent) if sent == text)
+    }
+}
+
+impl GroupFacts {
+    pub fn new(name: &str, members: &[Node]) -> GroupFacts {
+        let first_members = members.iter().copied().collect();
+        GroupFacts { name: name.to_owned(), first_members, ..GroupFacts::default() }
+    }
+
+    pub fn view(&self, node: Node, at: Micros) -> View {
+        self.logs.get(&node).map(|log| log.view_at(at)).unwrap_or_default()
+    }
+
+    /// The view in force at this time, if there is one, and all later ones.
+    pub fn views_from(&self, node: Node, at: Micros) -> &[View] {
+        self.logs.get(&node).map_or(&[], |log| log.views_from(at))
+    }
+
+    pub fn reports_on(&self, person: Node) -> &[SeatReport] {
+        self.seat_reports.get(&person).map_or(&[], Vec::as_slice)
+    }
+
+    /// The members of a message's epoch, once it has one that someone has reported entering.
+    pub fn roster_of(&self, message: &MessageFacts) -> Option<&Roster> {
+        Some(&self.epochs.get(message.epoch()?)?.roster)
+    }
+
+    pub fn call(&mut self, call: CallFacts) {
+        match call.command {
+            Command::Withdraw(_) => self.withdrawals.push(call),
+            _ => self.unanswered.push(call),
+        }
+    }
+
+    pub fn reply(&mut self, now: Moment, call: CallFacts, outcome: &Outcome) {
+        if *outcome == Outcome::Lost {
+            return;
+        }
+        self.unanswered.retain(|open| open.made != call.made);
+        match (outcome, call.update_kind()) {
+            (Outcome::Rejected(_), _) => self.withdrawals.retain(|open| open.made != call.made),
+            (&Outcome::Accepted(id), Some(kind)) => {
+                let update = self.update(id, kind, call.node, call.life, call.made);
+                (update.started, update.life) = (call.made, call.life);
+                (update.due, update.replied) = (Some(call.due), Some(now));
+            }
+            (&Outcome::Accepted(id), None) => {
+                let index = self.message(id, call.node, None);
+                let message = &mut self.messages[index];
+                (message.call, message.replied) = (Some(call), Some(now));
+            }
+            (Outcome::Done | Outcome::Lost, _) => {}
+        }
+    }
+
+    pub fn event(&mut self, now: Moment, life: Life, replayed: bool, event: &Event) {
+        let node = event.node;
+        match event.what {
+            Happening::Shown(ref shown) => {
+                let index = self.message(shown.id, shown.sender, Some(shown.text));
+                self.messages[index].show(now, node, life, shown);
+                self.logs.entry(node).or_default().inbox.push((life, index as u32));
+            }
+            Happening::Accepted(ref accepted) => {
+                let index = self.message(accepted.id, node, Some(accepted.text));
+                self.messages[index].accept(now, life, accepted.epoch);
+            }
+            Happening::Delivery { id, state, epoch, ref holders } => {
+                let index = self.message(id, node, None);
+                self.messages[index].deliver((now, life), state, epoch, holders);
+            }
+            Happening::Update { id, kind, state, epoch } => {
+                let known = self.update_index.contains_key(&id);
+                let asks = |call: &CallFacts| call.update_kind() == Some(kind);
+                let call = if known { None } else { self.claim_call(node, asks) };
+                let (began_in, started) = call.map_or((life, now), |call| (call.life, call.made));
+                let update = self.update(id, kind, node, began_in, started);
+                update.due = update.due.or(call.map(|call| call.due));
+                if update.life == life {
+                    update.words.push(Word { said: now, state, epoch });
+                }
+            }
+            Happening::Epoch(ref entry) => {
+                let log = self.logs.entry(node).or_default();
+                log.enter(now, node, entry, &mut self.epochs);
+                if replayed {
+                    log.mark_replayed();
+                }
+            }
+            Happening::Seat { person, generation, state, by } => {
+                let report = SeatReport { said: now, reporter: node, life, generation, state, by };
+                self.seat_reports.entry(person).or_default().push(report);
+            }
+            Happening::Standing(standing) => {
+                self.logs.entry(node).or_default().stand(now.at, standing);
+            }
+        }
+    }
+
+    /// The node lost its disk.
+    pub fn forget(&mut self, at: Micros, node: Node) {
+        if let Some(log) = self.logs.get_mut(&node) {
+            log.forget(at);
+        }
+    }
+
+    /// Finds or files a message. Events can overtake the reply, or the reply be lost, so a new one
+    /// is matched with its call by its text.
+    fn message(&mut self, id: Id, sender: Node, text: Option<Text>) -> usize {
+        if let Some(&index) = self.message_index.get(&id) {
+            return index;
+        }
+        let call = text.and_then(|text| self.claim_call(sender, |call| call.sends(text)));
+        self.message_index.insert(id, self.messages.len());
+        self.messages.push(MessageFacts::new(id, sender, call));
+        self.messages.len() - 1
+    }
+
+    fn update(
+        &mut self,
+        id: Id,
+        kind: UpdateKind,
+        starter: Node,
+        life: Life,
+        started: Moment,
+    ) -> &mut UpdateFacts {
+        let index = *self.update_index.entry(id).or_insert(self.updates.len());
+        if index == self.updates.len() {
+            let (due, replied, words) = (None, None, Vec::new());
+            self.updates.push(UpdateFacts {
+                id,
+                starter,
+                life,
+                kind,
+                started,
+                due,
+                replied,
+                words,
+            });
+        }
+        &mut self.updates[index]
+    }
+
+    fn claim_call(&mut self, node: Node, fits: impl Fn(&CallFacts) -> bool) -> Option<CallFacts> {
+        let index = self.unanswered.iter().rposition(|call| call.node == node && fits(call))?;
+        Some(self.unanswered.remove(index))
+    }
+}

@@ -1,0 +1,185 @@
+//! The history, sorted by subject as it streams past. Nothing is judged here.
+
+mod epochs;
+mod group;
+mod mesh;
+mod messages;
+mod nodes;
+mod updates;
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+pub use epochs::{Log, Roster, View};
+pub use group::{CallFacts, GroupFacts, SeatReport};
+pub use mesh::{Mesh, Period};
+pub use messages::{MessageFacts, Seal};
+pub use nodes::{Life, NodeFacts};
+pub use updates::{UpdateFacts, Word};
+
+use crate::{
+    history::{
+        Entry, FORMAT, Fault, Group, Happening, Header, Micros, Mode, Node, Outcome, Phase, Record,
+    },
+    limits::{EVENT_LAG_US, SECOND_US},
+};
+
+/// A place in the history. Lines order what one node said even where times tie.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment {
+    pub at: Micros,
+    pub line: u64,
+}
+
+/// All that the history has said so far.
+#[derive(Default)]
+pub struct Facts {
+    pub header: Option<Header>,
+    pub now: Moment,
+    pub phases: BTreeMap<Phase, Micros>,
+    pub mesh: Mesh,
+    pub faults: Vec<(Micros, Fault)>,
+    pub nodes: Vec<NodeFacts>,
+    pub groups: BTreeMap<Group, GroupFacts>,
+    /// When, bytes and datagrams.
+    pub air: Vec<(Micros, u64, u64)>,
+    pub old_states_max: u64,
+    pub skipped: u64,
+    pub rejected: BTreeMap<String, u64>,
+    pub notes: Vec<String>,
+    open_calls: FxHashMap<u64, (Group, CallFacts)>,
+}
+
+impl Facts {
+    /// Files one record, or says why it makes no sense.
+    pub fn observe(&mut self, Record(at, entry): &Record) -> Result<(), String> {
+        // Time never runs backwards here, so every list below is sorted.
+        self.now = Moment { at: self.now.at.max(*at), line: self.now.line + 1 };
+        let now = self.now;
+        if self.header.is_none() {
+            return self.begin(entry);
+        }
+        if let Some(node) = highest_node(entry).filter(|&node| node as usize >= self.nodes.len()) {
+            return Err(format!("there is no node {node}"));
+        }
+        match entry {
+            Entry::Header(_) => {}
+            Entry::Group { group, name, members } => {
+                self.groups.entry(*group).or_insert_with(|| GroupFacts::new(name, members));
+            }
+            Entry::Phase(phase) => drop(self.phases.entry(*phase).or_insert(now.at)),
+            Entry::Links(links) => self.mesh.set_links(now.at, links),
+            Entry::Fault(fault) => self.fault(fault),
+            Entry::Call(call) => {
+                let facts = CallFacts::new(call, now, self.node(call.node).life());
+                self.group(call.group)?.call(facts);
+                self.open_calls.insert(call.call, (call.group, facts));
+            }
+            Entry::Reply(reply) => {
+                let (group, call) =
+                    self.open_calls.remove(&reply.call).ok_or("a reply without a call")?;
+                if let Outcome::Rejected(code) = &reply.outcome {
+                    *self.rejected.entry(code.clone()).or_default() += 1;
+                }
+                self.group(group)?.reply(now, call, &reply.outcome);
+            }
+            Entry::Event(event) => {
+                let node = &mut self.nodes[event.node as usize];
+                node.read(event);
+                let (life, replayed) = (node.life(), node.is_replay(event.cursor));
+                self.group(event.group)?.event(now, life, replayed, event);
+            }
+            Entry::Snapshot(snapshot) => {
+                self.old_states_max = self.old_states_max.max(snapshot.old_states);
+                self.group(snapshot.group)?.snapshots.push((now, snapshot.clone()));
+            }
+            Entry::Inbox { node, digest } => self.nodes[*node as usize].reread(now, *digest),
+            Entry::Attack(attack) => self.group(attack.group)?.attacks.push(attack.clone()),
+            Entry::Stats { old_states_max, .. } => {
+                self.old_states_max = self.old_states_max.max(*old_states_max);
+            }
+            Entry::Usage { node, rss_mb, cpu_ms_per_s, disk_mb } => {
+                self.nodes[*node as usize].usage = Some([*rss_mb, *cpu_ms_per_s, *disk_mb]);
+            }
+            Entry::Air { bytes, datagrams } => self.air.push((now.at, *bytes, *datagrams)),
+            Entry::Skipped(_) => self.skipped += 1,
+            Entry::Note(note) if self.notes.contains(note) => {}
+            Entry::Note(note) => self.notes.push(note.clone()),
+        }
+        Ok(())
+    }
+
+    pub fn node(&self, node: Node) -> &NodeFacts {
+        &self.nodes[node as usize]
+    }
+
+    /// When a phase began, or the present if it has not.
+    pub fn began(&self, phase: Phase) -> Micros {
+        self.phases.get(&phase).copied().unwrap_or(self.now.at)
+    }
+
+    /// A time as the scenario file would give it: in seconds since load began.
+    pub fn seconds(&self, at: Micros) -> f64 {
+        (at as f64 - self.began(Phase::Load) as f64) / SECOND_US as f64
+    }
+
+    /// How far the order of two different nodes' records may be from the truth.
+    pub fn tolerance_us(&self) -> Micros {
+        match &self.header {
+            Some(header) if header.mode == Mode::Processes => EVENT_LAG_US + header.clock_error_us,
+            _ => 0,
+        }
+    }
+
+    fn begin(&mut self, entry: &Entry) -> Result<(), String> {
+        let Entry::Header(header) = entry else { return Err("a header must come first".into()) };
+        if header.format != FORMAT {
+            return Err(format!(
+                "its format is {}, and this program reads {FORMAT}",
+                header.format
+            ));
+        }
+        self.nodes.resize_with(header.nodes as usize, NodeFacts::default);
+        self.mesh = Mesh::new(self.nodes.len());
+        self.header = Some(header.clone());
+        Ok(())
+    }
+
+    fn group(&mut self, group: Group) -> Result<&mut GroupFacts, String> {
+        self.groups.get_mut(&group).ok_or_else(|| format!("group {group} was never announced"))
+    }
+
+    fn fault(&mut self, fault: &Fault) {
+        let now = self.now;
+        self.mesh.apply(now.at, fault);
+        for node in fault.nodes() {
+            if self.nodes[node as usize].suffer(now.at, fault) {
+                self.groups.values_mut().for_each(|group| group.forget(now.at, node));
+            }
+        }
+        self.faults.push((now.at, fault.clone()));
+    }
+}
+
+/// The highest node that an entry names where it will be used as an index.
+fn highest_node(entry: &Entry) -> Option<Node> {
+    match entry {
+        Entry::Group { members, .. } => members.iter().copied().max(),
+        Entry::Links(links) => {
+            links.between.iter().flat_map(|sets| sets.a.iter().chain(&sets.b)).copied().max()
+        }
+        Entry::Fault(fault) => fault.nodes().max(),
+        Entry::Call(call) => Some(call.node),
+        Entry::Event(event) => Some(event.node).max(match &event.what {
+            Happening::Shown(message) | Happening::Accepted(message) => Some(message.sender),
+            Happening::Delivery { holders, .. } => holders.iter().copied().max(),
+            Happening::Epoch(epoch) => epoch.added.iter().copied().max(),
+            Happening::Seat { person, .. } => Some(*person),
+            Happening::Update { .. } | Happening::Standing(_) => None,
+        }),
+        Entry::Snapshot(snapshot) => Some(snapshot.node),
+        Entry::Inbox { node, .. } | Entry::Usage { node, .. } => Some(*node),
+        _ => None,
+    }
+}

@@ -1,0 +1,98 @@
+//! What is known of a node apart from its groups: its lives, and its disk.
+
+use super::Moment;
+use crate::history::{Event, Fault, Happening, Id, Micros};
+
+/// Counts a node's lives from 0. A wipe or a restore begins the next.
+pub type Life = u32;
+
+#[derive(Default)]
+pub struct NodeFacts {
+    /// When each life after the first began.
+    rebirths: Vec<Rebirth>,
+    destroyed: bool,
+    backup: Option<Backup>,
+    cursor: u64,
+    inbox: Id,
+    /// For each time that the inbox was read again, whether it was what had been shown.
+    pub rereads: Vec<(Moment, bool)>,
+    /// Memory, CPU and disk.
+    pub usage: Option<[f64; 3]>,
+}
+
+struct Rebirth {
+    at: Micros,
+    from: Option<Backup>,
+}
+
+#[derive(Clone, Copy)]
+struct Backup {
+    at: Micros,
+    cursor: u64,
+}
+
+impl NodeFacts {
+    pub fn life(&self) -> Life {
+        self.rebirths.len() as Life
+    }
+
+    pub fn life_at(&self, at: Micros) -> Life {
+        self.rebirths.partition_point(|rebirth| rebirth.at <= at) as Life
+    }
+
+    pub fn born(&self, life: Life) -> Micros {
+        self.rebirth(life).map_or(0, |rebirth| rebirth.at)
+    }
+
+    /// When the backup was made that this life began from, if it did.
+    pub fn restored_from(&self, life: Life) -> Option<Micros> {
+        Some(self.rebirth(life)?.from?.at)
+    }
+
+    pub fn is_destroyed(&self) -> bool {
+        self.destroyed
+    }
+
+    /// Whether the node still has the disk that it had in this life.
+    pub fn kept_disk(&self, life: Life) -> bool {
+        !self.destroyed && life == self.life()
+    }
+
+    /// Whether an event was already in the backup. Good enough for figures, and not for promises:
+    /// a running node's log moves on while its disk is copied.
+    pub fn is_replay(&self, cursor: u64) -> bool {
+        self.rebirths.last().and_then(|last| last.from).is_some_and(|from| cursor <= from.cursor)
+    }
+
+    pub fn read(&mut self, event: &Event) {
+        self.cursor = event.cursor;
+        if let Happening::Shown(message) = &event.what {
+            self.inbox = self.inbox.then(message.id);
+        }
+    }
+
+    pub fn reread(&mut self, now: Moment, digest: Id) {
+        self.rereads.push((now, digest == self.inbox));
+    }
+
+    /// Takes a fault that names this node, and says whether it cost the node its disk.
+    pub fn suffer(&mut self, at: Micros, fault: &Fault) -> bool {
+        match fault {
+            Fault::Backup(_) => self.backup = Some(Backup { at, cursor: self.cursor }),
+            Fault::Destroy(_) => self.destroyed = true,
+            Fault::Wipe(_) => self.be_reborn(at, None),
+            Fault::Restore(_) => self.be_reborn(at, self.backup),
+            _ => {}
+        }
+        matches!(fault, Fault::Destroy(_) | Fault::Wipe(_) | Fault::Restore(_))
+    }
+
+    fn be_reborn(&mut self, at: Micros, from: Option<Backup>) {
+        self.rebirths.push(Rebirth { at, from });
+        self.inbox = Id::default();
+    }
+
+    fn rebirth(&self, life: Life) -> Option<&Rebirth> {
+        self.rebirths.get(life.checked_sub(1)? as usize)
+    }
+}

@@ -1,0 +1,26 @@
+//! Every number that the verdict depends on.
+
+use crate::history::Micros;
+
+/// One second of the drill's time.
+pub const SECOND_US: Micros = 1_000_000;
+
+/// The promises' ten seconds: how long news may take to reach everyone who is in reach.
+pub const SETTLE_US: Micros = 10 * SECOND_US;
+
+/// How much later than another's a real process's event may reach the drill. Each node's log comes
+/// over a connection of its own, from a process that competes for a core. The simulator gets none.
+pub const EVENT_LAG_US: Micros = 250_000;
+
+/// The most members that a group takes.
+pub const MAX_MEMBERS: usize = 500;
+
+/// Violations spelled out for each clause. One bug tends to break one clause thousands of times,
+/// and must not crowd out the others. All are counted.
+pub const VIOLATIONS_PER_CLAUSE: usize = 20;
+
+/// How many of the worst waits the report lists, one for each message.
+pub const WORST_WAITS: usize = 25;
+
+/// The width of a bucket in the plot of waits over time.
+pub const BUCKET_US: Micros = 5 * SECOND_US;

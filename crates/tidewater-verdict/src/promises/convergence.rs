@@ -1,0 +1,63 @@
+//! `convergence`: from ten seconds into the quiet phase, members in reach report one epoch.
+
+use std::collections::BTreeSet;
+
+use super::{Clause, Findings, Promise};
+use crate::{
+    case::Case,
+    history::{Micros, Node, Phase},
+    limits::SETTLE_US,
+};
+
+pub fn check(case: &Case, findings: &mut Findings) {
+    let deadline = (case.run.began(Phase::Quiet) + SETTLE_US).min(case.end);
+    // One lasting disagreement is one violation, however often it is seen.
+    let mut stragglers = BTreeSet::new();
+    let mut silent_schisms = BTreeSet::new();
+    for at in case.changes(deadline, case.end) {
+        let camps = case.camps(at);
+        findings.checked(Promise::Convergence, camps.camps.iter().map(|c| c.nodes.len()).sum());
+        for (member, other) in camps.disagreements().filter(|pair| stragglers.insert(pair.1)) {
+            let (time, a, b) =
+                (case.time(at), describe(case, member, at), describe(case, other, at));
+            let detail = format_args!("at {time}, {a} and {b}");
+            findings.broke(Clause::DifferentEpochs, &[member, other], detail);
+        }
+        for (a, b, reported) in camps.schisms() {
+            let nodes = [a.nodes[0], b.nodes[0]];
+            if !reported && silent_schisms.insert(nodes) {
+                let (time, [a, b]) = (case.time(at), nodes.map(|node| describe(case, node, at)));
+                let detail = format_args!(
+                    "at {time}, {a} and {b}; neither side has a seat with the other, and they do \
+                     not both report a schism"
+                );
+                findings.broke(Clause::SilentSchism, &nodes, detail);
+            }
+        }
+    }
+    findings.schisms += u64::from(case.camps(case.end).schisms().any(|(_, _, reported)| reported));
+    check_snapshots(case, deadline, findings);
+}
+
+/// The check above goes by the nodes' logs, so what they answer when asked must be the same.
+fn check_snapshots(case: &Case, deadline: Micros, findings: &mut Findings) {
+    for (moment, snapshot) in case.group.snapshots.iter().filter(|(m, _)| m.at >= deadline) {
+        let (node, answer) = (snapshot.node, snapshot.epoch.map(|(epoch, _)| epoch));
+        let views = case.group.views_from(node, deadline);
+        findings.checked(Promise::Convergence, 1);
+        let logged = views.iter().any(|view| view.epoch == answer);
+        if !logged && views.last().is_some_and(|view| view.claim().is_some()) {
+            let (at, log) = (case.place(*moment), describe(case, node, moment.at));
+            let detail =
+                format_args!("asked at {at}, it answered {answer:?}, but by its log {log}");
+            findings.broke(Clause::DifferentEpochs, &[node], detail);
+        }
+    }
+}
+
+fn describe(case: &Case, node: Node, at: Micros) -> String {
+    let view = case.group.view(node, at);
+    let Some(standing) = view.standing else { return format!("node {node} knows no such group") };
+    let epoch = view.epoch.map_or("no epoch".to_owned(), |epoch| format!("epoch {epoch}"));
+    format!("node {node} is {standing:?} in {epoch} since {}", case.time(view.since))
+}

@@ -1,0 +1,63 @@
+//! `order`, for messages: each sender's are shown in send order, and once.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Clause, Findings, Promise};
+use crate::{
+    case::Case,
+    facts::{Facts, Life, MessageFacts},
+    history::Node,
+};
+
+pub fn check(case: &Case, findings: &mut Findings) {
+    for (&reader, log) in &case.group.logs {
+        findings.checked(Promise::Order, log.inbox.len());
+        for inbox in log.inbox.chunk_by(|a, b| a.0 == b.0) {
+            check_one_life(case, reader, inbox, findings);
+        }
+    }
+}
+
+/// An inbox keeps its order across restarts.
+pub fn check_inboxes(run: &Facts, findings: &mut Findings) {
+    for (node, facts) in (0..).zip(&run.nodes) {
+        findings.checked(Promise::Order, facts.rereads.len());
+        for (moment, _) in facts.rereads.iter().filter(|(_, same)| !same) {
+            let line = moment.line;
+            let detail = format_args!("node {node}'s inbox at line {line} is not what was shown");
+            findings.broke(Clause::InboxChanged, &[node], detail);
+        }
+    }
+}
+
+fn check_one_life(case: &Case, reader: Node, inbox: &[(Life, u32)], findings: &mut Findings) {
+    let mut seen = FxHashSet::default();
+    let mut latest = FxHashMap::<(Node, Life), &MessageFacts>::default();
+    for &(life, index) in inbox {
+        let message = &case.group.messages[index as usize];
+        let (id, sender) = (message.id, message.sender);
+        let when = |message: &MessageFacts| {
+            let own = message.showings.iter().filter(|s| (s.reader, s.life) == (reader, life));
+            own.map(|showing| case.time(showing.at)).collect::<Vec<_>>().join(" and ")
+        };
+        if !seen.insert(index) {
+            let at = when(message);
+            let detail =
+                format_args!("node {reader} was shown node {sender}'s message {id} at {at}");
+            findings.broke(Clause::ShownTwice, &[sender, reader], detail);
+            continue;
+        }
+        let Some(call) = message.call else { continue };
+        let latest = latest.entry((sender, call.life)).or_insert(message);
+        if message.precedes(latest) {
+            let (at, later, later_at) = (when(message), latest.id, when(latest));
+            let detail = format_args!(
+                "node {reader} was shown node {sender}'s message {id} at {at}, after its later \
+                 message {later} at {later_at}"
+            );
+            findings.broke(Clause::OutOfOrder, &[sender, reader], detail);
+        } else {
+            *latest = message;
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! `removal`: what a member sends after applying a removal is closed to the removed member.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashSet;
+
+use super::{Clause, Findings, Promise};
+use crate::{
+    case::Case,
+    facts::{Life, MessageFacts, Moment, Seal},
+    history::{Command, Id, Micros, Node, SeatState, UpdateKind, UpdateState},
+    limits::SETTLE_US,
+};
+
+/// A removal that one life of a sender has applied.
+#[derive(Clone, Copy)]
+struct Applied {
+    person: Node,
+    generation: u32,
+    life: Life,
+    moment: Moment,
+}
+
+pub fn check(case: &Case, findings: &mut Findings) {
+    let applied = applied_removals(case);
+    let attacks = case.group.attacks.iter();
+    let opened: FxHashSet<(Node, Id)> =
+        attacks.flat_map(|attack| attack.opened.iter().map(|&id| (attack.node, id))).collect();
+    for message in &case.group.messages {
+        let removals = applied.get(&message.sender).map_or(&[][..], Vec::as_slice);
+        for seal in &message.seals {
+            // If the sender never said when it sealed, it was no earlier than the call.
+            let called = message.call.map(|call| (call.made, call.life));
+            let Some((sent, life)) = seal.reported.or(called) else { continue };
+            let mut judged = FxHashSet::default();
+            for removal in removals.iter().filter(|removal| removal.moment < sent) {
+                findings.checked(Promise::Removal, 1);
+                let leaks = leaks(case, message, seal, sent, removal, &opened);
+                if leaks.iter().any(Option::is_some)
+                    && answers_for(case, message.sender, (sent, life), removal)
+                    && judged.insert(removal.person)
+                {
+                    for clause in leaks.into_iter().flatten() {
+                        report(case, message, seal, sent, removal, clause, findings);
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// For each node, the removals that it started or took in and that stand at the end.
+fn applied_removals(case: &Case) -> BTreeMap<Node, Vec<Applied>> {
+    let taken = case.group.seat_reports.iter().flat_map(|(&person, reports)| {
+        reports.iter().filter(|report| report.state == SeatState::Removed).map(move |report| {
+            let (generation, life, moment) = (report.generation, report.life, report.said);
+            (report.reporter, Applied { person, generation, life, moment })
+        })
+    });
+    let removals = case.group.updates.iter().filter(|update| {
+        matches!(update.kind, UpdateKind::Remove(_))
+            && !matches!(update.state(), UpdateState::Refused(_))
+    });
+    let started = removals.filter_map(|update| {
+        let (person, generation) = case.seats.named_by(update)?;
+        let applied = Applied { person, generation, life: update.life, moment: update.replied? };
+        Some((update.starter, applied))
+    });
+    let mut applied = BTreeMap::<Node, Vec<Applied>>::new();
+    for (node, removal) in taken.chain(started) {
+        if node != removal.person && stands(case, node, &removal) {
+            applied.entry(node).or_default().push(removal);
+        }
+    }
+    applied
+}
+
+/// Whether the seat is gone from the group that `node` ended in or, if none, that most did.
+fn stands(case: &Case, node: Node, removal: &Applied) -> bool {
+    let own = case.group.view(node, case.end).claim().and_then(|id| case.group.epochs.get(id));
+    let roster = own.map_or(&case.seats.prevailing, |epoch| &epoch.roster);
+    !roster.lists(removal.person) || has_joined_again(case, removal, case.end)
+}
+
+fn has_joined_again(case: &Case, removal: &Applied, by: Micros) -> bool {
+    case.seats.generation(removal.person, by + case.run.tolerance_us()) > removal.generation
+}
+
+/// The ways in which a message is open to a removed member.
+fn leaks(
+    case: &Case,
+    message: &MessageFacts,
+    seal: &Seal,
+    sent: Moment,
+    removal: &Applied,
+    opened: &FxHashSet<(Node, Id)>,
+) -> [Option<Clause>; 3] {
+    let person = removal.person;
+    let lists =
+        |seal: &Seal| case.group.epochs.get(seal.epoch).is_some_and(|e| e.roster.lists(person));
+    let listed = lists(seal);
+    // Without the sender's word, all that is known is that it sealed before anyone was shown it.
+    let shown_first = message.showings.first().map_or(case.end, |showing| showing.at);
+    let sealed_by = if seal.reported.is_some() { sent.at } else { shown_first };
+    let rightly = listed && has_joined_again(case, removal, sealed_by);
+    if rightly || (!listed && message.seals.iter().any(lists)) {
+        return [None; 3];
+    }
+    let mut showings = message.showings.iter().filter(|showing| showing.reader == person);
+    let shown = showings.any(|showing| !has_joined_again(case, removal, showing.at));
+    [
+        listed.then_some(Clause::EpochListsRemoved),
+        shown.then_some(Clause::ShownToRemoved),
+        opened.contains(&(person, message.id)).then_some(Clause::OpenedByRemoved),
+    ]
+}
+
+/// Whether the life that sent a message is held to a removal which it or an earlier life applied.
+fn answers_for(case: &Case, sender: Node, (sent, life): (Moment, Life), removal: &Applied) -> bool {
+    let withdrawn = case.group.withdrawals.iter().any(|call| {
+        (call.node, call.command) == (sender, Command::Withdraw(removal.person))
+            && (removal.moment..sent).contains(&call.made)
+    });
+    !withdrawn && (removal.life == life || could_have_heard(case, sender, life, sent.at, removal))
+}
+
+/// Whether a member that knows of the removal has been in reach of a new life: ever since that
+/// life first ran, which the send gate must wait out, or else for the ten seconds that news takes.
+fn could_have_heard(case: &Case, sender: Node, life: Life, by: Micros, removal: &Applied) -> bool {
+    let born = case.run.node(sender).born(life);
+    let first_ran = case.run.mesh.next_start(sender, born).unwrap_or(born);
+    case.group.reports_on(removal.person).iter().any(|report| {
+        let witness = report.reporter;
+        let knows = (report.state, report.generation) == (SeatState::Removed, removal.generation)
+            && witness != sender
+            && case.run.node(witness).life_at(by) == report.life
+            && case.seats.is_member(witness, by);
+        let since = report.said.at.max(first_ran);
+        let in_reach = case.reach.longest(since..by, |reach| reach.joins(sender, witness));
+        let throughout = case.reach.first_break(since..by, |r| r.joins(sender, witness)).is_none();
+        knows && (in_reach >= SETTLE_US || (since == first_ran && throughout))
+    })
+}
+
+fn report(
+    case: &Case,
+    message: &MessageFacts,
+    seal: &Seal,
+    sent: Moment,
+    removal: &Applied,
+    clause: Clause,
+    findings: &mut Findings,
+) {
+    let (id, sender, person, epoch) = (message.id, message.sender, removal.person, seal.epoch);
+    let (applied, sent) = (case.place(removal.moment), case.place(sent));
+    let detail = format_args!(
+        "node {sender} applied the removal of node {person} at {applied}, and sent message {id} \
+         under epoch {epoch} at {sent}"
+    );
+    findings.broke(clause, &[sender, person], detail);
+}

@@ -1,0 +1,165 @@
+//! `saved`: a message is saved only once two other members hold it, and is then never lost.
+
+use std::collections::BTreeMap;
+
+use super::{Clause, Findings, Promise};
+use crate::{
+    case::{Case, Repaid},
+    facts::{Life, MessageFacts},
+    history::{Micros, Node},
+    limits::SETTLE_US,
+};
+
+pub fn check(case: &Case, findings: &mut Findings) {
+    for message in &case.group.messages {
+        findings.checked(Promise::Saved, 1);
+        check_text(case, message, findings);
+        check_holders(case, message, findings);
+        check_sent(case, message, findings);
+        check_debts(case, message, findings);
+    }
+    for message in unsaved(case) {
+        let (id, sender, shown) = (message.id, message.sender, message.showings.len());
+        let due = case.time(message.call.map_or(0, |call| call.due));
+        let detail = format_args!(
+            "node {sender} never reported message {id} saved, though it had two members in reach \
+             (due at {due}, shown {shown} times)"
+        );
+        findings.broke(Clause::NeverSaved, &[sender], detail);
+    }
+}
+
+/// Whether every message has got wherever it is owed, and its sender has heard so.
+pub fn is_drained(case: &Case) -> bool {
+    let delivered = |message| {
+        !is_stuck(case, message)
+            && case.debts(message).iter().all(|debt| !matches!(debt.repaid, Repaid::No { .. }))
+    };
+    // The newest is the likeliest to be on its way.
+    case.group.messages.iter().rev().all(delivered) && unsaved(case).is_empty()
+}
+
+fn check_text(case: &Case, message: &MessageFacts, findings: &mut Findings) {
+    let (id, sender) = (message.id, message.sender);
+    if let (None, Some(showing)) = (message.call, message.showings.first()) {
+        let (reader, at) = (showing.reader, case.time(showing.at));
+        let detail = format_args!(
+            "node {reader} was shown message {id} at {at}, and node {sender} never sent its text"
+        );
+        findings.broke(Clause::OtherText, &[sender, reader], detail);
+    }
+    for &(moment, reader) in &message.garbled {
+        let at = case.place(moment);
+        let detail = format_args!(
+            "node {reader} was shown node {sender}'s message {id} with other text or another \
+             sender at {at}"
+        );
+        findings.broke(Clause::OtherText, &[sender, reader], detail);
+    }
+}
+
+fn check_holders(case: &Case, message: &MessageFacts, findings: &mut Findings) {
+    let Some(saved) = &message.saved else { return };
+    let by = saved.reported.at + case.run.tolerance_us();
+    let seen = message.showings.iter().take_while(|showing| showing.at <= by);
+    let unseen =
+        saved.holders.iter().copied().filter(|&node| was_cut_short(case, message, node, by));
+    let roster = case.group.roster_of(message);
+    let mut holders = seen
+        .map(|showing| showing.reader)
+        .chain(unseen)
+        .filter(|&node| node != message.sender && roster.is_some_and(|roster| roster.lists(node)));
+    let first = holders.next();
+    if !holders.any(|second| Some(second) != first) {
+        let (id, sender, at) = (message.id, message.sender, case.place(saved.reported));
+        let showings = message.showings.iter().take(3);
+        let shown: Vec<_> =
+            showings.map(|s| format!("node {} at {}", s.reader, case.time(s.at))).collect();
+        let detail = format_args!(
+            "node {sender} reported message {id} saved at {at}, naming {:?}; first shown to [{}]",
+            saved.holders,
+            shown.join(", ")
+        );
+        findings.broke(Clause::SavedTooEarly, &[sender], detail);
+    }
+}
+
+/// Whether a real process may have synced the message and acked it, and been stopped before the
+/// drill read its log. It must then show the message when it runs again, if its disk is left.
+fn was_cut_short(case: &Case, message: &MessageFacts, holder: Node, by: Micros) -> bool {
+    let Some(call) = message.call.filter(|_| case.run.tolerance_us() > 0) else { return false };
+    let (mesh, node) = (&case.run.mesh, case.run.node(holder));
+    mesh.stops(holder).filter(|stopped| (call.made.at..=by).contains(stopped)).any(|stopped| {
+        let life = node.life_at(stopped.saturating_sub(1));
+        let back = mesh.next_start(holder, stopped).filter(|&back| node.life_at(back) == life);
+        let mut own = message.showings.iter().filter(|s| (s.reader, s.life) == (holder, life));
+        back.is_none_or(|back| own.any(|showing| showing.at <= back + SETTLE_US))
+    })
+}
+
+fn check_sent(case: &Case, message: &MessageFacts, findings: &mut Findings) {
+    let Some(call) = message.call else { return };
+    let fault = match message.unsent {
+        None if is_stuck(case, message) => "neither sent it nor reported it unsent",
+        None if case.is_owed(message) && case.group.roster_of(message).is_none() => {
+            "sealed it under an epoch that no node reported entering"
+        }
+        Some(_) if !message.showings.is_empty() => "reported it unsent, yet it was shown",
+        Some(_) if !case.seats.was_lost(call.node, call.made.at) => {
+            "reported it unsent without having lost its seat"
+        }
+        _ => return,
+    };
+    let (id, sender, at) = (message.id, message.sender, case.place(call.made));
+    let detail = format_args!("node {sender} accepted message {id} at {at}, and {fault}");
+    findings.broke(Clause::NeverSent, &[sender], detail);
+}
+
+fn is_stuck(case: &Case, message: &MessageFacts) -> bool {
+    case.sender_kept(message) && message.epoch().is_none() && message.unsent.is_none()
+}
+
+fn check_debts(case: &Case, message: &MessageFacts, findings: &mut Findings) {
+    let debts = case.debts(message);
+    findings.checked(Promise::Saved, debts.len());
+    for debt in debts {
+        let (Repaid::No { holder }, Some(epoch)) = (debt.repaid, message.epoch()) else { continue };
+        let (id, sender, reader) = (message.id, message.sender, debt.reader);
+        let due = case.time(message.call.map_or(0, |call| call.due));
+        let again = if debt.first_shown.is_some() { " again after losing its disk" } else { "" };
+        let standing = case.group.view(reader, case.end).standing;
+        let detail = format_args!(
+            "node {reader} (standing {standing:?}) was never shown node {sender}'s message \
+             {id}{again} (due at {due}, epoch {epoch}), though node {holder} holds it and is in reach"
+        );
+        findings.broke(Clause::NeverShown, &[sender, reader], detail);
+    }
+}
+
+/// The messages of running senders that should have been reported saved by now, and were not.
+fn unsaved<'a>(case: &Case<'a>) -> Vec<&'a MessageFacts> {
+    let mut chains = BTreeMap::<(Node, Life), Vec<&MessageFacts>>::new();
+    for message in case.group.messages.iter().filter(|message| message.unsent.is_none()) {
+        let Some(call) = message.call else { continue };
+        if case.sender_kept(message) && case.is_running(call.node, case.end) {
+            chains.entry((call.node, call.life)).or_default().push(message);
+        }
+    }
+    let mut unsaved = Vec::new();
+    for mut chain in chains.into_values() {
+        chain.sort_by_key(|message| message.logged.or(message.replied));
+        let due = chain.into_iter().take_while(|message| could_be_saved(case, message));
+        unsaved.extend(due.filter(|message| message.saved.is_none()));
+    }
+    unsaved
+}
+
+/// Whether two members of its epoch were in reach for long enough: to the end, or for ten seconds.
+fn could_be_saved(case: &Case, message: &MessageFacts) -> bool {
+    let sealed = message.seals.first().and_then(|seal| seal.reported);
+    let since = sealed.map_or(case.end, |(moment, _)| moment.at);
+    message.saved.is_some()
+        || case.has_two_in_reach(message, case.reach.at(case.end))
+        || case.reach.longest(since..case.end, |reach| case.has_two_in_reach(message, reach))
+            >= SETTLE_US
+}

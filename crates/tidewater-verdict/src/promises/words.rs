@@ -1,0 +1,141 @@
+//! `order`, for updates: each ends at its starter as applied or refused, and that word is true.
+//!
+//! Whether an applied join or removal *stayed* so is the business of [`super::agreement`].
+
+use std::collections::BTreeSet;
+
+use super::{Clause, Findings, Promise};
+use crate::{
+    case::Case,
+    facts::{UpdateFacts, Word},
+    history::{Node, Refusal, SeatState, UpdateKind, UpdateState, Via},
+    limits::MAX_MEMBERS,
+};
+
+pub fn check(case: &Case, findings: &mut Findings) {
+    for update in &case.group.updates {
+        if !case.run.node(update.starter).kept_disk(update.life) {
+            continue;
+        }
+        findings.checked(Promise::Order, 1);
+        let (clause, fault) = match update.words.last().map(|word| (word, word.state)) {
+            None | Some((_, UpdateState::Pending)) => (Clause::Unaccounted, None),
+            Some((word, UpdateState::Applied)) => {
+                let Err(why) = is_applied(case, update, word) else { continue };
+                (Clause::UntrueWord, Some(why))
+            }
+            Some((word, UpdateState::Refused(reason))) => {
+                let Err(why) = is_refused(case, update, word, reason) else { continue };
+                (Clause::UntrueWord, Some(why))
+            }
+        };
+        let (id, kind, starter, state) = (update.id, update.kind, update.starter, update.state());
+        let started = case.place(update.started);
+        let said = update.words.last().map_or("no time".into(), |word| case.place(word.said));
+        let fault = fault.map_or(String::new(), |why| format!(", but {why}"));
+        let detail = format_args!(
+            "node {starter} started {kind:?} {id} at {started}; its last word is {state:?} at \
+             {said}{fault}"
+        );
+        findings.broke(clause, &[starter], detail);
+    }
+}
+
+/// A word is true, or else this is why not.
+type Truth = Result<(), &'static str>;
+
+fn require(holds: bool, otherwise: &'static str) -> Truth {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
+    let Some((person, generation)) = case.seats.named_by(update) else {
+        return is_refreshed(case, update, word);
+    };
+    let epoch = word.epoch.and_then(|id| case.group.epochs.get(id));
+    let listed = epoch.is_some_and(|epoch| epoch.roster.lists(person));
+    let by = word.said.at + case.run.tolerance_us();
+    let mut reports = case.group.reports_on(person).iter().filter(|report| report.said.at <= by);
+    match update.kind {
+        UpdateKind::Join(_) => {
+            let removed =
+                reports.any(|r| r.state == SeatState::Removed && r.generation >= generation);
+            require(listed || removed, "that epoch lacks the joiner, whom nobody had removed")
+        }
+        // A member who leaves never enters the epoch that carries it out.
+        _ if person == update.starter => Ok(()),
+        _ => {
+            let back = case.seats.generation(person, by) > generation;
+            require(!listed || back, "that epoch lists the member, whom nobody had invited again")
+        }
+    }
+}
+
+/// A refresh takes a new epoch, and counts only on the branch that its starter ended on.
+fn is_refreshed(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
+    let epochs = &case.group.epochs;
+    let views = case.group.views_from(update.starter, update.started.at);
+    let mut entries = views.iter().filter(|view| view.since >= update.started.at);
+    require(entries.clone().any(|view| view.via.is_some()), "it has entered no epoch since")?;
+    let Some(last) = case.group.view(update.starter, case.end).claim() else { return Ok(()) };
+    let kept = |epoch| {
+        let mut branch = epochs.branch(last);
+        let unknown = branch.any(|id| id > epoch && epochs.get(id).is_none());
+        unknown || epochs.descends(last, epoch)
+    };
+    // A commit of its own or a Welcome replaces a member's key as well.
+    let rekeyed = entries.any(|view| {
+        matches!(view.via, Some(Via::Committed | Via::Welcomed)) && view.epoch.is_some_and(kept)
+    });
+    require(rekeyed || word.epoch.is_some_and(kept), "that epoch lost")
+}
+
+fn is_refused(case: &Case, update: &UpdateFacts, word: &Word, reason: Refusal) -> Truth {
+    match (reason, update.kind) {
+        (Refusal::StarterLostSeat, _) => {
+            require(case.seats.was_lost(update.starter, update.started.at), "it kept its seat")
+        }
+        (Refusal::GroupFull, UpdateKind::Join(_)) => {
+            require(was_crowded(case, word), "the group had room")
+        }
+        (Refusal::AlreadyDone, UpdateKind::Join(person)) => {
+            require(was_seated(case, update, word, person, true), "nobody had seated the joiner")
+        }
+        (Refusal::AlreadyDone, UpdateKind::Remove(person)) => {
+            require(was_seated(case, update, word, person, false), "the member still had a seat")
+        }
+        (Refusal::GroupFull | Refusal::AlreadyDone, _) => Err("that can't apply to such an update"),
+    }
+}
+
+/// Whether the starter's roster and everyone invited so far would be too many.
+fn was_crowded(case: &Case, word: &Word) -> bool {
+    let epoch = word.epoch.and_then(|id| case.group.epochs.get(id));
+    let mut people: BTreeSet<Node> = epoch.iter().flat_map(|epoch| epoch.roster.iter()).collect();
+    for update in case.group.updates.iter().filter(|update| update.started < word.said) {
+        if let (UpdateKind::Join(person), Some(_)) = (update.kind, update.due) {
+            people.insert(person);
+        }
+    }
+    people.len() > MAX_MEMBERS
+}
+
+/// Whether, at some time between an update's start and the word on it, a person was `seated` or
+/// not as asked, for another reason than this update: in the starter's ledger, or in the group's.
+fn was_seated(case: &Case, update: &UpdateFacts, word: &Word, person: Node, seated: bool) -> bool {
+    let (starter, started) = (update.starter, update.started);
+    let reports = case.group.reports_on(person);
+    let fits = |state| (state == SeatState::Standing) == seated;
+    let own = reports.iter().rfind(|report| report.reporter == starter && report.said < started);
+    let epoch = case.group.view(starter, started.at).epoch.and_then(|id| case.group.epochs.get(id));
+    let listed = epoch.is_some_and(|epoch| epoch.roster.lists(person));
+    let by = word.said.at + case.run.tolerance_us();
+    own.is_some_and(|report| fits(report.state))
+        || listed == seated
+        || case.seats.is_member(person, started.at.saturating_sub(1)) == seated
+        || reports.iter().any(|report| {
+            (started.at..=by).contains(&report.said.at)
+                && report.by != starter
+                && fits(report.state)
+        })
+}

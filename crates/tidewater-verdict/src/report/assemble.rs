@@ -1,0 +1,135 @@
+//! Goes through the groups, and puts the report together.
+
+use std::collections::BTreeMap;
+
+use super::{Air, Diagnostics, FaultMark, Promise, Report};
+use crate::{
+    case::Case,
+    facts::Facts,
+    figures::{Figures, Sample},
+    history::{Header, Mode, Phase},
+    limits::{BUCKET_US, SECOND_US},
+    promises::{self, Findings},
+};
+
+impl Report {
+    pub(crate) fn of(header: &Header, run: &Facts) -> Report {
+        let mut findings = Findings::default();
+        let mut figures = Figures::new(run);
+        promises::check_inboxes(run, &mut findings);
+        for case in Case::all(run) {
+            findings.group = Some(case.number);
+            promises::check(&case, &mut findings);
+            figures.measure(&case);
+        }
+        let Figures { mut waits, mut updates, heals, mut rejoins, forks } = figures;
+        let usage = |figure: usize| {
+            let values = run.nodes.iter().filter_map(|node| Some(node.usage?[figure]));
+            values.collect::<Sample>().distribution()
+        };
+        let air = Air {
+            bytes: run.air.iter().map(|&(_, bytes, _)| bytes).sum(),
+            datagrams: run.air.iter().map(|&(_, _, datagrams)| datagrams).sum(),
+            floor_bytes: waits.floor_bytes,
+        };
+        let attacks = run.groups.values().flat_map(|group| &group.attacks);
+        let promises = Promise::ALL.map(|promise| (promise, findings.tally(promise))).into();
+        findings.violations.sort_by_key(|violation| violation.clause);
+        Report {
+            name: header.name.clone(),
+            seed: header.seed,
+            mode: header.mode,
+            nodes: header.nodes,
+            groups: run.groups.len(),
+            setup_s: -run.seconds(0),
+            skipped: run.skipped,
+            excused: waits.excused,
+            schisms: findings.schisms,
+            promises,
+            violations: findings.violations,
+            messages: waits.counts,
+            updates: updates.counts,
+            shown_ms: waits.shown.distribution(),
+            shown_ms_by_size: waits.by_size(),
+            backlog_ms: waits.backlog.distribution(),
+            never_shown: waits.never_shown,
+            saved_ms: waits.saved.distribution(),
+            update_ms: updates.spread.distribution(),
+            heals: heals.finish(run),
+            rejoin_ms: rejoins.ms.distribution(),
+            rejoin_epochs_behind: rejoins.epochs_behind.distribution(),
+            rejoin_commits_processed: rejoins.commits_processed.distribution(),
+            forks: forks.count,
+            air,
+            old_states_max: run.old_states_max,
+            rss_mb: usage(0),
+            cpu_ms_per_s: usage(1),
+            disk_mb: usage(2),
+            notes: notes(header, run),
+            diagnostics: Diagnostics {
+                broken: findings.broken,
+                air_over_floor: ratio(air.bytes as f64, air.floor_bytes as f64),
+                load_bytes_per_node_per_s: load_air(run),
+                rejected: run.rejected.clone(),
+                attack_tries: attacks.map(|attack| attack.tried).sum(),
+                rejoins_without_probe: rejoins.without_probe,
+                quiet_s: run.seconds(run.began(Phase::Quiet)),
+                end_s: run.seconds(run.began(Phase::End)),
+                waits_over_time: waits.over_time(),
+                worst_waits: waits.worst,
+                air_over_time: air_over_time(run),
+                faults: fault_marks(run),
+                epoch_tree: forks.tree,
+            },
+        }
+    }
+}
+
+fn notes(header: &Header, run: &Facts) -> Vec<String> {
+    let mode = match header.mode {
+        Mode::Simulated => "The simulator charges 2 ms for a sync and nothing for CPU.".to_owned(),
+        Mode::Processes => format!(
+            "A holder's event may reach the drill up to {} ms after the sender's \"saved\".",
+            run.tolerance_us() / 1000
+        ),
+    };
+    let others = run.notes.iter().filter(|&note| *note != mode).cloned();
+    std::iter::once(mode.clone()).chain(others).collect()
+}
+
+fn ratio(amount: f64, base: f64) -> Option<f64> {
+    (base > 0.0).then(|| (amount / base * 1000.0).round() / 1000.0)
+}
+
+fn load_air(run: &Facts) -> Option<f64> {
+    let quiet = run.began(Phase::Quiet);
+    let bytes: u64 = run.air.iter().filter(|&&(at, ..)| at <= quiet).map(|air| air.1).sum();
+    ratio(bytes as f64, run.seconds(quiet) * run.nodes.len() as f64)
+}
+
+fn air_over_time(run: &Facts) -> Vec<(f64, f64)> {
+    let (load, end) = (run.began(Phase::Load), run.began(Phase::End));
+    let mut buckets = BTreeMap::<u64, u64>::new();
+    for &(at, bytes, _) in &run.air {
+        // A record counts what was sent before it.
+        *buckets.entry(at.min(end).saturating_sub(load + 1) / BUCKET_US).or_default() += bytes;
+    }
+    let rate = |(index, bytes): (u64, u64)| {
+        let from = load + index * BUCKET_US;
+        let seconds = BUCKET_US.min(end.saturating_sub(from)) as f64 / SECOND_US as f64;
+        Some((run.seconds(from), ratio(bytes as f64, seconds * run.nodes.len() as f64)?))
+    };
+    buckets.into_iter().filter_map(rate).collect()
+}
+
+fn fault_marks(run: &Facts) -> Vec<FaultMark> {
+    let mut marks: Vec<FaultMark> = Vec::new();
+    for (at, fault) in run.faults.iter().filter(|&&(at, _)| at <= run.began(Phase::End)) {
+        let (at_s, what, nodes) = (run.seconds(*at), fault.name(), fault.nodes().count());
+        match marks.last_mut() {
+            Some(last) if last.what == what && at_s - last.at_s < 1.0 => last.nodes += nodes,
+            _ => marks.push(FaultMark { at_s, what, nodes, harms: fault.harms() }),
+        }
+    }
+    marks
+}

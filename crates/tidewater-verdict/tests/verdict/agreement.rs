@@ -1,0 +1,100 @@
+use crate::story::*;
+
+#[test]
+fn one_epoch_with_two_rosters_is_caught() {
+    let mut story = Story::new();
+    let epoch = story.commit(0, &MEMBERS);
+    story.enter(&[1, 2], epoch);
+    story.enter_with(3, epoch, |entry| entry.added.push(4));
+    story.breaks(&[Clause::TwoRosters]);
+}
+
+#[test]
+fn one_epoch_with_two_keys_is_caught() {
+    let mut story = Story::new();
+    let epoch = story.commit(0, &MEMBERS);
+    story.enter(&[1, 2], epoch);
+    story.enter_with(3, epoch, |entry| entry.key = Id(7));
+    story.breaks(&[Clause::TwoKeys]);
+}
+
+#[test]
+fn a_snapshot_must_agree_with_the_logs() {
+    let mut story = Story::new();
+    let (epoch, standing) = (Some((story.epoch(0), Id(7))), Standing::Member);
+    let roster = vec![0, 1];
+    story.write(Entry::Snapshot(Snapshot {
+        node: 1,
+        group: 0,
+        standing,
+        epoch,
+        roster,
+        old_states: 0,
+    }));
+    story.breaks(&[Clause::TwoRosters, Clause::TwoKeys]);
+}
+
+/// A commit that nobody asked for ends the story with this roster.
+fn end_with(story: &mut Story, roster: &[Node]) {
+    let epoch = story.commit(roster[0], roster);
+    story.enter(&roster[1..], epoch);
+}
+
+#[test]
+fn an_applied_removal_that_the_winning_branch_forgot_is_caught() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[]);
+    end_with(&mut story, &[1, 0, 2, 3]);
+    story.breaks(&[Clause::WrongRoster]);
+}
+
+#[test]
+fn an_applied_join_that_the_winning_branch_forgot_is_caught() {
+    let mut story = Story::new();
+    story.join(0, (4, 0), &[]);
+    end_with(&mut story, &[1, 0, 2, 3]);
+    story.breaks(&[Clause::WrongRoster]);
+}
+
+#[test]
+fn nobody_comes_or_goes_without_an_update() {
+    let mut story = Story::new();
+    end_with(&mut story, &[0, 1, 2, 4]);
+    let report = story.breaks(&[Clause::WrongRoster, Clause::DifferentEpochs]);
+    assert_eq!(report.diagnostics.broken[&Clause::WrongRoster], 2);
+}
+
+#[test]
+fn a_removal_of_an_old_seat_leaves_the_new_one_standing() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[1]);
+    story.wait(1);
+    story.join(0, (3, 1), &[1, 3]);
+    story.remove(2, 3, &[]);
+    story.enter(&[2], story.epoch(0));
+    story.holds();
+}
+
+#[test]
+fn an_update_may_die_with_its_starter_only_if_no_member_took_it() {
+    for taken in [false, true] {
+        let mut story = Story::new();
+        story.remove(0, 3, if taken { &[2] } else { &[] });
+        story.fault(Fault::Destroy(vec![0]));
+        let epoch = story.commit(1, &MEMBERS);
+        story.enter(&[2, 3], epoch);
+        story.breaks(if taken { &[Clause::WrongRoster] } else { &[] });
+    }
+}
+
+#[test]
+fn a_join_that_was_overturned_implies_nothing() {
+    let mut story = Story::new();
+    let join = story.join(3, (4, 0), &[4]);
+    story.remove(0, 3, &[1, 2]);
+    story.seat(&[3, 4], (4, 0), SeatState::Overturned, 3);
+    story.say(join, UpdateState::Refused(Refusal::StarterLostSeat));
+    story.tell(3, Happening::Standing(Standing::Out));
+    story.tell(4, Happening::Standing(Standing::Out));
+    story.holds();
+}

@@ -1,0 +1,115 @@
+use crate::story::*;
+
+/// Node 3 catches up this long into the quiet phase.
+fn straggles(ms: u64) -> Story {
+    let mut story = Story::new();
+    let epoch = story.commit(0, &MEMBERS);
+    story.enter(&[1, 2], epoch);
+    story.quiet();
+    story.wait(ms);
+    story.enter(&[3], epoch);
+    story
+}
+
+#[test]
+fn members_have_ten_quiet_seconds_to_agree_and_no_more() {
+    straggles(10_000).holds();
+    straggles(10_001).breaks(&[Clause::DifferentEpochs]);
+}
+
+#[test]
+fn a_disagreement_after_the_ten_seconds_counts_too() {
+    let mut story = straggles(0);
+    story.wait(20_000);
+    let epoch = story.commit(0, &MEMBERS);
+    story.wait(50);
+    story.enter(&[1, 2, 3], epoch);
+    story.breaks(&[Clause::DifferentEpochs]);
+}
+
+#[test]
+fn members_may_differ_only_if_they_are_out_of_reach() {
+    for far_side in [&[2, 3][..], &[3]] {
+        let mut story = Story::new();
+        story.cut(&[0, 1], far_side);
+        let epoch = story.commit(0, &MEMBERS);
+        story.enter(&[1], epoch);
+        story.breaks(if far_side == [3] { &[Clause::DifferentEpochs] } else { &[] });
+    }
+}
+
+#[test]
+fn a_joiner_who_never_hears_of_its_join_counts() {
+    let mut story = Story::new();
+    story.join(0, (4, 0), &[1, 2, 3]);
+    story.breaks(&[Clause::DifferentEpochs]);
+}
+
+#[test]
+fn a_wiped_member_counts() {
+    let mut story = Story::new();
+    story.wipe(3);
+    story.breaks(&[Clause::DifferentEpochs]);
+}
+
+#[test]
+fn a_removed_node_that_has_not_heard_is_no_member() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[1, 2]);
+    story.holds();
+}
+
+#[test]
+fn a_member_who_is_invited_again_counts_again() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[1, 2]);
+    story.tell(3, Happening::Standing(Standing::Out));
+    story.wait(1);
+    story.join(0, (3, 1), &[1, 2]);
+    story.breaks(&[Clause::DifferentEpochs]);
+}
+
+/// Each half of the group removes the other, and then these nodes report a schism.
+fn mutual_removal(reporters: &[Node]) -> Story {
+    let mut story = Story::new();
+    story.split(&[0, 1], &[2, 3]);
+    for (starter, person, follower) in [(0, 2, 1), (0, 3, 1), (2, 0, 3), (2, 1, 3)] {
+        story.remove(starter, person, &[follower]);
+    }
+    story.fault(Fault::Heal);
+    reporters.iter().for_each(|&node| story.tell(node, Happening::Standing(Standing::Schism)));
+    story
+}
+
+#[test]
+fn a_schism_must_be_reported_by_both_sides() {
+    assert_eq!(mutual_removal(&MEMBERS).holds().schisms, 1);
+    mutual_removal(&[0, 1]).breaks(&[Clause::SilentSchism]);
+    mutual_removal(&[]).breaks(&[Clause::SilentSchism]);
+}
+
+#[test]
+fn calling_a_fork_a_schism_does_not_make_it_one() {
+    let mut story = Story::new();
+    let epoch = story.commit(0, &MEMBERS);
+    story.enter(&[1], epoch);
+    MEMBERS.iter().for_each(|&node| story.tell(node, Happening::Standing(Standing::Schism)));
+    assert_eq!(story.breaks(&[Clause::DifferentEpochs]).schisms, 0);
+}
+
+#[test]
+fn a_node_may_not_answer_with_an_epoch_that_its_log_lacks() {
+    let mut story = Story::new();
+    story.end();
+    let (epoch, standing) = (Some((EpochId(9, Id(9)), Id(9))), Standing::Member);
+    let roster = MEMBERS.into();
+    story.write(Entry::Snapshot(Snapshot {
+        node: 1,
+        group: 0,
+        standing,
+        epoch,
+        roster,
+        old_states: 0,
+    }));
+    story.breaks(&[Clause::DifferentEpochs]);
+}

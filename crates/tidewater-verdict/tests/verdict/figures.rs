@@ -1,0 +1,142 @@
+use tidewater_verdict::report::Distribution;
+
+use crate::story::*;
+
+fn summary(values: Distribution) -> (usize, f64, f64) {
+    (values.n, values.p50.unwrap(), values.max.unwrap())
+}
+
+#[test]
+fn waits_count_from_when_the_send_was_due() {
+    let mut story = Story::new();
+    let text = story.text();
+    let message = story.call(0, Command::Send(text));
+    story.wait(30);
+    story.reply(message, Outcome::Accepted(message.id));
+    for reader in [1, 2, 3] {
+        story.wait(10);
+        story.show(message, &[reader]);
+    }
+    story.report(message, DeliveryState::Saved, &[1, 2]);
+    story.write(Entry::Air { bytes: 900, datagrams: 3 });
+    let report = story.holds();
+    assert_eq!(summary(report.shown_ms), (3, 50.0, 60.0));
+    assert_eq!(report.shown_ms_by_size["3-9"], report.shown_ms);
+    assert_eq!(summary(report.saved_ms), (1, 60.0, 60.0));
+    assert_eq!(report.air.floor_bytes, 3 * (72 + 128));
+    assert_eq!(report.diagnostics.air_over_floor, Some(1.5));
+    assert_eq!(report.diagnostics.worst_waits[0].reader, 3);
+}
+
+#[test]
+fn the_clock_stops_only_while_the_two_are_out_of_reach() {
+    let mut story = Story::new();
+    let message = story.send(0);
+    story.wait(20);
+    story.fault(Fault::Hold(vec![0, 1]));
+    story.wait(5000);
+    story.show(message, &[1]);
+    story.fault(Fault::Release(vec![0, 1]));
+    story.wait(70);
+    story.deliver(message, &[2, 3]);
+    let report = story.holds();
+    assert_eq!(summary(report.shown_ms), (3, 90.0, 5020.0));
+    assert_eq!(summary(report.saved_ms), (1, 90.0, 90.0));
+}
+
+#[test]
+fn a_pair_is_backlog_until_it_has_been_in_reach_for_ten_seconds() {
+    for (ms, backlog) in [(9_999, 1), (10_000, 0)] {
+        let mut story = Story::new();
+        story.fault(Fault::Pause(vec![3]));
+        story.wait(500);
+        story.fault(Fault::Resume(vec![3]));
+        story.wait(ms);
+        let message = story.send(0);
+        story.deliver(message, &[1, 2, 3]);
+        let report = story.holds();
+        assert_eq!((report.backlog_ms.n, report.shown_ms.n), (backlog, 3 - backlog));
+    }
+}
+
+#[test]
+fn a_pair_that_is_never_shown_counts_at_its_age() {
+    let mut story = Story::new();
+    let message = story.send(0);
+    story.deliver(message, &[1, 2]);
+    assert_eq!(summary(story.judge().shown_ms), (3, 0.0, 10_001.0));
+}
+
+#[test]
+fn an_update_takes_until_the_last_member_in_reach_has_it() {
+    let mut story = Story::new();
+    story.fault(Fault::Kill(vec![3]));
+    story.join(0, (4, 0), &[1]);
+    for (ms, node) in [(40, 2), (40, 4)] {
+        story.wait(ms);
+        story.enter(&[node], story.epoch(0));
+    }
+    assert_eq!(summary(story.holds().update_ms), (1, 80.0, 80.0));
+}
+
+#[test]
+fn a_heal_settles_once_the_losers_update_is_applied_again() {
+    let mut story = Story::new();
+    story.split(&[0], &[1, 2, 3]);
+    let refresh = story.start(0, Command::Refresh);
+    story.commit(0, &MEMBERS);
+    story.say(refresh, UpdateState::Applied);
+    let winner = story.commit(1, &MEMBERS);
+    story.enter(&[2, 3], winner);
+    story.wait(1000);
+    story.fault(Fault::Heal);
+    story.wait(100);
+    story.enter(&[0], winner);
+    story.say(refresh, UpdateState::Pending);
+    story.wait(100);
+    let again = story.commit(0, &MEMBERS);
+    story.say(refresh, UpdateState::Applied);
+    story.wait(50);
+    story.enter(&[1, 2, 3], again);
+    let report = story.holds();
+    let heals: Vec<_> = report.heals.iter().map(|h| (h.at_s, h.settle_ms, h.commits)).collect();
+    assert_eq!(heals, [(1.0, Some(250.0), 1), (1.251, Some(0.0), 0)]);
+    assert_eq!(report.forks, 1);
+}
+
+#[test]
+fn a_heal_that_the_next_fault_overtakes_has_no_time() {
+    let mut story = Story::new();
+    story.split(&[0], &[1, 2, 3]);
+    let epoch = story.commit(0, &MEMBERS);
+    story.fault(Fault::Heal);
+    story.wait(100);
+    story.fault(Fault::Pause(vec![5]));
+    story.wait(100);
+    story.enter(&[1, 2, 3], epoch);
+    assert_eq!(story.holds().heals[0].settle_ms, None);
+}
+
+#[test]
+fn a_rejoin_ends_when_the_node_has_caught_up_and_been_heard() {
+    let mut story = Story::new();
+    story.fault(Fault::Kill(vec![2, 3]));
+    for _ in 0..5 {
+        let epoch = story.commit(0, &MEMBERS);
+        story.enter(&[1], epoch);
+    }
+    story.wait(5000);
+    story.fault(Fault::Start(vec![2, 3]));
+    let text = story.text();
+    let probe = story.start(3, Command::Probe(text));
+    story.wait(200);
+    story.enter_with(2, story.epoch(0), |entry| entry.via = Via::Welcomed);
+    story.enter_with(3, story.epoch(0), |entry| entry.via = Via::Processed(5));
+    story.wait(100);
+    story.deliver(probe, &[0, 1, 2]);
+    let report = story.holds();
+    assert_eq!(summary(report.rejoin_ms), (2, 200.0, 300.0));
+    assert_eq!(summary(report.rejoin_epochs_behind), (2, 5.0, 5.0));
+    assert_eq!(summary(report.rejoin_commits_processed), (2, 0.0, 5.0));
+    assert_eq!(report.diagnostics.rejoins_without_probe, 1);
+}

@@ -1,0 +1,10 @@
+//! Small histories written by hand. Each breaks one clause, or comes as near as it may.
+
+mod agreement;
+mod convergence;
+mod figures;
+mod files;
+mod order;
+mod removal;
+mod saved;
+mod story;

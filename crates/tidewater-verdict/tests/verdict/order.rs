@@ -1,0 +1,132 @@
+use crate::story::*;
+
+#[test]
+fn a_senders_messages_may_not_change_places() {
+    let mut story = Story::new();
+    let (first, second) = (story.send(0), story.send(0));
+    story.deliver(first, &[1, 2]);
+    story.deliver(second, &[1, 2, 3]);
+    story.show(first, &[3]);
+    story.breaks(&[Clause::OutOfOrder]);
+}
+
+#[test]
+fn calls_that_overlap_are_in_the_order_of_the_senders_log() {
+    for follows_log in [false, true] {
+        let mut story = Story::new();
+        let texts = [story.text(), story.text()];
+        let [a, b] = texts.map(|text| story.call(0, Command::Send(text)));
+        for message in [b, a] {
+            story.tell(0, Happening::Accepted(message.message()));
+            story.reply(message, Outcome::Accepted(message.id));
+        }
+        for message in if follows_log { [b, a] } else { [a, b] } {
+            story.deliver(message, &[1, 2, 3]);
+        }
+        story.breaks(if follows_log { &[] } else { &[Clause::OutOfOrder] });
+    }
+}
+
+#[test]
+fn two_lives_of_a_sender_have_no_order() {
+    let mut story = Story::new();
+    let first = story.send(0);
+    story.deliver(first, &[1, 2]);
+    story.wipe(0);
+    story.enter(&[0], story.epoch(1));
+    let second = story.send(0);
+    story.deliver(second, &[1, 2, 3]);
+    story.show(first, &[3]);
+    story.holds();
+}
+
+#[test]
+fn a_restart_is_no_reason_to_show_a_message_twice() {
+    let mut story = Story::new();
+    let message = story.send(0);
+    story.deliver(message, &[1, 2, 3]);
+    story.fault(Fault::PowerLoss(vec![3]));
+    story.fault(Fault::Start(vec![3]));
+    story.show(message, &[3]);
+    story.breaks(&[Clause::ShownTwice]);
+}
+
+#[test]
+fn an_inbox_keeps_its_order() {
+    for kept in [false, true] {
+        let mut story = Story::new();
+        let (a, b) = (story.send(0), story.send(1));
+        story.deliver(a, &[1, 2, 3]);
+        story.deliver(b, &[0, 2, 3]);
+        let inbox = if kept { [a.id, b.id] } else { [b.id, a.id] };
+        story.write(Entry::Inbox {
+            node: 3,
+            digest: inbox.into_iter().fold(Id::default(), Id::then),
+        });
+        story.breaks(if kept { &[] } else { &[Clause::InboxChanged] });
+    }
+}
+
+#[test]
+fn an_update_needs_a_last_word_unless_its_starter_lost_its_disk() {
+    let mut story = Story::new();
+    story.start(0, Command::Refresh);
+    let undone = story.start(1, Command::Refresh);
+    story.say(undone, UpdateState::Applied);
+    story.say(undone, UpdateState::Pending);
+    story.start(2, Command::Refresh);
+    story.fault(Fault::Destroy(vec![2]));
+    let updates = story.breaks(&[Clause::Unaccounted]).updates;
+    assert_eq!((updates.started, updates.unaccounted, updates.orphaned), (3, 2, 1));
+}
+
+/// Node 0 starts an update, does nothing, and says this.
+fn idle_word(command: Command, state: UpdateState) -> Story {
+    let mut story = Story::new();
+    story.wait(1);
+    let update = story.start(0, command);
+    story.say(update, state);
+    story
+}
+
+#[test]
+fn an_update_that_changed_nothing_was_not_applied() {
+    let applied = |command| idle_word(command, UpdateState::Applied);
+    applied(Command::Refresh).breaks(&[Clause::UntrueWord]);
+    applied(Command::Join(4)).breaks(&[Clause::WrongRoster, Clause::UntrueWord]);
+    applied(Command::Remove(3)).breaks(&[Clause::WrongRoster, Clause::UntrueWord]);
+}
+
+#[test]
+fn a_refresh_counts_only_on_the_winning_branch() {
+    for proposed_again in [false, true] {
+        let mut story = Story::new();
+        let refresh = story.start(0, Command::Refresh);
+        story.commit(0, &MEMBERS);
+        story.say(refresh, UpdateState::Applied);
+        story.commit(1, &MEMBERS);
+        let winner = story.commit(1, &MEMBERS);
+        story.enter(&[0, 2, 3], winner);
+        if proposed_again {
+            story.say(refresh, UpdateState::Applied);
+        }
+        story.breaks(if proposed_again { &[] } else { &[Clause::UntrueWord] });
+    }
+}
+
+#[test]
+fn a_refusal_needs_its_reason_to_be_true() {
+    use Refusal::{AlreadyDone, GroupFull, StarterLostSeat};
+    let refused = |command, reason| idle_word(command, UpdateState::Refused(reason));
+    refused(Command::Join(3), AlreadyDone).holds();
+    refused(Command::Remove(4), AlreadyDone).holds();
+    for (command, reason) in [
+        (Command::Join(4), AlreadyDone),
+        (Command::Remove(3), AlreadyDone),
+        (Command::Refresh, AlreadyDone),
+        (Command::Join(4), GroupFull),
+        (Command::Refresh, StarterLostSeat),
+    ] {
+        refused(command, reason).breaks(&[Clause::UntrueWord]);
+    }
+}

@@ -1,0 +1,146 @@
+use crate::story::*;
+
+fn attack(story: &mut Story, node: Node, opened: Started) {
+    story.write(Entry::Attack(Attack {
+        node,
+        group: 0,
+        keys: 1,
+        tried: 1,
+        opened: vec![opened.id],
+    }));
+}
+
+/// Has `sender` send a message under `epoch`, whatever it is in, and everyone else there read it.
+fn send_under(story: &mut Story, sender: Node, epoch: EpochId) {
+    let message = Started { epoch: Some(epoch), ..story.accept(sender) };
+    story.report(message, DeliveryState::Sent, &[]);
+    let readers: Vec<Node> = MEMBERS.into_iter().filter(|&node| node != sender).collect();
+    story.deliver(message, &readers);
+}
+
+const LEAK: &[Clause] = &[Clause::ShownToRemoved, Clause::EpochListsRemoved];
+
+#[test]
+fn what_was_sent_before_the_sender_heard_is_the_removed_members_to_read() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[2]);
+    let message = story.send(1);
+    story.seat(&[1], (3, 0), SeatState::Removed, 0);
+    story.enter(&[1], story.epoch(0));
+    story.deliver(message, &[0, 2, 3]);
+    attack(&mut story, 3, message);
+    story.holds();
+}
+
+#[test]
+fn a_later_message_may_not_be_shown_to_the_removed_member() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[1, 2]);
+    let message = story.send(1);
+    story.deliver(message, &[0, 2, 3]);
+    story.breaks(&[Clause::ShownToRemoved]);
+}
+
+#[test]
+fn a_later_message_may_not_open_with_the_removed_nodes_keys() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[1, 2]);
+    let message = story.send(1);
+    story.deliver(message, &[0, 2]);
+    attack(&mut story, 3, message);
+    story.breaks(&[Clause::OpenedByRemoved]);
+}
+
+#[test]
+fn a_later_message_may_not_be_sealed_under_an_epoch_that_lists_the_removed_member() {
+    let mut story = Story::new();
+    let old = story.epoch(1);
+    story.remove(0, 3, &[1, 2]);
+    send_under(&mut story, 1, old);
+    story.breaks(LEAK);
+}
+
+#[test]
+fn a_message_counts_as_sent_when_it_is_sealed() {
+    let mut story = Story::new();
+    let message = Started { epoch: Some(story.epoch(1)), ..story.accept(1) };
+    story.remove(0, 3, &[1, 2]);
+    story.report(message, DeliveryState::Sent, &[]);
+    story.deliver(message, &[0, 2, 3]);
+    story.breaks(LEAK);
+}
+
+#[test]
+fn starting_a_removal_is_applying_it() {
+    let mut story = Story::new();
+    let removal = story.start(0, Command::Remove(3));
+    let old = story.epoch(0);
+    send_under(&mut story, 0, old);
+    story.seat(&[0, 1, 2], (3, 0), SeatState::Removed, 0);
+    let epoch = story.commit(0, &[0, 1, 2]);
+    story.enter(&[1, 2], epoch);
+    story.say(removal, UpdateState::Applied);
+    story.breaks(LEAK);
+}
+
+#[test]
+fn a_member_who_joins_again_reads_on_but_not_back() {
+    for reads_back in [false, true] {
+        let mut story = Story::new();
+        story.remove(0, 3, &[1, 2]);
+        let between = story.send(1);
+        story.deliver(between, &[0, 2]);
+        story.wait(1);
+        story.join(0, (3, 1), &[1, 2, 3]);
+        let after = story.send(1);
+        story.deliver(after, &[0, 2, 3]);
+        attack(&mut story, 3, if reads_back { between } else { after });
+        story.breaks(if reads_back { &[Clause::OpenedByRemoved] } else { &[] });
+    }
+}
+
+#[test]
+fn a_withdrawn_removal_binds_no_longer() {
+    let mut story = Story::new();
+    let old = story.epoch(1);
+    story.remove(0, 3, &[1, 2]);
+    let withdrawal = story.call(1, Command::Withdraw(3));
+    story.reply(withdrawal, Outcome::Done);
+    send_under(&mut story, 1, old);
+    story.holds();
+}
+
+/// Node 1 is restored to before a removal, and sends under its old epoch after `meanwhile`.
+fn restored(cut_off: bool, meanwhile: impl Fn(&mut Story)) -> Story {
+    let mut story = Story::new();
+    let old = story.epoch(1);
+    story.fault(Fault::Backup(vec![1]));
+    story.remove(0, 3, &[1, 2]);
+    story.wait(100);
+    if cut_off {
+        story.split(&[0, 2], &[1, 3]);
+    }
+    story.fault(Fault::Restore(vec![1]));
+    story.fault(Fault::Start(vec![1]));
+    story.enter(&[1], old);
+    story.wait(100);
+    meanwhile(&mut story);
+    send_under(&mut story, 1, old);
+    story.fault(Fault::Heal);
+    story.enter(&[1], story.epoch(0));
+    story
+}
+
+#[test]
+fn a_new_life_answers_for_a_removal_once_a_member_that_knows_has_been_in_reach() {
+    let heal_for = |ms| {
+        move |story: &mut Story| {
+            story.fault(Fault::Heal);
+            story.wait(ms);
+        }
+    };
+    restored(false, |_| {}).breaks(LEAK);
+    restored(true, |story| story.wait(60_000)).holds();
+    restored(true, heal_for(5)).holds();
+    restored(true, heal_for(10_000)).breaks(LEAK);
+}

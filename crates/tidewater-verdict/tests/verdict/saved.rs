@@ -1,0 +1,203 @@
+use crate::story::*;
+
+#[test]
+fn a_message_shown_to_all_and_then_saved_breaks_nothing() {
+    let mut story = Story::new();
+    let message = story.send(0);
+    assert!(!story.checker().drained());
+    story.show(message, &[1, 2, 3]);
+    assert!(!story.checker().drained(), "the acks are still on their way");
+    story.report(message, DeliveryState::Saved, &[1, 2]);
+    assert!(story.checker().drained());
+    story.holds();
+}
+
+/// Node 2 is shown the message this long after it was reported saved.
+fn saved_early(mode: Mode, ms: u64) -> Story {
+    let mut story = Story::in_mode(mode);
+    let message = story.send(0);
+    story.show(message, &[1]);
+    story.report(message, DeliveryState::Saved, &[1, 2]);
+    story.wait(ms);
+    story.show(message, &[2, 3]);
+    story
+}
+
+#[test]
+fn the_simulator_may_not_say_saved_a_moment_before_the_second_holder_has_it() {
+    saved_early(Mode::Simulated, 1).breaks(&[Clause::SavedTooEarly]);
+}
+
+#[test]
+fn a_real_holders_event_may_be_a_little_late_and_no_more() {
+    saved_early(Mode::Processes, 250).holds();
+    saved_early(Mode::Processes, 251).breaks(&[Clause::SavedTooEarly]);
+}
+
+#[test]
+fn one_holder_in_two_lives_is_not_two_holders() {
+    let mut story = Story::new();
+    let message = story.send(0);
+    story.show(message, &[1]);
+    story.wipe(1);
+    story.enter(&[1], story.epoch(0));
+    story.deliver(message, &[1]);
+    story.wait(1);
+    story.show(message, &[2, 3]);
+    story.breaks(&[Clause::SavedTooEarly]);
+}
+
+/// Node 2 is named as a holder, and shows the message only after a restart.
+fn holder_killed(mode: Mode, before_the_send: bool) -> Story {
+    let mut story = Story::in_mode(mode);
+    if before_the_send {
+        story.fault(Fault::Kill(vec![2]));
+        story.wait(1);
+    }
+    let message = story.send(0);
+    story.show(message, &[1]);
+    story.fault(Fault::Kill(vec![2]));
+    story.report(message, DeliveryState::Saved, &[1, 2]);
+    story.wait(5000);
+    story.fault(Fault::Start(vec![2]));
+    story.show(message, &[2, 3]);
+    story
+}
+
+#[test]
+fn only_a_real_holder_that_was_running_can_be_killed_before_its_event_is_read() {
+    holder_killed(Mode::Processes, false).holds();
+    holder_killed(Mode::Processes, true).breaks(&[Clause::SavedTooEarly]);
+    holder_killed(Mode::Simulated, false).breaks(&[Clause::SavedTooEarly]);
+}
+
+#[test]
+fn a_saved_message_is_owed_after_its_sender_is_destroyed() {
+    let mut story = Story::new();
+    let message = story.send(0);
+    story.deliver(message, &[1, 2]);
+    story.fault(Fault::Destroy(vec![0]));
+    assert_eq!(story.breaks(&[Clause::NeverShown]).never_shown, 1);
+}
+
+#[test]
+fn an_unsaved_message_dies_with_its_senders_disk() {
+    let mut story = Story::new();
+    let message = story.send(0);
+    story.show(message, &[1]);
+    story.fault(Fault::Destroy(vec![0]));
+    assert_eq!(story.holds().excused, 0);
+}
+
+#[test]
+fn a_message_is_owed_to_a_member_since_removed_and_not_to_one_destroyed() {
+    for destroyed in [false, true] {
+        let mut story = Story::new();
+        let message = story.send(0);
+        story.deliver(message, &[1, 2]);
+        story.remove(0, 3, &[1, 2]);
+        if destroyed {
+            story.fault(Fault::Destroy(vec![3]));
+        }
+        story.breaks(if destroyed { &[] } else { &[Clause::NeverShown] });
+    }
+}
+
+#[test]
+fn a_wiped_member_must_be_shown_its_messages_again() {
+    for again in [false, true] {
+        let mut story = Story::new();
+        let message = story.send(0);
+        story.deliver(message, &[1, 2, 3]);
+        story.wipe(3);
+        story.enter(&[3], story.epoch(0));
+        story.show(message, if again { &[3] } else { &[] });
+        story.breaks(if again { &[] } else { &[Clause::NeverShown] });
+    }
+}
+
+#[test]
+fn a_message_whose_every_disk_is_gone_is_excused() {
+    let mut story = Story::new();
+    let message = story.send(0);
+    story.deliver(message, &[1, 2]);
+    story.fault(Fault::Destroy(vec![0, 1, 2]));
+    assert_eq!(story.holds().excused, 1);
+}
+
+#[test]
+fn a_cut_excuses_only_if_no_member_can_forward_around_it() {
+    let cut_off_from = |nodes: &[Node]| {
+        let mut story = Story::new();
+        story.cut(nodes, &[3]);
+        let message = story.send(0);
+        story.deliver(message, &[1, 2]);
+        story
+    };
+    cut_off_from(&[0, 1]).breaks(&[Clause::NeverShown]);
+    // Nodes 4 and 5 still have links to both sides, but they are no members.
+    assert_eq!(cut_off_from(&[0, 1, 2]).holds().excused, 1);
+}
+
+#[test]
+fn other_text_and_a_message_that_nobody_sent_are_caught() {
+    let mut story = Story::new();
+    let message = story.send(0);
+    story.deliver(message, &[1, 2]);
+    let other = Command::Send(story.text());
+    story.show(Started { command: other, ..message }, &[3]);
+    story.show(Started { id: Id(999), command: other, ..message }, &[3]);
+    assert_eq!(story.breaks(&[Clause::OtherText]).violations.len(), 2);
+}
+
+#[test]
+fn a_message_whose_reply_was_lost_is_known_by_its_text() {
+    let mut story = Story::new();
+    let text = story.text();
+    let message = story.call(0, Command::Send(text));
+    story.reply(message, Outcome::Lost);
+    story.tell(0, Happening::Accepted(message.message()));
+    story.deliver(message, &[1, 2]);
+    story.breaks(&[Clause::NeverShown]);
+}
+
+#[test]
+fn a_message_with_two_members_in_reach_must_be_reported_saved() {
+    let mut story = Story::new();
+    let message = story.send(0);
+    story.show(message, &[1, 2, 3]);
+    story.breaks(&[Clause::NeverSaved]);
+}
+
+#[test]
+fn a_message_that_can_never_be_saved_holds_up_those_after_it() {
+    let mut story = Story::new();
+    story.fault(Fault::Destroy(vec![2, 3]));
+    let first = story.send(0);
+    story.show(first, &[1]);
+    story.join(0, (4, 0), &[1, 4]);
+    let second = story.send(0);
+    story.show(second, &[1, 4]);
+    story.holds();
+}
+
+#[test]
+fn an_accepted_message_may_not_wait_for_ever() {
+    let mut story = Story::new();
+    story.accept(0);
+    assert!(!story.checker().drained());
+    story.breaks(&[Clause::NeverSent]);
+}
+
+#[test]
+fn only_a_removed_sender_may_report_a_message_unsent() {
+    for removed in [false, true] {
+        let mut story = Story::new();
+        let message = story.accept(3);
+        if removed {
+            story.remove(0, 3, &[1, 2]);
+        }
+        story.report(message, DeliveryState::Unsent, &[]);
+        story.breaks(if removed { &[] } else { &[Clause::NeverSent] });
+    }
+}
