@@ -1,0 +1,98 @@
+// One entry of the timeline: a message, or a notice about the group.
+
+import { openMessage } from "../dialogs/message.js";
+import { openMyPosition } from "../dialogs/position.js";
+import { state } from "../state.js";
+import { classes, html } from "../ui.js";
+import { hue } from "../widgets/avatar.js";
+import { Icon, IconButton } from "../widgets/icon.js";
+import { gist, messageOf, notice } from "../words/entries.js";
+import { deliveryMark, hasSeat } from "../words/network.js";
+import { isMe, nameOf, who } from "../words/people.js";
+import { coordinates, wayTo } from "../words/position.js";
+import { sentAt } from "../words/text.js";
+
+export function Entry({ group, entry, previous, startsUnread, found, onReply, onShow }) {
+  const message = messageOf(entry);
+  const continues =
+    message && !startsUnread && previous && messageOf(previous)?.sender === message.sender;
+  return html`
+    <li data-place=${entry.place} class=${classes({ continues, found })}>
+      ${startsUnread && html`<p class="divider">New</p>`}
+      ${
+        message
+          ? html`<${Message} ...${{ group, entry, message, continues, onReply, onShow }} />`
+          : html`<p class="notice">${notice(group, entry.what)}</p>`
+      }
+    </li>
+  `;
+}
+
+function Message({ group, entry, message, continues, onReply, onShow }) {
+  const { sender, content, after_removal } = message;
+  const mine = isMe(sender);
+  const mark = entry.delivery && deliveryMark(group, entry.delivery);
+  const open = () => openMessage(group, entry, { onReply, onShow });
+  function onKeyDown(event) {
+    if (event.key !== "Enter" || event.target !== event.currentTarget) return;
+    event.preventDefault();
+    open();
+  }
+  // A tap anywhere opens it, unless it hit a control or ended a selection.
+  const onClick = (event) =>
+    !event.target.closest("button") && getSelection().isCollapsed && open();
+  const urgent = content.urgent && !after_removal;
+  return html`
+    <div
+      class=${classes({ message: true, mine, urgent, doubtful: after_removal, unsent: entry.delivery?.state === "unsent" })}
+    >
+      <div class="bubble" tabindex="-1" onClick=${onClick} onKeyDown=${onKeyDown}>
+        <b class=${mine || continues ? "unseen" : `sender ${hue(sender)}`}>${who(group, sender)}</b>
+        ${urgent && html`<b class="flag"><${Icon} name="warning" />Urgent</b>`}
+        ${
+          after_removal
+            ? html`<p>
+                Sent after ${nameOf(group, sender)} was removed, perhaps by someone else. Open it to
+                read.
+              </p>`
+            : html`
+                ${content.reply_to && html`<${Quote} group=${group} quoted=${entry.quoted} onShow=${onShow} />`}
+                ${content.position && html`<${Place} position=${content.position} mine=${mine} />`}
+                ${content.text && html`<p class="text" dir="auto">${content.text}</p>`}
+              `
+        }
+        <p class="meta">
+          ${entry.late && html`<span class="tag">Arrived late</span>`}
+          <span>${sentAt(message.sent_at_unix_s)}</span>
+          ${mark && html`<span class="mark"><${Icon} name=${mark.icon} />${mark.short}</span>`}
+        </p>
+      </div>
+      ${hasSeat(group) && html`<${IconButton} icon="reply" label="Reply" tabindex="-1" onClick=${() => onReply(message)} />`}
+    </div>
+  `;
+}
+
+function Quote({ group, quoted, onShow }) {
+  if (!quoted) return html`<p class="quote">Replies to a message that is not on this device.</p>`;
+  return html`
+    <button class="quote lines" tabindex="-1" onClick=${() => onShow(quoted.id)}>
+      <b>${who(group, quoted.sender)}</b>
+      <span>${quoted.after_removal ? "Sent after their removal" : gist(quoted.content)}</span>
+    </button>
+  `;
+}
+
+function Place({ position, mine }) {
+  const way = state.here
+    ? `${wayTo(state.here.position, position)} from your last position`
+    : "How far is it?";
+  return html`
+    <div class="place">
+      <${Icon} name="pin" />
+      <div>
+        <b>${coordinates(position)}</b>
+        ${!mine && html`<button class="link" tabindex="-1" onClick=${openMyPosition}>${way}</button>`}
+      </div>
+    </div>
+  `;
+}

@@ -1,0 +1,177 @@
+// A window onto a conversation of any length.
+//
+// The page holds only the entries around one place. Scrolling, jumping and news are all the same
+// step: ask for the entries around a place, draw them, and keep what was in view where it was. So
+// a message that arrives late simply appears where it belongs.
+
+import { api, coalesced } from "../node/api.js";
+import { refresh } from "../node/follow.js";
+import { state } from "../state.js";
+import { Component, createRef, html } from "../ui.js";
+import { Icon } from "../widgets/icon.js";
+import { messageOf } from "../words/entries.js";
+import { number } from "../words/text.js";
+import { Entry } from "./entry.js";
+import { Viewport } from "./viewport.js";
+
+/** How long an entry is in view before it counts as read. */
+const READ_AFTER_MS = 250;
+const END = { end: true };
+
+export class Timeline extends Component {
+  state = { page: null, found: null };
+  scroller = createRef();
+  /** Where the user asked to go: `END`, `{ place }` or `{ message }`. */
+  destination = null;
+  /** The destination of the page that is about to be drawn. */
+  arriving = null;
+  /** Whether the user is at the end, and so is carried along by new entries. */
+  following = false;
+  /** Places that have been in view, though the node may not say so yet. */
+  seen = new Set();
+
+  constructor({ group, conversation }) {
+    super();
+    this.path = `/app/conversations/${group.id}`;
+    this.firstUnread = conversation.first_unread;
+    this.destination = this.firstUnread ? { place: this.firstUnread } : END;
+    if (state.route.message) this.destination = { message: state.route.message };
+  }
+
+  showEnd = () => this.travel(END);
+  showMessage = (message) => this.travel({ message });
+
+  travel(destination) {
+    this.destination = destination;
+    this.load();
+  }
+
+  load = coalesced(async () => {
+    const { destination } = this;
+    if (!destination && !this.viewport.isShown) return;
+    const { place, message } = destination ?? { place: this.viewport.middle?.dataset.place };
+    const page = await api
+      .get(`${this.path}/entries`, { around: place, message })
+      .catch(() => null);
+    if (!page || destination !== this.destination) return;
+    this.destination = null;
+    this.arriving = destination;
+    this.setState(message ? { page, found: message } : { page });
+  }, 30);
+
+  componentDidMount() {
+    this.viewport = new Viewport(this.scroller.current);
+    // A keyboard or a banner takes room from the box, and a longer mark makes a row taller.
+    this.resizes = new ResizeObserver(() => this.following && this.follow());
+    this.resizes.observe(this.scroller.current);
+    this.resizes.observe(this.scroller.current.firstElementChild);
+    this.load();
+  }
+
+  componentWillUnmount() {
+    this.resizes.disconnect();
+    clearTimeout(this.readTimer);
+  }
+
+  getSnapshotBeforeUpdate(_, { page }) {
+    return page !== this.state.page && this.viewport.hold();
+  }
+
+  componentDidUpdate(previous, _, restore) {
+    if (previous.revision !== this.props.revision) this.load();
+    if (!restore) return;
+    restore();
+    if (this.arriving) this.arrive(this.arriving);
+    else if (this.following) this.follow();
+    this.arriving = null;
+    this.look();
+  }
+
+  arrive({ end, place, message }) {
+    const { entries } = this.state.page;
+    const target = place ?? entries.find((entry) => messageOf(entry)?.id === message)?.place;
+    if (end || !target) this.viewport.toEnd();
+    else this.viewport.toRow(target);
+  }
+
+  /** Moves towards the end, but never past something new that the user has not had in view. */
+  follow() {
+    const isNew = ({ unread, late, place }) => unread && !late && !this.seen.has(place);
+    this.viewport.toEnd(this.state.page.entries.find(isNew)?.place);
+  }
+
+  /** Takes note of what is in view now. */
+  look = () => {
+    const { viewport } = this;
+    const { page } = this.state;
+    if (!page || !viewport.isShown) return;
+    if ((page.more_before && viewport.nearStart) || (page.more_after && viewport.nearEnd))
+      this.load();
+    const following = viewport.atEnd && !page.more_after;
+    if (following !== this.following) this.forceUpdate();
+    this.following = following;
+    if (document.hidden) return;
+    const inView = viewport.places();
+    for (const { unread, place } of page.entries)
+      if (unread && inView.has(place)) this.seen.add(place);
+    if (this.seen.size > 0) this.readTimer ??= setTimeout(this.markRead, READ_AFTER_MS);
+  };
+
+  markRead = async () => {
+    const seen = [...this.seen];
+    try {
+      await api.post(`${this.path}/read`, { seen, as_of: this.state.page.as_of });
+      await refresh();
+      for (const place of seen) this.seen.delete(place);
+    } catch {
+      // They stay in `seen`, and go with the next look.
+    }
+    this.readTimer = null;
+  };
+
+  render({ group, conversation, onReply }, { page, found }) {
+    const { late, first_late, unread } = conversation;
+    const entry = (each, index) => html`
+      <${Entry}
+        key=${each.place}
+        group=${group}
+        entry=${each}
+        previous=${page.entries[index - 1]}
+        startsUnread=${each.place === this.firstUnread}
+        found=${messageOf(each)?.id === found}
+        onReply=${onReply}
+        onShow=${this.showMessage}
+      />
+    `;
+    return html`
+      <div class="timeline">
+        <div
+          class="scroll"
+          ref=${this.scroller}
+          tabindex="0"
+          role="region"
+          aria-label="Messages. Arrow keys move, Enter opens one."
+          onScroll=${this.look}
+          onKeyDown=${(event) => this.viewport.moveFocus(event)}
+        >
+          <ol>
+            ${page?.entries.map(entry)}
+          </ol>
+        </div>
+        ${
+          late > 0 &&
+          html`<button class="float late" onClick=${() => this.travel({ place: first_late })}>
+            <${Icon} name="up" />${number(late)} arrived late
+          </button>`
+        }
+        ${
+          page &&
+          !this.following &&
+          html`<button class="float end" onClick=${this.showEnd}>
+            <${Icon} name="down" />${unread > late ? `${number(unread - late)} new` : "Latest"}
+          </button>`
+        }
+      </div>
+    `;
+  }
+}

@@ -1,0 +1,132 @@
+// Gathers people from pasted cards, pictures of codes, the local network and my other groups,
+// and adds them all at once.
+
+import { api } from "../node/api.js";
+import { useAnswer } from "../node/hooks.js";
+import { openDialog, state } from "../state.js";
+import { html, useRef, useState } from "../ui.js";
+import { Avatar } from "../widgets/avatar.js";
+import { CommandDialog, Problem } from "../widgets/dialog.js";
+import { Icon } from "../widgets/icon.js";
+import { byName } from "../words/people.js";
+import { count, isolated } from "../words/text.js";
+import { DiscoverySwitch } from "./my-card.js";
+
+const CARDS = /tidewater:[\w-]+/g;
+/** A phone's photo is scaled down to this before it is searched for a code. */
+const PICTURE_PX = 2400;
+const PICTURE_SEARCH_MS = 3000;
+
+export const openInvite = (group) => openDialog(() => html`<${Invite} group=${group} />`);
+
+function Invite({ group }) {
+  const picker = useRef();
+  /** People by ID. One whose card the node already has comes without it. */
+  const [given, setGiven] = useState(new Map());
+  const [chosen, setChosen] = useState(new Map());
+  const [error, setError] = useState(null);
+  const nearby = useAnswer("/nearby", state.revision) ?? [];
+  const members = new Set(group.members.map(({ id }) => id));
+
+  async function take(sources) {
+    setError(null);
+    for (const source of sources) {
+      try {
+        const card = source instanceof Blob ? await readPicture(source) : source;
+        const person = { ...(await api.post("/cards/read", { card })), card };
+        if (members.has(person.id))
+          throw new Error(`${isolated(person.name)} is a member already.`);
+        setGiven((people) => new Map(people).set(person.id, person));
+        setChosen((people) => new Map(people).set(person.id, person));
+      } catch (failure) {
+        setError(failure.message);
+      }
+    }
+  }
+  function takeText({ target }) {
+    const cards = target.value.match(CARDS);
+    if (!cards) return setError(target.value && "A card is a link that starts with “tidewater:”.");
+    target.value = "";
+    take(cards);
+  }
+  function takePictures({ target }) {
+    take([...target.files]);
+    target.value = "";
+  }
+  function toggle(person) {
+    const people = new Map(chosen);
+    if (!people.delete(person.id)) people.set(person.id, person);
+    setChosen(people);
+  }
+  async function add() {
+    const cardOf = async ({ id, card }) => card ?? (await api.get(`/people/${id}`)).card;
+    const cards = await Promise.all([...chosen.values()].map(cardOf));
+    await api.post(`/groups/${group.id}/members`, { cards });
+  }
+
+  const listed = new Set(members);
+  function section(title, candidates) {
+    const people = candidates.filter(({ id }) => !listed.has(id) && listed.add(id)).sort(byName);
+    const row = (person) => html`
+      <label key=${person.id} class="row">
+        <${Avatar} ...${person} />
+        <span class="lines"
+          ><b>${isolated(person.name)}</b><small><code>${person.id.slice(0, 8)}</code></small></span
+        >
+        <input type="checkbox" checked=${chosen.has(person.id)} onChange=${() => toggle(person)} />
+      </label>
+    `;
+    return (
+      people.length > 0 &&
+      html`<div key=${title} role="group" aria-label=${title}>
+        <h3>${title}</h3>
+        ${people.map(row)}
+      </div>`
+    );
+  }
+  const verb = chosen.size > 0 ? `Add ${count(chosen.size, "person", "people")}` : "Add";
+  return html`
+    <${CommandDialog} title="Add people" verb=${verb} disabled=${chosen.size === 0} command=${add}>
+      <label class="field">
+        Paste their cards, one or many
+        <textarea
+          rows="2"
+          placeholder="tidewater:…"
+          autofocus
+          onInput=${takeText}
+          onPaste=${(event) => take([...event.clipboardData.files])}
+        />
+      </label>
+      <button type="button" onClick=${() => picker.current.click()}>
+        <${Icon} name="picture" />Use a picture of a code
+      </button>
+      <input ref=${picker} type="file" accept="image/*" multiple hidden onChange=${takePictures} />
+      <${Problem} error=${error} />
+      ${section("From cards", [...given.values()])} ${section("Nearby", nearby)}
+      ${section(
+        "From your groups",
+        state.groups.flatMap((other) => other.members),
+      )}
+      <div><${DiscoverySwitch} /></div>
+      <p class="hint">
+        They can be out of reach now. They will read only what is sent after they are added.
+      </p>
+    <//>
+  `;
+}
+
+/** The text of the QR code in a picture. */
+async function readPicture(file) {
+  const { default: decode } = await import("../../vendor/qr/decode.js");
+  try {
+    const picture = await createImageBitmap(file);
+    const scale = Math.min(1, PICTURE_PX / Math.max(picture.width, picture.height));
+    const [width, height] = [picture.width, picture.height].map((px) => Math.round(px * scale));
+    const pen = new OffscreenCanvas(width, height).getContext("2d");
+    pen.drawImage(picture, 0, 0, width, height);
+    const { data } = pen.getImageData(0, 0, width, height);
+    return decode({ width, height, data }, { effort: Infinity, timeLimit: PICTURE_SEARCH_MS });
+  } catch {
+    throw new Error("No code can be read in this picture. Take it closer, straight on and sharp.");
+  }
+}

@@ -1,0 +1,10 @@
+// Starts the app: draws the state whenever it changes, and keeps the state in step with the node.
+
+import { watchForAlerts } from "./alerts.js";
+import { followNode } from "./node/follow.js";
+import { onChange } from "./state.js";
+import { html, render } from "./ui.js";
+import { App } from "./views/app.js";
+
+onChange(() => render(html`<${App} />`, document.body));
+followNode(watchForAlerts);

@@ -1,0 +1,81 @@
+// Calls the node's HTTP API.
+
+/** The node said no (`status` is HTTP's), or did not answer (`status` is 0). */
+export class ApiError extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+
+  /** Whether the same call may work a moment later. */
+  get passing() {
+    return this.status === 0 || this.status === 429 || this.status >= 500;
+  }
+}
+
+function findToken() {
+  const given = new URLSearchParams(location.hash.slice(1)).get("token");
+  // A page that frames the app has to bring the token, so one without it has nothing to
+  // trick the user into clicking.
+  if (top !== self) return given;
+  if (given) {
+    localStorage.setItem("token", given);
+    history.replaceState(history.state, "", location.pathname);
+  }
+  return localStorage.getItem("token");
+}
+
+let token = findToken();
+addEventListener("hashchange", () => (token = findToken()));
+
+/** The response to a call that succeeded. Throws an `ApiError` otherwise. */
+export async function request(method, path, body) {
+  const headers = { authorization: `Bearer ${token}` };
+  if (body) headers["content-type"] = "application/json";
+  let response;
+  try {
+    response = await fetch(`/v1${path}`, { method, headers, body: body && JSON.stringify(body) });
+  } catch {
+    throw new ApiError(0, "Tidewater is not answering on this device. Start it, and try again.");
+  }
+  if (response.ok) return response;
+  const { message = response.statusText } = await response.json().catch(() => ({}));
+  throw new ApiError(response.status, `${message.replace(/^./, (first) => first.toUpperCase())}.`);
+}
+
+async function call(method, path, body) {
+  const text = await (await request(method, path, body)).text();
+  return text ? JSON.parse(text) : null;
+}
+
+export const api = {
+  get(path, query = {}) {
+    const search = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
+    return call("GET", search.size ? `${path}?${search}` : path);
+  },
+  post: (path, body) => call("POST", path, body),
+  put: (path, body) => call("PUT", path, body),
+  delete: (path) => call("DELETE", path),
+};
+
+/** `work`, made to run one at a time. Calls that come meanwhile become one more run. */
+export function coalesced(work, pauseMs) {
+  let running = null;
+  let again = false;
+  async function run() {
+    try {
+      for (await work(); again; await work()) {
+        await sleep(pauseMs);
+        again = false;
+      }
+    } finally {
+      running = null;
+    }
+  }
+  return () => {
+    again = running !== null;
+    return (running ??= run());
+  };
+}
+
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));

@@ -1,0 +1,108 @@
+// Keeps the page's state in step with the node, through the node's restarts too.
+//
+// An event is only a hint to ask again. The page never works out a state from events, so it has
+// nothing that can drift, and reconnecting is the same as starting.
+
+import { change, onChange, state } from "../state.js";
+import { api, coalesced, request, sleep } from "./api.js";
+
+const RECONNECT_MS = 1000;
+/** Who is in reach, and how much there is to go, change without an event. */
+const POLL_MS = 2000;
+/** However fast events come, the page asks at most this often. */
+const REFRESH_PAUSE_MS = 100;
+
+let groupsChanged = true;
+
+const refresh = coalesced(async () => {
+  const open = state.route.group;
+  const everyGroup = groupsChanged;
+  groupsChanged = false;
+  try {
+    if (everyGroup) change({ groups: await api.get("/groups") });
+    if (state.groups.some(({ id }) => id === open)) await refreshGroup(open);
+    const conversations = await api.get("/app/conversations");
+    change({
+      conversations: Object.fromEntries(conversations.map((each) => [each.group, each])),
+      revision: state.revision + 1,
+    });
+  } catch {
+    // The next poll asks again, and if the node is gone then the event stream says so.
+    groupsChanged ||= everyGroup;
+  }
+}, REFRESH_PAUSE_MS);
+
+async function refreshGroup(id) {
+  const [group, updates] = await Promise.all([
+    api.get(`/groups/${id}`),
+    api.get(`/groups/${id}/updates`),
+  ]);
+  change({ groups: state.groups.map((each) => (each.id === id ? group : each)) });
+  if (state.route.group === id) change({ updates });
+}
+
+/** Asks the node about everything again, as after a command. */
+export function refreshAll() {
+  groupsChanged = true;
+  return refresh();
+}
+
+export { refresh };
+
+/** Runs for as long as the page is open, and hands each new event to `onEvent`. */
+export async function followNode(onEvent) {
+  refreshWhenLooking();
+  // A cursor is 64 bits, which JavaScript's numbers would round, so it stays a string.
+  let cursor = null;
+  for (;;) {
+    try {
+      const [me, groups] = await Promise.all([api.get("/me"), api.get("/groups")]);
+      cursor ??= await api.get("/app/cursor");
+      const stream = await request("GET", `/events/stream?after=${cursor}`);
+      change({ me, groups, link: "up" });
+      refreshAll();
+      for await (const { id, data } of serverSentEvents(stream)) {
+        cursor = id;
+        const event = JSON.parse(data);
+        const { shown, accepted, delivery } = event.what;
+        groupsChanged ||= !(shown || accepted || delivery);
+        onEvent(event);
+        refresh();
+      }
+      change({ link: "down" });
+    } catch (error) {
+      // The disk was restored or wiped, and its log is another one.
+      if (error.status === 409) cursor = null;
+      change({ link: error.status === 401 ? "locked" : "down" });
+    }
+    await sleep(RECONNECT_MS);
+  }
+}
+
+function refreshWhenLooking() {
+  const ifLooking = () => state.link === "up" && !document.hidden && refresh();
+  setInterval(ifLooking, POLL_MS);
+  document.addEventListener("visibilitychange", ifLooking);
+  let open = state.route.group;
+  onChange(() => {
+    if (open === state.route.group) return;
+    open = state.route.group;
+    change({ updates: [] });
+    ifLooking();
+  });
+}
+
+/** The browser's own `EventSource` can't send the token in a header. */
+async function* serverSentEvents(response) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let unfinished = "";
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    const blocks = (unfinished + chunk.value).split("\n\n");
+    unfinished = blocks.pop();
+    for (const block of blocks) {
+      const fields = block.split("\n").map((line) => line.split(/: ?(.*)/s, 2));
+      const event = Object.fromEntries(fields);
+      if (event.data) yield event;
+    }
+  }
+}

@@ -1,0 +1,35 @@
+// How a view asks the node something, or tells it to do something.
+
+import { useEffect, useState } from "../ui.js";
+import { api } from "./api.js";
+import { refreshAll } from "./follow.js";
+
+/** The answer to a GET, or undefined until there is one. Asks again when `revision` changes. */
+export function useAnswer(path, revision) {
+  const [answer, setAnswer] = useState({});
+  useEffect(() => {
+    api.get(path).then(
+      (value) => setAnswer({ path, value }),
+      () => {}, // The last answer stays, and the shell says if the node is down.
+    );
+  }, [path, revision]);
+  return answer.path === path ? answer.value : undefined;
+}
+
+/** `run(work)` carries out a command and resolves to whether it worked; `error` says why not. */
+export function useCommand() {
+  const [{ busy, error }, setStatus] = useState({ busy: false });
+  async function run(work) {
+    setStatus({ busy: true });
+    try {
+      await work();
+      await refreshAll();
+      setStatus({ busy: false });
+      return true;
+    } catch (failure) {
+      setStatus({ busy: false, error: failure.message });
+      return false;
+    }
+  }
+  return { run, busy, error };
+}

@@ -1,0 +1,62 @@
+// All that the page knows. The node is the truth and this is its latest copy, plus where the user is.
+
+export const state = {
+  /** "starting", "up", "down" (the node does not answer) or "locked" (no valid token). */
+  link: "starting",
+  me: null,
+  groups: [],
+  /** By group ID: unread counts and the last entry. */
+  conversations: {},
+  /** This node's updates in the open group. */
+  updates: [],
+  /** Rises whenever a conversation may have changed. */
+  revision: 0,
+  /** `{ group, panel }`, kept in the browser's history so that Back works on a phone. */
+  route: history.state ?? { group: new URLSearchParams(location.hash.slice(1)).get("group") },
+  /** A view that is shown on top of everything, or null. */
+  dialog: null,
+  /** Messages that the node has not accepted yet. */
+  outbox: [],
+  /** Urgent messages that the user has not dismissed. */
+  alerts: [],
+  /** The latest sentence for screen readers. */
+  announcement: "",
+  /** Where the user last said that they were: `{ position, at }`. */
+  here: JSON.parse(sessionStorage.getItem("here")),
+};
+
+const listeners = [];
+let scheduled = false;
+
+/** Calls `listener` now, and after each batch of changes. */
+export function onChange(listener) {
+  listeners.push(listener);
+  listener();
+}
+
+export function change(fields) {
+  Object.assign(state, fields);
+  if (scheduled) return;
+  scheduled = true;
+  queueMicrotask(() => {
+    scheduled = false;
+    for (const listener of listeners) listener();
+  });
+}
+
+export const groupById = (id) => state.groups.find((group) => group.id === id);
+
+export function go(route) {
+  history.pushState(route, "");
+  change({ route });
+}
+addEventListener("popstate", (event) => change({ route: event.state ?? {}, dialog: null }));
+
+/** `view` is a function, so that an open dialog is drawn afresh from the latest state. */
+export const openDialog = (view) => change({ dialog: view });
+export const closeDialog = () => change({ dialog: null });
+
+export function rememberPosition(position) {
+  change({ here: { position, at: Date.now() } });
+  sessionStorage.setItem("here", JSON.stringify(state.here));
+}

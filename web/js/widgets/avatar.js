@@ -1,0 +1,19 @@
+// A coloured disc with initials.
+
+import { html } from "../ui.js";
+
+const HUES = 8;
+const graphemes = new Intl.Segmenter();
+
+/** The class that gives a person or a group the same colour on every device. */
+export const hue = (id) => `hue-${parseInt(id.slice(0, 2), 16) % HUES}`;
+
+function initials(name) {
+  const words = name.match(/[\p{L}\p{N}\p{Extended_Pictographic}]\S*/gu) ?? [];
+  const firsts = words.slice(0, 2).map((word) => graphemes.segment(word).containing(0).segment);
+  // The non-joiner keeps two Arabic initials from reading as a word.
+  return firsts.join("\u200c").toUpperCase();
+}
+
+export const Avatar = ({ id, name }) =>
+  html`<span class="avatar ${hue(id)}" aria-hidden="true">${initials(name)}</span>`;

@@ -1,0 +1,76 @@
+// Dialogs, on the browser's own element: it traps the focus, closes on Escape and gives the focus back.
+
+import { useCommand } from "../node/hooks.js";
+import { closeDialog, state } from "../state.js";
+import { html, useLayoutEffect, useRef } from "../ui.js";
+import { IconButton } from "./icon.js";
+
+export function Dialog({ title, children }) {
+  const dialog = useRef();
+  useLayoutEffect(() => {
+    const element = dialog.current;
+    element.showModal();
+    return () => element.close();
+  }, []);
+  // Only the backdrop is the element itself: its contents fill it.
+  const onMouseDown = (event) => event.target === dialog.current && closeDialog();
+  return html`
+    <dialog
+      ref=${dialog}
+      aria-labelledby="dialog-title"
+      onCancel=${closeDialog}
+      onMouseDown=${onMouseDown}
+    >
+      <div class="stack">
+        <div class="dialog-head">
+          <h2 id="dialog-title">${title}</h2>
+          <${IconButton} icon="close" label="Close" onClick=${closeDialog} />
+        </div>
+        ${children}
+      </div>
+    </dialog>
+  `;
+}
+
+export const Problem = ({ error }) => error && html`<p class="problem" role="alert">${error}</p>`;
+
+/** A dialog that ends in one command. It stays open, with the reason, if the command fails. */
+export function CommandDialog({ title, verb, danger, disabled, command, children }) {
+  const { run, busy, error } = useCommand();
+  async function submit(event) {
+    event.preventDefault();
+    const self = state.dialog;
+    const fields = Object.fromEntries(new FormData(event.target));
+    if ((await run(() => command(fields))) && state.dialog === self) closeDialog();
+  }
+  return html`
+    <${Dialog} title=${title}>
+      <form class="stack" onSubmit=${submit}>
+        ${children}
+        <${Problem} error=${error} />
+        <div class="buttons">
+          <button type="button" onClick=${closeDialog}>Cancel</button>
+          <button class=${danger ? "danger" : "primary"} disabled=${busy || disabled}>
+            ${verb}
+          </button>
+        </div>
+      </form>
+    <//>
+  `;
+}
+
+export const NameField = ({ label, value, placeholder }) => html`
+  <label class="field">
+    ${label}
+    <input
+      name="name"
+      dir="auto"
+      defaultValue=${value}
+      placeholder=${placeholder}
+      maxlength="80"
+      autocomplete="off"
+      required
+      autofocus
+    />
+  </label>
+`;

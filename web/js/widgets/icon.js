@@ -1,0 +1,38 @@
+// The app's icons, as strokes on a 24 by 24 grid.
+
+import { html } from "../ui.js";
+
+const ring = (x, y, r) => `M${x - r} ${y}a${r} ${r} 0 1 0 ${2 * r} 0a${r} ${r} 0 1 0 ${-2 * r} 0`;
+
+const STROKES = {
+  add: "M12 5v14M5 12h14",
+  arrow: "M5 12h14M13 6l6 6-6 6",
+  back: "M15 5l-7 7 7 7",
+  branches: `${ring(7, 5, 2)}${ring(7, 19, 2)}${ring(17, 7, 2)}M7 7v10M17 9c0 5-10 2-10 7`,
+  card: "M4 4h6v6H4zM14 4h6v6h-6zM4 14h6v6H4zM14 14h2v2h-2zM18 18h2v2h-2zM20 14v.1M14 20v.1",
+  check: "M5 13l4 4L19 7",
+  checks: "M2 13l4 4L16 7M12 16l1 1L23 7",
+  clock: `${ring(12, 12, 9)}M12 7v5l3 2`,
+  close: "M6 6l12 12M18 6L6 18",
+  copy: "M9 9h11v11H9zM5 15H4V4h11v1",
+  down: "M12 5v14M6 13l6 6 6-6",
+  download: "M12 4v11M7 10l5 5 5-5M5 20h14",
+  key: `${ring(8, 15, 4)}M11 12l9-9M16 7l3 3`,
+  leave: "M10 4H5v16h5M10 12h10M16 8l4 4-4 4",
+  pencil: "M4 20l1-5L16 4l4 4L9 19zM13 7l4 4",
+  people: `${ring(9, 8, 3.5)}M2.5 20c0-7 13-7 13 0M16 4.5a3.5 3.5 0 0 1 0 7M18 15c2 .7 3.5 2.3 3.5 5`,
+  picture: `M3 5h18v14H3zM3 17l6-5 4 3 3-2 5 4${ring(16, 9, 1)}`,
+  pin: `M12 21c-4-4-7-7-7-11a7 7 0 0 1 14 0c0 4-3 7-7 11z${ring(12, 10, 2.5)}`,
+  reply: "M9 6l-5 5 5 5M4 11h9a7 7 0 0 1 7 7",
+  search: `${ring(11, 11, 6.5)}M16 16l5 5`,
+  up: "M12 19V5M6 11l6-6 6 6",
+  warning: "M12 4l9.5 16h-19zM12 10v4M12 17v.1",
+};
+
+export const Icon = ({ name }) =>
+  html`<svg class="icon" viewBox="0 0 24 24" aria-hidden="true"><path d=${STROKES[name]} /></svg>`;
+
+export const IconButton = ({ icon, label, ...rest }) =>
+  html`<button type="button" class="round" aria-label=${label} title=${label} ...${rest}>
+    <${Icon} name=${icon} />
+  </button>`;

@@ -1,0 +1,32 @@
+// The frame of whatever opens beside a conversation, or over it on a small screen.
+
+import { go, state } from "../state.js";
+import { html, useLayoutEffect, useRef } from "../ui.js";
+import { IconButton } from "./icon.js";
+
+export const closePanel = () => go({ group: state.route.group });
+
+export function Panel({ title, children }) {
+  const panel = useRef();
+  useLayoutEffect(() => {
+    const opener = document.activeElement;
+    (panel.current.querySelector("[autofocus]") ?? panel.current.querySelector("h2")).focus();
+    // On a small screen the opener can't take the focus until it is shown again.
+    return () =>
+      requestAnimationFrame(() => document.activeElement === document.body && opener.focus());
+  }, []);
+  return html`
+    <aside
+      class="panel"
+      ref=${panel}
+      aria-label=${title}
+      onKeyDown=${(event) => event.key === "Escape" && closePanel()}
+    >
+      <div class="bar">
+        <h2 tabindex="-1">${title}</h2>
+        <${IconButton} icon="close" label="Back to the conversation" onClick=${closePanel} />
+      </div>
+      <div class="scroll">${children}</div>
+    </aside>
+  `;
+}

@@ -1,0 +1,48 @@
+// A conversation's entries as single lines.
+
+import { updateSentence } from "./network.js";
+import { isMe, who, whom } from "./people.js";
+import { coordinates } from "./position.js";
+import { isolated } from "./text.js";
+
+const GIST_LENGTH = 160;
+
+/** The message that an entry holds, or undefined if it is a notice. */
+export const messageOf = ({ what }) => what.shown ?? what.accepted;
+
+/** The start of what a message says. */
+export function gist({ text, position }) {
+  const line = text.replace(/\s+/g, " ").trim() || (position ? coordinates(position) : "");
+  return isolated(line.length > GIST_LENGTH ? `${line.slice(0, GIST_LENGTH)}…` : line);
+}
+
+const STANDINGS = {
+  joining: "You were invited.",
+  member: "You are a member.",
+  out: "You are no longer a member.",
+  schism: "This group has split in two.",
+};
+
+function seatSentence(group, { person, state, by }) {
+  if (state === "overturned") return `The invitation of ${whom(group, person)} was overturned.`;
+  if (person === by)
+    return `${who(group, by)} ${state === "removed" ? "left" : "started the group"}.`;
+  return `${who(group, by)} ${state === "removed" ? "removed" : "added"} ${whom(group, person)}.`;
+}
+
+export function notice(group, { seat, standing, named, update }) {
+  if (seat) return seatSentence(group, seat);
+  if (standing) return STANDINGS[standing];
+  // An update gets an entry only if it was refused or had to be applied again.
+  if (update) return updateSentence(group, update, true);
+  return `The group is named “${isolated(named)}”.`;
+}
+
+/** An entry as the list of groups shows it. */
+export function preview(group, entry) {
+  const message = messageOf(entry);
+  if (!message) return notice(group, entry.what);
+  if (message.after_removal) return "A message from a removed member";
+  const unsent = isMe(message.sender) && entry.delivery?.state === "unsent";
+  return `${unsent ? "Not sent" : who(group, message.sender)}: ${gist(message.content)}`;
+}
