@@ -10,7 +10,7 @@ use tokio::{
 };
 
 use crate::{
-    addresses, api,
+    addresses, api, app,
     config::Settings,
     discovery::Discovery,
     driver::{Driver, Recipe},
@@ -56,7 +56,7 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
     let node = driver.handle();
     let is_findable = !settings.no_discovery && !folder.is_hidden();
     let discovery = Discovery::spawn(node.clone(), listen, is_findable);
-    let router = api::router(api::Context { node, identity, folder, discovery }, &endpoint.token);
+    let router = app::router(api::Context { node, identity, folder, discovery }, &endpoint.token);
     // Without this, an event could sit for 40 ms behind the unacknowledged one before it.
     let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
     let (close, closed) = oneshot::channel::<()>();

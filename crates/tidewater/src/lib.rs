@@ -6,6 +6,7 @@
 
 pub mod addresses;
 pub mod api;
+pub mod app;
 pub mod cli;
 pub mod client;
 pub mod config;

@@ -19,7 +19,7 @@ use axum::{
     extract::DefaultBodyLimit,
     http::{StatusCode, header},
     middleware,
-    routing::get,
+    routing::{MethodRouter, get},
 };
 pub use problem::{Json, Path, Problem, Query, Reply};
 use tidewater_core::Identity;
@@ -48,8 +48,8 @@ pub type Api = axum::extract::State<Arc<Context>>;
 /// Routes, with their part of the OpenAPI document.
 pub type Routes = OpenApiRouter<Arc<Context>>;
 
-/// Every route behind the token.
-fn routes() -> Routes {
+/// The API's own routes.
+pub fn routes() -> Routes {
     Routes::new()
         .merge(node::routes())
         .merge(groups::routes())
@@ -59,22 +59,27 @@ fn routes() -> Routes {
         .merge(metrics::routes())
 }
 
-/// The API's description.
-pub fn openapi() -> utoipa::openapi::OpenApi {
-    schema::complete(routes().into_openapi())
+/// The description of `routes`.
+pub fn openapi(routes: Routes) -> utoipa::openapi::OpenApi {
+    schema::complete(routes.into_openapi())
 }
 
-/// The whole server.
-pub fn router(context: Context, token: &str) -> Router {
-    let describe = async || {
-        let document = openapi().to_json().expect("the document is plain data");
+/// The whole server: `routes` behind the token, and `public` for every other path.
+pub fn router(
+    routes: fn() -> Routes,
+    public: MethodRouter<Arc<Context>>,
+    context: Context,
+    token: &str,
+) -> Router {
+    let describe = async move || {
+        let document = openapi(routes()).to_json().expect("the document is plain data");
         ([(header::CONTENT_TYPE, "application/json")], Bytes::from(document))
     };
     Router::from(routes())
         .route("/v1/openapi.json", get(describe))
         .method_not_allowed_fallback(wrong_method)
         .route_layer(middleware::from_fn_with_state(Arc::from(token), guard::require_token))
-        .fallback(no_such_route)
+        .fallback(public)
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::from_fn(guard::refuse_other_pages))
         .with_state(Arc::new(context))

@@ -40,7 +40,7 @@ fn run(cli: Cli, out: Output) -> Result<ExitCode> {
         Command::Doctor => return doctor::run(&folder()?, out),
         Command::Identity(args) => identity::run(args, &folder()?, out)?,
         Command::Provision { csv, out: into } => provision::run(&csv, &into, out)?,
-        Command::Openapi => out.line(&api::openapi().to_pretty_json()?)?,
+        Command::Openapi => out.line(&api::openapi(crate::app::routes()).to_pretty_json()?)?,
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "tidewater", &mut script);

@@ -1,0 +1,69 @@
+//! One line of a conversation, and how it is read from its row.
+
+use serde::{Serialize, de::DeserializeOwned};
+use tidewater_core::api::{Delivery, Happening, Message};
+use tidewater_store::rusqlite::{
+    Connection, Params, Result, Row,
+    types::{FromSql, FromSqlError, FromSqlResult, ValueRef},
+};
+use utoipa::ToSchema;
+
+use super::Place;
+
+/// A message, or a notice about the group.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Entry {
+    /// Where it stands.
+    pub place: Place,
+    /// Counts the entries of all conversations in the order in which this node got them.
+    pub arrival: i64,
+    /// The event behind it. An update has an entry only if it was refused or had to be applied
+    /// again, and that entry holds the latest report.
+    pub what: Happening,
+    /// Whether it is another's message that the user has not seen.
+    pub unread: bool,
+    /// Whether the user had read past its place when it came.
+    pub late: bool,
+    /// For this node's own messages, how far they have come.
+    pub delivery: Option<Delivery>,
+    /// The message that it answers, if that is here.
+    pub quoted: Option<Message>,
+}
+
+/// The entries, known as `e`, that `selection` picks: joins, conditions, order and limit.
+pub(super) fn select(db: &Connection, selection: &str, params: impl Params) -> Result<Vec<Entry>> {
+    let sql = format!(
+        "SELECT e.place, e.arrival, e.what, e.unread, e.late, e.delivery,
+            (SELECT what FROM entry WHERE id = e.reply_to AND grp = e.grp)
+        FROM {selection}"
+    );
+    db.prepare_cached(&sql)?.query_map(params, read)?.collect()
+}
+
+fn read(row: &Row<'_>) -> Result<Entry> {
+    Ok(Entry {
+        place: row.get(0)?,
+        arrival: row.get(1)?,
+        what: row.get::<_, Stored<_>>(2)?.0,
+        unread: row.get(3)?,
+        late: row.get(4)?,
+        delivery: row.get::<_, Option<Stored<_>>>(5)?.map(|stored| stored.0),
+        quoted: match row.get(6)? {
+            Some(Stored(Happening::Shown(message) | Happening::Accepted(message))) => Some(message),
+            _ => None,
+        },
+    })
+}
+
+/// A value that is kept as JSON.
+struct Stored<T>(T);
+
+impl<T: DeserializeOwned> FromSql for Stored<T> {
+    fn column_result(value: ValueRef<'_>) -> FromSqlResult<Self> {
+        serde_json::from_str(value.as_str()?).map(Stored).map_err(FromSqlError::other)
+    }
+}
+
+pub(super) fn stored(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("the API's types are plain data")
+}

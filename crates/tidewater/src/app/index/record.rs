@@ -1,0 +1,89 @@
+//! What each kind of event does to the index.
+
+use tidewater_core::api::{Event, Happening, Message, UpdateReport, UpdateState};
+use tidewater_store::rusqlite::{Connection, OptionalExtension, Result, params};
+
+use super::{Place, entry::stored, read_marks, search, window};
+
+pub(super) fn events(db: &Connection, events: &[Event]) -> Result<()> {
+    for event in events {
+        match &event.what {
+            Happening::Shown(shown) => message(db, event, shown, true)?,
+            Happening::Accepted(mine) => message(db, event, mine, false)?,
+            Happening::Delivery(delivery) => {
+                db.prepare_cached("UPDATE entry SET delivery = ? WHERE id = ? AND grp = ?")?
+                    .execute(params![stored(delivery), delivery.id.0, event.group.0])?;
+            }
+            Happening::Update(report) => update(db, event, report)?,
+            Happening::Seat(_) | Happening::Standing(_) | Happening::Named(_) => {
+                notice(db, event, None)?;
+            }
+            Happening::Epoch(_) => {}
+        }
+    }
+    Ok(())
+}
+
+fn message(db: &Connection, event: &Event, message: &Message, unread: bool) -> Result<()> {
+    let (place, content) = (Place::of(message), &message.content);
+    let late = unread && read_marks::is_late(db, event.group, place)?;
+    // A thief with a removed member's device does not get to raise the alarm.
+    let urgent = content.urgent && !message.after_removal;
+    let reply_to = content.reply_to.map(|id| id.0);
+    let what = stored(&event.what);
+    let inserted = db
+        .prepare_cached(
+            "INSERT OR IGNORE INTO entry (grp, place, id, unread, late, urgent, reply_to, what)
+            VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+        )?
+        .execute(params![
+            event.group.0,
+            place,
+            message.id.0,
+            unread,
+            late,
+            urgent,
+            reply_to,
+            what
+        ])?;
+    if inserted > 0 {
+        search::add(db, db.last_insert_rowid(), &content.text)?;
+        read_marks::count_unread(db, event.group, unread.into())?;
+    }
+    Ok(())
+}
+
+/// An update that simply works needs no words: its seat's notice says it all. One that is refused
+/// or undone gets a notice, which then follows it to its end.
+fn update(db: &Connection, event: &Event, report: &UpdateReport) -> Result<()> {
+    let key = params![event.group.0, report.id.0];
+    let was_applied = db
+        .prepare_cached("DELETE FROM applied WHERE grp = ? AND id = ? RETURNING 1")?
+        .query_row(key, |_| Ok(()))
+        .optional()?
+        .is_some();
+    let undone = was_applied && report.state == UpdateState::Pending;
+    if undone || report.state == UpdateState::Applied {
+        db.prepare_cached("INSERT INTO applied VALUES (?, ?, ?)")?.execute(params![
+            event.group.0,
+            report.id.0,
+            undone
+        ])?;
+    }
+    let has_notice = db
+        .prepare_cached("UPDATE entry SET what = ? WHERE id = ? AND grp = ?")?
+        .execute(params![stored(&event.what), report.id.0, event.group.0])?
+        > 0;
+    if !has_notice && (undone || matches!(report.state, UpdateState::Refused(_))) {
+        notice(db, event, Some(report.id.0))?;
+    }
+    Ok(())
+}
+
+fn notice(db: &Connection, event: &Event, id: Option<[u8; 16]>) -> Result<()> {
+    let last = window::last(db, event.group)?.map_or(Place::START, |entry| entry.place);
+    let place = Place::of_notice(last, event.cursor);
+    db.prepare_cached("INSERT INTO entry (grp, place, id, what) VALUES (?, ?, ?, ?)")?
+        .execute(params![event.group.0, place, id, stored(&event.what)])
+        .map(drop)
+}

@@ -1,0 +1,34 @@
+-- How far the log has been read. Cursors and clocks use all 64 bits, so they are big-endian blobs.
+CREATE TABLE progress (cursor BLOB NOT NULL);
+INSERT INTO progress VALUES (zeroblob(8));
+
+-- The furthest place that the user has read in each group.
+CREATE TABLE read_mark (grp BLOB PRIMARY KEY, place BLOB NOT NULL) WITHOUT ROWID;
+
+CREATE TABLE entry (
+    arrival  INTEGER PRIMARY KEY,
+    grp      BLOB NOT NULL,
+    place    BLOB NOT NULL,
+    id       BLOB,              -- a message's or an update's
+    unread   INTEGER NOT NULL DEFAULT 0,
+    late     INTEGER NOT NULL DEFAULT 0,
+    urgent   INTEGER NOT NULL DEFAULT 0,
+    reply_to BLOB,
+    delivery TEXT,              -- JSON
+    what     TEXT NOT NULL      -- JSON
+);
+CREATE UNIQUE INDEX in_order ON entry (grp, place);
+CREATE UNIQUE INDEX by_id ON entry (id, grp);
+CREATE INDEX unread_on_time ON entry (grp, place) WHERE unread AND NOT late;
+CREATE INDEX unread_late ON entry (grp, place) WHERE unread AND late;
+CREATE INDEX unread_urgent ON entry (grp) WHERE unread AND urgent;
+
+-- Counting 100,000 unread entries after every event would be the app's main cost.
+CREATE TABLE tally (grp BLOB PRIMARY KEY, unread INTEGER NOT NULL) WITHOUT ROWID;
+
+-- This node's updates that have been applied at some time, and whether they are pending again.
+CREATE TABLE applied (grp BLOB, id BLOB, pending INTEGER NOT NULL, PRIMARY KEY (grp, id)) WITHOUT ROWID;
+
+-- Messages' text in lower case, by arrival. Trigrams need no spaces between words, so they work
+-- in every script.
+CREATE VIRTUAL TABLE words USING fts5 (text, tokenize = 'trigram case_sensitive 1', columnsize = 0);

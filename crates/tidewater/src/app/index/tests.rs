@@ -1,0 +1,219 @@
+use tidewater_core::{GroupId, MessageId, PersonId, UpdateId, api::*};
+use tidewater_store::rusqlite::Connection;
+
+use super::{search::Only, *};
+
+pub const GROUP: GroupId = GroupId([1; 16]);
+
+pub fn message(sender: u8, clock: u64, text: &str) -> Message {
+    Message {
+        id: MessageId((u128::from(clock) << 8 | u128::from(sender)).to_be_bytes()),
+        sender: PersonId([sender; 32]),
+        epoch: None,
+        content: Content { text: text.to_owned(), ..Content::default() },
+        clock,
+        // Wall clocks that run backwards, which must change nothing.
+        sent_at_unix_s: u64::MAX - clock,
+        after_removal: false,
+    }
+}
+
+pub fn shown(sender: u8, clock: u64, text: &str) -> Happening {
+    Happening::Shown(message(sender, clock, text))
+}
+
+pub struct Fixture {
+    pub index: Index,
+}
+
+impl Fixture {
+    pub fn with(happenings: impl IntoIterator<Item = Happening>) -> Fixture {
+        let index = Index::open(Connection::open_in_memory().unwrap()).unwrap().unwrap();
+        let mut fixture = Fixture { index };
+        fixture.add(happenings);
+        fixture
+    }
+
+    fn add(&mut self, happenings: impl IntoIterator<Item = Happening>) {
+        self.add_in(GROUP, happenings);
+    }
+
+    fn add_in(&mut self, group: GroupId, happenings: impl IntoIterator<Item = Happening>) {
+        let cursors = self.index.cursor().unwrap() + 1..;
+        let events = cursors.zip(happenings).map(|(cursor, what)| Event { cursor, group, what });
+        self.index.record(&events.collect::<Vec<_>>()).unwrap();
+    }
+
+    fn end(&self) -> Page {
+        self.index.page(GROUP, Place::END).unwrap()
+    }
+
+    fn see(&mut self, page: &Page, entry: usize) {
+        self.index.mark_read(GROUP, &[page.entries[entry].place], page.as_of).unwrap();
+    }
+
+    fn unread_and_late(&self) -> (u64, u64) {
+        let conversation = self.index.conversation(GROUP).unwrap();
+        (conversation.unread, conversation.late)
+    }
+
+    fn find(&self, text: &str) -> Vec<String> {
+        let search = Search { text: text.to_owned(), ..Search::default() };
+        texts(&self.index.search(GROUP, &search).unwrap().entries)
+    }
+}
+
+fn texts(entries: &[Entry]) -> Vec<String> {
+    let text = |entry: &Entry| match &entry.what {
+        Happening::Shown(message) | Happening::Accepted(message) => message.content.text.clone(),
+        Happening::Named(name) => name.clone(),
+        other => panic!("{other:?} has no text"),
+    };
+    entries.iter().map(text).collect()
+}
+
+#[test]
+fn the_order_follows_causes_whatever_the_order_of_arrival() {
+    let all = [shown(2, 1, "a"), shown(1, 2, "b"), shown(3, 2, "c"), shown(1, u64::MAX, "d")];
+    for order in [[0, 1, 2, 3], [3, 2, 1, 0], [2, 0, 3, 1]] {
+        let fixture = Fixture::with(order.map(|n| all[n].clone()));
+        assert_eq!(texts(&fixture.end().entries), ["a", "b", "c", "d"]);
+    }
+}
+
+#[test]
+fn a_notice_stays_after_what_was_there_when_it_happened() {
+    let renamed = Happening::Named("renamed".into());
+    let fixture = Fixture::with([shown(9, 5, "b"), renamed, shown(1, 6, "c"), shown(1, 2, "a")]);
+    assert_eq!(texts(&fixture.end().entries), ["a", "b", "renamed", "c"]);
+}
+
+#[test]
+fn paging_back_from_the_end_meets_every_entry_of_its_group_and_no_other() {
+    let mut fixture = Fixture::with((1..=500).map(|n| shown(1, n, &n.to_string())));
+    fixture.add_in(GroupId([2; 16]), [shown(2, 250, "elsewhere")]);
+    let mut page = fixture.end();
+    assert!(!page.more_after);
+    let mut met = std::collections::BTreeMap::new();
+    loop {
+        assert!(page.entries.len() <= 2 * window::HALF_PAGE);
+        met.extend(page.entries.iter().map(|entry| entry.place).zip(texts(&page.entries)));
+        if !page.more_before {
+            break;
+        }
+        page = fixture.index.page(GROUP, page.entries[0].place).unwrap();
+    }
+    assert!(page.more_after);
+    assert!(met.into_values().eq((1..=500).map(|n| n.to_string())));
+}
+
+#[test]
+fn a_late_message_stays_unread_until_it_is_itself_seen() {
+    let mut fixture = Fixture::with([shown(1, 1, "a"), shown(1, 9, "d")]);
+    fixture.see(&fixture.end(), 1);
+    assert_eq!(fixture.unread_and_late(), (0, 0));
+
+    fixture.add([shown(2, 2, "late"), shown(2, 8, "crossed"), shown(2, 10, "new")]);
+    assert_eq!(fixture.unread_and_late(), (3, 1));
+    let page = fixture.end();
+    fixture.see(&page, 4);
+    assert_eq!(fixture.unread_and_late(), (1, 1));
+    assert_eq!(fixture.index.conversation(GROUP).unwrap().first_late, Some(page.entries[1].place));
+    fixture.see(&page, 1);
+    assert_eq!(fixture.unread_and_late(), (0, 0));
+
+    let late = Search { only: Some(Only::Late), ..Search::default() };
+    assert_eq!(texts(&fixture.index.search(GROUP, &late).unwrap().entries), ["late"]);
+}
+
+#[test]
+fn what_arrives_after_a_page_was_drawn_is_not_read_with_it() {
+    let mut fixture = Fixture::with([shown(1, 9, "seen")]);
+    let page = fixture.end();
+    fixture.add([shown(2, 3, "never on the screen")]);
+    fixture.see(&page, 0);
+    assert_eq!(fixture.unread_and_late().0, 1);
+}
+
+#[test]
+fn my_message_carries_its_latest_delivery_and_is_never_unread() {
+    let mine = message(1, 1, "mine");
+    let report = |state| Delivery { id: mine.id, state, epoch: None, holders: vec![] };
+    let states = [DeliveryState::Sent, DeliveryState::Saved];
+    let mut fixture = Fixture::with([Happening::Accepted(mine.clone())]);
+    fixture.add(states.map(report).map(Happening::Delivery));
+    assert_eq!(fixture.end().entries[0].delivery, Some(report(DeliveryState::Saved)));
+    assert_eq!(fixture.unread_and_late(), (0, 0));
+}
+
+#[test]
+fn a_reply_finds_what_it_answers_even_if_that_comes_later() {
+    let (question, mut answer) = (message(1, 1, "question"), message(2, 2, "answer"));
+    answer.content.reply_to = Some(question.id);
+    let mut fixture = Fixture::with([Happening::Shown(answer)]);
+    assert_eq!(fixture.end().entries[0].quoted, None);
+    fixture.add([Happening::Shown(question.clone())]);
+    assert_eq!(fixture.end().entries[1].quoted, Some(question));
+}
+
+#[test]
+fn a_removed_member_cannot_raise_the_alarm() {
+    let urgent = |clock, after_removal| {
+        let mut message = Message { after_removal, ..message(1, clock, "help") };
+        message.content.urgent = true;
+        Happening::Shown(message)
+    };
+    let fixture = Fixture::with([urgent(1, false), urgent(2, true)]);
+    assert_eq!(fixture.index.conversation(GROUP).unwrap().urgent, 1);
+}
+
+#[test]
+fn an_update_gets_one_notice_once_it_is_undone_and_none_before() {
+    let id = UpdateId([5; 16]);
+    let report = |state| {
+        let kind = UpdateKind::Refresh;
+        Happening::Update(UpdateReport { id, kind, state, epoch: None, settled: true })
+    };
+    let mut fixture = Fixture::with([UpdateState::Pending, UpdateState::Applied].map(report));
+    assert!(fixture.end().entries.is_empty());
+    for (state, again) in [(UpdateState::Pending, vec![id]), (UpdateState::Applied, vec![])] {
+        fixture.add([report(state)]);
+        let notices: Vec<_> = fixture.end().entries.into_iter().map(|entry| entry.what).collect();
+        assert_eq!(notices, [report(state)]);
+        assert_eq!(fixture.index.conversation(GROUP).unwrap().applied_again, again);
+    }
+}
+
+#[test]
+fn search_finds_parts_of_words_in_any_script_and_case() {
+    let all = ["Bridge 7 is DOWN", "Мост разрушен", "避難所に水がありません", "ΟΔΟΣ κλειστή"];
+    let fixture = Fixture::with((1..).zip(all).map(|(clock, text)| shown(1, clock, text)));
+    for (words, expected) in
+        [("down 7 ridg", 0), ("МОСТ", 1), ("避難所", 2), ("水", 2), ("οδοσ", 3)]
+    {
+        assert_eq!(fixture.find(words), [all[expected]], "{words}");
+    }
+    assert!(fixture.find("bridge 8").is_empty());
+}
+
+#[test]
+fn nothing_in_a_search_is_syntax() {
+    let fixture = Fixture::with([shown(1, 1, "say \"NEAR(\" 100% text:*"), shown(1, 2, "other")]);
+    for words in ["\"near(\"", "%", "text:*", "say\0"] {
+        assert_eq!(fixture.find(words).len(), 1, "{words}");
+    }
+    assert!(fixture.find("say OR other").is_empty());
+}
+
+#[test]
+fn search_goes_on_from_its_last_result_and_stays_in_its_group() {
+    let mut fixture =
+        Fixture::with((0..=search::RESULTS as u64).map(|n| shown(1, n, &format!("fuel {n}"))));
+    fixture.add_in(GroupId([2; 16]), [shown(2, 1, "fuel elsewhere")]);
+    let mut search = Search { text: "fuel".into(), ..Search::default() };
+    let first = fixture.index.search(GROUP, &search).unwrap();
+    search.before = first.entries.last().map(|entry| entry.arrival);
+    let second = fixture.index.search(GROUP, &search).unwrap();
+    assert_eq!((first.more, second.more), (true, false));
+    assert_eq!(texts(&second.entries), ["fuel 0"]);
+}

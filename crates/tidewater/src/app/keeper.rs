@@ -1,0 +1,239 @@
+//! Opens the index and brings it up to date, but only when the app asks something, and never on
+//! the node's thread. A node whose app is never opened has no index at all.
+
+use std::{fs, io, path::PathBuf, sync::Arc};
+
+use axum::http::StatusCode;
+use tidewater_core::{
+    Identity,
+    api::{self, Event},
+};
+use tidewater_store::{open_encrypted, rusqlite};
+use tokio::{runtime::Handle, sync::Mutex, task::spawn_blocking};
+use zeroize::Zeroizing;
+
+use super::index::{self, Index};
+use crate::{
+    api::Problem,
+    driver::{CallError, NodeHandle},
+    folder::Folder,
+};
+
+/// Events taken from the node in one call. Forwarding waits meanwhile, so it is kept small.
+const EVENTS_PER_CALL: usize = 128;
+/// Events indexed in one transaction. It bounds the memory, and the work that a stop loses.
+const EVENTS_PER_COMMIT: usize = 2048;
+
+/// Owns the index of one node.
+pub struct IndexKeeper {
+    node: NodeHandle,
+    file: Arc<Mutex<IndexFile>>,
+}
+
+impl IndexKeeper {
+    /// Touches no file yet.
+    pub fn new(node: NodeHandle, folder: &Folder, identity: &Identity) -> IndexKeeper {
+        let path = folder.path().join("conversations.db");
+        let key = identity.derive_key("conversation index");
+        IndexKeeper { node, file: Arc::new(Mutex::new(IndexFile { path, key, index: None })) }
+    }
+
+    /// Runs `work` on an index that has every event which the node had when this was called.
+    pub(super) async fn ask<T: Send + 'static>(
+        &self,
+        work: impl Fn(&mut Index) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<T, Problem> {
+        // Waiting here, and not on a thread, keeps a hundred callers from taking a hundred threads.
+        let mut file = self.file.clone().lock_owned().await;
+        let (node, runtime) = (self.node.clone(), Handle::current());
+        let log = move |cursor| {
+            runtime.block_on(node.read(move |node, _| node.events_after(cursor, EVENTS_PER_CALL)))
+        };
+        let answer = spawn_blocking(move || file.ask(log, work)).await;
+        Ok(answer.map_err(|_| CallError::Stopping)??)
+    }
+}
+
+struct IndexFile {
+    path: PathBuf,
+    key: Zeroizing<[u8; 32]>,
+    index: Option<Index>,
+}
+
+impl IndexFile {
+    /// All that the index holds but the read marks comes from the log, so the cure for one that
+    /// is damaged, or of another layout or another life of the disk, is to build it again.
+    fn ask<T>(
+        &mut self,
+        log: impl Fn(u64) -> Result<Vec<Event>, CallError>,
+        work: impl Fn(&mut Index) -> rusqlite::Result<T>,
+    ) -> Result<T, Failure> {
+        let attempt = |file: &mut IndexFile| Ok(work(file.up_to_date(&log)?)?);
+        match attempt(self) {
+            Err(Failure::Unusable(reason)) => {
+                tracing::warn!(reason, "building the conversation index again");
+                self.delete()?;
+                attempt(self)
+            }
+            answer => answer,
+        }
+    }
+
+    fn up_to_date(
+        &mut self,
+        log: impl Fn(u64) -> Result<Vec<Event>, CallError>,
+    ) -> Result<&mut Index, Failure> {
+        let index = match &mut self.index {
+            Some(index) => index,
+            closed => {
+                let index = Index::open(open_encrypted(&self.path, &self.key)?)?;
+                closed.insert(index.ok_or_else(|| Failure::Unusable("another layout".into()))?)
+            }
+        };
+        let mut cursor = index.cursor()?;
+        let mut batch = Vec::new();
+        loop {
+            let events = log(cursor)?;
+            let is_last = events.is_empty();
+            cursor = events.last().map_or(cursor, |event| event.cursor);
+            batch.extend(events);
+            if is_last || batch.len() >= EVENTS_PER_COMMIT {
+                index.record(&std::mem::take(&mut batch))?;
+            }
+            if is_last {
+                return Ok(index);
+            }
+        }
+    }
+
+    fn delete(&mut self) -> Result<(), Failure> {
+        self.index = None;
+        for extension in ["db-wal", "db-shm", "db"] {
+            match fs::remove_file(self.path.with_extension(extension)) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    return Err(Failure::Disk(error.to_string()));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+enum Failure {
+    /// The file is no index of this node's log.
+    Unusable(String),
+    Disk(String),
+    Node(CallError),
+}
+
+impl From<CallError> for Failure {
+    fn from(error: CallError) -> Failure {
+        match error {
+            CallError::Refused(api::Error::UnknownCursor) => {
+                Failure::Unusable("another log".into())
+            }
+            error => Failure::Node(error),
+        }
+    }
+}
+
+impl From<tidewater_store::Error> for Failure {
+    fn from(error: tidewater_store::Error) -> Failure {
+        match error {
+            tidewater_store::Error::Damaged { detail, .. } => Failure::Unusable(detail),
+            error => Failure::Disk(error.to_string()),
+        }
+    }
+}
+
+impl From<rusqlite::Error> for Failure {
+    fn from(error: rusqlite::Error) -> Failure {
+        if index::is_damage(&error) {
+            Failure::Unusable(error.to_string())
+        } else {
+            Failure::Disk(error.to_string())
+        }
+    }
+}
+
+impl From<Failure> for Problem {
+    fn from(failure: Failure) -> Problem {
+        match failure {
+            Failure::Node(error) => error.into(),
+            Failure::Unusable(reason) | Failure::Disk(reason) => {
+                let advice = format!("conversations can't be indexed ({reason}); check the disk");
+                Problem::new(StatusCode::SERVICE_UNAVAILABLE, "disk_failing", advice)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+    use crate::app::index::tests::{GROUP, shown};
+
+    /// A log whose cursors start at `first`, and a count of the events that were read from it.
+    struct Log {
+        events: Vec<Event>,
+        reads: Cell<usize>,
+    }
+
+    impl Log {
+        fn new(first: u64, length: u64) -> Log {
+            let event =
+                |n| Event { cursor: first + n, group: GROUP, what: shown(1, n + 1, "text") };
+            Log { events: (0..length).map(event).collect(), reads: Cell::new(0) }
+        }
+
+        fn after(&self, cursor: u64) -> Result<Vec<Event>, CallError> {
+            let known = self.events.iter().position(|event| event.cursor == cursor);
+            let start = if cursor == 0 { 0 } else { known.ok_or(api::Error::UnknownCursor)? + 1 };
+            let page: Vec<_> = self.events[start..].iter().take(EVENTS_PER_CALL).cloned().collect();
+            self.reads.set(self.reads.get() + page.len());
+            Ok(page)
+        }
+    }
+
+    /// Opens the file afresh, as a node that has just started does.
+    fn unread(folder: &tempfile::TempDir, log: &Log) -> u64 {
+        let path = folder.path().join("conversations.db");
+        let mut file = IndexFile { path, key: Zeroizing::new([7; 32]), index: None };
+        file.ask(|cursor| log.after(cursor), |index| index.conversation(GROUP)).unwrap().unread
+    }
+
+    #[test]
+    fn after_a_restart_only_new_events_are_read() {
+        let folder = tempfile::tempdir().unwrap();
+        assert_eq!(unread(&folder, &Log::new(u64::MAX - 9000, 5000)), 5000);
+        let longer = Log::new(u64::MAX - 9000, 5003);
+        assert_eq!(unread(&folder, &longer), 5003);
+        assert_eq!(longer.reads.get(), 3);
+    }
+
+    #[test]
+    fn an_index_of_another_log_is_built_again() {
+        let folder = tempfile::tempdir().unwrap();
+        assert_eq!(unread(&folder, &Log::new(1, 10)), 10);
+        assert_eq!(unread(&folder, &Log::new(1000, 4)), 4);
+    }
+
+    #[test]
+    fn an_index_that_is_damaged_anywhere_is_built_again() {
+        let (folder, log) = (tempfile::tempdir().unwrap(), Log::new(1, 200));
+        let path = folder.path().join("conversations.db");
+        unread(&folder, &log);
+        for page in 0..fs::read(&path).unwrap().len() / 4096 {
+            let sound = fs::read(&path).unwrap();
+            let mut damaged = sound.clone();
+            damaged[page * 4096 + 100] ^= 1;
+            fs::write(&path, damaged).unwrap();
+            assert_eq!(unread(&folder, &log), 200, "page {page}");
+            fs::write(&path, sound).unwrap();
+        }
+    }
+}
