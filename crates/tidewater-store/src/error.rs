@@ -1,6 +1,7 @@
 //! What can go wrong, in words for whoever has to fix it.
 
-use std::io;
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 /// Why a store can't be opened, or can't sync any more.
@@ -58,6 +59,15 @@ impl Error {
     pub(crate) fn damaged(path: &Path, detail: impl ToString) -> Error {
         Error::Damaged { path: path.to_owned(), detail: detail.to_string() }
     }
+
+    fn of_kind(kind: ErrorKind, path: &Path, detail: impl ToString) -> Error {
+        use ErrorKind::*;
+        match kind {
+            StorageFull | QuotaExceeded | FileTooLarge => Error::Full(path.to_owned()),
+            ReadOnlyFilesystem | PermissionDenied => Error::ReadOnly(path.to_owned()),
+            _ => Error::Io { path: path.to_owned(), detail: detail.to_string() },
+        }
+    }
 }
 
 /// Turns a library's error into ours, naming the file that it is about.
@@ -67,23 +77,31 @@ pub(crate) trait At<T> {
 
 impl<T> At<T> for io::Result<T> {
     fn at(self, path: &Path) -> Result<T, Error> {
-        use io::ErrorKind::*;
-        self.map_err(|error| match error.kind() {
-            StorageFull | QuotaExceeded | FileTooLarge => Error::Full(path.to_owned()),
-            ReadOnlyFilesystem | PermissionDenied => Error::ReadOnly(path.to_owned()),
-            _ => Error::Io { path: path.to_owned(), detail: error.to_string() },
-        })
+        self.map_err(|error| Error::of_kind(error.kind(), path, error))
     }
 }
 
 impl<T> At<T> for rusqlite::Result<T> {
     fn at(self, path: &Path) -> Result<T, Error> {
         use rusqlite::ErrorCode::*;
-        self.map_err(|error| match error.sqlite_error_code() {
-            Some(DiskFull) => Error::Full(path.to_owned()),
-            Some(ReadOnly | PermissionDenied) => Error::ReadOnly(path.to_owned()),
-            Some(DatabaseCorrupt | NotADatabase) => Error::damaged(path, error),
-            _ => Error::Io { path: path.to_owned(), detail: error.to_string() },
+        self.map_err(|error| {
+            let kind = match error.sqlite_error_code() {
+                Some(DatabaseCorrupt | NotADatabase) => return Error::damaged(path, error),
+                Some(DiskFull) => ErrorKind::StorageFull,
+                Some(ReadOnly | PermissionDenied) => ErrorKind::PermissionDenied,
+                // SQLite doesn't say why a system call failed, but it was this thread's latest to.
+                Some(SystemIoFailure) => io::Error::last_os_error().kind(),
+                Some(CannotOpen) => why_no_file_beside(path),
+                _ => ErrorKind::Other,
+            };
+            Error::of_kind(kind, path, error)
         })
     }
+}
+
+/// When SQLite can't create a log it tries to read one, and that failure hides the first.
+fn why_no_file_beside(path: &Path) -> ErrorKind {
+    let probe = path.with_extension("probe");
+    let outcome = fs::File::create(&probe).and_then(|_| fs::remove_file(&probe));
+    outcome.map_or_else(|error| error.kind(), |()| ErrorKind::Other)
 }

@@ -1,7 +1,7 @@
 //! The data folder: private to the user, and used by one store at a time.
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::error::{At, Error};
@@ -9,7 +9,7 @@ use crate::error::{At, Error};
 /// A locked data folder. The system lets go of the lock when the process ends, however it ends.
 pub(crate) struct Folder {
     path: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl Folder {
@@ -19,7 +19,7 @@ impl Folder {
         let lock_path = path.join("lock");
         let lock = open_private(&lock_path)?;
         match lock.try_lock() {
-            Ok(()) => Ok(Folder { path: path.to_owned(), _lock: lock }),
+            Ok(()) => Ok(Folder { path: path.to_owned(), lock }),
             Err(TryLockError::WouldBlock) => Err(Error::InUse(path.to_owned())),
             Err(TryLockError::Error(error)) => Err(error).at(&lock_path),
         }
@@ -42,16 +42,42 @@ impl Folder {
     }
 }
 
-/// Opens a file to read and write. If it is missing, it is created for this user alone.
-pub(crate) fn open_private(path: &Path) -> Result<File, Error> {
-    OpenOptions::new().read(true).write(true).create(true).mode(0o600).open(path).at(path)
+impl Drop for Folder {
+    fn drop(&mut self) {
+        // Closing the file isn't enough while a child process that is just starting shares it.
+        let _ = self.lock.unlock();
+    }
 }
 
+/// Opens a file to write. If it is missing, it is created for this user alone.
+pub(crate) fn open_private(path: &Path) -> Result<File, Error> {
+    OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path).at(path)
+}
+
+/// Creates a folder and those above it for this user alone, unless they exist.
 pub(crate) fn create_private_dir(path: &Path) -> Result<(), Error> {
     DirBuilder::new().recursive(true).mode(0o700).create(path).at(path)
+}
+
+/// Makes the way to a folder durable. Any step of it may be new, whoever created it.
+pub(crate) fn sync_way_to(path: &Path) -> Result<(), Error> {
+    let path = path.canonicalize().at(path)?;
+    let device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
+    for dir in path.ancestors().skip(1).take_while(|dir| device(dir) == device(&path)) {
+        // One that this user may not list is not one that this user has just created.
+        if let Ok(file) = File::open(dir) {
+            file.sync_all().at(dir)?;
+        }
+    }
+    Ok(())
 }
 
 /// Makes the folder's list of names durable, which syncing a file doesn't.
 pub(crate) fn sync_dir(path: &Path) -> Result<(), Error> {
     File::open(path).and_then(|dir| dir.sync_all()).at(path)
+}
+
+/// For the files that every store has.
+pub(crate) fn require(path: &Path) -> Result<(), Error> {
+    if path.try_exists().at(path)? { Ok(()) } else { Err(Error::damaged(path, "it is missing")) }
 }

@@ -1,0 +1,111 @@
+//! The SQLCipher database, which holds everything but the latest changes.
+
+use std::path::{Path, PathBuf};
+
+use rusqlite::{Connection, OptionalExtension};
+use tidewater_core::Row;
+
+use crate::changes::{Change, Changes};
+use crate::cipher::open_encrypted;
+use crate::error::{At, Error};
+use crate::folder::require;
+use crate::journal::Position;
+use crate::keys::Keys;
+use crate::tables::{self, Tables};
+use crate::tuning::{PAGE_CACHE_KIB, READER_PATIENCE};
+
+const FILE_NAME: &str = "rows.db";
+
+const GET: &str = "SELECT value FROM entries WHERE key = ?";
+const SCAN: &str = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key";
+
+/// One connection. In WAL mode, one can read while another folds.
+pub(crate) struct Database {
+    connection: Connection,
+    path: PathBuf,
+}
+
+impl Database {
+    pub fn create(dir: &Path, keys: &Keys) -> Result<(), Error> {
+        let path = dir.join(FILE_NAME);
+        let connection = open_encrypted(&path, &keys.database)?;
+        let schema = format!(
+            "BEGIN;
+             {}
+             CREATE TABLE unfolded (file INTEGER NOT NULL, record INTEGER NOT NULL);
+             INSERT INTO unfolded VALUES (0, 0);
+             COMMIT;",
+            tables::SCHEMA
+        );
+        connection.execute_batch(&schema).at(&path)?;
+        // Not in the batch, which would stop at the answer and miss an error that comes after it.
+        connection.query_one("PRAGMA journal_mode = WAL", [], |_| Ok(())).at(&path)?;
+        connection.close().map_err(|(_, error)| error).at(&path)
+    }
+
+    pub fn open(dir: &Path, keys: &Keys) -> Result<Database, Error> {
+        let path = dir.join(FILE_NAME);
+        require(&path)?;
+        let connection = open_encrypted(&path, &keys.database)?;
+        if !connection.table_exists(None, "unfolded").at(&path)? {
+            return Err(Error::damaged(&path, "it is empty"));
+        }
+        connection.busy_timeout(READER_PATIENCE).at(&path)?;
+        connection.pragma_update(None, "cache_size", -PAGE_CACHE_KIB).at(&path)?;
+        // With less than FULL, a commit whose sync failed would still be copied into the database,
+        // from a log that may not be on the disk.
+        let pragmas = "PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = 0;";
+        connection.execute_batch(pragmas).at(&path)?;
+        Ok(Database { connection, path })
+    }
+
+    pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+        let mut statement = self.connection.prepare_cached(GET).at(&self.path)?;
+        statement.query_row([key], |row| row.get(0)).optional().at(&self.path)
+    }
+
+    /// Lets `read` take as many as it likes of the rows with `from <= key < to`.
+    pub fn scan<T>(
+        &self,
+        from: &[u8],
+        to: &[u8],
+        read: impl FnOnce(&mut dyn Iterator<Item = Row>) -> T,
+    ) -> Result<T, Error> {
+        let mut statement = self.connection.prepare_cached(SCAN).at(&self.path)?;
+        let rows = statement.query_map([from, to], |row| row.try_into()).at(&self.path)?;
+        itertools::process_results(rows, |mut rows| read(&mut rows)).at(&self.path)
+    }
+
+    /// Where in the journal the changes start that are not in here.
+    pub fn unfolded(&self) -> Result<Position, Error> {
+        let sql = "SELECT file, record FROM unfolded";
+        let (file, record): (i64, i64) =
+            self.connection.query_row(sql, [], |row| row.try_into()).at(&self.path)?;
+        Ok(Position { file: file.cast_unsigned(), record: record.cast_unsigned() })
+    }
+
+    /// Durably applies `changes`, which are all that the journal has before `unfolded`. No earlier
+    /// version of any page is left, in the database or in its log.
+    pub fn fold(&mut self, changes: &Changes, unfolded: Position) -> Result<(), Error> {
+        self.apply(changes, unfolded).at(&self.path)?;
+        let checkpoint = "PRAGMA wal_checkpoint(TRUNCATE)";
+        if self.connection.query_one(checkpoint, [], |row| row.get(0)).at(&self.path)? {
+            return Err(std::io::Error::other("something else is reading it")).at(&self.path);
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, changes: &Changes, unfolded: Position) -> rusqlite::Result<()> {
+        let transaction = self.connection.transaction()?;
+        let tables = Tables(&transaction);
+        for (key, change) in changes.iter() {
+            match change {
+                Change::Put(value) => tables.put(key, value)?,
+                Change::Delete => tables.delete(key)?,
+            }
+        }
+        let position = [unfolded.file.cast_signed(), unfolded.record.cast_signed()];
+        transaction.execute("UPDATE unfolded SET file = ?, record = ?", position)?;
+        transaction.commit()
+    }
+}

@@ -1,0 +1,157 @@
+//! Reads, syncs and folds, each of which may run on a thread of its own.
+//!
+//! Locks are taken in the order of `Engine`'s fields. The node's thread takes only `view`, which
+//! nobody holds while writing to a file.
+
+use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::time::{Duration, Instant};
+
+use tidewater_core::Row;
+
+use crate::changes::{Change, Changes};
+use crate::database::Database;
+use crate::error::Error;
+use crate::journal::{self, BlankFile, Journal};
+use crate::layers::Layers;
+use crate::recovery::{Files, note_damage};
+use crate::tuning::{JOURNAL_FULL_BYTES, fold_delay};
+
+pub(crate) struct Engine {
+    /// Held for the whole of a fold.
+    writer: Mutex<Database>,
+    /// Held for the whole of a sync.
+    syncer: Mutex<Syncer>,
+    view: Mutex<View>,
+    /// The first thing that went wrong. After a failed `fsync` the system may have dropped the
+    /// data and yet let the next one succeed, so nothing is tried twice.
+    failure: OnceLock<Error>,
+    dir: PathBuf,
+}
+
+struct Syncer {
+    journal: Journal,
+    /// The delay after which the present journal's fold was last asked for.
+    fold_asked: Option<Duration>,
+    /// From 0 to 1: how long this journal's fold is put off.
+    luck: f64,
+}
+
+struct View {
+    layers: Layers,
+    reader: Database,
+}
+
+impl Engine {
+    pub fn new(dir: PathBuf, Files { journal, reader, writer }: Files) -> Engine {
+        Engine {
+            writer: Mutex::new(writer),
+            syncer: Mutex::new(Syncer { journal, fold_asked: None, luck: draw_luck() }),
+            view: Mutex::new(View { layers: Layers::default(), reader }),
+            failure: OnceLock::new(),
+            dir,
+        }
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let view = lock(&self.view);
+        match view.layers.get(key) {
+            Some(change) => change.value().map(<[u8]>::to_vec),
+            None => self.remember(view.reader.get(key)).unwrap_or_default(),
+        }
+    }
+
+    pub fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<Row> {
+        let View { layers, reader } = &*lock(&self.view);
+        let rows = reader.scan(from, to, |rows| layers.over(rows, from, to).take(limit).collect());
+        self.remember(rows).unwrap_or_default()
+    }
+
+    pub fn write(&self, key: &[u8], change: Change) {
+        self.with_open(|open| open.insert(key, change));
+    }
+
+    pub fn erase(&self, key: &[u8]) {
+        self.with_open(|open| {
+            open.insert(key, Change::Delete);
+            open.has_erased = true;
+        });
+    }
+
+    fn with_open(&self, change: impl FnOnce(&mut Changes)) {
+        change(&mut lock(&self.view).layers.open);
+    }
+
+    pub fn commit(&self) {
+        lock(&self.view).layers.commit();
+    }
+
+    /// Makes all commits so far durable. If that calls for a fold, says by when.
+    pub fn sync(&self) -> Result<Option<Instant>, Error> {
+        if lock(&self.syncer).journal.bytes() >= JOURNAL_FULL_BYTES {
+            self.fold()?;
+        }
+        let mut syncer = lock(&self.syncer);
+        let (record, has_erased) = {
+            let layers = &mut lock(&self.view).layers;
+            (layers.next_record(), layers.journaled().has_erased)
+        };
+        // Only now, so that nothing is written that came of a failed read.
+        self.check()?;
+        if let Some(record) = record {
+            self.remember(syncer.journal.append(&record))?;
+        }
+        let delay = fold_delay(syncer.journal.bytes(), has_erased, syncer.luck);
+        let is_news = std::mem::replace(&mut syncer.fold_asked, delay) != delay;
+        Ok(delay.filter(|_| is_news).map(|delay| Instant::now() + delay))
+    }
+
+    /// Moves all that is synced from the journal to the database. Syncs go on meanwhile.
+    pub fn fold(&self) -> Result<(), Error> {
+        let mut writer = lock(&self.writer);
+        self.check()?;
+        self.remember(self.fold_into(&mut writer))
+    }
+
+    fn fold_into(&self, writer: &mut Database) -> Result<(), Error> {
+        let next_file = match &lock(&self.syncer).journal {
+            journal if journal.bytes() == 0 => return Ok(()),
+            journal => journal.file_number() + 1,
+        };
+        let blank = BlankFile::create(&self.dir, next_file)?;
+        let (changes, unfolded) = {
+            let mut syncer = lock(&self.syncer);
+            // A sync that failed has left changes in the layer that are not in the journal.
+            self.check()?;
+            (syncer.fold_asked, syncer.luck) = (None, draw_luck());
+            (lock(&self.view).layers.begin_fold(), syncer.journal.switch(blank))
+        };
+        writer.fold(&changes, unfolded)?;
+        lock(&self.view).layers.end_fold();
+        journal::remove_before(&self.dir, unfolded)
+    }
+
+    fn check(&self) -> Result<(), Error> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    fn remember<T>(&self, result: Result<T, Error>) -> Result<T, Error> {
+        if let Err(error) = &result
+            && self.failure.set(error.clone()).is_ok()
+        {
+            tracing::error!(%error, "the store has failed");
+            if let Error::Damaged { .. } = error {
+                note_damage(&self.dir, &error.to_string());
+            }
+        }
+        result
+    }
+}
+
+fn draw_luck() -> f64 {
+    f64::from(getrandom::u32().unwrap_or_default()) / f64::from(u32::MAX)
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("the store panicked on another thread")
+}

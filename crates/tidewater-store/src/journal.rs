@@ -1,0 +1,200 @@
+//! The journal: numbered files of sealed records, one record for each sync.
+//!
+//! ```text
+//! record = length (4) | nonce (24) | sealed(record number (8) | changes) | tag (16) | zeros
+//! ```
+//!
+//! Records are numbered without gaps across all files, and one is written only after the one
+//! before it is durable. So a crash can tear the last record and no other: an unreadable record at
+//! the end was never reported as synced, and an unreadable one before a good one is damage.
+//!
+//! Like SQLite, this trusts a disk that loses power to leave alone the bytes that a write wasn't
+//! changing.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use chacha20poly1305::{AeadInOut, KeyInit, XChaCha20Poly1305};
+use zeroize::Zeroizing;
+
+use crate::changes::Changes;
+use crate::error::{At, Error};
+use crate::folder::{open_private, require, sync_dir};
+use crate::keys::Keys;
+use crate::tuning::JOURNAL_GROWTH_BYTES;
+
+const PREFIX: &str = "journal-";
+/// Records start at multiples of this, which is how the ones after a damaged one are found.
+const ALIGNMENT: usize = 16;
+const NONCE_BYTES: usize = 24;
+const TAG_BYTES: usize = 16;
+
+/// Where the records start that the database doesn't have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Position {
+    pub file: u64,
+    /// The number of that file's first record.
+    pub record: u64,
+}
+
+/// An empty journal file that is sure to outlast a crash.
+pub(crate) struct BlankFile {
+    number: u64,
+    path: PathBuf,
+    file: File,
+}
+
+impl BlankFile {
+    pub fn create(dir: &Path, number: u64) -> Result<BlankFile, Error> {
+        let path = file_path(dir, number);
+        let file = open_private(&path)?;
+        // Some file systems write out a new name without the file that it names.
+        file.sync_all().at(&path)?;
+        sync_dir(dir)?;
+        Ok(BlankFile { number, path, file })
+    }
+}
+
+/// The writing end of the journal. It must not be used again after an error.
+pub(crate) struct Journal {
+    cipher: XChaCha20Poly1305,
+    path: PathBuf,
+    file: File,
+    file_number: u64,
+    next_record: u64,
+    /// Where the records end. From there to the next multiple of the growth step are zeros.
+    bytes: u64,
+}
+
+impl Journal {
+    pub fn start(blank: BlankFile, next_record: u64, keys: &Keys) -> Journal {
+        let BlankFile { number: file_number, path, file } = blank;
+        Journal { cipher: cipher(keys), path, file, file_number, next_record, bytes: 0 }
+    }
+
+    /// Goes on in another file, and says where that starts.
+    pub fn switch(&mut self, blank: BlankFile) -> Position {
+        BlankFile { number: self.file_number, path: self.path, file: self.file } = blank;
+        self.bytes = 0;
+        Position { file: self.file_number, record: self.next_record }
+    }
+
+    pub fn file_number(&self) -> u64 {
+        self.file_number
+    }
+
+    /// The size of the records in the present file.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Writes a record of encoded changes, and waits until it is durable.
+    pub fn append(&mut self, changes: &[u8]) -> Result<(), Error> {
+        let mut record = self.seal(changes).at(&self.path)?;
+        let end = self.bytes + record.len() as u64;
+        if end > self.bytes.next_multiple_of(JOURNAL_GROWTH_BYTES) {
+            record.resize((end.next_multiple_of(JOURNAL_GROWTH_BYTES) - self.bytes) as usize, 0);
+        }
+        self.file.write_all_at(&record, self.bytes).at(&self.path)?;
+        self.file.sync_data().at(&self.path)?;
+        self.bytes = end;
+        self.next_record += 1;
+        Ok(())
+    }
+
+    fn seal(&self, changes: &[u8]) -> std::io::Result<Vec<u8>> {
+        // Random, because a counter would repeat after a backup is restored.
+        let mut nonce = [0; NONCE_BYTES];
+        getrandom::fill(&mut nonce).map_err(std::io::Error::other)?;
+        let number = self.next_record.to_le_bytes();
+        let length = NONCE_BYTES + number.len() + changes.len() + TAG_BYTES;
+        let length = u32::try_from(length).expect("a sync is under 4 GB").to_le_bytes();
+
+        let mut record = [&length[..], &nonce, &number, changes].concat();
+        let content = &mut record[length.len() + NONCE_BYTES..];
+        let place = place(self.file_number, self.bytes);
+        let tag = self.cipher.encrypt_inout_detached(&nonce.into(), &place, content.into());
+        record.extend_from_slice(&tag.expect("the cipher takes far longer messages"));
+        record.resize(record.len().next_multiple_of(ALIGNMENT), 0);
+        Ok(record)
+    }
+}
+
+/// Reads all records from `start` on. Also gives the position after them, in a file that is empty
+/// or doesn't exist: nothing is ever written after what may be a torn record.
+pub(crate) fn replay(
+    dir: &Path,
+    start: Position,
+    keys: &Keys,
+) -> Result<(Changes, Position), Error> {
+    require(&file_path(dir, start.file))?;
+    let (cipher, mut changes, mut next) = (cipher(keys), Changes::default(), start);
+    for file_number in file_numbers(dir)?.into_iter().filter(|&number| number >= start.file) {
+        let path = file_path(dir, file_number);
+        let bytes = fs::read(&path).at(&path)?;
+        let mut offset = 0;
+        while offset < bytes.len() {
+            let place = place(file_number, offset as u64);
+            let Some((content, record_bytes)) = unseal(&cipher, &bytes[offset..], &place) else {
+                offset += ALIGNMENT;
+                continue;
+            };
+            let record = content.strip_prefix(&next.record.to_le_bytes()).and_then(Changes::decode);
+            let lost = || Error::damaged(&path, format!("record {} is lost", next.record));
+            changes.absorb(record.ok_or_else(lost)?);
+            next.record += 1;
+            offset += record_bytes.next_multiple_of(ALIGNMENT);
+        }
+        next.file = if bytes.is_empty() { file_number } else { file_number + 1 };
+    }
+    Ok((changes, next))
+}
+
+/// Removes the files that the database has taken in, with the erased secrets that they hold.
+pub(crate) fn remove_before(dir: &Path, position: Position) -> Result<(), Error> {
+    for number in file_numbers(dir)?.into_iter().filter(|&number| number < position.file) {
+        let path = file_path(dir, number);
+        fs::remove_file(&path).at(&path)?;
+    }
+    Ok(())
+}
+
+/// The content and the size of the record that `bytes` start with, if they start with one.
+fn unseal(
+    cipher: &XChaCha20Poly1305,
+    bytes: &[u8],
+    place: &[u8],
+) -> Option<(Zeroizing<Vec<u8>>, usize)> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    let (nonce, sealed) = body.split_first_chunk::<NONCE_BYTES>()?;
+    let mut content = Zeroizing::new(sealed.to_vec());
+    cipher.decrypt_in_place(nonce.into(), place, &mut *content).ok()?;
+    Some((content, length.len() + body.len()))
+}
+
+/// A record is bound to its place, since after a crash a file may show an older file's blocks.
+fn place(file_number: u64, offset: u64) -> [u8; 16] {
+    (u128::from(file_number) << 64 | u128::from(offset)).to_be_bytes()
+}
+
+fn cipher(keys: &Keys) -> XChaCha20Poly1305 {
+    XChaCha20Poly1305::new((&*keys.journal).into())
+}
+
+fn file_path(dir: &Path, number: u64) -> PathBuf {
+    dir.join(format!("{PREFIX}{number}"))
+}
+
+/// In ascending order.
+fn file_numbers(dir: &Path) -> Result<Vec<u64>, Error> {
+    let mut numbers = Vec::new();
+    for entry in fs::read_dir(dir).at(dir)? {
+        let name = entry.at(dir)?.file_name();
+        numbers
+            .extend(name.to_str().and_then(|name| name.strip_prefix(PREFIX)?.parse::<u64>().ok()));
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}

@@ -1,0 +1,154 @@
+//! The store as its users see it.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tidewater_core::{Disk, Row};
+
+use crate::alarm::Alarm;
+use crate::changes::Change;
+use crate::engine::Engine;
+use crate::error::{At, Error};
+use crate::folder::Folder;
+use crate::keys::Keys;
+use crate::recovery::recover;
+
+/// An open store.
+///
+/// It closes, and unlocks its folder, once it and its disks and flushes are all dropped. Writes that
+/// no [`Flush::wait`] has covered are then lost, as in a crash.
+pub struct Store {
+    shared: Arc<Shared>,
+    set_aside: Option<SetAside>,
+}
+
+/// Says that a damaged store was moved out of the way, and an empty one started in its place.
+#[derive(Clone, Debug)]
+pub struct SetAside {
+    /// Where the old files are now.
+    pub moved_to: PathBuf,
+    /// What was wrong with them.
+    pub reason: String,
+}
+
+/// Fields are dropped in order: the thread ends, then the files close, then the lock goes.
+struct Shared {
+    fold_alarm: Alarm,
+    engine: Arc<Engine>,
+    _folder: Folder,
+}
+
+impl Store {
+    /// Locks the data folder `dir` and opens the store in it, creating both if they are missing.
+    ///
+    /// A damaged store is [set aside](Store::set_aside). One with another key or format is an
+    /// error, and is not touched.
+    pub fn open(dir: &Path, key: &[u8; 32]) -> Result<Store, Error> {
+        Store::open_in(Folder::lock(dir)?, &Keys::derive(key), None)
+    }
+
+    /// Sets the present store aside and opens an empty one: for when the files are sound, but what
+    /// they hold makes no sense to the node.
+    pub fn start_over(dir: &Path, key: &[u8; 32], reason: &str) -> Result<Store, Error> {
+        Store::replace(Folder::lock(dir)?, &Keys::derive(key), reason.to_owned())
+    }
+
+    fn replace(folder: Folder, keys: &Keys, reason: String) -> Result<Store, Error> {
+        let moved_to = folder.set_aside()?;
+        tracing::warn!(reason, moved_to = %moved_to.display(), "set a damaged store aside");
+        Store::open_in(folder, keys, Some(SetAside { moved_to, reason }))
+    }
+
+    fn open_in(folder: Folder, keys: &Keys, set_aside: Option<SetAside>) -> Result<Store, Error> {
+        let dir = folder.store();
+        let files = match recover(&dir, keys) {
+            Err(damage @ Error::Damaged { .. }) if set_aside.is_none() => {
+                return Store::replace(folder, keys, damage.to_string());
+            }
+            files => files?,
+        };
+        let engine = Arc::new(Engine::new(dir.clone(), files));
+        let folding = engine.clone();
+        // The engine remembers a failure, and the next sync reports it.
+        let fold_alarm = Alarm::spawn("store-fold", move || _ = folding.fold()).at(&dir)?;
+        Ok(Store { shared: Arc::new(Shared { fold_alarm, engine, _folder: folder }), set_aside })
+    }
+
+    /// Whether opening found damage and started empty. The user should be told.
+    pub fn set_aside(&self) -> Option<&SetAside> {
+        self.set_aside.as_ref()
+    }
+
+    /// A handle for the node to read and write through. Writing only touches memory.
+    pub fn disk(&self) -> Box<dyn Disk> {
+        Box::new(Handle(self.shared.clone()))
+    }
+
+    /// Ends the open transaction and begins the next, without waiting for the disk.
+    pub fn commit(&self) -> Flush {
+        self.shared.engine.commit();
+        Flush(self.shared.clone())
+    }
+
+    /// Folds the journal into the database now, which otherwise happens by itself. Afterwards no
+    /// file has a copy of anything whose erasure was synced.
+    pub fn fold(&self) -> Result<(), Error> {
+        self.shared.engine.fold()
+    }
+
+    /// Like dropping the store, but says if the last fold fails. Nothing synced is lost then, but
+    /// erased secrets stay in the files until the next open.
+    pub fn close(self) -> Result<(), Error> {
+        self.fold()
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        // Erased secrets must not wait for the next start. If this fails, the journal stays.
+        if !std::thread::panicking() {
+            let _ = self.engine.fold();
+        }
+    }
+}
+
+/// A commit on its way to the disk. It can be sent to another thread.
+#[must_use = "a commit is durable only once `wait` has succeeded"]
+pub struct Flush(Arc<Shared>);
+
+impl Flush {
+    /// Blocks until this commit and all earlier ones are durable.
+    ///
+    /// After an error the commit may or may not be on the disk, whole. Every later one fails too,
+    /// until the store is closed and opened again.
+    pub fn wait(self) -> Result<(), Error> {
+        if let Some(due) = self.0.engine.sync()? {
+            self.0.fold_alarm.ring_by(due);
+        }
+        Ok(())
+    }
+}
+
+struct Handle(Arc<Shared>);
+
+impl Disk for Handle {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.engine.get(key)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<Row> {
+        self.0.engine.scan(from, to, limit)
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.0.engine.write(key, Change::put(value));
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.0.engine.write(key, Change::Delete);
+    }
+
+    fn erase(&mut self, key: &[u8]) {
+        self.0.engine.erase(key);
+    }
+}
