@@ -1,0 +1,133 @@
+//! What a thief with the key finds in the files.
+//!
+//! The thief uses none of the store's code and none of SQLite's, which would show only live rows.
+
+use std::collections::HashSet;
+use std::path::Path;
+use std::time::Duration;
+
+use cbc::cipher::{BlockModeDecrypt, KeyIvInit, block_padding::NoPadding};
+use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead, aead::Payload};
+use fastrand::Rng;
+use tidewater_store::Store;
+
+use crate::{KEY, files_under};
+
+const PAGE: usize = 4096;
+const MARK: &[u8; 6] = b"SECRET";
+
+/// A value that says which secret it is every eight bytes, so that any scrap gives it away.
+fn secret(number: u16, bytes: usize) -> Vec<u8> {
+    [&MARK[..], &number.to_le_bytes()].concat().repeat(bytes / 8)
+}
+
+/// The numbers of the secrets of which any file has a scrap.
+fn secrets_in(dir: &Path) -> HashSet<u16> {
+    let mut found = HashSet::new();
+    for path in files_under(&dir.join("store")) {
+        // A fold may have removed it just now.
+        let bytes = std::fs::read(&path).unwrap_or_default();
+        let plain = match path.file_name().unwrap().to_str().unwrap() {
+            "rows.db" => bytes.chunks_exact(PAGE).flat_map(decrypt_page).collect(),
+            "rows.db-wal" => {
+                let frames = bytes.get(32..).unwrap_or_default().chunks_exact(24 + PAGE);
+                frames.flat_map(|frame| decrypt_page(&frame[24..])).collect()
+            }
+            "header" | "rows.db-shm" => bytes,
+            name => decrypt_journal(name.strip_prefix("journal-").expect(name), &bytes),
+        };
+        // Twice in a row, or a scrap cut off after the mark would be taken for another secret.
+        let scraps = plain.windows(16).filter(|at| at.starts_with(MARK) && at[..8] == at[8..]);
+        found.extend(scraps.map(|scrap| u16::from_le_bytes([scrap[6], scrap[7]])));
+    }
+    found
+}
+
+/// A SQLCipher page is AES-CBC, and ends with its IV and a 64-byte HMAC.
+fn decrypt_page(page: &[u8]) -> Vec<u8> {
+    let key = blake3::derive_key("tidewater store database", &KEY);
+    let (mut content, iv) = (page[..PAGE - 80].to_vec(), &page[PAGE - 80..PAGE - 64]);
+    let cipher = cbc::Decryptor::<aes::Aes256>::new_from_slices(&key, iv).unwrap();
+    cipher.decrypt_padded::<NoPadding>(&mut content).unwrap();
+    content
+}
+
+fn decrypt_journal(number: &str, bytes: &[u8]) -> Vec<u8> {
+    let cipher =
+        XChaCha20Poly1305::new(&blake3::derive_key("tidewater store journal", &KEY).into());
+    let record_at = |offset: usize| {
+        let (length, rest) = bytes[offset..].split_first_chunk()?;
+        let (nonce, msg) = rest.get(..u32::from_le_bytes(*length) as usize)?.split_first_chunk()?;
+        let place = [number.parse().unwrap(), offset as u64].map(u64::to_be_bytes);
+        cipher.decrypt(<&[u8; 24]>::into(nonce), Payload { msg, aad: place.as_flattened() }).ok()
+    };
+    (0..bytes.len()).step_by(16).filter_map(record_at).flatten().collect()
+}
+
+#[test]
+fn an_erased_key_state_goes_from_all_files_by_itself() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path(), &KEY).unwrap();
+    store.disk().put(b"state", &secret(1, 250_000));
+    store.commit().wait().unwrap();
+    store.fold().unwrap();
+    store.disk().put(b"state", &secret(2, 100_000));
+    store.commit().wait().unwrap();
+    assert_eq!(secrets_in(dir.path()), [1, 2].into(), "one in the database, one in the journal");
+
+    store.disk().erase(b"state");
+    store.commit().wait().unwrap();
+    // That the fold is due within the minute is tested without a clock, beside the rule.
+    let mut looks = 0..600;
+    while !secrets_in(dir.path()).is_empty() {
+        looks.next().expect("the secret is still there");
+        std::thread::sleep(Duration::from_millis(500));
+    }
+}
+
+#[test]
+fn closing_the_store_finishes_an_erasure() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path(), &KEY).unwrap();
+    store.disk().put(b"state", &secret(1, 5_000));
+    store.commit().wait().unwrap();
+    store.disk().erase(b"state");
+    store.commit().wait().unwrap();
+    assert_eq!(secrets_in(dir.path()), [1].into());
+    drop(store);
+    assert_eq!(secrets_in(dir.path()), [].into());
+}
+
+/// Other rows come and go around the secrets, so that pages split, merge and are used again.
+#[test]
+fn no_scrap_of_an_erased_secret_survives_the_moving_of_rows() {
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), Rng::with_seed(5));
+    let store = Store::open(dir.path(), &KEY).unwrap();
+    let (mut disk, mut numbers) = (store.disk(), 0..);
+    let mut live = std::collections::HashMap::new();
+    for _ in 0..40 {
+        for _ in 0..300 {
+            let slot = rng.u16(..600);
+            let (plain_key, secret_key) = ((slot * 2).to_be_bytes(), (slot * 2 + 1).to_be_bytes());
+            match rng.u32(..5) {
+                0 => disk.delete(&plain_key),
+                1 => disk.put(&plain_key, &vec![0; rng.usize(..1500)]),
+                2 => {
+                    disk.erase(&secret_key);
+                    live.remove(&slot);
+                }
+                _ => {
+                    let bytes = if rng.bool() { rng.usize(32..300) } else { rng.usize(1000..9000) };
+                    let number = numbers.next().unwrap();
+                    disk.put(&secret_key, &secret(number, bytes));
+                    live.insert(slot, number);
+                }
+            }
+        }
+        store.commit().wait().unwrap();
+        store.fold().unwrap();
+        let live: HashSet<u16> = live.values().copied().collect();
+        let found = secrets_in(dir.path());
+        assert_eq!(found.symmetric_difference(&live).collect::<Vec<_>>(), [&0; 0]);
+    }
+}
