@@ -89,7 +89,7 @@ impl Frame {
                 g class=(if fault.harms { "harms" } else { "faint" }) {
                     line.mark x1=(x) x2=(x) y1=(y - 8.0) y2=(self.floor) {}
                     text.label x=(x + 3.0) y=(y) {
-                        (fault.what) @if fault.nodes > 0 { " " (fault.nodes) }
+                        (fault.what) title { (fault.nodes) " nodes" }
                     }
                 }
             }
