@@ -1,0 +1,39 @@
+# How the verdict decides, and what it keeps
+
+## The problem
+
+The verdict must come from the history alone, for 12,000 nodes and also for 100,000 small seeds. Most
+clauses depend on the end of the run: whether a sender kept its disk, whether a removal stands, who is in
+reach at last. And the clauses speak of "members", when who is a member is just what the nodes may
+disagree on.
+
+## File first, judge afterwards
+
+Judging as the records stream past was the first idea. It was dropped on paper, since nearly every clause
+would have had to keep its evidence until the end anyway. Instead one pass files the records compactly (16
+bytes for a showing and 8 for its place in an inbox), and each promise is a plain function of one group's
+facts. The same function that finds `never_shown` tells the drill when the drain may end, so the two can't
+disagree.
+
+Measured once, on a made-up history shaped like `full.toml` (12,000 nodes, 3,000 groups, 13.0 million
+lines, 2.2 GB, one split), on a machine that was busy with other work: 19.9 s on one core, and 625 MB at
+the peak. That was cheap enough to keep every wait and give exact percentiles, so the histogram library
+that was planned went unused.
+
+Reach is kept between *classes* of nodes that every fault treats alike, and closed over the classes that
+have a running member. A partition of 12,000 nodes is then a 2 by 2 table. No search over single nodes was
+built or timed.
+
+## Who is a member
+
+Three readings were weighed, by writing down the history that fools each:
+
+| reading | fooled by |
+|---|---|
+| whoever says that it is one | a wiped node or an unwelcomed joiner says nothing, and would never count |
+| whoever the majority's roster lists | a silent schism: the smaller side is simply "removed" |
+| whoever the applied updates imply | an update that died with its starter |
+
+The one that is used takes a node for a member if it claims a seat or an epoch in its reach lists it, unless
+the history has an ending for its newest seat that someone in its reach has taken in. Camps that have
+removed each other are set apart first, as a schism. Each of the histories above is a test.
