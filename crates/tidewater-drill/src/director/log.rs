@@ -1,0 +1,62 @@
+//! Where the history goes.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use tidewater_verdict::{
+    Checker,
+    history::{Entry, Record, Writer},
+};
+
+use crate::time::Micros;
+
+/// The name of the history in a run's folder.
+pub const HISTORY_FILE: &str = "history.jsonl";
+
+/// Takes the records of a run, for a file and for a checker that says when the drain may end.
+pub struct Log {
+    file: Option<Writer>,
+    checker: Option<Checker>,
+    latest: Micros,
+}
+
+impl Log {
+    /// Keeps no file: the checker's verdict is all that comes of it.
+    pub fn in_memory() -> Log {
+        Log { file: None, checker: Some(Checker::default()), latest: 0 }
+    }
+
+    /// Writes [`HISTORY_FILE`] in the folder `out`, which is created if it is missing.
+    pub fn create(out: &Path) -> Result<Log> {
+        let file =
+            std::fs::create_dir_all(out).and_then(|()| Writer::create(&out.join(HISTORY_FILE)));
+        let file = file.with_context(|| format!("can't write a history in {}", out.display()))?;
+        Ok(Log { file: Some(file), ..Log::in_memory() })
+    }
+
+    /// For a part of a history, which can't be judged alone. The drain then takes its full time.
+    pub fn unchecked(self) -> Log {
+        Log { checker: None, ..self }
+    }
+
+    /// Observations of different nodes may come slightly out of order; the history never does.
+    pub fn write(&mut self, at: Micros, entry: Entry) -> Result<()> {
+        self.latest = self.latest.max(at);
+        let record = Record(self.latest, entry);
+        if let Some(checker) = &mut self.checker {
+            checker.observe(&record);
+        }
+        let written = self.file.as_mut().map_or(Ok(()), |file| file.write(&record));
+        written.context("can't write the history")
+    }
+
+    pub(super) fn drained(&self) -> bool {
+        self.checker.as_ref().is_some_and(Checker::drained)
+    }
+
+    /// Completes the file, and gives the checker that has seen every record.
+    pub fn close(mut self) -> Result<Option<Checker>> {
+        self.file.as_mut().map_or(Ok(()), Writer::flush).context("can't write the history")?;
+        Ok(self.checker)
+    }
+}

@@ -1,0 +1,136 @@
+//! What the director needs from whatever runs the nodes, and what it hears back.
+
+use serde::{Deserialize, Serialize};
+use tidewater_core::{GroupId, PersonId, api};
+use tidewater_verdict::history::{Call, Id, Reply};
+
+use super::Task;
+use crate::{
+    GroupIndex, NodeIndex,
+    link::{Air, LinkFault},
+    scenario::NodeFault,
+    time::Micros,
+};
+
+/// Runs this machine's share of the nodes. No method waits: results come as [`Observation`]s.
+pub trait Runner {
+    /// Has a node's client do something at `due`, after all that it was given before. A node that
+    /// is starting or paused does it when it can, and one that stops forgets it.
+    fn assign(&mut self, node: NodeIndex, due: Micros, errand: Errand);
+
+    /// Does something to a node. The director only asks for what the node's state allows.
+    fn inflict(&mut self, node: NodeIndex, fault: NodeFault);
+
+    /// Changes the links.
+    fn change_links(&mut self, fault: &LinkFault);
+
+    /// What the nodes have sent since the last call.
+    fn take_air(&mut self) -> Air;
+
+    /// Passes news to the directors on the other machines, if there are any.
+    fn tell(&mut self, _news: &News) {}
+}
+
+/// Something for a node's client to do.
+#[derive(Debug)]
+pub enum Errand {
+    /// Create a group, and report [`Seen::Founded`].
+    Found {
+        /// Which.
+        group: GroupIndex,
+        /// Its name.
+        name: String,
+    },
+    /// Add a group's first members in one call.
+    Invite {
+        /// The group.
+        group: GroupId,
+        /// Their cards.
+        cards: Vec<String>,
+    },
+    /// Make a call that the history records: report [`Seen::Called`], then [`Seen::Replied`].
+    Call(Box<Task>),
+    /// Report [`Seen::Questions`], if the node knows this group.
+    ReadQuestions(GroupId),
+    /// Report a [`Seen::Snapshot`] for each of the node's groups.
+    Snapshot,
+    /// The last errand: report the node's inbox, counts and usage, and then [`Seen::Audited`].
+    Audit,
+}
+
+/// Something that a runner saw at one node. Those of one node come in order.
+#[derive(Debug)]
+pub struct Observation {
+    /// When.
+    pub at: Micros,
+    /// Where.
+    pub node: NodeIndex,
+    /// What.
+    pub seen: Seen,
+}
+
+/// The kinds of observation.
+#[derive(Debug)]
+#[allow(missing_docs)] // The fields are those of the history's records of the same names.
+pub enum Seen {
+    /// The node has started and answers.
+    Up { person: PersonId, card: String },
+    /// This was done to the node. No event from before a stop follows it.
+    Suffered(NodeFault),
+    /// The next entry of the node's event log.
+    Event(api::Event),
+    /// The node created a group.
+    Founded(GroupIndex, GroupId),
+    /// The client is about to make this call.
+    Called(Call),
+    /// The node answered.
+    Replied(Reply),
+    /// The client found nobody to remove.
+    Skipped,
+    /// The earlier removals that the node asks about.
+    Questions(GroupId, Vec<PersonId>),
+    /// How a group stands.
+    Snapshot { group: GroupId, standing: api::Standing, epoch: Option<api::Epoch>, old_states: u64 },
+    /// The digest of the node's whole inbox, read again.
+    Inbox(Id),
+    /// The node's own counts.
+    Stats(api::Stats),
+    /// What the OS says that the node used.
+    Usage { rss_mb: f64, cpu_ms_per_s: f64, disk_mb: f64 },
+    /// The audit is complete.
+    Audited,
+    /// The run can't go on, for this reason.
+    Failed(String),
+}
+
+impl Seen {
+    /// What the history keeps of a group.
+    pub fn snapshot(group: api::Group) -> Seen {
+        let api::Group { id, standing, epoch, old_states, .. } = group;
+        Seen::Snapshot { group: id, standing, epoch, old_states: old_states as u64 }
+    }
+}
+
+/// Extends the digest of an inbox by the messages among `events`.
+pub(crate) fn digest_inbox<'a>(digest: Id, events: impl IntoIterator<Item = &'a api::Event>) -> Id {
+    events.into_iter().fold(digest, |digest, event| match &event.what {
+        api::Happening::Shown(message) => digest.then(Id::of(&message.id.0)),
+        _ => digest,
+    })
+}
+
+/// A fact that one director learns from its own nodes, and that all of them need.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum News {
+    /// A node's latest contact card.
+    Card { node: NodeIndex, person: PersonId, card: String },
+    /// A group's ID.
+    Founded { group: GroupIndex, id: GroupId },
+    /// During set-up, a node entered an epoch that lists all of its group's first members.
+    Formed { node: NodeIndex, group: GroupIndex, epoch: Id },
+    /// Whether a node believes that it has a seat.
+    Seated { node: NodeIndex, group: GroupIndex, seated: bool },
+    /// The load begins at this time.
+    LoadAt(Micros),
+}

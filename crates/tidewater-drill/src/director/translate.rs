@@ -1,0 +1,156 @@
+//! From the API's and the scenario's terms into the history's, which share no types with them.
+
+use anyhow::Result;
+use tidewater_core::api;
+use tidewater_verdict::history::{self, Fault, Happening, Id, Text};
+
+use super::directory::Directory;
+use crate::{
+    NodeIndex,
+    link::LinkFault,
+    scenario::{Between, LinkKeys, NodeFault, NodeSet},
+};
+
+/// None for an event that bears on no promise.
+pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Option<Happening>> {
+    Ok(Some(match what {
+        api::Happening::Shown(shown) => Happening::Shown(message(people, shown)?),
+        api::Happening::Accepted(accepted) => Happening::Accepted(message(people, accepted)?),
+        api::Happening::Delivery(delivery) => Happening::Delivery {
+            id: Id::of(&delivery.id.0),
+            state: delivery_state(delivery.state),
+            epoch: delivery.epoch.map(epoch_id),
+            holders: people.nodes(&delivery.holders)?,
+        },
+        api::Happening::Update(report) => Happening::Update {
+            id: Id::of(&report.id.0),
+            kind: match report.kind {
+                api::UpdateKind::Join(person) => history::UpdateKind::Join(people.node(person)?),
+                api::UpdateKind::Remove(person) => {
+                    history::UpdateKind::Remove(people.node(person)?)
+                }
+                api::UpdateKind::Refresh => history::UpdateKind::Refresh,
+            },
+            state: update_state(report.state),
+            epoch: report.epoch.map(epoch_id),
+        },
+        api::Happening::Epoch(entry) => Happening::Epoch(epoch(people, entry)?),
+        api::Happening::Seat(change) => Happening::Seat {
+            person: people.node(change.person)?,
+            generation: change.generation,
+            state: match change.state {
+                api::SeatState::Standing => history::SeatState::Standing,
+                api::SeatState::Removed => history::SeatState::Removed,
+                api::SeatState::Overturned => history::SeatState::Overturned,
+            },
+            by: people.node(change.by)?,
+        },
+        api::Happening::Standing(place) => Happening::Standing(standing(*place)),
+        api::Happening::Named(_) => return Ok(None),
+    }))
+}
+
+fn message(people: &Directory, message: &api::Message) -> Result<history::Message> {
+    Ok(history::Message {
+        id: Id::of(&message.id.0),
+        sender: people.node(message.sender)?,
+        epoch: message.epoch.map(epoch_id),
+        text: Text::of(&message.content.text),
+    })
+}
+
+fn epoch(people: &Directory, entry: &api::EpochEntry) -> Result<history::Epoch> {
+    Ok(history::Epoch {
+        id: epoch_id(entry.id),
+        parent: entry.parent.map(|hash| Id::of(&hash.0)),
+        author: people.node(entry.author)?,
+        key: Id::of(&entry.key_fingerprint.0),
+        via: match entry.via {
+            api::Via::Committed => history::Via::Committed,
+            api::Via::Processed(commits) => history::Via::Processed(commits),
+            api::Via::Welcomed => history::Via::Welcomed,
+        },
+        added: people.nodes(&entry.added)?,
+        removed: people.nodes(&entry.removed)?,
+    })
+}
+
+pub(super) fn epoch_id(epoch: api::EpochId) -> history::EpochId {
+    history::EpochId(epoch.height, Id::of(&epoch.hash.0))
+}
+
+fn delivery_state(state: api::DeliveryState) -> history::DeliveryState {
+    match state {
+        api::DeliveryState::Waiting(_) => history::DeliveryState::Waiting,
+        api::DeliveryState::Sent => history::DeliveryState::Sent,
+        api::DeliveryState::Saved => history::DeliveryState::Saved,
+        api::DeliveryState::Unsent => history::DeliveryState::Unsent,
+    }
+}
+
+fn update_state(state: api::UpdateState) -> history::UpdateState {
+    match state {
+        api::UpdateState::Pending => history::UpdateState::Pending,
+        api::UpdateState::Applied => history::UpdateState::Applied,
+        api::UpdateState::Refused(why) => history::UpdateState::Refused(match why {
+            api::Refusal::StarterLostSeat => history::Refusal::StarterLostSeat,
+            api::Refusal::GroupFull => history::Refusal::GroupFull,
+            api::Refusal::AlreadyDone => history::Refusal::AlreadyDone,
+        }),
+    }
+}
+
+pub(super) fn standing(standing: api::Standing) -> history::Standing {
+    match standing {
+        api::Standing::Joining => history::Standing::Joining,
+        api::Standing::Member => history::Standing::Member,
+        api::Standing::Out => history::Standing::Out,
+        api::Standing::Schism => history::Standing::Schism,
+    }
+}
+
+pub(super) fn node_fault(node: NodeIndex, fault: NodeFault) -> Fault {
+    let nodes = vec![node];
+    match fault {
+        NodeFault::Kill => Fault::Kill(nodes),
+        NodeFault::PowerLoss => Fault::PowerLoss(nodes),
+        NodeFault::Pause => Fault::Pause(nodes),
+        NodeFault::Resume => Fault::Resume(nodes),
+        NodeFault::Start => Fault::Start(nodes),
+        NodeFault::Backup => Fault::Backup(nodes),
+        NodeFault::Restore => Fault::Restore(nodes),
+        NodeFault::Wipe => Fault::Wipe(nodes),
+        NodeFault::Destroy => Fault::Destroy(nodes),
+        NodeFault::Move => Fault::Move(nodes),
+        NodeFault::Clock(offset_s) => Fault::Clock { nodes, offset_s },
+    }
+}
+
+/// None for a change that the history knows only by the [`links`] that come of it.
+pub(super) fn link_fault(fault: &LinkFault) -> Option<Fault> {
+    match fault {
+        LinkFault::Partition { sides, one_way } => {
+            Some(Fault::Partition { sides: sides.iter().map(list).collect(), one_way: *one_way })
+        }
+        LinkFault::Heal => Some(Fault::Heal),
+        LinkFault::Hold(nodes) => Some(Fault::Hold(list(nodes))),
+        LinkFault::Release(nodes) => Some(Fault::Release(list(nodes))),
+        LinkFault::EndSetUp | LinkFault::SetLink(_) => None,
+    }
+}
+
+pub(super) fn links(link: &LinkKeys, between: &[Between]) -> history::Links {
+    let exception = |entry: &Between| {
+        let Between { loss, corrupt, cut, .. } = *entry;
+        history::Between { a: list(&entry.a), b: list(&entry.b), loss, corrupt, cut }
+    };
+    history::Links {
+        loss: link.loss.unwrap_or(0.0),
+        corrupt: link.corrupt.unwrap_or(0.0),
+        between: between.iter().map(exception).collect(),
+    }
+}
+
+fn list(nodes: &NodeSet) -> Vec<NodeIndex> {
+    nodes.iter().collect()
+}

@@ -1,0 +1,265 @@
+//! All hosts and the links between them, moved through virtual time.
+//!
+//! No datagram arrives sooner than the least delay of any link. So within a window of that length
+//! no host can affect another, and all may run at once. What they produce is then collected in
+//! order of node, so the result doesn't depend on how many threads there were.
+
+use std::{cmp::Reverse, collections::BinaryHeap, mem, net::SocketAddr};
+
+use rayon::prelude::*;
+use tidewater_core::{Identity, Node, Now};
+
+use super::{
+    SimDisk, Tapped,
+    host::{Host, Input, PORT},
+};
+use crate::{
+    NodeIndex,
+    director::{Errand, Observation, Runner},
+    link::{Air, Conditions, Flight, LinkFault, Pipes, Stage},
+    scenario::{Between, LinkKeys, NodeFault},
+    time::Micros,
+    timetable::Timetable,
+};
+
+/// With fewer hosts to run in a window, waking other threads costs more than it saves.
+const FEWEST_HOSTS_IN_PARALLEL: usize = 24;
+
+/// Real nodes with real cryptography, on simulated links and disks.
+///
+/// Faults are done through its [`Runner`] methods. [`Script`](super::Script) wraps it for tests.
+pub struct Mesh {
+    now: Micros,
+    hosts: Vec<Host>,
+    links: Conditions,
+    pipes: Pipes,
+    /// Flights that have yet to enter their pipe.
+    piped: Timetable<Flight>,
+    agenda: Agenda,
+    observations: Vec<Observation>,
+}
+
+impl Mesh {
+    /// Starts the nodes at time 0. The links are clean until [`LinkFault::EndSetUp`].
+    pub fn new(seed: u64, nodes: NodeIndex, link: LinkKeys, between: &[Between]) -> Mesh {
+        let mut mesh = Mesh {
+            now: 0,
+            hosts: (0..nodes).map(|node| Host::new(seed, node)).collect(),
+            links: Conditions::new(link, between),
+            pipes: Pipes::new(between, &(0..nodes).into()),
+            piped: Timetable::default(),
+            agenda: Agenda { wakes_at: vec![Micros::MAX; nodes as usize], heap: BinaryHeap::new() },
+            observations: Vec::new(),
+        };
+        (0..nodes).for_each(|node| mesh.with_host(node, Host::start));
+        mesh
+    }
+
+    /// The virtual time.
+    pub fn now(&self) -> Micros {
+        self.now
+    }
+
+    /// Does everything up to and including `until`.
+    pub fn run_until(&mut self, until: Micros) {
+        while let Some(start) = self.next_at().filter(|start| *start <= until) {
+            self.run_window(until.min(start + self.links.least_delay() - 1));
+        }
+        self.now = self.now.max(until);
+    }
+
+    /// All that clients have seen since the last call, in order of time.
+    pub fn take_observations(&mut self) -> Vec<Observation> {
+        self.observations.sort_by_cached_key(|observation| observation.at);
+        mem::take(&mut self.observations)
+    }
+
+    /// A node and its clocks, unless it is stopped.
+    pub fn node(&self, node: NodeIndex) -> Option<(&Node, Now)> {
+        self.hosts[node as usize].node(self.now)
+    }
+
+    /// Gives a node a command now, unless it is stopped. Its writes are not synced yet on return.
+    pub fn call<T>(
+        &mut self,
+        node: NodeIndex,
+        call: impl FnOnce(&mut Node, Now) -> T,
+    ) -> Option<T> {
+        self.with_host(node, |host, now, links| host.call(now, links, call))
+    }
+
+    /// A node's secret key.
+    pub fn identity(&self, node: NodeIndex) -> &Identity {
+        &self.hosts[node as usize].identity
+    }
+
+    /// A node's present disk.
+    pub fn disk(&self, node: NodeIndex) -> &SimDisk {
+        &self.hosts[node as usize].disk
+    }
+
+    /// A node's present address.
+    pub fn address(&self, node: NodeIndex) -> SocketAddr {
+        self.hosts[node as usize].address.socket(PORT)
+    }
+
+    /// How many syncs a node's disk has been asked for, over all of its starts.
+    pub fn syncs(&self, node: NodeIndex) -> u64 {
+        self.hosts[node as usize].syncs
+    }
+
+    /// Lets `syncs` more of a node's syncs end, and strikes just before the next one would. After
+    /// a power loss that sync's writes are gone. After a kill they are there, unknown to the node.
+    pub fn crash_after_syncs(&mut self, node: NodeIndex, syncs: u32, fault: NodeFault) {
+        self.hosts[node as usize].trap = Some((syncs, fault));
+    }
+
+    /// From now on, keeps a copy of every datagram that is sent.
+    pub fn tap(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.output.tapped = Some(Vec::new()));
+    }
+
+    /// The copies since the last call, in order of time.
+    pub fn take_tapped(&mut self) -> Vec<Tapped> {
+        let taps = self.hosts.iter_mut().filter_map(|host| host.output.tapped.as_mut());
+        let mut tapped: Vec<Tapped> = taps.flat_map(mem::take).collect();
+        tapped.sort_by_key(|datagram| datagram.at);
+        tapped
+    }
+
+    /// Puts a datagram straight into a node's socket, from any address.
+    pub fn inject(&mut self, from: SocketAddr, to: NodeIndex, bytes: Vec<u8>) {
+        self.with_host(to, |host, now, links| host.take(now, links, Input::Received(from, bytes)));
+    }
+
+    fn next_at(&mut self) -> Option<Micros> {
+        [self.agenda.next_at(), self.piped.next_at()].into_iter().flatten().min()
+    }
+
+    fn run_window(&mut self, until: Micros) {
+        while let Some((_, flight)) = self.piped.pop_due(until) {
+            if let Some(flight) = self.pipes.cross(flight) {
+                self.route(flight);
+            }
+        }
+        let due = self.agenda.take_due(until);
+        let (links, hosts) = (&self.links, pick(&mut self.hosts, &due));
+        // Lines of a trace that came from several threads would be shuffled.
+        if due.len() < FEWEST_HOSTS_IN_PARALLEL || tracing::enabled!(tracing::Level::ERROR) {
+            hosts.for_each(|host| host.run_until(until, links));
+        } else {
+            let hosts = hosts.collect::<Vec<_>>().into_par_iter().with_max_len(4);
+            hosts.for_each(|host| host.run_until(until, links));
+        }
+        due.into_iter().for_each(|node| self.collect(node));
+    }
+
+    fn with_host<T>(
+        &mut self,
+        node: NodeIndex,
+        act: impl FnOnce(&mut Host, Micros, &Conditions) -> T,
+    ) -> T {
+        let result = act(&mut self.hosts[node as usize], self.now, &self.links);
+        self.collect(node);
+        result
+    }
+
+    fn collect(&mut self, node: NodeIndex) {
+        let host = &mut self.hosts[node as usize];
+        self.observations.extend(mem::take(&mut host.output.observations));
+        if let Some(at) = host.wakes_at() {
+            self.agenda.wake(node, at);
+        }
+        mem::take(&mut host.output.flights).into_iter().for_each(|flight| self.route(flight));
+    }
+
+    fn route(&mut self, flight: Flight) {
+        match flight.stage {
+            Stage::Pipe { .. } => self.piped.push(flight.at, flight),
+            _ => self.schedule(flight.datagram.to.node, flight.at, Input::Flight(flight)),
+        }
+    }
+
+    fn schedule(&mut self, node: NodeIndex, at: Micros, input: Input) {
+        if let Some(host) = self.hosts.get_mut(node as usize) {
+            host.inputs.push(at, input);
+            self.agenda.wake(node, at);
+        }
+    }
+}
+
+impl Runner for Mesh {
+    fn assign(&mut self, node: NodeIndex, due: Micros, errand: Errand) {
+        if due > self.now {
+            self.schedule(node, due, Input::Errand(errand));
+        } else {
+            self.with_host(node, |host, now, links| host.take(now, links, Input::Errand(errand)));
+        }
+    }
+
+    fn inflict(&mut self, node: NodeIndex, fault: NodeFault) {
+        self.with_host(node, |host, now, links| host.suffer(now, links, fault));
+    }
+
+    fn change_links(&mut self, fault: &LinkFault) {
+        self.links.apply(fault);
+        if let LinkFault::Release(nodes) = fault {
+            for node in nodes.iter() {
+                self.with_host(node, |host, now, links| {
+                    host.radio.release(now, links, &mut host.output.flights);
+                });
+            }
+        }
+    }
+
+    fn take_air(&mut self) -> Air {
+        self.hosts.iter_mut().map(|host| host.radio.take_air()).sum()
+    }
+}
+
+/// When each host must next be run. Running one early does no harm.
+struct Agenda {
+    wakes_at: Vec<Micros>,
+    /// An entry counts only while it matches `wakes_at`.
+    heap: BinaryHeap<Reverse<(Micros, NodeIndex)>>,
+}
+
+impl Agenda {
+    fn wake(&mut self, node: NodeIndex, at: Micros) {
+        if at < self.wakes_at[node as usize] {
+            self.wakes_at[node as usize] = at;
+            self.heap.push(Reverse((at, node)));
+        }
+    }
+
+    fn next_at(&mut self) -> Option<Micros> {
+        loop {
+            let Reverse((at, node)) = *self.heap.peek()?;
+            if self.wakes_at[node as usize] == at {
+                return Some(at);
+            }
+            self.heap.pop();
+        }
+    }
+
+    /// The hosts that wake by `until`, in ascending order. They are off the agenda afterwards.
+    fn take_due(&mut self, until: Micros) -> Vec<NodeIndex> {
+        let mut due = Vec::new();
+        while self.next_at().is_some_and(|at| at <= until)
+            && let Some(Reverse((_, node))) = self.heap.pop()
+        {
+            self.wakes_at[node as usize] = Micros::MAX;
+            due.push(node);
+        }
+        due.sort_unstable();
+        due
+    }
+}
+
+/// The hosts at these ascending positions, all borrowed at once.
+fn pick<'a>(hosts: &'a mut [Host], nodes: &[NodeIndex]) -> impl Iterator<Item = &'a mut Host> {
+    let (mut rest, mut next) = (hosts.iter_mut(), 0);
+    nodes
+        .iter()
+        .filter_map(move |node| rest.nth((node - mem::replace(&mut next, node + 1)) as usize))
+}
