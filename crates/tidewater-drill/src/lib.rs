@@ -2,15 +2,17 @@
 //!
 //! A [`scenario`] and its seed give a [`plan`]. The [`director`] follows the plan and writes the
 //! history, which `tidewater-verdict` judges. It does so through one of two runners: [`sim`] drives
-//! the nodes' logic in virtual time, and `processes` drives real daemons. Both put the same
+//! the nodes' logic in virtual time, and [`processes`] drives real daemons. Both put the same
 //! [`link`] model between the nodes. See docs/drill.md.
 
 mod chance;
 pub mod director;
 pub mod link;
 pub mod plan;
+pub mod processes;
 pub mod scenario;
 pub mod sim;
+pub mod swarm;
 pub mod time;
 mod timetable;
 

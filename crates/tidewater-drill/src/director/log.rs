@@ -26,11 +26,11 @@ impl Log {
         Log { file: None, checker: Some(Checker::default()), latest: 0 }
     }
 
-    /// Writes [`HISTORY_FILE`] in the folder `out`, which is created if it is missing.
-    pub fn create(out: &Path) -> Result<Log> {
-        let file =
-            std::fs::create_dir_all(out).and_then(|()| Writer::create(&out.join(HISTORY_FILE)));
-        let file = file.with_context(|| format!("can't write a history in {}", out.display()))?;
+    /// Writes the file at `path`, whose folder is created if it is missing.
+    pub fn create(path: &Path) -> Result<Log> {
+        let folder = path.parent().map_or(Ok(()), std::fs::create_dir_all);
+        let file = folder.and_then(|()| Writer::create(path));
+        let file = file.with_context(|| format!("can't write {}", path.display()))?;
         Ok(Log { file: Some(file), ..Log::in_memory() })
     }
 

@@ -108,6 +108,7 @@ pub struct Director {
     stage: Stage,
     next_tick: Micros,
     last_news_at: Micros,
+    load_at: Option<Micros>,
     cast: Cast,
     clients: Clients,
     forming: Forming,
@@ -127,6 +128,7 @@ impl Director {
             stage: Stage::Starting,
             next_tick: 0,
             last_news_at: 0,
+            load_at: None,
             cast: Cast::new(scenario.nodes, &groups),
             clients: Clients::new(scenario.seed, scenario.nodes, &share),
             forming: Forming::new(scenario.nodes, &groups),
@@ -211,7 +213,7 @@ impl Director {
             News::Founded { group, id } => self.clients.note_group(group, id),
             News::Formed { node, group, epoch } => self.forming.note_full(node, group, epoch),
             News::Seated { node, group, seated } => self.cast.seat(node, group, seated),
-            News::LoadAt(until) => self.stage = Stage::Ready { until },
+            News::LoadAt(at) => self.load_at = Some(at),
         }
     }
 
@@ -234,7 +236,12 @@ impl Director {
                 write!(f, "set-up: {} of {} groups agree", self.forming.agreed(), self.groups.len())
             }
             Stage::Load { since } => {
-                write!(f, "load: {} of {} s", (now - since) / SECOND, self.scenario.duration_s)
+                write!(
+                    f,
+                    "load: {} of {} s",
+                    now.saturating_sub(since) / SECOND,
+                    self.scenario.duration_s
+                )
             }
             Stage::Quiet { until } => write!(f, "quiet: {} s to go", left(until)),
             Stage::Drain { until } => write!(f, "drain: at most {} s to go", left(until)),
@@ -302,6 +309,9 @@ impl Director {
             }
             if self.forming.agreed() == self.groups.len() && self.share.machine == 0 {
                 self.publish(runner, now, News::LoadAt(now + PAUSE_BEFORE_LOAD));
+            }
+            if let Some(until) = self.load_at {
+                self.stage = Stage::Ready { until };
             }
         }
         if now > self.last_news_at + SET_UP_PATIENCE {

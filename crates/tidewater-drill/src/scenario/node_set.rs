@@ -2,13 +2,13 @@
 
 use std::{fmt, ops::Range, str::FromStr};
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::NodeIndex;
 
 /// Some of a scenario's nodes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "String")]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub struct NodeSet {
     /// Ascending, and neither empty nor touching.
     ranges: Vec<Range<NodeIndex>>,
@@ -97,6 +97,12 @@ impl TryFrom<String> for NodeSet {
 
     fn try_from(text: String) -> Result<NodeSet, ParseNodeSetError> {
         text.parse()
+    }
+}
+
+impl From<NodeSet> for String {
+    fn from(nodes: NodeSet) -> String {
+        if nodes.is_empty() { "0..0".to_owned() } else { nodes.to_string() }
     }
 }
 

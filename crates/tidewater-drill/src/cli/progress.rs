@@ -24,6 +24,11 @@ impl Progress {
         Progress { bar, shown_at: Instant::now() }
     }
 
+    /// Prints lines that stay.
+    pub fn print(&self, lines: &str) {
+        self.bar.suspend(|| println!("{lines}"));
+    }
+
     /// Cheap to call often: most calls format nothing.
     pub fn show(&mut self, line: &dyn Display) {
         let hidden = self.bar.is_hidden();

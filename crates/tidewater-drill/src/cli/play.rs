@@ -1,0 +1,101 @@
+//! `tidewater-drill FILE --out DIR`.
+
+use std::{fs, path::PathBuf, process};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use tidewater_drill::{
+    director::{HISTORY_FILE, Log},
+    processes::{Cluster, Heard, Options, Run},
+    scenario::{NodeSet, Scenario},
+    sim,
+};
+
+use super::{judge, progress::Progress};
+
+const MANY_MACHINES: &str = "Many machines";
+
+#[derive(Args)]
+pub struct Play {
+    /// The scenario: see scenarios/FORMAT.md.
+    file: PathBuf,
+    /// The folder for the history and the report.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Runs the nodes' logic in virtual time, instead of real processes.
+    #[arg(long, conflicts_with_all = ["keep_data", "outside_faults", "machines"])]
+    simulated: bool,
+    /// Overrides the file's seed.
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Leaves the nodes' disks and logs in DIR/nodes.
+    #[arg(long)]
+    keep_data: bool,
+    /// Records a node that something else kills as a power loss, and starts it again.
+    #[arg(long)]
+    outside_faults: bool,
+    /// Every machine's address, the same list on all. Each uses its port for both TCP and UDP.
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires = "machine", help_heading = MANY_MACHINES)]
+    machines: Vec<String>,
+    /// This machine's position in that list. Machine 0 gets the whole history and the report.
+    #[arg(long, value_name = "N", requires = "machines", help_heading = MANY_MACHINES)]
+    machine: Option<usize>,
+    /// The nodes that this machine runs, such as 0..1000 [default: an even part].
+    #[arg(long, value_name = "SET", requires = "machines", help_heading = MANY_MACHINES)]
+    nodes: Option<NodeSet>,
+    /// The loopback port of the nodes' public addresses, the same on all machines.
+    #[arg(long, value_name = "PORT", default_value_t = 7400, help_heading = MANY_MACHINES)]
+    relay_port: u16,
+}
+
+impl Play {
+    pub fn run(self) -> Result<bool> {
+        let mut scenario =
+            Scenario::read(&self.file).with_context(|| self.file.display().to_string())?;
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        // An earlier run's verdict must not pass for this one's, should this one have none.
+        for report in ["report.json", "report.html"] {
+            fs::remove_file(self.out.join(report)).ok();
+        }
+        let history =
+            if self.simulated { Some(self.simulate(&scenario)?) } else { self.launch(&scenario)? };
+        let Some(history) = history else {
+            println!("This machine's part is done. Machine 0 gives the verdict.");
+            return Ok(true);
+        };
+        judge(&history, &self.out)
+    }
+
+    fn simulate(&self, scenario: &Scenario) -> Result<PathBuf> {
+        sim::trace_if_asked();
+        let (history, mut progress) = (self.out.join(HISTORY_FILE), Progress::new());
+        let (log, _) = sim::run(scenario, Log::create(&history)?, |line| progress.show(line))?;
+        log.close()?;
+        Ok(history)
+    }
+
+    fn launch(&self, scenario: &Scenario) -> Result<Option<PathBuf>> {
+        let cluster = |machine| Cluster {
+            addresses: self.machines.clone(),
+            machine,
+            nodes: self.nodes.clone(),
+            relay_port: self.relay_port,
+        };
+        let options = Options {
+            out: self.out.clone(),
+            keep_data: self.keep_data,
+            outside_faults: self.outside_faults,
+            cluster: self.machine.map(cluster),
+        };
+        let (run, mut progress) = (Run::default(), Progress::new());
+        let (interrupter, mut asked_before) = (run.interrupter(), false);
+        // The first signal lets the run clear up. The kernel kills the nodes in any case.
+        ctrlc::set_handler(move || {
+            if asked_before || interrupter.send(Heard::GiveUp("interrupted".into())).is_err() {
+                process::exit(crate::UNUSABLE.into());
+            }
+            asked_before = true;
+        })?;
+        run.play(scenario, &options, |line| progress.show(line))
+    }
+}

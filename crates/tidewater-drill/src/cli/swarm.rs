@@ -1,0 +1,58 @@
+//! `tidewater-drill swarm`.
+
+use std::{fs, panic, path::PathBuf};
+
+use anyhow::Result;
+use clap::Args;
+use tidewater_drill::swarm;
+
+use super::{create_folder, progress::Progress};
+
+/// Later failures of a kind are only counted. Their scenario files are written too.
+const SHOWN_OF_A_KIND: usize = 3;
+
+#[derive(Args)]
+pub struct Swarm {
+    /// How many seeds to run.
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    seeds: u64,
+    /// The first seed.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    from: u64,
+    /// The folder for the scenario files of seeds that fail.
+    #[arg(long, value_name = "DIR", default_value = "target/swarm")]
+    out: PathBuf,
+}
+
+impl Swarm {
+    pub fn run(self) -> Result<bool> {
+        create_folder(&self.out)?;
+        // A panic is reported as a failure, and its replay shows where it was.
+        panic::set_hook(Box::new(|_| ()));
+        let (mut progress, mut failed_seeds) = (Progress::new(), Vec::new());
+        let summary = swarm::run(self.from..self.from + self.seeds, |seed, trial, summary| {
+            let (done, failed) = (summary.seeds, summary.failed);
+            progress.show(&format_args!("{done} of {} seeds, {failed} failed", self.seeds));
+            for failure in trial.failures.iter().filter(|f| summary.count(f) <= SHOWN_OF_A_KIND) {
+                let replay = self.keep(seed).unwrap_or_else(|error| format!("{error:#}"));
+                progress.print(&format!(
+                    "seed {seed}: {}\n    {}\n    {replay}",
+                    failure.kind, failure.detail
+                ));
+            }
+            failed_seeds.extend(trial.failures.first().map(|_| seed));
+        });
+        drop((progress, panic::take_hook()));
+        failed_seeds.into_iter().try_for_each(|seed| self.keep(seed).map(drop))?;
+        println!("{summary}");
+        Ok(summary.failed == 0)
+    }
+
+    /// Writes a seed's scenario file, and returns the command that replays it.
+    fn keep(&self, seed: u64) -> Result<String> {
+        let run = self.out.join(format!("swarm-{seed}"));
+        let file = run.with_extension("toml");
+        fs::write(&file, swarm::scenario(seed))?;
+        Ok(format!("tidewater-drill {} --out {} --simulated", file.display(), run.display()))
+    }
+}

@@ -1,0 +1,96 @@
+//! One node's folder, and what faults do to it.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use walkdir::WalkDir;
+
+/// How much of a failed node's log goes into the error.
+const LAST_LINES: usize = 12;
+
+/// Holds a node's data folder, and beside it all that must survive a wipe.
+#[derive(Clone)]
+pub(super) struct Home(PathBuf);
+
+impl Home {
+    /// Removes whatever an earlier run left there.
+    pub fn create(path: PathBuf) -> io::Result<Home> {
+        remove(&path)?;
+        fs::create_dir_all(&path)?;
+        let home = Home(std::path::absolute(path)?);
+        home.set_clock(0.0)?;
+        Ok(home)
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.0.join("data")
+    }
+
+    pub fn identity(&self) -> PathBuf {
+        self.0.join("identity")
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.0.join("log")
+    }
+
+    /// The file from which libfaketime reads the node's offset.
+    pub fn clock(&self) -> PathBuf {
+        self.0.join("clock")
+    }
+
+    pub fn set_clock(&self, offset_s: f64) -> io::Result<()> {
+        let draft = self.0.join("clock.new");
+        fs::write(&draft, format!("{offset_s:+}\n"))?;
+        fs::rename(draft, self.clock())
+    }
+
+    pub fn back_up(&self) -> io::Result<()> {
+        replace(&self.0.join("backup"), &self.data())
+    }
+
+    pub fn restore(&self) -> io::Result<()> {
+        replace(&self.data(), &self.0.join("backup"))
+    }
+
+    pub fn wipe(&self) -> io::Result<()> {
+        remove(&self.data())
+    }
+
+    pub fn data_bytes(&self) -> u64 {
+        let files =
+            WalkDir::new(self.data()).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
+        files.filter(|file| file.is_file()).map(|file| file.len()).sum()
+    }
+
+    pub fn last_words(&self) -> String {
+        let log = fs::read_to_string(self.log()).unwrap_or_default();
+        let lines: Vec<&str> = log.lines().collect();
+        lines[lines.len().saturating_sub(LAST_LINES)..].join("\n")
+    }
+}
+
+/// Makes `target` a copy of `source`. If there is no source, there is no target afterwards.
+fn replace(target: &Path, source: &Path) -> io::Result<()> {
+    remove(target)?;
+    if !source.exists() {
+        return Ok(());
+    }
+    for entry in WalkDir::new(source) {
+        let entry = entry?;
+        let copy = target.join(entry.path().strip_prefix(source).map_err(io::Error::other)?);
+        if entry.file_type().is_dir() {
+            fs::create_dir_all(&copy)?;
+            fs::set_permissions(&copy, fs::metadata(entry.path())?.permissions())?;
+        } else {
+            fs::copy(entry.path(), &copy)?;
+        }
+    }
+    Ok(())
+}
+
+fn remove(folder: &Path) -> io::Result<()> {
+    if folder.exists() { fs::remove_dir_all(folder) } else { Ok(()) }
+}

@@ -1,0 +1,211 @@
+//! Runs unmodified `tidewater` processes, with real sockets and disks. It needs Linux.
+//!
+//! A [`Run`] plays a scenario. A [`Fleet`] is the same processes and relay without a director.
+
+mod client;
+mod clock;
+mod fleet;
+mod home;
+mod keeper;
+mod launch;
+mod machines;
+mod meter;
+mod relay;
+mod session;
+
+use std::{
+    fmt::Display,
+    fs,
+    path::{Path, PathBuf},
+    sync::mpsc::{Receiver, Sender, channel},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+pub use client::{CallError, Client, Endpoint};
+pub use clock::Clock;
+pub use fleet::{Fleet, Setup};
+pub use launch::{TETHER_COMMAND, tether};
+pub use machines::Cluster;
+use machines::Machines;
+use tidewater_verdict::history::{self, Entry, Mode};
+
+use crate::{
+    director::{Director, HISTORY_FILE, Log, News, Observation, Share},
+    scenario::{NodeFault, NodeSet, Scenario},
+    time::{MILLISECOND, Micros},
+};
+
+/// The longest that the director sleeps, so that progress is shown.
+const LONGEST_SLEEP: Micros = 100 * MILLISECOND;
+
+/// What wakes the director.
+#[derive(Debug)]
+pub enum Heard {
+    /// Something was seen at one of this machine's nodes.
+    Observation(Box<Observation>),
+    /// Another machine's director has news.
+    News(News),
+    /// A history has changed hands between this machine and another.
+    HandedIn,
+    /// The run must end, for this reason.
+    GiveUp(String),
+}
+
+/// How to play a scenario.
+#[derive(Debug)]
+pub struct Options {
+    /// The folder for the history, and in it `nodes` for the nodes' own.
+    pub out: PathBuf,
+    /// Leaves the nodes' folders there afterwards.
+    pub keep_data: bool,
+    /// See [`Setup::outside_faults`].
+    pub outside_faults: bool,
+    /// The other machines, if there are any.
+    pub cluster: Option<Cluster>,
+}
+
+/// One run of real processes.
+pub struct Run {
+    sender: Sender<Heard>,
+    heard: Receiver<Heard>,
+    /// How many histories have changed hands so far.
+    handed_in: usize,
+}
+
+impl Default for Run {
+    fn default() -> Run {
+        let (sender, heard) = channel();
+        Run { sender, heard, handed_in: 0 }
+    }
+}
+
+impl Run {
+    /// For a signal handler to send [`Heard::GiveUp`] to. Sending fails once the run is over.
+    pub fn interrupter(&self) -> Sender<Heard> {
+        self.sender.clone()
+    }
+
+    /// Plays the scenario, and returns the whole history's path, unless another machine has it.
+    /// However it ends, no process is left.
+    pub fn play(
+        mut self,
+        scenario: &Scenario,
+        options: &Options,
+        show_progress: impl FnMut(&dyn Display),
+    ) -> Result<Option<PathBuf>> {
+        let (out, folder) = (&options.out, options.out.join("nodes"));
+        let gather = |cluster| Machines::gather(cluster, scenario, out, &self.sender);
+        let machines = options.cluster.as_ref().map(gather).transpose()?;
+        let share = machines.as_ref().map_or_else(|| Share::whole(scenario), |m| m.share());
+        let log = match &machines {
+            Some(machines) => Log::create(&machines.part(share.machine))?.unchecked(),
+            None => Log::create(&out.join(HISTORY_FILE))?,
+        };
+        let setup = Setup {
+            share: share.nodes.clone(),
+            seed: scenario.seed,
+            link: scenario.link,
+            between: scenario.between.clone(),
+            relay_port: options.cluster.as_ref().map_or(0, |cluster| cluster.relay_port),
+            wrong_clocks: victims(scenario, |fault| matches!(fault, NodeFault::Clock(_))),
+            outside_faults: options.outside_faults,
+            ..Setup::new(scenario.nodes, folder.clone())
+        };
+        let director = Director::new(scenario, Mode::Processes, share.clone(), log);
+        let played =
+            Fleet::start_among(machines.clone(), setup, &self.sender).and_then(|mut fleet| {
+                let mut log = self.direct(director, &mut fleet, show_progress)?;
+                for note in notes(scenario, &fleet, machines.as_deref())? {
+                    log.write(fleet.clock().now(), Entry::Note(note))?;
+                }
+                log.close().map(drop)
+            });
+        if !options.keep_data {
+            remove_nodes(&folder, &share.nodes);
+        }
+        played?;
+        match machines {
+            Some(machines) => self.merge(&machines, &out.join(HISTORY_FILE)),
+            None => Ok(Some(out.join(HISTORY_FILE))),
+        }
+    }
+
+    fn direct(
+        &mut self,
+        mut director: Director,
+        fleet: &mut Fleet,
+        mut show_progress: impl FnMut(&dyn Display),
+    ) -> Result<Log> {
+        let clock = fleet.clock().clone();
+        while !director.is_finished() {
+            let next = director.advance(fleet, clock.now(), 0)?;
+            show_progress(&director.progress(clock.now()));
+            let sleep = next.saturating_sub(clock.now()).min(LONGEST_SLEEP);
+            match self.heard.recv_timeout(Duration::from_micros(sleep)) {
+                Ok(Heard::Observation(observation)) => director.observe(fleet, *observation)?,
+                Ok(Heard::News(news)) => director.hear(clock.now(), news),
+                Ok(other) => self.note(other)?,
+                Err(_timeout) => {}
+            }
+        }
+        Ok(director.into_log())
+    }
+
+    fn note(&mut self, heard: Heard) -> Result<()> {
+        match heard {
+            Heard::GiveUp(reason) => bail!(reason),
+            Heard::HandedIn => self.handed_in += 1,
+            Heard::Observation(_) | Heard::News(_) => {}
+        }
+        Ok(())
+    }
+
+    fn merge(&mut self, machines: &Machines, whole: &Path) -> Result<Option<PathBuf>> {
+        machines.hand_in()?;
+        while self.handed_in < machines.peers() {
+            self.note(self.heard.recv()?)?;
+        }
+        let share = machines.share();
+        if share.machine != 0 {
+            return Ok(None);
+        }
+        let parts: Vec<PathBuf> =
+            (0..share.machines).map(|machine| machines.part(machine)).collect();
+        history::merge(&parts, whole).context("can't merge the machines' histories")?;
+        Ok(Some(whole.to_owned()))
+    }
+}
+
+/// The nodes that the scenario does some such fault to.
+fn victims(scenario: &Scenario, is_such: impl Fn(NodeFault) -> bool) -> NodeSet {
+    let faults = scenario.events.iter().filter_map(|event| event.action.node_fault());
+    faults.filter(|(fault, _)| is_such(*fault)).flat_map(|(_, nodes)| nodes.iter()).collect()
+}
+
+/// Where the run fell short of the scenario.
+fn notes(scenario: &Scenario, fleet: &Fleet, machines: Option<&Machines>) -> Result<Vec<String>> {
+    let happens = |is_such: fn(NodeFault) -> bool| !victims(scenario, is_such).is_empty();
+    let (mut notes, relay) = (Vec::new(), fleet.relay_error()?);
+    notes.push(match machines {
+        Some(machines) => format!(
+            "Machine {}: its clock was within {:.2} ms of machine 0's. {relay}",
+            machines.share().machine,
+            machines.clock_error() as f64 / 1e3,
+        ),
+        None => relay,
+    });
+    if happens(|fault| fault == NodeFault::PowerLoss) {
+        notes.push("Each power_loss was only a kill: the OS kept the unsynced writes.".into());
+    }
+    if happens(|fault| matches!(fault, NodeFault::Clock(_))) && !fleet.can_set_clocks() {
+        notes.push("The clock events had no effect, because libfaketime is not installed.".into());
+    }
+    Ok(notes)
+}
+
+/// Removes only what the run made. What can't be removed is no reason to withhold a verdict.
+fn remove_nodes(folder: &Path, nodes: &NodeSet) {
+    nodes.iter().for_each(|node| drop(fs::remove_dir_all(folder.join(node.to_string()))));
+    fs::remove_dir(folder).ok();
+}

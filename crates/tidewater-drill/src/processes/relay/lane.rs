@@ -1,0 +1,39 @@
+//! Where flights wait for their time.
+
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::{link::Flight, processes::Clock, time::Micros, timetable::Timetable};
+
+/// Many threads put flights in, and one takes them out.
+#[derive(Default)]
+pub(super) struct Lane {
+    flights: Mutex<Timetable<Flight>>,
+    sooner: Condvar,
+}
+
+impl Lane {
+    /// How soon a waiting thread notices that the relay is closing.
+    const LONGEST_WAIT: Micros = 100_000;
+
+    pub fn push(&self, flight: Flight) {
+        let mut flights = self.flights.lock();
+        if flights.next_at().is_none_or(|next| flight.at < next) {
+            self.sooner.notify_one();
+        }
+        flights.push(flight.at, flight);
+    }
+
+    /// The next flight if it is due. Otherwise none, after waiting until it might be.
+    pub fn next(&self, clock: &Clock) -> Option<Flight> {
+        let mut flights = self.flights.lock();
+        let now = clock.now();
+        let due = flights.pop_due(now);
+        if due.is_none() {
+            let wait = flights.next_at().map_or(Micros::MAX, |next| next - now);
+            self.sooner.wait_for(&mut flights, Duration::from_micros(wait.min(Lane::LONGEST_WAIT)));
+        }
+        due.map(|(_, flight)| flight)
+    }
+}

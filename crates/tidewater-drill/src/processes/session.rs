@@ -1,0 +1,180 @@
+//! What a node's client does while one process of the node lives.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::Result;
+use reqwest::Method;
+use serde::{Deserialize, de::IgnoredAny};
+use serde_json::json;
+use tidewater_core::{GroupId, MessageId, PersonId, UpdateId, api};
+use tidewater_verdict::history::{Id, Outcome, Reply};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::{CallError, Client, fleet::Reporter};
+use crate::director::{Errand, Request, Seen, Task, digest_inbox};
+
+/// The pause before following the events again, after a node has ended the stream.
+const RECONNECT_AFTER: Duration = Duration::from_millis(200);
+
+pub(super) struct Session {
+    pub client: Client,
+    pub reporter: Reporter,
+    /// How far the event log has been read. It outlives the process.
+    pub cursor: Arc<AtomicU64>,
+}
+
+#[derive(Deserialize)]
+struct Me {
+    id: PersonId,
+    card: String,
+}
+
+#[derive(Deserialize)]
+struct Created<T> {
+    id: T,
+}
+
+#[derive(Deserialize)]
+struct Started {
+    update: UpdateId,
+}
+
+#[derive(Deserialize)]
+struct Added {
+    updates: [UpdateId; 1],
+}
+
+impl Session {
+    /// Returns once the node has been audited.
+    pub async fn run(self, errands: UnboundedReceiver<Errand>) -> Result<()> {
+        let Me { id: person, card } = self.client.get("/v1/me").await?;
+        self.reporter.report(Seen::Up { person, card });
+        tokio::select! {
+            result = self.follow_events() => result?,
+            result = self.run_errands(errands) => result?,
+        }
+        self.audit().await
+    }
+
+    async fn follow_events(&self) -> Result<()> {
+        loop {
+            let followed = self.client.follow(self.cursor.load(Relaxed), |event| {
+                self.cursor.store(event.cursor, Relaxed);
+                self.reporter.report(Seen::Event(event));
+            });
+            match followed.await {
+                // That is the node's fault, and for the checker to find.
+                Err(CallError::Rejected { code, .. }) if code == "unknown_cursor" => {
+                    self.cursor.store(0, Relaxed);
+                }
+                Ok(()) | Err(CallError::Rejected { .. }) => {
+                    tokio::time::sleep(RECONNECT_AFTER).await
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// One at a time, so that a sender's order is beyond doubt. Waits count from when each was due.
+    async fn run_errands(&self, mut errands: UnboundedReceiver<Errand>) -> Result<()> {
+        while let Some(errand) = errands.recv().await {
+            match errand {
+                Errand::Found { group, name } => {
+                    let body = Some(json!({ "name": name }));
+                    let Created { id } = self.client.call(Method::POST, "/v1/groups", body).await?;
+                    self.reporter.report(Seen::Founded(group, id));
+                }
+                Errand::Invite { group, cards } => {
+                    let (path, body) =
+                        (format!("/v1/groups/{group}/members"), json!({ "cards": cards }));
+                    self.client.call::<IgnoredAny>(Method::POST, &path, Some(body)).await?;
+                }
+                Errand::Call(task) => self.call(*task).await?,
+                Errand::ReadQuestions(id) => {
+                    if let Some(group) = self.group(id).await? {
+                        self.reporter.report(Seen::Questions(id, group.questions));
+                    }
+                }
+                Errand::Snapshot => {
+                    let groups: Vec<api::Group> = self.client.get("/v1/groups").await?;
+                    groups
+                        .into_iter()
+                        .for_each(|group| self.reporter.report(Seen::snapshot(group)));
+                }
+                Errand::Audit => break,
+            }
+        }
+        Ok(())
+    }
+
+    async fn group(&self, id: GroupId) -> Result<Option<api::Group>> {
+        match self.client.get(&format!("/v1/groups/{id}")).await {
+            Err(CallError::Rejected { .. }) => Ok(None),
+            answer => Ok(Some(answer?)),
+        }
+    }
+
+    async fn call(&self, task: Task) -> Result<()> {
+        let group = task.group_id;
+        let view = if task.needs_members() { self.group(group).await? } else { None };
+        let Some((call, request)) = task.settle(view.as_ref().map_or(&[], |view| &view.members))
+        else {
+            self.reporter.report(Seen::Skipped);
+            return Ok(());
+        };
+        let number = call.call;
+        self.reporter.report(Seen::Called(call));
+        let outcome = match self.request(group, request).await {
+            Err(CallError::Rejected { code, .. }) => Outcome::Rejected(code),
+            outcome => outcome?,
+        };
+        self.reporter.report(Seen::Replied(Reply { call: number, outcome }));
+        Ok(())
+    }
+
+    async fn request(&self, group: GroupId, request: Request) -> Result<Outcome, CallError> {
+        let (client, path) = (&self.client, |rest: &str| format!("/v1/groups/{group}/{rest}"));
+        let id = match request {
+            Request::Send(text) => {
+                let body = Some(json!({ "text": text }));
+                client.call::<Created<MessageId>>(Method::POST, &path("messages"), body).await?.id.0
+            }
+            Request::Add(card) => {
+                let body = Some(json!({ "cards": [card] }));
+                client.call::<Added>(Method::POST, &path("members"), body).await?.updates[0].0
+            }
+            Request::Remove(person) => {
+                let path = path(&format!("members/{person}"));
+                client.call::<Started>(Method::DELETE, &path, None).await?.update.0
+            }
+            Request::Refresh => {
+                client.call::<Started>(Method::POST, &path("refresh"), None).await?.update.0
+            }
+            Request::Withdraw(person) => {
+                let path = path(&format!("questions/{person}"));
+                client.call::<IgnoredAny>(Method::DELETE, &path, None).await?;
+                return Ok(Outcome::Done);
+            }
+        };
+        Ok(Outcome::Accepted(Id::of(&id)))
+    }
+
+    async fn audit(&self) -> Result<()> {
+        let (read, mut cursor, mut digest) = (self.cursor.load(Relaxed), 0, Id::default());
+        while cursor < read {
+            let page: Vec<api::Event> =
+                self.client.get(&format!("/v1/events?after={cursor}")).await?;
+            digest = digest_inbox(digest, page.iter().filter(|event| event.cursor <= read));
+            cursor = page.last().map_or(read, |event| event.cursor);
+        }
+        self.reporter.report(Seen::Inbox(digest));
+        self.reporter.report(Seen::Stats(self.client.get("/v1/stats").await?));
+        Ok(())
+    }
+}
