@@ -134,6 +134,7 @@ impl Plan {
                 folder: recipe.folder.clone(),
                 card,
             });
+            opened.close()?;
             recipes.push(recipe);
         }
         for (name, members) in &self.groups {
@@ -144,6 +145,7 @@ impl Plan {
             let id = opened.node.create_group(clock.now(), name)?;
             opened.node.add(clock.now(), id, &cards)?;
             opened.sync(clock.now())?;
+            opened.close()?;
             let founder = self.people[founder].name.clone();
             made.groups.push(MadeGroup { name: name.clone(), id, founder, members: members.len() });
         }

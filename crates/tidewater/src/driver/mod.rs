@@ -154,7 +154,7 @@ impl Driver {
         self.synced(&mut opened.node, sync);
         self.emit(&mut opened.node);
         self.handle.feed.send(Feed::Interrupted).ok();
-        Ok(())
+        opened.close()
     }
 
     /// Tells every caller what is wrong, until the node opens again.

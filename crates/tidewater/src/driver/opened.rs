@@ -74,6 +74,12 @@ impl Opened {
         Ok(())
     }
 
+    /// Closes the store. What no sync has covered is lost.
+    pub fn close(self) -> Result<(), tidewater_store::Error> {
+        drop(self.node);
+        self.store.close()
+    }
+
     /// The half of a sync that does not block. Nothing may come between its two steps.
     pub(super) fn begin_sync(&mut self) -> (SyncMark, Flush) {
         (self.node.begin_sync(), self.store.commit())

@@ -19,7 +19,7 @@ const BATCH: usize = 64;
 /// A bound UDP socket that never blocks.
 pub struct Socket {
     // Registered for reading only: with write interest, every datagram that leaves the send
-    // buffer would wake the process for nothing.
+    // buffer costs one more trip through the poller.
     inner: AsyncFd<UdpSocket>,
     address: SocketAddr,
 }
