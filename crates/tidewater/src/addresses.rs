@@ -78,7 +78,7 @@ pub fn advertised(settings: &Settings, bound: SocketAddr) -> Result<SocketAddr> 
         return Ok(address);
     }
     if !bound.ip().is_unspecified() {
-        return Ok(bound);
+        return Ok((bound.ip().to_canonical(), bound.port()).into());
     }
     let ip = best_of(of_this_machine(), bound.is_ipv6()).unwrap_or_else(|| {
         tracing::warn!("no network is up, so only this machine can use this node's card");

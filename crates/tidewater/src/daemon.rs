@@ -2,8 +2,9 @@
 
 use std::{io::Write, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use axum::serve::ListenerExt;
+use tidewater_core::Identity;
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::oneshot,
@@ -33,8 +34,7 @@ pub fn run(folder: Folder, flags: Settings) -> Result<()> {
 }
 
 async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()> {
-    let passphrase = Passphrase(settings.passphrase_file.as_deref());
-    let identity = Secret::load_or_create(&settings.identity_in(&folder), passphrase)?.identity();
+    let identity = load_identity(&folder, settings)?;
     let stop = stop_signal()?;
 
     let socket = addresses::bind_mesh(settings)?;
@@ -73,6 +73,20 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
     tokio::time::timeout(LAST_ANSWERS, server).await.ok();
     tracing::info!("stopped");
     outcome
+}
+
+fn load_identity(folder: &Folder, settings: &Settings) -> Result<Identity> {
+    let path = settings.identity_in(folder);
+    // A new identity could not open the store, and would stand in the way of restoring the old.
+    ensure!(
+        path.exists() || !folder.has_store(),
+        "{} is missing, and the data in {} needs it; bring it back with `tidewater identity \
+         restore`, or name a new data folder with --data",
+        path.display(),
+        folder.path().display()
+    );
+    let passphrase = Passphrase(settings.passphrase_file.as_deref());
+    Ok(Secret::load_or_create(&path, passphrase)?.identity())
 }
 
 fn stop_signal() -> Result<impl Future<Output = ()>> {

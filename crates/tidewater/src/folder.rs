@@ -74,6 +74,11 @@ impl Folder {
         self.0.join("identity")
     }
 
+    /// Whether a node has kept its database here.
+    pub fn has_store(&self) -> bool {
+        self.0.join("store").exists()
+    }
+
     /// Creates the folder if need be, and takes it for this process until the result is dropped.
     pub fn claim(&self) -> Result<Claim> {
         let shown = self.0.display();
