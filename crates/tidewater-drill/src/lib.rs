@@ -6,6 +6,7 @@
 //! [`link`] model between the nodes. See docs/drill.md.
 
 mod chance;
+pub mod demo;
 pub mod director;
 pub mod link;
 pub mod plan;

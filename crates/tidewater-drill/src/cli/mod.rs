@@ -1,5 +1,6 @@
 //! The command line. Each command returns whether every promise held.
 
+mod demo;
 mod play;
 mod progress;
 mod swarm;
@@ -30,6 +31,8 @@ pub struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Starts a dozen real nodes, and prints the link to a page that splits and heals their mesh.
+    Demo(demo::Demo),
     /// Simulates many small scenarios, each drawn from its seed.
     Swarm(swarm::Swarm),
     /// Judges a history again.
@@ -63,6 +66,7 @@ impl Cli {
     pub fn run(self) -> Result<bool> {
         match self.command {
             None => self.play.context("name a scenario file")?.run(),
+            Some(Command::Demo(demo)) => demo.run(),
             Some(Command::Swarm(swarm)) => swarm.run(),
             Some(Command::Check { history, out }) => judge(&history, &out),
             Some(Command::Merge { parts, out }) => {

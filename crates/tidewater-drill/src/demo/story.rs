@@ -1,0 +1,145 @@
+//! Who is in the demo, and what they say and do. All of it goes through the nodes' public API.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use reqwest::Method;
+use serde::{Deserialize, de::IgnoredAny};
+use serde_json::{Value, json};
+use tidewater_core::{
+    GroupId,
+    api::{Group, Standing},
+};
+
+use super::stage::{Me, POLL, Stage};
+use crate::NodeIndex;
+
+pub const NODES: NodeIndex = 12;
+
+/// The west, then the east. The newcomer plays the first of each.
+#[rustfmt::skip]
+const CALL_SIGNS: [&str; NODES as usize] = [
+    "Base", "Medic 1", "Boat 1", "Logistics", "Radio", "Drone 1",
+    "Medic 2", "Search 4", "Shelter 9", "Water 1", "Ferry", "Engineer",
+];
+
+/// They start outside the group, so that each side has someone to add.
+const SPARE: [&str; 2] = ["Drone 1", "Engineer"];
+
+/// Who changes whose membership. The west's branch gets the longer, so the east's removal loses.
+const CHANGES: [(&str, &str); 3] = [("Base", "Drone 1"), ("Base", "Radio"), ("Medic 2", "Ferry")];
+
+/// How many lines of the chatter are there when the page opens.
+const OPENING_LINES: usize = 4;
+const CHATTER_EVERY: Duration = Duration::from_secs(5);
+const CHATTER: [(&str, &str); 16] = [
+    ("Logistics", "The bridge on Route 7 is closed. Use the ferry landing."),
+    ("Search 4", "Copy. Starting on the streets behind the market."),
+    ("Boat 1", "Water at the landing is down 20 cm since noon."),
+    ("Shelter 9", "We have 140 people here, and room for 60 more."),
+    ("Medic 1", "Two patients stable, ready for transport."),
+    ("Water 1", "The pump at the school is running again."),
+    ("Radio", "The mast on the hill has about six hours of battery."),
+    ("Ferry", "Next crossing in 15 minutes."),
+    ("Drone 1", "The coast road is clear as far as the church."),
+    ("Search 4", "Market streets are done. No one found."),
+    ("Logistics", "Fuel and 200 blankets are on the next truck."),
+    ("Engineer", "The clinic's roof is sound. You can go in."),
+    ("Boat 1", "Taking six people off the warehouse roof."),
+    ("Shelter 9", "We are short of infant formula."),
+    ("Medic 1", "Who has spare splints?"),
+    ("Water 1", "Chlorine is good in all three tanks."),
+];
+
+fn node(call_sign: &str) -> NodeIndex {
+    let position = CALL_SIGNS.iter().position(|each| *each == call_sign);
+    position.expect("the story names only its own cast") as NodeIndex
+}
+
+/// Names everyone and forms the groups. Returns the one that the page shows.
+pub async fn set_scene(stage: &Stage) -> Result<GroupId> {
+    for name in CALL_SIGNS {
+        command(stage, name, Method::PUT, "/v1/me", json!({ "name": name })).await?;
+    }
+    let north: Vec<_> = CALL_SIGNS.into_iter().filter(|name| !SPARE.contains(name)).collect();
+    let formed = async {
+        found(stage, "All hands", &CALL_SIGNS).await?;
+        found(stage, "North sector", &north).await
+    };
+    let group = tokio::time::timeout(Duration::from_secs(120), formed)
+        .await
+        .context("the groups did not form")??;
+    for line in &CHATTER[..OPENING_LINES] {
+        say(stage, group, line).await?;
+    }
+    Ok(group)
+}
+
+/// The first of `members` founds the group. Returns once all are in.
+async fn found(stage: &Stage, name: &str, members: &[&str]) -> Result<GroupId> {
+    #[derive(Deserialize)]
+    struct Founded {
+        id: GroupId,
+    }
+
+    let (founder, name) = (stage.client(node(members[0]))?, json!({ "name": name }));
+    let Founded { id } = founder.call(Method::POST, "/v1/groups", Some(name)).await?;
+    let mut cards = Vec::new();
+    for member in &members[1..] {
+        cards.push(me(stage, member).await?.card);
+    }
+    add(stage, members[0], id, &cards).await?;
+    for member in members {
+        while !group_at(stage, member, id).await.is_ok_and(|g| g.standing == Standing::Member) {
+            tokio::time::sleep(POLL).await;
+        }
+    }
+    Ok(id)
+}
+
+/// Goes on for as long as the demo does.
+pub async fn chatter(stage: Arc<Stage>, group: GroupId) {
+    for line in CHATTER.iter().cycle().skip(OPENING_LINES) {
+        // Someone who is not a member just now has no say, and the next one speaks instead.
+        let pause =
+            if say(&stage, group, line).await.is_ok() { CHATTER_EVERY } else { CHATTER_EVERY / 10 };
+        tokio::time::sleep(pause).await;
+    }
+}
+
+/// Adds those who are out and removes those who are in, so that it can be done again and again.
+pub async fn change_members(stage: &Stage, group: GroupId) -> Result<()> {
+    for (starter, subject) in CHANGES {
+        let Me { id, card, .. } = me(stage, subject).await?;
+        if group_at(stage, starter, group).await?.members.iter().any(|member| member.id == id) {
+            let path = format!("/v1/groups/{group}/members/{id}");
+            command(stage, starter, Method::DELETE, &path, json!({})).await?;
+        } else {
+            add(stage, starter, group, &[card]).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn say(stage: &Stage, group: GroupId, (who, text): &(&str, &str)) -> Result<()> {
+    let path = format!("/v1/groups/{group}/messages");
+    command(stage, who, Method::POST, &path, json!({ "text": text })).await
+}
+
+async fn add(stage: &Stage, who: &str, group: GroupId, cards: &[String]) -> Result<()> {
+    let path = format!("/v1/groups/{group}/members");
+    command(stage, who, Method::POST, &path, json!({ "cards": cards })).await
+}
+
+async fn me(stage: &Stage, who: &str) -> Result<Me> {
+    Ok(stage.client(node(who))?.get("/v1/me").await?)
+}
+
+async fn group_at(stage: &Stage, who: &str, group: GroupId) -> Result<Group> {
+    Ok(stage.client(node(who))?.get(&format!("/v1/groups/{group}")).await?)
+}
+
+async fn command(stage: &Stage, who: &str, method: Method, path: &str, body: Value) -> Result<()> {
+    let answer = stage.client(node(who))?.call(method, path, Some(body)).await;
+    answer.map(|IgnoredAny| ()).with_context(|| format!("{who} could not do it"))
+}
