@@ -31,6 +31,9 @@ struct Options {
     /// The mean time between key states of 250 KB in each process, in seconds; 0 for none.
     #[arg(long, default_value_t = 0.0)]
     state_every: f64,
+    /// The share of processes that write a key state at half time, as after a large group's commit.
+    #[arg(long, default_value_t = 0.0)]
+    burst: f64,
     /// Messages to write first: a random number up to this, so that processes aren't in step.
     #[arg(long, default_value_t = 0)]
     history: u64,
@@ -109,6 +112,7 @@ fn write(options: &Options, dir: &Path) -> Result<()> {
     let (start, cpu_at_start) = (Instant::now(), cpu_time());
     let end = start + Duration::from_secs_f64(options.seconds);
     let (mut due, mut states, mut waits) = (start, 0u64, String::new());
+    let mut burst = (fastrand::f64() < options.burst).then(|| start + (end - start) / 2);
     for n in history.. {
         due += Duration::from_secs_f64(-(1.0 - fastrand::f64()).ln() / options.rate);
         std::thread::sleep(due.min(end).saturating_duration_since(Instant::now()));
@@ -116,7 +120,9 @@ fn write(options: &Options, dir: &Path) -> Result<()> {
             break;
         }
         let (mut rows, mut old_state) = (message(n), None);
-        if options.state_every > 0.0 && fastrand::f64() * options.rate * options.state_every < 1.0 {
+        let syncs_a_state = options.rate * options.state_every;
+        let by_chance = syncs_a_state > 0.0 && fastrand::f64() * syncs_a_state < 1.0;
+        if by_chance || burst.take_if(|at| *at <= due).is_some() {
             old_state = Some(key(b's', &[states]));
             states += 1;
             rows.push((key(b's', &[states]), vec![7; 250_000]));
