@@ -23,17 +23,17 @@ pub struct Play {
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// Runs the nodes' logic in virtual time, instead of real processes.
-    #[arg(long, conflicts_with_all = ["keep_data", "outside_faults", "machines"])]
+    #[arg(long, conflicts_with_all = ["keep_data", "data", "machines"])]
     simulated: bool,
     /// Overrides the file's seed.
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
-    /// Leaves the nodes' disks and logs in DIR/nodes.
+    /// The folder for the nodes' disks and logs [default: nodes, in the folder of --out].
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Leaves the nodes' disks and logs there afterwards.
     #[arg(long)]
     keep_data: bool,
-    /// Records a node that something else kills as a power loss, and starts it again.
-    #[arg(long)]
-    outside_faults: bool,
     /// Every machine's address, the same list on all. Each uses its port for both TCP and UDP.
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires = "machine", help_heading = MANY_MACHINES)]
     machines: Vec<String>,
@@ -46,6 +46,9 @@ pub struct Play {
     /// The loopback port of the nodes' public addresses, the same on all machines.
     #[arg(long, value_name = "PORT", default_value_t = 7400, help_heading = MANY_MACHINES)]
     relay_port: u16,
+    /// Lets any machine but 0 lose its power during the load. Run its command again to bring it back.
+    #[arg(long, requires = "machines", help_heading = MANY_MACHINES)]
+    power_cuts: bool,
 }
 
 impl Play {
@@ -80,11 +83,12 @@ impl Play {
             machine,
             nodes: self.nodes.clone(),
             relay_port: self.relay_port,
+            power_cuts: self.power_cuts,
         };
         let options = Options {
             out: self.out.clone(),
             keep_data: self.keep_data,
-            outside_faults: self.outside_faults,
+            data: self.data.clone().unwrap_or_else(|| self.out.join("nodes")),
             cluster: self.machine.map(cluster),
         };
         let (run, mut progress) = (Run::default(), Progress::new());

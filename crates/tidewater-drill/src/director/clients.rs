@@ -40,6 +40,10 @@ impl Clients {
         }
     }
 
+    pub fn number_calls_after(&mut self, last: Option<u64>) {
+        self.next_call = last.map_or(self.next_call, |last| last + self.machines);
+    }
+
     pub fn directory(&self) -> &Directory {
         &self.directory
     }

@@ -18,12 +18,13 @@ pub struct Log {
     file: Option<Writer>,
     checker: Option<Checker>,
     latest: Micros,
+    unbuffered: bool,
 }
 
 impl Log {
     /// Keeps no file: the checker's verdict is all that comes of it.
     pub fn in_memory() -> Log {
-        Log { file: None, checker: Some(Checker::default()), latest: 0 }
+        Log { file: None, checker: Some(Checker::default()), latest: 0, unbuffered: false }
     }
 
     /// Writes the file at `path`, whose folder is created if it is missing.
@@ -39,6 +40,11 @@ impl Log {
         Log { checker: None, ..self }
     }
 
+    /// For a drill that may be killed at any moment: hands each record to the OS at once.
+    pub fn unbuffered(self) -> Log {
+        Log { unbuffered: true, ..self }
+    }
+
     /// Observations of different nodes may come slightly out of order; the history never does.
     pub fn write(&mut self, at: Micros, entry: Entry) -> Result<()> {
         self.latest = self.latest.max(at);
@@ -46,7 +52,9 @@ impl Log {
         if let Some(checker) = &mut self.checker {
             checker.observe(&record);
         }
-        let written = self.file.as_mut().map_or(Ok(()), |file| file.write(&record));
+        let Some(file) = &mut self.file else { return Ok(()) };
+        let written =
+            file.write(&record).and_then(|()| if self.unbuffered { file.flush() } else { Ok(()) });
         written.context("can't write the history")
     }
 

@@ -8,6 +8,7 @@
 
 mod cast;
 mod clients;
+mod comeback;
 mod directory;
 mod forming;
 mod log;
@@ -20,9 +21,10 @@ use std::{
     fmt, mem,
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use cast::{Cast, State};
 use clients::Clients;
+pub use comeback::Comeback;
 use forming::Forming;
 pub use log::{HISTORY_FILE, Log};
 pub(crate) use runner::digest_inbox;
@@ -30,7 +32,7 @@ pub use runner::{Errand, News, Observation, Runner, Seen};
 use task::Intent;
 pub use task::{Request, Task};
 use tidewater_core::api::{self, DeliveryState, Happening, Standing, Via, WaitReason};
-use tidewater_verdict::history::{self, Entry, Header, Id, Mode, Phase};
+use tidewater_verdict::history::{self, Entry, Fault, Header, Id, Mode, Phase};
 
 use crate::{
     GroupIndex, NodeIndex, chance,
@@ -215,6 +217,39 @@ impl Director {
             News::Seated { node, group, seated } => self.cast.seat(node, group, seated),
             News::LoadAt(at) => self.load_at = Some(at),
         }
+    }
+
+    /// Takes up the load again after this machine lost its power. It must have heard all the news,
+    /// and the runner must have left the nodes stopped.
+    pub fn come_back(
+        &mut self,
+        runner: &mut impl Runner,
+        now: Micros,
+        comeback: &Comeback,
+    ) -> Result<()> {
+        let duration = time::from_seconds(self.scenario.duration_s);
+        let since = self.load_at.filter(|since| (*since..since + duration).contains(&now));
+        let since = since.context("a machine can come back only during the load")?;
+        self.stage = Stage::Load { since };
+        self.clients.number_calls_after(comeback.last_call);
+        self.change_links(runner, now, &LinkFault::EndSetUp)?;
+        while let Some((_, step)) = self.steps.pop_front_if(|(_, step)| since + step.at <= now) {
+            match step.deed {
+                Deed::Links(fault) => self.change_links(runner, now, &fault)?,
+                Deed::Nodes(_, nodes)
+                    if nodes.iter().any(|node| self.share.nodes.contains(node)) =>
+                {
+                    bail!("a machine can't come back after events that name its own nodes")
+                }
+                Deed::Nodes(fault, nodes) => _ = self.inflict(runner, now, fault, &nodes),
+                Deed::Chat { .. } | Deed::Message { .. } | Deed::Update { .. } => {}
+            }
+        }
+        let own = self.share.nodes.clone();
+        self.log.write(comeback.cut_at, Entry::Fault(Fault::PowerLoss(own.iter().collect())))?;
+        own.iter().for_each(|node| _ = self.cast.suffer(node, NodeFault::PowerLoss));
+        self.inflict(runner, now, NodeFault::Start, &own);
+        Ok(())
     }
 
     /// Whether the run is over.

@@ -51,9 +51,9 @@ pub struct Setup {
     pub relay_port: u16,
     /// The nodes whose clocks may be set. They run under libfaketime, if it is installed.
     pub wrong_clocks: NodeSet,
-    /// Whether a process that something else kills has lost its power and is started again.
-    /// Otherwise any process that ends by itself is a failure.
-    pub outside_faults: bool,
+    /// After a power cut, how far each node's log had been read. The folders are then used as they
+    /// are, and the nodes stay stopped until they are started.
+    pub cursors: Option<BTreeMap<NodeIndex, u64>>,
     /// Whether a node's API keeps its port over restarts, as an open page needs. Among hundreds of
     /// nodes, another connection may have taken that port meanwhile.
     pub steady_api_ports: bool,
@@ -71,7 +71,7 @@ impl Setup {
             between: Vec::new(),
             relay_port: 0,
             wrong_clocks: NodeSet::default(),
-            outside_faults: false,
+            cursors: None,
             steady_api_ports: false,
         }
     }

@@ -15,13 +15,15 @@ const LAST_LINES: usize = 12;
 pub(super) struct Home(PathBuf);
 
 impl Home {
-    /// Removes whatever an earlier run left there.
-    pub fn create(path: PathBuf) -> io::Result<Home> {
-        remove(&path)?;
-        fs::create_dir_all(&path)?;
-        let home = Home(std::path::absolute(path)?);
-        home.set_clock(0.0)?;
-        Ok(home)
+    pub fn at(path: PathBuf) -> io::Result<Home> {
+        std::path::absolute(path).map(Home)
+    }
+
+    /// Makes the folder, without whatever an earlier run left there.
+    pub fn clear(&self) -> io::Result<()> {
+        remove(&self.0)?;
+        fs::create_dir_all(&self.0)?;
+        self.set_clock(0.0)
     }
 
     pub fn data(&self) -> PathBuf {

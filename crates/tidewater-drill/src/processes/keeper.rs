@@ -5,7 +5,6 @@
 
 use std::{
     fs, future, io,
-    os::unix::process::ExitStatusExt,
     pin::Pin,
     sync::{
         Arc,
@@ -27,7 +26,7 @@ use super::{
     Client, Endpoint,
     fleet::{Reporter, Shared},
     home::Home,
-    launch::Flags,
+    launch::{FaketimeLitter, Flags},
     meter::Meter,
     session::Session,
 };
@@ -69,8 +68,12 @@ struct Process {
 
 impl Keeper {
     pub fn new(node: NodeIndex, shared: Arc<Shared>, reporter: Reporter) -> io::Result<Keeper> {
-        let home = Home::create(shared.setup.folder.join(node.to_string()))?;
-        let (cursor, meter) = (Arc::default(), Meter::default());
+        let home = Home::at(shared.setup.folder.join(node.to_string()))?;
+        let cursor = match &shared.setup.cursors {
+            Some(cursors) => cursors.get(&node).copied().unwrap_or(0),
+            None => home.clear().map(|()| 0)?,
+        };
+        let (cursor, meter) = (Arc::new(cursor.into()), Meter::default());
         Ok(Keeper { node, shared, reporter, home, cursor, meter, process: None })
     }
 
@@ -86,7 +89,9 @@ impl Keeper {
     }
 
     async fn obey(&mut self, mut orders: UnboundedReceiver<Order>) -> Result<()> {
-        self.start()?;
+        if self.shared.setup.cursors.is_none() {
+            self.start()?;
+        }
         loop {
             let session = async {
                 match &mut self.process {
@@ -126,16 +131,10 @@ impl Keeper {
             self.reporter.report(Seen::Audited);
             return Ok(());
         };
-        let Ok(status) = time::timeout(DYING, process.child.wait()).await else {
-            return Err(error);
-        };
-        let status = status?;
-        if !self.shared.setup.outside_faults || status.signal() != Some(Signal::KILL.as_raw()) {
-            bail!("its process ended by itself ({status})");
+        match time::timeout(DYING, process.child.wait()).await {
+            Ok(status) => bail!("its process ended by itself ({})", status?),
+            Err(_still_running) => Err(error),
         }
-        self.process = None;
-        self.suffer(NodeFault::PowerLoss).await?;
-        self.suffer(NodeFault::Start).await
     }
 
     async fn suffer(&mut self, fault: NodeFault) -> Result<()> {
@@ -165,9 +164,6 @@ impl Keeper {
     }
 
     fn start(&mut self) -> Result<()> {
-        if self.process.is_some() {
-            return Ok(());
-        }
         let (node, Shared { setup, relay, launcher, clock, .. }) = (self.node, &*self.shared);
         let last_port =
             || self.shared.client(node)?.endpoint().url.rsplit(':').next()?.parse().ok();
@@ -186,8 +182,10 @@ impl Keeper {
         let (errands, queue) = mpsc::unbounded_channel();
         let (shared, home) = (self.shared.clone(), self.home.clone());
         let (reporter, cursor) = (self.reporter.clone(), self.cursor.clone());
+        let litter = flags.wrong_clock.then(|| FaketimeLitter(pid));
         let session = Box::pin(async move {
             let client = Client::new(await_endpoint(stdout, &home).await?)?;
+            drop(litter);
             shared.relay.attach(node, Some(client.endpoint().listen.port()));
             shared.set_client(node, client.clone());
             Session { client, reporter, cursor }.run(queue).await

@@ -71,7 +71,6 @@ impl Launcher {
                 .envs([
                     ("FAKETIME_NO_CACHE", "1"),
                     ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
-                    ("FAKETIME_DISABLE_SHM", "1"),
                     ("NO_FAKE_STAT", "1"),
                 ]);
         }
@@ -84,6 +83,18 @@ impl Launcher {
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
         // In a group of its own, Ctrl-C doesn't reach it, and the drill decides how it ends.
         command.process_group(0).kill_on_drop(true).spawn().context("can't start a process")
+    }
+}
+
+/// The shared memory that libfaketime makes for a process, and leaves behind if that is killed.
+/// Dropping this removes its names, which the process needs only while it starts.
+pub(super) struct FaketimeLitter(pub Pid);
+
+impl Drop for FaketimeLitter {
+    fn drop(&mut self) {
+        for name in ["faketime_shm", "sem.faketime_sem"] {
+            fs::remove_file(format!("/dev/shm/{name}_{}", self.0.as_raw_nonzero())).ok();
+        }
     }
 }
 

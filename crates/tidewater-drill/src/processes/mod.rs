@@ -31,13 +31,16 @@ use machines::Machines;
 use tidewater_verdict::history::{self, Entry, Mode};
 
 use crate::{
-    director::{Director, HISTORY_FILE, Log, News, Observation, Share},
+    director::{Comeback, Director, HISTORY_FILE, Log, News, Observation, Share},
     scenario::{NodeFault, NodeSet, Scenario},
     time::{MILLISECOND, Micros},
 };
 
 /// The longest that the director sleeps, so that progress is shown.
 const LONGEST_SLEEP: Micros = 100 * MILLISECOND;
+
+/// The longest wait for the next machine to finish.
+const HANDING_IN: Duration = Duration::from_secs(600);
 
 /// What wakes the director.
 #[derive(Debug)]
@@ -55,12 +58,13 @@ pub enum Heard {
 /// How to play a scenario.
 #[derive(Debug)]
 pub struct Options {
-    /// The folder for the history, and in it `nodes` for the nodes' own.
+    /// The folder for the history.
     pub out: PathBuf,
+    /// The folder in which each node gets its own.
+    pub data: PathBuf,
     /// Leaves the nodes' folders there afterwards.
     pub keep_data: bool,
-    /// See [`Setup::outside_faults`].
-    pub outside_faults: bool,
+
     /// The other machines, if there are any.
     pub cluster: Option<Cluster>,
 }
@@ -94,27 +98,30 @@ impl Run {
         options: &Options,
         show_progress: impl FnMut(&dyn Display),
     ) -> Result<Option<PathBuf>> {
-        let (out, folder) = (&options.out, options.out.join("nodes"));
+        let (out, cluster) = (&options.out, options.cluster.as_ref());
         let gather = |cluster| Machines::gather(cluster, scenario, out, &self.sender);
-        let machines = options.cluster.as_ref().map(gather).transpose()?;
+        let (machines, missed_news) = cluster.map(gather).transpose()?.unzip();
+        let missed_news = missed_news.unwrap_or_default();
         let share = machines.as_ref().map_or_else(|| Share::whole(scenario), |m| m.share());
-        let log = match &machines {
-            Some(machines) => Log::create(&machines.part(share.machine))?.unchecked(),
-            None => Log::create(&out.join(HISTORY_FILE))?,
-        };
+        let (comeback, log) = open_log(options, machines.as_deref(), !missed_news.is_empty())?;
         let setup = Setup {
             share: share.nodes.clone(),
             seed: scenario.seed,
             link: scenario.link,
             between: scenario.between.clone(),
-            relay_port: options.cluster.as_ref().map_or(0, |cluster| cluster.relay_port),
+            relay_port: cluster.map_or(0, |cluster| cluster.relay_port),
             wrong_clocks: victims(scenario, |fault| matches!(fault, NodeFault::Clock(_))),
-            outside_faults: options.outside_faults,
-            ..Setup::new(scenario.nodes, folder.clone())
+            cursors: comeback.as_ref().map(|comeback| comeback.cursors.clone()),
+            ..Setup::new(scenario.nodes, options.data.clone())
         };
-        let director = Director::new(scenario, Mode::Processes, share.clone(), log);
+        let mut director = Director::new(scenario, Mode::Processes, share.clone(), log);
+        missed_news.into_iter().for_each(|news| director.hear(0, news));
         let played =
             Fleet::start_among(machines.clone(), setup, &self.sender).and_then(|mut fleet| {
+                if let Some(comeback) = &comeback {
+                    let now = fleet.clock().now();
+                    director.come_back(&mut fleet, now, comeback)?;
+                }
                 let mut log = self.direct(director, &mut fleet, show_progress)?;
                 for note in notes(scenario, &fleet, machines.as_deref())? {
                     log.write(fleet.clock().now(), Entry::Note(note))?;
@@ -122,7 +129,7 @@ impl Run {
                 log.close().map(drop)
             });
         if !options.keep_data {
-            remove_nodes(&folder, &share.nodes);
+            remove_nodes(&options.data, &share.nodes);
         }
         played?;
         match machines {
@@ -164,7 +171,9 @@ impl Run {
     fn merge(&mut self, machines: &Machines, whole: &Path) -> Result<Option<PathBuf>> {
         machines.hand_in()?;
         while self.handed_in < machines.peers() {
-            self.note(self.heard.recv()?)?;
+            self.note(
+                self.heard.recv_timeout(HANDING_IN).context("some machines never finished")?,
+            )?;
         }
         let share = machines.share();
         if share.machine != 0 {
@@ -175,6 +184,24 @@ impl Run {
         history::merge(&parts, whole).context("can't merge the machines' histories")?;
         Ok(Some(whole.to_owned()))
     }
+}
+
+fn open_log(
+    options: &Options,
+    machines: Option<&Machines>,
+    is_back: bool,
+) -> Result<(Option<Comeback>, Log)> {
+    let Some(machines) = machines else {
+        return Ok((None, Log::create(&options.out.join(HISTORY_FILE))?));
+    };
+    let part = machines.part(machines.share().machine);
+    let (comeback, log) = if is_back {
+        Comeback::recall(&part).map(|(comeback, log)| (Some(comeback), log))?
+    } else {
+        (None, Log::create(&part)?)
+    };
+    let may_be_cut = options.cluster.as_ref().is_some_and(|cluster| cluster.power_cuts);
+    Ok((comeback, if may_be_cut { log.unbuffered() } else { log }.unchecked()))
 }
 
 /// The nodes that the scenario does some such fault to.

@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io::{self, BufRead, BufReader, Read, Write},
-    net::TcpStream,
+    net::{Shutdown, TcpStream},
     path::Path,
     sync::mpsc,
     thread,
@@ -18,13 +18,12 @@ use crate::{director::News, scenario::NodeSet, time::Micros};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Frame {
     /// A machine introduces itself to the first.
-    Hello {
-        machine: usize,
-        run: String,
-        nodes: NodeSet,
+    Hello(Hello),
+    /// All have come. These are their shares, and this is what has been said so far.
+    Begin {
+        shares: Vec<NodeSet>,
+        news: Vec<News>,
     },
-    /// All have come, and these are their shares.
-    Begin(Vec<NodeSet>),
     /// What time is it?
     Ping {
         asked_at: Micros,
@@ -40,6 +39,14 @@ pub(super) enum Frame {
     },
     /// The first machine has that history.
     Thanks,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Hello {
+    pub machine: usize,
+    /// A digest of all that the machines must have in common.
+    pub run: String,
+    pub nodes: NodeSet,
 }
 
 /// The receiving half.
@@ -82,6 +89,10 @@ impl Ear {
         let mut line = String::new();
         ensure!(self.0.read_line(&mut line)? > 0, "it hung up");
         Ok(serde_json::from_str(&line)?)
+    }
+
+    pub fn hang_up(&self) {
+        self.0.get_ref().shutdown(Shutdown::Both).ok();
     }
 
     /// Takes what follows a [`Frame::History`].

@@ -4,19 +4,24 @@
 //! and in the end collects the histories. Datagrams go straight from relay to relay, over UDP on
 //! the same addresses. Nothing is authenticated: use a network of your own.
 
+mod gather;
 mod line;
+#[cfg(test)]
+mod tests;
 mod timekeeper;
 
 use std::{
-    net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs, UdpSocket},
+    collections::BTreeMap,
+    net::{Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket},
     path::{Path, PathBuf},
     sync::{Arc, mpsc::Sender},
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use line::{Ear, Frame, Mouth};
+use gather::{Door, Gathered, Line};
+use line::{Frame, Hello, Mouth};
 use parking_lot::Mutex;
 use timekeeper::Timekeeper;
 
@@ -28,9 +33,6 @@ use crate::{
     time::Micros,
 };
 
-/// All machines must be started within this time.
-const GATHERING: Duration = Duration::from_secs(300);
-const KNOCK_EVERY: Duration = Duration::from_millis(100);
 const FIRST_PINGS: usize = 32;
 const PING_EVERY: Duration = Duration::from_millis(250);
 
@@ -45,6 +47,9 @@ pub struct Cluster {
     pub nodes: Option<NodeSet>,
     /// The loopback port of the nodes' public addresses, the same on all.
     pub relay_port: u16,
+    /// Whether a machine other than the first may lose its power during the load, and be started
+    /// again. Otherwise the loss of a machine ends the run.
+    pub power_cuts: bool,
 }
 
 /// This machine's connections to the others.
@@ -54,62 +59,66 @@ pub(super) struct Machines {
     shares: Vec<NodeSet>,
     clock: Clock,
     timekeeper: Mutex<Timekeeper>,
-    /// To all others on the first machine, and to the first on the others.
-    mouths: Vec<(usize, Mouth)>,
+    talk: Mutex<Talk>,
     out: PathBuf,
+    heard: Sender<Heard>,
 }
 
-/// What the machines have once all have come.
-struct Gathered {
-    shares: Vec<NodeSet>,
-    lines: Vec<(usize, Ear, Mouth)>,
+struct Talk {
+    /// To all others on the first machine, and to the first on the others.
+    mouths: BTreeMap<usize, Mouth>,
+    /// All that has been said, for a machine that comes back.
+    news: Vec<News>,
 }
 
 impl Machines {
     /// Waits for all machines. From then on, what they say goes to `heard`.
+    ///
+    /// If the run is under way, also returns all the news so far.
     pub fn gather(
         cluster: &Cluster,
         scenario: &Scenario,
         out: &Path,
         heard: &Sender<Heard>,
-    ) -> Result<Arc<Machines>> {
+    ) -> Result<(Arc<Machines>, Vec<News>)> {
         let addresses = cluster.addresses.iter().map(|a| resolve(a)).collect::<Result<Vec<_>>>()?;
         let (machine, count) = (cluster.machine, addresses.len());
         ensure!(machine < count, "--machine must be below {count}, the number of --machines");
         let edge = |machine: usize| (scenario.nodes as usize * machine / count) as NodeIndex;
-        let nodes =
-            cluster.nodes.clone().unwrap_or_else(|| (edge(machine)..edge(machine + 1)).into());
-        let run = blake3::hash(format!("{scenario:?} {count} {}", cluster.relay_port).as_bytes());
-        let Gathered { shares, mut lines } = match machine {
-            0 => host(addresses[0].port(), count, run.to_string(), nodes)?,
-            _ => visit(addresses[0], Frame::Hello { machine, run: run.to_string(), nodes })?,
+        let even_part = (edge(machine)..edge(machine + 1)).into();
+        let run = format!("{scenario:?} {count} {} {}", cluster.relay_port, cluster.power_cuts);
+        let run = blake3::hash(run.as_bytes()).to_string();
+        let hello = Hello { machine, run, nodes: cluster.nodes.clone().unwrap_or(even_part) };
+        let Gathered { shares, mut lines, door, news } = match machine {
+            0 => gather::host(addresses[0].port(), count, hello)?,
+            _ => gather::visit(addresses[0], hello)?,
         };
         let all: NodeSet = shares.iter().flat_map(NodeSet::iter).collect();
         let once = shares.iter().map(NodeSet::len).sum::<usize>() == all.len();
-        ensure!(
-            once && all == scenario.all_nodes(),
-            "each node must be in exactly one machine's --nodes"
-        );
+        ensure!(once && all == scenario.all_nodes(), "each node must be in one machine's --nodes");
 
         let clock = Clock::start();
-        let timekeeper = Mutex::new(Timekeeper::new(clock.clone()));
-        let mouths = lines.iter().map(|(peer, _, mouth)| (*peer, mouth.clone())).collect();
-        let out = out.to_owned();
-        let machines =
-            Arc::new(Machines { machine, addresses, shares, clock, timekeeper, mouths, out });
+        let mouths = lines.iter().map(|line| (line.peer, line.mouth.clone())).collect();
+        let machines = Arc::new(Machines {
+            machine,
+            addresses,
+            shares,
+            timekeeper: Mutex::new(Timekeeper::new(clock.clone())),
+            clock,
+            talk: Mutex::new(Talk { mouths, news: Vec::new() }),
+            out: out.to_owned(),
+            heard: heard.clone(),
+        });
         if machine != 0 {
-            machines.keep_time(&mut lines[0].1, heard)?;
+            machines.keep_time(&mut lines[0])?;
         }
-        for (peer, mut ear, _) in lines {
-            let (machines, heard) = (machines.clone(), heard.clone());
-            thread::spawn(move || {
-                let last = machines.listen(peer, &mut ear, &heard).unwrap_or_else(|error| {
-                    Heard::GiveUp(format!("lost machine {peer}: {error:#}"))
-                });
-                heard.send(last).ok();
-            });
+        let door = door.filter(|_| cluster.power_cuts);
+        lines.into_iter().for_each(|line| machines.spawn_listener(line, door.is_some()));
+        if let Some(door) = door {
+            let machines = machines.clone();
+            thread::spawn(move || machines.keep_door(&door));
         }
-        Ok(machines)
+        Ok((machines, news))
     }
 
     pub fn share(&self) -> Share {
@@ -147,7 +156,7 @@ impl Machines {
 
     /// How many [`Heard::HandedIn`] end this machine's part.
     pub fn peers(&self) -> usize {
-        self.mouths.len()
+        self.talk.lock().mouths.len()
     }
 
     /// Where a machine's part of the history is kept.
@@ -157,26 +166,30 @@ impl Machines {
 
     /// Sends this machine's part to the first, unless this is the first.
     pub fn hand_in(&self) -> Result<()> {
-        let first = self.mouths.iter().find(|(peer, _)| *peer == 0);
-        Ok(first.map_or(Ok(()), |(_, mouth)| mouth.send_history(&self.part(self.machine)))?)
+        let first = self.talk.lock().mouths.get(&0).cloned();
+        Ok(first.map_or(Ok(()), |mouth| mouth.send_history(&self.part(self.machine)))?)
     }
 
     fn pass_on(&self, source: usize, news: &News) {
-        for (_, mouth) in self.mouths.iter().filter(|(peer, _)| *peer != source) {
+        let mut talk = self.talk.lock();
+        for (_, mouth) in talk.mouths.iter().filter(|(peer, _)| **peer != source) {
             mouth.say(Frame::News(news.clone()));
+        }
+        if self.machine == 0 {
+            talk.news.push(news.clone());
         }
     }
 
     /// Sets the clock before anything is timed by it, and goes on asking in the background.
-    fn keep_time(&self, ear: &mut Ear, heard: &Sender<Heard>) -> Result<()> {
-        let (clock, mouth) = (self.clock(), self.mouths[0].1.clone());
+    fn keep_time(&self, line: &mut Line) -> Result<()> {
+        let (clock, mouth) = (self.clock(), line.mouth.clone());
         let ping = move || mouth.say(Frame::Ping { asked_at: clock.uncorrected() });
         for _ in 0..FIRST_PINGS {
             ping();
             loop {
-                let frame = ear.hear().context("lost machine 0")?;
+                let frame = line.ear.hear().context("lost machine 0")?;
                 let is_answer = matches!(frame, Frame::Pong { .. });
-                self.take(0, frame, heard)?;
+                self.take(line, frame)?;
                 if is_answer {
                     break;
                 }
@@ -191,91 +204,64 @@ impl Machines {
         Ok(())
     }
 
-    /// Returns once a history has changed hands.
-    fn listen(&self, peer: usize, ear: &mut Ear, heard: &Sender<Heard>) -> Result<Heard> {
+    /// Lets machines back in after their power cuts. Whatever else knocks is turned away.
+    fn keep_door(self: Arc<Self>, door: &Door) {
         loop {
-            match ear.hear()? {
+            let Ok(Some((line, _))) = door.admit() else { continue };
+            let mut talk = self.talk.lock();
+            line.mouth.say(Frame::Begin { shares: self.shares.clone(), news: talk.news.clone() });
+            talk.mouths.insert(line.peer, line.mouth.clone());
+            self.spawn_listener(line, true);
+        }
+    }
+
+    fn spawn_listener(self: &Arc<Self>, mut line: Line, may_come_back: bool) {
+        let machines = self.clone();
+        thread::spawn(move || {
+            let last = match machines.listen(&mut line) {
+                Ok(()) => Heard::HandedIn,
+                Err(_) if may_come_back => return,
+                Err(error) => Heard::GiveUp(format!("lost machine {}: {error:#}", line.peer)),
+            };
+            machines.heard.send(last).ok();
+        });
+    }
+
+    /// Returns once a history has changed hands.
+    fn listen(&self, line: &mut Line) -> Result<()> {
+        loop {
+            match line.ear.hear()? {
                 Frame::History { bytes } => {
-                    ear.save_history(bytes, &self.part(peer))?;
-                    self.answer(peer, Frame::Thanks);
+                    line.ear.save_history(bytes, &self.part(line.peer))?;
+                    line.mouth.say(Frame::Thanks);
                     // The peer hangs up once it has heard that, and until then we must not.
-                    while ear.hear().is_ok() {}
-                    return Ok(Heard::HandedIn);
+                    while line.ear.hear().is_ok() {}
+                    return Ok(());
                 }
-                Frame::Thanks => return Ok(Heard::HandedIn),
-                frame => self.take(peer, frame, heard)?,
+                Frame::Thanks => {
+                    line.ear.hang_up();
+                    return Ok(());
+                }
+                frame => self.take(line, frame)?,
             }
         }
     }
 
-    fn take(&self, peer: usize, frame: Frame, heard: &Sender<Heard>) -> Result<()> {
+    fn take(&self, line: &Line, frame: Frame) -> Result<()> {
         match frame {
             Frame::Ping { asked_at } => {
-                self.answer(peer, Frame::Pong { asked_at, time: self.clock.now() })
+                line.mouth.say(Frame::Pong { asked_at, time: self.clock.now() });
             }
             Frame::Pong { asked_at, time } => {
                 self.timekeeper.lock().take(asked_at, time, self.clock.uncorrected());
             }
             Frame::News(news) => {
-                self.pass_on(peer, &news);
-                heard.send(Heard::News(news)).ok();
+                self.pass_on(line.peer, &news);
+                self.heard.send(Heard::News(news)).ok();
             }
             other => bail!("it said {other:?} out of turn"),
         }
         Ok(())
-    }
-
-    fn answer(&self, peer: usize, frame: Frame) {
-        self.mouths.iter().find(|(to, _)| *to == peer).map(|(_, mouth)| mouth.say(frame));
-    }
-}
-
-/// The first machine waits for all others.
-fn host(port: u16, count: usize, our_run: String, nodes: NodeSet) -> Result<Gathered> {
-    let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, port))
-        .with_context(|| format!("can't use TCP port {port}"))?;
-    listener.set_nonblocking(true)?;
-    let (mut shares, mut lines) = (vec![nodes; count], Vec::<(usize, Ear, Mouth)>::new());
-    for missing in (1..count).rev() {
-        let (stream, from) = knock(|| listener.accept())
-            .with_context(|| format!("{missing} of the machines have not come"))?;
-        let (mut ear, mouth) = line::open(stream)?;
-        let Frame::Hello { machine, run, nodes } = ear.hear()? else {
-            bail!("{from} is not a drill")
-        };
-        ensure!(run == our_run, "machine {machine} has another scenario, seed or list of machines");
-        let is_new =
-            (1..count).contains(&machine) && lines.iter().all(|(peer, ..)| *peer != machine);
-        ensure!(is_new, "two machines were given --machine {machine}");
-        shares[machine] = nodes;
-        lines.push((machine, ear, mouth));
-    }
-    for (_, _, mouth) in &lines {
-        mouth.say(Frame::Begin(shares.clone()));
-    }
-    Ok(Gathered { shares, lines })
-}
-
-/// Any other machine comes to the first.
-fn visit(first: SocketAddr, hello: Frame) -> Result<Gathered> {
-    let stream =
-        knock(|| TcpStream::connect(first)).with_context(|| format!("can't reach {first}"))?;
-    let (mut ear, mouth) = line::open(stream)?;
-    mouth.say(hello);
-    match ear.hear().context("machine 0 gave up; its output says why")? {
-        Frame::Begin(shares) => Ok(Gathered { shares, lines: vec![(0, ear, mouth)] }),
-        _ => bail!("{first} is not a drill"),
-    }
-}
-
-/// Tries until it works or the time for gathering is over.
-fn knock<T>(mut attempt: impl FnMut() -> std::io::Result<T>) -> std::io::Result<T> {
-    let began = Instant::now();
-    loop {
-        match attempt() {
-            Err(_) if began.elapsed() < GATHERING => thread::sleep(KNOCK_EVERY),
-            result => return result,
-        }
     }
 }
 

@@ -132,6 +132,9 @@ impl Relay {
 
     pub fn change_links(&self, fault: &LinkFault) {
         self.links.write().apply(fault);
+        if let LinkFault::EndSetUp = fault {
+            self.lateness.iter().for_each(|lane| lane.lock().reset());
+        }
         if let LinkFault::Release(nodes) = fault {
             let mut flights = Vec::new();
             for end in nodes.iter().filter_map(|node| self.end(node)) {
@@ -161,8 +164,9 @@ impl Relay {
             }
         }
         Ok(format!(
-            "The relay delivered {} datagrams, late by {:.2} ms (p50), {:.2} ms (p99) and {:.1} ms \
-             at most. The kernel dropped {at_relay} at the relay, and {at_nodes} at running nodes.",
+            "After set-up the relay delivered {} datagrams, late by {:.2} ms (p50), {:.2} ms (p99) \
+             and {:.1} ms at most. In the whole run the kernel dropped {at_relay} at the relay, \
+             and {at_nodes} at the nodes that still run.",
             late.len(),
             ms(0.5),
             ms(0.99),
