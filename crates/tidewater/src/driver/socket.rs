@@ -1,13 +1,10 @@
 //! The node's one UDP socket, for IPv4 and IPv6 alike.
 
-use std::{
-    io,
-    net::{SocketAddr, UdpSocket},
-};
+use std::{io, net::SocketAddr};
 
-use socket2::{Domain, Type};
+use socket2::{Domain, SockRef, Type};
 use tidewater_core::MAX_DATAGRAM_BYTES;
-use tokio::io::{Interest, unix::AsyncFd};
+use tokio::net::UdpSocket;
 
 /// Room for what arrives while the node works on a big commit. The kernel may grant less, and
 /// only uses what is queued.
@@ -18,9 +15,7 @@ const BATCH: usize = 64;
 
 /// A bound UDP socket that never blocks.
 pub struct Socket {
-    // Registered for reading only: with write interest, every datagram that leaves the send
-    // buffer costs one more trip through the poller.
-    inner: AsyncFd<UdpSocket>,
+    inner: UdpSocket,
     address: SocketAddr,
 }
 
@@ -36,11 +31,8 @@ impl Socket {
         socket.set_send_buffer_size(BUFFER_BYTES).ok();
         socket.set_nonblocking(true)?;
         socket.bind(&address.into())?;
-        let socket = UdpSocket::from(socket);
-        let address = socket.local_addr()?;
-        #[expect(deprecated, reason = "sound for a `UdpSocket`, which owns its descriptor")]
-        let inner = AsyncFd::with_interest(socket, Interest::READABLE)?;
-        Ok(Socket { inner, address })
+        let inner = UdpSocket::from_std(socket.into())?;
+        Ok(Socket { address: inner.local_addr()?, inner })
     }
 
     /// Where it is bound, with the port that the system chose if it was 0.
@@ -59,7 +51,7 @@ impl Socket {
         // One byte over, so that a datagram which is too long is not cut to a legal length.
         let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
         for _ in 0..BATCH {
-            match self.inner.try_io(Interest::READABLE, |socket| socket.recv_from(&mut buffer)) {
+            match self.inner.try_recv_from(&mut buffer) {
                 Ok((length, from)) => take(unmapped(from), &buffer[..length]),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
                 Err(error) => tracing::debug!(%error, "could not receive a datagram"),
@@ -71,11 +63,12 @@ impl Socket {
     /// Sends without waiting. A full buffer loses the datagram, as any router on the way might:
     /// waiting would let one unreachable neighbour hold up all the others.
     pub(super) fn send(&self, to: SocketAddr, datagram: &[u8]) -> io::Result<()> {
-        let to = match (self.address, to) {
+        let to: SocketAddr = match (self.address, to) {
             (SocketAddr::V6(_), SocketAddr::V4(to)) => (to.ip().to_ipv6_mapped(), to.port()).into(),
             _ => to,
         };
-        self.inner.get_ref().send_to(datagram, to).map(drop)
+        // Past the runtime, which would refuse until it had once seen the socket writable.
+        SockRef::from(&self.inner).send_to(datagram, &to.into()).map(drop)
     }
 }
 
