@@ -70,6 +70,20 @@ pub struct Content {
     pub urgent: bool,
 }
 
+impl Content {
+    /// Whether a message may say this.
+    pub fn check(&self) -> Result<(), Error> {
+        let is_on_earth = |place: Position| {
+            place.lat_e7.unsigned_abs() <= 900_000_000
+                && place.lon_e7.unsigned_abs() <= 1_800_000_000
+        };
+        if self.text.len() > MAX_TEXT_BYTES {
+            return Err(Error::MessageTooLong(self.text.len()));
+        }
+        self.position.is_none_or(is_on_earth).then_some(()).ok_or(Error::BadPosition)
+    }
+}
+
 /// A place on Earth, in ten-millionths of a degree.
 #[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]

@@ -23,6 +23,11 @@ pub trait Disk: Send {
     /// Sets the value under `key`.
     fn put(&mut self, key: &[u8], value: &[u8]);
 
+    /// Like [`Disk::put`], for a value that will be [erased](Disk::erase).
+    fn put_secret(&mut self, key: &[u8], value: &[u8]) {
+        self.put(key, value);
+    }
+
     /// Removes `key`, if it is there.
     fn delete(&mut self, key: &[u8]);
 

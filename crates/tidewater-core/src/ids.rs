@@ -92,3 +92,34 @@ id!(
     /// An update, as its starter's client knows it.
     UpdateId, 16, "^[0-9a-fA-F]{32}$"
 );
+
+/// One start of a node. It is random, so a restored disk never numbers two messages alike.
+pub type Run = [u8; 5];
+
+/// A message's number among its sender's in one group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Number {
+    /// The run of the node that accepted it.
+    pub run: Run,
+    /// Counts from 1 in each run.
+    pub count: u32,
+}
+
+impl PersonId {
+    /// Enough of the ID to route by. A collision costs a detour, and never a wrong answer.
+    pub(crate) fn short(self) -> [u8; 4] {
+        [self.0[0], self.0[1], self.0[2], self.0[3]]
+    }
+
+    /// The lowest ID that starts this way.
+    pub(crate) fn first_with(short: [u8; 4]) -> PersonId {
+        PersonId(std::array::from_fn(|at| short.get(at).copied().unwrap_or(0)))
+    }
+}
+
+impl GroupId {
+    /// Enough of the ID to tell one node's groups apart.
+    pub(crate) fn short(self) -> [u8; 4] {
+        [self.0[0], self.0[1], self.0[2], self.0[3]]
+    }
+}

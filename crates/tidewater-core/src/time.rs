@@ -34,3 +34,30 @@ pub struct Now {
     /// Seconds since 1970. It may be wrong by any amount, so nothing's validity depends on it.
     pub unix_s: u64,
 }
+
+/// A rate limit that allows a second's worth at once.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Allowance {
+    cost: Duration,
+    paid_until: Instant,
+}
+
+impl Allowance {
+    pub fn per_second(count: u32) -> Allowance {
+        Allowance { cost: Duration::from_secs(1) / count, paid_until: Instant::default() }
+    }
+
+    /// Takes one, if there is one left.
+    pub fn take(&mut self, now: Instant) -> bool {
+        let is_left = self.paid_until - now < Duration::from_secs(1);
+        if is_left {
+            self.paid_until = self.paid_until.max(now) + self.cost;
+        }
+        is_left
+    }
+}
+
+/// The earliest of some deadlines.
+pub(crate) fn earliest(deadlines: impl IntoIterator<Item = Option<Instant>>) -> Option<Instant> {
+    deadlines.into_iter().flatten().min()
+}

@@ -1,0 +1,194 @@
+//! What all of a node's groups share: who it is, its disk, its links and the time.
+
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::{
+    api::Stats,
+    codec,
+    disk::SyncMark,
+    epochs::{keyring::Known, roster::Roster},
+    identity::{Identity, Profile},
+    ids::{GroupId, PersonId, Run},
+    link::{Class, Links, Reach},
+    messages::sealed::Receipt,
+    mls::Mls,
+    own::Own,
+    records::{Key, Records, Table},
+    time::{Instant, Now},
+    tuning,
+    wire::{Duty, Frame, Item, Talk},
+};
+
+/// An item that this node is passing on.
+#[derive(Clone)]
+pub struct Cargo {
+    /// The item.
+    pub item: Arc<Item>,
+    /// Its audience, and so those who may help to carry it.
+    pub crowd: Roster,
+    /// Its priority.
+    pub class: Class,
+    /// The epoch whose read key goes with it, to those whom the door allows.
+    pub keyed: Option<Known>,
+}
+
+/// What else to try if a push goes unacknowledged.
+pub enum Detour {
+    /// Give this duty to another of these members.
+    Delegate(Duty, Vec<PersonId>),
+    /// Have someone else pass it to these members, through at most this many.
+    Around(Vec<PersonId>, u8),
+}
+
+/// A detour, and what it is for.
+pub struct Fallback {
+    /// The group.
+    pub group: GroupId,
+    /// The item.
+    pub cargo: Arc<Cargo>,
+    /// What to try.
+    pub detour: Detour,
+}
+
+/// A node without its groups.
+pub struct Context {
+    /// The time of the input that is being handled.
+    pub now: Instant,
+    /// The wall clock at that time.
+    pub unix_s: u64,
+    /// This node's person.
+    pub me: PersonId,
+    /// Their key.
+    pub identity: Identity,
+    /// Their profile and card.
+    pub own: Own,
+    /// Names this start of the node.
+    pub run: Run,
+    /// The disk.
+    pub records: Records,
+    /// The links.
+    pub links: Links<Fallback>,
+    /// The MLS client.
+    pub mls: Mls,
+    /// All randomness.
+    pub rng: ChaCha20Rng,
+    /// The counts that concern epochs.
+    pub stats: Stats,
+    /// How many groups share the node's idle traffic.
+    pub group_count: u32,
+    /// Receipts that may be signed once a sync has made them true.
+    pub receipts: Vec<(SyncMark, Receipt)>,
+    /// Where everyone in any of the groups is, and the version of their profile that says so.
+    addresses: BTreeMap<PersonId, (SocketAddr, u64)>,
+}
+
+impl Context {
+    /// Loads what is the node's own.
+    pub fn new(
+        identity: Identity,
+        mut records: Records,
+        advertise: SocketAddr,
+        mut rng: ChaCha20Rng,
+        now: Now,
+    ) -> Context {
+        let mls = Mls::new(identity.clone(), &mut rng);
+        let own = Own::load(&identity, &mut records, &mls, advertise, now.unix_s);
+        let moved: Vec<(PersonId, (SocketAddr, u64))> =
+            records.scan(&Key::own(Table::Address), usize::MAX);
+        Context {
+            now: now.instant,
+            unix_s: now.unix_s,
+            me: identity.id(),
+            run: rng.random(),
+            links: Links::new(
+                identity.clone(),
+                own.profile().version,
+                ChaCha20Rng::from_rng(&mut rng),
+            ),
+            identity,
+            own,
+            records,
+            mls,
+            rng,
+            stats: Stats::default(),
+            group_count: 0,
+            receipts: Vec::new(),
+            addresses: moved.into_iter().collect(),
+        }
+    }
+
+    /// This many of the usual round trips.
+    pub fn trips(&self, count: u32) -> Duration {
+        self.links.round_trip() * count
+    }
+
+    /// A random part of a wait, so that members don't all act at once.
+    pub fn up_to(&mut self, wait: Duration) -> Duration {
+        wait.mul_f32(self.rng.random())
+    }
+
+    /// When to stop waiting for the answer to a request. A long answer may take as long as it
+    /// keeps coming, and may have queued behind others.
+    pub fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant {
+        match self.links.progress_at(peer).filter(|&at| at > asked_at) {
+            _ if self.links.reach(peer) == Reach::Lost => asked_at,
+            Some(at) => at + self.trips(3 * tuning::ANSWER_TRIPS),
+            None if self.links.answered_at(peer) > Some(asked_at) => {
+                asked_at + self.trips(3 * tuning::ANSWER_TRIPS)
+            }
+            None => asked_at + self.trips(tuning::ANSWER_TRIPS),
+        }
+    }
+
+    /// Whether an answer of this size should be left to someone else.
+    pub fn is_too_busy_for(&self, bytes: usize) -> bool {
+        bytes > 4 * tuning::PIECE_BYTES && self.links.queued_bytes() > tuning::BUSY_BYTES
+    }
+
+    /// Notes the address in a profile, if it is the newest.
+    pub fn learn_address(&mut self, &Profile { person, address, version, .. }: &Profile) {
+        if self.addresses.get(&person).is_none_or(|&(_, known)| known < version) {
+            self.addresses.insert(person, (address, version));
+            if self.links.knows(person) {
+                self.locate(person);
+            }
+        }
+    }
+
+    /// Notes where a handshake has shown someone to be.
+    pub fn on_moved(&mut self, person: PersonId, address: SocketAddr, version: u64) {
+        if let Some(known) = self.addresses.get_mut(&person).filter(|known| known.0 != address) {
+            *known = (address, version.max(known.1));
+            self.records.put(&Key::own(Table::Address).and(person.0), &(person, *known));
+        }
+    }
+
+    /// Readies the links for this person.
+    pub fn locate(&mut self, person: PersonId) {
+        if let Some(&(address, version)) = self.addresses.get(&person).filter(|_| person != self.me)
+        {
+            self.links.locate(self.now, person, address, version);
+        }
+    }
+
+    /// Sends a frame.
+    pub fn send(&mut self, to: PersonId, class: Class, frame: &Frame, fallback: Option<Fallback>) {
+        if !self.links.knows(to) {
+            self.locate(to);
+        }
+        self.links.send(self.now, to, class, codec::encode(frame).into(), fallback);
+    }
+
+    /// Says something to one member.
+    pub fn talk(&mut self, group: GroupId, to: PersonId, talk: Talk) {
+        let class = match talk {
+            Talk::Ledger(..) | Talk::Way(crate::wire::Way::Steps(_)) => Class::Keys,
+            Talk::AskBacklog(..) | Talk::Backlog(_) | Talk::Shelves(..) => Class::Backlog,
+            _ => Class::Live,
+        };
+        self.send(to, class, &Frame::Talk(group, talk), None);
+    }
+}

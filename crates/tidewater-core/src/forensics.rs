@@ -1,0 +1,24 @@
+//! What a thief would find on a disk. This is for testing the removal promise from outside: it
+//! only reads, and a node never calls it.
+
+use crate::{
+    disk::Disk,
+    epochs::{branch::Stored, header::Header},
+    identity::Signed,
+    ids::GroupId,
+    messages::sealed::Sealed,
+    mls::ReadKey,
+    records::{Key, Table},
+};
+
+/// Every read key of a group that is on a disk: with messages, and in the MLS state.
+pub fn read_keys(disk: &dyn Disk, group: GroupId) -> Vec<ReadKey> {
+    let with_messages = Key::of(Table::Epoch, group).read_all::<(Signed<Header>, ReadKey)>(disk);
+    let in_state = Key::of(Table::State, group).read_all::<Stored>(disk);
+    with_messages.map(|(_, key)| key).chain(in_state.map(|stored| stored.state.read_key)).collect()
+}
+
+/// Every sealed message of a group that is on a disk. Try [`Sealed::open`] on them.
+pub fn sealed_messages(disk: &dyn Disk, group: GroupId) -> Vec<Sealed> {
+    Key::of(Table::Message, group).read_all(disk).collect()
+}

@@ -1,0 +1,181 @@
+//! This node's own updates, and the last word on each.
+//!
+//! The word is never stored as a fact: it is worked out from the ledger and the head whenever
+//! either changes, so a late arrival that overturns an update is reported like anything else.
+
+use std::collections::VecDeque;
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    api::{Happening, Refusal, UpdateKind, UpdateReport, UpdateState},
+    context::Context,
+    epochs::Keys,
+    ids::{GroupId, UpdateId},
+    ledger::seats::Outcome,
+    records::{Key, Records, Table},
+    tuning,
+};
+
+/// What carries an update.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Carrier {
+    /// This entry of the ledger.
+    Ledger(UpdateId),
+    /// A leaf key made after this many refreshes had been asked for.
+    Leaf(u64),
+    /// Nothing any more: the word on it is final.
+    Closed(UpdateState),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Row {
+    order: u64,
+    carrier: Carrier,
+    report: UpdateReport,
+}
+
+/// One group's reports.
+pub struct Reports {
+    group: GroupId,
+    rows: VecDeque<Row>,
+    /// How many refreshes have been asked for under the present seat.
+    refreshes: u64,
+    unsettled: usize,
+}
+
+impl Reports {
+    pub fn load(group: GroupId, records: &Records) -> Reports {
+        let rows: VecDeque<Row> = records.scan(&Key::of(Table::Report, group), usize::MAX).into();
+        let counts = rows
+            .iter()
+            .filter_map(|row| if let Carrier::Leaf(n) = row.carrier { Some(n) } else { None });
+        let unsettled = rows.iter().filter(|row| !row.report.settled).count();
+        Reports { group, refreshes: counts.max().unwrap_or(0), rows, unsettled }
+    }
+
+    pub fn refreshes(&self) -> u64 {
+        self.refreshes
+    }
+
+    /// Whether some update is not known to be held by anyone else.
+    pub fn has_unsettled(&self) -> bool {
+        self.unsettled > 0
+    }
+
+    pub fn all(&self) -> Vec<UpdateReport> {
+        self.rows.iter().map(|row| row.report.clone()).collect()
+    }
+
+    /// The carrier for a new refresh.
+    pub fn next_refresh(&self, keys: &Keys) -> Carrier {
+        Carrier::Leaf(self.refreshes.max(keys.branch.head().map_or(0, |head| head.refreshes)) + 1)
+    }
+
+    /// Begins to follow an update.
+    pub fn start(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        kind: UpdateKind,
+        carrier: Carrier,
+    ) -> UpdateId {
+        let (state, settled) = match carrier {
+            Carrier::Closed(state) => (state, true),
+            _ => (UpdateState::Pending, false),
+        };
+        if let Carrier::Leaf(count) = carrier {
+            self.refreshes = count;
+        }
+        let epoch = keys.branch.head().map(|head| head.epoch.id);
+        let report = UpdateReport { id: UpdateId(cx.rng.random()), kind, state, epoch, settled };
+        let row = Row { order: self.rows.back().map_or(0, |last| last.order + 1), carrier, report };
+        write(&mut cx.records, self.group, &row);
+        self.unsettled += usize::from(!settled);
+        let id = row.report.id;
+        self.rows.push_back(row);
+        let is_done =
+            |row: &mut Row| row.report.settled && row.report.state != UpdateState::Pending;
+        while self.rows.len() > tuning::MOST_REPORTS
+            && let Some(old) = self.rows.pop_front_if(is_done)
+        {
+            cx.records.delete(&key(self.group, &old));
+        }
+        id
+    }
+
+    /// This node has lost its seat, and its keys with it.
+    pub fn close_refreshes(&mut self, cx: &mut Context) {
+        self.refreshes = 0;
+        for row in self.rows.iter_mut().filter(|row| matches!(row.carrier, Carrier::Leaf(_))) {
+            let lost = UpdateState::Refused(Refusal::StarterLostSeat);
+            row.carrier = Carrier::Closed(if row.report.state == UpdateState::Pending {
+                lost
+            } else {
+                row.report.state
+            });
+            cx.records.put(&key(self.group, row), row);
+        }
+    }
+
+    /// Works out the word on every update, and tells the client of those that have changed.
+    /// `is_shared` says that another member has just been seen to have this ledger and this head.
+    pub fn review(&mut self, cx: &mut Context, keys: &Keys, is_shared: (bool, bool)) {
+        let is_alone = keys.book.seats().standing().iter().all(|&person| person == cx.me);
+        for row in &mut self.rows {
+            let is_held = match row.carrier {
+                Carrier::Ledger(id) => is_shared.0 || !keys.book.holds(id),
+                Carrier::Leaf(count) => {
+                    is_shared.1 && keys.branch.head().is_some_and(|head| head.refreshes >= count)
+                }
+                Carrier::Closed(_) => true,
+            };
+            let settled = row.report.settled || is_held || is_alone;
+            let state = judge(cx, keys, row, settled);
+            if (state, settled) != (row.report.state, row.report.settled) {
+                let epoch = keys.branch.head().map(|head| head.epoch.id);
+                row.report = UpdateReport { state, settled, epoch, ..row.report.clone() };
+                write(&mut cx.records, self.group, row);
+            }
+        }
+        self.unsettled = self.rows.iter().filter(|row| !row.report.settled).count();
+    }
+}
+
+fn judge(cx: &Context, keys: &Keys, row: &Row, is_settled: bool) -> UpdateState {
+    let (seats, head) = (keys.book.seats(), keys.branch.head());
+    // A node that is out has no epoch to look at. What a member holds, the group will carry out.
+    let applied_if = |is_in_epoch: Option<bool>| {
+        let is_applied = if seats.stands(cx.me) {
+            is_in_epoch.unwrap_or(row.report.state == UpdateState::Applied)
+        } else {
+            is_settled
+        };
+        if is_applied { UpdateState::Applied } else { UpdateState::Pending }
+    };
+    let lists = |person| head.map(|head| head.epoch.roster.lists(person));
+    match (row.carrier, &row.report.kind) {
+        (Carrier::Closed(state), _) => state,
+        (Carrier::Leaf(count), _) => applied_if(head.map(|head| head.refreshes >= count)),
+        (Carrier::Ledger(id), &UpdateKind::Join(person)) => match seats.outcome(person, id) {
+            Outcome::Stands => applied_if(lists(person)),
+            Outcome::Ended => UpdateState::Applied,
+            Outcome::NoRoom => UpdateState::Refused(Refusal::GroupFull),
+            Outcome::Void => UpdateState::Refused(Refusal::StarterLostSeat),
+        },
+        (Carrier::Ledger(id), &UpdateKind::Remove(person)) if keys.book.holds(id) => {
+            applied_if(lists(person).map(|is_listed| !is_listed || seats.stands(person)))
+        }
+        (Carrier::Ledger(_), _) => UpdateState::Refused(Refusal::StarterLostSeat),
+    }
+}
+
+fn key(group: GroupId, row: &Row) -> Key {
+    Key::of(Table::Report, group).and(row.order.to_be_bytes())
+}
+
+fn write(records: &mut Records, group: GroupId, row: &Row) {
+    records.put(&key(group, row), row);
+    records.emit(group, Happening::Update(row.report.clone()));
+}

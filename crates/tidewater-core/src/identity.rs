@@ -1,0 +1,169 @@
+//! A person: their secret key, what they sign with it, and the card that introduces them.
+
+use std::net::SocketAddr;
+
+use data_encoding::BASE64URL_NOPAD;
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::{
+    api::{Error, MAX_NAME_BYTES},
+    codec::{self, Bytes},
+    ids::PersonId,
+};
+
+/// A person's secret key. It signs, and in its X25519 form it opens links.
+#[derive(Clone)]
+pub struct Identity(SigningKey);
+
+impl Identity {
+    /// From 32 random bytes, which are all that an identity file has to keep.
+    pub fn from_secret(secret: &[u8; 32]) -> Identity {
+        Identity(SigningKey::from_bytes(secret))
+    }
+
+    /// The public half.
+    pub fn id(&self) -> PersonId {
+        PersonId(self.0.verifying_key().to_bytes())
+    }
+
+    /// A key for another purpose, such as the database's, that only this identity can derive.
+    pub fn derive_key(&self, purpose: &str) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(blake3::derive_key(purpose, self.0.as_bytes()))
+    }
+
+    /// Signs a value for one purpose.
+    pub fn sign<T: Serialize>(&self, purpose: &str, value: &T) -> Signature {
+        Signature(self.0.sign(&codec::hash::<32, _>(purpose, value)).to_bytes().into())
+    }
+
+    pub(crate) fn link_secret(&self) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(self.0.to_scalar_bytes())
+    }
+
+    pub(crate) fn mls_secret(&self) -> Zeroizing<[u8; 64]> {
+        Zeroizing::new(self.0.to_keypair_bytes())
+    }
+}
+
+/// The X25519 form of a person's public key.
+pub(crate) fn link_key(person: PersonId) -> Option<[u8; 32]> {
+    Some(VerifyingKey::from_bytes(&person.0).ok()?.to_montgomery().to_bytes())
+}
+
+/// An Ed25519 signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature(serde_bytes::ByteArray<64>);
+
+impl Signature {
+    /// Whether `signer` signed this value for this purpose.
+    pub fn verifies<T: Serialize>(&self, signer: PersonId, purpose: &str, value: &T) -> bool {
+        let signature = ed25519_dalek::Signature::from_bytes(&self.0);
+        let digest = codec::hash::<32, _>(purpose, value);
+        VerifyingKey::from_bytes(&signer.0)
+            .is_ok_and(|key| key.verify_strict(&digest, &signature).is_ok())
+    }
+}
+
+/// Something that names the person who has to sign it.
+pub trait Statement: Serialize {
+    /// Keeps a signature on one kind of statement from passing for another.
+    const PURPOSE: &'static str;
+
+    /// Who has to sign it.
+    fn signer(&self) -> PersonId;
+}
+
+/// A statement with a signature, which may be false until [`Signed::is_genuine`] has said so.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signed<T> {
+    statement: T,
+    signature: Signature,
+}
+
+impl<T: Statement> Signed<T> {
+    /// Signs a statement.
+    pub fn new(identity: &Identity, statement: T) -> Signed<T> {
+        Signed { signature: identity.sign(T::PURPOSE, &statement), statement }
+    }
+
+    /// Whether the person whom it names signed it.
+    pub fn is_genuine(&self) -> bool {
+        self.signature.verifies(self.statement.signer(), T::PURPOSE, &self.statement)
+    }
+}
+
+impl<T> std::ops::Deref for Signed<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.statement
+    }
+}
+
+/// What a person is called and where to find them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// The person.
+    pub person: PersonId,
+    /// What they call themselves.
+    pub name: String,
+    /// Where to send to.
+    pub address: SocketAddr,
+    /// Of two profiles, the higher version is the newer.
+    pub version: u64,
+}
+
+impl Statement for Profile {
+    const PURPOSE: &'static str = "profile";
+
+    fn signer(&self) -> PersonId {
+        self.person
+    }
+}
+
+/// Whether a person or a group may be called this.
+pub(crate) fn is_name(name: &str) -> bool {
+    !name.trim().is_empty() && name.len() <= MAX_NAME_BYTES
+}
+
+/// All that it takes to add someone to a group while they are out of reach.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Card {
+    /// Who they are.
+    pub profile: Signed<Profile>,
+    /// Their MLS key package. Without it they get a seat at once, and keys when they are in reach.
+    pub package: Option<Bytes>,
+}
+
+impl Card {
+    const PREFIX: &str = "tidewater:";
+
+    /// The card as a link.
+    pub fn to_text(&self) -> String {
+        format!("{}{}", Self::PREFIX, BASE64URL_NOPAD.encode(&codec::encode(self)))
+    }
+
+    /// Reads a link and checks its profile. White space is ignored, since mail programs add it.
+    pub fn from_text(text: &str) -> Result<Card, Error> {
+        let text: String = text.split_whitespace().collect();
+        text.strip_prefix(Self::PREFIX)
+            .and_then(|rest| BASE64URL_NOPAD.decode(rest.as_bytes()).ok())
+            .and_then(|bytes| codec::decode::<Card>(&bytes))
+            .filter(|card| is_name(&card.profile.name) && card.profile.is_genuine())
+            .ok_or(Error::BadCard)
+    }
+}
+
+/// Sixty digits in groups of five, the same for both people.
+///
+/// Each half depends on one key alone, so an impostor has to match thirty digits outright and
+/// can't search for two keys that collide.
+pub fn safety_number(a: PersonId, b: PersonId) -> String {
+    let half = |person: PersonId| {
+        (0..6u8).map(move |n| u64::from_le_bytes(codec::hash("safety number", &(person, n))))
+    };
+    let groups = half(a.min(b)).chain(half(a.max(b))).map(|n| format!("{:05}", n % 100_000));
+    groups.collect::<Vec<_>>().join(" ")
+}

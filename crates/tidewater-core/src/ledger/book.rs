@@ -1,0 +1,233 @@
+//! A ledger on disk, with what belongs beside it: profiles, key packages and open questions.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Ledger, Offer,
+    update::{Action, SignedUpdate},
+};
+use crate::{
+    api::{Happening, SeatChange, SeatState},
+    codec::Bytes,
+    identity::{Profile, Signed},
+    ids::{GroupId, Number, PersonId, UpdateId},
+    mls::Mls,
+    records::{Key, Records, Table},
+};
+
+/// What has to outlast the updates that a node drops when it is out.
+#[derive(Default, Serialize, Deserialize)]
+struct Aside {
+    /// Seats whose removal this node had applied, and the group lacks.
+    questions: BTreeSet<(PersonId, u32)>,
+    /// People who may still be owed messages.
+    profiles: Vec<Signed<Profile>>,
+}
+
+/// One group's ledger and its surroundings.
+pub struct Book {
+    group: GroupId,
+    ledger: Ledger,
+    aside: Aside,
+    /// The newest profile of everyone who has ever been named.
+    profiles: BTreeMap<PersonId, Signed<Profile>>,
+}
+
+impl std::ops::Deref for Book {
+    type Target = Ledger;
+
+    fn deref(&self) -> &Ledger {
+        &self.ledger
+    }
+}
+
+impl Book {
+    /// Loads a book, which is empty for a group that is new to this node.
+    pub fn load(group: GroupId, records: &Records) -> Book {
+        let mut rows: Vec<(u32, SignedUpdate)> =
+            records.scan(&Key::of(Table::Update, group), usize::MAX);
+        rows.sort_by_key(|&(depth, _)| depth);
+        let ledger = Ledger::of(group, rows.iter().map(|(_, update)| update));
+        let aside: Aside = records.get(&Key::of(Table::Aside, group)).unwrap_or_default();
+        let mut profiles = BTreeMap::new();
+        let named = ledger.updates().flat_map(|update| update.profiles()).chain(&aside.profiles);
+        named.for_each(|profile| keep_newest(&mut profiles, profile));
+        Book { group, ledger, aside, profiles }
+    }
+
+    /// Takes what it may of an offer, and returns the updates that are new.
+    pub fn take(
+        &mut self,
+        records: &mut Records,
+        me: PersonId,
+        peer: PersonId,
+        offer: &Offer,
+    ) -> Vec<SignedUpdate> {
+        if self.seats().stands(me) && offer.updates.iter().all(|update| self.holds(update.id())) {
+            return Vec::new();
+        }
+        self.change(records, me, |ledger| ledger.take(me, peer, offer))
+    }
+
+    /// Adds an update of this node's own.
+    pub fn add(&mut self, records: &mut Records, update: &SignedUpdate) {
+        self.change(records, update.author, |ledger| _ = ledger.insert_all([update]));
+        records.sync_before_sending();
+    }
+
+    /// A person's newest profile.
+    pub fn profile(&self, person: PersonId) -> Option<&Signed<Profile>> {
+        self.profiles.get(&person)
+    }
+
+    /// The newest profile of everyone who has ever been named, in order of ID.
+    pub fn profiles(&self) -> impl ExactSizeIterator<Item = &Signed<Profile>> {
+        self.profiles.values()
+    }
+
+    /// The person whose ID starts this way.
+    pub fn complete(&self, start: [u8; 4]) -> Option<PersonId> {
+        let (&person, _) = self.profiles.range(PersonId::first_with(start)..).next()?;
+        (person.short() == start).then_some(person)
+    }
+
+    /// The key package from a person's card.
+    pub fn package(&self, records: &Records, person: PersonId) -> Option<Bytes> {
+        records.get(&self.package_key(person))
+    }
+
+    /// Keeps the key packages that came with some joins: those for the new joins, and any that
+    /// fill a gap.
+    pub fn keep_packages(&self, records: &mut Records, new: &[SignedUpdate], packages: &[Bytes]) {
+        let invited: BTreeSet<_> =
+            new.iter().flat_map(|u| u.invites()).map(|i| i.profile.person).collect();
+        for package in packages {
+            if let Some((person, None)) = Mls::peek(package)
+                && self.seats().stands(person)
+                && (invited.contains(&person) || self.package(records, person).is_none())
+            {
+                records.put(&self.package_key(person), package);
+            }
+        }
+    }
+
+    /// Forgets a key package that MLS would not take. Its owner will send a ticket instead.
+    pub fn discard_package(&self, records: &mut Records, person: PersonId) {
+        records.delete(&self.package_key(person));
+    }
+
+    /// The members whose removal this node had applied before it was invited again.
+    pub fn questions(&self) -> impl Iterator<Item = PersonId> + '_ {
+        let is_open = |&&(person, generation): &&(PersonId, u32)| {
+            self.seats().standing_seat(person).is_some_and(|seat| seat.generation == generation)
+        };
+        self.aside.questions.iter().filter(is_open).map(|&(person, _)| person)
+    }
+
+    /// Withdraws such a removal.
+    pub fn withdraw(&mut self, records: &mut Records, person: PersonId) {
+        self.aside.questions.retain(|&(asked_about, _)| asked_about != person);
+        records.put(&Key::of(Table::Aside, self.group), &self.aside);
+    }
+
+    /// Whether a message comes from someone without a seat, and no removal of them had seen it.
+    pub fn is_after_removal(&self, sender: PersonId, number: Number) -> bool {
+        let has_seen = |removal: &SignedUpdate| match &removal.action {
+            Action::Remove { seen, .. } => {
+                seen.iter().any(|s| s.run == number.run && s.count >= number.count)
+            }
+            _ => false,
+        };
+        match self.seats().get(sender) {
+            Some(seat) if seat.state == SeatState::Standing => {
+                self.questions().any(|p| p == sender)
+            }
+            Some(seat) => !self.removals(sender, seat.generation).any(has_seen),
+            None => true,
+        }
+    }
+
+    fn package_key(&self, person: PersonId) -> Key {
+        Key::of(Table::Package, self.group).and(person.0)
+    }
+
+    /// Changes the ledger, and brings the disk and the client into step with it.
+    fn change(
+        &mut self,
+        records: &mut Records,
+        me: PersonId,
+        change: impl FnOnce(&mut Ledger),
+    ) -> Vec<SignedUpdate> {
+        let before = self.ledger.clone();
+        change(&mut self.ledger);
+        if self.digest() == before.digest() {
+            return Vec::new();
+        }
+        let key = |id: UpdateId| Key::of(Table::Update, self.group).and(id.0);
+        let mut new = Vec::new();
+        for entry in self.ledger.entries.iter().filter(|entry| !before.holds(entry.id)) {
+            records.put(&key(entry.id), &(entry.depth, &entry.update));
+            entry.update.profiles().for_each(|profile| keep_newest(&mut self.profiles, profile));
+            new.push(entry.update.clone());
+        }
+        for entry in before.entries.iter().filter(|entry| !self.ledger.holds(entry.id)) {
+            records.delete(&key(entry.id));
+            let forgotten =
+                |profile: &&Signed<Profile>| self.ledger.seats.get(profile.person).is_none();
+            let fresh = entry
+                .update
+                .profiles()
+                .filter(forgotten)
+                .filter(|p| !self.aside.profiles.contains(p));
+            self.aside.profiles.extend(fresh.cloned().collect::<Vec<_>>());
+            if let Action::Remove { person, generation, .. } = entry.update.action
+                && person != me
+            {
+                self.aside.questions.insert((person, generation));
+            }
+            records.put(&Key::of(Table::Aside, self.group), &self.aside);
+        }
+        self.report(records, &before, &new);
+        new
+    }
+
+    fn report(&self, records: &mut Records, before: &Ledger, new: &[SignedUpdate]) {
+        if self.name() != before.name() {
+            records.emit(self.group, Happening::Named(self.name().to_owned()));
+        }
+        let mut tell = |person, generation, state, by| {
+            records.emit(self.group, Happening::Seat(SeatChange { person, generation, state, by }));
+        };
+        if before.entries.is_empty() {
+            return;
+        }
+        let mut ended = BTreeSet::new();
+        for update in new {
+            if let Action::Remove { person, generation, .. } = update.action
+                && !before.seats.has_ended(person, generation)
+                && ended.insert((person, generation))
+            {
+                tell(person, generation, SeatState::Removed, update.author);
+            }
+        }
+        for (person, seat) in
+            self.seats().all().filter(|(_, seat)| seat.state != SeatState::Removed)
+        {
+            if before
+                .seats
+                .get(person)
+                .is_none_or(|old| (old.generation, old.state) != (seat.generation, seat.state))
+            {
+                tell(person, seat.generation, seat.state, seat.inviter);
+            }
+        }
+    }
+}
+
+fn keep_newest(profiles: &mut BTreeMap<PersonId, Signed<Profile>>, profile: &Signed<Profile>) {
+    if profiles.get(&profile.person).is_none_or(|known| known.version < profile.version) {
+        profiles.insert(profile.person, profile.clone());
+    }
+}

@@ -1,0 +1,260 @@
+//! The ledger: who should be in the group.
+//!
+//! What people asked for is kept apart from the commits that carry it out, so a lost commit loses
+//! nothing. A ledger is a set of [updates](update), closed under their predecessors, and the
+//! [seats] follow from that set alone. The one thing that depends on the order of arrival is which
+//! updates are *taken*: see [`Ledger::take`].
+//!
+//! This file and [`seats`] are pure rules. [`book`] keeps a ledger on disk.
+
+pub(crate) mod book;
+pub mod seats;
+pub mod update;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seats::Seats;
+use serde::{Deserialize, Serialize};
+use update::{Action, SignedUpdate, Update};
+
+use crate::{
+    codec,
+    ids::{GroupId, PersonId, UpdateId},
+    tuning,
+};
+
+/// Updates that a peer passes on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    /// Well formed, and each after its predecessors.
+    pub updates: Vec<SignedUpdate>,
+    /// The latest updates of the ledger that they come from.
+    pub heads: Vec<UpdateId>,
+    /// The join that the peer speaks under, if it believes that it has a seat.
+    pub seat: Option<UpdateId>,
+}
+
+#[derive(Clone, Debug)]
+struct Entry {
+    id: UpdateId,
+    update: SignedUpdate,
+    /// The length of the longest chain of predecessors.
+    depth: u32,
+    /// In a removal: the joins by the removed person that it had seen.
+    saw: BTreeSet<UpdateId>,
+    /// In a join: those for whom it skips a generation that it had not seen end.
+    skips: Vec<PersonId>,
+}
+
+/// One node's ledger of one group.
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    group: GroupId,
+    /// In the order taken, so each is after its predecessors.
+    entries: Vec<Entry>,
+    positions: BTreeMap<UpdateId, usize>,
+    heads: BTreeSet<UpdateId>,
+    digest: [u8; 12],
+    seats: Seats,
+}
+
+impl Ledger {
+    /// A ledger of these updates, taken on trust.
+    pub fn of<'a>(group: GroupId, updates: impl IntoIterator<Item = &'a SignedUpdate>) -> Ledger {
+        let (positions, heads, digest, seats) = Default::default();
+        let mut ledger = Ledger { group, entries: Vec::new(), positions, heads, digest, seats };
+        ledger.insert_all(updates);
+        ledger
+    }
+
+    /// Takes what it may of an offer that `peer` made to `me`.
+    ///
+    /// A member takes everything from a peer who stands. From anyone else it takes only updates
+    /// whose authors stand, with their predecessors, so a removed member alone can do nothing.
+    ///
+    /// A node that is out has no say in what counts. It goes by the peer's ledger instead, keeping
+    /// of its own only what that peer would take from it. That is how it learns which of its
+    /// updates were refused, and why being invited again revives none of them.
+    pub fn take(&mut self, me: PersonId, peer: PersonId, offer: &Offer) {
+        let my_join = self.seats.standing_seat(me).map(|seat| seat.join);
+        let is_trusted = self.absorb(&offer.updates, |seats| seats.stands_under(peer, offer.seat));
+        if self.seats.stands_under(me, my_join) {
+            return;
+        }
+        let Some(mut theirs) = self.theirs(offer) else { return };
+        // A peer who has yet to hear that this node is out would take anything from it.
+        let has_heard = !theirs.seats.stands_under(me, my_join);
+        theirs.absorb(&self.updates().cloned().collect::<Vec<_>>(), |_| false);
+        let is_invited = theirs.seats.stands(me) && !self.seats.stands(me);
+        let is_witness = is_trusted || my_join.is_some();
+        if has_heard && (is_witness || is_invited) {
+            *self = theirs;
+        }
+    }
+
+    /// The ledger that an offer comes from, if this one and the offer together have all of it.
+    pub fn theirs(&self, offer: &Offer) -> Option<Ledger> {
+        let both = Ledger::of(self.group, self.updates().chain(&offer.updates));
+        if offer.heads.is_empty() || !both.holds_all(&offer.heads) {
+            return None;
+        }
+        let is_theirs = both.ancestry(offer.heads.iter().copied());
+        let updates = both.updates().zip(is_theirs).filter_map(|(update, is)| is.then_some(update));
+        Some(Ledger::of(self.group, updates))
+    }
+
+    /// The update by which `author` would ask for `action` now, if they have a seat.
+    pub fn draft(&self, author: PersonId, action: Action) -> Option<Update> {
+        let under = Some(self.seats.standing_seat(author)?.join);
+        Some(Update { author, under, after: self.heads(), action })
+    }
+
+    /// Adds updates without asking whose they are: this node's own, or from a peer who stands.
+    pub fn insert_all<'a>(&mut self, updates: impl IntoIterator<Item = &'a SignedUpdate>) -> bool {
+        let before = self.entries.len();
+        updates.into_iter().for_each(|update| self.insert(update));
+        if self.entries.len() > before {
+            self.seats = Seats::of(&self.entries);
+            self.digest = codec::hash("ledger", &self.heads);
+        }
+        self.entries.len() > before
+    }
+
+    /// Who has a seat.
+    pub fn seats(&self) -> &Seats {
+        &self.seats
+    }
+
+    /// Equal for two ledgers exactly when they hold the same updates.
+    pub fn digest(&self) -> [u8; 12] {
+        self.digest
+    }
+
+    /// The updates that no other comes after.
+    pub fn heads(&self) -> Vec<UpdateId> {
+        self.heads.iter().copied().take(tuning::MOST_HEADS).collect()
+    }
+
+    /// Whether it holds this update.
+    pub fn holds(&self, id: UpdateId) -> bool {
+        self.positions.contains_key(&id)
+    }
+
+    /// Whether it holds all of these.
+    pub fn holds_all(&self, ids: &[UpdateId]) -> bool {
+        ids.iter().all(|&id| self.holds(id))
+    }
+
+    /// Every update, each after its predecessors.
+    pub fn updates(&self) -> impl Iterator<Item = &SignedUpdate> {
+        self.entries.iter().map(|entry| &entry.update)
+    }
+
+    /// The removals that ended a seat.
+    pub fn removals(
+        &self,
+        person: PersonId,
+        generation: u32,
+    ) -> impl Iterator<Item = &SignedUpdate> {
+        self.seats.removals_of(person, generation).iter().map(|&at| &self.entries[at].update)
+    }
+
+    /// The group's name: of concurrent ones, the same at every node.
+    pub fn name(&self) -> &str {
+        let named = self.entries.iter().filter_map(|entry| match &entry.update.action {
+            Action::Found { name, .. } | Action::Rename(name) => {
+                Some((entry.depth, entry.id, name))
+            }
+            _ => None,
+        });
+        named.max().map_or("", |(_, _, name)| name)
+    }
+
+    /// The heads, and earlier updates at doubling distances. A peer who sends all that does not
+    /// lead up to these sends at most about twice what is lacking.
+    pub fn landmarks(&self) -> Vec<UpdateId> {
+        let earlier = (1..).map_while(|power| self.entries.len().checked_sub(1 << power));
+        let earlier = earlier.chain(0..self.entries.len().min(2));
+        self.heads().into_iter().chain(earlier.map(|at| self.entries[at].id)).collect()
+    }
+
+    /// The updates that a peer with these landmarks may lack.
+    pub fn beyond(&self, landmarks: &[UpdateId]) -> impl Iterator<Item = &SignedUpdate> {
+        let is_known = self.ancestry(landmarks.iter().copied());
+        self.updates().zip(is_known).filter_map(|(update, is)| (!is).then_some(update))
+    }
+
+    /// Takes the updates whose authors stand, until there are no more or the source turns out to
+    /// be trusted. Says whether it did.
+    fn absorb(&mut self, updates: &[SignedUpdate], is_trusted: impl Fn(&Seats) -> bool) -> bool {
+        let ids: Vec<UpdateId> = updates.iter().map(|update| update.id()).collect();
+        loop {
+            if self.entries.is_empty() || is_trusted(&self.seats) {
+                self.insert_all(updates);
+                return true;
+            }
+            let mut needed = BTreeSet::new();
+            for (id, update) in ids.iter().zip(updates).rev().filter(|(id, _)| !self.holds(**id)) {
+                if needed.contains(id) || self.seats.stands_under(update.author, update.under) {
+                    needed.extend(update.predecessors().chain([*id]));
+                }
+            }
+            let taken = ids.iter().zip(updates).filter(|(id, _)| needed.contains(id));
+            if !self.insert_all(taken.map(|(_, update)| update)) {
+                return false;
+            }
+        }
+    }
+
+    fn insert(&mut self, update: &SignedUpdate) {
+        let id = update.id();
+        let depths =
+            update.predecessors().map(|id| Some(self.entries[*self.positions.get(&id)?].depth));
+        let Some(depths) = depths.collect::<Option<Vec<u32>>>() else { return };
+        if self.holds(id) || update.under.is_none() && id.0 != self.group.0 {
+            return;
+        }
+        let depth = depths.into_iter().max().map_or(0, |depth| depth + 1);
+        let (saw, skips) = self.look_back(update);
+        update.predecessors().for_each(|id| _ = self.heads.remove(&id));
+        self.heads.insert(id);
+        self.positions.insert(id, self.entries.len());
+        self.entries.push(Entry { id, update: update.clone(), depth, saw, skips });
+    }
+
+    /// What the rules need to know of an update's past: see [`Entry`].
+    fn look_back(&self, update: &Update) -> (BTreeSet<UpdateId>, Vec<PersonId>) {
+        let removed =
+            if let Action::Remove { person, .. } = update.action { Some(person) } else { None };
+        if removed.is_none() && update.invites().iter().all(|invite| invite.generation == 0) {
+            return Default::default();
+        }
+        let (mut saw, mut ended) = (BTreeSet::new(), BTreeSet::new());
+        let past = self.entries.iter().zip(self.ancestry(update.predecessors()));
+        for (entry, _) in past.filter(|(_, is_past)| *is_past) {
+            match entry.update.action {
+                Action::Join(_) if Some(entry.update.author) == removed => _ = saw.insert(entry.id),
+                Action::Remove { person, generation, .. } if removed.is_none() => {
+                    ended.insert((person, generation));
+                }
+                _ => {}
+            }
+        }
+        let skips = update.invites().iter().filter(|invite| {
+            (0..invite.generation).any(|earlier| !ended.contains(&(invite.profile.person, earlier)))
+        });
+        (saw, skips.map(|invite| invite.profile.person).collect())
+    }
+
+    /// For each entry, whether it is one of these or leads up to one.
+    fn ancestry(&self, ids: impl Iterator<Item = UpdateId>) -> Vec<bool> {
+        let mut is_ancestor = vec![false; self.entries.len()];
+        ids.filter_map(|id| self.positions.get(&id)).for_each(|&at| is_ancestor[at] = true);
+        for (at, entry) in self.entries.iter().enumerate().rev() {
+            if is_ancestor[at] {
+                entry.update.predecessors().for_each(|id| is_ancestor[self.positions[&id]] = true);
+            }
+        }
+        is_ancestor
+    }
+}

@@ -1,0 +1,126 @@
+//! Updates: what people asked for, signed, and bound to the group rather than to an epoch.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    api::MAX_MEMBERS,
+    codec,
+    identity::{Profile, Signed, Statement, is_name},
+    ids::{GroupId, Number, PersonId, UpdateId},
+    tuning,
+};
+
+/// An update as it is held and passed on.
+pub type SignedUpdate = Arc<Signed<Update>>;
+
+/// One entry of a ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Update {
+    /// Who asked for it.
+    pub author: PersonId,
+    /// The join that the author acted under, which also binds this to one group. None in a
+    /// founding.
+    pub under: Option<UpdateId>,
+    /// The latest updates that the author had taken.
+    pub after: Vec<UpdateId>,
+    /// What they asked for.
+    pub action: Action,
+}
+
+/// What an update asks for. A refresh is not here: it changes keys, and no seat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Begins a group, with its founder's seat.
+    Found {
+        /// The group's name.
+        name: String,
+        /// Tells apart two groups of one name and founder.
+        nonce: [u8; 16],
+        /// The founder.
+        founder: Invite,
+    },
+    /// Gives people seats.
+    Join(Vec<Invite>),
+    /// Ends a seat for good.
+    Remove {
+        /// Whose.
+        person: PersonId,
+        /// Which of theirs.
+        generation: u32,
+        /// Their last message in each run, as far as the author had been shown.
+        seen: Vec<Number>,
+    },
+    /// Gives the group a new name.
+    Rename(String),
+    /// The author's new name or address.
+    Introduce(Signed<Profile>),
+}
+
+/// One seat of a join.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invite {
+    /// Who is invited.
+    pub profile: Signed<Profile>,
+    /// Their lowest generation that had not ended.
+    pub generation: u32,
+}
+
+impl Statement for Update {
+    const PURPOSE: &'static str = "update";
+
+    fn signer(&self) -> PersonId {
+        self.author
+    }
+}
+
+impl Update {
+    /// Its ID.
+    pub fn id(&self) -> UpdateId {
+        UpdateId(codec::hash("update id", self))
+    }
+
+    /// The group that it founds, if it is a founding.
+    pub fn founds(&self) -> Option<GroupId> {
+        matches!(self.action, Action::Found { .. }).then(|| GroupId(self.id().0))
+    }
+
+    /// The updates that must be taken first.
+    pub fn predecessors(&self) -> impl Iterator<Item = UpdateId> + '_ {
+        self.after.iter().copied().chain(self.under)
+    }
+
+    /// The seats that it gives.
+    pub fn invites(&self) -> &[Invite] {
+        match &self.action {
+            Action::Found { founder, .. } => std::slice::from_ref(founder),
+            Action::Join(invites) => invites,
+            _ => &[],
+        }
+    }
+
+    /// The profiles in it.
+    pub fn profiles(&self) -> impl Iterator<Item = &Signed<Profile>> {
+        let own = if let Action::Introduce(profile) = &self.action { Some(profile) } else { None };
+        self.invites().iter().map(|invite| &invite.profile).chain(own)
+    }
+}
+
+/// Whether an update makes sense by itself, and all its signatures hold.
+pub fn is_well_formed(update: &Signed<Update>) -> bool {
+    let makes_sense = match &update.action {
+        Action::Found { name, founder, .. } => {
+            is_name(name) && founder.profile.person == update.author
+        }
+        Action::Join(invites) => (1..=MAX_MEMBERS).contains(&invites.len()),
+        Action::Remove { seen, .. } => seen.len() <= tuning::MOST_RUNS_SEEN,
+        Action::Rename(name) => is_name(name),
+        Action::Introduce(profile) => profile.person == update.author,
+    };
+    makes_sense
+        && update.under.is_none() == matches!(update.action, Action::Found { .. })
+        && update.after.len() <= tuning::MOST_HEADS
+        && update.is_genuine()
+        && update.profiles().all(|profile| is_name(&profile.name) && profile.is_genuine())
+}

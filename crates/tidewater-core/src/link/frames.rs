@@ -1,0 +1,269 @@
+//! Frames of any size, in and out of datagrams: queued by class, cut up, and put back together.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{time::Instant, tuning::link as tuning};
+
+/// Who goes first. Earlier classes always do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// Urgent messages.
+    Urgent,
+    /// Messages on their first way out, and the small talk that keeps a group together.
+    Live,
+    /// Commits, Welcomes and ledgers.
+    Keys,
+    /// Messages that a peer missed.
+    Backlog,
+}
+
+impl Class {
+    pub(super) const ALL: [Class; 4] = [Class::Urgent, Class::Live, Class::Keys, Class::Backlog];
+
+    pub(crate) fn is_live(self) -> bool {
+        self <= Class::Live
+    }
+}
+
+/// The plaintext of a datagram.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Packet<'a> {
+    pub ack: Option<Ack>,
+    #[serde(borrow)]
+    pub parts: Vec<Part<'a>>,
+}
+
+/// The low bytes of the highest number received, and a bit for each number before it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Ack {
+    pub highest: [u8; 2],
+    pub earlier: u64,
+}
+
+impl Ack {
+    /// How far `number` lies before the highest, if this ack covers it.
+    pub fn covers(self, number: u32) -> Option<u16> {
+        let age = u16::from_le_bytes(self.highest).wrapping_sub(number as u16);
+        (age == 0 || age <= 64 && self.earlier >> (age - 1) & 1 == 1).then_some(age)
+    }
+}
+
+/// A packet with any part is acknowledged at once.
+#[derive(Serialize, Deserialize)]
+pub enum Part<'a> {
+    Ping,
+    Whole(#[serde(with = "serde_bytes")] &'a [u8]),
+    Chunk {
+        frame: u16,
+        total: u32,
+        offset: u32,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+}
+
+/// The most that a packet's ack and count of parts take.
+pub const PACKET_HEADER_BYTES: usize = 14;
+const WHOLE_HEADER_BYTES: usize = 3;
+const CHUNK_HEADER_BYTES: usize = 12;
+/// A smaller chunk is not worth its header.
+const LEAST_CHUNK_BYTES: usize = 100;
+
+/// Some or all of a frame, on its way out.
+pub struct Slice {
+    pub frame: u16,
+    pub class: Class,
+    /// How often it has gone unacknowledged.
+    pub losses: u8,
+    bytes: Arc<[u8]>,
+    range: Range<usize>,
+}
+
+impl Slice {
+    pub fn new(frame: u16, class: Class, bytes: Arc<[u8]>) -> Slice {
+        Slice { frame, class, losses: 0, range: 0..bytes.len(), bytes }
+    }
+
+    pub fn is_last(&self) -> bool {
+        self.range.end == self.bytes.len()
+    }
+
+    pub fn part(&self) -> Part<'_> {
+        let bytes = &self.bytes[self.range.clone()];
+        if bytes.len() == self.bytes.len() {
+            return Part::Whole(bytes);
+        }
+        let (total, offset) = (self.bytes.len() as u32, self.range.start as u32);
+        Part::Chunk { frame: self.frame, total, offset, bytes }
+    }
+
+    fn encoded_len(&self) -> usize {
+        let whole = self.range.len() == self.bytes.len();
+        self.range.len() + if whole { WHOLE_HEADER_BYTES } else { CHUNK_HEADER_BYTES }
+    }
+
+    fn cut_front(&mut self, length: usize) -> Slice {
+        let range = self.range.start..self.range.start + length;
+        self.range.start = range.end;
+        Slice { bytes: self.bytes.clone(), range, ..*self }
+    }
+}
+
+/// What waits to go to one peer.
+#[derive(Default)]
+pub struct Queue {
+    classes: [VecDeque<Slice>; 4],
+    bytes: usize,
+}
+
+impl Queue {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn first_class(&self) -> Option<Class> {
+        Class::ALL.into_iter().find(|&class| !self.classes[class as usize].is_empty())
+    }
+
+    pub fn push(&mut self, slice: Slice) {
+        self.bytes += slice.range.len();
+        let queue = &mut self.classes[slice.class as usize];
+        if slice.losses > 0 { queue.push_front(slice) } else { queue.push_back(slice) }
+    }
+
+    /// Takes what fits in one datagram, from the classes up to `last`. A frame that would fit in
+    /// the next datagram is not cut, since either half may be lost.
+    pub fn take(&mut self, capacity: usize, last: Class) -> Vec<Slice> {
+        let (mut taken, mut room) = (Vec::new(), capacity);
+        for queue in &mut self.classes[..=last as usize] {
+            while let Some(front) = queue.front_mut() {
+                let slice = if front.encoded_len() <= room {
+                    queue.pop_front().expect("it has a front")
+                } else if front.encoded_len() > capacity && room >= LEAST_CHUNK_BYTES {
+                    front.cut_front(room - CHUNK_HEADER_BYTES)
+                } else {
+                    break;
+                };
+                room -= slice.encoded_len();
+                self.bytes -= slice.range.len();
+                taken.push(slice);
+            }
+        }
+        taken
+    }
+}
+
+/// Frames of which one peer has sent some chunks.
+#[derive(Default)]
+pub struct Reassembly {
+    partial: BTreeMap<u16, Partial>,
+    /// So that a late copy of a chunk does not begin its frame again.
+    finished: VecDeque<u16>,
+    bytes: usize,
+    pub progress_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Partial {
+    /// The frame so far, up to the first gap.
+    front: Vec<u8>,
+    ahead: BTreeMap<usize, Vec<u8>>,
+    charged: usize,
+}
+
+impl Reassembly {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Forgets frames that their sender has given up on.
+    pub fn expire(&mut self, now: Instant) {
+        if self.progress_at.is_some_and(|at| now - at > tuning::REASSEMBLY_TIME) {
+            *self = Reassembly::default();
+        }
+    }
+
+    /// Adds a chunk, and returns its frame if that is now whole.
+    pub fn add(
+        &mut self,
+        now: Instant,
+        (frame, total): (u16, usize),
+        offset: usize,
+        bytes: &[u8],
+    ) -> Option<Vec<u8>> {
+        if total > tuning::MOST_FRAME_BYTES || self.finished.contains(&frame) {
+            return None;
+        }
+        self.expire(now);
+        if self.bytes > 2 * tuning::MOST_FRAME_BYTES {
+            *self = Reassembly::default();
+        }
+        self.progress_at = Some(now);
+        let partial = self.partial.entry(frame).or_default();
+        let charge = bytes.len().max(LEAST_CHUNK_BYTES);
+        partial.charged += charge;
+        self.bytes += charge;
+        let kept = partial.ahead.entry(offset).or_default();
+        if bytes.len() > kept.len() {
+            *kept = bytes.to_vec();
+        }
+        while let Some(next) =
+            partial.ahead.first_entry().filter(|e| *e.key() <= partial.front.len())
+        {
+            let (offset, bytes) = next.remove_entry();
+            partial.front.extend(bytes.get(partial.front.len() - offset..).unwrap_or_default());
+        }
+        if partial.front.len() < total {
+            return None;
+        }
+        let whole = self.partial.remove(&frame)?;
+        self.bytes -= whole.charged;
+        self.finished.truncate(tuning::FINISHED_FRAMES - 1);
+        self.finished.push_front(frame);
+        Some(whole.front)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_survives_being_cut_twice_and_reordered() {
+        let frame: Arc<[u8]> = (0..5000u32).map(|n| n as u8).collect();
+        let mut queue = Queue::default();
+        queue.push(Slice::new(7, Class::Keys, frame.clone()));
+        let mut lost = queue.take(1100, Class::Backlog).remove(0);
+        lost.losses = 1;
+        queue.push(lost);
+        let mut slices = Vec::new();
+        while queue.bytes() > 0 {
+            slices.extend(queue.take(300, Class::Backlog));
+        }
+        let mut reassembly = Reassembly::default();
+        let wholes: Vec<_> = (slices.iter().rev().chain(&slices))
+            .filter_map(|slice| match slice.part() {
+                Part::Chunk { frame, total, offset, bytes } => {
+                    reassembly.add(Instant(0), (frame, total as usize), offset as usize, bytes)
+                }
+                _ => panic!("every slice is a chunk"),
+            })
+            .collect();
+        assert_eq!(wholes, [frame.to_vec()]);
+        assert_eq!(reassembly.bytes(), 0);
+    }
+
+    #[test]
+    fn live_frames_overtake_backlog() {
+        let mut queue = Queue::default();
+        queue.push(Slice::new(1, Class::Backlog, vec![0; 900].into()));
+        queue.push(Slice::new(2, Class::Live, vec![0; 900].into()));
+        assert_eq!(queue.take(1100, Class::Backlog)[0].frame, 2);
+    }
+}

@@ -1,0 +1,279 @@
+//! The link to one peer: what is in flight, what was lost, and whether the peer answers at all.
+
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
+
+use super::{
+    frames::{Ack, Class, PACKET_HEADER_BYTES, Packet, Part, Queue, Reassembly, Slice},
+    noise::{Index, NUMBER_LIMIT, OVERHEAD_BYTES, Opening, Session},
+    path::{Path, RoundTrip},
+};
+use crate::{codec, time::Instant, tuning::link as tuning};
+
+/// A datagram that has not been acknowledged.
+struct Flight {
+    number: u32,
+    sent_at: Instant,
+    /// How long it was expected to queue at this node's radio.
+    queued: Duration,
+    due_at: Instant,
+    bytes: usize,
+    slices: Vec<Slice>,
+}
+
+/// A handshake in progress.
+pub struct Dial {
+    pub opening: Opening,
+    pub begun_at: Instant,
+    pub tries: u32,
+    /// When to send the opening again, if at all.
+    pub due_at: Option<Instant>,
+}
+
+/// `T` is what the sender of a frame wants back if the frame is late.
+pub struct Peer<T> {
+    pub address: SocketAddr,
+    /// The version of the profile that `address` is at least as new as.
+    pub address_version: u64,
+    /// Where its datagrams come from, which on a node with two addresses is not where ours go.
+    pub source: SocketAddr,
+    pub boot: Option<[u8; 4]>,
+    /// Newest first. Two nodes may dial each other at once, so the older ones still receive.
+    pub sessions: VecDeque<Session>,
+    pub renew_at: Instant,
+    pub dial: Option<Dial>,
+    pub round_trip: Option<RoundTrip>,
+    pub heard_at: Option<Instant>,
+    pub acked_at: Option<Instant>,
+    pub reassembly: Reassembly,
+    pub queue: Queue,
+    /// The class of the line in which it waits to send, and its place in the timers.
+    pub in_line: Option<Class>,
+    pub timer: Option<Instant>,
+    /// Whether this node has ever had something to say to it. Strangers are forgotten first.
+    pub is_wanted: bool,
+    pub wants_ping: bool,
+    /// Rounds of timeouts since the peer last acknowledged anything.
+    strikes: u32,
+    struck_at: Instant,
+    /// The session and the oldest number that an ack is owed for.
+    owed_ack: Option<(Index, u32)>,
+    next_number: u32,
+    next_frame: u16,
+    flights: VecDeque<Flight>,
+    /// Given up on, but a late ack still tells the round trip and that the peer is there.
+    overdue: VecDeque<Flight>,
+    fallbacks: Vec<(u16, T)>,
+}
+
+impl<T> Peer<T> {
+    /// `first_number` should be random, so that acks meant for a forgotten link match nothing.
+    pub fn new(address: SocketAddr, address_version: u64, first_number: u16) -> Peer<T> {
+        Peer {
+            address,
+            address_version,
+            source: address,
+            boot: None,
+            sessions: VecDeque::new(),
+            renew_at: Instant::default(),
+            dial: None,
+            round_trip: None,
+            heard_at: None,
+            acked_at: None,
+            reassembly: Reassembly::default(),
+            queue: Queue::default(),
+            in_line: None,
+            timer: None,
+            is_wanted: false,
+            wants_ping: false,
+            strikes: 0,
+            struck_at: Instant::default(),
+            owed_ack: None,
+            next_number: first_number.into(),
+            next_frame: first_number,
+            flights: VecDeque::new(),
+            overdue: VecDeque::new(),
+            fallbacks: Vec::new(),
+        }
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.strikes >= tuning::SUSPECT_STRIKES
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.strikes >= tuning::LOST_STRIKES
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.flights.is_empty() && self.dial.as_ref().is_none_or(|dial| dial.due_at.is_none())
+    }
+
+    pub fn has_used_up_its_numbers(&self) -> bool {
+        self.next_number >= NUMBER_LIMIT
+    }
+
+    pub fn owes_ack_or_ping(&self) -> bool {
+        (self.owed_ack.is_some() || self.wants_ping) && !self.sessions.is_empty()
+    }
+
+    /// The class of what it could send now. A suspect gets little until it answers.
+    pub fn ready_class(&self) -> Option<Class> {
+        let is_throttled = self.is_suspect() && self.flights.len() >= tuning::SUSPECT_FLIGHTS;
+        self.queue.first_class().filter(|_| !self.sessions.is_empty() && !is_throttled)
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let dial = self.dial.as_ref().and_then(|dial| dial.due_at);
+        self.flights.iter().map(|flight| flight.due_at).chain(dial).min()
+    }
+
+    /// How long to wait for an ack. The first losses are probably chance, so they don't slow it.
+    pub fn timeout(&self, path: &Path) -> Duration {
+        let backoff =
+            self.strikes.saturating_sub(tuning::SUSPECT_STRIKES).min(tuning::LOST_STRIKES);
+        path.timeout(self.round_trip) * (2 + backoff) / 2
+    }
+
+    pub fn enqueue(&mut self, class: Class, bytes: Arc<[u8]>, fallback: Option<T>) {
+        self.next_frame = self.next_frame.wrapping_add(1);
+        self.queue.push(Slice::new(self.next_frame, class, bytes));
+        self.fallbacks.extend(fallback.map(|fallback| (self.next_frame, fallback)));
+    }
+
+    /// Builds a datagram from the ack that is owed and whatever the window has room for.
+    pub fn emit(&mut self, now: Instant, path: &mut Path) -> Option<Vec<u8>> {
+        let mut slices = Vec::new();
+        if !self.wants_ping
+            && self.ready_class().is_some_and(|class| path.has_room(class.is_live()))
+        {
+            let capacity = path.mtu.bytes(now) - OVERHEAD_BYTES - PACKET_HEADER_BYTES;
+            // Bulk that rode along would make the live frame late, and its ack too.
+            let is_live = self.queue.first_class().is_some_and(Class::is_live);
+            slices = self.queue.take(capacity, if is_live { Class::Live } else { Class::Backlog });
+        }
+        let ping = std::mem::take(&mut self.wants_ping).then_some(Part::Ping);
+        let parts: Vec<Part> = slices.iter().map(Slice::part).chain(ping).collect();
+        let needs_ack = !parts.is_empty();
+        let packet = Packet { ack: self.take_ack(), parts };
+        let (number, datagram) = self.seal(&packet)?;
+        let bytes = datagram.len();
+        let queued = path.on_send(now, bytes + tuning::IP_HEADER_BYTES);
+        if needs_ack {
+            path.in_flight_bytes += bytes;
+            let due_at = now + queued + self.timeout(path);
+            self.flights.push_back(Flight { number, sent_at: now, queued, due_at, bytes, slices });
+        }
+        Some(datagram)
+    }
+
+    /// Seals a packet in the newest session, under a new number.
+    pub fn seal(&mut self, packet: &Packet) -> Option<(u32, Vec<u8>)> {
+        let session = self.sessions.front().filter(|_| !self.has_used_up_its_numbers())?;
+        let number = self.next_number;
+        self.next_number += 1;
+        Some((number, session.seal(number, &codec::encode(packet))))
+    }
+
+    pub fn owe_ack(&mut self, session: Index, number: u32) {
+        let oldest = self.owed_ack.filter(|owed| owed.0 == session).map_or(number, |owed| owed.1);
+        self.owed_ack = Some((session, oldest.min(number)));
+    }
+
+    fn take_ack(&mut self) -> Option<Ack> {
+        let (index, oldest) = self.owed_ack.take()?;
+        let session = self.sessions.iter().find(|session| session.index == index)?;
+        let (highest, earlier) = session.opened_since(oldest);
+        Some(Ack { highest: (highest as u16).to_le_bytes(), earlier })
+    }
+
+    pub fn on_ack(&mut self, now: Instant, ack: Ack, path: &mut Path) {
+        let (mut any, mut newest) = (false, None);
+        let mut settle = |flight: &Flight, path: &mut Path| {
+            let Some(age) = ack.covers(flight.number) else { return false };
+            any = true;
+            newest = newest.or((age == 0).then_some((now - flight.sent_at, flight.queued)));
+            path.mtu.on_acked(flight.bytes, now);
+            true
+        };
+        self.overdue.retain(|flight| !settle(flight, path));
+        let mut landed_bytes = 0;
+        self.flights.retain(|flight| {
+            if !settle(flight, path) {
+                return true;
+            }
+            landed_bytes += flight.bytes;
+            for slice in flight.slices.iter().filter(|slice| slice.is_last()) {
+                self.fallbacks.retain(|(frame, _)| *frame != slice.frame);
+            }
+            false
+        });
+        if let Some((measured, queued)) = newest {
+            path.on_round_trip(now, &mut self.round_trip, measured, queued);
+        }
+        path.in_flight_bytes -= landed_bytes;
+        if any {
+            self.on_answer(now);
+        }
+    }
+
+    /// The link works both ways.
+    pub fn on_answer(&mut self, now: Instant) {
+        self.strikes = 0;
+        self.acked_at = Some(now);
+    }
+
+    /// Queues again what is overdue, and says how many datagrams with frames that was. The
+    /// fallbacks of frames that are now late go to `late`.
+    pub fn on_timeout(&mut self, now: Instant, path: &mut Path, late: &mut Vec<T>) -> u64 {
+        let mut repeats = 0;
+        while let Some(at) = self.flights.iter().position(|flight| flight.due_at <= now) {
+            let mut flight = self.flights.remove(at).expect("it was just found");
+            path.in_flight_bytes -= flight.bytes;
+            if self.acked_at.is_some_and(|at| at > flight.sent_at) {
+                path.mtu.on_vanished(flight.bytes, now);
+            } else {
+                self.strike(now, flight.sent_at);
+            }
+            repeats += u64::from(!flight.slices.is_empty());
+            for mut slice in flight.slices.drain(..).rev() {
+                slice.losses += 1;
+                if u32::from(slice.losses) >= tuning::SUSPECT_STRIKES {
+                    late.extend(self.fallbacks.extract_if(.., |f| f.0 == slice.frame).map(|f| f.1));
+                }
+                if slice.losses < tuning::MOST_LOSSES {
+                    self.queue.push(slice);
+                }
+            }
+            self.overdue.truncate(tuning::OVERDUE_FLIGHTS - 1);
+            self.overdue.push_front(flight);
+            // A ping is small enough for any path, and doubles the chance of hearing back.
+            let has_no_retry = self.strikes > 0 && self.queue.bytes() == 0;
+            self.wants_ping |= !self.is_lost() && (self.is_suspect() || has_no_retry);
+        }
+        if self.is_suspect() {
+            late.extend(self.fallbacks.drain(..).map(|(_, fallback)| fallback));
+        }
+        if self.is_lost() {
+            self.queue = Queue::default();
+        }
+        repeats
+    }
+
+    /// Counts a timeout, once for all that was sent before the last one.
+    pub fn strike(&mut self, now: Instant, sent_at: Instant) {
+        if sent_at >= self.struck_at {
+            self.strikes = self.strikes.saturating_add(1);
+            self.struck_at = now;
+        }
+    }
+
+    /// Puts all that is in flight back in the queue: the session that it went by is no more.
+    pub fn recall(&mut self, path: &mut Path) {
+        for flight in self.flights.drain(..) {
+            path.in_flight_bytes -= flight.bytes;
+            flight.slices.into_iter().for_each(|slice| self.queue.push(slice));
+        }
+        self.overdue.clear();
+        self.owed_ack = None;
+    }
+}

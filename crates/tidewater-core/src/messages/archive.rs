@@ -1,0 +1,218 @@
+//! Every sealed message that this node holds, on one *shelf* for each epoch.
+//!
+//! Two members are owed the same messages only in the epochs that list them both, so the archive
+//! keeps a total for each person: the tally of the shelves that list them. Two members hold the
+//! same exactly when their totals for each other are equal. Memory does not grow with history:
+//! only the totals and the shelves in use are in it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    sealed::{Envelope, Sealed},
+    tally::{Held, Tally},
+};
+use crate::{
+    epochs::{
+        header::EpochTag,
+        keyring::{Keyring, Known},
+        roster::{Roster, RosterHash},
+    },
+    ids::{GroupId, Number, PersonId},
+    ranges::Ranges,
+    records::{Key, Records, Table},
+    time::Instant,
+    tuning,
+};
+
+/// One epoch's messages.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Shelf {
+    /// The epoch.
+    pub epoch: EpochTag,
+    /// The messages.
+    pub tally: Tally,
+    roster: RosterHash,
+}
+
+/// One group's messages.
+pub struct Archive {
+    group: GroupId,
+    /// For each person, the tally of the closed shelves that list them.
+    totals: BTreeMap<PersonId, Tally>,
+    /// The shelves that were last added to, which are counted apart so that a message changes one
+    /// tally and not five hundred.
+    open: VecDeque<(Shelf, Roster)>,
+    /// The latest arrivals, newest first.
+    recent: VecDeque<(Instant, Tally)>,
+}
+
+impl Archive {
+    /// Loads the totals and the open shelves.
+    pub fn load(group: GroupId, records: &Records, keyring: &Keyring) -> Archive {
+        let totals = records.get(&Key::of(Table::Totals, group)).unwrap_or_default();
+        let mut archive = Archive { group, totals, open: VecDeque::new(), recent: VecDeque::new() };
+        let tags: Vec<EpochTag> =
+            records.get(&Key::of(Table::OpenShelves, group)).unwrap_or_default();
+        let shelves = tags.into_iter().filter_map(|tag| archive.shelf(records, tag));
+        archive.open = shelves
+            .filter_map(|shelf| Some((shelf, keyring.roster(records, shelf.roster)?)))
+            .collect();
+        archive
+    }
+
+    /// Whether it holds this message.
+    pub fn holds(&self, records: &Records, envelope: &Envelope) -> bool {
+        let held: Option<Held> = records.get(&self.held_key(envelope));
+        held.is_some_and(|held| held.counts.contains(envelope.number.count))
+    }
+
+    /// Adds a message that has been verified, with its epoch's key and proof.
+    pub fn add(
+        &mut self,
+        records: &mut Records,
+        keyring: &Keyring,
+        now: Instant,
+        known: &Known,
+        sealed: &Sealed,
+    ) {
+        let Envelope { epoch, sender, number, .. } = sealed.envelope;
+        let key = self.held_key(&sealed.envelope);
+        let none = || Held { sender, run: number.run, counts: Ranges::default() };
+        let mut held = records.get(&key).unwrap_or_else(none);
+        if !held.counts.insert(number.count) {
+            return;
+        }
+        records.put(&key, &held);
+        records.put(&self.message_key(epoch, sender, number), sealed);
+
+        let (tally, key) = (Tally::of(&sealed.envelope), self.shelf_key(epoch));
+        let shelf = self.open_shelf(records, keyring, known);
+        shelf.tally += tally;
+        records.put(&key, shelf);
+        self.recent.truncate(tuning::RECENT_MESSAGES - 1);
+        self.recent.push_front((now, tally));
+    }
+
+    /// A message.
+    pub fn get(
+        &self,
+        records: &Records,
+        epoch: EpochTag,
+        sender: u16,
+        number: Number,
+    ) -> Option<Sealed> {
+        records.get(&self.message_key(epoch, sender, number))
+    }
+
+    /// The tally of all that this node holds and `person` is owed.
+    pub fn total_for(&self, person: PersonId) -> Tally {
+        let mut total = self.totals.get(&person).copied().unwrap_or_default();
+        let theirs = self.open.iter().filter(|(_, roster)| roster.lists(person));
+        theirs.for_each(|(shelf, _)| total += shelf.tally);
+        total
+    }
+
+    /// The latest messages that came at `since` or later.
+    pub fn arrivals(&self, since: Instant) -> impl Iterator<Item = Tally> + '_ {
+        self.recent.iter().take_while(move |(at, _)| *at >= since).map(|&(_, tally)| tally)
+    }
+
+    /// An epoch's shelf, if it has any message.
+    pub fn shelf(&self, records: &Records, epoch: EpochTag) -> Option<Shelf> {
+        records.get(&self.shelf_key(epoch))
+    }
+
+    /// The shelves below `above` that list `person`, highest first.
+    pub fn shelves_for<'a>(
+        &'a self,
+        (records, keyring): (&'a Records, &'a Keyring),
+        person: PersonId,
+        above: Option<EpochTag>,
+    ) -> impl Iterator<Item = Shelf> + 'a {
+        let all = Key::of(Table::Shelf, self.group);
+        let page = move |above: Option<EpochTag>| {
+            let first = above.map_or(all.clone(), |tag| self.shelf_key(tag).and([0]));
+            Some(records.scan_from::<Shelf>(&all, &first, 16)).filter(|page| !page.is_empty())
+        };
+        std::iter::successors(page(above), move |last| page(last.last().map(|shelf| shelf.epoch)))
+            .flatten()
+            .filter(move |shelf| {
+                keyring.roster(records, shelf.roster).is_some_and(|r| r.lists(person))
+            })
+    }
+
+    /// What is on an epoch's shelf.
+    pub fn held(&self, records: &Records, epoch: EpochTag) -> Vec<Held> {
+        records.scan(&Key::of(Table::Held, self.group).and(epoch.key()), tuning::MOST_RUNS_LISTED)
+    }
+
+    /// The messages on an epoch's shelf that a peer with `theirs` lacks.
+    pub fn lacking<'a>(
+        &'a self,
+        records: &'a Records,
+        epoch: EpochTag,
+        theirs: &'a [Held],
+    ) -> impl Iterator<Item = Sealed> + 'a {
+        let theirs: BTreeMap<_, _> =
+            theirs.iter().map(|held| ((held.sender, held.run), &held.counts)).collect();
+        self.held(records, epoch).into_iter().flat_map(move |Held { sender, run, counts }| {
+            let none = Ranges::default();
+            let lacking = counts.without(theirs.get(&(sender, run)).unwrap_or(&&none));
+            let lacking: Vec<u32> = lacking.take(tuning::BACKLOG_BATCH_BYTES / 64).collect();
+            lacking
+                .into_iter()
+                .filter_map(move |count| self.get(records, epoch, sender, Number { run, count }))
+        })
+    }
+
+    fn open_shelf(
+        &mut self,
+        records: &mut Records,
+        keyring: &Keyring,
+        known: &Known,
+    ) -> &mut Shelf {
+        let epoch = &known.epoch;
+        if let Some(at) = self.open.iter().position(|(shelf, _)| shelf.epoch == epoch.tag()) {
+            return &mut self.open[at].0;
+        }
+        let closed = self.shelf(records, epoch.tag());
+        match closed {
+            Some(shelf) => {
+                epoch.roster.iter().for_each(|p| *self.totals.entry(*p).or_default() -= shelf.tally)
+            }
+            None => keyring.persist(records, known),
+        }
+        // Several are closed at once, because the totals are a large row to write.
+        let closing =
+            if self.open.len() >= tuning::OPEN_SHELVES { tuning::OPEN_SHELVES / 2 } else { 0 };
+        for (shelf, roster) in self.open.drain(..closing) {
+            roster
+                .iter()
+                .for_each(|person| *self.totals.entry(*person).or_default() += shelf.tally);
+        }
+        if closed.is_some() || closing > 0 {
+            records.put(&Key::of(Table::Totals, self.group), &self.totals);
+        }
+        let empty =
+            Shelf { epoch: epoch.tag(), tally: Tally::default(), roster: epoch.header.roster };
+        self.open.push_back((closed.unwrap_or(empty), epoch.roster.clone()));
+        let tags: Vec<_> = self.open.iter().map(|(shelf, _)| shelf.epoch).collect();
+        records.put(&Key::of(Table::OpenShelves, self.group), &tags);
+        &mut self.open.back_mut().expect("one was just added").0
+    }
+
+    fn shelf_key(&self, epoch: EpochTag) -> Key {
+        Key::of(Table::Shelf, self.group).and(epoch.key())
+    }
+
+    fn held_key(&self, Envelope { epoch, sender, number, .. }: &Envelope) -> Key {
+        Key::of(Table::Held, self.group).and(epoch.key()).and(sender.to_be_bytes()).and(number.run)
+    }
+
+    fn message_key(&self, epoch: EpochTag, sender: u16, number: Number) -> Key {
+        let shelf = Key::of(Table::Message, self.group).and(epoch.key());
+        shelf.and(sender.to_be_bytes()).and(number.run).and(number.count.to_be_bytes())
+    }
+}

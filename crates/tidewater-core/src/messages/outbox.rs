@@ -1,0 +1,349 @@
+//! This node's own messages, from accepted to saved.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use super::sealed::{After, Body, Envelope, Receipt, Sealed};
+use crate::{
+    api::{Delivery, DeliveryState, EpochId, Happening, Message, WaitReason},
+    epochs::{
+        header::Epoch,
+        keyring::{Keyring, Known},
+        roster::{Roster, RosterHash},
+    },
+    identity::Identity,
+    ids::{GroupId, MessageId, Number, PersonId, Run},
+    records::{Key, Records, Table},
+    time::Instant,
+    tuning,
+};
+
+/// A message is saved once this many other members hold it.
+const HOLDERS_TO_SAVE: usize = 2;
+
+/// A message that is not yet saved, as it is on disk.
+#[derive(Serialize, Deserialize)]
+struct Row {
+    order: u64,
+    id: MessageId,
+    number: Number,
+    stage: Stage,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Stage {
+    Waiting(Body),
+    Sealed(EpochId, RosterHash),
+}
+
+/// A message that is sealed and not yet saved.
+struct Sent {
+    order: u64,
+    id: MessageId,
+    number: Number,
+    epoch: EpochId,
+    roster: Roster,
+    /// Who has said that they hold it, and when.
+    holders: Vec<(PersonId, Instant)>,
+}
+
+/// Where this node's chain of messages ends.
+#[derive(Default, Serialize, Deserialize)]
+struct Chain {
+    last: Option<(Number, RosterHash)>,
+    /// For everyone who could read an earlier message and not the last: the last that they could.
+    left_behind: BTreeMap<PersonId, Number>,
+}
+
+/// One group's outbox.
+pub struct Outbox {
+    group: GroupId,
+    me: PersonId,
+    /// The number of the last message accepted in this run.
+    number: Number,
+    next_order: u64,
+    /// The rows of the messages that wait at the gate. They are read again when it opens.
+    waiting: VecDeque<u64>,
+    /// How many of them the client has been told about, and the reason that it was given.
+    told: (usize, Option<WaitReason>),
+    sent: VecDeque<Sent>,
+}
+
+impl Outbox {
+    /// Loads the messages that are not yet saved.
+    pub fn load(
+        group: GroupId,
+        (me, run): (PersonId, Run),
+        records: &Records,
+        keyring: &Keyring,
+    ) -> Outbox {
+        let (waiting, told, sent) = Default::default();
+        let mut outbox = Outbox {
+            group,
+            me,
+            number: Number { run, count: 0 },
+            next_order: 0,
+            waiting,
+            told,
+            sent,
+        };
+        for Row { order, id, number, stage } in
+            records.scan(&Key::of(Table::Outgoing, group), usize::MAX)
+        {
+            outbox.next_order = order + 1;
+            match stage {
+                Stage::Waiting(_) => outbox.waiting.push_back(order),
+                Stage::Sealed(epoch, roster) => {
+                    let roster = keyring.roster(records, roster).unwrap_or_default();
+                    outbox.sent.push_back(Sent {
+                        order,
+                        id,
+                        number,
+                        epoch,
+                        roster,
+                        holders: Vec::new(),
+                    });
+                }
+            }
+        }
+        outbox
+    }
+
+    /// Whether the sender has to be told to wait.
+    pub fn is_full(&self) -> bool {
+        self.waiting.len() + self.sent.len() >= tuning::MOST_UNSAVED
+    }
+
+    /// Whether any message waits at the gate.
+    pub fn is_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Whether any message is sealed and not yet saved.
+    pub fn has_unsaved(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
+    /// The number for the next message.
+    pub fn next_number(&mut self) -> Number {
+        self.number.count += 1;
+        self.number
+    }
+
+    /// Puts a message on disk, in line at the gate.
+    pub fn accept(&mut self, records: &mut Records, number: Number, body: Body) -> MessageId {
+        let (order, id) = (self.next_order, body.id(self.group, self.me, number));
+        let Body { content, clock, sent_at_unix_s } = body.clone();
+        records.put(&self.row_key(order), &Row { order, id, number, stage: Stage::Waiting(body) });
+        let message = Message {
+            id,
+            sender: self.me,
+            epoch: None,
+            content,
+            clock,
+            sent_at_unix_s,
+            after_removal: false,
+        };
+        records.emit(self.group, Happening::Accepted(message));
+        self.waiting.push_back(order);
+        self.next_order += 1;
+        id
+    }
+
+    /// Tells the client why its messages wait, unless it knows.
+    pub fn hold(&mut self, records: &mut Records, reason: WaitReason) {
+        let known = if self.told.1 == Some(reason) { self.told.0 } else { 0 };
+        for &order in self.waiting.iter().skip(known) {
+            if let Some(Row { id, .. }) = records.get(&self.row_key(order)) {
+                self.report(records, id, DeliveryState::Waiting(reason), None);
+            }
+        }
+        self.told = (self.waiting.len(), Some(reason));
+    }
+
+    /// Gives up on the messages that wait, because this node has lost its seat.
+    pub fn abandon(&mut self, records: &mut Records) {
+        while let Some(Row { order, id, .. }) = self.next_waiting(records) {
+            records.delete(&self.row_key(order));
+            self.report(records, id, DeliveryState::Unsent, None);
+        }
+    }
+
+    /// Seals the next message that waits, under an epoch that has passed the gate.
+    pub fn seal_next(
+        &mut self,
+        records: &mut Records,
+        identity: &Identity,
+        keyring: &Keyring,
+        known: &Known,
+    ) -> Option<Sealed> {
+        let (epoch, key) = (&known.epoch, known.own_key()?);
+        let sender = epoch.roster.position(self.me)?;
+        let Row { order, id, number, stage: Stage::Waiting(body) } = self.next_waiting(records)?
+        else {
+            return None;
+        };
+        let (after, except) = self.extend_chain(records, keyring, epoch, number);
+        let envelope = Envelope {
+            epoch: epoch.tag(),
+            sender,
+            number,
+            after,
+            except,
+            urgent: body.content.urgent,
+        };
+        let stage = Stage::Sealed(epoch.id, epoch.header.roster);
+        records.put(&self.row_key(order), &Row { order, id, number, stage });
+        let sent = Sent {
+            order,
+            id,
+            number,
+            epoch: epoch.id,
+            roster: epoch.roster.clone(),
+            holders: Vec::new(),
+        };
+        self.report(records, id, DeliveryState::Sent, Some(&sent));
+        self.sent.push_back(sent);
+        self.retire(records);
+        records.sync_before_sending();
+        Some(Sealed::new(identity, epoch, key, envelope, &body))
+    }
+
+    /// Whether a receipt says anything new, and so is worth verifying.
+    pub fn wants(&self, receipt: &Receipt) -> bool {
+        self.sent.iter().any(|sent| sent.is_news(receipt))
+    }
+
+    /// Counts a genuine receipt.
+    pub fn on_receipt(&mut self, records: &mut Records, now: Instant, receipt: &Receipt) {
+        self.forget_stale_receipts(now);
+        for at in 0..self.sent.len() {
+            if self.sent[at].is_news(receipt) {
+                self.sent[at].holders.push((receipt.holder, now));
+                if self.sent[at].roster.len() <= HOLDERS_TO_SAVE {
+                    self.report(
+                        records,
+                        self.sent[at].id,
+                        DeliveryState::Sent,
+                        Some(&self.sent[at]),
+                    );
+                }
+            }
+        }
+        self.retire(records);
+    }
+
+    /// For each run with unsaved messages near the front, who could still vouch for one.
+    pub fn wanted_receipts(&mut self, now: Instant) -> BTreeMap<Run, BTreeSet<PersonId>> {
+        self.forget_stale_receipts(now);
+        let mut wanted: BTreeMap<Run, BTreeSet<PersonId>> = BTreeMap::new();
+        for sent in
+            self.sent.iter().filter(|sent| !sent.is_held_enough()).take(tuning::RECEIPT_WINDOW)
+        {
+            let others =
+                sent.roster.iter().filter(|&&person| person != self.me && !sent.is_held_by(person));
+            wanted.entry(sent.number.run).or_default().extend(others);
+        }
+        wanted
+    }
+
+    /// The latest word on one of this node's messages.
+    pub fn delivery(&self, records: &Records, id: MessageId) -> Option<Delivery> {
+        let mut delivery: Delivery =
+            records.get(&Key::of(Table::Delivery, self.group).and(id.0))?;
+        if let Some(sent) = self.sent.iter().find(|sent| sent.id == id) {
+            delivery.holders = sent.holders.iter().map(|&(holder, _)| holder).collect();
+        }
+        Some(delivery)
+    }
+
+    /// A holder may have lost its disk since it spoke, so old receipts are asked for again.
+    fn forget_stale_receipts(&mut self, now: Instant) {
+        for sent in self.sent.iter_mut().filter(|sent| sent.roster.len() > HOLDERS_TO_SAVE) {
+            sent.holders.retain(|&(_, at)| now - at < tuning::RECEIPT_LIFE);
+        }
+    }
+
+    /// A message is reported saved only after all before it. Otherwise one that died with its
+    /// sender could keep a saved one from ever being shown.
+    fn retire(&mut self, records: &mut Records) {
+        while let Some(sent) = self.sent.pop_front_if(|sent| sent.is_held_enough()) {
+            records.delete(&self.row_key(sent.order));
+            if sent.holders.len() >= HOLDERS_TO_SAVE {
+                self.report(records, sent.id, DeliveryState::Saved, Some(&sent));
+            }
+        }
+    }
+
+    fn next_waiting(&mut self, records: &Records) -> Option<Row> {
+        self.told = (0, None);
+        let order = self.waiting.pop_front()?;
+        records.get(&self.row_key(order))
+    }
+
+    /// Makes `number` the end of the chain, and says what each reader has to be shown before it.
+    fn extend_chain(
+        &self,
+        records: &mut Records,
+        keyring: &Keyring,
+        epoch: &Epoch,
+        number: Number,
+    ) -> (After, Vec<(u16, After)>) {
+        let key = Key::of(Table::Chain, self.group);
+        let mut chain: Chain = records.get(&key).unwrap_or_default();
+        let mut except = Vec::new();
+        if let Some((last, roster)) =
+            chain.last.filter(|&(_, roster)| roster != epoch.header.roster)
+        {
+            let before = keyring.roster(records, roster).unwrap_or_default();
+            chain.left_behind.extend(before.without(&epoch.roster).map(|person| (person, last)));
+            for (position, person) in
+                (0..).zip(epoch.roster.iter()).filter(|(_, p)| !before.lists(**p))
+            {
+                except.push((position, After::new(number, chain.left_behind.remove(person))));
+            }
+        }
+        let earlier = chain.last.replace((number, epoch.header.roster));
+        records.put(&key, &chain);
+        (After::new(number, earlier.map(|(earlier, _)| earlier)), except)
+    }
+
+    fn report(
+        &self,
+        records: &mut Records,
+        id: MessageId,
+        state: DeliveryState,
+        sent: Option<&Sent>,
+    ) {
+        let holders =
+            sent.iter().flat_map(|sent| &sent.holders).map(|&(holder, _)| holder).collect();
+        let delivery = Delivery { id, state, epoch: sent.map(|sent| sent.epoch), holders };
+        records.put(&Key::of(Table::Delivery, self.group).and(id.0), &delivery);
+        records.emit(self.group, Happening::Delivery(delivery));
+    }
+
+    fn row_key(&self, order: u64) -> Key {
+        Key::of(Table::Outgoing, self.group).and(order.to_be_bytes())
+    }
+}
+
+impl Sent {
+    fn is_held_by(&self, person: PersonId) -> bool {
+        self.holders.iter().any(|&(holder, _)| holder == person)
+    }
+
+    /// Held by two others, or in a smaller group by everyone.
+    fn is_held_enough(&self) -> bool {
+        self.holders.len() >= HOLDERS_TO_SAVE.min(self.roster.len().saturating_sub(1))
+    }
+
+    fn is_news(&self, receipt: &Receipt) -> bool {
+        receipt.run == self.number.run
+            && receipt.counts.contains(self.number.count)
+            && receipt.holder != receipt.sender
+            && self.roster.lists(receipt.holder)
+            && !self.is_held_by(receipt.holder)
+            && !self.is_held_enough()
+    }
+}

@@ -1,0 +1,168 @@
+//! A message on the wire and on disk, and the receipt that says who holds it.
+
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    api::{Content, MAX_TEXT_BYTES},
+    codec::{self, Bytes},
+    epochs::header::{Epoch, EpochTag},
+    identity::{Identity, Signature, Statement},
+    ids::{GroupId, MessageId, Number, PersonId, Run},
+    mls::ReadKey,
+    ranges::Ranges,
+};
+
+const PURPOSE: &str = "message";
+
+/// What is encrypted. It is fixed when the message is accepted, so sealing one number again after
+/// a restore encrypts the same bytes, and a key is never used for two different texts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Body {
+    /// What it says.
+    pub content: Content,
+    /// The sender's logical clock.
+    pub clock: u64,
+    /// The sender's wall clock.
+    pub sent_at_unix_s: u64,
+}
+
+impl Body {
+    /// The ID of the message with this body. Two texts under one number have two IDs.
+    pub fn id(&self, group: GroupId, sender: PersonId, number: Number) -> MessageId {
+        MessageId(codec::hash("message id", &(group, sender, number, self)))
+    }
+}
+
+/// The message that a reader has to be shown before this one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum After {
+    /// None.
+    Nothing,
+    /// The one just before it in its run.
+    Previous,
+    /// This one.
+    Message(Number),
+}
+
+impl After {
+    /// The shortest way for message `number` to name `earlier`.
+    pub fn new(number: Number, earlier: Option<Number>) -> After {
+        match earlier {
+            None => After::Nothing,
+            Some(earlier) if After::Previous.resolve(number) == Some(earlier) => After::Previous,
+            Some(earlier) => After::Message(earlier),
+        }
+    }
+
+    fn resolve(self, number: Number) -> Option<Number> {
+        match self {
+            After::Nothing => None,
+            After::Previous => Some(Number { count: number.count.checked_sub(1)?, ..number }),
+            After::Message(earlier) => Some(earlier),
+        }
+    }
+}
+
+/// What members need in order to carry a message and put it in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    /// The epoch that it is sealed under.
+    pub epoch: EpochTag,
+    /// The sender's position in that epoch's roster.
+    pub sender: u16,
+    /// Its number.
+    pub number: Number,
+    /// The sender's previous message.
+    pub after: After,
+    /// For each reader who could not read that one, the last that they could. So nobody waits for
+    /// a message that is not theirs, and nobody has to take a peer's word for that.
+    pub except: Vec<(u16, After)>,
+    /// Whether it goes ahead of other traffic.
+    pub urgent: bool,
+}
+
+impl Envelope {
+    /// The message that the reader at this position has to be shown first.
+    pub fn after_for(&self, reader: u16) -> Option<Number> {
+        let exception = self.except.iter().find(|(position, _)| *position == reader);
+        exception.map_or(self.after, |&(_, after)| after).resolve(self.number)
+    }
+}
+
+/// A message, sealed and signed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sealed {
+    /// What is in the clear to members.
+    pub envelope: Envelope,
+    ciphertext: Bytes,
+    signature: Signature,
+}
+
+impl Sealed {
+    /// Seals and signs a body.
+    pub fn new(
+        identity: &Identity,
+        epoch: &Epoch,
+        key: &ReadKey,
+        envelope: Envelope,
+        body: &Body,
+    ) -> Sealed {
+        let ciphertext =
+            cipher(key, &envelope).encrypt(&Nonce::default(), &codec::encode(body)[..]);
+        let ciphertext = Bytes::from(ciphertext.expect("a body is far below the cipher's limit"));
+        let signature = identity.sign(PURPOSE, &(epoch.id, &envelope, &ciphertext));
+        Sealed { envelope, ciphertext, signature }
+    }
+
+    /// Its sender, if they are in this epoch and signed it.
+    pub fn verify(&self, epoch: &Epoch) -> Option<PersonId> {
+        let sender = *epoch.roster.get(usize::from(self.envelope.sender))?;
+        let is_bounded =
+            self.envelope.except.len() <= epoch.roster.len() && self.bytes() < 2 * MAX_TEXT_BYTES;
+        let signed = (epoch.id, &self.envelope, &self.ciphertext);
+        (is_bounded && self.signature.verifies(sender, PURPOSE, &signed)).then_some(sender)
+    }
+
+    /// Its body, if this is its key.
+    pub fn open(&self, key: &ReadKey) -> Option<Body> {
+        let plaintext =
+            cipher(key, &self.envelope).decrypt(&Nonce::default(), &self.ciphertext[..]);
+        codec::decode::<Body>(&plaintext.ok()?).filter(|body| body.content.check().is_ok())
+    }
+
+    /// About how long it is.
+    pub fn bytes(&self) -> usize {
+        self.ciphertext.len() + 4 * self.envelope.except.len() + 96
+    }
+}
+
+/// Each message has a key of its own, so the nonce can be constant.
+fn cipher(key: &ReadKey, envelope: &Envelope) -> ChaCha20Poly1305 {
+    let key = key.derive(&codec::encode(&(envelope.sender, envelope.number)));
+    ChaCha20Poly1305::new((&*key).into())
+}
+
+/// A member's word that some messages, their keys and their rosters are synced on its disk.
+/// It is signed, so that others can carry it to a sender who is out of direct reach.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The group.
+    pub group: GroupId,
+    /// Who holds them.
+    pub holder: PersonId,
+    /// Who sent them.
+    pub sender: PersonId,
+    /// In which run.
+    pub run: Run,
+    /// Their counts.
+    pub counts: Ranges,
+}
+
+impl Statement for Receipt {
+    const PURPOSE: &'static str = "receipt";
+
+    fn signer(&self) -> PersonId {
+        self.holder
+    }
+}

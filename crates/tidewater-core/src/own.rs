@@ -1,0 +1,98 @@
+//! This node's own profile and card.
+
+use std::net::SocketAddr;
+
+use crate::{
+    identity::{Card, Identity, Profile, Signed},
+    ids::PersonId,
+    mls::{Mls, OwnPackage},
+    records::{Key, Records, Table},
+};
+
+/// Who this node says that it is.
+pub struct Own {
+    profile: Signed<Profile>,
+    /// The card's key package. Anyone may use it for any group, so its secrets are kept for good.
+    package: OwnPackage,
+}
+
+impl Own {
+    /// Loads them, or makes them on an empty disk. A new address makes a new profile.
+    pub fn load(
+        identity: &Identity,
+        records: &mut Records,
+        mls: &Mls,
+        address: SocketAddr,
+        unix_s: u64,
+    ) -> Own {
+        let (profile, package) = records.get(&Key::own(Table::Own)).unwrap_or_else(|| {
+            let person = identity.id();
+            let profile = Profile { person, name: placeholder(person), address, version: unix_s };
+            let made = (Signed::new(identity, profile), mls.package(None));
+            records.put(&Key::own(Table::Own), &made);
+            made
+        });
+        let mut own = Own { profile, package };
+        if own.profile.address != address {
+            own.revise(
+                identity,
+                records,
+                Profile { address, version: unix_s, ..(*own.profile).clone() },
+            );
+        }
+        own
+    }
+
+    /// The profile.
+    pub fn profile(&self) -> &Signed<Profile> {
+        &self.profile
+    }
+
+    /// The name, once one has been chosen.
+    pub fn name(&self) -> Option<&str> {
+        Some(&*self.profile.name).filter(|name| *name != placeholder(self.profile.person))
+    }
+
+    /// The card's key package.
+    pub fn package(&self) -> &OwnPackage {
+        &self.package
+    }
+
+    /// The card.
+    pub fn card(&self) -> Card {
+        Card { profile: self.profile.clone(), package: Some(self.package.package.clone()) }
+    }
+
+    /// Takes a new name.
+    pub fn rename(&mut self, identity: &Identity, records: &mut Records, name: &str, unix_s: u64) {
+        let profile = Profile { name: name.to_owned(), version: unix_s, ..(*self.profile).clone() };
+        self.revise(identity, records, profile);
+    }
+
+    /// Compares the profile with the one that a group has, and says whether the group's is out of
+    /// date. After a wipe, this is where the name comes back from.
+    pub fn supersedes(
+        &mut self,
+        identity: &Identity,
+        records: &mut Records,
+        known: &Profile,
+    ) -> bool {
+        let name = self.name().unwrap_or(&known.name).to_owned();
+        let differs = name != known.name || self.profile.address != known.address;
+        if name != self.profile.name || differs && known.version >= self.profile.version {
+            let version = known.version.saturating_add(1);
+            self.revise(identity, records, Profile { name, version, ..(*self.profile).clone() });
+        }
+        differs && self.profile.version > known.version
+    }
+
+    fn revise(&mut self, identity: &Identity, records: &mut Records, profile: Profile) {
+        let version = profile.version.max(self.profile.version.saturating_add(1));
+        self.profile = Signed::new(identity, Profile { version, ..profile });
+        records.put(&Key::own(Table::Own), &(&self.profile, &self.package));
+    }
+}
+
+fn placeholder(person: PersonId) -> String {
+    format!("{person:?}")
+}

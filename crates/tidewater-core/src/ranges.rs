@@ -1,0 +1,79 @@
+//! A set of numbers that mostly come in runs.
+
+use serde::{Deserialize, Serialize};
+
+/// Disjoint inclusive ranges, in ascending order.
+///
+/// One that a peer sent may be in any order. That makes its answers wrong, which only hurts that
+/// peer, and never makes it panic.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ranges(Vec<(u32, u32)>);
+
+impl Ranges {
+    /// Whether `n` is in the set.
+    pub fn contains(&self, n: u32) -> bool {
+        self.range_of(n).is_some()
+    }
+
+    /// The highest number in the set.
+    pub fn last(&self) -> Option<u32> {
+        self.0.last().map(|&(_, last)| last)
+    }
+
+    /// Adds `n`, and says whether it was new.
+    pub fn insert(&mut self, n: u32) -> bool {
+        if self.contains(n) {
+            return false;
+        }
+        let at = self.0.partition_point(|&(_, last)| last < n);
+        let joins_left = at > 0 && self.0[at - 1].1 + 1 == n;
+        let joins_right = self.0.get(at).is_some_and(|&(first, _)| first - 1 == n);
+        match (joins_left, joins_right) {
+            (true, true) => self.0[at - 1].1 = self.0.remove(at).1,
+            (true, false) => self.0[at - 1].1 = n,
+            (false, true) => self.0[at].0 = n,
+            (false, false) => self.0.insert(at, (n, n)),
+        }
+        true
+    }
+
+    /// The numbers that are in this set and not in `other`, in ascending order.
+    pub fn without<'a>(&'a self, other: &'a Ranges) -> impl Iterator<Item = u32> + 'a {
+        self.0.iter().flat_map(move |&(first, last)| {
+            let skip = move |mut n: u32| {
+                while let Some((_, end)) = other.range_of(n) {
+                    n = end.checked_add(1)?;
+                }
+                (n <= last).then_some(n)
+            };
+            std::iter::successors(skip(first), move |n| skip(n.checked_add(1)?))
+        })
+    }
+
+    fn range_of(&self, n: u32) -> Option<(u32, u32)> {
+        let at = self.0.partition_point(|&(_, last)| last < n);
+        self.0.get(at).copied().filter(|&(first, last)| (first..=last).contains(&n))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn set(numbers: &[u32]) -> Ranges {
+        let mut ranges = Ranges::default();
+        numbers.iter().for_each(|&n| assert!(ranges.insert(n)));
+        ranges
+    }
+
+    #[test]
+    fn neighbours_merge_in_any_order() {
+        assert_eq!(set(&[5, 1, 3, 2, 4, 0, 9, u32::MAX]).0, [(0, 5), (9, 9), (u32::MAX, u32::MAX)]);
+    }
+
+    #[test]
+    fn a_difference_skips_what_the_other_has() {
+        let (mine, theirs) = (set(&[1, 2, 3, 4, 8, u32::MAX]), set(&[2, 3, 7, u32::MAX]));
+        assert_eq!(mine.without(&theirs).collect::<Vec<_>>(), [1, 4, 8]);
+    }
+}

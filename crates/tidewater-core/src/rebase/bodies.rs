@@ -1,0 +1,164 @@
+//! Recent commits and Welcomes, and the way through them to a head.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use crate::{
+    codec::Bytes,
+    context::Context,
+    epochs::{
+        Keys,
+        header::{Epoch, EpochTag, body_hash},
+        keyring::{Keyring, Known},
+        winner,
+    },
+    ids::PersonId,
+    link::Reach,
+    repair::proofs::Prover,
+    time::Instant,
+    tuning,
+    wire::{AskWay, BodyKind, Talk, Topic, Way},
+};
+
+/// The epochs that lead from one of a member's states to a head.
+pub struct Path {
+    /// Where it starts: in a state, or else with a Welcome as the first step.
+    pub from: Option<EpochTag>,
+    /// Each epoch in turn, and the body that opens it.
+    pub steps: Vec<(Known, BodyKind)>,
+}
+
+/// The way to `head` for `person`, if the headers show one that is short enough to replay.
+pub fn path(
+    keyring: &Keyring,
+    head: EpochTag,
+    person: PersonId,
+    footholds: &[EpochTag],
+    spoiled: &[EpochTag],
+) -> Option<Path> {
+    let mut steps = Vec::new();
+    if footholds.contains(&head) {
+        return Some(Path { from: Some(head), steps });
+    }
+    for known in keyring.ancestry(head).take(tuning::MOST_REPLAYED) {
+        let epoch = &known.epoch;
+        // A member can't process its own commit.
+        if !epoch.roster.lists(person)
+            || epoch.header.author == person
+            || spoiled.contains(&epoch.tag())
+        {
+            return None;
+        }
+        if epoch.welcomes(person) {
+            steps.insert(0, (known.clone(), BodyKind::Welcome));
+            return Some(Path { from: None, steps });
+        }
+        steps.insert(0, (known.clone(), BodyKind::Commit));
+        if let from @ Some(_) =
+            epoch.header.parent_tag().filter(|parent| footholds.contains(parent))
+        {
+            return Some(Path { from, steps });
+        }
+    }
+    None
+}
+
+/// One group's bodies. They are only in memory: without them, others rejoin.
+#[derive(Default)]
+pub struct Bodies {
+    /// Oldest first.
+    kept: VecDeque<(EpochTag, BodyKind, Arc<Bytes>, Instant)>,
+}
+
+impl Bodies {
+    pub fn get(&self, epoch: EpochTag, kind: BodyKind) -> Option<&Arc<Bytes>> {
+        self.kept.iter().find(|kept| (kept.0, kept.1) == (epoch, kind)).map(|kept| &kept.2)
+    }
+
+    /// Keeps a body, and says whether it is the one that the header names.
+    pub fn add(&mut self, now: Instant, epoch: &Epoch, kind: BodyKind, body: &Bytes) -> bool {
+        let named =
+            if kind == BodyKind::Commit { epoch.header.commit } else { epoch.header.welcome };
+        if named != Some(body_hash(body)) {
+            return false;
+        }
+        if self.get(epoch.tag(), kind).is_none() {
+            self.kept.push_back((epoch.tag(), kind, Arc::new(body.clone()), now));
+        }
+        let bytes = |kept: &VecDeque<(_, _, Arc<Bytes>, _)>| {
+            kept.iter().map(|kept| kept.2.len()).sum::<usize>()
+        };
+        while self.kept.len() > tuning::KEPT_BODIES
+            || self.kept.len() > 1 && bytes(&self.kept) > tuning::KEPT_BODY_BYTES
+        {
+            self.kept.pop_front();
+        }
+        true
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        while self.kept.pop_front_if(|kept| now - kept.3 > tuning::OLD_STATE_LIFE).is_some() {}
+    }
+
+    /// The answer to a member who asks the way to this node's head: replay when that moves fewer
+    /// bytes, and otherwise rejoin.
+    pub fn serve(&self, cx: &Context, keys: &Keys, peer: PersonId, ask: &AskWay) -> Talk {
+        let is_further = |tag| winner::beats(tag, ask.footholds.first().copied());
+        let head = keys
+            .branch
+            .head()
+            .filter(|head| is_further(head.epoch.tag()) && keys.book.seats().stands(peer));
+        let Some((head, known)) =
+            head.and_then(|head| Some((head, keys.keyring.recent(head.epoch.tag())?)))
+        else {
+            return Talk::Way(Way::None(keys.branch.tag()));
+        };
+        let is_at_hand =
+            |person| keys.book.seats().stands(person) && cx.links.reach(person) < Reach::Suspect;
+        let mut prover = Prover::new(cx, keys, peer, ask.basis);
+        if let Some(Path { steps, .. }) =
+            path(&keys.keyring, head.epoch.tag(), peer, &ask.footholds, &ask.spoiled)
+        {
+            let bodies: Option<Vec<_>> =
+                steps.iter().map(|(step, kind)| self.get(step.epoch.tag(), *kind)).collect();
+            let sizes = || {
+                steps
+                    .iter()
+                    .zip(bodies.iter().flatten())
+                    .map(|((_, kind), body)| (*kind, body.len()))
+            };
+            let replayed: usize =
+                sizes().filter(|size| size.0 == BodyKind::Commit).map(|size| size.1).sum();
+            let rejoin = tuning::REJOIN_BASE_BYTES
+                + tuning::REJOIN_BYTES_PER_MEMBER * head.epoch.roster.len();
+            match (&bodies, steps.first()) {
+                (Some(_), _)
+                    if replayed <= rejoin
+                        && cx.is_too_busy_for(sizes().map(|size| size.1).sum()) =>
+                {
+                    return Talk::Busy(Topic::Way);
+                }
+                (Some(bodies), _) if replayed <= rejoin => {
+                    let step = |((known, kind), body): (&(Known, _), &&Arc<Bytes>)| {
+                        (prover.prove(known), *kind, (***body).clone())
+                    };
+                    return Talk::Way(Way::Steps(steps.iter().zip(bodies).map(step).collect()));
+                }
+                (None, Some((first, BodyKind::Welcome)))
+                    if !ask.was_referred
+                        && first.epoch.header.author != cx.me
+                        && is_at_hand(first.epoch.header.author) =>
+                {
+                    return Talk::Way(Way::Referral(first.epoch.header.author));
+                }
+                _ => {}
+            }
+        }
+        let committer =
+            Some(head.epoch.header.author).filter(|&author| author != peer && is_at_hand(author));
+        Talk::Way(Way::Rejoin {
+            head: prover.prove(known),
+            serial: head.state.serial(peer),
+            committer,
+        })
+    }
+}

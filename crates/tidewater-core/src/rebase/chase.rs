@@ -1,0 +1,414 @@
+//! Finding the winner and getting into it.
+//!
+//! The winner is the best head that a standing member has claimed to be in. Usually its notice
+//! and commit come by the push, and the parent is this node's head. If they don't, a member is
+//! asked the way, and answers with commits to replay or with "rejoin". To rejoin, this node sends
+//! a *ticket*, a fresh key package; somebody swaps its leaf in their next commit, and it opens the
+//! Welcome. That is the same whether it lost a fork, slept for 400 epochs or lost its disk, and
+//! nobody waits for it.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use rand::seq::IndexedRandom;
+
+use super::bodies::{self, Bodies, Path};
+use crate::{
+    api::Via,
+    context::{Cargo, Context},
+    epochs::{
+        Keys,
+        branch::Foothold,
+        header::{Epoch, EpochTag},
+        winner,
+    },
+    ids::{GroupId, PersonId},
+    link::Reach,
+    mls::{OwnPackage, Stamp},
+    repair::{proofs, reluctance},
+    spread::Spread,
+    time::{Instant, earliest},
+    tuning,
+    wire::{AskWay, Audience, Basis, BodyKind, Item, Talk, Way},
+};
+
+/// A head that a member said that it was in.
+struct Claim {
+    head: EpochTag,
+    at: Instant,
+    /// How often it has been asked the way since this node last moved.
+    asks: u32,
+}
+
+struct Ticket {
+    package: OwnPackage,
+    serial: u64,
+    /// How many refreshes had been asked for when it was made.
+    refreshes: u64,
+    sent_at: Instant,
+}
+
+/// How the present attempt to get in is going.
+struct Attempt {
+    since: Instant,
+    asking: Option<(PersonId, Instant)>,
+    not_before: Instant,
+    /// When to ask, as last worked out.
+    ask_at: Instant,
+    referral: Option<PersonId>,
+    was_referred: bool,
+    in_full: bool,
+}
+
+/// One group's chase.
+pub struct Chase {
+    group: GroupId,
+    /// Only claims that beat this node's head.
+    claims: BTreeMap<PersonId, Claim>,
+    /// A better head that a member is on its way to, and until when that is believed.
+    hearsay: Option<(EpochTag, Instant)>,
+    attempt: Option<Attempt>,
+    spoiled: Vec<EpochTag>,
+    /// Newest first.
+    tickets: VecDeque<Ticket>,
+    pub bodies: Bodies,
+}
+
+impl Chase {
+    pub fn new(group: GroupId) -> Chase {
+        let (claims, hearsay, attempt, spoiled, tickets, bodies) = Default::default();
+        Chase { group, claims, hearsay, attempt, spoiled, tickets, bodies }
+    }
+
+    /// The head to move to, if this node is not in the winner.
+    pub fn target(&self, keys: &Keys) -> Option<EpochTag> {
+        winner::winner(keys.branch.tag(), self.claims.values().map(|claim| claim.head))
+    }
+
+    /// A member who is in the target.
+    pub fn witness(&self, cx: &Context, target: EpochTag) -> Option<PersonId> {
+        let witnesses = self.claims.iter().filter(|(_, claim)| claim.head == target);
+        witnesses.map(|(&person, _)| person).min_by_key(|&person| cx.links.reach(person))
+    }
+
+    /// Whether an epoch is beaten by one that does not descend from it, so that spreading its
+    /// bodies would be a waste.
+    pub fn is_beaten(&self, keys: &Keys, epoch: EpochTag) -> bool {
+        let Some(best) = self.target(keys).or(keys.branch.tag()) else { return false };
+        winner::beats(best, Some(epoch))
+            && keys.keyring.ancestry(best).all(|known| known.epoch.tag() != epoch)
+    }
+
+    /// Whether this node has to leave committing to those in a better head, or two branches
+    /// would leapfrog. A winner that it can't get into does not hold it up for ever.
+    pub fn must_wait(&self, cx: &Context, keys: &Keys) -> bool {
+        let is_believed = |(head, until)| cx.now < until && winner::beats(head, keys.branch.tag());
+        let is_hopeful =
+            |attempt: &Attempt| cx.now - attempt.since < cx.trips(tuning::GIVE_UP_TRIPS);
+        self.attempt.as_ref().map_or(self.hearsay.is_some_and(is_believed), is_hopeful)
+    }
+
+    /// A member says that it is in this head, or in none.
+    pub fn on_claim(
+        &mut self,
+        cx: &Context,
+        keys: &Keys,
+        person: PersonId,
+        head: Option<EpochTag>,
+    ) {
+        let asks = self.claims.remove(&person).map_or(0, |claim| claim.asks);
+        if let Some(head) =
+            head.filter(|&head| person != cx.me && winner::beats(head, keys.branch.tag()))
+        {
+            self.claims.insert(person, Claim { head, at: cx.now, asks });
+            self.prune(cx, keys);
+        }
+    }
+
+    /// A member has made this epoch. Notices overtake each other, so it undoes no later claim.
+    pub fn on_notice(&mut self, cx: &Context, keys: &Keys, author: PersonId, head: EpochTag) {
+        if self.claims.get(&author).is_none_or(|claim| claim.head < head) {
+            self.on_claim(cx, keys, author, Some(head));
+        }
+    }
+
+    pub fn on_hearsay(&mut self, cx: &Context, head: EpochTag) {
+        if self.hearsay.is_none_or(|(known, _)| known != head) {
+            self.hearsay = Some((head, cx.now + cx.trips(tuning::HEARSAY_TRIPS)));
+        }
+    }
+
+    pub fn on_busy(&mut self, cx: &mut Context, peer: PersonId) {
+        if let Some(attempt) = &mut self.attempt
+            && attempt.asking.take_if(|asking| asking.0 == peer).is_some()
+        {
+            attempt.not_before = cx.now + cx.trips(1) + cx.up_to(cx.trips(tuning::GATHER_TRIPS));
+        }
+    }
+
+    /// Takes in a member's directions. `refreshes` is how many this node has been asked for.
+    pub fn on_way(
+        &mut self,
+        cx: &mut Context,
+        keys: &mut Keys,
+        spread: &mut Spread,
+        (peer, way): (PersonId, &Way),
+        refreshes: u64,
+    ) {
+        let Some(attempt) = &mut self.attempt else { return };
+        let was_asked = attempt.asking.take_if(|asking| asking.0 == peer).is_some();
+        match way {
+            Way::None(head) => {
+                attempt.not_before = cx.now + cx.trips(tuning::GATHER_TRIPS);
+                self.on_claim(cx, keys, peer, *head);
+            }
+            Way::Referral(other) => (attempt.referral, attempt.was_referred) = (Some(*other), true),
+            Way::Steps(steps) => {
+                attempt.not_before = cx.now + cx.trips(tuning::GATHER_TRIPS);
+                for (proof, kind, body) in steps.iter().take(tuning::MOST_REPLAYED) {
+                    match keys.keyring.learn(&cx.records, cx.now, &keys.book, proof) {
+                        Some(known) => _ = self.bodies.add(cx.now, &known.epoch, *kind, body),
+                        None => attempt.in_full = true,
+                    }
+                }
+                steps.last().inspect(|(proof, ..)| {
+                    self.on_claim(cx, keys, peer, Some(proof.header.id().into()))
+                });
+            }
+            Way::Rejoin { head, serial, committer } if was_asked => {
+                attempt.not_before = cx.now + cx.trips(tuning::TICKET_TRIPS);
+                keys.keyring.learn(&cx.records, cx.now, &keys.book, head);
+                self.on_claim(cx, keys, peer, Some(head.header.id().into()));
+                self.send_ticket(
+                    cx,
+                    keys,
+                    spread,
+                    (*serial, refreshes),
+                    committer.map(|committer| (peer, committer)),
+                );
+            }
+            Way::Rejoin { .. } => {}
+        }
+    }
+
+    /// When this node last sent a ticket.
+    pub fn ticket_sent_at(&self) -> Option<Instant> {
+        self.tickets.front().map(|ticket| ticket.sent_at)
+    }
+
+    /// Asks for a leaf in place of the one with this serial.
+    ///
+    /// In a large group a new ticket goes only to the likely committer, by way of a member who
+    /// reaches them. If that comes to nothing it goes to everyone, and anyone may commit it.
+    pub fn send_ticket(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        spread: &mut Spread,
+        (serial, refreshes): (u64, u64),
+        route: Option<(PersonId, PersonId)>,
+    ) {
+        let last = self.tickets.front().map_or(0, |ticket| ticket.serial);
+        let is_repeat = self
+            .tickets
+            .front()
+            .is_some_and(|ticket| ticket.serial > serial && ticket.refreshes == refreshes);
+        if !is_repeat {
+            // Nobody may use up the serials by naming an absurd one.
+            let serial = serial.clamp(last, last + u64::from(u32::MAX)) + 1;
+            let package = cx.mls.package(Some(Stamp { group: self.group.short(), serial }));
+            self.tickets.truncate(tuning::OWN_TICKETS - 1);
+            self.tickets.push_front(Ticket { package, serial, refreshes, sent_at: cx.now });
+        }
+        let ticket = &mut self.tickets[0];
+        ticket.sent_at = cx.now;
+        let everyone = crate::epochs::roster::Roster::new(keys.book.seats().standing().to_vec());
+        let route = route.filter(|_| !is_repeat && everyone.len() > tuning::DIRECT_MEMBERS);
+        let item =
+            Item::Ticket(ticket.package.package.clone(), route.map(|(_, committer)| committer));
+        let cargo = Cargo::new(Arc::new(item), everyone, None);
+        match route {
+            Some((via, committer)) => spread.send_via(cx, cargo, via, committer),
+            None => spread.broadcast(cx, &keys.book, [cargo]),
+        }
+    }
+
+    pub fn deadline(&self, cx: &Context) -> Option<Instant> {
+        let ask = self.attempt.as_ref().map(|attempt| match attempt.asking {
+            Some((peer, asked_at)) => cx.answer_due(peer, asked_at),
+            None => attempt.ask_at,
+        });
+        let doubt = self.hearsay.map(|(_, until)| until).filter(|&until| until > cx.now);
+        earliest([ask, doubt])
+    }
+
+    /// Moves as far towards the winner as the bodies at hand allow, and asks for the rest.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        keys: &mut Keys,
+        spread: &Spread,
+        neighbours: &[PersonId],
+    ) {
+        self.bodies.expire(cx.now);
+        let awaited = loop {
+            self.prune(cx, keys);
+            let Some(target) = self.target(keys) else {
+                self.attempt = None;
+                return;
+            };
+            let footholds: Vec<_> =
+                keys.branch.footholds().map(|foothold| foothold.epoch.tag()).collect();
+            let Some(path) = bodies::path(&keys.keyring, target, cx.me, &footholds, &self.spoiled)
+            else {
+                break None;
+            };
+            let is_ready = |(known, kind): &&(crate::epochs::keyring::Known, _)| {
+                self.bodies.get(known.epoch.tag(), *kind).is_some()
+                    && keys.book.holds_all(&known.epoch.header.ledger)
+            };
+            let ready = path.steps.iter().take_while(is_ready).count();
+            let reached =
+                path.steps[..ready].last().map(|(known, _)| known.epoch.tag()).or(path.from);
+            if reached.is_none_or(|reached| !winner::beats(reached, keys.branch.tag())) {
+                break path.steps.get(ready).cloned();
+            }
+            self.walk(cx, keys, Path { from: path.from, steps: path.steps[..ready].to_vec() });
+        };
+
+        let now = cx.now;
+        let first = || Attempt {
+            since: now,
+            asking: None,
+            not_before: now,
+            ask_at: now,
+            referral: None,
+            was_referred: false,
+            in_full: false,
+        };
+        let attempt = self.attempt.get_or_insert_with(first);
+        attempt.asking.take_if(|&mut (peer, asked_at)| cx.answer_due(peer, asked_at) <= now);
+        attempt.ask_at = match awaited {
+            // It is the ledger that is lacking. Asking the way again at least brings a fresh claim.
+            Some((known, kind)) if self.bodies.get(known.epoch.tag(), kind).is_some() => {
+                attempt.not_before.max(attempt.since) + cx.trips(tuning::TICKET_TRIPS)
+            }
+            Some((known, kind)) => {
+                let announced = known.learned_at.map(|at| at + cx.trips(tuning::BODY_TRIPS));
+                let progress =
+                    spread.assembly.progress_at(Audience::Entrants(known.epoch.tag(), kind));
+                let expected = progress.map(|at| at + cx.trips(tuning::PIECE_TRIPS)).max(announced);
+                // A ticket that has been granted is no longer a reason to wait.
+                attempt.not_before = attempt.not_before.min(now + cx.trips(tuning::GATHER_TRIPS));
+                attempt.not_before.max(expected.unwrap_or(now))
+            }
+            None => attempt.not_before.max(attempt.since + cx.trips(1) / 2),
+        };
+        if attempt.asking.is_none() && attempt.ask_at <= now {
+            self.ask(cx, keys, neighbours);
+        }
+    }
+
+    fn prune(&mut self, cx: &Context, keys: &Keys) {
+        let life = tuning::CLAIM_LIFE.max(cx.trips(2 * tuning::TICKET_TRIPS));
+        let is_member = keys.book.seats().stands(cx.me);
+        self.claims.retain(|&person, claim| {
+            let is_live = cx.now - claim.at < life
+                && (claim.asks == 0 || cx.links.reach(person) != Reach::Lost);
+            is_member
+                && is_live
+                && keys.book.seats().stands(person)
+                && winner::beats(claim.head, keys.branch.tag())
+        });
+    }
+
+    /// Opens each step's body, and enters the last epoch. One that won't open is never tried again.
+    fn walk(&mut self, cx: &mut Context, keys: &mut Keys, Path { from, steps }: Path) {
+        let mut here =
+            keys.branch.footholds().find(|foothold| Some(foothold.epoch.tag()) == from).cloned();
+        let mut via = Via::Processed(0);
+        for (known, kind) in steps {
+            let Some(next) = self.open(cx, &known.epoch, kind, here.as_ref()) else {
+                tracing::debug!(epoch = ?known.epoch.tag(), ?kind, "a body would not open");
+                self.spoiled.truncate(tuning::MOST_REPLAYED);
+                self.spoiled.insert(0, known.epoch.tag());
+                return;
+            };
+            cx.stats.commits_processed += u64::from(kind == BodyKind::Commit);
+            via = match (kind, via) {
+                (BodyKind::Commit, Via::Processed(count)) => Via::Processed(count + 1),
+                _ => Via::Welcomed,
+            };
+            let passed = here.replace(next).filter(|passed| Some(passed.epoch.tag()) != from);
+            passed.into_iter().for_each(|passed| keys.branch.keep(cx.now, passed));
+        }
+        if let Some(reached) = here {
+            let lag = cx.up_to(tuning::STATE_LAG);
+            keys.branch.enter(&mut cx.records, &mut keys.keyring, cx.now, (reached, via), lag);
+            self.attempt = None;
+            self.claims.values_mut().for_each(|claim| claim.asks = 0);
+        }
+    }
+
+    fn open(
+        &self,
+        cx: &Context,
+        epoch: &Arc<Epoch>,
+        kind: BodyKind,
+        parent: Option<&Foothold>,
+    ) -> Option<Foothold> {
+        let body = self.bodies.get(epoch.tag(), kind)?;
+        if kind == BodyKind::Commit {
+            let entered = cx.mls.process(self.group, &parent?.state, epoch.header.author, body)?;
+            return Foothold::checked(epoch, entered, parent?.refreshes);
+        }
+        let tickets = self.tickets.iter().map(|ticket| (&ticket.package, ticket.refreshes));
+        tickets.chain([(cx.own.package(), 0)]).find_map(|(package, refreshes)| {
+            Foothold::checked(epoch, cx.mls.join(self.group, body, package)?, refreshes)
+        })
+    }
+
+    /// Asks the way of someone who was recommended, or else who is known to be further on and has
+    /// been asked least. A notice names only its author, who can't serve everyone, so failing a
+    /// nearer witness any neighbour is tried first: it has probably had the same push.
+    fn ask(&mut self, cx: &mut Context, keys: &Keys, neighbours: &[PersonId]) {
+        let (target, members) = (self.target(keys), keys.book.seats().standing().len());
+        let Some(attempt) = &mut self.attempt else { return };
+        let rank = |(person, claim): &(&PersonId, &mut Claim)| {
+            (cx.links.reach(**person).max(Reach::Near), claim.asks, Some(claim.head) != target)
+        };
+        let Some((&witness, claim)) = self.claims.iter_mut().min_by_key(|claim| {
+            let (reach, asks, is_lesser) = rank(claim);
+            (asks + reach as u32 + 2 * u32::from(is_lesser), reach)
+        }) else {
+            return;
+        };
+        claim.asks += 1;
+        let near: Vec<_> = neighbours
+            .iter()
+            .copied()
+            .filter(|&person| cx.links.reach(person) == Reach::Near)
+            .collect();
+        let is_remote = cx.links.reach(witness) != Reach::Near
+            && claim.asks % 2 == 1
+            && members > tuning::DIRECT_MEMBERS;
+        let neighbour = near.choose(&mut cx.rng).copied().filter(|_| is_remote);
+        if is_remote && claim.asks == 1 && cx.links.reach(witness) == Reach::Far {
+            attempt.not_before = cx.now + reluctance(cx, witness, members) / 4;
+            attempt.ask_at = attempt.not_before + cx.trips(1);
+            return;
+        }
+        let peer = attempt.referral.take().or(neighbour).unwrap_or(witness);
+        attempt.asking = Some((peer, cx.now));
+        attempt.not_before = cx.now + cx.trips(1);
+        let ask = AskWay {
+            footholds: keys.branch.footholds().map(|foothold| foothold.epoch.tag()).collect(),
+            spoiled: self.spoiled.clone(),
+            was_referred: attempt.was_referred,
+            basis: if attempt.in_full { Basis::Nothing } else { proofs::basis(keys) },
+        };
+        cx.talk(self.group, peer, Talk::AskWay(ask));
+    }
+}

@@ -1,0 +1,418 @@
+//! Re-proposal is a difference, not a retry.
+//!
+//! Whatever the ledger says and the head's roster doesn't, plus every ticket at hand, is one
+//! commit that any member can make. A member's own new update is committed at once. Any other
+//! difference is committed by whoever's wait ends first, and the rest stand down when its notice
+//! comes. The waits only avoid waste: any number of members may be dead, or collide.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use super::chase::Chase;
+use crate::{
+    api::Via,
+    codec::{self, Bytes},
+    context::{Cargo, Context},
+    epochs::{
+        Keys,
+        branch::Foothold,
+        header::{Epoch, EpochTag, Header, body_hash},
+        roster::{Roster, RosterCode},
+        winner::HEIGHT_LIMIT,
+    },
+    identity::Signed,
+    ids::{GroupId, PersonId},
+    mls::{Committed, Entered, Mls},
+    spread::Spread,
+    time::Instant,
+    tuning,
+    wire::{BodyKind, Item},
+};
+
+struct Ticket {
+    package: Bytes,
+    serial: u64,
+    /// Whether it was sent to this node alone, so that nobody else will commit it.
+    is_mine: bool,
+    at: Instant,
+}
+
+/// What a head lacks.
+#[derive(Default)]
+struct Difference {
+    /// Leaves to take out, of those who have lost their seats or are to get new ones.
+    remove: Vec<PersonId>,
+    add: BTreeMap<PersonId, Bytes>,
+    has_tickets: bool,
+    has_my_tickets: bool,
+}
+
+impl Difference {
+    fn len(&self) -> usize {
+        self.remove.len() + self.add.len()
+    }
+}
+
+/// The wait for a difference.
+struct Wait {
+    since: Instant,
+    grew_at: Instant,
+    size: usize,
+    rank: usize,
+}
+
+/// One group's commits.
+pub struct Proposer {
+    group: GroupId,
+    tickets: BTreeMap<PersonId, Ticket>,
+    /// Until when this node commits at once, for an update of its own.
+    eager_until: Option<Instant>,
+    /// The ledger and head that the wait is for, unless tickets have come since.
+    looked_at: Option<([u8; 12], Option<EpochTag>)>,
+    head: Option<EpochTag>,
+    wait: Option<Wait>,
+    due_at: Option<Instant>,
+}
+
+impl Proposer {
+    pub fn new(group: GroupId) -> Proposer {
+        let (tickets, eager_until, looked_at, head, wait, due_at) = Default::default();
+        Proposer { group, tickets, eager_until, looked_at, head, wait, due_at }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.due_at
+    }
+
+    /// This node has started an update. If it can't commit now, a join or a removal is left to
+    /// whoever is first in line; a refresh is cheapest done by its starter, so that waits a while.
+    pub fn on_own_update(&mut self, cx: &Context, is_refresh: bool) {
+        let until = cx.now + cx.trips(if is_refresh { tuning::EAGER_TRIPS } else { 0 });
+        self.eager_until = self.eager_until.max(Some(until));
+    }
+
+    /// Whether a ticket is a member's for this group. It is kept if it is for this node to commit.
+    pub fn on_ticket(
+        &mut self,
+        cx: &Context,
+        keys: &Keys,
+        package: &Bytes,
+        committer: Option<PersonId>,
+    ) -> bool {
+        let Some((person, Some(stamp))) = Mls::peek(package) else { return false };
+        if stamp.group != self.group.short() || !keys.book.seats().stands(person) {
+            return false;
+        }
+        let is_newer = self.tickets.get(&person).is_none_or(|held| held.serial <= stamp.serial);
+        if is_newer && person != cx.me && committer.is_none_or(|committer| committer == cx.me) {
+            if !cx.mls.is_genuine(package) {
+                return false;
+            }
+            let ticket = Ticket {
+                package: package.clone(),
+                serial: stamp.serial,
+                is_mine: committer.is_some(),
+                at: cx.now,
+            };
+            self.tickets.insert(person, ticket);
+            self.looked_at = None;
+        }
+        true
+    }
+
+    /// Begins a branch of one, from which everyone with a seat is then added.
+    pub fn begin_root(&mut self, cx: &mut Context, keys: &mut Keys, refreshes: u64) {
+        let root = self.sign(
+            cx,
+            keys,
+            None,
+            cx.mls.root(self.group),
+            (None, None),
+            &Difference::default(),
+            refreshes,
+        );
+        keys.branch.enter(
+            &mut cx.records,
+            &mut keys.keyring,
+            cx.now,
+            (root, Via::Committed),
+            Duration::ZERO,
+        );
+        cx.records.sync_before_sending();
+        self.on_own_update(cx, false);
+    }
+
+    /// Commits if it is this node's turn. `refreshes` is how many it has been asked for, and
+    /// `must_wait` whether it knows of a better head or has yet to hear from the group.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        keys: &mut Keys,
+        chase: &mut Chase,
+        spread: &mut Spread,
+        refreshes: u64,
+        must_wait: bool,
+    ) {
+        self.due_at = None;
+        if must_wait || !keys.book.seats().stands(cx.me) {
+            (self.wait, self.looked_at) = (None, None);
+            return;
+        }
+        let Some(head) = keys.branch.head() else { return self.wait_for_root(cx, keys, refreshes) };
+        let is_eager = self.eager_until.take().is_some_and(|until| cx.now <= until);
+        let is_stale = head.refreshes < refreshes;
+        self.look(cx, keys, head);
+        let mut is_due = is_eager && (is_stale || self.wait.is_some());
+        if let Some(wait) = &self.wait {
+            let turn = turn(cx, wait.rank);
+            let due_at =
+                (wait.grew_at + turn).min(wait.since + turn + cx.trips(tuning::MOST_GATHER_TRIPS));
+            is_due |= due_at <= cx.now;
+            self.due_at = Some(due_at);
+        }
+        if is_stale && !is_due {
+            is_due = self.redo_refresh(cx, keys, chase, spread, refreshes);
+        }
+        if is_due {
+            self.commit(cx, keys, chase, spread, refreshes);
+            // Looks again at once: part of the difference may have been left out.
+            (self.wait, self.looked_at, self.due_at) = (None, None, Some(cx.now + cx.trips(1)));
+        }
+    }
+
+    /// Starts, prolongs or ends the wait, if anything has changed.
+    fn look(&mut self, cx: &Context, keys: &Keys, head: &Foothold) {
+        let state = Some((keys.book.digest(), keys.branch.tag()));
+        if std::mem::replace(&mut self.looked_at, state) == state {
+            return;
+        }
+        // Each head has its own order of turns. A wait that had run out under the last would
+        // otherwise have run out for everyone at once.
+        if std::mem::replace(&mut self.head, keys.branch.tag()) != keys.branch.tag() {
+            self.wait = None;
+        }
+        let difference = self.difference(cx, keys, head);
+        let size = difference.len();
+        let rank =
+            if size == 0 || difference.has_my_tickets { 0 } else { rank(cx.me, keys, &head.epoch) };
+        self.wait = (size > 0).then(|| match self.wait.take() {
+            Some(wait) if size <= wait.size => Wait { size, rank, ..wait },
+            earlier => Wait {
+                since: earlier.map_or(cx.now, |wait| wait.since),
+                grew_at: cx.now,
+                size,
+                rank,
+            },
+        });
+    }
+
+    /// A refresh counts only on the winning branch. One that lost is done again by a ticket, so
+    /// that any number share a commit. Says whether that has failed and this node should commit.
+    fn redo_refresh(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        chase: &mut Chase,
+        spread: &mut Spread,
+        refreshes: u64,
+    ) -> bool {
+        let Some(head) = keys.branch.head() else { return false };
+        let (author, patience) = (head.epoch.header.author, cx.trips(tuning::TICKET_TRIPS));
+        let entered_at = keys.keyring.recent(head.epoch.tag()).and_then(|known| known.learned_at);
+        let sent_at =
+            chase.ticket_sent_at().filter(|&at| Some(at) >= entered_at || cx.now - at < patience);
+        let due_at = sent_at.map(|at| at + patience + turn(cx, rank(cx.me, keys, &head.epoch)));
+        if author == cx.me || due_at.is_some_and(|at| at <= cx.now) {
+            return true;
+        }
+        if sent_at.is_none() {
+            let route = keys.book.seats().stands(author).then_some((author, author));
+            chase.send_ticket(cx, keys, spread, (head.state.serial(cx.me), refreshes), route);
+        }
+        let next = due_at.unwrap_or(cx.now + patience);
+        self.due_at = Some(self.due_at.map_or(next, |at| at.min(next)));
+        false
+    }
+
+    /// With no state, and nobody in reach who has one, a member starts afresh from the ledger.
+    /// A root has height 0, so it overturns nothing if there was a state after all.
+    fn wait_for_root(&mut self, cx: &mut Context, keys: &mut Keys, refreshes: u64) {
+        let rank = keys.book.seats().standing().binary_search(&cx.me).unwrap_or(0);
+        let wait = self.wait.get_or_insert(Wait { since: cx.now, grew_at: cx.now, size: 0, rank });
+        let due_at = wait.since + tuning::ROOT_WAIT + turn(cx, rank);
+        self.due_at = Some(due_at.max(cx.now));
+        if due_at <= cx.now {
+            self.wait = None;
+            self.begin_root(cx, keys, refreshes);
+        }
+    }
+
+    fn difference(&mut self, cx: &Context, keys: &Keys, head: &Foothold) -> Difference {
+        let (roster, seats) = (&head.epoch.roster, keys.book.seats());
+        self.tickets.retain(|&person, ticket| {
+            let is_spent = roster.lists(person) && ticket.serial <= head.state.serial(person);
+            seats.stands(person) && !is_spent && cx.now - ticket.at < tuning::TICKET_LIFE
+        });
+        let has_to_go =
+            |person: &PersonId| !seats.stands(*person) || self.tickets.contains_key(person);
+        let absent = seats.standing().iter().filter(|&&person| !roster.lists(person));
+        let cards =
+            absent.filter_map(|&person| Some((person, keys.book.package(&cx.records, person)?)));
+        Difference {
+            remove: roster.iter().copied().filter(has_to_go).collect(),
+            add: cards
+                .chain(
+                    self.tickets.iter().map(|(&person, ticket)| (person, ticket.package.clone())),
+                )
+                .collect(),
+            has_tickets: !self.tickets.is_empty(),
+            has_my_tickets: self.tickets.values().any(|ticket| ticket.is_mine),
+        }
+    }
+
+    fn commit(
+        &mut self,
+        cx: &mut Context,
+        keys: &mut Keys,
+        chase: &mut Chase,
+        spread: &mut Spread,
+        refreshes: u64,
+    ) {
+        let Some(parent) =
+            keys.branch.head().filter(|head| head.epoch.id.height + 1 < HEIGHT_LIMIT).cloned()
+        else {
+            return;
+        };
+        let difference = self.difference(cx, keys, &parent);
+        if difference.len() == 0 && parent.refreshes >= refreshes {
+            return;
+        }
+        let packages: Vec<_> = difference.add.values().collect();
+        let Some(Committed { entered, commit, welcome }) =
+            cx.mls.commit(self.group, &parent.state, &difference.remove, &packages)
+        else {
+            return self.discard_bad_packages(cx, keys, &parent, &difference);
+        };
+        let child = self.sign(
+            cx,
+            keys,
+            Some(&parent.epoch),
+            entered,
+            (Some(&commit), welcome.as_ref()),
+            &difference,
+            refreshes,
+        );
+        let (epoch, audience) = (child.epoch.clone(), keys.members());
+        keys.branch.enter(
+            &mut cx.records,
+            &mut keys.keyring,
+            cx.now,
+            (child, Via::Committed),
+            Duration::ZERO,
+        );
+        cx.records.sync_before_sending();
+        cx.stats.commits_made += 1;
+        tracing::debug!(epoch = ?epoch.tag(), removed = difference.remove.len(), added = packages.len(), "committed");
+
+        // A removal shuts every send gate, so its notice brings the key that opens them again.
+        let keyed = keys
+            .keyring
+            .recent(epoch.tag())
+            .filter(|_| parent.epoch.roster.without(&epoch.roster).next().is_some());
+        let notice = Item::Notice(
+            epoch.header.clone(),
+            RosterCode::new(&epoch.roster, Some(&parent.epoch.roster)),
+        );
+        let mut cargoes = vec![Cargo::new(Arc::new(notice), audience, keyed.cloned())];
+        for (kind, body) in [(BodyKind::Commit, Some(commit)), (BodyKind::Welcome, welcome)] {
+            let Some(body) = body else { continue };
+            chase.bodies.add(cx.now, &epoch, kind, &body);
+            // Those who are new to the group fetch their Welcome once they have the ledger.
+            if kind == BodyKind::Commit || difference.has_tickets {
+                let crowd = Roster::new(epoch.members(kind == BodyKind::Welcome));
+                cargoes.push(Cargo::new(
+                    Arc::new(Item::Body(epoch.tag(), kind, body)),
+                    crowd,
+                    None,
+                ));
+            }
+        }
+        spread.broadcast(cx, &keys.book, cargoes);
+    }
+
+    /// MLS would not have the difference, so someone's key package is bad. Drops each that fails
+    /// alone, or if they only fail together, the last.
+    fn discard_bad_packages(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        parent: &Foothold,
+        difference: &Difference,
+    ) {
+        let fails = |(_, package): &(&PersonId, &Bytes)| {
+            cx.mls.commit(self.group, &parent.state, &difference.remove, &[package]).is_none()
+        };
+        let mut bad: Vec<_> =
+            difference.add.iter().filter(fails).map(|(&person, _)| person).collect();
+        bad.extend(difference.add.keys().last().filter(|_| bad.is_empty()));
+        for person in bad {
+            if self.tickets.remove(&person).is_none() {
+                keys.book.discard_package(&mut cx.records, person);
+            }
+        }
+    }
+
+    #[allow(clippy::too_many_arguments)]
+    fn sign(
+        &self,
+        cx: &Context,
+        keys: &Keys,
+        parent: Option<&Epoch>,
+        (state, members): Entered,
+        (commit, welcome): (Option<&Bytes>, Option<&Bytes>),
+        difference: &Difference,
+        refreshes: u64,
+    ) -> Foothold {
+        let roster = Roster::new(members);
+        let header = Header {
+            group: self.group,
+            height: parent.map_or(0, |parent| parent.id.height + 1),
+            parent: parent.map(|parent| parent.id.hash),
+            author: cx.me,
+            ledger: keys.book.heads(),
+            context: state.context,
+            roster: roster.hash(),
+            key: state.read_key.fingerprint(),
+            commit: commit.map(body_hash),
+            welcome: welcome.map(body_hash),
+            welcomed: Header::bits(&roster, |person| difference.add.contains_key(&person)),
+        };
+        let epoch = Epoch { id: header.id(), header: Signed::new(&cx.identity, header), roster };
+        Foothold { epoch: Arc::new(epoch), state, refreshes }
+    }
+}
+
+/// A member's place in line at an epoch. Its author is first, being the one member who is known
+/// to have been there; the rest follow in an order that each epoch draws anew.
+fn rank(me: PersonId, keys: &Keys, epoch: &Epoch) -> usize {
+    let place = |person: PersonId| {
+        (person != epoch.header.author, codec::hash::<8, _>("rank", &(epoch.id, person)))
+    };
+    let mine = place(me);
+    epoch
+        .roster
+        .iter()
+        .filter(|&&other| keys.book.seats().stands(other) && place(other) < mine)
+        .count()
+}
+
+/// How long the member at this place in line waits. The number whose waits have ended doubles at
+/// each step, so a few dead members cost little and a live one's notice stops nearly everyone.
+fn turn(cx: &Context, rank: usize) -> Duration {
+    match rank {
+        0 => cx.trips(tuning::GATHER_TRIPS),
+        _ => {
+            cx.trips(tuning::STANDBY_TRIPS)
+                + cx.trips(1).mul_f32(tuning::RANK_TRIPS * (rank as f32).log2())
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! The layout of the disk, and the event log on it.
+//!
+//! A key is a table's byte, a group's ID (zeros for the node's own rows) and the row's name.
+
+use std::collections::VecDeque;
+
+use serde::{Serialize, de::DeserializeOwned};
+use zeroize::Zeroizing;
+
+use crate::{
+    api::{Error, Event, Happening},
+    codec,
+    disk::{Disk, SyncMark, SyncNeed},
+    ids::GroupId,
+};
+
+/// The version of this layout and of the values in it.
+pub const DISK_VERSION: u32 = 1;
+
+/// Every kind of row. The order is part of the layout.
+#[derive(Clone, Copy, Debug)]
+pub enum Table {
+    /// The layout's version and whose disk this is.
+    Stamp,
+    /// This node's profile, card and the card's secrets.
+    Own,
+    /// By person: where a handshake last showed them.
+    Address,
+    /// By cursor.
+    Event,
+    /// The cursor of the last event.
+    Cursor,
+    /// One row for each group that this node knows.
+    Group,
+    /// By ID: the ledger.
+    Update,
+    /// What the ledger has dropped and must not be forgotten.
+    Aside,
+    /// By person: the key package of their card.
+    Package,
+    /// By order: this node's own updates, and the last word on each.
+    Report,
+    /// The MLS state of the head.
+    State,
+    /// What the client was last told of the group.
+    Told,
+    /// By hash.
+    Roster,
+    /// By epoch: its header and read key. Only for epochs with a message on this disk.
+    Epoch,
+    /// By epoch, highest first: the tally of its messages.
+    Shelf,
+    /// For each person, the tally of the closed shelves that list them.
+    Totals,
+    /// The shelves that are not in the totals.
+    OpenShelves,
+    /// By epoch, sender and run: which messages are on this disk.
+    Held,
+    /// By epoch, sender and number.
+    Message,
+    /// By sender and run: which messages have been shown.
+    Shown,
+    /// By sender and the number that they wait for: messages that came early.
+    Early,
+    /// The logical clock, and the count of early messages.
+    Inbox,
+    /// By order: this node's messages that are not yet saved.
+    Outgoing,
+    /// Where this node's chain of messages ends, for each reader.
+    Chain,
+    /// By message ID.
+    Delivery,
+    /// By the client's key.
+    Retry,
+}
+
+/// The key of a row, or the start of the keys of many.
+#[derive(Clone, Debug)]
+pub struct Key(Vec<u8>);
+
+impl Key {
+    /// Among a group's rows.
+    pub fn of(table: Table, group: GroupId) -> Key {
+        Key([&[table as u8], &group.0[..]].concat())
+    }
+
+    /// Among the node's own rows.
+    pub fn own(table: Table) -> Key {
+        Key::of(table, GroupId::default())
+    }
+
+    /// With more of the name. Numbers go big-endian, so that they sort.
+    pub fn and(mut self, name: impl AsRef<[u8]>) -> Key {
+        self.0.extend(name.as_ref());
+        self
+    }
+
+    /// The rows whose keys start with this one, on a disk that no node has open.
+    pub fn read_all<T: DeserializeOwned>(
+        &self,
+        disk: &dyn Disk,
+    ) -> impl Iterator<Item = T> + use<T> {
+        disk.scan(&self.0, &self.end(), usize::MAX)
+            .into_iter()
+            .filter_map(|(_, row)| codec::decode(&row))
+    }
+
+    /// A key that sorts after all that start with this one.
+    fn end(&self) -> Vec<u8> {
+        let last = self.0.iter().rposition(|&byte| byte != 0xff).expect("no table is 0xff");
+        [&self.0[..last], &[self.0[last] + 1]].concat()
+    }
+}
+
+/// Typed rows on a [`Disk`], and who waits for them to be synced.
+pub struct Records {
+    disk: Box<dyn Disk>,
+    need: Option<SyncNeed>,
+    next_mark: SyncMark,
+    synced: SyncMark,
+    /// Nothing is sent until this is synced.
+    barrier: SyncMark,
+    cursor: u64,
+    durable_cursor: u64,
+    /// How far the first event of this run lies past the last one.
+    cursor_leap: u64,
+    unsynced: VecDeque<(SyncMark, Event)>,
+    durable: VecDeque<Event>,
+}
+
+impl Records {
+    /// Cursors leap by a random amount at each start, so that a cursor from before a restore or a
+    /// wipe matches no event and is refused instead of silently skipping some.
+    pub fn new(disk: Box<dyn Disk>, cursor_leap: u64) -> Records {
+        let cursor = disk.get(&Key::own(Table::Cursor).0).and_then(|row| codec::decode(&row));
+        Records {
+            disk,
+            need: None,
+            next_mark: SyncMark(1),
+            synced: SyncMark(0),
+            barrier: SyncMark(0),
+            cursor: cursor.unwrap_or(0),
+            durable_cursor: cursor.unwrap_or(0),
+            cursor_leap,
+            unsynced: VecDeque::new(),
+            durable: VecDeque::new(),
+        }
+    }
+
+    /// A row.
+    pub fn get<T: DeserializeOwned>(&self, key: &Key) -> Option<T> {
+        codec::decode(&Zeroizing::new(self.disk.get(&key.0)?))
+    }
+
+    /// The first `limit` rows whose keys start with `prefix`.
+    pub fn scan<T: DeserializeOwned>(&self, prefix: &Key, limit: usize) -> Vec<T> {
+        self.scan_from(prefix, prefix, limit)
+    }
+
+    /// The same, from the key `first` on.
+    pub fn scan_from<T: DeserializeOwned>(
+        &self,
+        prefix: &Key,
+        first: &Key,
+        limit: usize,
+    ) -> Vec<T> {
+        let rows = self.disk.scan(&first.0, &prefix.end(), limit);
+        rows.iter().filter_map(|(_, value)| codec::decode(value)).collect()
+    }
+
+    /// Writes a row.
+    pub fn put<T: Serialize + ?Sized>(&mut self, key: &Key, value: &T) {
+        self.disk.put(&key.0, &codec::encode(value));
+        self.want(SyncNeed::Lazy);
+    }
+
+    /// Replaces a secret row, or erases it, leaving no trace of what it was.
+    pub fn replace_secret<T: Serialize>(&mut self, key: &Key, value: Option<&T>) {
+        self.disk.erase(&key.0);
+        if let Some(value) = value {
+            self.disk.put_secret(&key.0, &Zeroizing::new(codec::encode(value)));
+        }
+        self.want(SyncNeed::Lazy);
+    }
+
+    /// Deletes a row.
+    pub fn delete(&mut self, key: &Key) {
+        self.disk.delete(&key.0);
+        self.want(SyncNeed::Lazy);
+    }
+
+    /// Adds to the event log. Clients see the event once it is synced.
+    pub fn emit(&mut self, group: GroupId, what: Happening) {
+        self.cursor += 1 + std::mem::take(&mut self.cursor_leap);
+        let event = Event { cursor: self.cursor, group, what };
+        self.put(&Key::own(Table::Event).and(event.cursor.to_be_bytes()), &event);
+        let mark = self.sync_soon();
+        self.unsynced.push_back((mark, event));
+    }
+
+    /// Asks for a sync now, and says which mark will cover all that has been written.
+    pub fn sync_soon(&mut self) -> SyncMark {
+        self.want(SyncNeed::Now);
+        self.next_mark
+    }
+
+    /// Keeps the node silent until all that has been written is synced. This follows everything
+    /// that the node signs, so that it never forgets what it has said.
+    pub fn sync_before_sending(&mut self) {
+        self.barrier = self.sync_soon();
+    }
+
+    /// Whether the node may send.
+    pub fn may_send(&self) -> bool {
+        self.is_synced(self.barrier)
+    }
+
+    /// Whether the writes under this mark are durable.
+    pub fn is_synced(&self, mark: SyncMark) -> bool {
+        mark <= self.synced
+    }
+
+    /// About the writes since the last [`Records::begin_sync`].
+    pub fn need(&self) -> Option<SyncNeed> {
+        self.need
+    }
+
+    /// Closes the writes so far under a mark.
+    pub fn begin_sync(&mut self) -> SyncMark {
+        let mark = self.next_mark;
+        if self.unsynced.back().is_some_and(|(last, _)| *last == mark) {
+            self.disk.put(&Key::own(Table::Cursor).0, &codec::encode(&self.cursor));
+        }
+        (self.need, self.next_mark) = (None, SyncMark(mark.0 + 1));
+        mark
+    }
+
+    /// The writes under this mark are durable.
+    pub fn on_synced(&mut self, mark: SyncMark) {
+        self.synced = self.synced.max(mark);
+        while let Some((_, event)) = self.unsynced.pop_front_if(|(waits_for, _)| *waits_for <= mark)
+        {
+            self.durable_cursor = event.cursor;
+            self.durable.push_back(event);
+        }
+    }
+
+    /// The next event that has become durable.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.durable.pop_front()
+    }
+
+    /// The cursor of the last durable event.
+    pub fn cursor(&self) -> u64 {
+        self.durable_cursor
+    }
+
+    /// Durable events after a cursor that this log gave.
+    pub fn events_after(&self, cursor: u64, limit: usize) -> Result<Vec<Event>, Error> {
+        let log = Key::own(Table::Event);
+        let first = log.clone().and(cursor.to_be_bytes());
+        let mut events: Vec<Event> = self.scan_from(&log, &first, limit.saturating_add(1));
+        if cursor != 0 && events.first().is_none_or(|event| event.cursor != cursor) {
+            return Err(Error::UnknownCursor);
+        }
+        events.retain(|event| event.cursor > cursor && event.cursor <= self.durable_cursor);
+        events.truncate(limit);
+        Ok(events)
+    }
+
+    fn want(&mut self, need: SyncNeed) {
+        self.need = self.need.max(Some(need));
+    }
+}

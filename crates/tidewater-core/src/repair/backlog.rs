@@ -1,0 +1,312 @@
+//! Fetching the messages that a node missed, and serving them to others.
+//!
+//! A tally that differs raises a *doubt*. It is left for as long as a push takes, and dropped if
+//! the messages that have come since explain it. Otherwise the peer's shelves are listed, newest
+//! first, until the rest add up to the same; and those that differ are fetched, oldest first. The
+//! cost follows the difference and its age, not the history.
+
+use std::collections::VecDeque;
+
+use super::{
+    proofs::{self, Prover},
+    reluctance,
+};
+use crate::{
+    context::Context,
+    epochs::{Keys, header::EpochTag},
+    ids::{GroupId, PersonId},
+    messages::{Arrival, Mail, tally::Tally},
+    time::Instant,
+    tuning,
+    wire::{Backlog, Basis, Talk, Topic, Want},
+};
+
+struct Doubt {
+    peer: PersonId,
+    theirs: Tally,
+    heard_at: Instant,
+    due_at: Instant,
+    may_answer: bool,
+}
+
+struct Pull {
+    peer: PersonId,
+    asked_at: Instant,
+    stage: Stage,
+    /// The shelves to fetch, oldest first, with how many messages each lacks at least.
+    wanted: VecDeque<(EpochTag, u64)>,
+    has_gained: bool,
+}
+
+enum Stage {
+    /// The last shelf listed, and the peer's and this node's tallies of those below it.
+    Listing(Option<(EpochTag, Tally, Tally)>),
+    /// Whether rosters were asked for in full.
+    Fetching(bool),
+}
+
+/// One group's fetching of messages.
+pub struct BacklogFetch {
+    group: GroupId,
+    doubts: Vec<Doubt>,
+    pull: Option<Pull>,
+}
+
+impl BacklogFetch {
+    pub fn new(group: GroupId) -> BacklogFetch {
+        BacklogFetch { group, doubts: Vec::new(), pull: None }
+    }
+
+    /// How many messages are known to be still to fetch.
+    pub fn to_go(&self) -> u64 {
+        self.pull
+            .iter()
+            .flat_map(|pull| &pull.wanted)
+            .fold(0, |sum, &(_, count)| sum.saturating_add(count))
+    }
+
+    /// Notes the tally in a peer's hello.
+    pub fn note(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        mail: &Mail,
+        peer: PersonId,
+        theirs: Tally,
+        may_answer: bool,
+    ) {
+        let earlier = self
+            .doubts
+            .iter()
+            .position(|doubt| doubt.peer == peer)
+            .map(|at| self.doubts.remove(at));
+        let mine = mail.archive.total_for(peer);
+        if theirs == mine {
+            return;
+        }
+        let is_plain = theirs.count.saturating_sub(mine.count) > tuning::RECENT_MESSAGES as u64 / 2;
+        let grace = cx.trips(if is_plain { 0 } else { tuning::IN_FLIGHT_TRIPS });
+        let due_at = cx.now + grace + reluctance(cx, peer, keys.book.seats().standing().len());
+        if self.doubts.len() == tuning::MOST_DOUBTS {
+            let least = |&at: &usize| {
+                (self.doubts[at].theirs.count, std::cmp::Reverse(self.doubts[at].due_at))
+            };
+            (0..self.doubts.len()).min_by_key(least).map(|at| self.doubts.remove(at));
+        }
+        let due_at = earlier.map_or(due_at, |earlier| earlier.due_at.min(due_at));
+        self.doubts.push(Doubt { peer, theirs, heard_at: cx.now, due_at, may_answer });
+    }
+
+    pub fn deadline(&self, cx: &Context) -> Option<Instant> {
+        match &self.pull {
+            Some(pull) => Some(cx.answer_due(pull.peer, pull.asked_at)),
+            None => self.doubts.iter().map(|doubt| doubt.due_at).min(),
+        }
+    }
+
+    /// Looks into the doubts that are due. Returns the peers who may lack something themselves,
+    /// and should be sent a hello.
+    pub fn poll(&mut self, cx: &mut Context, mail: &Mail) -> Vec<PersonId> {
+        let mut behind = Vec::new();
+        while self.deadline(cx).is_some_and(|at| at <= cx.now) {
+            self.pull = None;
+            let due = (0..self.doubts.len()).filter(|&at| self.doubts[at].due_at <= cx.now);
+            let Some(at) = due.max_by_key(|&at| self.doubts[at].theirs.count) else { break };
+            let Doubt { peer, theirs, heard_at, may_answer, .. } = self.doubts.remove(at);
+            let is_explained = |since| {
+                mail.archive.total_for(peer).differs_only_by(theirs, mail.archive.arrivals(since))
+            };
+            let flight_us = cx.trips(tuning::IN_FLIGHT_TRIPS).as_micros() as u64;
+            if is_explained(Instant(heard_at.0.saturating_sub(flight_us))) {
+                continue;
+            }
+            behind.extend(may_answer.then_some(peer));
+            if theirs.count > 0 && !is_explained(Instant::default()) {
+                let stage = Stage::Listing(None);
+                self.pull = Some(Pull {
+                    peer,
+                    asked_at: cx.now,
+                    stage,
+                    wanted: VecDeque::new(),
+                    has_gained: false,
+                });
+                cx.talk(self.group, peer, Talk::AskShelves(None, tuning::SHELF_PAGES.0 as u16));
+            }
+        }
+        behind
+    }
+
+    pub fn on_busy(&mut self, cx: &mut Context, peer: PersonId) {
+        if self.pull.take_if(|pull| pull.peer == peer).is_some() {
+            let wait = cx.trips(tuning::ANSWER_TRIPS);
+            let theirs = Tally::unknown();
+            let due_at = cx.now + wait + cx.up_to(wait);
+            self.doubts.truncate(tuning::MOST_DOUBTS - 1);
+            self.doubts.push(Doubt { peer, theirs, heard_at: cx.now, due_at, may_answer: false });
+        }
+    }
+
+    pub fn on_shelves(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        mail: &Mail,
+        peer: PersonId,
+        (total, page): (Tally, &[(EpochTag, Tally)]),
+    ) {
+        let Some(pull) = self.pull.as_mut().filter(|pull| pull.peer == peer) else { return };
+        let Stage::Listing(progress) = pull.stage else { return };
+        let above = progress.map(|(lowest, ..)| lowest);
+        let lowest = page.last().map(|&(lowest, _)| lowest);
+        // A repeat of the page before.
+        if lowest.zip(above).is_some_and(|(lowest, above)| lowest >= above) {
+            return;
+        }
+        let (mut their_rest, mut my_rest) = progress
+            .map_or((total, mail.archive.total_for(peer)), |(_, theirs, mine)| (theirs, mine));
+        for &(epoch, theirs) in page.iter().take(tuning::SHELF_PAGES.1) {
+            their_rest -= theirs;
+            let mine =
+                mail.archive.shelf(&cx.records, epoch).map(|shelf| shelf.tally).unwrap_or_default();
+            if mine != theirs {
+                pull.wanted.push_front((epoch, theirs.count.saturating_sub(mine.count)));
+            }
+        }
+        let mine = mail.archive.shelves_for((&cx.records, &keys.keyring), peer, above);
+        mine.take_while(|shelf| lowest.is_some_and(|lowest| shelf.epoch >= lowest))
+            .for_each(|shelf| my_rest -= shelf.tally);
+        match lowest {
+            Some(lowest)
+                if their_rest != my_rest
+                    && their_rest.count > 0
+                    && pull.wanted.len() < tuning::MOST_WANTED.0 =>
+            {
+                (pull.stage, pull.asked_at) =
+                    (Stage::Listing(Some((lowest, their_rest, my_rest))), cx.now);
+                let size = (page.len() * 8).min(tuning::SHELF_PAGES.1);
+                cx.talk(self.group, peer, Talk::AskShelves(Some(lowest), size as u16));
+            }
+            _ => self.fetch(cx, keys, mail, false),
+        }
+    }
+
+    /// Takes in a batch, and says whether it had anything new.
+    pub fn on_backlog(
+        &mut self,
+        cx: &mut Context,
+        keys: &mut Keys,
+        mail: &mut Mail,
+        peer: PersonId,
+        backlog: &Backlog,
+    ) -> bool {
+        let (mut gained, mut undecodable, mut refused) = (false, false, false);
+        // Each proof is learned just before its messages, since only so many stay in memory.
+        let mut proofs = backlog.proofs.iter().peekable();
+        for sealed in &backlog.messages {
+            let epoch = sealed.envelope.epoch;
+            if let Some(proof) = proofs.next_if(|proof| EpochTag::from(proof.header.id()) == epoch)
+            {
+                undecodable |= keys.keyring.learn(&cx.records, cx.now, &keys.book, proof).is_none();
+            }
+            let Some(known) = keys.keyring.get(&cx.records, cx.now, epoch) else { continue };
+            match mail.receive(&mut cx.records, cx.now, keys, known, sealed) {
+                Arrival::New => gained = true,
+                Arrival::Refused => refused = true,
+                Arrival::AlreadyHeld => continue,
+            }
+            if let Some(pull) = &mut self.pull {
+                pull.wanted
+                    .iter_mut()
+                    .take(tuning::MOST_WANTED.1)
+                    .filter(|want| want.0 == epoch)
+                    .for_each(|want| want.1 = want.1.saturating_sub(1));
+            }
+        }
+        let Some(pull) = self.pull.as_mut().filter(|pull| pull.peer == peer) else { return gained };
+        let Stage::Fetching(was_in_full) = pull.stage else { return gained };
+        pull.has_gained |= gained;
+        let is_retry = undecodable && !was_in_full;
+        if !is_retry {
+            // A shelf that yields nothing is given up, or a peer could keep this node busy for good.
+            let finished = usize::from(backlog.finished).max(usize::from(!gained));
+            pull.wanted.drain(..finished.min(pull.wanted.len()));
+        }
+        if refused && pull.has_gained {
+            self.on_busy(cx, peer);
+        } else {
+            self.fetch(cx, keys, mail, is_retry);
+        }
+        gained
+    }
+
+    fn fetch(&mut self, cx: &mut Context, keys: &Keys, mail: &Mail, in_full: bool) {
+        self.pull.take_if(|pull| pull.wanted.is_empty());
+        let Some(pull) = &mut self.pull else { return };
+        let (mut wants, mut runs) = (Vec::new(), 0);
+        for &(epoch, _) in pull.wanted.iter().take(tuning::MOST_WANTED.1) {
+            if runs < crate::api::MAX_MEMBERS {
+                let held = mail.archive.held(&cx.records, epoch);
+                runs += held.len();
+                wants.push(Want { epoch, held });
+            }
+        }
+        (pull.stage, pull.asked_at) = (Stage::Fetching(in_full), cx.now);
+        let basis = if in_full { Basis::Nothing } else { proofs::basis(keys) };
+        cx.talk(self.group, pull.peer, Talk::AskBacklog(wants, basis));
+    }
+}
+
+/// The answer to a request for a page of shelves.
+pub fn serve_shelves(
+    cx: &Context,
+    keys: &Keys,
+    mail: &Mail,
+    peer: PersonId,
+    above: Option<EpochTag>,
+    count: u16,
+) -> Talk {
+    let shelves = mail.archive.shelves_for((&cx.records, &keys.keyring), peer, above);
+    let page = shelves.take(usize::from(count).min(tuning::SHELF_PAGES.1));
+    Talk::Shelves(
+        mail.archive.total_for(peer),
+        page.map(|shelf| (shelf.epoch, shelf.tally)).collect(),
+    )
+}
+
+/// The answer to a request for messages. Only the shelves that list the peer are theirs to read.
+pub fn serve_backlog(
+    cx: &Context,
+    keys: &mut Keys,
+    mail: &Mail,
+    peer: PersonId,
+    wants: &[Want],
+    basis: Basis,
+) -> Talk {
+    if cx.is_too_busy_for(tuning::BACKLOG_BATCH_BYTES) {
+        return Talk::Busy(Topic::Backlog);
+    }
+    let mut prover = Prover::new(cx, keys, peer, basis);
+    let (mut backlog, mut bytes) = (Backlog::default(), 0);
+    for want in wants.iter().take(tuning::MOST_WANTED.1) {
+        let known = keys
+            .keyring
+            .get(&cx.records, cx.now, want.epoch)
+            .filter(|known| known.epoch.roster.lists(peer));
+        let mut unproven = known.as_ref().filter(|_| want.held.is_empty());
+        for sealed in
+            known.iter().flat_map(|_| mail.archive.lacking(&cx.records, want.epoch, &want.held))
+        {
+            if bytes > tuning::BACKLOG_BATCH_BYTES {
+                return Talk::Backlog(backlog);
+            }
+            if let Some(known) = unproven.take() {
+                backlog.proofs.push(prover.prove(known));
+                bytes += backlog.proofs.last().map_or(0, |proof| crate::codec::encode(proof).len());
+            }
+            bytes += sealed.bytes();
+            backlog.messages.push(sealed);
+        }
+        backlog.finished += 1;
+    }
+    Talk::Backlog(backlog)
+}

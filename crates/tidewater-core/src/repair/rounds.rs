@@ -1,0 +1,187 @@
+//! When to say hello, and to whom.
+//!
+//! Rounds come quickly after a change and then ever more slowly (as in Trickle, RFC 6206). The
+//! first after a change goes round the ring of members: each tells the next two that it can reach,
+//! and has the lost ones between looked for. So everyone is somebody's business, and behind any
+//! split somebody is knocking.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rand::RngExt;
+
+use crate::{
+    context::Context, ids::PersonId, ledger::book::Book, link::Reach, spread::tree, time::Instant,
+    tuning,
+};
+
+/// One group's rounds.
+pub struct Rounds {
+    interval: Duration,
+    due_at: Instant,
+    is_ring_due: bool,
+    /// When this node last had news that a lost member can't have had from it.
+    news_at: Instant,
+    neighbours: Vec<PersonId>,
+    /// People who have lost their seats and are not known to have heard.
+    unaware: BTreeSet<PersonId>,
+    /// How many rounds and knocks there have been, from a random start.
+    round: usize,
+    knock: usize,
+}
+
+impl Rounds {
+    pub fn new(cx: &mut Context) -> Rounds {
+        Rounds {
+            interval: Duration::ZERO,
+            due_at: cx.now,
+            is_ring_due: false,
+            news_at: cx.now,
+            neighbours: Vec::new(),
+            unaware: BTreeSet::new(),
+            round: cx.rng.random::<u16>().into(),
+            knock: cx.rng.random::<u16>().into(),
+        }
+    }
+
+    /// Those whom this node pushes to.
+    pub fn neighbours(&self) -> &[PersonId] {
+        &self.neighbours
+    }
+
+    pub fn due_at(&self) -> Instant {
+        self.due_at
+    }
+
+    /// The members have changed. Opens sessions with any new neighbours.
+    pub fn on_members(
+        &mut self,
+        cx: &mut Context,
+        book: &Book,
+        unseated: impl Iterator<Item = PersonId>,
+    ) {
+        self.unaware.extend(unseated.filter(|&person| person != cx.me));
+        self.unaware.retain(|&person| !book.seats().stands(person));
+        self.neighbours = tree::neighbours(book.seats().standing(), cx.me);
+        for &person in &self.neighbours {
+            cx.locate(person);
+            cx.links.connect(cx.now, person);
+        }
+    }
+
+    /// Someone has said that they know that they are out.
+    pub fn on_aware(&mut self, person: PersonId) {
+        self.unaware.remove(&person);
+    }
+
+    /// The ledger or the head has changed, or repair has found something: others may lack it too.
+    pub fn on_change(&mut self, cx: &mut Context) {
+        self.news_at = cx.now;
+        self.is_ring_due = true;
+        self.interval = cx.trips(tuning::FIRST_ROUND_TRIPS);
+        let first = cx.now + self.interval / 2 + cx.up_to(self.interval / 2);
+        self.due_at = self.due_at.min(first);
+    }
+
+    /// A message has come by the push, which has probably brought it to everyone.
+    pub fn on_message(&mut self, now: Instant) {
+        self.news_at = now;
+        self.due_at = self.due_at.min(now + tuning::BUSY_ROUND);
+    }
+
+    /// A peer has stopped answering. If it lacks news it is looked for, and the ring closes over it.
+    pub fn on_lost(&mut self, cx: &mut Context, book: &Book, peer: PersonId) {
+        let is_owed = book.seats().stands(peer) || self.unaware.contains(&peer);
+        if is_owed && self.miss_if_behind(cx, peer) {
+            self.is_ring_due = true;
+            self.due_at = self.due_at.min(cx.now + cx.trips(tuning::FIRST_ROUND_TRIPS));
+        }
+    }
+
+    /// Whom to say hello to now. A restless node is waiting for something, and does not slow down.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        book: &Book,
+        is_restless: bool,
+    ) -> Option<Vec<PersonId>> {
+        let restless = tuning::RESTLESS_ROUND.max(cx.trips(tuning::FIRST_ROUND_TRIPS));
+        if is_restless {
+            self.due_at = self.due_at.min(cx.now + restless);
+        }
+        if cx.now < self.due_at {
+            return None;
+        }
+        let longest =
+            if is_restless { restless } else { tuning::IDLE_ROUND * cx.group_count.max(1) };
+        self.interval = (self.interval * 2).max(cx.trips(tuning::FIRST_ROUND_TRIPS)).min(longest);
+        self.due_at = cx.now + self.interval * 3 / 4 + cx.up_to(self.interval / 2);
+        self.round += 1;
+        if std::mem::take(&mut self.is_ring_due) {
+            return Some(self.successors(cx, book));
+        }
+        let live: Vec<_> =
+            self.neighbours.iter().copied().filter(|&p| cx.links.reach(p) != Reach::Lost).collect();
+        // Now and then anyone at all, for what neighbours can't tell: a bridge between two sites,
+        // or a former member with messages to give or get.
+        let has_few = live.len() * 2 <= self.neighbours.len();
+        let anyone = (self.round.is_multiple_of(4) || has_few)
+            .then(|| in_turn(book, self.round / if has_few { 1 } else { 4 }));
+        let anyone = anyone.flatten().filter(|&person| person != cx.me);
+        anyone.inspect(|&person| {
+            if cx.links.reach(person) == Reach::Lost {
+                cx.links.ping(cx.now, person)
+            }
+        });
+        let neighbour = live.get(self.round % live.len().max(1)).copied();
+        Some(anyone.into_iter().chain(neighbour.filter(|_| has_few || anyone.is_none())).collect())
+    }
+
+    /// Whom to knock on next: mostly neighbours, and sometimes a former member.
+    pub fn next_knock(&mut self, book: &Book) -> Option<PersonId> {
+        self.knock += 1;
+        let formers = book.profiles().len() - book.seats().standing().len();
+        if formers > 0 && (self.knock.is_multiple_of(4) || self.neighbours.is_empty()) {
+            let people = book.profiles().map(|profile| profile.person);
+            let turn = if self.neighbours.is_empty() { self.knock } else { self.knock / 4 };
+            return people.filter(|&person| !book.seats().stands(person)).nth(turn % formers);
+        }
+        self.neighbours
+            .get((self.knock - self.knock / 4 * formers.min(1)) % self.neighbours.len().max(1))
+            .copied()
+    }
+
+    /// The next two members in reach, and any unaware former members up to there. In a small
+    /// group all of those: if they have removed us in turn, every one of us has to find that out.
+    fn successors(&self, cx: &mut Context, book: &Book) -> Vec<PersonId> {
+        let standing = book.seats().standing();
+        let ring: BTreeSet<_> =
+            standing.iter().chain(&self.unaware).copied().filter(|&p| p != cx.me).collect();
+        let (mut chosen, mut members) = (Vec::new(), 0);
+        for &person in ring.range(cx.me..).chain(ring.range(..cx.me)) {
+            let is_member = !self.unaware.contains(&person);
+            if members == 2 && (is_member || standing.len() > tuning::DIRECT_MEMBERS) {
+                continue;
+            }
+            if cx.links.reach(person) == Reach::Lost {
+                self.miss_if_behind(cx, person);
+            } else {
+                chosen.push(person);
+                members += usize::from(is_member);
+            }
+        }
+        chosen
+    }
+
+    fn miss_if_behind(&self, cx: &mut Context, person: PersonId) -> bool {
+        let is_behind =
+            cx.links.answered_at(person).is_none_or(|at| at < self.news_at + cx.trips(4));
+        if is_behind {
+            cx.links.miss(cx.now, person);
+        }
+        is_behind
+    }
+}
+
+fn in_turn(book: &Book, turn: usize) -> Option<PersonId> {
+    book.profiles().nth(turn % book.profiles().len().max(1)).map(|profile| profile.person)
+}

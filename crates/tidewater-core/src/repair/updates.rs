@@ -1,0 +1,188 @@
+//! Fetching the updates that a ledger lacks, and serving them to others.
+
+use std::collections::VecDeque;
+
+use super::reluctance;
+use crate::{
+    codec,
+    context::Context,
+    epochs::{Keys, header::EpochTag, winner},
+    ids::{GroupId, PersonId, UpdateId},
+    ledger::Offer,
+    time::{Instant, earliest},
+    tuning,
+    wire::{Talk, Topic},
+};
+
+type Digest = [u8; 12];
+
+/// A peer whose ledger differs.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Lead {
+    pub peer: PersonId,
+    /// Their ledger's digest, if they said it.
+    pub digest: Option<Digest>,
+    /// The join that they spoke under.
+    pub seat: Option<UpdateId>,
+}
+
+/// One group's fetching of updates.
+pub struct UpdateFetch {
+    group: GroupId,
+    leads: Vec<(Lead, Instant)>,
+    asking: Option<(Lead, Instant)>,
+    awaited: Option<(Lead, Vec<UpdateId>, Instant)>,
+    /// Ledgers of which this node's holds everything.
+    contained: VecDeque<Digest>,
+    /// Leads that were followed, with this node's digest afterwards. While neither has changed
+    /// there is nothing more to be had from them.
+    followed: VecDeque<(Lead, Digest)>,
+}
+
+impl UpdateFetch {
+    pub fn new(group: GroupId) -> UpdateFetch {
+        let (leads, asking, awaited, contained, followed) = Default::default();
+        UpdateFetch { group, leads, asking, awaited, contained, followed }
+    }
+
+    /// Whether some peer may have updates that have not been fetched.
+    pub fn is_pending(&self) -> bool {
+        self.asking.is_some() || !self.leads.is_empty()
+    }
+
+    /// Notes a peer's ledger, and says whether there may be something to fetch.
+    pub fn note(&mut self, cx: &mut Context, keys: &Keys, lead: Lead) -> bool {
+        if self.is_exhausted(cx, keys, lead) {
+            return false;
+        }
+        let earlier = self.leads.iter().position(|(known, _)| known.peer == lead.peer);
+        let earlier = earlier.map(|at| self.leads.remove(at).1);
+        let wait = reluctance(cx, lead.peer, keys.book.seats().standing().len());
+        if self.leads.len() == 4 * tuning::MOST_DOUBTS {
+            self.leads.remove(0);
+        }
+        self.leads.push((lead, earlier.unwrap_or(cx.now + wait)));
+        true
+    }
+
+    /// Notes that `lead` knows of these updates. They are probably on their way by the push, so
+    /// they are asked for only if they have not come in a while.
+    pub fn note_later(&mut self, cx: &Context, lead: Lead, heads: &[UpdateId]) {
+        let due_at =
+            self.awaited.take().map_or(cx.now + cx.trips(tuning::PIECE_TRIPS), |awaited| awaited.2);
+        self.awaited = Some((lead, heads.to_vec(), due_at));
+    }
+
+    /// This node's ledger has changed: it has `grown`, or else some updates have been dropped.
+    pub fn on_change(&mut self, digest: Digest, grown: bool) {
+        self.contained.truncate(if grown { 32 } else { 0 });
+        self.contained.push_front(digest);
+    }
+
+    /// Whether `peer` was asked. Nobody else's ledger is looked at.
+    pub fn expects(&self, peer: PersonId) -> bool {
+        self.asking.is_some_and(|(lead, _)| lead.peer == peer)
+    }
+
+    /// The peer's answer has been taken in, and `has_more` if it was cut short.
+    pub fn on_offer(&mut self, cx: &Context, keys: &Keys, offer: &Offer, has_more: bool) {
+        let Some((lead, _)) = self.asking.take() else { return };
+        if has_more {
+            self.leads.push((Lead { digest: None, ..lead }, cx.now));
+        } else if keys.book.holds_all(&offer.heads) {
+            self.contained.extend(lead.digest);
+            self.contained.truncate(64);
+        }
+        self.followed.truncate(32);
+        self.followed.push_front((Lead { seat: offer.seat, ..lead }, keys.book.digest()));
+    }
+
+    pub fn on_busy(&mut self, cx: &mut Context, peer: PersonId) {
+        if let Some((lead, _)) = self.asking.take_if(|(lead, _)| lead.peer == peer) {
+            let wait = cx.trips(tuning::ANSWER_TRIPS);
+            self.leads.push((lead, cx.now + wait + cx.up_to(wait)));
+        }
+    }
+
+    pub fn deadline(&self, cx: &Context) -> Option<Instant> {
+        let next = match self.asking {
+            Some((lead, asked_at)) => Some(cx.answer_due(lead.peer, asked_at)),
+            None => self.leads.iter().map(|&(_, at)| at).min(),
+        };
+        earliest([next, self.awaited.as_ref().map(|awaited| awaited.2)])
+    }
+
+    /// Asks the next peer, if none is being waited for.
+    pub fn poll(&mut self, cx: &mut Context, keys: &Keys) {
+        self.awaited.take_if(|(_, heads, _)| keys.book.holds_all(heads));
+        if let Some((lead, ..)) = self.awaited.take_if(|awaited| awaited.2 <= cx.now) {
+            self.note(cx, keys, lead);
+        }
+        while self.deadline(cx).is_some_and(|at| at <= cx.now) {
+            self.asking = None;
+            let due = (0..self.leads.len()).filter(|&at| self.leads[at].1 <= cx.now);
+            let Some(at) = due.min_by_key(|&at| cx.links.reach(self.leads[at].0.peer)) else {
+                return;
+            };
+            let (lead, _) = self.leads.remove(at);
+            if !self.is_exhausted(cx, keys, lead) {
+                self.asking = Some((lead, cx.now));
+                cx.talk(
+                    self.group,
+                    lead.peer,
+                    Talk::AskLedger(keys.book.landmarks(), keys.branch.tag()),
+                );
+            }
+        }
+    }
+
+    fn is_exhausted(&self, cx: &Context, keys: &Keys, lead: Lead) -> bool {
+        // A node that is out has to look at smaller ledgers too, to learn what was refused.
+        let is_contained =
+            |digest| keys.book.seats().stands(cx.me) && self.contained.contains(&digest);
+        lead.digest.is_some_and(|digest| {
+            digest == keys.book.digest()
+                || is_contained(digest)
+                || self.followed.contains(&(lead, keys.book.digest()))
+        })
+    }
+}
+
+/// The answer to a request for updates.
+///
+/// Key packages are most of a join's bytes, and only someone who may have to commit that join
+/// needs them. So they stay behind for members of an epoch that the asker is about to move to.
+pub fn serve(
+    cx: &Context,
+    keys: &Keys,
+    seat: Option<UpdateId>,
+    landmarks: &[UpdateId],
+    head: Option<EpochTag>,
+) -> Talk {
+    let is_large = keys.book.seats().standing().len() > tuning::ALWAYS_PACKAGED_MEMBERS;
+    let winning =
+        keys.branch.head().filter(|mine| is_large && winner::beats(mine.epoch.tag(), head));
+    let (mut updates, mut packages, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for update in keys.book.beyond(landmarks) {
+        if bytes > tuning::LEDGER_PAGE_BYTES {
+            break;
+        }
+        for person in update.invites().iter().map(|invite| invite.profile.person) {
+            if keys.book.seats().stands(person)
+                && winning.is_none_or(|mine| !mine.epoch.roster.lists(person))
+            {
+                packages.extend(
+                    keys.book
+                        .package(&cx.records, person)
+                        .inspect(|package| bytes += package.len()),
+                );
+            }
+        }
+        bytes += codec::encode(update).len();
+        updates.push(update.clone());
+    }
+    if cx.is_too_busy_for(bytes) {
+        return Talk::Busy(Topic::Ledger);
+    }
+    Talk::Ledger(Offer { updates, heads: keys.book.heads(), seat }, packages)
+}

@@ -1,0 +1,240 @@
+//! Who passes an item to whom. Pure: it is told how well each member can be reached.
+//!
+//! A large audience is cut into *rows* by the leading bits of each ID, about as many rows as there
+//! are members in one. The origin gives each row to one of its members, who sends to the rest. Two
+//! hops, because each hop is another chance of a loss, and it is two losses in a row that make the
+//! slowest 1%. Rows depend on nothing but the IDs, so nobody has to agree on a tree, and a member
+//! keeps its neighbours when others come and go, and from one group to the next.
+
+use crate::{context::Detour, ids::PersonId, link::Reach, tuning, wire::Duty};
+
+/// One push.
+pub struct Leg {
+    pub to: PersonId,
+    pub duty: Duty,
+    pub detour: Option<Detour>,
+}
+
+/// What the planner needs to know of the members.
+pub trait Terrain {
+    fn reach(&self, person: PersonId) -> Reach;
+    /// Whether they can be trusted with a duty.
+    fn can_relay(&self, person: PersonId) -> bool;
+    /// A member who has said that they reach this one.
+    fn route(&self, person: PersonId) -> Option<PersonId>;
+}
+
+/// The pushes to make, and the members who are lost and so will miss the item.
+#[derive(Default)]
+pub struct Plan {
+    pub legs: Vec<Leg>,
+    pub missed: Vec<PersonId>,
+    /// Members worth a handshake, because they may turn out to be nearer relays.
+    pub scout: Vec<PersonId>,
+}
+
+/// How many leading bits tell the rows of an audience apart. None for one that needs no relays.
+pub fn row_bits(members: usize) -> u8 {
+    if members <= tuning::DIRECT_MEMBERS { 0 } else { ((members * 3 / 2).ilog2() / 2) as u8 }
+}
+
+fn place(person: PersonId) -> u64 {
+    u64::from(u32::from_be_bytes(person.short())) << 32
+}
+
+fn row_of(person: PersonId, bits: u8) -> u64 {
+    place(person).checked_shr(64 - u32::from(bits.min(8))).unwrap_or(0)
+}
+
+/// The members of a sorted audience who share a row with `person`.
+pub fn row(audience: &[PersonId], person: PersonId, bits: u8) -> &[PersonId] {
+    let row = row_of(person, bits);
+    let start = audience.partition_point(|&other| row_of(other, bits) < row);
+    &audience[start..audience.partition_point(|&other| row_of(other, bits) <= row)]
+}
+
+/// Each row, in the order in which `me` would ask its members to relay: from the place in it
+/// that `me` has in its own. So the work is shared evenly, and each member needs few sessions.
+fn rows(audience: &[PersonId], me: PersonId, bits: u8) -> impl Iterator<Item = Vec<PersonId>> + '_ {
+    audience.chunk_by(move |&a, &b| row_of(a, bits) == row_of(b, bits)).map(move |row| {
+        let (before, after) =
+            row.split_at(row.partition_point(|&other| place(other) << bits < place(me) << bits));
+        after.iter().chain(before).copied().filter(|&other| other != me).collect()
+    })
+}
+
+/// Those whom `me` will push to: its own row, and a relay and a spare in every other.
+pub fn neighbours(audience: &[PersonId], me: PersonId) -> Vec<PersonId> {
+    let bits = row_bits(audience.len());
+    let of_row = |mut row: Vec<PersonId>| {
+        if row.first().is_some_and(|&first| row_of(first, bits) != row_of(me, bits)) {
+            row.truncate(2);
+        }
+        row
+    };
+    rows(audience, me, bits).flat_map(of_row).collect()
+}
+
+impl Plan {
+    /// Covers a whole audience.
+    pub fn everyone(&mut self, terrain: &impl Terrain, audience: &[PersonId], me: PersonId) {
+        match row_bits(audience.len()) {
+            0 => self.cover(
+                terrain,
+                audience.iter().copied().filter(|&other| other != me),
+                tuning::MOST_HOPS,
+            ),
+            bits => rows(audience, me, bits)
+                .for_each(|row| self.delegate(terrain, Duty::Row(bits), row)),
+        }
+    }
+
+    /// Gives a duty to the first of the best-reached candidates.
+    pub fn delegate(&mut self, terrain: &impl Terrain, duty: Duty, mut candidates: Vec<PersonId>) {
+        let mut best: Option<(Reach, usize)> = None;
+        let mut untried = None;
+        for (at, &person) in candidates.iter().enumerate().filter(|(_, p)| terrain.can_relay(**p)) {
+            let reach = terrain.reach(person);
+            untried = untried.or((reach == Reach::Untried).then_some(person));
+            best = best.filter(|best| best.0 <= reach).or(Some((reach, at)));
+            if reach == Reach::Near {
+                break;
+            }
+        }
+        match best {
+            Some((reach, at)) if reach != Reach::Lost => {
+                self.scout.extend(untried.filter(|_| reach == Reach::Far));
+                let to = candidates.remove(at);
+                self.legs.push(Leg {
+                    to,
+                    duty: duty.clone(),
+                    detour: Some(Detour::Delegate(duty, candidates)),
+                });
+            }
+            _ if duty == Duty::Everyone => {}
+            _ => self.cover(terrain, candidates.into_iter(), tuning::MOST_HOPS),
+        }
+    }
+
+    /// Reaches some members: the near ones directly, the far ones through one of them so that the
+    /// item crosses their pipe once, and the lost ones through whoever may reach them.
+    pub fn cover(
+        &mut self,
+        terrain: &impl Terrain,
+        targets: impl Iterator<Item = PersonId>,
+        hops: u8,
+    ) {
+        let (mut direct, mut far, mut lost) = (Vec::new(), Vec::new(), Vec::new());
+        for target in targets {
+            match terrain.reach(target) {
+                Reach::Lost => lost.push(target),
+                Reach::Far if hops > 0 && terrain.can_relay(target) => far.push(target),
+                _ => direct.push(target),
+            }
+        }
+        self.missed.extend(&lost);
+        let mut loads: Vec<Load> = Vec::new();
+        if let Some((&first, rest)) = far.split_first() {
+            loads.push(Load {
+                to: first,
+                is_target: true,
+                reachable: rest.to_vec(),
+                lost: Vec::new(),
+            });
+        }
+        loads.extend(direct.into_iter().map(|to| Load { to, is_target: true, ..Load::default() }));
+        // With no known route they ride on a copy that goes anyway, which costs four bytes.
+        let carriers: Vec<_> =
+            loads.iter().map(|load| load.to).filter(|&to| terrain.can_relay(to)).collect();
+        let carrier = carriers.into_iter().find(|&to| terrain.reach(to) <= Reach::Far);
+        for target in lost.into_iter().filter(|_| hops > 0) {
+            let Some(to) = terrain.route(target).or(carrier) else { continue };
+            match loads.iter_mut().find(|load| load.to == to) {
+                Some(load) => load.lost.push(target),
+                None => loads.push(Load { to, lost: vec![target], ..Load::default() }),
+            }
+        }
+        self.legs.extend(loads.into_iter().map(|load| load.into_leg(hops)));
+    }
+
+    /// Has `via` pass an item to members who are not answering this node.
+    pub fn around(&mut self, via: PersonId, targets: Vec<PersonId>, hops: u8) {
+        let leg = Load { to: via, lost: targets, ..Load::default() }.into_leg(hops);
+        self.legs.push(Leg { detour: None, ..leg });
+    }
+}
+
+/// A member, and those whom it is to pass an item to.
+#[derive(Default)]
+struct Load {
+    to: PersonId,
+    is_target: bool,
+    reachable: Vec<PersonId>,
+    lost: Vec<PersonId>,
+}
+
+impl Load {
+    fn into_leg(self, hops: u8) -> Leg {
+        let shorts = |people: &[PersonId]| people.iter().map(|person| person.short()).collect();
+        let duty = if self.reachable.is_empty() && self.lost.is_empty() {
+            Duty::None
+        } else {
+            Duty::These {
+                reachable: shorts(&self.reachable),
+                lost: shorts(&self.lost),
+                hops: hops - 1,
+            }
+        };
+        let stranded =
+            self.is_target.then_some(self.to).into_iter().chain(self.reachable).chain(self.lost);
+        Leg {
+            to: self.to,
+            duty,
+            detour: (hops > 1).then(|| Detour::Around(stranded.collect(), hops - 1)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    struct Flat(Vec<PersonId>);
+
+    impl Terrain for Flat {
+        fn reach(&self, person: PersonId) -> Reach {
+            if self.0.contains(&person) { Reach::Lost } else { Reach::Near }
+        }
+
+        fn can_relay(&self, _: PersonId) -> bool {
+            true
+        }
+
+        fn route(&self, _: PersonId) -> Option<PersonId> {
+            None
+        }
+    }
+
+    #[test]
+    fn two_hops_reach_every_live_member_once() {
+        let mut audience: Vec<_> =
+            (0..500).map(|n: u32| PersonId(codec::hash("test", &n))).collect();
+        let (me, terrain) = (audience[0], Flat(audience[400..].to_vec()));
+        let mut expected = audience[1..400].to_vec();
+        audience.sort();
+        let mut first = Plan::default();
+        first.everyone(&terrain, &audience, me);
+        assert_eq!(first.legs.len(), 16);
+        let mut reached = Vec::new();
+        for Leg { to: relay, .. } in first.legs {
+            let mut second = Plan::default();
+            let mates = row(&audience, relay, 4).iter().copied().filter(|&p| p != relay && p != me);
+            second.cover(&terrain, mates, 1);
+            reached.extend(second.legs.iter().map(|leg| leg.to).chain([relay]));
+        }
+        reached.sort();
+        expected.sort();
+        assert_eq!(reached, expected);
+    }
+}

@@ -1,0 +1,272 @@
+//! Every number that could have been another, with its reason.
+//!
+//! A wait that ends in `_TRIPS` is a multiple of the measured round trip, so it follows the links.
+//! None of these decides what is correct, only how soon and at what cost.
+
+use std::time::Duration;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+const fn s(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+// Bounds on what peers and clients can make a node hold.
+
+/// Ten times what a busy coordinator is in.
+pub const MOST_GROUPS: usize = 1000;
+/// Groups that someone has mentioned and whose ledgers are still being fetched.
+pub const MOST_PROSPECTS: usize = 128;
+/// How long such a group is waited for.
+pub const PROSPECT_LIFE: Duration = s(60);
+/// Every member can add a head at once, with room to spare.
+pub const MOST_HEADS: usize = 1024;
+/// The runs of a sender that a removal speaks for. Messages of others are marked.
+pub const MOST_RUNS_SEEN: usize = 16;
+/// The runs that are compared in one epoch: every member restarting thirty times.
+pub const MOST_RUNS_LISTED: usize = 16_000;
+/// How far one message can move the logical clock, so that nobody can use it up.
+pub const MOST_CLOCK_LEAP: u64 = 1 << 20;
+/// Hours of talk by someone who is cut off. Past this the sender is told to wait.
+pub const MOST_UNSAVED: usize = 4096;
+/// The node's own updates that are still followed. Older ones keep their last word.
+pub const MOST_REPORTS: usize = 2048;
+/// Messages a second from senders without a seat: enough for a backlog, too few to drown a group.
+pub const UNSEATED_MESSAGES_PER_S: u32 = 50;
+/// Pushes that wait for their epoch's proof: a Welcome's worth of pieces.
+pub const MOST_PARKED: usize = 512;
+
+// Epochs.
+
+/// Superseded MLS states for one group.
+pub const MOST_OLD_STATES: usize = 8;
+/// Just under the fifteen minutes that are promised.
+pub const OLD_STATE_LIFE: Duration = s(14 * 60);
+/// A longer way to the winner is never replayed.
+pub const MOST_REPLAYED: usize = 12;
+/// What a rejoin moves for each member of the group. A replay that moves more is not offered.
+pub const REJOIN_BYTES_PER_MEMBER: usize = 400;
+/// A rejoin also costs everyone a commit, so a replay of this much is always worth it.
+pub const REJOIN_BASE_BYTES: usize = 24_000;
+/// Epochs in memory: a storm's rivals and the way to the winner.
+pub const RECENT_EPOCHS: usize = 96;
+/// Commits and Welcomes that are kept for others to fetch.
+pub const KEPT_BODIES: usize = 48;
+/// And their bytes: a few Welcomes of the largest group.
+pub const KEPT_BODY_BYTES: usize = 1 << 20;
+/// A state of about thirty members. Larger ones are written after a lag.
+pub const LARGE_STATE_BYTES: usize = 16_000;
+/// The longest such lag.
+pub const STATE_LAG: Duration = s(4);
+/// For this long a message may overtake its epoch's commit, so it takes the key along.
+pub const YOUNG_EPOCH_TRIPS: u32 = 20;
+/// A daily refresh that is overdue waits this long after a start, when clocks are least reliable.
+pub const LEAST_REFRESH_WAIT: Duration = s(600);
+
+// Getting onto the winner.
+
+/// How long a member's word on its head counts without being repeated.
+pub const CLAIM_LIFE: Duration = s(8);
+/// How long word of a higher head, at second hand, keeps a node from committing.
+pub const HEARSAY_TRIPS: u32 = 20;
+/// How long a body that was announced may take to begin arriving.
+pub const BODY_TRIPS: u32 = 10;
+/// How long its pieces may pause: two losses in a row.
+pub const PIECE_TRIPS: u32 = 6;
+/// How long an answer may take, or pause.
+pub const ANSWER_TRIPS: u32 = 8;
+/// How long a ticket is given before it is sent to everyone.
+pub const TICKET_TRIPS: u32 = 30;
+/// How long others keep a ticket.
+pub const TICKET_LIFE: Duration = s(20);
+/// A node's own tickets whose Welcomes it can still open.
+pub const OWN_TICKETS: usize = 4;
+/// A node that can't get into the winner for this long may commit on its own branch again.
+pub const GIVE_UP_TRIPS: u32 = 160;
+/// With no state and nobody who has one, a new root is begun after this and a ranked wait.
+pub const ROOT_WAIT: Duration = s(3);
+
+// Re-proposal. See journal/re-proposal.md.
+
+/// The member who is first in line commits once the difference has stopped growing for this long.
+pub const GATHER_TRIPS: u32 = 2;
+/// But a difference that keeps growing delays it by no more than this.
+pub const MOST_GATHER_TRIPS: u32 = 14;
+/// The others wait this long, for the first one's notice to arrive,
+pub const STANDBY_TRIPS: u32 = 10;
+/// and this much more each time that their rank doubles.
+pub const RANK_TRIPS: f32 = 4.0;
+/// A new refresh that had to wait is still committed by its starter for this long.
+pub const EAGER_TRIPS: u32 = 12;
+
+// Spreading. See journal/spreading.md.
+
+/// Up to this many, sending every copy oneself takes less time than a second hop would.
+pub const DIRECT_MEMBERS: usize = 24;
+/// A piece and its headers fill one datagram.
+pub const PIECE_BYTES: usize = 1090;
+/// The bytes of half-finished items for one group.
+pub const MOST_PIECE_BYTES: usize = 2 << 20;
+/// How many members a detour may pass through.
+pub const MOST_HOPS: u8 = 6;
+/// How long a member's word that it reaches another is used.
+pub const ROUTE_LIFE: Duration = s(20);
+/// It says so only of those who have answered it this recently.
+pub const ROUTE_FRESHNESS: Duration = s(10);
+/// Members sought in one hello.
+pub const MOST_SOUGHT: usize = 8;
+/// How long a duty is remembered, so that a repeated datagram does not repeat a whole row.
+pub const DUTY_TRIPS: u32 = 12;
+/// How many duties that is at most.
+pub const REMEMBERED_DUTIES: usize = 512;
+
+// Receipts.
+
+/// Two are needed. Asking four leaves a 0.4% chance of waiting for a retry at 5% loss.
+pub const RECEIPTS_ASKED: usize = 4;
+/// When to ask again at first. The wait doubles from there.
+pub const RECEIPT_TRIPS: u32 = 5;
+/// The longest wait while someone who could vouch is in reach, and while nobody is.
+pub const RECEIPT_WAITS: (Duration, Duration) = (s(2), s(8));
+/// How long a receipt counts towards saving a message.
+pub const RECEIPT_LIFE: Duration = s(20);
+/// The unsaved messages that receipts are sought for at a time.
+pub const RECEIPT_WINDOW: usize = 64;
+
+// Repair. See journal/repair.md.
+
+/// After a change a hello goes out this soon, and then at doubling intervals.
+pub const FIRST_ROUND_TRIPS: u32 = 6;
+/// The longest interval while this node is waiting for something.
+pub const RESTLESS_ROUND: Duration = s(1);
+/// The longest that a message goes without being compared with anyone's.
+pub const BUSY_ROUND: Duration = s(12);
+/// The longest interval for the node as a whole: its quiet groups share it.
+pub const IDLE_ROUND: Duration = s(10);
+/// One knock this often is half of what an idle node may send.
+pub const KNOCK_INTERVAL: Duration = ms(700);
+/// How long a message that a peer has may still be on its way here.
+pub const IN_FLIGHT_TRIPS: u32 = 6;
+/// For each member of the group, how long to leave fetching from far away to someone else.
+pub const FAR_WAIT_PER_MEMBER: Duration = ms(10);
+/// Peers who seem to have more, and wait their turn to be asked.
+pub const MOST_DOUBTS: usize = 6;
+/// The arrivals that can explain a difference between two tallies.
+pub const RECENT_MESSAGES: usize = 64;
+/// Shelves that are counted apart from the totals.
+pub const OPEN_SHELVES: usize = 16;
+/// The first page of shelves and the largest. Most differences are in the last few epochs.
+pub const SHELF_PAGES: (usize, usize) = (6, 512);
+/// Shelves that are fetched in one pull, and in one request.
+pub const MOST_WANTED: (usize, usize) = (4096, 128);
+/// A quarter of a second of the reference link, so that round trips cost little.
+pub const BACKLOG_BATCH_BYTES: usize = 64_000;
+/// One page of a ledger. The largest update fits.
+pub const LEDGER_PAGE_BYTES: usize = 500_000;
+/// Up to this many members, key packages always go with their joins.
+pub const ALWAYS_PACKAGED_MEMBERS: usize = 32;
+/// A node with this much to send turns large requests away, so that they go to someone else.
+pub const BUSY_BYTES: usize = 200_000;
+/// After a start, a node waits to hear from this many members,
+pub const LISTEN_PEERS: usize = 3;
+/// or for this long once it has heard from one,
+pub const LISTEN_TRIPS: u32 = 8;
+/// or this long for anyone, and this long for a ledger that it has heard of.
+pub const LISTEN_LIMITS: (Duration, Duration) = (s(4), s(20));
+/// Two who exclude each other for this long, though in touch, are in a schism.
+pub const SCHISM_WAIT: Duration = ms(1500);
+
+/// The links. See journal/links.md.
+pub mod link {
+    use super::{Duration, ms, s};
+
+    /// What IPv4 and UDP add to a datagram.
+    pub const IP_HEADER_BYTES: usize = 28;
+    /// Assumed until one has been measured.
+    pub const FIRST_ROUND_TRIP: Duration = ms(200);
+    /// On a faster link than this, waiting is for the processor and the disk.
+    pub const LEAST_ROUND_TRIP: Duration = ms(25);
+    /// Anything longer was held up somewhere, and says nothing of the link.
+    pub const LONGEST_ROUND_TRIP: Duration = s(5);
+    /// Enough that the least of them is near the true floor.
+    pub const RECENT_ROUND_TRIPS: usize = 24;
+    /// How long a peer's shortest round trip is believed.
+    pub const FLOOR_MEMORY: Duration = s(20);
+    /// For the peer to be scheduled and answer.
+    pub const TIMEOUT_SLACK: Duration = ms(6);
+    /// So that a busy peer on a fast link is not taken for a lost one.
+    pub const LEAST_TIMEOUT: Duration = ms(40);
+    /// A peer is far if its floor is this many times the nearest's,
+    pub const FAR_FACTOR: f32 = 1.6;
+    /// and this much more.
+    pub const FAR_MARGIN: Duration = ms(10);
+
+    /// What is in flight on the reference link, and on a thin and slow one too.
+    pub const FIRST_WINDOW_BYTES: usize = 14_000;
+    /// Two datagrams.
+    pub const LEAST_WINDOW_BYTES: usize = 2_400;
+    /// Well within a socket's buffer.
+    pub const MOST_WINDOW_BYTES: usize = 128_000;
+    /// Growth for each timely ack of a full window.
+    pub const WINDOW_STEP_BYTES: usize = 200;
+    /// The queueing that is put up with, as a share of the floor. Jitter has to fit in it too.
+    pub const QUEUE_SHARE: f32 = 0.9;
+
+    /// The sizes of datagram that are tried.
+    pub const MTU_STEPS: [usize; 5] = [crate::MAX_DATAGRAM_BYTES, 990, 740, 500, 240];
+    /// This many large datagrams in a row do not vanish by chance, even at 30% loss each way.
+    pub const MTU_VANISHED: u32 = 16;
+    /// When the next larger size is tried again.
+    pub const MTU_RETRY: Duration = s(60);
+
+    /// One timeout is chance. After two, what depended on the peer goes another way as well.
+    pub const SUSPECT_STRIKES: u32 = 2;
+    /// With a ping beside each retry, a live peer at 30% loss gets here once in a thousand times.
+    pub const LOST_STRIKES: u32 = 7;
+    /// What a suspect may have in flight.
+    pub const SUSPECT_FLIGHTS: usize = 3;
+    /// A part that is lost this often to a peer who answers will never get through.
+    pub const MOST_LOSSES: u8 = 60;
+    /// Datagrams that were given up on, and whose late acks are still understood.
+    pub const OVERDUE_FLIGHTS: usize = 12;
+
+    /// How often a node with news looks for those who lack it.
+    pub const PROBE_INTERVAL: Duration = ms(350);
+    /// Each of them is tried at least this often, well within the ten seconds promised,
+    pub const PROBE_CYCLE: Duration = s(4);
+    /// unless that would take more probes than this allows.
+    pub const LEAST_PROBE_INTERVAL: Duration = ms(50);
+    /// After this long, a heal is no longer expected at any moment.
+    pub const EAGER_PROBING: Duration = s(600);
+    /// How often one peer's return has all the lost ones tried, and how many of them.
+    pub const SWEEP_INTERVAL: Duration = s(2);
+    /// See [`SWEEP_INTERVAL`].
+    pub const MOST_SWEPT: usize = 128;
+
+    /// A session's keys are replaced when it is first used after this long.
+    pub const SESSION_LIFE: Duration = s(3600);
+    /// Two for a simultaneous dial, and one that is being replaced.
+    pub const SESSIONS_KEPT: usize = 3;
+    /// How long one opening is repeated before its ephemeral key is replaced.
+    pub const OPENING_LIFE: Duration = s(30);
+    /// Openings that are answered each second: about a quarter of a processor.
+    pub const HANDSHAKES_PER_S: u32 = 1000;
+    /// Answered openings that wait for their first datagram.
+    pub const MOST_ANSWERED: usize = 512;
+    /// Hints of an unknown session, sent or heeded, each second.
+    pub const HINTS_PER_S: u32 = 500;
+    /// The neighbours of a hundred groups.
+    pub const MOST_PEERS: usize = 4096;
+    /// The largest frame, and the most that waits for one peer.
+    pub const MOST_FRAME_BYTES: usize = 1 << 20;
+    /// The most that waits for all peers.
+    pub const MOST_QUEUED_BYTES: usize = 8 << 20;
+    /// The most in half-finished frames from all peers.
+    pub const MOST_REASSEMBLY_BYTES: usize = 8 << 20;
+    /// When a half-finished frame is dropped.
+    pub const REASSEMBLY_TIME: Duration = s(60);
+    /// Finished frames whose late chunks are recognised.
+    pub const FINISHED_FRAMES: usize = 32;
+}

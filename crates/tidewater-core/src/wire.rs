@@ -1,0 +1,274 @@
+//! What travels over a link. `docs/protocol.md` says what each frame obliges its receiver to do.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    codec::Bytes,
+    epochs::{
+        header::{EpochTag, Header, Proof},
+        roster::{RosterCode, RosterHash},
+    },
+    identity::Signed,
+    ids::{GroupId, PersonId, Run, UpdateId},
+    ledger::{Offer, update::SignedUpdate},
+    messages::{
+        sealed::{Receipt, Sealed},
+        tally::{Held, Tally},
+    },
+    mls::ReadKey,
+};
+
+/// The first four bytes of a person's or a group's ID.
+pub type Short = [u8; 4];
+
+/// One frame.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Frame {
+    /// News, on its way to everyone.
+    Push(Short, Push),
+    /// A push that is handed back, because the receiver knows no such group.
+    Bounce(Short, Push),
+    /// Between two members.
+    Talk(GroupId, Talk),
+}
+
+/// An item, and what its receiver is to do for others.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Push {
+    /// Whom to pass it on to.
+    pub duty: Duty,
+    /// Whether the message's sender would like a receipt from this receiver.
+    pub wants_receipt: bool,
+    /// The read key of the item's epoch, when the receiver may not have it yet.
+    pub key: Option<ReadKey>,
+    /// The news.
+    pub item: Arc<Item>,
+}
+
+/// The part of an item's audience that a receiver answers for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Duty {
+    /// Only itself.
+    None,
+    /// Its own row, where rows are told apart by this many leading bits of an ID.
+    Row(u8),
+    /// All rows.
+    Everyone,
+    /// These members.
+    These {
+        /// Those whom the sender could have reached itself.
+        reachable: Vec<Short>,
+        /// Those whom it could not. It would like to know if the receiver can.
+        lost: Vec<Short>,
+        /// How many more members the item may pass through.
+        hops: u8,
+    },
+}
+
+/// News.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Item {
+    /// A message.
+    Message(Sealed),
+    /// An update, with the key packages of those whom it invites.
+    Update(SignedUpdate, Vec<Bytes>),
+    /// A new epoch. It travels ahead of its bodies, so that a loser's never have to.
+    Notice(Signed<Header>, RosterCode),
+    /// An epoch's MLS commit, or its Welcome.
+    Body(EpochTag, BodyKind, Bytes),
+    /// A member's request for a new leaf, for one committer or for whoever is first.
+    Ticket(Bytes, Option<PersonId>),
+    /// A sender's request for a receipt.
+    Query(PersonId, Run),
+    /// A receipt.
+    Receipt(Signed<Receipt>),
+    /// Part of a large item.
+    Piece(Piece),
+}
+
+/// The two ways into an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum BodyKind {
+    /// For those who keep their leaves.
+    Commit,
+    /// For those who get new ones.
+    Welcome,
+}
+
+/// Whom an item is for. Each member works out the list for itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Audience {
+    /// The group's members.
+    Members,
+    /// An epoch's roster.
+    Readers(EpochTag),
+    /// Those in an epoch's roster who come in by this body.
+    Entrants(EpochTag, BodyKind),
+}
+
+impl Item {
+    /// Whom it is for.
+    pub fn audience(&self) -> Audience {
+        match self {
+            Item::Message(sealed) => Audience::Readers(sealed.envelope.epoch),
+            Item::Body(epoch, kind, _) => Audience::Entrants(*epoch, *kind),
+            Item::Piece(piece) => piece.audience,
+            _ => Audience::Members,
+        }
+    }
+}
+
+/// Part of an encoded [`Item`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Piece {
+    /// Whom the whole is for.
+    pub audience: Audience,
+    /// The hash of the whole.
+    pub whole: [u8; 12],
+    /// Which part this is,
+    pub index: u16,
+    /// and of how many.
+    pub count: u16,
+    /// The part.
+    pub bytes: Bytes,
+}
+
+/// Requests and answers between two members.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Talk {
+    /// "This is where I am."
+    Hello(Hello),
+    /// "I reach these members", each through this many others.
+    Reaches(Vec<(Short, u8)>),
+    /// "Ask someone else, or later."
+    Busy(Topic),
+    /// "Send the updates beyond these landmarks. This is my head."
+    AskLedger(Vec<UpdateId>, Option<EpochTag>),
+    /// Updates, and the key packages that the asker may need.
+    Ledger(Offer, Vec<Bytes>),
+    /// "Prove this epoch."
+    AskProof(EpochTag, Basis),
+    /// An epoch's proof.
+    Proof(Proof),
+    /// "How do I get to your head?"
+    AskWay(AskWay),
+    /// The answer.
+    Way(Way),
+    /// "List this many of the shelves that we share, below this epoch."
+    AskShelves(Option<EpochTag>, u16),
+    /// The tally of all shared shelves, and a page of them.
+    Shelves(Tally, Vec<(EpochTag, Tally)>),
+    /// "Send what I lack on these shelves."
+    AskBacklog(Vec<Want>, Basis),
+    /// The answer.
+    Backlog(Backlog),
+}
+
+/// What a busy node was asked for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Topic {
+    /// A ledger.
+    Ledger,
+    /// A way to its head.
+    Way,
+    /// Backlog.
+    Backlog,
+}
+
+/// What an asker has that a roster can be coded against.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Basis {
+    /// This roster, and a ledger that names everyone.
+    Roster(RosterHash),
+    /// Only such a ledger.
+    Ledger,
+    /// Nothing: a shorter code has failed.
+    Nothing,
+}
+
+/// All that two members compare.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Hello {
+    /// Whether it wants an answer.
+    pub tone: Tone,
+    /// The join that the sender speaks under, if it believes that it has a seat.
+    pub seat: Option<UpdateId>,
+    /// Whether the receiver has one in the sender's ledger.
+    pub you_stand: bool,
+    /// That ledger's digest.
+    pub ledger: [u8; 12],
+    /// The epoch that the sender is in.
+    pub head: Option<EpochTag>,
+    /// A better one that it is on its way to.
+    pub target: Option<EpochTag>,
+    /// The messages that it holds and the receiver is owed.
+    pub tally: Tally,
+    /// Members whom it can't reach.
+    pub seeks: Vec<Short>,
+}
+
+/// Whether a hello is answered with another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tone {
+    /// Always.
+    Ask,
+    /// If the receiver has something that the sender lacks.
+    Tell,
+    /// Never.
+    Answer,
+}
+
+/// A request for the way to a member's head.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AskWay {
+    /// The epochs in which the asker has a state.
+    pub footholds: Vec<EpochTag>,
+    /// Those whose bodies it has tried and could not open.
+    pub spoiled: Vec<EpochTag>,
+    /// Whether it has already been sent to someone else.
+    pub was_referred: bool,
+    /// For the rosters.
+    pub basis: Basis,
+}
+
+/// The way to a member's head.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Way {
+    /// "I am no further than you."
+    None(Option<EpochTag>),
+    /// Open these bodies in turn. The last is the head's.
+    Steps(Vec<(Proof, BodyKind, Bytes)>),
+    /// "This member has a Welcome for you."
+    Referral(PersonId),
+    /// Send a ticket.
+    Rejoin {
+        /// The head.
+        head: Proof,
+        /// The serial of the asker's leaf there.
+        serial: u64,
+        /// Who is first in line to commit, if they are in reach.
+        committer: Option<PersonId>,
+    },
+}
+
+/// What an asker has of one shelf.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Want {
+    /// The epoch.
+    pub epoch: EpochTag,
+    /// Its messages. With none, the epoch's proof is wanted too.
+    pub held: Vec<Held>,
+}
+
+/// Messages that a member lacked.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Backlog {
+    /// The proofs and keys that they need.
+    pub proofs: Vec<Proof>,
+    /// The messages.
+    pub messages: Vec<Sealed>,
+    /// How many of the wants have been met in full.
+    pub finished: u16,
+}
