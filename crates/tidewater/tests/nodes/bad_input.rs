@@ -1,0 +1,131 @@
+//! Each mistake gets an error that says what to do, and loses nothing.
+
+use std::{
+    fs,
+    net::{TcpListener, UdpSocket},
+};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewater::{
+    driver::{Clock, Recipe},
+    identity::Secret,
+};
+use tidewater_core::{Config, GroupId, api::MAX_MEMBERS};
+
+use crate::harness::{Node, PRIVATE, fails_saying, refusal, tidewater};
+
+#[test]
+fn a_folder_in_use_is_refused_and_its_node_goes_on() {
+    let node = Node::start();
+    fails_saying(tidewater(&node.data).arg("node").args(PRIVATE), "in use by a running node");
+    node.cli(&["status"]);
+}
+
+#[test]
+fn a_port_that_is_taken_is_named_with_the_flag_to_change() {
+    let data = TempDir::new().unwrap();
+    let udp = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let tcp = TcpListener::bind("127.0.0.1:0").unwrap();
+    for (place, taken) in [(1, udp.local_addr()), (3, tcp.local_addr())] {
+        let (mut flags, taken) = (PRIVATE, taken.unwrap().to_string());
+        flags[place] = &taken;
+        let advice = format!(
+            "{taken} is taken; stop the program that has it, or choose another with {}",
+            flags[place - 1]
+        );
+        fails_saying(tidewater(data.path()).arg("node").args(flags), &advice);
+    }
+}
+
+#[test]
+fn another_identity_is_refused_and_the_data_is_kept() {
+    let mut node = Node::start();
+    let group = node.found(&[]);
+    node.kill();
+    let other = node.data.join("other-identity");
+    Secret::generate().save(&other, None).unwrap();
+    let mut command = tidewater(&node.data);
+    fails_saying(
+        command.arg("node").args(PRIVATE).arg("--identity").arg(other),
+        "another identity",
+    );
+    node.start_again();
+    assert!(node.group(group).is_some());
+}
+
+#[test]
+fn a_missing_identity_is_not_replaced_by_a_stranger() {
+    let mut node = Node::start();
+    node.kill();
+    let identity = node.data.join("identity");
+    fs::remove_file(&identity).unwrap();
+    fails_saying(tidewater(&node.data).arg("node").args(PRIVATE), "identity restore");
+    assert!(!identity.exists());
+}
+
+#[test]
+fn one_bad_card_adds_nobody() {
+    let (a, b) = (Node::start(), Node::start());
+    let group = a.found(&[]);
+    let good = b.me().card;
+    for bad in ["", "hello", &good[..good.len() - 9]] {
+        let body = json!({ "cards": [good, bad] });
+        let added = a.api.post::<Value>(&format!("/v1/groups/{group}/members"), body);
+        assert_eq!(refusal(added), "400 bad_card");
+    }
+    assert_eq!(a.group(group).unwrap().members.len(), 1);
+}
+
+#[test]
+fn the_501st_member_is_refused() {
+    let node = Node::start();
+    let group = node.found(&[]);
+    // Their address is a socket of this test, so that the invitations trouble nobody.
+    let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let card = |_| {
+        let folder = TempDir::new().unwrap();
+        let config = Config::new(sink.local_addr().unwrap());
+        let identity = Secret::generate().identity();
+        let recipe = Recipe { folder: folder.path().to_owned(), identity, config };
+        recipe.open(Clock::start().now()).unwrap().node.card()
+    };
+    let cards: Vec<String> = (0..MAX_MEMBERS).map(card).collect();
+    let add = |cards: &[String]| {
+        node.api.post::<Value>(&format!("/v1/groups/{group}/members"), json!({ "cards": cards }))
+    };
+    add(&cards[1..]).unwrap();
+    assert_eq!(refusal(add(&cards[..1])), "409 group_full");
+    assert_eq!(node.group(group).unwrap().members.len(), MAX_MEMBERS);
+}
+
+#[test]
+fn a_bad_message_is_refused_and_the_next_goes_through() {
+    let (a, b) = (Node::start(), Node::start());
+    let group = a.found(&[&b]);
+    for (draft, expected) in [
+        (json!({ "text": "x".repeat(16 * 1024 + 1) }), "413 message_too_long"),
+        (
+            json!({ "text": "", "position": { "lat_e7": i32::MIN, "lon_e7": 0 } }),
+            "400 bad_position",
+        ),
+        (json!({ "text": "x", "retry_key": "k".repeat(129) }), "400 bad_retry_key"),
+        (json!({ "text": 7 }), "422 bad_body"),
+    ] {
+        assert_eq!(refusal(a.try_send(group, draft)), expected);
+    }
+    let elsewhere = a.try_send(GroupId::default(), json!({ "text": "x" }));
+    assert_eq!(refusal(elsewhere), "404 unknown_group");
+    a.send(group, "fine");
+    b.await_inbox(&["fine"]);
+}
+
+#[test]
+fn a_wrong_request_gets_a_reason_in_json() {
+    let node = Node::start();
+    assert_eq!(refusal(node.api.get::<Value>("/v1/groups/xyz")), "400 bad_path");
+    assert_eq!(refusal(node.api.get::<Value>("/v1/events?after=-1")), "400 bad_query");
+    assert_eq!(refusal(node.api.get::<Value>("/v1/nothing")), "404 no_such_route");
+    assert_eq!(refusal(node.api.delete::<Value>("/v1/me")), "405 wrong_method");
+    assert_eq!(refusal(node.api.put::<Value>("/v1/me", json!({ "name": "" }))), "400 bad_name");
+}

@@ -1,0 +1,108 @@
+//! Who can get at a node's API, its files and its log.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use crate::harness::{Node, PRIVATE, eventually, fails_saying, tidewater};
+
+/// The whole response to a request with these header lines.
+fn ask(node: &Node, request: &str, headers: &[&str]) -> String {
+    let mut stream = TcpStream::connect(&node.api.endpoint().url["http://".len()..]).unwrap();
+    let headers = headers.join("\r\n");
+    let request = format!("{request} HTTP/1.1\r\n{headers}\r\nConnection: close\r\n\r\n");
+    stream.write_all(request.as_bytes()).unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+fn files_under(path: &Path) -> Vec<PathBuf> {
+    let inside = path.read_dir().into_iter().flatten();
+    inside.flat_map(|entry| files_under(&entry.unwrap().path())).chain([path.to_owned()]).collect()
+}
+
+#[test]
+fn every_route_needs_the_whole_token() {
+    let node = Node::start();
+    let token = &node.api.endpoint().token;
+    let document = serde_json::to_value(tidewater::api::openapi(tidewater::app::routes())).unwrap();
+    let paths = document["paths"].as_object().unwrap();
+    assert!(paths.len() >= 20);
+    for (path, methods) in paths {
+        for method in methods.as_object().unwrap().keys() {
+            let request = format!("{} {}", method.to_uppercase(), path.replace(['{', '}'], ""));
+            for offered in ["", &token[..token.len() - 1], &format!("{token}x")] {
+                let headers = ["Host: localhost", &format!("Authorization: Bearer {offered}")];
+                let response = ask(&node, &request, &headers);
+                assert!(response.starts_with("HTTP/1.1 401"), "{request}: {response}");
+            }
+        }
+    }
+}
+
+#[test]
+fn another_web_page_is_refused_even_with_the_token() {
+    let node = Node::start();
+    let token = format!("Authorization: Bearer {}", node.api.endpoint().token);
+    let own = ask(&node, "GET /v1/me", &[&token, "Host: localhost", "Origin: http://localhost"]);
+    assert!(own.starts_with("HTTP/1.1 200"), "{own}");
+    assert!(own.contains("content-security-policy: default-src 'none'"), "{own}");
+    assert!(!own.contains("access-control-allow"), "{own}");
+
+    for foreign in ["Host: evil.example", "Host: localhost\r\nOrigin: http://evil.example"] {
+        let response = ask(&node, "GET /v1/me", &[&token, foreign]);
+        assert!(response.starts_with("HTTP/1.1 403"), "{response}");
+    }
+}
+
+#[test]
+fn files_are_private_and_neither_they_nor_the_log_hold_what_was_said() {
+    let (a, b) = (Node::start(), Node::start());
+    let words = ["Harbour Medic", "Night Shift", "insulin at the school"];
+    a.cli(&["name", words[0]]);
+    let group = a.found(&[&b]);
+    a.cli(&["group", "rename", "ops", words[1]]);
+    a.send(group, words[2]);
+    b.await_inbox(&words[2..]);
+    eventually("it is logged", || b.log().contains("message shown"));
+
+    for node in [&a, &b] {
+        let log = node.log();
+        let identity = fs::read_to_string(node.data.join("identity")).unwrap();
+        let secrets = [identity.split_whitespace().last().unwrap(), &node.api.endpoint().token];
+        for private in words.iter().chain(&secrets) {
+            assert!(!log.contains(private), "the log has {private:?}");
+        }
+        for path in files_under(&node.data) {
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+            let bytes = fs::read(&path).unwrap_or_default();
+            let content = String::from_utf8_lossy(&bytes);
+            assert!(!words.iter().any(|word| content.contains(word)), "{path:?}");
+        }
+    }
+}
+
+#[test]
+fn a_locked_identity_starts_only_with_its_passphrase() {
+    let mut node = Node::start();
+    let (id, group) = (node.me().id, node.found(&[]));
+    node.kill();
+    let [right, wrong] = ["right", "wrong"].map(|name| {
+        let path = node.data.with_file_name(name);
+        fs::write(&path, format!("the {name} words\n")).unwrap();
+        path.to_str().unwrap().to_owned()
+    });
+    node.cli(&["identity", "lock", "--passphrase-file", &right]);
+
+    let with = |file| [&PRIVATE[..], &["--passphrase-file", file]].concat();
+    fails_saying(tidewater(&node.data).arg("node").args(PRIVATE), "a passphrase is needed");
+    fails_saying(tidewater(&node.data).arg("node").args(with(&wrong)), "wrong passphrase");
+    let unlocked = Node::start_in(&node.data, &with(&right));
+    assert_eq!(unlocked.me().id, id);
+    assert!(unlocked.group(group).is_some());
+}

@@ -1,0 +1,9 @@
+//! Real `tidewater` processes, with real sockets and disks, driven from outside.
+
+mod bad_input;
+mod chat;
+mod harness;
+mod locks;
+#[cfg(target_os = "linux")]
+mod pressure;
+mod technician;

@@ -1,0 +1,142 @@
+//! A full disk, a damaged one, and a flood. These use Linux's `prlimit` and `/proc`.
+
+use std::{
+    fs,
+    net::{SocketAddr, UdpSocket},
+    thread,
+    time::{Duration, Instant},
+};
+
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use serde_json::{Value, json};
+use tidewater::identity::random_bytes;
+use tidewater_core::{
+    MAX_DATAGRAM_BYTES,
+    api::{DeliveryState, Stats},
+};
+
+use crate::harness::{Node, PRIVATE, eventually, fails_saying, refusal, shown_text, tidewater};
+
+const JUNK_PER_SECOND: u32 = 50_000;
+const JUNK_IN_ALL: u32 = 5 * JUNK_PER_SECOND;
+
+/// With a file size limit of zero, every write of the process fails. That needs no root.
+fn set_disk_full(node: &Node, is_full: bool) {
+    let usual = getrlimit(Resource::Fsize);
+    let limit = if is_full { Rlimit { current: Some(0), ..usual } } else { usual };
+    prlimit(Some(Pid::from_child(&node.process.0)), Resource::Fsize, limit).unwrap();
+}
+
+fn peak_memory_kib(node: &Node) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", node.process.0.id())).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse().unwrap()
+}
+
+#[test]
+fn a_send_on_a_full_disk_is_refused_and_the_node_recovers_by_itself() {
+    let (a, b) = (Node::start(), Node::start());
+    let group = a.found(&[&b]);
+    a.send(group, "before");
+    let stream = a.api.follow(0).unwrap();
+
+    set_disk_full(&a, true);
+    let draft = json!({ "text": "during", "retry_key": "k" });
+    assert_eq!(refusal(a.try_send(group, draft.clone())), "503 disk_failing");
+    assert!(stream.count() > 0, "the stream ends, so that its client asks what is wrong");
+    fails_saying(tidewater(&a.data).arg("doctor"), "disk");
+    assert!(a.api.text("/metrics").unwrap().contains("tidewater_up 0"));
+    eventually("it is logged", || a.log().contains("its disk is failing"));
+
+    set_disk_full(&a, false);
+    eventually("the node is back", || a.try_send(group, draft.clone()).is_ok());
+    a.send(group, "after");
+    b.await_inbox(&["before", "during", "after"]);
+}
+
+#[test]
+fn a_member_with_a_full_disk_does_not_acknowledge() {
+    let [a, b, c] = [(); 3].map(|()| Node::start());
+    let group = a.found(&[&b, &c]);
+    a.await_saved(group, a.send(group, "first"));
+
+    set_disk_full(&c, true);
+    let id = a.send(group, "second");
+    eventually("its disk fails", || c.api.get::<Value>("/v1/me").is_err());
+    eventually("the other acknowledges", || !a.delivery(group, id).holders.is_empty());
+    let delivery = a.delivery(group, id);
+    assert_eq!((delivery.state, delivery.holders), (DeliveryState::Sent, vec![b.me().id]));
+
+    set_disk_full(&c, false);
+    a.await_saved(group, id);
+    c.await_inbox(&["first", "second"]);
+}
+
+#[test]
+fn a_damaged_store_is_set_aside_and_refilled_by_peers() {
+    let [a, b, mut c] = [(); 3].map(|()| Node::start());
+    let group = a.found(&[&b, &c]);
+    a.await_saved(group, a.send(group, "kept elsewhere"));
+    c.stop();
+    fs::write(c.data.join("store/rows.db"), *random_bytes::<8192>()).unwrap();
+
+    c.start_again();
+    a.send(group, "are you there");
+    c.await_inbox(&["kept elsewhere", "are you there"]);
+    assert!(c.cli(&["doctor"]).contains("set aside"));
+}
+
+/// Random datagrams of every length, from many ports, at an even rate.
+fn flood(target: SocketAddr) {
+    let sockets = [(); 64].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let start = Instant::now();
+    for (n, socket) in (0..JUNK_IN_ALL).zip(sockets.iter().cycle()) {
+        let junk = random_bytes::<{ MAX_DATAGRAM_BYTES + 100 }>();
+        socket.send_to(&junk[..n as usize * 7 % junk.len()], target).unwrap();
+        let due = Duration::from_secs(n.into()) / JUNK_PER_SECOND;
+        if let Some(early) = due.checked_sub(start.elapsed()) {
+            thread::sleep(early);
+        }
+    }
+}
+
+#[test]
+fn chat_goes_on_under_a_flood_of_junk_and_memory_stays_bounded() {
+    // The log is kept at its usual level, or this would measure the logging.
+    let flags = [&PRIVATE[..], &["--log", "info"]].concat();
+    let (a, b) = (Node::start(), Node::start_with(&flags));
+    let group = a.found(&[&b]);
+    let mut inbox = b.api.follow(0).unwrap().map(Result::unwrap).filter_map(shown_text);
+    let mut time_one = |text: String| {
+        let start = Instant::now();
+        a.send(group, &text);
+        assert_eq!(inbox.next(), Some(text));
+        start.elapsed()
+    };
+    time_one("warming up".to_owned());
+    let memory_before = peak_memory_kib(&b);
+
+    let (target, start) = (b.api.endpoint().listen, Instant::now());
+    let flooder = thread::spawn(move || flood(target));
+    let mut waits = Vec::new();
+    while !flooder.is_finished() {
+        waits.push(time_one(format!("message {}", waits.len())));
+        thread::sleep(Duration::from_millis(25));
+    }
+    flooder.join().unwrap();
+
+    waits.sort();
+    let rejected = b.api.get::<Stats>("/v1/stats").unwrap().datagrams_rejected;
+    let growth_kib = peak_memory_kib(&b) - memory_before;
+    println!(
+        "{rejected} of {JUNK_IN_ALL} junk datagrams reached the node in {:.1?}; {} messages waited \
+         {:.1?} at the median and {:.1?} at worst; peak memory grew by {growth_kib} KiB",
+        start.elapsed(),
+        waits.len(),
+        waits[waits.len() / 2],
+        waits[waits.len() - 1],
+    );
+    assert!(rejected > 0 && waits.len() > 1, "no message got through while the flood lasted");
+    // Keeping even 32 bytes of each datagram would take more than this.
+    assert!(growth_kib < 7_500);
+}
