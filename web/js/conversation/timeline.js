@@ -27,7 +27,7 @@ export class Timeline extends Component {
   arriving = null;
   /** Whether the user is at the end, and so is carried along by new entries. */
   following = false;
-  /** Places that have been in view, though the node may not say so yet. */
+  /** Places that have been in view, for as long as the page still calls them unread. */
   seen = new Set();
 
   constructor({ group, conversation }) {
@@ -56,7 +56,7 @@ export class Timeline extends Component {
     if (!page || destination !== this.destination) return;
     this.destination = null;
     this.arriving = destination;
-    this.setState(message ? { page, found: message } : { page });
+    this.setState(destination ? { page, found: message } : { page });
   }, 30);
 
   componentDidMount() {
@@ -112,17 +112,17 @@ export class Timeline extends Component {
     this.following = following;
     if (document.hidden) return;
     const inView = viewport.places();
-    for (const { unread, place } of page.entries)
-      if (unread && inView.has(place)) this.seen.add(place);
+    const unread = page.entries.filter((entry) => entry.unread).map((entry) => entry.place);
+    this.seen = new Set(unread.filter((place) => inView.has(place) || this.seen.has(place)));
     if (this.seen.size > 0) this.readTimer ??= setTimeout(this.markRead, READ_AFTER_MS);
   };
 
   markRead = async () => {
-    const seen = [...this.seen];
+    const marks = { seen: [...this.seen], as_of: this.state.page.as_of };
     try {
-      await api.post(`${this.path}/read`, { seen, as_of: this.state.page.as_of });
+      await api.post(`${this.path}/read`, marks);
+
       await refresh();
-      for (const place of seen) this.seen.delete(place);
     } catch {
       // They stay in `seen`, and go with the next look.
     }
@@ -138,7 +138,7 @@ export class Timeline extends Component {
         entry=${each}
         previous=${page.entries[index - 1]}
         startsUnread=${each.place === this.firstUnread}
-        found=${messageOf(each)?.id === found}
+        found=${found && messageOf(each)?.id === found}
         onReply=${onReply}
         onShow=${this.showMessage}
       />

@@ -58,24 +58,20 @@ export const api = {
   delete: (path) => call("DELETE", path),
 };
 
-/** `work`, made to run one at a time. Calls that come meanwhile become one more run. */
+/**
+ * `work`, made to run one at a time with a pause between. All calls that come meanwhile share the
+ * next run, and resolve when that one ends.
+ */
 export function coalesced(work, pauseMs) {
-  let running = null;
-  let again = false;
-  async function run() {
-    try {
-      for (await work(); again; await work()) {
-        await sleep(pauseMs);
-        again = false;
-      }
-    } finally {
-      running = null;
-    }
+  let rested = Promise.resolve();
+  let next = null;
+  function start() {
+    next = null;
+    const run = work();
+    rested = Promise.allSettled([run]).then(() => sleep(pauseMs));
+    return run;
   }
-  return () => {
-    again = running !== null;
-    return (running ??= run());
-  };
+  return () => (next ??= rested.then(start));
 }
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
