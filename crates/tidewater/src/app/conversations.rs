@@ -1,7 +1,7 @@
 //! Routes that read conversations from the index.
 
 use serde::Deserialize;
-use tidewater_core::{GroupId, MessageId};
+use tidewater_core::{GroupId, MessageId, api::DeliveryState};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
@@ -49,6 +49,7 @@ struct Middle {
 #[utoipa::path(get, path = "/v1/app/conversations/{group}/entries", tag = "app",
     params(("group" = GroupId, Path), Middle), responses((status = OK, body = Page)))]
 async fn entries(
+    api: Api,
     keeper: Indexed,
     Path(group): Path<GroupId>,
     Query(middle): Query<Middle>,
@@ -57,7 +58,18 @@ async fn entries(
         let message = middle.message.map(|id| index.place_of(group, id)).transpose()?.flatten();
         index.page(group, message.or(middle.around).unwrap_or(Place::END))
     });
-    Ok(Json(page.await?))
+    let mut page = page.await?;
+    // Who holds a message that is not yet saved can change without an event.
+    let with_holders = api.node.read(move |node, _| {
+        let deliveries = page.entries.iter_mut().filter_map(|entry| entry.delivery.as_mut());
+        for delivery in deliveries.filter(|delivery| delivery.state == DeliveryState::Sent) {
+            if let Ok(latest) = node.delivery(group, delivery.id) {
+                *delivery = latest;
+            }
+        }
+        Ok(page)
+    });
+    Ok(Json(with_holders.await?))
 }
 
 /// What the user has had in view.
