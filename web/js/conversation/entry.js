@@ -10,7 +10,7 @@ import { gist, messageOf, notice } from "../words/entries.js";
 import { deliveryMark, hasSeat } from "../words/network.js";
 import { isMe, nameOf, who } from "../words/people.js";
 import { coordinates, wayTo } from "../words/position.js";
-import { sentAt } from "../words/text.js";
+import { ago, sentAt } from "../words/text.js";
 
 export function Entry({ group, entry, previous, startsUnread, found, onReply, onShow }) {
   const message = messageOf(entry);
@@ -84,7 +84,7 @@ function Quote({ group, quoted, onShow }) {
 
 function Place({ position, mine }) {
   const way = state.here
-    ? `${wayTo(state.here.position, position)} from your last position`
+    ? `${wayTo(state.here.position, position)} of where you were ${ago(Date.now() - state.here.at)}`
     : "How far is it?";
   return html`
     <div class="place">

@@ -7,7 +7,7 @@ import { change, onChange, state } from "../state.js";
 import { api, coalesced, request, sleep } from "./api.js";
 
 const RECONNECT_MS = 1000;
-/** Who is in reach, and how much there is to go, change without an event. */
+/** Who is in reach, who holds a message and how much there is to go change without an event. */
 const POLL_MS = 2000;
 /** However fast events come, the page asks at most this often. */
 const REFRESH_PAUSE_MS = 100;

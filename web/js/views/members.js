@@ -9,7 +9,7 @@ import { html } from "../ui.js";
 import { Avatar } from "../widgets/avatar.js";
 import { Icon } from "../widgets/icon.js";
 import { Panel } from "../widgets/panel.js";
-import { hasSeat, lastHeard, reach } from "../words/network.js";
+import { hasSeat, isPresent, lastHeard, reach } from "../words/network.js";
 import { byName, isMe, nameOf, whom } from "../words/people.js";
 
 export function MembersPanel({ group }) {
@@ -58,7 +58,7 @@ function PersonRow({ group, person }) {
         <span class="lines">
           <b>${nameOf(group, id)}${isMe(id) && " (you)"}</b>
           <small>${status ?? origin}</small>
-          ${!status && !isMe(id) && hasSeat(group) && html`<small class="heard ${person.in_reach ? "" : "away"}">${lastHeard(person)}</small>`}
+          ${!status && !isMe(id) && hasSeat(group) && html`<small class="heard ${isPresent(person) ? "" : "away"}">${lastHeard(person)}</small>`}
         </span>
       </button>
     </li>

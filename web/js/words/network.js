@@ -3,6 +3,8 @@
 import { isMe, listOf, nameOf } from "./people.js";
 import { ago, count, number } from "./text.js";
 
+const LONG_SILENCE_MS = 2 * 60_000;
+
 export const hasSeat = (group) => group.standing !== "out";
 
 export function reach(group) {
@@ -11,8 +13,17 @@ export function reach(group) {
   if (members.length === 1) return "Only you so far";
   const inReach = members.filter((member) => member.in_reach || isMe(member.id)).length;
   if (inReach === 1) return `No one in reach, of ${count(members.length, "member")}`;
+  // An idle node does not probe, so after a long silence its count is only a memory.
+  const silence = Math.min(...members.map((member) => member.last_heard_ms_ago ?? Infinity));
+  if (silence === Infinity) return `${count(members.length, "member")}, none heard from yet`;
+  if (silence > LONG_SILENCE_MS)
+    return `${count(members.length, "member")}, last heard ${ago(silence)}`;
   return `${number(inReach)} of ${count(members.length, "member")} in reach`;
 }
+
+/** Whether there is recent proof that a member is there, and not just a lack of bad news. */
+export const isPresent = ({ last_heard_ms_ago: ms, in_reach }) =>
+  in_reach && ms !== null && ms <= LONG_SILENCE_MS;
 
 export function lastHeard({ last_heard_ms_ago: ms, in_reach }) {
   const heard = ms === null ? "not heard from yet" : `heard ${ago(ms)}`;
@@ -57,7 +68,7 @@ export function deliveryMark(group, { state, holders }) {
   }
   if (holders.length === 0) {
     const long = "No one has confirmed it yet. It goes out as soon as a member is in reach.";
-    return { icon: "arrow", short: "Sent, no one has it yet", long };
+    return { icon: "arrow", short: "Sent, not yet confirmed", long };
   }
   const long =
     group.members.length < 3

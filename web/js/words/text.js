@@ -14,7 +14,7 @@ export const isolated = (text) =>
 
 export function ago(ms) {
   const minutes = Math.floor(ms / 60_000);
-  if (ms < 10_000) return "just now";
+  if (ms < 3000) return "just now";
   if (minutes < 1) return `${Math.floor(ms / 1000)} s ago`;
   if (minutes < 60) return `${minutes} min ago`;
   if (minutes < 48 * 60) return `${Math.floor(minutes / 60)} h ago`;
