@@ -179,7 +179,9 @@ impl Context {
         if !self.links.knows(to) {
             self.locate(to);
         }
-        self.links.send(self.now, to, class, codec::encode(frame).into(), fallback);
+        let bytes = codec::encode(frame);
+        tracing::trace!(from = ?self.me, ?to, bytes = bytes.len(), "{frame:?}");
+        self.links.send(self.now, to, class, bytes.into(), fallback);
     }
 
     /// Says something to one member.

@@ -437,8 +437,14 @@ impl Node {
                 link::Event::Late(fallback) => {
                     _ = self.with_group(fallback.group, |group, cx| group.on_late(cx, fallback))
                 }
-                link::Event::Found(peer) => self.with_groups_of(peer, Group::on_found),
-                link::Event::Lost(peer) => self.with_groups_of(peer, Group::on_lost),
+                link::Event::Found(peer) => {
+ tracing::debug!(?peer, "found");
+ self.with_groups_of(peer, Group::on_found);
+}
+                link::Event::Lost(peer) => {
+ tracing::debug!(?peer, "lost");
+ self.with_groups_of(peer, Group::on_lost);
+}
                 link::Event::Moved(peer, address, version) => {
                     self.cx.on_moved(peer, address, version)
                 }

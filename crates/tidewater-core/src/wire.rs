@@ -1,6 +1,6 @@
 //! What travels over a link. `docs/protocol.md` says what each frame obliges its receiver to do.
 
-use std::sync::Arc;
+use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -271,4 +271,45 @@ pub struct Backlog {
     pub messages: Vec<Sealed>,
     /// How many of the wants have been met in full.
     pub finished: u16,
+}
+
+/// Says what kind of frame it is, and nothing that must stay out of a log.
+impl fmt::Debug for Frame {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = match self {
+            Frame::Push(_, push) => match *push.item {
+                Item::Message(_) => "message",
+                Item::Update(..) => "update",
+                Item::Notice(..) => "notice",
+                Item::Body(..) => "body",
+                Item::Ticket(..) => "ticket",
+                Item::Query(..) => "query",
+                Item::Receipt(_) => "receipt",
+                Item::Piece(_) => "piece",
+            },
+            Frame::Bounce(..) => "bounce",
+            Frame::Talk(_, talk) => match talk {
+                Talk::Hello(Hello { tone, seat, head, tally, .. }) => {
+                    let (seated, height) = (seat.is_some(), head.map(|head| head.height));
+                    return write!(f, "hello {tone:?} seated={seated} {height:?} {}", tally.count);
+                }
+                Talk::Reaches(_) => "reaches",
+                Talk::Busy(_) => "busy",
+                Talk::AskLedger(..) => "ask-ledger",
+                Talk::Ledger(..) => "ledger",
+                Talk::AskProof(..) => "ask-proof",
+                Talk::Proof(_) => "proof",
+                Talk::AskWay(_) => "ask-way",
+                Talk::Way(Way::None(_)) => "no-way",
+                Talk::Way(Way::Steps(_)) => "steps",
+                Talk::Way(Way::Referral(_)) => "referral",
+                Talk::Way(Way::Rejoin { .. }) => "rejoin",
+                Talk::AskShelves(..) => "ask-shelves",
+                Talk::Shelves(..) => "shelves",
+                Talk::AskBacklog(..) => "ask-backlog",
+                Talk::Backlog(_) => "backlog",
+            },
+        };
+        f.write_str(kind)
+    }
 }

@@ -34,6 +34,17 @@ pub struct Offer {
     pub seat: Option<UpdateId>,
 }
 
+impl Offer {
+    /// The digest of the ledger that it comes from.
+    pub fn digest(&self) -> [u8; 12] {
+        digest(&self.heads)
+    }
+}
+
+fn digest(heads: &[UpdateId]) -> [u8; 12] {
+    codec::hash("ledger", heads)
+}
+
 #[derive(Clone, Debug)]
 struct Entry {
     id: UpdateId,
@@ -115,7 +126,7 @@ impl Ledger {
         updates.into_iter().for_each(|update| self.insert(update));
         if self.entries.len() > before {
             self.seats = Seats::of(&self.entries);
-            self.digest = codec::hash("ledger", &self.heads);
+            self.digest = digest(&self.heads());
         }
         self.entries.len() > before
     }

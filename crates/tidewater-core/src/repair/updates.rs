@@ -90,11 +90,11 @@ impl UpdateFetch {
         if has_more {
             self.leads.push((Lead { digest: None, ..lead }, cx.now));
         } else if keys.book.holds_all(&offer.heads) {
-            self.contained.extend(lead.digest);
-            self.contained.truncate(64);
+            self.on_change(offer.digest(), true);
         }
         self.followed.truncate(32);
-        self.followed.push_front((Lead { seat: offer.seat, ..lead }, keys.book.digest()));
+        let lead = Lead { digest: Some(offer.digest()), seat: offer.seat, ..lead };
+        self.followed.push_front((lead, keys.book.digest()));
     }
 
     pub fn on_busy(&mut self, cx: &mut Context, peer: PersonId) {
