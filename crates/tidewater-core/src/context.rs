@@ -19,6 +19,7 @@ use crate::{
     records::{Key, Records, Table},
     time::{Instant, Now},
     tuning,
+    tunnels::Tunnels,
     wire::{Duty, Frame, Item, Talk},
 };
 
@@ -71,6 +72,8 @@ pub struct Context {
     pub records: Records,
     /// The links.
     pub links: Links<Fallback>,
+    /// The links that run through other members.
+    pub tunnels: Tunnels<Fallback>,
     /// The MLS client.
     pub mls: Mls,
     /// All randomness.
@@ -108,6 +111,7 @@ impl Context {
                 own.profile().version,
                 ChaCha20Rng::from_rng(&mut rng),
             ),
+            tunnels: Tunnels::new(Links::new(identity.clone(), 0, ChaCha20Rng::from_rng(&mut rng))),
             identity,
             own,
             records,
@@ -133,14 +137,18 @@ impl Context {
     /// When to stop waiting for the answer to a request. A long answer may take as long as it
     /// keeps coming, and may have queued behind others.
     pub fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant {
-        match self.links.progress_at(peer).filter(|&at| at > asked_at) {
-            _ if self.links.reach(peer) == Reach::Lost => asked_at,
-            Some(at) => at + self.trips(3 * tuning::ANSWER_TRIPS),
-            None if self.links.answered_at(peer) > Some(asked_at) => {
-                asked_at + self.trips(3 * tuning::ANSWER_TRIPS)
-            }
-            None => asked_at + self.trips(tuning::ANSWER_TRIPS),
+        let links = if self.is_tunnelled(peer) { &self.tunnels.links } else { &self.links };
+        let patience = links.round_trip() * tuning::ANSWER_TRIPS;
+        match links.progress_at(peer).filter(|&at| at > asked_at) {
+            _ if links.reach(peer) == Reach::Lost => asked_at,
+            Some(at) => at + 3 * patience,
+            None if links.answered_at(peer) > Some(asked_at) => asked_at + 3 * patience,
+            None => asked_at + patience,
         }
+    }
+
+    fn is_tunnelled(&self, peer: PersonId) -> bool {
+        self.tunnels.is_in_use(self.now, peer, self.links.heard_at(peer))
     }
 
     /// Whether an answer of this size should be left to someone else.
@@ -191,6 +199,11 @@ impl Context {
             Talk::AskBacklog(..) | Talk::Backlog(_) | Talk::Shelves(..) => Class::Backlog,
             _ => Class::Live,
         };
-        self.send(to, class, &Frame::Talk(group, talk), None);
+        let frame = Frame::Talk(group, talk);
+        if self.is_tunnelled(to) {
+            self.tunnels.links.send(self.now, to, class, codec::encode(&frame).into(), None);
+        } else {
+            self.send(to, class, &frame, None);
+        }
     }
 }

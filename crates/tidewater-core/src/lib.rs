@@ -34,6 +34,7 @@ mod repair;
 mod spread;
 mod time;
 mod tuning;
+mod tunnels;
 pub mod wire;
 
 pub use disk::{Disk, Row, SyncMark, SyncNeed};

@@ -21,7 +21,7 @@ use crate::{
     mls::Mls,
     records::{DISK_VERSION, Key, Records, Table},
     time::{Instant, Now, earliest},
-    tuning,
+    tuning, tunnels,
     wire::{Duty, Frame, Item, Short, Talk},
 };
 
@@ -129,14 +129,23 @@ impl Node {
         if self.deadline().is_some_and(|at| at <= self.cx.now) {
             self.tick();
         }
-        self.cx.records.may_send().then(|| self.cx.links.poll_transmit(self.cx.now))?
+        if !self.cx.records.may_send() {
+            return None;
+        }
+        while let Some(Transmit { to, bytes }) = self.cx.tunnels.links.poll_transmit(self.cx.now) {
+            let (group, peer) = tunnels::destination(to);
+            let id = self.groups.keys().copied().find(|id| id.short() == group);
+            id.map(|id| self.with_group(id, |group, cx| group.send_through(cx, peer, bytes)));
+        }
+        self.cx.links.poll_transmit(self.cx.now)
     }
 
     /// When to call [`Node::poll_transmit`] if nothing else happens.
     pub fn deadline(&self) -> Option<Instant> {
         let chores = (!self.groups.is_empty()).then_some(self.knock.0.min(self.refresh_at));
         // While the node has to keep silent, nothing that it has queued can be overdue.
-        let links = self.cx.links.deadline().filter(|_| self.cx.records.may_send());
+        let links = earliest([self.cx.links.deadline(), self.cx.tunnels.links.deadline()]);
+        let links = links.filter(|_| self.cx.records.may_send());
         earliest([links, self.timers.first().map(|&(at, _)| at), chores])
     }
 
@@ -378,6 +387,7 @@ impl Node {
         let now = self.cx.now;
         if self.cx.records.may_send() {
             self.cx.links.tick(now);
+            self.cx.tunnels.links.tick(now);
             self.drain_links();
         }
         while let Some(&(_, id)) = self.timers.first().filter(|(at, _)| *at <= now) {
@@ -429,7 +439,13 @@ impl Node {
     }
 
     fn drain_links(&mut self) {
-        while let Some(event) = self.cx.links.poll_event() {
+        // What else a tunnel has to tell says nothing of where a peer is or how it can be reached.
+        let is_talk = |event: &link::Event<_>| {
+            matches!(event, link::Event::Frame(..) | link::Event::Found(_))
+        };
+        while let Some(event) = (self.cx.links.poll_event())
+            .or_else(|| std::iter::from_fn(|| self.cx.tunnels.links.poll_event()).find(is_talk))
+        {
             match event {
                 link::Event::Frame(peer, bytes) => {
                     _ = codec::decode(&bytes).map(|frame| self.on_frame(peer, frame))
@@ -438,13 +454,13 @@ impl Node {
                     _ = self.with_group(fallback.group, |group, cx| group.on_late(cx, fallback))
                 }
                 link::Event::Found(peer) => {
- tracing::debug!(?peer, "found");
- self.with_groups_of(peer, Group::on_found);
-}
+                    tracing::debug!(?peer, "found");
+                    self.with_groups_of(peer, Group::on_found);
+                }
                 link::Event::Lost(peer) => {
- tracing::debug!(?peer, "lost");
- self.with_groups_of(peer, Group::on_lost);
-}
+                    tracing::debug!(?peer, "lost");
+                    self.with_groups_of(peer, Group::on_lost);
+                }
                 link::Event::Moved(peer, address, version) => {
                     self.cx.on_moved(peer, address, version)
                 }

@@ -169,11 +169,11 @@ pub const LEDGER_PAGE_BYTES: usize = 500_000;
 pub const ALWAYS_PACKAGED_MEMBERS: usize = 32;
 /// A node with this much to send turns large requests away, so that they go to someone else.
 pub const BUSY_BYTES: usize = 200_000;
-/// After a start, a node waits to hear from this many members,
-pub const LISTEN_PEERS: usize = 3;
-/// or for this long once it has heard from one,
-pub const LISTEN_TRIPS: u32 = 8;
-/// or this long for anyone, and this long for a ledger that it has heard of.
+/// After a start, a node waits to hear from everyone in a small group, and this many in a large,
+pub const LISTEN_PEERS: usize = 4;
+/// but no longer than this on a slow link,
+pub const LISTEN_TRIPS: u32 = 16;
+/// or this on a fast one; and this long for a ledger that it has heard of.
 pub const LISTEN_LIMITS: (Duration, Duration) = (s(4), s(20));
 /// Two who exclude each other for this long, though in touch, are in a schism.
 pub const SCHISM_WAIT: Duration = ms(1500);
@@ -203,21 +203,21 @@ pub mod link {
     /// and this much more.
     pub const FAR_MARGIN: Duration = ms(10);
 
-    /// What is in flight on the reference link, and on a thin and slow one too.
-    pub const FIRST_WINDOW_BYTES: usize = 14_000;
+    /// About two round trips of a Wi-Fi mesh. A thinner link shrinks it within one burst.
+    pub const FIRST_WINDOW_BYTES: usize = 20_000;
     /// Two datagrams.
     pub const LEAST_WINDOW_BYTES: usize = 2_400;
     /// Well within a socket's buffer.
     pub const MOST_WINDOW_BYTES: usize = 128_000;
     /// Growth for each timely ack of a full window.
-    pub const WINDOW_STEP_BYTES: usize = 200;
+    pub const WINDOW_STEP_BYTES: usize = 400;
     /// The queueing that is put up with, as a share of the floor. Jitter has to fit in it too.
     pub const QUEUE_SHARE: f32 = 0.9;
 
     /// The sizes of datagram that are tried.
-    pub const MTU_STEPS: [usize; 5] = [crate::MAX_DATAGRAM_BYTES, 990, 740, 500, 240];
-    /// This many large datagrams in a row do not vanish by chance, even at 30% loss each way.
-    pub const MTU_VANISHED: u32 = 16;
+    pub const MTU_STEPS: [usize; 3] = [crate::MAX_DATAGRAM_BYTES, 500, 240];
+    /// Small datagrams that arrive where large ones did not, with no large one arriving between.
+    pub const MTU_RESCUES: u32 = 6;
     /// When the next larger size is tried again.
     pub const MTU_RETRY: Duration = s(60);
 

@@ -86,6 +86,8 @@ pub enum Item {
     Receipt(Signed<Receipt>),
     /// Part of a large item.
     Piece(Piece),
+    /// A datagram of a link, from one member to another who is out of its direct reach.
+    Tunnel(Short, Short, Bytes),
 }
 
 /// The two ways into an epoch.
@@ -195,7 +197,9 @@ pub struct Hello {
     pub tone: Tone,
     /// The join that the sender speaks under, if it believes that it has a seat.
     pub seat: Option<UpdateId>,
-    /// Whether the receiver has one in the sender's ledger.
+    /// Whether it has just started, so that its ledger may be an old one.
+    pub is_listening: bool,
+    /// Whether the receiver has a seat in the sender's ledger.
     pub you_stand: bool,
     /// That ledger's digest.
     pub ledger: [u8; 12],
@@ -286,6 +290,7 @@ impl fmt::Debug for Frame {
                 Item::Query(..) => "query",
                 Item::Receipt(_) => "receipt",
                 Item::Piece(_) => "piece",
+                Item::Tunnel(..) => "tunnel",
             },
             Frame::Bounce(..) => "bounce",
             Frame::Talk(_, talk) => match talk {

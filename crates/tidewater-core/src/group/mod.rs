@@ -30,6 +30,7 @@ use crate::{
     ids::{GroupId, MessageId, PersonId, UpdateId},
     ledger::{
         Offer,
+        seats::Seat,
         update::{self, Action, Invite, SignedUpdate, Update},
     },
     link::Reach,
@@ -47,8 +48,8 @@ use crate::{
     },
     spread::{Spread, tree},
     time::{Instant, earliest},
-    tuning,
-    wire::{Audience, BodyKind, Duty, Hello, Item, Push, Talk, Tone, Topic},
+    tuning, tunnels,
+    wire::{Audience, BodyKind, Duty, Hello, Item, Push, Short, Talk, Tone, Topic},
 };
 
 /// The ledger, seat and head that [`Group::settle`] last acted on.
@@ -156,38 +157,11 @@ impl Group {
     // What the client asks for.
 
     pub fn add(&mut self, cx: &mut Context, cards: &[Card]) -> Result<Vec<UpdateId>, Error> {
-        let seats = self.keys.book.seats();
-        let mut new: BTreeMap<PersonId, &Card> = BTreeMap::new();
-        new.extend(
-            cards
-                .iter()
-                .rev()
-                .map(|card| (card.profile.person, card))
-                .filter(|(p, _)| !seats.stands(*p)),
-        );
-        seats.standing_seat(cx.me).ok_or(Error::NotAMember)?;
-        if seats.standing().len() + new.len() > MAX_MEMBERS {
-            return Err(Error::GroupFull);
-        }
-        let invite = |(&person, card): (_, &&Card)| Invite {
-            profile: card.profile.clone(),
-            generation: seats.next_generation(person),
-        };
-        let invites: Vec<Invite> = new.iter().map(invite).collect();
-        let packages = new.values().filter_map(|card| card.package.clone()).collect();
-        let join = if invites.is_empty() {
-            None
-        } else {
-            Some(self.start(cx, Action::Join(invites), packages)?)
-        };
+        let mut carriers = self.invite(cx, cards)?;
         // The joiners tell their neighbours, so a few are enough to begin with.
-        let first: Vec<_> = new.keys().copied().sample(&mut cx.rng, tuning::DIRECT_MEMBERS / 3);
+        let first: Vec<_> = carriers.keys().copied().sample(&mut cx.rng, tuning::MOST_SOUGHT);
         let report = |card: &Card| {
-            let join = new.remove(&card.profile.person).and(join);
-            let carrier = join.map_or(
-                Carrier::Closed(UpdateState::Refused(Refusal::AlreadyDone)),
-                Carrier::Ledger,
-            );
+            let carrier = carriers.remove(&card.profile.person).unwrap_or(Carrier::ALREADY_DONE);
             self.reports.start(cx, &self.keys, UpdateKind::Join(card.profile.person), carrier)
         };
         let ids = cards.iter().map(report).collect();
@@ -197,22 +171,76 @@ impl Group {
     }
 
     pub fn remove(&mut self, cx: &mut Context, person: PersonId) -> Result<UpdateId, Error> {
-        self.keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
-        let seat = self.keys.book.seats().get(person).ok_or(Error::UnknownPerson)?;
-        let carrier = if seat.state == SeatState::Standing {
-            let seen = self.mail.inbox.last_shown(&cx.records, person);
-            Carrier::Ledger(self.start(
-                cx,
-                Action::Remove { person, generation: seat.generation, seen },
-                Vec::new(),
-            )?)
-        } else {
-            Carrier::Closed(UpdateState::Refused(Refusal::AlreadyDone))
-        };
+        let carrier = self.unseat(cx, person)?;
         let id = self.reports.start(cx, &self.keys, UpdateKind::Remove(person), carrier);
         self.settle(cx);
         self.greet(cx, [person], Tone::Tell);
         Ok(id)
+    }
+
+    /// Starts one join for all of these people who have no seat.
+    fn invite(
+        &mut self,
+        cx: &mut Context,
+        cards: &[Card],
+    ) -> Result<BTreeMap<PersonId, Carrier>, Error> {
+        let seats = self.keys.book.seats();
+        let seat = seats.standing_seat(cx.me).ok_or(Error::NotAMember)?.generation;
+        let new = cards.iter().map(|card| (card.profile.person, card));
+        let new: BTreeMap<_, _> = new.filter(|&(person, _)| !seats.stands(person)).collect();
+        if seats.standing().len() + new.len() > MAX_MEMBERS {
+            return Err(Error::GroupFull);
+        }
+        let invite = |(&person, card): (_, &&Card)| Invite {
+            profile: card.profile.clone(),
+            generation: seats.next_generation(person),
+        };
+        let invites: Vec<Invite> = new.iter().map(invite).collect();
+        if invites.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        let packages = new.values().filter_map(|card| card.package.clone()).collect();
+        let id = self.start(cx, Action::Join(invites.clone()), packages)?;
+        let carrier = |Invite { profile, generation }| {
+            (profile.person, Carrier::Ledger { id, seat, generation })
+        };
+        Ok(invites.into_iter().map(carrier).collect())
+    }
+
+    /// Starts the removal of this person, if they have a seat.
+    fn unseat(&mut self, cx: &mut Context, person: PersonId) -> Result<Carrier, Error> {
+        let seats = self.keys.book.seats();
+        let seat = seats.standing_seat(cx.me).ok_or(Error::NotAMember)?.generation;
+        let Seat { generation, state, .. } = seats.get(person).ok_or(Error::UnknownPerson)?;
+        if state != SeatState::Standing {
+            return Ok(Carrier::ALREADY_DONE);
+        }
+        let seen = self.mail.inbox.last_shown(&cx.records, person);
+        let id = self.start(cx, Action::Remove { person, generation, seen }, Vec::new())?;
+        Ok(Carrier::Ledger { id, seat, generation })
+    }
+
+    /// Starts again the updates that fell through no fault of this node's seat.
+    fn restart_fallen(&mut self, cx: &mut Context) {
+        while let Some((at, kind, generation)) = self.reports.next_fallen(cx, &self.keys) {
+            let is_same_seat =
+                |person| self.keys.book.seats().next_generation(person) == generation;
+            let carrier = match kind {
+                UpdateKind::Join(person) if is_same_seat(person) => {
+                    let card = self.card_of(cx, person);
+                    self.invite(cx, card.as_slice()).map(|mut carriers| carriers.remove(&person))
+                }
+                UpdateKind::Remove(person) if is_same_seat(person) => {
+                    self.unseat(cx, person).map(Some)
+                }
+                _ => Ok(None),
+            };
+            let carrier = match carrier {
+                Err(Error::GroupFull) => Carrier::Closed(UpdateState::Refused(Refusal::GroupFull)),
+                other => other.ok().flatten().unwrap_or(Carrier::ALREADY_DONE),
+            };
+            self.reports.carry_again(&mut cx.records, at, carrier);
+        }
     }
 
     pub fn refresh(&mut self, cx: &mut Context) -> Result<UpdateId, Error> {
@@ -273,7 +301,7 @@ impl Group {
     // What the client reads.
 
     pub fn view(&self, cx: &Context, now: Instant) -> api::Group {
-        let member = |(id, seat): (PersonId, crate::ledger::seats::Seat)| api::Member {
+        let member = |(id, seat): (PersonId, Seat)| api::Member {
             id,
             name: self
                 .keys
@@ -468,6 +496,16 @@ impl Group {
                 // A piece can't be checked by itself, so only a member's word is taken for it.
                 is_member && !is_beaten
             }
+            (Item::Tunnel(sender, to, datagram), _) => {
+                if *to == cx.me.short() {
+                    cx.tunnels.links.receive(
+                        cx.now,
+                        tunnels::address(self.id.short(), *sender),
+                        datagram,
+                    );
+                }
+                true
+            }
             (Item::Message(_) | Item::Body(..), None) => false,
         };
         if is_worth_carrying
@@ -539,10 +577,11 @@ impl Group {
                 );
             }
             Talk::Reaches(reached) if keys.book.seats().stands(peer) => {
-                if self.spread.on_reaches(cx, &keys.book, peer, &reached) {
+                let new = self.spread.on_reaches(cx, &keys.book, peer, &reached);
+                if !new.is_empty() {
                     self.post.hurry(cx);
                 }
-                return;
+                return self.greet_beyond(cx, new);
             }
             Talk::Way(_) | Talk::Reaches(_) => return,
         };
@@ -560,14 +599,48 @@ impl Group {
         );
     }
 
+    /// Carries a tunnel's datagram.
+    pub fn send_through(&mut self, cx: &mut Context, peer: Short, datagram: Vec<u8>) {
+        let item = Item::Tunnel(cx.me.short(), peer, datagram.into());
+        let cargo = Cargo::new(Arc::new(item), self.keys.members(), None);
+        self.spread.send(cx, &self.keys.book, cargo, self.keys.book.complete(peer).as_slice());
+    }
+
+    /// Says hello through a tunnel to those who are reached only through others, if those others
+    /// may be unable to pass on all that they are owed.
+    fn greet_beyond(&self, cx: &mut Context, peers: impl IntoIterator<Item = PersonId>) {
+        let (keys, archive) = (&self.keys, &self.mail.archive);
+        for peer in peers {
+            let Some(via) = self.spread.route(cx, &keys.book, peer) else { continue };
+            let is_small = keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+            let mut shelves = archive
+                .shelves_for((&cx.records, &keys.keyring), peer, None)
+                .take(tuning::OPEN_SHELVES);
+            let is_closed = |shelf: crate::messages::archive::Shelf| {
+                !shelf.lists(&cx.records, &keys.keyring, via)
+            };
+            let is_needed = is_small || shelves.any(is_closed);
+            drop(shelves);
+            if is_needed && cx.links.reach(peer) == Reach::Lost {
+                cx.tunnels.open(cx.now, self.id, peer);
+                self.greet(cx, [peer], Tone::Tell);
+            }
+        }
+    }
+
     pub fn next_knock(&mut self) -> Option<PersonId> {
         self.rounds.next_knock(&self.keys.book)
     }
 
     fn on_hello(&mut self, cx: &mut Context, peer: PersonId, hello: &Hello) {
-        let lead = Lead { peer, digest: Some(hello.ledger), seat: hello.seat };
+        let lead = Lead {
+            peer,
+            digest: Some(hello.ledger),
+            seat: hello.seat,
+            is_sure: !hello.is_listening,
+        };
         if !self.updates.note(cx, &self.keys, lead) && hello.seat.is_some() {
-            self.presence.on_heard(cx.now, &self.keys, peer);
+            self.presence.on_heard(&self.keys, peer, lead.is_sure);
         }
         if self.is_prospect() {
             return;
@@ -610,18 +683,16 @@ impl Group {
         self.on_updates(cx, &new, packages);
         let is_whole = self.keys.book.holds_all(&offer.heads);
         self.updates.on_offer(cx, &self.keys, offer, !is_whole && !new.is_empty());
-        if is_whole && offer.seat.is_some() {
-            self.presence.on_heard(cx.now, &self.keys, peer);
-        } else if !is_whole && self.presence.on_refused_offer(cx, &self.keys, peer, offer) {
+        if !is_whole && self.presence.on_refused_offer(cx, &self.keys, peer, offer) {
             self.greet(cx, [peer], Tone::Tell);
         }
         if was_prospect && !self.is_prospect() {
             cx.records.put(&Key::own(Table::Group).and(self.id.0), &self.id);
             self.presence = Presence::load(self.id, cx, true);
             self.settle(cx);
-            self.greet(cx, self.rounds.neighbours().to_vec(), Tone::Tell);
+            self.greet(cx, self.rounds.neighbours().to_vec(), Tone::Ask);
         }
-        if !new.is_empty() {
+        if !new.is_empty() || self.presence.is_listening() && is_whole {
             self.greet(cx, [peer], Tone::Ask);
         }
     }
@@ -644,7 +715,7 @@ impl Group {
             self.on_updates(cx, &new, packages);
         }
         if !self.keys.book.holds(id) {
-            self.updates.note(cx, &self.keys, Lead { peer: from, digest: None, seat: None });
+            self.updates.note(cx, &self.keys, Lead::unspoken(from));
         }
         is_by_member || self.keys.book.holds(id)
     }
@@ -676,11 +747,7 @@ impl Group {
         }
         self.chase.on_notice(cx, keys, header.author, tag);
         if !keys.book.holds_all(&header.ledger) {
-            self.updates.note_later(
-                cx,
-                Lead { peer: from, digest: None, seat: None },
-                &header.ledger,
-            );
+            self.updates.note_later(cx, Lead::unspoken(from), &header.ledger);
         }
         !self.chase.is_beaten(keys, tag)
     }
@@ -699,7 +766,10 @@ impl Group {
 
     /// Lets every part act on what has happened, and says when that is next needed.
     pub fn settle(&mut self, cx: &mut Context) -> Instant {
-        self.updates.poll(cx, &self.keys);
+        for lead in self.updates.poll(cx, &self.keys).into_iter().filter(|lead| lead.seat.is_some())
+        {
+            self.presence.on_heard(&self.keys, lead.peer, lead.is_sure);
+        }
         if self.is_prospect() {
             return self.updates.deadline(cx).unwrap_or(cx.now + tuning::PROSPECT_LIFE);
         }
@@ -724,7 +794,8 @@ impl Group {
         self.release(cx);
 
         let asked = self.post.poll(cx, &self.keys, &mut self.mail, &mut self.spread);
-        self.greet(cx, asked, Tone::Tell);
+        self.greet(cx, asked.iter().copied(), Tone::Tell);
+        self.greet_beyond(cx, asked);
         let behind = self.backlog.poll(cx, &self.mail);
         self.greet(cx, behind, Tone::Answer);
         let is_restless = self.tone() == Tone::Ask || self.chase.target(&self.keys).is_some();
@@ -732,6 +803,8 @@ impl Group {
             self.keys.keyring.expire(cx.now);
             let rival = self.presence.rivals().choose(&mut cx.rng);
             self.greet(cx, partners.into_iter().chain(rival), self.tone());
+            let beyond = self.spread.routed().choose(&mut cx.rng);
+            self.greet_beyond(cx, beyond);
         }
 
         let parts = [
@@ -772,7 +845,9 @@ impl Group {
             self.keys.branch.clear(&mut cx.records, &mut self.keys.keyring, cx.now);
             self.reports.close_refreshes(cx);
         }
+        self.restart_fallen(cx);
         self.reports.review(cx, &self.keys, (false, false));
+        self.follow_ledger(cx);
     }
 
     fn follow_head(&mut self, cx: &mut Context) {
@@ -862,17 +937,12 @@ impl Group {
             let is_sought = |&person: &PersonId| {
                 cx.links.reach(person) == Reach::Lost && !self.spread.reaches(cx, book, person)
             };
-            let sought: Vec<_> = self
-                .rounds
-                .neighbours()
-                .iter()
-                .copied()
-                .filter(is_sought)
-                .map(PersonId::short)
-                .collect();
+            let sought: Vec<_> =
+                self.rounds.circle(book).filter(is_sought).map(PersonId::short).collect();
             let hello = Hello {
                 tone,
                 seat: self.presence.seat_for(cx, &self.keys, peer),
+                is_listening: self.presence.is_listening(),
                 you_stand: book.seats().stands(peer),
                 ledger: book.digest(),
                 head: self.keys.branch.tag(),

@@ -9,7 +9,6 @@ use crate::{
     context::{Cargo, Context},
     epochs::{Keys, header::EpochTag, keyring::Known},
     ids::{GroupId, PersonId, Run},
-    link::Reach,
     messages::{Mail, gate, sealed::Receipt},
     spread::Spread,
     time::Instant,
@@ -148,7 +147,6 @@ impl Post {
         self.query_at = Some(cx.now + self.wait);
         asked.sort();
         asked.dedup();
-        asked.retain(|&holder| cx.links.reach(holder) != Reach::Lost);
         asked
     }
 }

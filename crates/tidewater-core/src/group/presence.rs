@@ -1,7 +1,7 @@
 //! This node's place in a group, as its peers' hellos show it: whether it has heard enough since
 //! it started to trust its own disk, and whether there are people who believe in another group.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::{
     api::{Happening, MAX_MEMBERS, Standing},
@@ -9,6 +9,7 @@ use crate::{
     epochs::Keys,
     ids::{GroupId, PersonId, UpdateId},
     ledger::Offer,
+    link::Reach,
     records::{Key, Table},
     time::Instant,
     tuning,
@@ -18,8 +19,8 @@ use crate::{
 /// After a start the disk may be old, and lack a removal that this node once applied.
 struct Listening {
     since: Instant,
-    heard: BTreeSet<PersonId>,
-    first_heard_at: Option<Instant>,
+    /// Those whose ledgers this node has all of, and whether they were done listening themselves.
+    heard: BTreeMap<PersonId, bool>,
     ends_at: Instant,
 }
 
@@ -40,12 +41,7 @@ impl Presence {
         let (since, ends_at) = (cx.now, cx.now + tuning::LISTEN_LIMITS.0);
         Presence {
             group,
-            listening: must_listen.then(|| Listening {
-                since,
-                heard: BTreeSet::new(),
-                first_heard_at: None,
-                ends_at,
-            }),
+            listening: must_listen.then(|| Listening { since, heard: BTreeMap::new(), ends_at }),
             rivals: BTreeMap::new(),
             aliases: BTreeMap::new(),
             told: cx.records.get(&Key::of(Table::Told, group).and("standing")),
@@ -72,11 +68,10 @@ impl Presence {
     }
 
     /// This node has all that a member's ledger has.
-    pub fn on_heard(&mut self, now: Instant, keys: &Keys, peer: PersonId) {
+    pub fn on_heard(&mut self, keys: &Keys, peer: PersonId, is_sure: bool) {
         if let Some(listening) = self.listening.as_mut().filter(|_| keys.book.seats().stands(peer))
         {
-            listening.heard.insert(peer);
-            listening.first_heard_at.get_or_insert(now);
+            listening.heard.insert(peer, is_sure);
         }
     }
 
@@ -121,12 +116,24 @@ impl Presence {
     pub fn poll(&mut self, cx: &mut Context, keys: &Keys, is_fetching: bool) {
         let seats = keys.book.seats();
         if let Some(listening) = &mut self.listening {
-            let others = seats.standing().iter().filter(|&&person| person != cx.me).count();
-            listening.ends_at = match listening.first_heard_at {
-                _ if is_fetching => listening.since + tuning::LISTEN_LIMITS.1,
-                _ if listening.heard.len() >= tuning::LISTEN_PEERS.min(others) => cx.now,
-                Some(at) => at + cx.trips(tuning::LISTEN_TRIPS),
-                None => listening.since + tuning::LISTEN_LIMITS.0,
+            // Members who were restored together must not take each other's word.
+            let sure = listening.heard.values().filter(|&&is_sure| is_sure).count();
+            let mut unheard = seats
+                .standing()
+                .iter()
+                .filter(|&&p| p != cx.me && !listening.heard.contains_key(&p));
+            let is_enough = match seats.standing().len() {
+                0..=tuning::DIRECT_MEMBERS => {
+                    unheard.all(|&p| sure > 0 && cx.links.reach(p) == Reach::Lost)
+                }
+                _ => sure >= tuning::LISTEN_PEERS,
+            };
+            listening.ends_at = match (is_fetching, is_enough) {
+                (true, _) => listening.since + tuning::LISTEN_LIMITS.1,
+                (false, true) => cx.now,
+                (false, false) => {
+                    listening.since + tuning::LISTEN_LIMITS.0.max(cx.trips(tuning::LISTEN_TRIPS))
+                }
             };
         }
         self.listening.take_if(|listening| listening.ends_at <= cx.now);

@@ -21,12 +21,22 @@ use crate::{
 /// What carries an update.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Carrier {
-    /// This entry of the ledger.
-    Ledger(UpdateId),
+    /// An entry of the ledger.
+    Ledger {
+        id: UpdateId,
+        /// The generation of this node's own seat when it started the update.
+        seat: u32,
+        /// The generation of the seat that the update is about.
+        generation: u32,
+    },
     /// A leaf key made after this many refreshes had been asked for.
     Leaf(u64),
     /// Nothing any more: the word on it is final.
     Closed(UpdateState),
+}
+
+impl Carrier {
+    pub const ALREADY_DONE: Carrier = Carrier::Closed(UpdateState::Refused(Refusal::AlreadyDone));
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +115,28 @@ impl Reports {
         id
     }
 
+    /// An update that fell with the join that this node acted under, though it has the same seat
+    /// by another join. It was never removed, so it is entitled to ask again.
+    pub fn next_fallen(&self, cx: &Context, keys: &Keys) -> Option<(usize, UpdateKind, u32)> {
+        let seats = keys.book.seats();
+        let mine = seats.standing_seat(cx.me)?.generation;
+        self.rows.iter().enumerate().find_map(|(at, row)| {
+            let Carrier::Ledger { id, seat, generation } = row.carrier else { return None };
+            let has_fallen = match row.report.kind {
+                UpdateKind::Join(person) => seats.outcome(person, id) == Outcome::Void,
+                _ => !keys.book.holds(id),
+            };
+            (seat == mine && has_fallen).then(|| (at, row.report.kind.clone(), generation))
+        })
+    }
+
+    /// Gives an update that had fallen a new carrier.
+    pub fn carry_again(&mut self, records: &mut Records, at: usize, carrier: Carrier) {
+        let row = &mut self.rows[at];
+        row.carrier = carrier;
+        records.put(&key(self.group, row), row);
+    }
+
     /// This node has lost its seat, and its keys with it.
     pub fn close_refreshes(&mut self, cx: &mut Context) {
         self.refreshes = 0;
@@ -125,7 +157,7 @@ impl Reports {
         let is_alone = keys.book.seats().standing().iter().all(|&person| person == cx.me);
         for row in &mut self.rows {
             let is_held = match row.carrier {
-                Carrier::Ledger(id) => is_shared.0 || !keys.book.holds(id),
+                Carrier::Ledger { id, .. } => is_shared.0 || !keys.book.holds(id),
                 Carrier::Leaf(count) => {
                     is_shared.1 && keys.branch.head().is_some_and(|head| head.refreshes >= count)
                 }
@@ -158,16 +190,18 @@ fn judge(cx: &Context, keys: &Keys, row: &Row, is_settled: bool) -> UpdateState 
     match (row.carrier, &row.report.kind) {
         (Carrier::Closed(state), _) => state,
         (Carrier::Leaf(count), _) => applied_if(head.map(|head| head.refreshes >= count)),
-        (Carrier::Ledger(id), &UpdateKind::Join(person)) => match seats.outcome(person, id) {
-            Outcome::Stands => applied_if(lists(person)),
-            Outcome::Ended => UpdateState::Applied,
-            Outcome::NoRoom => UpdateState::Refused(Refusal::GroupFull),
-            Outcome::Void => UpdateState::Refused(Refusal::StarterLostSeat),
-        },
-        (Carrier::Ledger(id), &UpdateKind::Remove(person)) if keys.book.holds(id) => {
+        (Carrier::Ledger { id, .. }, &UpdateKind::Join(person)) => {
+            match seats.outcome(person, id) {
+                Outcome::Stands => applied_if(lists(person)),
+                Outcome::Ended => UpdateState::Applied,
+                Outcome::NoRoom => UpdateState::Refused(Refusal::GroupFull),
+                Outcome::Void => UpdateState::Refused(Refusal::StarterLostSeat),
+            }
+        }
+        (Carrier::Ledger { id, .. }, &UpdateKind::Remove(person)) if keys.book.holds(id) => {
             applied_if(lists(person).map(|is_listed| !is_listed || seats.stands(person)))
         }
-        (Carrier::Ledger(_), _) => UpdateState::Refused(Refusal::StarterLostSeat),
+        (Carrier::Ledger { .. }, _) => UpdateState::Refused(Refusal::StarterLostSeat),
     }
 }
 

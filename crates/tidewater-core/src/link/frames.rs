@@ -17,7 +17,7 @@ pub enum Class {
     Urgent,
     /// Messages on their first way out, and the small talk that keeps a group together.
     Live,
-    /// Commits, Welcomes and ledgers.
+    /// Commits, Welcomes, ledgers, and the pieces of long messages.
     Keys,
     /// Messages that a peer missed.
     Backlog,
@@ -129,6 +129,11 @@ impl Queue {
 
     pub fn first_class(&self) -> Option<Class> {
         Class::ALL.into_iter().find(|&class| !self.classes[class as usize].is_empty())
+    }
+
+    /// How often the next slice to go has been lost.
+    pub fn first_losses(&self) -> u8 {
+        self.classes.iter().find_map(VecDeque::front).map_or(0, |slice| slice.losses)
     }
 
     pub fn push(&mut self, slice: Slice) {

@@ -459,7 +459,7 @@ impl<T> Links<T> {
             }
             let timeout = peer.timeout(path);
             let dial = peer.dial.as_mut()?;
-            let queued = path.on_send(now, dial.opening.datagram.len() + tuning::IP_HEADER_BYTES);
+            let queued = path.on_send(now, dial.opening.datagram.len()).queued;
             dial.tries += 1;
             dial.due_at = Some(now + queued + timeout);
             Some(Transmit { to: peer.address, bytes: dial.opening.datagram.clone() })
@@ -533,7 +533,12 @@ impl<T> Links<T> {
             let greeting = dial.opening.read_answer(noise)?;
             let dial = peer.dial.take()?;
             if dial.tries == 1 && peer.round_trip.is_none() {
-                path.on_round_trip(now, &mut peer.round_trip, now - dial.begun_at, Duration::ZERO);
+                path.on_round_trip(
+                    now,
+                    &mut peer.round_trip,
+                    now - dial.begun_at,
+                    Default::default(),
+                );
             }
             Some((greeting, dial.opening.into_session(remote)?, peer.address))
         })??;

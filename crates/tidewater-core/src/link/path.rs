@@ -16,6 +16,14 @@ pub struct RoundTrip {
     floor_seen_at: Instant,
 }
 
+/// How things stood when a datagram left.
+#[derive(Clone, Copy, Default)]
+pub struct Departure {
+    /// How long it was expected to queue at this node's radio.
+    pub queued: Duration,
+    in_flight_bytes: usize,
+}
+
 /// What is shared by all of a node's links, since they all leave by one radio.
 pub struct Path {
     /// The latest round trips to anyone.
@@ -26,7 +34,8 @@ pub struct Path {
     /// How far a round trip usually strays from its peer's mean.
     jitter: Duration,
     window_bytes: usize,
-    shrunk_at: Instant,
+    /// How many round trips in a row were too long.
+    delays: u32,
     /// When the radio is expected to have sent all that it has been given.
     busy_until: Instant,
     pub in_flight_bytes: usize,
@@ -41,7 +50,7 @@ impl Path {
             typical: tuning::FIRST_ROUND_TRIP,
             jitter: tuning::FIRST_ROUND_TRIP / 8,
             window_bytes: tuning::FIRST_WINDOW_BYTES,
-            shrunk_at: Instant::default(),
+            delays: 0,
             busy_until: Instant::default(),
             in_flight_bytes: 0,
             mtu: Mtu::default(),
@@ -67,24 +76,24 @@ impl Path {
     /// Whether there is room for another datagram. Live traffic may overdraw the window, so that
     /// it never waits behind bulk.
     pub fn has_room(&self, live: bool) -> bool {
-        let overdraft = if live { self.window_bytes.max(tuning::FIRST_WINDOW_BYTES) } else { 0 };
+        let overdraft = if live { self.window_bytes / 2 } else { 0 };
         self.in_flight_bytes < self.window_bytes + overdraft
     }
 
     /// Notes a datagram leaving, and guesses how long it will queue behind this node's others.
-    pub fn on_send(&mut self, now: Instant, bytes: usize) -> Duration {
-        let airtime = self.typical.mul_f32(bytes as f32 / self.window_bytes as f32);
-        self.busy_until = self.busy_until.max(now) + airtime;
-        self.busy_until - now
+    pub fn on_send(&mut self, now: Instant, bytes: usize) -> Departure {
+        let share = (bytes + tuning::IP_HEADER_BYTES) as f32 / self.window_bytes as f32;
+        self.busy_until = self.busy_until.max(now) + longest_allowed(self.nearest).mul_f32(share);
+        Departure { queued: self.busy_until - now, in_flight_bytes: self.in_flight_bytes + bytes }
     }
 
-    /// Takes in a measured round trip, of which `queued` was put down to this node's own queue.
+    /// Takes in a measured round trip.
     pub fn on_round_trip(
         &mut self,
         now: Instant,
         peer: &mut Option<RoundTrip>,
         measured: Duration,
-        queued: Duration,
+        departure: Departure,
     ) {
         if measured > tuning::LONGEST_ROUND_TRIP {
             return;
@@ -92,7 +101,7 @@ impl Path {
         let known = peer.filter(|rtt| self.is_current(rtt));
         // The guess at the queue may be too high, and must not invent a shorter path.
         let least = known.map_or(self.nearest, |rtt| rtt.floor).min(measured);
-        let sample = measured.saturating_sub(queued).max(least);
+        let sample = measured.saturating_sub(departure.queued).max(least);
         self.on_any_round_trip(sample);
 
         let mut rtt =
@@ -107,7 +116,7 @@ impl Path {
             (rtt.floor, rtt.floor_seen_at) = (sample.min(rtt.smoothed), now);
         }
         *peer = Some(rtt);
-        self.steer_window(now, measured, rtt.floor);
+        self.steer_window(measured, longest_allowed(rtt.floor), departure.in_flight_bytes);
     }
 
     /// False for a measurement from before the whole network became slower.
@@ -130,56 +139,64 @@ impl Path {
         self.typical = (self.typical * 7 + sample) / 8;
     }
 
-    fn steer_window(&mut self, now: Instant, measured: Duration, floor: Duration) {
-        let allowed = floor + floor.max(tuning::LEAST_ROUND_TRIP).mul_f32(tuning::QUEUE_SHARE);
+    /// What was in flight took `measured` to deliver, so a window that takes no longer than is
+    /// `allowed` is that much smaller. One slow answer may be the peer's doing, and is ignored.
+    fn steer_window(&mut self, measured: Duration, allowed: Duration, in_flight_bytes: usize) {
         let window = self.window_bytes;
-        let is_full = self.in_flight_bytes * 4 >= window * 3;
-        if measured > allowed && is_full && now - self.shrunk_at > measured {
-            self.window_bytes = (window * 7 / 8).max(tuning::LEAST_WINDOW_BYTES);
-            self.shrunk_at = now;
-        } else if measured <= allowed && is_full {
-            self.window_bytes = (window + tuning::WINDOW_STEP_BYTES).min(tuning::MOST_WINDOW_BYTES);
+        self.delays = if measured > allowed { self.delays + 1 } else { 0 };
+        if self.delays >= 2 && in_flight_bytes > tuning::LEAST_WINDOW_BYTES {
+            let fitting = (in_flight_bytes as f32 * allowed.div_duration_f32(measured)) as usize;
+            let fitting = fitting.clamp(tuning::LEAST_WINDOW_BYTES, window);
+            self.window_bytes = (window * 3 + fitting) / 4;
+        } else if self.delays == 0 && in_flight_bytes * 3 >= window {
+            let fitting = in_flight_bytes as f32 * allowed.div_duration_f32(measured);
+            if fitting > window as f32 {
+                self.window_bytes =
+                    (window + tuning::WINDOW_STEP_BYTES).min(tuning::MOST_WINDOW_BYTES);
+            }
         }
     }
 }
 
-/// The largest datagram that gets through. It steps down when large datagrams keep vanishing on
-/// their way to peers who answer small ones, and now and then tries the step above.
+/// The round trip that a full window may take on a path with this floor.
+fn longest_allowed(floor: Duration) -> Duration {
+    floor + floor.max(tuning::LEAST_ROUND_TRIP).mul_f32(tuning::QUEUE_SHARE)
+}
+
+/// The largest datagram that gets through.
+///
+/// What keeps being lost is sent again in smaller datagrams, so every frame gets through whatever
+/// is believed here. When that is what it takes several times in a row, all datagrams are made
+/// smaller, and now and then the next size up is tried.
 #[derive(Default)]
 pub struct Mtu {
     step: usize,
-    vanished: u32,
+    rescues: u32,
     changed_at: Instant,
 }
 
 impl Mtu {
-    pub fn bytes(&mut self, now: Instant) -> usize {
+    /// The size for a datagram whose contents have been lost this often.
+    pub fn bytes(&mut self, now: Instant, losses: u8) -> usize {
         if self.step > 0 && now - self.changed_at > tuning::MTU_RETRY {
-            *self = Mtu { step: self.step - 1, vanished: 0, changed_at: now };
+            *self = Mtu { step: self.step - 1, rescues: 0, changed_at: now };
         }
-        tuning::MTU_STEPS[self.step]
+        tuning::MTU_STEPS[self.step.max(Self::step_after(losses))]
     }
 
-    pub fn on_acked(&mut self, bytes: usize, now: Instant) {
-        if self.is_large(bytes) {
-            self.vanished = 0;
-        }
-        // A step that was taken for bad luck is undone by the first proof of that.
-        if self.step > 0 && bytes > tuning::MTU_STEPS[self.step] {
-            *self = Mtu { step: self.step - 1, vanished: 0, changed_at: now };
-        }
-    }
-
-    pub fn on_vanished(&mut self, bytes: usize, now: Instant) {
-        if self.is_large(bytes) && bytes <= tuning::MTU_STEPS[self.step] {
-            self.vanished += 1;
-            if self.vanished >= tuning::MTU_VANISHED {
-                *self = Mtu { step: self.step + 1, vanished: 0, changed_at: now };
+    pub fn on_acked(&mut self, now: Instant, bytes: usize, losses: u8) {
+        let step = Self::step_after(losses);
+        if tuning::MTU_STEPS.get(self.step + 1).is_some_and(|&smaller| bytes > smaller) {
+            self.rescues = 0;
+        } else if step > self.step {
+            self.rescues += 1;
+            if self.rescues >= tuning::MTU_RESCUES {
+                *self = Mtu { step: self.step + 1, rescues: 0, changed_at: now };
             }
         }
     }
 
-    fn is_large(&self, bytes: usize) -> bool {
-        tuning::MTU_STEPS.get(self.step + 1).is_some_and(|&smaller| bytes > smaller)
+    fn step_after(losses: u8) -> usize {
+        usize::from(losses.saturating_sub(1) / 2).min(tuning::MTU_STEPS.len() - 1)
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 use super::{
     frames::{Ack, Class, PACKET_HEADER_BYTES, Packet, Part, Queue, Reassembly, Slice},
     noise::{Index, NUMBER_LIMIT, OVERHEAD_BYTES, Opening, Session},
-    path::{Path, RoundTrip},
+    path::{Departure, Path, RoundTrip},
 };
 use crate::{codec, time::Instant, tuning::link as tuning};
 
@@ -13,8 +13,7 @@ use crate::{codec, time::Instant, tuning::link as tuning};
 struct Flight {
     number: u32,
     sent_at: Instant,
-    /// How long it was expected to queue at this node's radio.
-    queued: Duration,
+    departure: Departure,
     due_at: Instant,
     bytes: usize,
     slices: Vec<Slice>,
@@ -146,7 +145,9 @@ impl<T> Peer<T> {
         if !self.wants_ping
             && self.ready_class().is_some_and(|class| path.has_room(class.is_live()))
         {
-            let capacity = path.mtu.bytes(now) - OVERHEAD_BYTES - PACKET_HEADER_BYTES;
+            let capacity = path.mtu.bytes(now, self.queue.first_losses())
+                - OVERHEAD_BYTES
+                - PACKET_HEADER_BYTES;
             // Bulk that rode along would make the live frame late, and its ack too.
             let is_live = self.queue.first_class().is_some_and(Class::is_live);
             slices = self.queue.take(capacity, if is_live { Class::Live } else { Class::Backlog });
@@ -157,11 +158,18 @@ impl<T> Peer<T> {
         let packet = Packet { ack: self.take_ack(), parts };
         let (number, datagram) = self.seal(&packet)?;
         let bytes = datagram.len();
-        let queued = path.on_send(now, bytes + tuning::IP_HEADER_BYTES);
+        let departure = path.on_send(now, bytes);
         if needs_ack {
             path.in_flight_bytes += bytes;
-            let due_at = now + queued + self.timeout(path);
-            self.flights.push_back(Flight { number, sent_at: now, queued, due_at, bytes, slices });
+            let due_at = now + departure.queued + self.timeout(path);
+            self.flights.push_back(Flight {
+                number,
+                sent_at: now,
+                departure,
+                due_at,
+                bytes,
+                slices,
+            });
         }
         Some(datagram)
     }
@@ -191,8 +199,12 @@ impl<T> Peer<T> {
         let mut settle = |flight: &Flight, path: &mut Path| {
             let Some(age) = ack.covers(flight.number) else { return false };
             any = true;
-            newest = newest.or((age == 0).then_some((now - flight.sent_at, flight.queued)));
-            path.mtu.on_acked(flight.bytes, now);
+            newest = newest.or((age == 0).then_some((now - flight.sent_at, flight.departure)));
+            path.mtu.on_acked(
+                now,
+                flight.bytes,
+                flight.slices.first().map_or(0, |slice| slice.losses),
+            );
             true
         };
         self.overdue.retain(|flight| !settle(flight, path));
@@ -207,8 +219,8 @@ impl<T> Peer<T> {
             }
             false
         });
-        if let Some((measured, queued)) = newest {
-            path.on_round_trip(now, &mut self.round_trip, measured, queued);
+        if let Some((measured, departure)) = newest {
+            path.on_round_trip(now, &mut self.round_trip, measured, departure);
         }
         path.in_flight_bytes -= landed_bytes;
         if any {
@@ -229,9 +241,7 @@ impl<T> Peer<T> {
         while let Some(at) = self.flights.iter().position(|flight| flight.due_at <= now) {
             let mut flight = self.flights.remove(at).expect("it was just found");
             path.in_flight_bytes -= flight.bytes;
-            if self.acked_at.is_some_and(|at| at > flight.sent_at) {
-                path.mtu.on_vanished(flight.bytes, now);
-            } else {
+            if self.acked_at.is_none_or(|at| at <= flight.sent_at) {
                 self.strike(now, flight.sent_at);
             }
             repeats += u64::from(!flight.slices.is_empty());

@@ -36,6 +36,13 @@ pub struct Shelf {
     roster: RosterHash,
 }
 
+impl Shelf {
+    /// Whether this person is owed what is on it.
+    pub fn lists(&self, records: &Records, keyring: &Keyring, person: PersonId) -> bool {
+        keyring.roster(records, self.roster).is_some_and(|roster| roster.lists(person))
+    }
+}
+
 /// One group's messages.
 pub struct Archive {
     group: GroupId,
@@ -138,9 +145,7 @@ impl Archive {
         };
         std::iter::successors(page(above), move |last| page(last.last().map(|shelf| shelf.epoch)))
             .flatten()
-            .filter(move |shelf| {
-                keyring.roster(records, shelf.roster).is_some_and(|r| r.lists(person))
-            })
+            .filter(move |shelf| shelf.lists(records, keyring, person))
     }
 
     /// What is on an epoch's shelf.

@@ -48,6 +48,17 @@ impl Rounds {
         &self.neighbours
     }
 
+    /// Those whom this node should be in touch with: its neighbours, and in a small group all
+    /// who have ever been in it.
+    pub fn circle<'a>(&'a self, book: &'a Book) -> impl Iterator<Item = PersonId> + 'a {
+        let is_small = book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+        let people = book
+            .profiles()
+            .take(if is_small { usize::MAX } else { 0 })
+            .map(|profile| profile.person);
+        self.neighbours.iter().copied().chain(people.filter(|&person| !book.seats().stands(person)))
+    }
+
     pub fn due_at(&self) -> Instant {
         self.due_at
     }

@@ -24,6 +24,15 @@ pub struct Lead {
     pub digest: Option<Digest>,
     /// The join that they spoke under.
     pub seat: Option<UpdateId>,
+    /// Whether they were done listening.
+    pub is_sure: bool,
+}
+
+impl Lead {
+    /// A peer who has passed on something that depends on updates which this node lacks.
+    pub fn unspoken(peer: PersonId) -> Lead {
+        Lead { peer, digest: None, seat: None, is_sure: false }
+    }
 }
 
 /// One group's fetching of updates.
@@ -112,8 +121,13 @@ impl UpdateFetch {
         earliest([next, self.awaited.as_ref().map(|awaited| awaited.2)])
     }
 
-    /// Asks the next peer, if none is being waited for.
-    pub fn poll(&mut self, cx: &mut Context, keys: &Keys) {
+    /// Asks the next peer, if none is being waited for. Returns the peers who turn out to have
+    /// nothing more, because another has sent it.
+    pub fn poll(&mut self, cx: &mut Context, keys: &Keys) -> Vec<Lead> {
+        let mut leads = std::mem::take(&mut self.leads);
+        let spent: Vec<_> =
+            leads.extract_if(.., |&mut (lead, _)| self.is_exhausted(cx, keys, lead)).collect();
+        self.leads = leads;
         self.awaited.take_if(|(_, heads, _)| keys.book.holds_all(heads));
         if let Some((lead, ..)) = self.awaited.take_if(|awaited| awaited.2 <= cx.now) {
             self.note(cx, keys, lead);
@@ -121,19 +135,14 @@ impl UpdateFetch {
         while self.deadline(cx).is_some_and(|at| at <= cx.now) {
             self.asking = None;
             let due = (0..self.leads.len()).filter(|&at| self.leads[at].1 <= cx.now);
-            let Some(at) = due.min_by_key(|&at| cx.links.reach(self.leads[at].0.peer)) else {
-                return;
-            };
-            let (lead, _) = self.leads.remove(at);
-            if !self.is_exhausted(cx, keys, lead) {
+            if let Some(at) = due.min_by_key(|&at| cx.links.reach(self.leads[at].0.peer)) {
+                let (lead, _) = self.leads.remove(at);
                 self.asking = Some((lead, cx.now));
-                cx.talk(
-                    self.group,
-                    lead.peer,
-                    Talk::AskLedger(keys.book.landmarks(), keys.branch.tag()),
-                );
+                let ask = Talk::AskLedger(keys.book.landmarks(), keys.branch.tag());
+                cx.talk(self.group, lead.peer, ask);
             }
         }
+        spent.into_iter().map(|(lead, _)| lead).collect()
     }
 
     fn is_exhausted(&self, cx: &Context, keys: &Keys, lead: Lead) -> bool {

@@ -32,10 +32,7 @@ impl Cargo {
     pub fn new(item: Arc<Item>, crowd: Roster, keyed: Option<Known>) -> Cargo {
         let class = match &*item {
             Item::Message(sealed) if sealed.envelope.urgent => Class::Urgent,
-            Item::Piece(piece) if matches!(piece.audience, crate::wire::Audience::Readers(_)) => {
-                Class::Live
-            }
-            Item::Body(..) | Item::Piece(_) | Item::Ticket(..) => Class::Keys,
+            Item::Body(..) | Item::Piece(_) | Item::Tunnel(..) => Class::Keys,
             _ => Class::Live,
         };
         Cargo { item, crowd, class, keyed }
@@ -127,7 +124,7 @@ impl Spread {
                     let detour = Some(Detour::Delegate(Duty::Everyone, spares));
                     plan.legs.push(Leg { to: helpers[at], duty: Duty::Everyone, detour });
                 }
-                let class = if cargo.class.is_live() { cargo.class } else { Class::Keys };
+                let class = if cargo.class == Class::Urgent { cargo.class } else { Class::Keys };
                 pushes.push((turn, Cargo { item: Arc::new(piece), class, ..cargo.clone() }, plan));
             }
         }
@@ -214,7 +211,10 @@ impl Spread {
                     hops,
                 );
                 let silent = silent.into_iter().map(|(_, person)| person).collect();
-                self.plan_detour(cx, book, &mut plan, &cargo, silent, hops.min(2));
+                // Bulk is late mostly when the links are full, and more copies would not help.
+                if cargo.class.is_live() || matches!(*cargo.item, Item::Tunnel(..)) {
+                    self.plan_detour(cx, book, &mut plan, &cargo, silent, hops.min(2));
+                }
             }
         }
         self.dispatch(cx, cargo, plan, 0);
@@ -236,7 +236,11 @@ impl Spread {
                 (Reach::Near | Reach::Far, _) if is_fresh => reached.push((person.short(), 0)),
                 (Reach::Lost, Some(route)) => reached.push((person.short(), route.hops + 1)),
                 (Reach::Lost, None) => cx.links.miss(cx.now, person),
-                _ => {
+                (reach, _) => {
+                    // In a small group the next chance to say so may be far off.
+                    let is_small = book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+                    reached
+                        .extend((is_small && reach <= Reach::Far).then_some((person.short(), 0)));
                     cx.locate(person);
                     cx.links.ping(cx.now, person);
                 }
@@ -247,16 +251,16 @@ impl Spread {
         }
     }
 
-    /// Notes whom a member reaches. Says whether any of them had no route before.
+    /// Notes whom a member reaches, and returns those who had no route before.
     pub fn on_reaches(
         &mut self,
         cx: &Context,
         book: &Book,
         via: PersonId,
         reached: &[(Short, u8)],
-    ) -> bool {
+    ) -> Vec<PersonId> {
         self.routes.retain(|_, route| route.until > cx.now);
-        let before = self.routes.len();
+        let mut new = Vec::new();
         for &(short, hops) in reached.iter().filter(|(_, hops)| *hops < tuning::MOST_HOPS - 1) {
             if let Some(person) = book.complete(short).filter(|&person| person != via)
                 && self
@@ -264,15 +268,26 @@ impl Spread {
                     .get(&person)
                     .is_none_or(|known| known.via == via || hops < known.hops)
             {
-                self.routes.insert(person, Route { via, hops, until: cx.now + tuning::ROUTE_LIFE });
+                let route = Route { via, hops, until: cx.now + tuning::ROUTE_LIFE };
+                new.extend(self.routes.insert(person, route).is_none().then_some(person));
             }
         }
-        self.routes.len() > before
+        new
+    }
+
+    /// The member through whom this one is reached.
+    pub fn route(&self, cx: &Context, book: &Book, person: PersonId) -> Option<PersonId> {
+        self.survey(cx, book).route(person)
+    }
+
+    /// Those who have lately been reached through others.
+    pub fn routed(&self) -> impl Iterator<Item = PersonId> + '_ {
+        self.routes.keys().copied()
     }
 
     /// Whether a member is in reach, directly or through others, as far as this node knows.
     pub fn reaches(&self, cx: &Context, book: &Book, person: PersonId) -> bool {
-        cx.links.reach(person) != Reach::Lost || self.survey(cx, book).route(person).is_some()
+        cx.links.reach(person) != Reach::Lost || self.route(cx, book, person).is_some()
     }
 
     fn survey<'a>(&'a self, cx: &'a Context, book: &'a Book) -> Survey<'a> {

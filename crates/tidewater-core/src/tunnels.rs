@@ -1,0 +1,64 @@
+//! Links that run through other members.
+//!
+//! Members pass news on for each other, but only what they may read themselves. If two readers of
+//! an epoch can reach each other only through someone who joined later, its key still has to get
+//! across. So the two open a second link whose datagrams travel as items, and talk over that.
+
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, Ipv6Addr, SocketAddr},
+};
+
+use crate::{
+    ids::{GroupId, PersonId},
+    link::{Links, Reach},
+    time::Instant,
+    tuning,
+    wire::Short,
+};
+
+/// A node's tunnels.
+pub struct Tunnels<T> {
+    pub links: Links<T>,
+    /// When this node last chose to talk to someone this way.
+    chosen_at: BTreeMap<PersonId, Instant>,
+}
+
+impl<T> Tunnels<T> {
+    pub fn new(links: Links<T>) -> Tunnels<T> {
+        Tunnels { links, chosen_at: BTreeMap::new() }
+    }
+
+    /// Talks to `peer` through the members of this group, until it is heard directly again.
+    pub fn open(&mut self, now: Instant, group: GroupId, peer: PersonId) {
+        self.chosen_at.retain(|_, at| now - *at < tuning::ROUTE_LIFE);
+        self.chosen_at.insert(peer, now);
+        self.links.locate(now, peer, address(group.short(), peer.short()), now.0);
+        if self.links.reach(peer) == Reach::Lost {
+            self.links.ping(now, peer);
+        }
+    }
+
+    /// Whether talk with `peer` goes this way, given when it was last heard directly.
+    pub fn is_in_use(
+        &self,
+        now: Instant,
+        peer: PersonId,
+        heard_directly_at: Option<Instant>,
+    ) -> bool {
+        let used_at = self.links.heard_at(peer).max(self.chosen_at.get(&peer).copied());
+        used_at.is_some_and(|at| now - at < tuning::ROUTE_LIFE) && used_at > heard_directly_at
+    }
+}
+
+/// What stands for an address in a tunnel: a member, by way of a group.
+pub fn address(group: Short, person: Short) -> SocketAddr {
+    let bits = u128::from(u32::from_be_bytes(group)) << 32 | u128::from(u32::from_be_bytes(person));
+    SocketAddr::new(Ipv6Addr::from_bits(bits).into(), 0)
+}
+
+/// The group and the member that such an address stands for.
+pub fn destination(address: SocketAddr) -> (Short, Short) {
+    let bits = if let IpAddr::V6(ip) = address.ip() { ip.to_bits() } else { 0 };
+    (((bits >> 32) as u32).to_be_bytes(), (bits as u32).to_be_bytes())
+}
