@@ -3,11 +3,15 @@
 
 use crate::{
     disk::Disk,
-    epochs::{branch::Stored, header::Header},
+    epochs::{
+        branch::Stored,
+        header::{Epoch, Header},
+    },
     identity::Signed,
     ids::GroupId,
+    ledger::{Ledger, book},
     messages::sealed::Sealed,
-    mls::ReadKey,
+    mls::{ReadKey, State},
     records::{Key, Table},
 };
 
@@ -21,4 +25,14 @@ pub fn read_keys(disk: &dyn Disk, group: GroupId) -> Vec<ReadKey> {
 /// Every sealed message of a group that is on a disk. Try [`Sealed::open`] on them.
 pub fn sealed_messages(disk: &dyn Disk, group: GroupId) -> Vec<Sealed> {
     Key::of(Table::Message, group).read_all(disk).collect()
+}
+
+/// The epoch that a disk's owner was in, and their secrets there.
+pub fn head(disk: &dyn Disk, group: GroupId) -> Option<(Epoch, State)> {
+    Key::of(Table::State, group).read_all(disk).next().map(Stored::into_parts)
+}
+
+/// The ledger of a group that is on a disk.
+pub fn ledger(disk: &dyn Disk, group: GroupId) -> Ledger {
+    book::ledger_of_rows(group, Key::of(Table::Update, group).read_all(disk).collect())
 }

@@ -58,6 +58,13 @@ pub struct Stored {
     refreshes: u64,
 }
 
+impl Stored {
+    /// The epoch and the secrets.
+    pub fn into_parts(self) -> (Epoch, State) {
+        (Epoch { id: self.header.id(), header: self.header, roster: self.roster }, self.state)
+    }
+}
+
 /// One group's states.
 pub struct Branch {
     group: GroupId,
@@ -77,9 +84,9 @@ impl Branch {
         now: Instant,
     ) -> Branch {
         let head = records.get(&Key::of(Table::State, group)).map(|stored: Stored| {
-            let epoch =
-                Epoch { id: stored.header.id(), header: stored.header, roster: stored.roster };
-            Foothold { epoch: Arc::new(epoch), state: stored.state, refreshes: stored.refreshes }
+            let refreshes = stored.refreshes;
+            let (epoch, state) = stored.into_parts();
+            Foothold { epoch: Arc::new(epoch), state, refreshes }
         });
         let branch = Branch { group, head, old: VecDeque::new(), write_at: None };
         branch.announce(records, keyring, now, Via::Processed(0));

@@ -46,10 +46,8 @@ impl std::ops::Deref for Book {
 impl Book {
     /// Loads a book, which is empty for a group that is new to this node.
     pub fn load(group: GroupId, records: &Records) -> Book {
-        let mut rows: Vec<(u32, SignedUpdate)> =
-            records.scan(&Key::of(Table::Update, group), usize::MAX);
-        rows.sort_by_key(|&(depth, _)| depth);
-        let ledger = Ledger::of(group, rows.iter().map(|(_, update)| update));
+        let rows = records.scan(&Key::of(Table::Update, group), usize::MAX);
+        let ledger = ledger_of_rows(group, rows);
         let aside: Aside = records.get(&Key::of(Table::Aside, group)).unwrap_or_default();
         let mut profiles = BTreeMap::new();
         let named = ledger.updates().flat_map(|update| update.profiles()).chain(&aside.profiles);
@@ -224,6 +222,12 @@ impl Book {
             }
         }
     }
+}
+
+/// The ledger of some updates from a disk, each with its depth.
+pub fn ledger_of_rows(group: GroupId, mut rows: Vec<(u32, SignedUpdate)>) -> Ledger {
+    rows.sort_by_key(|&(depth, _)| depth);
+    Ledger::of(group, rows.iter().map(|(_, update)| update))
 }
 
 fn keep_newest(profiles: &mut BTreeMap<PersonId, Signed<Profile>>, profile: &Signed<Profile>) {
