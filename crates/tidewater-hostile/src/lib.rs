@@ -1,0 +1,11 @@
+//! A hostile peer, for tests only. `docs/threat-model.md` says what it must fail to do.
+//!
+//! It is no honest node with a switch thrown. An [`Intruder`] has real links under some identity,
+//! says whatever it is told to, and keeps all that it hears. A [`Forger`] has that identity's key
+//! and stolen disk, and signs whatever it is told to. The attacks are in `tests/attacks/`.
+
+mod forger;
+mod intruder;
+
+pub use forger::{Forged, Forger};
+pub use intruder::Intruder;

@@ -1,0 +1,241 @@
+//! A scripted mesh with one group, and intruders beside it.
+
+use std::{
+    net::SocketAddr,
+    ops::{Deref, DerefMut},
+    time::Duration,
+};
+
+use tidewater_core::{
+    GroupId, Identity, Instant, PersonId,
+    api::{Happening, Message, Standing},
+    codec::Bytes,
+    forensics,
+    identity::Card,
+    mls::ReadKey,
+    wire::{Duty, Frame, Item, Talk},
+};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{LinkKeys, NodeFault, NodeSet},
+    sim::Script,
+};
+use tidewater_hostile::{Forged, Forger, Intruder};
+
+/// An intruder's datagrams take about as long as the honest ones.
+const STEP: Duration = Duration::from_millis(10);
+/// The promises allow ten seconds for settling.
+pub const SETTLE: Duration = Duration::from_secs(10);
+/// Long enough for any request to be answered.
+pub const MOMENT: Duration = Duration::from_millis(500);
+
+/// An intruder and a forger with one identity. It ignores the mesh's partitions.
+pub struct Enemy {
+    pub intruder: Intruder,
+    pub forger: Forger,
+    pub address: SocketAddr,
+    /// The nodes that it hears and that hear it.
+    pub reaches: NodeSet,
+}
+
+impl Enemy {
+    pub fn talk(&mut self, to: PersonId, talk: Talk) {
+        self.intruder.talk(to, self.forger.group, talk);
+    }
+
+    pub fn push(&mut self, to: PersonId, item: Item) {
+        self.intruder.say(to, &self.forger.push(item, Duty::None, None));
+    }
+
+    /// Pushes an epoch's notice, key and bodies, and claims to be in it.
+    pub fn announce(&mut self, to: PersonId, epoch: &Forged) {
+        for item in epoch.items() {
+            self.intruder.say(to, &self.forger.push(item, Duty::None, Some(epoch.key())));
+        }
+        let mut hello = self.forger.hello();
+        hello.head = Some(epoch.tag());
+        self.talk(to, Talk::Hello(hello));
+    }
+
+    /// The requests and answers that have come since the last call. It gives its ledger to
+    /// whoever asks.
+    pub fn listen(&mut self) -> Vec<(PersonId, Talk)> {
+        let mut talks = Vec::new();
+        for (peer, frame) in self.intruder.take_news() {
+            let Frame::Talk(_, talk) = frame else { continue };
+            if matches!(talk, Talk::AskLedger(..)) {
+                self.talk(peer, Talk::Ledger(self.forger.offer(), Vec::new()));
+            }
+            talks.push((peer, talk));
+        }
+        talks
+    }
+
+    /// Whether it has been sent a request or an answer of some kind.
+    pub fn was_told(&self, is_it: impl Fn(&Talk) -> bool) -> bool {
+        self.intruder
+            .heard()
+            .any(|(_, frame)| matches!(frame, Frame::Talk(_, talk) if is_it(&talk)))
+    }
+}
+
+/// The honest side.
+pub struct Siege {
+    script: Script,
+    nodes: NodeIndex,
+    pub id: GroupId,
+}
+
+impl Siege {
+    /// Starts some nodes, the first `members` of them in a group.
+    pub fn start(members: NodeIndex, nodes: NodeIndex) -> Siege {
+        let link = LinkKeys { delay_ms: Some(10.0), ..LinkKeys::default() };
+        let mut script = Script::start_with(1, nodes, link);
+        let id = script.create_group(0..members);
+        script.run_for(SETTLE);
+        script.tap();
+        Siege { script, nodes, id }
+    }
+
+    /// Stops a node. An enemy takes its key, its disk and its address.
+    pub fn turn(&mut self, node: NodeIndex) -> Enemy {
+        self.script.inflict(node, NodeFault::Kill);
+        self.enemy(self.identity(node).clone(), node, self.address(node))
+    }
+
+    /// An enemy who was never in the group, but has seen a copy of this node's disk.
+    pub fn stranger(&self, number: u8, informer: NodeIndex) -> Enemy {
+        self.enemy(Identity::from_secret(&[number; 32]), informer, ([127, 0, 1, number], 9).into())
+    }
+
+    /// Lets time pass, while the enemies do nothing but keep up their links.
+    pub fn pass(&mut self, span: Duration, enemies: &mut [&mut Enemy]) {
+        for _ in 0..span.as_millis().div_ceil(STEP.as_millis()) {
+            self.step(enemies);
+        }
+    }
+
+    /// Lets time pass until `holds`, with an enemy doing `mischief` at every step.
+    #[track_caller]
+    pub fn endure(
+        &mut self,
+        limit: Duration,
+        enemy: &mut Enemy,
+        mut mischief: impl FnMut(&mut Enemy),
+        holds: impl Fn(&Siege) -> bool,
+    ) {
+        let mut waited = Duration::ZERO;
+        while !holds(self) {
+            assert!(waited < limit, "still waiting after {limit:?}");
+            mischief(enemy);
+            self.step(&mut [enemy]);
+            waited += STEP;
+        }
+    }
+
+    /// Has the lowest of `honest` remove the culprit, if it is still in, and shows that the group
+    /// goes on: they agree, each reads what each writes, and the culprit is not given the key. The
+    /// `mischief` never stops meanwhile.
+    #[track_caller]
+    pub fn outlast(
+        &mut self,
+        honest: impl Into<NodeSet>,
+        culprit: &mut Enemy,
+        mut mischief: impl FnMut(&mut Enemy),
+    ) {
+        let (honest, id, person): (NodeSet, _, _) = (honest.into(), self.id, culprit.forger.id());
+        let first = honest.iter().next().expect("someone is honest");
+        if self.is_seated(first, person) {
+            self.command(first, |node, now| node.remove(now, id, person));
+        }
+        let expected: Vec<_> = self.people(honest.clone());
+        self.endure(SETTLE, culprit, &mut mischief, |siege| {
+            let is_exact = |roster: &[PersonId]| {
+                roster.len() == expected.len() && expected.iter().all(|p| roster.contains(p))
+            };
+            siege.agree(id, honest.clone())
+                && siege.epoch(first, id).is_some_and(|epoch| is_exact(&epoch.roster))
+        });
+        let text = |node| format!("{node} goes on");
+        honest.iter().for_each(|node| _ = self.send(node, id, &text(node)));
+        self.endure(SETTLE, culprit, &mut mischief, |siege| {
+            honest.iter().all(|reader| {
+                let inbox = siege.inbox(reader, id);
+                honest.iter().all(|writer| writer == reader || inbox.contains(&text(writer)))
+            })
+        });
+        for node in honest.iter() {
+            assert_eq!(self.group(node, id).map(|group| group.standing), Some(Standing::Member));
+        }
+        assert!(!culprit.intruder.has_heard_key(&self.key(first)), "the culprit has the new key");
+    }
+
+    /// Who these nodes are.
+    pub fn people(&self, nodes: impl Into<NodeSet>) -> Vec<PersonId> {
+        nodes.into().iter().map(|node| self.person(node)).collect()
+    }
+
+    /// Whether a person's seat stands at a node.
+    pub fn is_seated(&self, node: NodeIndex, person: PersonId) -> bool {
+        self.group(node, self.id).is_some_and(|group| group.members.iter().any(|m| m.id == person))
+    }
+
+    /// The epoch that a node is in, and its secrets, read from its disk.
+    pub fn head(&self, node: NodeIndex) -> Forged {
+        let (epoch, state) = forensics::head(self.disk(node), self.id).expect("it has an epoch");
+        Forged { epoch: epoch.into(), state, bodies: Vec::new() }
+    }
+
+    /// That epoch's read key.
+    pub fn key(&self, node: NodeIndex) -> ReadKey {
+        self.head(node).key().clone()
+    }
+
+    /// The key package on a node's card.
+    pub fn package(&self, node: NodeIndex) -> Bytes {
+        Card::from_text(&self.card(node)).ok().and_then(|card| card.package).expect("a full card")
+    }
+
+    /// The messages that a node has shown.
+    pub fn shown(&self, node: NodeIndex) -> Vec<Message> {
+        let message =
+            |what| if let Happening::Shown(message) = what { Some(message) } else { None };
+        self.events(node, self.id).into_iter().filter_map(message).collect()
+    }
+
+    fn enemy(&self, identity: Identity, disk_of: NodeIndex, address: SocketAddr) -> Enemy {
+        let mut intruder = Intruder::new(identity.clone());
+        (0..self.nodes).for_each(|node| intruder.locate(self.person(node), self.address(node)));
+        let forger = Forger::new(identity, self.disk(disk_of), self.id);
+        Enemy { intruder, forger, address, reaches: (0..self.nodes).into() }
+    }
+
+    fn step(&mut self, enemies: &mut [&mut Enemy]) {
+        self.script.run_for(STEP);
+        let (now, tapped) = (Instant(self.now()), self.take_tapped());
+        for Enemy { intruder, address, reaches, .. } in enemies.iter_mut().map(|e| &mut **e) {
+            for datagram in tapped.iter().filter(|d| d.to == *address && reaches.contains(d.from)) {
+                intruder.receive(now, self.address(datagram.from), &datagram.bytes);
+            }
+            while let Some(transmit) = intruder.poll_transmit(now) {
+                if let Some(node) = reaches.iter().find(|&node| self.address(node) == transmit.to) {
+                    self.inject(*address, node, transmit.bytes);
+                }
+            }
+        }
+    }
+}
+
+impl Deref for Siege {
+    type Target = Script;
+
+    fn deref(&self) -> &Script {
+        &self.script
+    }
+}
+
+impl DerefMut for Siege {
+    fn deref_mut(&mut self) -> &mut Script {
+        &mut self.script
+    }
+}
