@@ -144,6 +144,7 @@ impl Forger {
             tone: Tone::Ask,
             seat: self.ledger.seats().get(self.id()).map(|seat| seat.join),
             you_stand: true,
+            is_listening: false,
             ledger: self.ledger.digest(),
             head: Some(self.head.tag()),
             target: None,
