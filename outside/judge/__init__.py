@@ -1,0 +1,70 @@
+"""Judges a record against the promises of PROMISES.md, and knows nothing but the record.
+
+A check takes a `History` and yields (held, what to say if not) for each case that it looks at.
+"""
+
+from dataclasses import dataclass
+
+from . import epochs, node, order, removal, saved, updates
+from .history import History
+
+# In the order of PROMISES.md: the first is number 1.
+CHECKS = [
+    saved.saved_means_two_holders,
+    saved.owed_messages_are_shown,
+    epochs.one_epoch_has_one_roster_and_key,
+    epochs.members_converge,
+    epochs.members_converge_in_time,
+    removal.removed_members_are_shut_out,
+    order.shown_in_send_order,
+    saved.accepted_messages_end_well,
+    updates.updates_are_accounted_for,
+    updates.rosters_follow_from_updates,
+    epochs.absent_node_rejoins_without_replay,
+    epochs.old_keys_do_not_pile_up,
+    removal.only_the_roster_reads,
+    removal.own_removal_takes_effect_at_once,
+    updates.settled_removals_stand,
+    removal.new_lives_answer_for_removals,
+    removal.only_the_removed_are_marked,
+    saved.saved_covers_earlier_messages,
+    order.shown_as_sent,
+    order.clocks_follow_causes,
+    order.retries_send_nothing_more,
+    node.event_log_never_changes,
+    node.lost_cursors_are_refused,
+    node.identity_and_token_last,
+    node.errors_are_as_documented,
+    node.nodes_never_crash,
+    node.nothing_is_in_the_clear,
+]
+TIMED = epochs.members_converge_in_time
+EVENTUAL = [
+    saved.owed_messages_are_shown,
+    saved.accepted_messages_end_well,
+    epochs.members_converge,
+    updates.updates_are_accounted_for,
+]
+
+
+@dataclass
+class Result:
+    """How many cases one check looked at, and what it found wrong."""
+
+    check: object
+    cases: int
+    broken: list
+
+
+def judge(history, checks=CHECKS):
+    """One result for each check."""
+    results = []
+    for check in checks:
+        cases = list(check(history))
+        results.append(Result(check, len(cases), [what for held, what in cases if not held]))
+    return results
+
+
+def settled(entries):
+    """Whether all that is promised "eventually" has come about."""
+    return not any(result.broken for result in judge(History(entries), EVENTUAL))

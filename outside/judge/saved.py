@@ -1,0 +1,64 @@
+"""The first promise: what "saved" means, and that nothing saved or accepted is lost."""
+
+from collections import defaultdict
+
+from .reach import could_have_reached
+
+
+def saved_means_two_holders(history):
+    """"Saved" is said only once two other members of the epoch can have the message"""
+    for message in history.by_id.values():
+        if report := message.saved:
+            holders = set(report.body["holders"]) - {history.person[message.node]}
+            holders &= history.rosters.get(message.epoch, holders)
+            reached = could_have_reached(history, message.call, report.t)
+            holders = sorted(history.node[person] for person in holders)
+            yield (len(reached.intersection(holders)) >= 2,
+                   f"{message} was saved with holders {holders}; it can have reached {sorted(reached)}")
+
+
+def owed_messages_are_shown(history):
+    """Every member of its epoch reads a saved message, or one whose sender kept its disk"""
+    shown = {(node, event.body["id"]) for node, life, event in history.events("shown")
+             if history.kept_disk(node, life)}
+    views = history.views()
+    for message in history.by_id.values():
+        if not message.epoch or not (message.saved or history.kept_disk(message.node, message.life)):
+            continue
+        if message.epoch not in history.rosters:
+            yield False, f"{message} is under an epoch that no node entered"
+        for person in history.rosters.get(message.epoch, ()):
+            reader = history.node[person]
+            if reader != message.node:
+                standing = views[message.group].get(reader, {}).get("standing", "unaware of it")
+                yield ((reader, message.id) in shown,
+                       f"node {reader} (life {history.last_life[reader]}, now {standing}) was never "
+                       f"shown {message}, which is {message.state} at height {message.epoch[1]}")
+
+
+def accepted_messages_end_well(history):
+    """An accepted message ends saved, unless its sender lost its seat or its group is too small"""
+    too_small = set()
+    for message in history.by_id.values():
+        if not history.kept_disk(message.node, message.life):
+            continue
+        if message.epoch and len(history.rosters.get(message.epoch, ())) < 3:
+            too_small.add((message.node, message.group))
+        if message.state == "unsent":
+            fine = history.lost_seat(message.node, message.group)
+        else:
+            small = (message.node, message.group) in too_small
+            fine = message.state == "saved" or (message.state == "sent" and small)
+        yield fine, f"the last word on {message} is {message.state}"
+
+
+def saved_covers_earlier_messages(history):
+    """"Saved" is final, and holds for all that the sender sent before in that group"""
+    behind = defaultdict(list)
+    for message in history.by_id.values():
+        earlier = behind[message.node, message.life, message.group]
+        if message.saved:
+            yield message.state == "saved", f"{message} went from saved to {message.state}"
+            yield not earlier, f"{message} is saved, but not the earlier {earlier and earlier[0]}"
+        elif message.state == "sent" and len(history.rosters.get(message.epoch, ())) >= 3:
+            earlier.append(message)

@@ -1,0 +1,108 @@
+"""The fifth promise, for updates: none is dropped, and the last word on each is true."""
+
+from collections import defaultdict
+
+from .history import epoch_key
+from .reach import could_have_reached
+
+
+def updates_are_accounted_for(history):
+    """Every update ends applied, or refused for a true reason"""
+    words = _last_words(history)
+    for call, group, id_ in _started(history):
+        node, report = call["node"], words.get(id_)
+        state = report and report["state"]
+        name = f"node {node}'s {call['op']} {id_[:8]} (group {group[:8]}, at {call['t']:.1f} s)"
+        if state == "applied":
+            yield _carried_out(history, call, group, report), f"{name} is applied, but not done"
+        elif state == {"refused": "starter_lost_seat"}:
+            yield history.lost_seat(node, group), f"{name} is {state}, but it kept its seat"
+        elif state == {"refused": "already_done"}:
+            yield _had_rival(history, group, call, report), f"{name} is {state}, but by nobody"
+        else:
+            yield False, f"the last word on {name} is {state}"
+
+
+def rosters_follow_from_updates(history):
+    """The final roster holds whom the applied updates put there, and nobody else"""
+    words, members = _last_words(history), history.members()
+    founders = {call["reply"]["id"]: history.person[call["node"]] for call in history.calls("found")}
+    applied = defaultdict(set)
+    for _, group, id_ in _started(history):
+        report = words.get(id_)
+        if report and report["state"] == "applied" and report["kind"] != "refresh":
+            [(verb, person)] = report["kind"].items()
+            applied[group, person].add(verb)
+    for group, views in history.views().items():
+        if not members[group]:
+            continue
+        roster = views[min(members[group])]["epoch"]["roster"]
+        for person, node in history.node.items():
+            joins = len(_requests(history, group, "join", person)) + (founders[group] == person)
+            removals = len(_requests(history, group, "remove", person))
+            did, where = applied[group, person], f"node {node} and group {group[:8]}"
+            # With several joins and removals, a client can't tell which removal met which seat.
+            if not joins or (joins == 1 and "remove" in did):
+                yield person not in roster, f"{where}: in the roster without a standing join"
+            elif not removals and ("join" in did or founders[group] == person):
+                yield person in roster, f"{where}: joined and never removed, but not in the roster"
+
+
+def settled_removals_stand(history):
+    """A removal is settled only once another node can hold it, and then it stands"""
+    settled, words = {}, _last_words(history)
+    for _, _, event in history.events("update"):
+        if event.body["settled"] and event.body["state"] == "applied":
+            settled.setdefault(event.body["id"], event)
+    for call, group, id_ in _started(history):
+        if call["op"] in ("remove", "lost", "leave") and id_ in settled:
+            name = f"node {call['node']}'s {call['op']} {id_[:8]} (group {group[:8]})"
+            alone = could_have_reached(history, call, settled[id_].t) == {call["node"]}
+            yield not alone, f"{name} was settled at {settled[id_].t:.1f} s, with nobody in reach"
+            state = words[id_]["state"]
+            yield state in ("applied", {"refused": "already_done"}), f"{name} was settled, then {state}"
+
+
+def _started(history):
+    """Yields (call, group, update ID) for the updates whose starters kept their disks."""
+    for call in history.calls("join", "remove", "leave", "refresh", "lost"):
+        if call["status"] == 200 and history.kept_disk(call["node"], call["life"]):
+            reply = call["reply"]
+            if call["op"] == "lost":
+                yield from ((call, each["group"], each["update"]) for each in reply["updates"])
+            else:
+                ids = reply["updates"] if call["op"] == "join" else [reply["update"]]
+                yield from ((call, call["group"], id_) for id_ in ids)
+
+
+def _last_words(history):
+    return {event.body["id"]: event.body for node, life, event in history.events("update")
+            if history.kept_disk(node, life)}
+
+
+def _requests(history, group, verb, person):
+    """The requests that may have asked for this: those that were not turned down."""
+    calls = history.calls("join") if verb == "join" else history.calls("remove", "leave", "lost")
+    return [call for call in calls if call["group"] in (group, None) and person in call["people"]
+            and call["status"] in (200, 503, None)]
+
+
+def _carried_out(history, call, group, report):
+    roster = report["epoch"] and history.rosters.get(epoch_key(group, report["epoch"]))
+    # A starter that has lost its seat has no epoch to name. `rosters_follow_from_updates` then
+    # holds the report against the epoch that the others end in.
+    out = report["epoch"] is None and history.lost_seat(call["node"], group)
+    match report["kind"]:
+        case {"join": person}:
+            return any(person in listed for (at, *_), listed in history.rosters.items() if at == group)
+        case {"remove": person} if roster and person in roster:
+            return len(_requests(history, group, "join", person)) > 1
+    return out or roster is not None
+
+
+def _had_rival(history, group, call, report):
+    if report["kind"] == "refresh":
+        return False
+    [(verb, person)] = report["kind"].items()
+    rivals = [other for other in _requests(history, group, verb, person) if other is not call]
+    return bool(rivals) or history.lost_seat(history.node[person], group)

@@ -1,0 +1,1 @@
+"""Runs real nodes under load and faults, and records what their clients see. It judges nothing."""

@@ -1,0 +1,126 @@
+"""One `tidewater` process, its disk, and a client that follows its events."""
+
+import contextlib
+import json
+import shutil
+import signal
+import subprocess
+import threading
+
+from .client import Client
+
+
+class Unusable(Exception):
+    """The run can't go on, so it says nothing about the promises."""
+
+
+@contextlib.contextmanager
+def doomed_process_group():
+    """A process group that is killed when this program ends, even by SIGKILL."""
+    script = "trap '' HUP; read _; kill -9 0"
+    with subprocess.Popen(["sh", "-c", script], stdin=subprocess.PIPE, process_group=0) as reaper:
+        yield reaper.pid
+
+
+class Node:
+    """A responder's device. `client` is None while no process runs.
+
+    Outages are recorded after they begin and before they end, so the record never claims that
+    a node was away when it may have been there.
+    """
+
+    def __init__(self, index, binary, folder, relay, record, process_group):
+        self.index, self.folder = index, folder
+        self.data = folder / "data"
+        self.client = self.person = self.card = None
+        self.paused = False
+        self._binary, self._relay, self._record = binary, relay, record
+        self._process_group = process_group
+        self._process = self._follower = None
+        self._life = self._cursor = self._backup_cursor = 0
+        self._lost_cursor = None
+        folder.mkdir(parents=True)
+
+    def note(self, kind, **fields):
+        """Records something about this node's present life."""
+        self._record.add(kind, node=self.index, life=self._life, **fields)
+
+    def start(self):
+        """Starts a process on whatever disk there is, and waits until it serves."""
+        self.note("up", how="start")
+        command = [self._binary, "node", "--data", self.data, "--no-discovery", "--log", "debug"]
+        command += ["--identity", self.folder / "identity", "--api", "127.0.0.1:0"]
+        command += ["--listen", "127.0.0.1:0", "--advertise", self._relay.address(self.index)]
+        with open(self.folder / "log", "ab") as log:
+            self._process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log,
+                process_group=self._process_group,
+            )
+        if not self._process.stdout.readline():
+            raise Unusable(f"node {self.index} did not start: see {self.folder / 'log'}")
+        api_file = self.data / "api.json"
+        api = json.loads(api_file.read_text())
+        self._relay.attach(self.index, api["listen"])
+        client = Client(api["url"].removeprefix("http://"), api["token"], self._life)
+        me = client.get("/v1/me") or {}
+        self.note("started", person=me.get("id"), token=api["token"],
+                  mode=api_file.stat().st_mode & 0o777)
+        if self._lost_cursor:
+            status, reply = client.call("GET", f"/v1/events?after={self._lost_cursor}")
+            self.note("lost_cursor", status=status, reply=reply)
+        self._lost_cursor = None
+        self._follower = threading.Thread(target=self._follow, args=(client,), daemon=True)
+        self._follower.start()
+        self.client = client
+
+    def kill(self):
+        """SIGKILL."""
+        self.note_crash()
+        self.client, self.paused = None, False
+        self._process.kill()
+        self._process.communicate()
+        self._relay.detach(self.index)
+        self.note("down", how="kill")
+        self._follower.join()
+
+    def note_crash(self):
+        """Records it if the process has ended by itself."""
+        if self._process.poll() is not None:
+            self.note("crash", status=self._process.returncode)
+
+    def pause(self):
+        """SIGSTOP."""
+        self.paused = True
+        self._process.send_signal(signal.SIGSTOP)
+        self.note("down", how="pause")
+
+    def resume(self):
+        """SIGCONT."""
+        self.note("up", how="resume")
+        self._process.send_signal(signal.SIGCONT)
+        self.paused = False
+
+    def back_up(self):
+        """Copies the disk aside. The node is killed first, so that the copy is of one moment."""
+        self.kill()
+        shutil.copytree(self.data, self.folder / "backup")
+        self._backup_cursor = self._cursor
+        self.start()
+
+    def lose_disk(self, restore):
+        """Kills the node, and leaves it the old copy or only its identity file."""
+        self.note("log", events=self.client.log())
+        self.kill()
+        shutil.rmtree(self.data)
+        if restore:
+            shutil.copytree(self.folder / "backup", self.data)
+        # The copy may know a little more than the client had read when it was made.
+        if not restore or self._cursor != self._backup_cursor:
+            self._lost_cursor = self._cursor
+        self._life, self._cursor = self._life + 1, 0
+        self.note("new_life", how="restore" if restore else "wipe")
+
+    def _follow(self, client):
+        for event in client.stream(self._cursor):
+            self._cursor = event["cursor"]
+            self.note("event", event=event)

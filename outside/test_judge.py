@@ -1,0 +1,278 @@
+"""Shows that every check can fail: each is given a sound record, then that record tampered with.
+
+Run with `python3 -m unittest discover -s outside`.
+"""
+
+import copy
+import unittest
+
+import judge
+
+GROUP = "river"
+A, B, C, D = PEOPLE = ["ann", "bo", "cy", "di"]
+
+
+class Story:
+    """A small sound record: Ann adds three, writes twice, removes Di, and writes again.
+
+    The entries that tests tamper with have names: `story["saved m1"]`.
+    """
+
+    def __init__(self):
+        self.entries, self._named = [], {}
+        for node, person in enumerate(PEOPLE):
+            self.add("started", f"start {node}", node=node, life=0, person=person, token="t", mode=0o600)
+        self.call("found", "found", {"id": GROUP})
+        self.call("join", "join", {"updates": ["j1", "j2", "j3"]}, people=[B, C, D])
+        for node in range(4):
+            self.epoch(node, 1, added=PEOPLE)
+        for number, person in enumerate([B, C, D], 1):
+            self.event(0, "seat", {"person": person, "generation": 0, "state": "standing"})
+            self.update(f"j{number}", {"join": person}, 1)
+        self.add("partition", "partition", sides=[])
+        self.message("m1", 1, [1, 2, 3])
+        self.message("m2", 1, [1, 2, 3])
+        self.call("remove", "remove", {"update": "r"}, people=[D])
+        for node in range(3):
+            self.event(node, "seat", {"person": D, "generation": 0, "state": "removed"})
+            self.epoch(node, 2, removed=[D])
+        self.update("r", {"remove": D}, 2)
+        self.message("m3", 2, [1, 2])
+        self.call("resend", "resend", {"id": "m1"}, body=self["send m1"]["body"])
+        self.ending()
+
+    def __getitem__(self, name):
+        return self._named[name]
+
+    def add(self, kind, label=None, **fields):
+        entry = {"t": len(self.entries), "kind": kind, **fields}
+        self.entries.append(entry)
+        self._named[label] = entry
+        return entry
+
+    def call(self, label, op, reply, **fields):
+        self.add("call", label, node=0, life=0, op=op, group=GROUP, began=len(self.entries) - 0.1,
+                 status=200, reply=reply, **fields)
+
+    def event(self, node, kind, body, label=None):
+        event = {"cursor": len(self.entries), "group": GROUP, "what": {kind: copy.deepcopy(body)}}
+        self.add("event", label, node=node, life=0, event=event)
+
+    def epoch(self, node, height, added=(), removed=()):
+        body = {"id": epoch(height), "added": added, "removed": removed, "key_fingerprint": height}
+        self.event(node, "epoch", body, f"epoch {height} at {node}")
+
+    def update(self, id_, kind, height):
+        report = {"id": id_, "kind": kind, "state": "applied", "settled": True, "epoch": epoch(height)}
+        self.event(0, "update", report, id_)
+
+    def message(self, id_, height, readers):
+        self.call(f"send {id_}", "send", {"id": id_}, body={"text": id_, "retry_key": id_})
+        message = {"id": id_, "sender": A, "content": {"text": id_}, "clock": len(self.entries),
+                   "epoch": epoch(height), "after_removal": False}
+        self.event(0, "accepted", message, f"accepted {id_}")
+        for reader in readers:
+            self.event(reader, "shown", message, f"{id_} at {reader}")
+        delivery = {"id": id_, "state": "saved", "holders": [B, C], "epoch": epoch(height)}
+        self.event(0, "delivery", delivery, f"saved {id_}")
+
+    def ending(self):
+        self.add("quiet")
+        for label in ("survey", "last survey"):
+            views = [[view("member", 2, [A, B, C])] for _ in range(3)] + [[view("out", 1, PEOPLE)]]
+            self.add("survey", label, began=len(self.entries) + 10, views=views)
+        events = [entry["event"] for entry in self.entries if entry.get("node") == 1 and "event" in entry]
+        self.add("log", "log", node=1, life=0, events=copy.deepcopy(events))
+        self.add("absence", "absence", node=1, wanted=400, behind=400, back=True,
+                 stats={"commits_processed": 1})
+        self.add("stats", "stats", node=1, stats={"old_states_max": 8})
+        self.add("lost_cursor", "cursor", node=1, status=409, reply={"error": "unknown_cursor"})
+        self.add("probe", "probe", want=[401, "bad_token"], status=401, changed=False,
+                 reply={"error": "bad_token", "message": "Give the token"})
+        self.add("file", "file", node=1, name="api-token", found=["token"])
+        self.add("wire", "wire", largest=1200, found=[])
+
+    def body(self, name):
+        """What the named event says."""
+        [body] = self[name]["event"]["what"].values()
+        return body
+
+    def drop(self, name):
+        self.entries.remove(self[name])
+
+    def repeat(self, name, **changes):
+        self.entries.append({**copy.deepcopy(self[name]), **changes})
+
+    def swap(self, one, other):
+        self[one]["event"], self[other]["event"] = self[other]["event"], self[one]["event"]
+
+    def see(self, node, *views, survey="last survey"):
+        """Changes what a node reports in a survey."""
+        self[survey]["views"][node] = list(views)
+
+    def end_with(self, roster):
+        for node in range(3):
+            self.see(node, view("member", 2, roster))
+
+
+def epoch(height):
+    return {"height": height, "hash": f"hash {height}"}
+
+
+def view(standing, height, roster):
+    return {"id": GROUP, "name": "River", "standing": standing,
+            "members": [{"id": person} for person in roster],
+            "epoch": {"id": epoch(height), "roster": roster, "key_fingerprint": height}}
+
+
+def restore_and_write_to_the_removed(story):
+    story.repeat("start 0", life=1, t=100)
+    story.repeat("send m1", life=1, began=101, t=102, body={"text": "m4", "retry_key": "m4"},
+                 reply={"id": "m4"})
+    story.repeat("saved m1", life=1, t=103)
+    story.entries[-1]["event"]["what"]["delivery"]["id"] = "m4"
+
+
+# For each check, by its number in PROMISES.md, the lies that it must catch.
+TAMPERINGS = {
+    1: {
+        "one holder": lambda s: s.body("saved m1").update(holders=[B]),
+        "the sender counts itself": lambda s: s.body("saved m1").update(holders=[A, B]),
+        "a holder outside the epoch": lambda s: s.body("saved m3").update(holders=[B, D]),
+        "a holder beyond a partition": lambda s: s["partition"].update(sides=[[0, 1]]),
+        "a holder that was down": lambda s: s["partition"].update(kind="down", node=2),
+    },
+    2: {
+        "a member misses one": lambda s: s.drop("m2 at 1"),
+        "a member since removed misses one": lambda s: s.drop("m2 at 3"),
+        "a wiped member gets nothing back": lambda s: s.repeat("start 1", life=1),
+        "an epoch that nobody entered": lambda s: s.body("saved m1").update(epoch=epoch(9)),
+    },
+    3: {
+        "two keys": lambda s: s.body("epoch 2 at 1").update(key_fingerprint=9),
+        "two rosters": lambda s: s.body("epoch 2 at 1").update(removed=[C]),
+        "a view with another roster": lambda s: s.see(1, view("member", 2, [A, B])),
+    },
+    4: {
+        "a member is behind": lambda s: s.see(1, view("member", 1, PEOPLE)),
+        "a member lacks the group": lambda s: s.see(1),
+        "the removed never hears": lambda s: s.see(3, view("member", 1, PEOPLE)),
+        "a schism that one side reports": lambda s: s.see(3, view("schism", 3, [D])),
+        "two names": lambda s: s.see(1, {**view("member", 2, [A, B, C]), "name": "Lake"}),
+    },
+    5: {"agreement comes late": lambda s: s.see(1, view("member", 1, PEOPLE), survey="survey")},
+    6: {
+        "sealed under the old epoch": lambda s: s.body("saved m3").update(epoch=epoch(1)),
+        "shown to the removed": lambda s: s.repeat("m3 at 1", node=3),
+    },
+    7: {
+        "swapped": lambda s: s.swap("m1 at 1", "m2 at 1"),
+        "twice": lambda s: s.repeat("m3 at 1"),
+    },
+    8: {
+        "never saved": lambda s: s.body("saved m3").update(state="sent"),
+        "never heard of again": lambda s: s.drop("saved m3"),
+        "unsent by a member": lambda s: s.body("saved m3").update(state="unsent"),
+    },
+    9: {
+        "dropped": lambda s: s.drop("r"),
+        "pending for good": lambda s: s.body("r").update(state="pending"),
+        "applied in an epoch that lacks it": lambda s: s.body("r").update(epoch=epoch(1)),
+        "a seat that was not lost": lambda s: s.body("j1").update(state={"refused": "starter_lost_seat"}),
+        "done by nobody": lambda s: s.body("j1").update(state={"refused": "already_done"}),
+        "a full group of four": lambda s: s.body("j1").update(state={"refused": "group_full"}),
+    },
+    10: {
+        "the removed stays": lambda s: s.end_with(PEOPLE),
+        "a member vanishes": lambda s: s.end_with([A, B]),
+        "a member whom nobody added": lambda s: s["join"].update(people=[B, D]),
+    },
+    11: {
+        "replay": lambda s: s["absence"].update(stats={"commits_processed": 400}),
+        "never back": lambda s: s["absence"].update(back=False),
+        "the group stalls": lambda s: s["absence"].update(behind=3),
+    },
+    12: {"nine old states": lambda s: s["stats"].update(stats={"old_states_max": 9})},
+    13: {"shown to an outsider": lambda s: s.repeat("m3 at 1", node=3)},
+    14: {"sealed under the old epoch": lambda s: s.body("saved m3").update(epoch=epoch(1))},
+    15: {
+        "settled while cut off": lambda s: s["partition"].update(sides=[[0]]),
+        "settled, then refused": lambda s: s.event(
+            0, "update", {**s.body("r"), "state": {"refused": "starter_lost_seat"}}),
+    },
+    16: {"a restored node writes to the removed": restore_and_write_to_the_removed},
+    17: {"a member is marked": lambda s: s.body("m1 at 1").update(after_removal=True)},
+    18: {
+        "an earlier one is not saved": lambda s: s.body("saved m1").update(state="sent"),
+        "saved is taken back": lambda s: s.event(0, "delivery", {**s.body("saved m3"), "state": "sent"}),
+    },
+    19: {
+        "other text": lambda s: s.body("m1 at 1").update(content={"text": "forged"}),
+        "another sender": lambda s: s.body("m1 at 1").update(sender=C),
+        "another ID": lambda s: s.body("m1 at 1").update(id="m9"),
+        "made urgent": lambda s: s.body("m1 at 1")["content"].update(urgent=True),
+    },
+    20: {
+        "two clocks": lambda s: s.body("m1 at 1").update(clock=0),
+        "below what was shown": lambda s: s["saved m1"]["event"].update(
+            what={"shown": {**s.body("m1 at 1"), "id": "theirs", "clock": 999}}),
+    },
+    21: {
+        "a new ID": lambda s: s["resend"].update(reply={"id": "m9"}),
+        "accepted twice": lambda s: s.repeat("accepted m1"),
+        "answered, but not on disk": lambda s: s.drop("accepted m1"),
+    },
+    22: {
+        "the stream skips one": lambda s: s.drop("m1 at 1"),
+        "the stream repeats one": lambda s: s.repeat("m3 at 1"),
+        "the log is reordered": lambda s: s["log"]["events"].reverse(),
+    },
+    23: {"taken as good": lambda s: s["cursor"].update(status=200, reply=[])},
+    24: {
+        "a new token": lambda s: s.repeat("start 1", token="u"),
+        "a new identity": lambda s: s.repeat("start 1", person="eve"),
+        "a readable file": lambda s: s["start 1"].update(mode=0o644),
+    },
+    25: {
+        "no token is needed": lambda s: s["probe"].update(status=200, reply={}),
+        "a refusal changes something": lambda s: s["probe"].update(changed=True),
+        "a 500": lambda s: s["resend"].update(status=500, reply={"error": "oops"}),
+    },
+    26: {"a panic": lambda s: s.add("crash", node=2, status=101)},
+    27: {
+        "a long datagram": lambda s: s["wire"].update(largest=1201),
+        "text on the air": lambda s: s["wire"].update(found=["text or name"]),
+        "the token in the log": lambda s: s["file"].update(name="log"),
+    },
+}
+
+
+def complaints(story, check):
+    [result] = judge.judge(judge.History(story.entries), [check])
+    return result.broken
+
+
+class Checks(unittest.TestCase):
+    def test_a_sound_record_passes_every_check(self):
+        for check in judge.CHECKS:
+            with self.subTest(check.__name__):
+                self.assertEqual(complaints(Story(), check), [])
+
+    def test_every_check_catches_its_tamperings(self):
+        for number, check in enumerate(judge.CHECKS, 1):
+            for name, tamper in TAMPERINGS[number].items():
+                with self.subTest(f"{check.__name__}: {name}"):
+                    story = Story()
+                    tamper(story)
+                    self.assertTrue(complaints(story, check))
+
+    def test_a_schism_that_both_sides_report_is_no_failure_to_converge(self):
+        story = Story()
+        for node in range(3):
+            story.see(node, view("schism", 2, [A, B, C]))
+        story.see(3, view("schism", 3, [D]))
+        self.assertEqual(complaints(story, judge.epochs.members_converge), [])
+
+
+if __name__ == "__main__":
+    unittest.main()
