@@ -44,6 +44,11 @@ delay to tune. The driver feeds a stream from a small ring in memory, and a clie
 A failed sync drops the node and opens it again. Carrying on would need every part of the core to undo what it
 believed; a reopening is just a crash, which the core has to survive anyway.
 
+Datagrams are taken 64 at a time, and then the API gets a turn. With the real core, in the test build, 50,000 random
+datagrams a second for five seconds raised peak memory by 36 KiB, and messages to the flooded node waited 3.6 ms at the
+median and 19 ms at worst; in a second run, on a busier machine, 9.4 and 90 ms. Random bytes are the cheapest junk to turn
+away, so this says nothing of a flood of well-formed handshakes.
+
 ## Wrong guesses
 
 - *Polling a UDP socket for writing wakes the process after every send.* The first version avoided that with a
