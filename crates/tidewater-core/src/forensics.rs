@@ -1,11 +1,14 @@
 //! What a thief would find on a disk. This is for testing the removal promise from outside: it
 //! only reads, and a node never calls it.
 
+use std::collections::BTreeMap;
+
 use crate::{
     disk::Disk,
     epochs::{
         branch::Stored,
-        header::{Epoch, Header},
+        header::{Epoch, EpochTag, Header},
+        roster::Roster,
     },
     identity::Signed,
     ids::GroupId,
@@ -35,4 +38,14 @@ pub fn head(disk: &dyn Disk, group: GroupId) -> Option<(Epoch, State)> {
 /// The ledger of a group that is on a disk.
 pub fn ledger(disk: &dyn Disk, group: GroupId) -> Ledger {
     book::ledger_of_rows(group, Key::of(Table::Update, group).read_all(disk).collect())
+}
+
+/// The roster of each epoch that has a message on a disk. An envelope names its sender by these.
+pub fn rosters(disk: &dyn Disk, group: GroupId) -> BTreeMap<EpochTag, Roster> {
+    let epochs = Key::of(Table::Epoch, group).read_all::<(Signed<Header>, ReadKey)>(disk);
+    let with_roster = |(header, _): (Signed<Header>, _)| {
+        let roster = Key::of(Table::Roster, group).and(header.roster).read_all(disk).next()?;
+        Some((header.id().into(), roster))
+    };
+    epochs.filter_map(with_roster).collect()
 }

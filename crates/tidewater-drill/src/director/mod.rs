@@ -6,6 +6,7 @@
 //! On many machines, each has a director with the same plan. Each acts only for its own [`Share`]
 //! of the nodes, and tells the others the few facts that their choices depend on: the [`News`].
 
+mod attack;
 mod cast;
 mod clients;
 mod comeback;
@@ -22,6 +23,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use attack::Removed;
 use cast::{Cast, State};
 use clients::Clients;
 pub use comeback::Comeback;
@@ -31,6 +33,7 @@ pub(crate) use runner::digest_inbox;
 pub use runner::{Errand, News, Observation, Runner, Seen};
 use task::Intent;
 pub use task::{Request, Task};
+use tidewater_core::Disk;
 use tidewater_core::api::{self, DeliveryState, Happening, Standing, Via, WaitReason};
 use tidewater_verdict::history::{self, Entry, Fault, Header, Id, Mode, Phase};
 
@@ -119,6 +122,7 @@ pub struct Director {
     links: Conditions,
     /// A node that lost its disk can take a group's probe only once it knows the group again.
     probes_owed: BTreeSet<(NodeIndex, GroupIndex)>,
+    removed: Removed,
     log: Log,
 }
 
@@ -137,6 +141,7 @@ impl Director {
             early_events: Vec::new(),
             links: Conditions::new(scenario.link, &scenario.between),
             probes_owed: BTreeSet::new(),
+            removed: Removed::default(),
             scenario: scenario.clone(),
             steps: (0..).zip(steps).collect(),
             mode,
@@ -257,9 +262,17 @@ impl Director {
         self.stage == Stage::End { audits: 0 }
     }
 
-    /// The history, for a runner to add its notes to and close.
-    pub fn into_log(self) -> Log {
-        self.log
+    /// Attacks with the removed nodes' keys, on the disks that the run left behind. Returns the
+    /// history, for a runner to add its notes to and close.
+    pub fn finish(
+        mut self,
+        now: Micros,
+        open_disk: impl Fn(NodeIndex) -> Result<Box<dyn Disk>> + Sync,
+    ) -> Result<Log> {
+        for attack in self.removed.attack(self.running_here(), open_disk)? {
+            self.log.write(now, Entry::Attack(attack))?;
+        }
+        Ok(self.log)
     }
 
     /// One line on how far the run has come.
@@ -309,6 +322,11 @@ impl Director {
             Happening::Epoch(epoch) => epoch.via == Via::Welcomed,
             Happening::Delivery(delivery) => {
                 delivery.state == DeliveryState::Waiting(WaitReason::Question)
+            }
+            Happening::Seat(seat) if seat.state == api::SeatState::Removed => {
+                let person = self.clients.directory().node(seat.person)?;
+                self.removed.note(event.group, group, person);
+                false
             }
             Happening::Standing(standing) => {
                 let seated = *standing != Standing::Out;

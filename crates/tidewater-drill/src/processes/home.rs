@@ -5,6 +5,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use tidewater::identity::{Passphrase, Secret};
+use tidewater_core::Disk;
+use tidewater_store::Store;
 use walkdir::WalkDir;
 
 /// How much of a failed node's log goes into the error.
@@ -59,6 +62,12 @@ impl Home {
 
     pub fn wipe(&self) -> io::Result<()> {
         remove(&self.data())
+    }
+
+    /// Unlocks a stopped node's store, as a thief who has the whole device would.
+    pub fn open_disk(&self) -> anyhow::Result<Box<dyn Disk>> {
+        let identity = Secret::load(&self.identity(), Passphrase(None))?.identity();
+        Ok(Store::open(&self.data(), &identity.derive_key("database"))?.disk())
     }
 
     pub fn data_bytes(&self) -> u64 {

@@ -25,12 +25,14 @@ use anyhow::{Context, Result, bail};
 pub use client::{CallError, Client, Endpoint};
 pub use clock::Clock;
 pub use fleet::{Fleet, Setup};
+use home::Home;
 pub use launch::{TETHER_COMMAND, tether};
 pub use machines::Cluster;
 use machines::Machines;
 use tidewater_verdict::history::{self, Entry, Mode};
 
 use crate::{
+    NodeIndex,
     director::{Comeback, Director, HISTORY_FILE, Log, News, Observation, Share},
     scenario::{NodeFault, NodeSet, Scenario},
     time::{MILLISECOND, Micros},
@@ -122,9 +124,15 @@ impl Run {
                     let now = fleet.clock().now();
                     director.come_back(&mut fleet, now, comeback)?;
                 }
-                let mut log = self.direct(director, &mut fleet, show_progress)?;
-                for note in notes(scenario, &fleet, machines.as_deref())? {
-                    log.write(fleet.clock().now(), Entry::Note(note))?;
+                self.direct(&mut director, &mut fleet, show_progress)?;
+                let (now, notes) =
+                    (fleet.clock().now(), notes(scenario, &fleet, machines.as_deref())?);
+                // A store can be opened only once its process is gone.
+                drop(fleet);
+                let home = |node: NodeIndex| Home::at(options.data.join(node.to_string()));
+                let mut log = director.finish(now, |node| home(node)?.open_disk())?;
+                for note in notes {
+                    log.write(now, Entry::Note(note))?;
                 }
                 log.close().map(drop)
             });
@@ -140,10 +148,10 @@ impl Run {
 
     fn direct(
         &mut self,
-        mut director: Director,
+        director: &mut Director,
         fleet: &mut Fleet,
         mut show_progress: impl FnMut(&dyn Display),
-    ) -> Result<Log> {
+    ) -> Result<()> {
         let clock = fleet.clock().clone();
         while !director.is_finished() {
             let next = director.advance(fleet, clock.now(), 0)?;
@@ -156,7 +164,7 @@ impl Run {
                 Err(_timeout) => {}
             }
         }
-        Ok(director.into_log())
+        Ok(())
     }
 
     fn note(&mut self, heard: Heard) -> Result<()> {

@@ -45,7 +45,9 @@ pub fn run(
         let next = director.advance(&mut mesh, now, STRIDE)?;
         report(&mut mesh, &mut director)?;
         if director.is_finished() {
-            return Ok((director.into_log(), mesh));
+            let disks: Vec<_> = (0..scenario.nodes).map(|node| mesh.disk(node).clone()).collect();
+            let log = director.finish(now, |node| Ok(Box::new(disks[node as usize].clone())))?;
+            return Ok((log, mesh));
         }
         show_progress(&director.progress(now));
         mesh.run_until(next.min(now + STRIDE));

@@ -110,6 +110,8 @@ pub struct Diagnostics {
     pub rejected: BTreeMap<String, u64>,
     /// How often a node's keys were tried on a captured message.
     pub attack_tries: u64,
+    /// How many of those opened it, rightly or not. If none ever does, the attack is broken.
+    pub attack_openings: u64,
     /// Rejoins that were timed by their epoch alone, because the node took no message.
     pub rejoins_without_probe: u64,
     /// When the quiet phase began.
