@@ -97,17 +97,21 @@ impl<'a> Seats<'a> {
             UpdateKind::Refresh => return None,
         };
         let reports = self.group.reports_on(person);
-        let mut effects = reports.iter().filter(|report| {
-            report.said > update.started && report.state == state && report.by == update.starter
-        });
-        let own = effects.clone().find(|r| (r.reporter, r.life) == (update.starter, update.life));
+        let effects = reports.iter().filter(|r| r.state == state && r.by == update.starter);
+        let is_own = |r: &&SeatReport| (r.reporter, r.life) == (update.starter, update.life);
+        let mut later = effects.clone().filter(|report| report.said > update.started);
+        let effect = match update.due {
+            Some(_) => later.clone().find(is_own).or(later.next()),
+            // Without a call, it is first heard of just after its starter's ledger took it.
+            None => effects.filter(is_own).rfind(|report| report.said < update.started),
+        };
         let newest = self.generation(person, update.started.at);
         let ended = reports.iter().any(|report| {
             (report.generation, report.state) == (newest, SeatState::Removed)
                 && report.said < update.started
         });
         let likely = newest + u32::from(ended && state == SeatState::Standing);
-        Some((person, own.or(effects.next()).map_or(likely, |report| report.generation)))
+        Some((person, effect.map_or(likely, |report| report.generation)))
     }
 
     /// Whether someone ended a person's seat, other than one from before they last came back.

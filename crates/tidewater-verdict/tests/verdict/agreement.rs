@@ -98,3 +98,18 @@ fn a_join_that_was_overturned_implies_nothing() {
     story.tell(4, Happening::Standing(Standing::Out));
     story.holds();
 }
+
+#[test]
+fn a_join_from_set_up_is_not_taken_for_a_later_one_by_the_same_starter() {
+    let mut story = Story::new();
+    story.seat(&[0], (3, 0), SeatState::Standing, 0);
+    let set_up = Started { id: Id(999), node: 0, command: Command::Join(3), epoch: None };
+    story.say(set_up, UpdateState::Applied);
+    story.remove(1, 3, &[0, 2]);
+    story.wait(1);
+    let again = story.join(0, (3, 1), &[]);
+    story.remove(1, 0, &[2]);
+    story.seat(&[0], (3, 1), SeatState::Overturned, 0);
+    story.say(again, UpdateState::Refused(Refusal::StarterLostSeat));
+    story.holds();
+}
