@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-pub use epochs::{Log, Roster, View};
+pub use epochs::{EpochFacts, Log, Roster, View};
 pub use group::{CallFacts, GroupFacts, SeatReport};
 pub use mesh::{Mesh, Period};
 pub use messages::{MessageFacts, Seal};

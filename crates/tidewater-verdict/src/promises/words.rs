@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use super::{Clause, Findings, Promise};
 use crate::{
     case::Case,
-    facts::{UpdateFacts, Word},
+    facts::{EpochFacts, UpdateFacts, Word},
     history::{Node, Refusal, SeatState, UpdateKind, UpdateState, Via},
     limits::MAX_MEMBERS,
 };
@@ -52,9 +52,17 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
     let Some((person, generation)) = case.seats.named_by(update) else {
         return is_refreshed(case, update, word);
     };
-    let epoch = word.epoch.and_then(|id| case.group.epochs.get(id));
-    let listed = epoch.is_some_and(|epoch| epoch.roster.lists(person));
-    let by = word.said.at + case.run.tolerance_us();
+    let lists = |epoch: &EpochFacts| epoch.roster.lists(person);
+    let mut since = case.group.epochs.iter().filter(|epoch| epoch.reported > update.started);
+    let listed = match update.kind {
+        _ if !was_out(case, update, word) => {
+            word.epoch.and_then(|id| case.group.epochs.get(id)).is_some_and(lists)
+        }
+        UpdateKind::Join(_) => since.any(lists),
+        _ => case.seats.prevailing.lists(person),
+    };
+    let by =
+        if was_out(case, update, word) { case.end } else { word.said.at + case.run.tolerance_us() };
     let mut reports = case.group.reports_on(person).iter().filter(|report| report.said.at <= by);
     match update.kind {
         UpdateKind::Join(_) => {
@@ -69,6 +77,11 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
             require(!listed || back, "that epoch lists the member, whom nobody had invited again")
         }
     }
+}
+
+/// A starter that is out enters no more epochs, so its word is about the group's and not its own.
+fn was_out(case: &Case, update: &UpdateFacts, word: &Word) -> bool {
+    case.group.view(update.starter, word.said.at + case.run.tolerance_us()).is_out()
 }
 
 /// A refresh takes a new epoch, and counts only on the branch that its starter ended on.

@@ -130,3 +130,20 @@ fn a_refusal_needs_its_reason_to_be_true() {
         refused(command, reason).breaks(&[Clause::UntrueWord]);
     }
 }
+
+#[test]
+fn a_starter_that_is_out_speaks_of_the_groups_epochs() {
+    for carried_out in [false, true] {
+        let mut story = Story::new();
+        let join = story.start(3, Command::Join(4));
+        story.seat(&MEMBERS, (4, 0), SeatState::Standing, 3);
+        story.remove(0, 3, &[1, 2]);
+        story.say(join, UpdateState::Applied);
+        story.tell(3, Happening::Standing(Standing::Out));
+        if carried_out {
+            let epoch = story.commit(0, &[0, 1, 2, 4]);
+            story.enter(&[1, 2, 4], epoch);
+        }
+        story.breaks(if carried_out { &[] } else { &[Clause::WrongRoster, Clause::UntrueWord] });
+    }
+}
