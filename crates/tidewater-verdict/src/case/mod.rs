@@ -2,11 +2,13 @@
 //! whom, who agreed with whom, and what is owed.
 
 mod camps;
+mod contact;
 mod debts;
 mod reach;
 mod seats;
 
 pub use camps::{Camp, Camps};
+use contact::Islands;
 pub use debts::{Debt, Repaid};
 pub use reach::Reach;
 pub use seats::{Seats, most_common};
@@ -32,7 +34,7 @@ impl<'a> Case<'a> {
         let end = run.began(Phase::End);
         run.groups.iter().map(move |(&number, group)| {
             let seats = Seats::new(group, end);
-            let reach = Reach::new(&run.mesh, &seats, end);
+            let reach = Reach::new(&run.mesh, &seats, Islands::new(run, group, end), end);
             Case { run, number, group, seats, reach, end }
         })
     }

@@ -1,9 +1,9 @@
 //! Who could reach whom in a group: two running nodes that two-way links join, directly or
 //! through the group's running members.
 
-use std::ops::Range;
+use std::{ops::Range, rc::Rc};
 
-use super::Seats;
+use super::{Islands, Seats};
 use crate::{
     facts::{Mesh, Period},
     history::{Micros, Node},
@@ -20,6 +20,8 @@ pub struct Span<'a> {
     period: &'a Period,
     /// For each two classes of node, whether a path joins them.
     paths: Vec<Vec<bool>>,
+    /// Who has lost touch for good by now.
+    islands: Option<Rc<Islands>>,
 }
 
 impl Span<'_> {
@@ -29,27 +31,31 @@ impl Span<'_> {
 
     /// Whether the two would be in reach if both were running.
     pub fn has_path(&self, a: Node, b: Node) -> bool {
-        a == b || self.paths[self.period.class(a)][self.period.class(b)]
+        let in_touch = || self.islands.as_ref().is_none_or(|islands| !islands.part(a, b));
+        a == b || (self.paths[self.period.class(a)][self.period.class(b)] && in_touch())
     }
 }
 
 impl<'a> Reach<'a> {
     /// What the drill does after `end`, such as stopping the nodes, is no part of the run.
-    pub fn new(mesh: &'a Mesh, seats: &Seats, end: Micros) -> Reach<'a> {
+    pub fn new(mesh: &'a Mesh, seats: &Seats, islands: Islands, end: Micros) -> Reach<'a> {
         let periods = &mesh.periods()[..mesh.periods().partition_point(|p| p.from <= end)];
         let seat_changes = seats.changes();
+        let islands = Rc::new(islands);
         let mut spans: Vec<Span> = Vec::new();
         for (index, period) in periods.iter().enumerate() {
             let until = periods.get(index + 1).map_or(end, |next| next.from);
             let from = period.from;
-            spans.push(Span { from, period, paths: paths(period, seats, from) });
+            let islands = (from >= islands.since).then(|| islands.clone());
+            let span = |from, paths| Span { from, period, paths, islands: islands.clone() };
+            spans.push(span(from, paths(period, seats, from)));
             if period.links().len() == 1 {
                 continue;
             }
             for &from in seat_changes.iter().filter(|&&at| from < at && at < until) {
                 let paths = paths(period, seats, from);
                 if spans.last().is_some_and(|last| last.paths != paths) {
-                    spans.push(Span { from, period, paths });
+                    spans.push(span(from, paths));
                 }
             }
         }

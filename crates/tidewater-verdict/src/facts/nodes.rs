@@ -11,6 +11,8 @@ pub struct NodeFacts {
     /// When each life after the first began.
     rebirths: Vec<Rebirth>,
     destroyed: bool,
+    /// When it last got a new address.
+    pub moved: Option<Micros>,
     backup: Option<Backup>,
     cursor: u64,
     inbox: Id,
@@ -80,6 +82,7 @@ impl NodeFacts {
         match fault {
             Fault::Backup(_) => self.backup = Some(Backup { at, cursor: self.cursor }),
             Fault::Destroy(_) => self.destroyed = true,
+            Fault::Move(_) => self.moved = Some(at),
             Fault::Wipe(_) => self.be_reborn(at, None),
             Fault::Restore(_) => self.be_reborn(at, self.backup),
             _ => {}

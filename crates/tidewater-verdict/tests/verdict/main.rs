@@ -4,6 +4,7 @@ mod agreement;
 mod convergence;
 mod figures;
 mod files;
+mod moves;
 mod order;
 mod removal;
 mod saved;
