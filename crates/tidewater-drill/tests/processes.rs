@@ -1,0 +1,79 @@
+//! The program, with real `tidewater` processes. `cargo test --workspace` builds both.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+fn drill(scenario: &Path, out: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater-drill"));
+    command.current_dir(env!("CARGO_MANIFEST_DIR")).arg(scenario).arg("--out").arg(out);
+    command
+}
+
+/// How many processes have their data under `out`.
+fn nodes_alive(out: &Path) -> usize {
+    let command_lines =
+        procfs::process::all_processes().unwrap().filter_map(|p| p.ok()?.cmdline().ok());
+    let is_ours = |word: &String| Path::new(word).starts_with(out.join("nodes"));
+    command_lines.filter(|words| words.iter().any(is_ours)).count()
+}
+
+#[track_caller]
+fn wait_until(holds: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < Duration::from_secs(120), "it never happened");
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn the_promises_hold_through_every_kind_of_event_and_nothing_is_left_behind() {
+    let out = TempDir::new().unwrap();
+    let run = drill(Path::new("tests/every-event.toml"), out.path()).output().unwrap();
+    let said = String::from_utf8_lossy(&run.stdout) + String::from_utf8_lossy(&run.stderr);
+    assert_eq!(run.status.code(), Some(0), "{said}");
+
+    let report = fs::read(out.path().join("report.json")).unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+    assert_eq!(report["mode"], "processes");
+    assert_eq!(report["rss_mb"]["n"], 10);
+    assert!(report["messages"]["saved"].as_u64().unwrap() > 20);
+    assert!(said.contains("only a kill"), "{said}");
+    assert_eq!(nodes_alive(out.path()), 0);
+    assert!(!out.path().join("nodes").exists());
+}
+
+#[test]
+fn no_node_outlives_a_drill_that_is_interrupted_or_killed() {
+    for (signal, code) in [(Signal::INT, Some(2)), (Signal::KILL, None)] {
+        let out = TempDir::new().unwrap();
+        let scenario = out.path().join("long.toml");
+        fs::write(&scenario, "nodes = 3\nduration_s = 600").unwrap();
+        let mut drill = drill(&scenario, out.path()).stderr(Stdio::null()).spawn().unwrap();
+        wait_until(|| {
+            (0..3).all(|node| out.path().join(format!("nodes/{node}/data/api.json")).exists())
+        });
+        assert_eq!(nodes_alive(out.path()), 3);
+        kill_process(Pid::from_child(&drill), signal).unwrap();
+        assert_eq!(drill.wait().unwrap().code(), code);
+        wait_until(|| nodes_alive(out.path()) == 0);
+    }
+}
+
+#[test]
+fn an_unusable_file_ends_with_status_2_and_the_key_named() {
+    let out = TempDir::new().unwrap();
+    let scenario = out.path().join("typo.toml");
+    fs::write(&scenario, "nodes = 3\nduration_s = 1\n[link]\nlos = 0.1").unwrap();
+    let run = drill(&scenario, out.path()).output().unwrap();
+    assert_eq!(run.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&run.stderr).contains("unknown field `los`"));
+}

@@ -1,0 +1,88 @@
+//! The simulator, and the nodes under it.
+
+use std::{fs, path::Path, time::Duration};
+
+use tidewater_drill::{
+    director::Log,
+    scenario::{NodeFault, Scenario},
+    sim::{self, Script},
+    swarm,
+};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+fn read(path: &str) -> Scenario {
+    Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join(path)).unwrap()
+}
+
+fn history(scenario: &Scenario, threads: usize) -> Vec<u8> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+    let log = Log::create(file.path()).unwrap();
+    pool.install(|| sim::run(scenario, log, |_| ()).unwrap().0.close().unwrap());
+    fs::read(file.path()).unwrap()
+}
+
+#[test]
+fn a_seed_gives_the_same_history_on_any_number_of_threads() {
+    // Large enough for windows to be run in parallel.
+    let mut scenario = read("../../scenarios/smoke.toml");
+    scenario.nodes = 60;
+    (scenario.groups[0].size.min, scenario.groups[0].size.max, scenario.groups[0].from) =
+        (50, 50, None);
+    let alone = history(&scenario, 1);
+    assert!(alone == history(&scenario, 4));
+    scenario.seed += 1;
+    assert!(alone != history(&scenario, 4));
+}
+
+#[test]
+fn the_promises_hold_through_every_kind_of_event() {
+    let failures = swarm::trial(&read("tests/every-event.toml")).failures;
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn the_promises_hold_for_three_hundred_seeds_of_the_swarm() {
+    let summary = swarm::run(0..300, |_, _, _| ());
+    assert!(summary.seeds == 300 && summary.failed == 0, "{summary}");
+}
+
+#[test]
+fn scenarios_that_once_broke_a_promise_no_longer_do() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/regressions");
+    let files = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    for file in files.filter(|file| file.extension().is_some_and(|ending| ending == "toml")) {
+        let failures = swarm::trial(&Scenario::read(&file).unwrap()).failures;
+        assert!(failures.is_empty(), "{}: {failures:#?}", file.display());
+    }
+}
+
+#[test]
+fn a_crash_in_mid_sync_loses_the_writes_only_if_the_power_goes() {
+    for (fault, groups_left) in [(NodeFault::Kill, 1), (NodeFault::PowerLoss, 0)] {
+        let mut mesh = Script::start(1);
+        mesh.crash_after_syncs(0, 0, fault);
+        mesh.command(0, |node, now| node.create_group(now, "camp"));
+        mesh.wait_for(PATIENCE, |mesh| mesh.node(0).is_none());
+        mesh.inflict(0, NodeFault::Start);
+        assert_eq!(mesh.node(0).unwrap().0.groups().len(), groups_left, "{fault:?}");
+    }
+}
+
+#[test]
+fn a_tapped_datagram_can_be_carried_across_a_partition_by_hand() {
+    let mut mesh = Script::start(2);
+    let group = mesh.create_group(0..2);
+    mesh.run_for(Duration::from_secs(1));
+    mesh.partition([[0], [1]]);
+    mesh.tap();
+    mesh.send(0, group, "by hand");
+    mesh.run_for(Duration::from_millis(100));
+    assert!(mesh.inbox(1, group).is_empty());
+    let from = mesh.address(0);
+    for datagram in mesh.take_tapped().into_iter().filter(|datagram| datagram.from == 0) {
+        mesh.inject(from, 1, datagram.bytes);
+    }
+    mesh.wait_for(PATIENCE, |mesh| mesh.inbox(1, group) == ["by hand"]);
+}
