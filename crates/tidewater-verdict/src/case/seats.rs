@@ -100,11 +100,15 @@ impl<'a> Seats<'a> {
         let effects = reports.iter().filter(|r| r.state == state && r.by == update.starter);
         let is_own = |r: &&SeatReport| (r.reporter, r.life) == (update.starter, update.life);
         let mut later = effects.clone().filter(|report| report.said > update.started);
-        let effect = match update.due {
-            Some(_) => later.clone().find(is_own).or(later.next()),
-            // Without a call, it is first heard of just after its starter's ledger took it.
-            None => effects.filter(is_own).rfind(|report| report.said < update.started),
-        };
+        // Calls can overlap, and set-up's are not recorded, but a log has the seat just before the
+        // first word on the update that changed it.
+        let first_word = update.words.first().map(|word| word.said);
+        let logged = effects.filter(is_own).rfind(|report| {
+            Some(report.said) < first_word && (update.due.is_none() || report.said > update.started)
+        });
+        let called =
+            || later.clone().find(is_own).or(later.next()).filter(|_| update.due.is_some());
+        let effect = logged.or_else(called);
         let newest = self.generation(person, update.started.at);
         let ended = reports.iter().any(|report| {
             (report.generation, report.state) == (newest, SeatState::Removed)
@@ -122,7 +126,8 @@ impl<'a> Seats<'a> {
         let endings = self.group.reports_on(person).iter();
         let last = endings.filter(|r| r.state != SeatState::Standing).map(|r| r.said.at).max();
         let told = self.group.views_from(person, since).iter().any(|view| view.is_out());
-        last.is_some_and(|last| last >= since || told)
+        // A join that the group never took ends in no ledger but its joiner's.
+        last.is_some_and(|last| last >= since || told) || (told && !self.prevailing.lists(person))
     }
 }
 

@@ -99,6 +99,8 @@ pub struct View {
     pub standing: Option<Standing>,
     /// How it entered the epoch, if that is what began this view.
     pub via: Option<Via>,
+    /// Whether that entry was read again from a restored log, and not made just now.
+    pub replayed: bool,
 }
 
 impl View {
@@ -136,7 +138,14 @@ impl Log {
         &self.views[self.views_until(at).len().saturating_sub(1)..]
     }
 
-    pub fn enter(&mut self, now: Moment, node: Node, entry: &Epoch, epochs: &mut Epochs) {
+    pub fn enter(
+        &mut self,
+        now: Moment,
+        node: Node,
+        entry: &Epoch,
+        replayed: bool,
+        epochs: &mut Epochs,
+    ) {
         let kept = self.roster.iter().filter(|member| !entry.removed.contains(member));
         let roster = kept.chain(entry.added.iter().copied()).collect();
         let Epoch { id, parent, author, key, via, .. } = *entry;
@@ -146,17 +155,18 @@ impl Log {
             None | Some(Standing::Joining) => Some(Standing::Member),
             other => other,
         };
-        self.views.push(View { since: now.at, epoch: Some(id), standing, via: Some(via) });
-    }
-
-    /// Marks the last entry as one that was read from a restored log, and not made just now.
-    pub fn mark_replayed(&mut self) {
-        self.views.last_mut().into_iter().for_each(|view| view.via = None);
+        self.views.push(View {
+            since: now.at,
+            epoch: Some(id),
+            standing,
+            via: Some(via),
+            replayed,
+        });
     }
 
     pub fn stand(&mut self, at: Micros, standing: Standing) {
         let epoch = self.view_at(at).epoch;
-        self.views.push(View { since: at, epoch, standing: Some(standing), via: None });
+        self.views.push(View { since: at, epoch, standing: Some(standing), ..View::default() });
     }
 
     pub fn forget(&mut self, at: Micros) {

@@ -148,11 +148,13 @@ impl GroupFacts {
                 }
             }
             Happening::Epoch(ref entry) => {
-                let log = self.logs.entry(node).or_default();
-                log.enter(now, node, entry, &mut self.epochs);
-                if replayed {
-                    log.mark_replayed();
-                }
+                self.logs.entry(node).or_default().enter(
+                    now,
+                    node,
+                    entry,
+                    replayed,
+                    &mut self.epochs,
+                );
             }
             Happening::Seat { person, generation, state, by } => {
                 let report = SeatReport { said: now, reporter: node, life, generation, state, by };

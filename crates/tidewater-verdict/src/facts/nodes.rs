@@ -93,6 +93,7 @@ impl NodeFacts {
     fn be_reborn(&mut self, at: Micros, from: Option<Backup>) {
         self.rebirths.push(Rebirth { at, from });
         self.inbox = Id::default();
+        self.cursor = from.map_or(0, |backup| backup.cursor);
     }
 
     fn rebirth(&self, life: Life) -> Option<&Rebirth> {

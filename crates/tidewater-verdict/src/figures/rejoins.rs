@@ -57,9 +57,15 @@ impl Rejoins {
 
         let views = case.group.views_from(node, started).iter();
         let processed =
-            views.filter(|view| (started..=caught_up).contains(&view.since)).map(|view| {
-                if let Some(Via::Processed(commits)) = view.via { u64::from(commits) } else { 0 }
-            });
+            views.filter(|view| !view.replayed && (started..=caught_up).contains(&view.since)).map(
+                |view| {
+                    if let Some(Via::Processed(commits)) = view.via {
+                        u64::from(commits)
+                    } else {
+                        0
+                    }
+                },
+            );
         self.ms.add(millis(back - started));
         self.epochs_behind.add(goal.0.saturating_sub(last_height(case, node, started)) as f64);
         self.commits_processed.add(processed.sum::<u64>() as f64);

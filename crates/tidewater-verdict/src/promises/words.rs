@@ -55,14 +55,17 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
     let lists = |epoch: &EpochFacts| epoch.roster.lists(person);
     let mut since = case.group.epochs.iter().filter(|epoch| epoch.reported > update.started);
     let listed = match update.kind {
-        _ if !was_out(case, update, word) => {
+        _ if !had_no_epoch(case, update, word) => {
             word.epoch.and_then(|id| case.group.epochs.get(id)).is_some_and(lists)
         }
         UpdateKind::Join(_) => since.any(lists),
         _ => case.seats.prevailing.lists(person),
     };
-    let by =
-        if was_out(case, update, word) { case.end } else { word.said.at + case.run.tolerance_us() };
+    let by = if had_no_epoch(case, update, word) {
+        case.end
+    } else {
+        word.said.at + case.run.tolerance_us()
+    };
     let mut reports = case.group.reports_on(person).iter().filter(|report| report.said.at <= by);
     match update.kind {
         UpdateKind::Join(_) => {
@@ -79,9 +82,10 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
     }
 }
 
-/// A starter that is out enters no more epochs, so its word is about the group's and not its own.
-fn was_out(case: &Case, update: &UpdateFacts, word: &Word) -> bool {
-    case.group.view(update.starter, word.said.at + case.run.tolerance_us()).is_out()
+/// A starter that is out, or joining again, is in no epoch, so its word is about the group's.
+fn had_no_epoch(case: &Case, update: &UpdateFacts, word: &Word) -> bool {
+    let lacked = |at| case.group.view(update.starter, at).claim().is_none();
+    lacked(word.said.at) || lacked(word.said.at + case.run.tolerance_us())
 }
 
 /// A refresh takes a new epoch, and counts only on the branch that its starter ended on.

@@ -113,3 +113,18 @@ fn a_join_from_set_up_is_not_taken_for_a_later_one_by_the_same_starter() {
     story.say(again, UpdateState::Refused(Refusal::StarterLostSeat));
     story.holds();
 }
+
+#[test]
+fn overlapping_calls_about_one_person_each_name_their_own_seat() {
+    let mut story = Story::new();
+    let calls = [Command::Join(4), Command::Remove(4), Command::Join(4)].map(|c| story.start(0, c));
+    let steps =
+        [(0, SeatState::Standing, 5), (0, SeatState::Removed, 4), (1, SeatState::Standing, 5)];
+    for (update, (generation, state, size)) in calls.into_iter().zip(steps) {
+        story.seat(&[0], (4, generation), state, 0);
+        story.commit(0, &[0, 1, 2, 3, 4][..size]);
+        story.say(update, UpdateState::Applied);
+    }
+    story.enter(&[1, 2, 3, 4], story.epoch(0));
+    story.holds();
+}

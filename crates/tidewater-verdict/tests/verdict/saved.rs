@@ -201,3 +201,16 @@ fn only_a_removed_sender_may_report_a_message_unsent() {
         story.breaks(if removed { &[] } else { &[Clause::NeverSent] });
     }
 }
+
+#[test]
+fn a_joiner_whose_join_the_group_never_took_may_report_a_message_unsent() {
+    let mut story = Story::new();
+    let join = story.join(3, (4, 0), &[]);
+    story.tell(4, Happening::Standing(Standing::Joining));
+    let message = story.accept(4);
+    story.remove(0, 3, &[1, 2]);
+    story.say(join, UpdateState::Refused(Refusal::StarterLostSeat));
+    story.tell(4, Happening::Standing(Standing::Out));
+    story.report(message, DeliveryState::Unsent, &[]);
+    story.holds();
+}
