@@ -1,7 +1,7 @@
 // A conversation's entries as single lines.
 
 import { updateSentence } from "./network.js";
-import { isMe, who, whom } from "./people.js";
+import { isMe, listOf, who, whom } from "./people.js";
 import { coordinates } from "./position.js";
 import { isolated } from "./text.js";
 
@@ -17,21 +17,20 @@ export function gist({ text, position }) {
 }
 
 const STANDINGS = {
-  joining: "You were invited.",
   member: "You are a member.",
   out: "You are no longer a member.",
   schism: "This group has split in two.",
 };
 
-function seatSentence(group, { person, state, by }) {
+function seatSentence(group, { person, state, by }, also) {
   if (state === "overturned") return `The invitation of ${whom(group, person)} was overturned.`;
   if (person === by)
     return `${who(group, by)} ${state === "removed" ? "left" : "started the group"}.`;
-  return `${who(group, by)} ${state === "removed" ? "removed" : "added"} ${whom(group, person)}.`;
+  return `${who(group, by)} ${state === "removed" ? "removed" : "added"} ${listOf(group, [person, ...also])}.`;
 }
 
-export function notice(group, { seat, standing, named, update }) {
-  if (seat) return seatSentence(group, seat);
+export function notice(group, { what: { seat, standing, named, update }, also }) {
+  if (seat) return seatSentence(group, seat, also);
   if (standing) return STANDINGS[standing];
   // An update gets an entry only if it was refused or had to be applied again.
   if (update) return updateSentence(group, update, true);
@@ -41,7 +40,7 @@ export function notice(group, { seat, standing, named, update }) {
 /** An entry as the list of groups shows it. */
 export function preview(group, entry) {
   const message = messageOf(entry);
-  if (!message) return notice(group, entry.what);
+  if (!message) return notice(group, entry);
   if (message.after_removal) return "A message from a removed member";
   const unsent = isMe(message.sender) && entry.delivery?.state === "unsent";
   return `${unsent ? "Not sent" : who(group, message.sender)}: ${gist(message.content)}`;

@@ -1,7 +1,10 @@
 //! One line of a conversation, and how it is read from its row.
 
 use serde::{Serialize, de::DeserializeOwned};
-use tidewater_core::api::{Delivery, Happening, Message};
+use tidewater_core::{
+    PersonId,
+    api::{Delivery, Happening, Message},
+};
 use tidewater_store::rusqlite::{
     Connection, Params, Result, Row,
     types::{FromSql, FromSqlError, FromSqlResult, ValueRef},
@@ -28,13 +31,15 @@ pub struct Entry {
     pub delivery: Option<Delivery>,
     /// The message that it answers, if that is here.
     pub quoted: Option<Message>,
+    /// For a notice of a join: the others whom the same person added right after.
+    pub also: Vec<PersonId>,
 }
 
 /// The entries, known as `e`, that `selection` picks: joins, conditions, order and limit.
 pub(super) fn select(db: &Connection, selection: &str, params: impl Params) -> Result<Vec<Entry>> {
     let sql = format!(
         "SELECT e.place, e.arrival, e.what, e.unread, e.late, e.delivery,
-            (SELECT what FROM entry WHERE id = e.reply_to AND grp = e.grp)
+            (SELECT what FROM entry WHERE id = e.reply_to AND grp = e.grp), e.also
         FROM {selection}"
     );
     db.prepare_cached(&sql)?.query_map(params, read)?.collect()
@@ -52,6 +57,7 @@ fn read(row: &Row<'_>) -> Result<Entry> {
             Some(Stored(Happening::Shown(message) | Happening::Accepted(message))) => Some(message),
             _ => None,
         },
+        also: row.get::<_, Stored<_>>(7)?.0,
     })
 }
 

@@ -1,9 +1,11 @@
 //! What each kind of event does to the index.
 
-use tidewater_core::api::{Event, Happening, Message, UpdateReport, UpdateState};
+use tidewater_core::api::{
+    Event, Happening, Message, SeatChange, SeatState, Standing, UpdateReport, UpdateState,
+};
 use tidewater_store::rusqlite::{Connection, OptionalExtension, Result, params};
 
-use super::{Place, entry::stored, read_marks, search, window};
+use super::{Entry, Place, entry::stored, read_marks, search, window};
 
 pub(super) fn events(db: &Connection, events: &[Event]) -> Result<()> {
     for event in events {
@@ -15,10 +17,10 @@ pub(super) fn events(db: &Connection, events: &[Event]) -> Result<()> {
                     .execute(params![stored(delivery), delivery.id.0, event.group.0])?;
             }
             Happening::Update(report) => update(db, event, report)?,
-            Happening::Seat(_) | Happening::Standing(_) | Happening::Named(_) => {
-                notice(db, event, None)?;
-            }
-            Happening::Epoch(_) => {}
+            Happening::Seat(change) => seat(db, event, change)?,
+            // Waiting for keys is a passing state, which the app shows while it lasts.
+            Happening::Epoch(_) | Happening::Standing(Standing::Joining) => {}
+            Happening::Standing(_) | Happening::Named(_) => notice(db, event, None)?,
         }
     }
     Ok(())
@@ -51,6 +53,22 @@ fn message(db: &Connection, event: &Event, message: &Message, unread: bool) -> R
         read_marks::count_unread(db, event.group, unread.into())?;
     }
     Ok(())
+}
+
+/// Adding three hundred people makes one notice. Each removal keeps its own.
+fn seat(db: &Connection, event: &Event, change: &SeatChange) -> Result<()> {
+    let joined = |seat: &SeatChange| (seat.state == SeatState::Standing).then_some(seat.by);
+    match window::last(db, event.group)? {
+        Some(Entry { what: Happening::Seat(first), mut also, arrival, .. })
+            if joined(change).is_some() && joined(change) == joined(&first) =>
+        {
+            also.push(change.person);
+            db.prepare_cached("UPDATE entry SET also = ? WHERE arrival = ?")?
+                .execute(params![stored(&also), arrival])
+                .map(drop)
+        }
+        _ => notice(db, event, None),
+    }
 }
 
 /// An update that simply works needs no words: its seat's notice says it all. One that is refused

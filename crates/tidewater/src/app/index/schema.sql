@@ -15,6 +15,7 @@ CREATE TABLE entry (
     urgent   INTEGER NOT NULL DEFAULT 0,
     reply_to BLOB,
     delivery TEXT,              -- JSON
+    also     TEXT NOT NULL DEFAULT '[]', -- JSON
     what     TEXT NOT NULL      -- JSON
 );
 CREATE UNIQUE INDEX in_order ON entry (grp, place);

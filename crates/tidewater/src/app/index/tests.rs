@@ -89,6 +89,19 @@ fn a_notice_stays_after_what_was_there_when_it_happened() {
 }
 
 #[test]
+fn joins_in_a_row_by_one_person_share_a_notice_and_removals_do_not() {
+    let seat = |(by, state, person)| {
+        let (by, person) = (PersonId([by; 32]), PersonId([person; 32]));
+        Happening::Seat(SeatChange { person, generation: 0, state, by })
+    };
+    let (added, removed) = (SeatState::Standing, SeatState::Removed);
+    let changes = [(1, added, 2), (1, added, 3), (2, added, 4), (2, removed, 3), (2, removed, 4)];
+    let entries = Fixture::with(changes.map(seat)).end().entries;
+    let others: Vec<_> = entries.into_iter().map(|entry| entry.also).collect();
+    assert_eq!(others, [vec![PersonId([3; 32])], vec![], vec![], vec![]]);
+}
+
+#[test]
 fn paging_back_from_the_end_meets_every_entry_of_its_group_and_no_other() {
     let mut fixture = Fixture::with((1..=500).map(|n| shown(1, n, &n.to_string())));
     fixture.add_in(GroupId([2; 16]), [shown(2, 250, "elsewhere")]);
