@@ -5,6 +5,9 @@ import { change, state } from "../state.js";
 import { api, coalesced, sleep } from "./api.js";
 
 const RETRY_MS = 1000;
+/** How often, and how many times at most, a message looks whether its sender's joiners are in. */
+const JOIN_LOOK_MS = 100;
+const MOST_JOIN_LOOKS = 30;
 
 export function send(group, content) {
   const key = crypto.getRandomValues(new BigUint64Array(2)).join("-");
@@ -21,6 +24,7 @@ export const refused = (item) => item.error?.passing === false;
 const drain = coalesced(async () => {
   for (let item; (item = state.outbox.find((each) => !refused(each)));) {
     try {
+      await letJoinersIn(item.group);
       await api.post(`/groups/${item.group}/messages`, { ...item.content, retry_key: item.key });
       discard(item);
     } catch (error) {
@@ -30,6 +34,19 @@ const drain = coalesced(async () => {
     }
   }
 }, 0);
+
+/**
+ * A joiner can read only what is sealed after the join's commit, which can take a moment. Whoever
+ * adds someone and then greets them means them to read it.
+ */
+async function letJoinersIn(group) {
+  const isJoining = (update) => update.kind.join && update.state === "pending";
+
+  for (let look = 0; look < MOST_JOIN_LOOKS; look++) {
+    if (!(await api.get(`/groups/${group}/updates`)).some(isJoining)) return;
+    await sleep(JOIN_LOOK_MS);
+  }
+}
 
 addEventListener("beforeunload", (event) => {
   if (state.outbox.length > 0) event.preventDefault();
