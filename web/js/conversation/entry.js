@@ -3,7 +3,7 @@
 import { openMessage } from "../dialogs/message.js";
 import { openMyPosition } from "../dialogs/position.js";
 import { state } from "../state.js";
-import { classes, html } from "../ui.js";
+import { Component, classes, html } from "../ui.js";
 import { hue } from "../widgets/avatar.js";
 import { Icon, IconButton } from "../widgets/icon.js";
 import { gist, messageOf, notice } from "../words/entries.js";
@@ -12,20 +12,42 @@ import { isMe, nameOf, who } from "../words/people.js";
 import { coordinates, wayTo } from "../words/position.js";
 import { ago, sentAt } from "../words/text.js";
 
-export function Entry({ group, entry, previous, startsUnread, found, onReply, onShow }) {
+export class Entry extends Component {
+  /** Every refresh brings the whole page again, and drawing all of it made scrolling stutter. */
+  shouldComponentUpdate(next) {
+    return looks(next) !== this.drawn;
+  }
+
+  render(props) {
+    this.drawn = looks(props);
+    const { entry, group, continues, startsUnread, found } = props;
+    const message = messageOf(entry);
+    return html`
+      <li data-place=${entry.place} class=${classes({ continues, found })}>
+        ${startsUnread && html`<p class="divider">New</p>`}
+        ${message ? html`<${Message} message=${message} ...${props} />` : html`<p class="notice">${notice(group, entry)}</p>`}
+      </li>
+    `;
+  }
+}
+
+/** All that can change in how an entry looks. What a message says never does. */
+function looks({ group, entry, continues, startsUnread, found }) {
   const message = messageOf(entry);
-  const continues =
-    message && !startsUnread && previous && messageOf(previous)?.sender === message.sender;
-  return html`
-    <li data-place=${entry.place} class=${classes({ continues, found })}>
-      ${startsUnread && html`<p class="divider">New</p>`}
-      ${
-        message
-          ? html`<${Message} ...${{ group, entry, message, continues, onReply, onShow }} />`
-          : html`<p class="notice">${notice(group, entry.what)}</p>`
-      }
-    </li>
-  `;
+  if (!message) return notice(group, entry);
+  const { quoted, delivery } = entry;
+  return [
+    who(group, message.sender),
+    quoted && who(group, quoted.sender),
+    delivery && deliveryMark(group, delivery).short,
+    message.content.position && way(message.content.position),
+    // At midnight, a time gets its date.
+    new Date().getDate(),
+    hasSeat(group),
+    continues,
+    startsUnread,
+    found,
+  ].join();
 }
 
 function Message({ group, entry, message, continues, onReply, onShow }) {
@@ -82,16 +104,19 @@ function Quote({ group, quoted, onShow }) {
   `;
 }
 
+function way(position) {
+  const { here } = state;
+  if (!here) return "How far is it?";
+  return `${wayTo(here.position, position)} of where you were ${ago(Date.now() - here.at)}`;
+}
+
 function Place({ position, mine }) {
-  const way = state.here
-    ? `${wayTo(state.here.position, position)} of where you were ${ago(Date.now() - state.here.at)}`
-    : "How far is it?";
   return html`
     <div class="place">
       <${Icon} name="pin" />
       <div>
         <b>${coordinates(position)}</b>
-        ${!mine && html`<button class="link" tabindex="-1" onClick=${openMyPosition}>${way}</button>`}
+        ${!mine && html`<button class="link" tabindex="-1" onClick=${openMyPosition}>${way(position)}</button>`}
       </div>
     </div>
   `;

@@ -21,7 +21,7 @@ const END = { end: true };
 export class Timeline extends Component {
   state = { page: null, found: null };
   scroller = createRef();
-  /** Where the user asked to go: `END`, `{ place }` or `{ message }`. */
+  /** Where the user asked to go: `END`, `{ place, atTop }` or `{ message }`. */
   destination = null;
   /** The destination of the page that is about to be drawn. */
   arriving = null;
@@ -34,7 +34,7 @@ export class Timeline extends Component {
     super();
     this.path = `/app/conversations/${group.id}`;
     this.firstUnread = conversation.first_unread;
-    this.destination = this.firstUnread ? { place: this.firstUnread } : END;
+    this.destination = this.firstUnread ? { place: this.firstUnread, atTop: true } : END;
     if (state.route.message) this.destination = { message: state.route.message };
   }
 
@@ -87,10 +87,11 @@ export class Timeline extends Component {
     this.look();
   }
 
-  arrive({ end, place, message }) {
+  arrive({ end, place, atTop, message }) {
     const { entries } = this.state.page;
     const target = place ?? entries.find((entry) => messageOf(entry)?.id === message)?.place;
     if (end || !target) this.viewport.toEnd();
+    else if (atTop) this.viewport.toEnd(target);
     else this.viewport.toRow(target);
   }
 
@@ -131,12 +132,17 @@ export class Timeline extends Component {
 
   render({ group, conversation, onReply }, { page, found }) {
     const { late, first_late, unread } = conversation;
+    const continues = (each, previous) =>
+      previous &&
+      each.place !== this.firstUnread &&
+      messageOf(each) &&
+      messageOf(each).sender === messageOf(previous)?.sender;
     const entry = (each, index) => html`
       <${Entry}
         key=${each.place}
         group=${group}
         entry=${each}
-        previous=${page.entries[index - 1]}
+        continues=${continues(each, page.entries[index - 1])}
         startsUnread=${each.place === this.firstUnread}
         found=${found && messageOf(each)?.id === found}
         onReply=${onReply}

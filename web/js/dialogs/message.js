@@ -1,7 +1,7 @@
 // All that is known about one message, and what can be done with it.
 
 import { useAnswer } from "../node/hooks.js";
-import { closeDialog, openDialog, state } from "../state.js";
+import { closeDialog, groupById, openDialog, state } from "../state.js";
 import { html } from "../ui.js";
 import { Dialog } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
@@ -15,9 +15,10 @@ import { openMyPosition } from "./position.js";
 const MOST_HOLDERS = 20;
 
 export const openMessage = (group, entry, handlers) =>
-  openDialog(() => html`<${MessageDialog} group=${group} entry=${entry} ...${handlers} />`);
+  openDialog(() => html`<${MessageDialog} groupId=${group.id} entry=${entry} ...${handlers} />`);
 
-function MessageDialog({ group, entry, onReply, onShow }) {
+function MessageDialog({ groupId, entry, onReply, onShow }) {
+  const group = groupById(groupId);
   const message = messageOf(entry);
   const { sender, content, after_removal } = message;
   // The dialog has to be gone first, or it would take the focus back.
