@@ -97,7 +97,7 @@ function Steps({ mesh }) {
     <ol class="steps">
       ${step("split", "1. Split the mesh", !mesh.split, "Each side can still talk, but not to the other.")}
       ${step("change", "2. Change members", mesh.split, "On both sides. You can also do it in the apps.")}
-      ${step("heal", "3. Heal the mesh", mesh.split, "One branch wins, and keeps both sides' changes.")}
+      ${step("heal", "3. Heal the mesh", mesh.split, "One branch wins, with all the changes.")}
     </ol>
     ${error && html`<p class="problem" role="alert">${error}</p>`}
   `;

@@ -30,7 +30,9 @@ const SPARE: [&str; 2] = ["Drone 1", "Engineer"];
 const CHANGES: [(&str, &str); 3] = [("Base", "Drone 1"), ("Base", "Radio"), ("Medic 2", "Ferry")];
 
 /// How many lines of the chatter are there when the page opens.
-const OPENING_LINES: usize = 4;
+const OPENING_LINES: usize = 3;
+/// Lines that crossed in the air could be shown in either order.
+const TIME_TO_HEAR: Duration = Duration::from_millis(200);
 const CHATTER_EVERY: Duration = Duration::from_secs(5);
 const CHATTER: [(&str, &str); 16] = [
     ("Logistics", "The bridge on Route 7 is closed. Use the ferry landing."),
@@ -71,6 +73,7 @@ pub async fn set_scene(stage: &Stage) -> Result<GroupId> {
         .context("the groups did not form")??;
     for line in &CHATTER[..OPENING_LINES] {
         say(stage, group, line).await?;
+        tokio::time::sleep(TIME_TO_HEAR).await;
     }
     Ok(group)
 }
