@@ -1,0 +1,96 @@
+// A person at the app. They find things as people and screen readers do: by words and roles.
+
+import { PATIENCE_MS } from "./mesh.js";
+
+export const PHONE = { width: 360, height: 720 };
+export const DESKTOP = { width: 1280, height: 800 };
+
+/** Matches these words, whatever invisible marks of direction lie among them. */
+export function phrase(text) {
+  const escaped = text.replace(/[\\^$.*+?()[\]{}|/]/g, "\\$&");
+  return new RegExp(escaped.replace(/\\\.|'/g, "\u2069?$&").replaceAll(" ", "[\\s\u2068\u2069]+"));
+}
+
+export class Responder {
+  /** Everything that the page must never do is noted in `faults`. */
+  static async open(browser, link, faults, options) {
+    const context = await browser.newContext({ viewport: DESKTOP, locale: "en-GB", ...options });
+    context.setDefaultTimeout(PATIENCE_MS);
+    const page = await context.newPage();
+    page.on("pageerror", (error) => faults.push(error.stack));
+    page.on("dialog", (dialog) => faults.push(`a script opened: ${dialog.message()}`));
+    page.on(
+      "console",
+      (line) => /Security Policy|Trusted/.test(line.text()) && faults.push(line.text()),
+    );
+    page.on("request", (request) => {
+      if (!/^(blob:)?http:\/\/127\.0\.0\.1:/.test(request.url()))
+        faults.push(`fetched ${request.url()}`);
+    });
+    await page.goto(link);
+    return new Responder(page);
+  }
+
+  /** `page` may be a frame. */
+  constructor(page) {
+    this.page = page;
+    this.messages = page.getByRole("region", { name: "Messages" });
+    this.dialog = page.getByRole("dialog");
+  }
+
+  /** A dialog's own button if there is one, since a dialog comes last. */
+  button = (name) => this.page.getByRole("button", { name: phrase(name) }).last();
+  type = (label, text) => this.page.getByLabel(label).last().fill(text);
+  text = (words) => this.page.getByText(phrase(words)).filter({ visible: true }).first();
+  sees = (words) => this.text(words).waitFor();
+  stopsSeeing = (words) => this.text(words).waitFor({ state: "detached" });
+
+  async press(...names) {
+    for (const name of names) await this.button(name).click();
+  }
+
+  /** Presses a dialog's last button, and waits for its command to go through. */
+  async confirm(name) {
+    await this.dialog.getByRole("button", { name: phrase(name) }).click();
+    await this.dialog.waitFor({ state: "detached" });
+  }
+
+  openGroup = (name) =>
+    this.page
+      .getByRole("navigation")
+      .getByRole("button", { name: phrase(name) })
+      .click();
+
+  async say(text) {
+    const box = this.page.getByRole("textbox", { name: /message/i });
+    await box.fill(text);
+    await box.press("Enter");
+  }
+
+  /** The message whose own text has these words. */
+  message(text) {
+    const has = this.page.locator(".text", { hasText: phrase(text) });
+    return this.messages.locator(".message").filter({ has });
+  }
+
+  /** Waits for a message, and for `mark` to be on it. */
+  reads = (text, mark = "") =>
+    this.message(text)
+      .filter({ hasText: phrase(mark) })
+      .waitFor();
+  transcript = () => this.messages.locator(".text").allTextContents();
+
+  async remove(name) {
+    await this.press("Members and settings", name, "Remove from this group");
+    await this.confirm("Remove");
+    await this.press("Back to the conversation");
+  }
+
+  async download(...presses) {
+    const [download] = await Promise.all([
+      this.page.waitForEvent("download"),
+      this.press(...presses),
+    ]);
+    return download.path();
+  }
+}

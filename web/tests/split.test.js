@@ -1,0 +1,85 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { until } from "./harness/mesh.js";
+import { Responder } from "./harness/responder.js";
+import { cast, scene } from "./harness/scene.js";
+
+test("after a split and a heal, both sides have the same conversation and members", async (t) => {
+  const { mesh, nodes, openAt } = await cast(t, "Base", "Boat 1", "Radio", "Medic 2", "Ferry");
+  const group = await nodes[0].found("North sector", nodes.slice(1));
+  const [west, east] = [
+    await openAt(nodes[0], "North sector"),
+    await openAt(nodes[3], "North sector"),
+  ];
+  await west.say("Before");
+  await east.reads("Before");
+  await west.sees("5 of 5 members in reach");
+
+  await mesh.split(nodes[3], nodes[4]);
+  await east.say("From the east");
+  await east.reads("From the east", "Held by Ferry");
+  await east.remove("Ferry");
+  for (let n = 0; n < 30; n++) await nodes[1].say(group, `From the west, ${n}.`);
+  await west.sees("3 of 5 members in reach");
+  await west.remove("Radio");
+  // A second epoch makes the west's branch the higher one.
+  await west.press("Members and settings", "Refresh keys");
+  await west.confirm("Refresh");
+  await west.say("West, over");
+  await until("the west has read it all", async () => (await west.page.title()) === "Tidewater");
+  assert.equal(await west.message("From the east").count(), 0);
+
+  await mesh.heal();
+  await west.sees("Medic 2 removed Ferry.");
+  await east.sees("Your removal of Ferry was applied again");
+  await east.reads("From the east", "Saved");
+  await east.reads("West, over");
+  await west.press("1 arrived late");
+  await west.reads("From the east", "Arrived late");
+  await west.stopsSeeing("1 arrived late");
+  assert.deepEqual(await east.transcript(), await west.transcript());
+
+  await west.press("Network and keys");
+  await east.press("3 of 3 members in reach");
+  await east.sees("Lost");
+  const winner = ({ page }) =>
+    page.getByRole("listitem").filter({ hasText: "Winner" }).locator("code").textContent();
+  await until("both show one winner", async () => (await winner(west)) === (await winner(east)));
+});
+
+test("someone whose invitation is overturned can be invited again in one step", async (t) => {
+  const { mesh, nodes, open, openAt } = await cast(t, "Base", "Boat 1", "Radio", "Drone 1");
+  const group = await nodes[0].found("North sector", [nodes[1], nodes[2]]);
+  const base = await openAt(nodes[0], "North sector");
+  await mesh.split(nodes[0]);
+  await base.remove("Radio");
+  await base.sees("Your removal of Radio is not settled");
+  await nodes[2].api("POST", `/groups/${group}/members`, { cards: [await nodes[3].card()] });
+  await nodes[3].joined(group);
+
+  await mesh.heal();
+  await (
+    await openAt(nodes[2], "North sector")
+  ).sees("Your invitation of Drone 1 was refused, because");
+  await base.press("Invite again");
+  await base.sees("You added Drone 1.");
+  await base.say("Welcome back");
+  const drone = await open(nodes[3]);
+  await drone.openGroup("North sector");
+  await drone.reads("Welcome back");
+});
+
+test("the demo's three buttons make two branches, and then one", async (t) => {
+  const { mesh, open } = await scene(t, []);
+  const newcomer = await open(mesh);
+  const [west, east] = [0, 1].map(
+    (side) => new Responder(newcomer.page.locator("iframe").nth(side).contentFrame()),
+  );
+  await newcomer.sees("All 10 members share one key");
+  await newcomer.press("Split the mesh", "Change members");
+  await newcomer.sees("2 keys are in use");
+  await east.say("Anyone there?");
+  await newcomer.press("Heal the mesh");
+  await newcomer.sees("All 9 members share one key");
+  await west.reads("Anyone there?");
+});
