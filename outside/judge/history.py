@@ -61,6 +61,7 @@ class History:
             self._kinds[entry["kind"]].append(entry)
         self.person = {entry["node"]: entry["person"] for entry in reversed(self.of("started"))}
         self.node = {person: node for node, person in self.person.items()}
+        self.founder = {call["reply"]["id"]: self.person[call["node"]] for call in self.calls("found")}
         self.last_life = {entry["node"]: entry["life"] for entry in self.of("started")}
         self.faults = [entry for entry in entries if entry["kind"] in ("partition", "up", "down")]
         self.logs = defaultdict(list)

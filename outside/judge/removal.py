@@ -71,6 +71,7 @@ def new_lives_answer_for_removals(history):
     """A restored or wiped node in reach of a member that knows of a removal seals nothing past it"""
     members = history.members()
     joins = [(call["group"], person) for call in history.calls("join") for person in call["people"]]
+    joins += history.founder.items()
     born = {(entry["node"], entry["life"]): entry["t"] for entry in reversed(history.of("started"))}
     knows = defaultdict(list)
     for node, life, event in history.events("seat"):

@@ -26,7 +26,6 @@ def updates_are_accounted_for(history):
 def rosters_follow_from_updates(history):
     """The final roster holds whom the applied updates put there, and nobody else"""
     words, members = _last_words(history), history.members()
-    founders = {call["reply"]["id"]: history.person[call["node"]] for call in history.calls("found")}
     applied = defaultdict(set)
     for _, group, id_ in _started(history):
         report = words.get(id_)
@@ -38,13 +37,13 @@ def rosters_follow_from_updates(history):
             continue
         roster = views[min(members[group])]["epoch"]["roster"]
         for person, node in history.node.items():
-            joins = len(_requests(history, group, "join", person)) + (founders[group] == person)
+            joins = _invitations(history, group, person)
             removals = len(_requests(history, group, "remove", person))
             did, where = applied[group, person], f"node {node} and group {group[:8]}"
             # With several joins and removals, a client can't tell which removal met which seat.
             if not joins or (joins == 1 and "remove" in did):
                 yield person not in roster, f"{where}: in the roster without a standing join"
-            elif not removals and ("join" in did or founders[group] == person):
+            elif not removals and ("join" in did or history.founder[group] == person):
                 yield person in roster, f"{where}: joined and never removed, but not in the roster"
 
 
@@ -87,6 +86,11 @@ def _requests(history, group, verb, person):
             and call["status"] in (200, 503, None)]
 
 
+def _invitations(history, group, person):
+    """How many seats this person may have been given. Founding a group gives one."""
+    return len(_requests(history, group, "join", person)) + (history.founder[group] == person)
+
+
 def _carried_out(history, call, group, report):
     roster = report["epoch"] and history.rosters.get(epoch_key(group, report["epoch"]))
     # A starter that has lost its seat has no epoch to name. `rosters_follow_from_updates` then
@@ -96,7 +100,7 @@ def _carried_out(history, call, group, report):
         case {"join": person}:
             return any(person in listed for (at, *_), listed in history.rosters.items() if at == group)
         case {"remove": person} if roster and person in roster:
-            return len(_requests(history, group, "join", person)) > 1
+            return _invitations(history, group, person) > 1
     return out or roster is not None
 
 
