@@ -37,3 +37,20 @@ Three readings were weighed, by writing down the history that fools each:
 The one that is used takes a node for a member if it claims a seat or an epoch in its reach lists it, unless
 the history has an ending for its newest seat that someone in its reach has taken in. Camps that have
 removed each other are set apart first, as a schism. Each of the histories above is a test.
+
+## What the first real histories showed
+
+All 65 hand-made tests passed on the first run, and the checker still raised false alarms as soon as the
+swarm ran on the real core. Each was a wrong guess about what a history looks like:
+
+| wrong guess | seed | now |
+|---|---|---|
+| an update's seat is the next one that its starter reports after the update begins | 158, 281 | set-up's joins have no call, and calls overlap; it is the last one before the update's first word |
+| "applied" is always about the starter's own epoch | 165, 425, 929 | a starter that is out or joining has none, and speaks of the group's |
+| a cursor tells which events of a restored log are old | 1621, 1694 | only figures use that, and it starts again with each life |
+| someone who loses a seat has an ending in some ledger | 1817, 3336 | a join that the group never took has none |
+| links are all that reach needs | 65 | a node that is wiped and moved can neither call nor be called |
+
+The last is the only one that excuses anything. Dropping such seeds from the swarm was the other choice,
+and would have left scenario files of that shape with a verdict that no protocol can pass. The seeds are
+those of the swarm at the time, and later changes to the core or the swarm may move them.

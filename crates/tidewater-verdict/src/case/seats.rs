@@ -123,11 +123,15 @@ impl<'a> Seats<'a> {
         let views = self.group.logs.get(&person).map_or(&[][..], |log| log.views_until(as_of));
         let came_back = views.windows(2).rfind(|pair| pair[0].is_out() && !pair[1].is_out());
         let since = came_back.map_or(0, |pair| pair[1].since);
-        let endings = self.group.reports_on(person).iter();
-        let last = endings.filter(|r| r.state != SeatState::Standing).map(|r| r.said.at).max();
+        let last_ending = |person| {
+            let mut reports = self.group.reports_on(person).iter();
+            reports.rfind(|report| report.state != SeatState::Standing).map(|report| report.said.at)
+        };
         let told = self.group.views_from(person, since).iter().any(|view| view.is_out());
-        // A join that the group never took ends in no ledger but its joiner's.
-        last.is_some_and(|last| last >= since || told) || (told && !self.prevailing.lists(person))
+        // A join that the group never took, since its inviter was out, ends in nobody's ledger.
+        let mut joins = self.group.updates.iter().filter(|u| u.kind == UpdateKind::Join(person));
+        last_ending(person).is_some_and(|last| last >= since || told)
+            || (told && joins.any(|join| last_ending(join.starter).is_some()))
     }
 }
 
