@@ -96,7 +96,7 @@ impl Ledger {
         // A peer who has yet to hear that this node is out would take anything from it.
         let has_heard = !theirs.seats.stands_under(me, my_join);
         theirs.absorb(&self.updates().cloned().collect::<Vec<_>>(), |_| false);
-        let is_invited = theirs.seats.stands(me) && !self.seats.stands(me);
+        let is_invited = !self.seats.stands(me) && self.is_invitation(me, &theirs);
         let is_witness = is_trusted || my_join.is_some();
         if has_heard && (is_witness || is_invited) {
             *self = theirs;
@@ -193,6 +193,16 @@ impl Ledger {
     pub fn beyond(&self, landmarks: &[UpdateId]) -> impl Iterator<Item = &SignedUpdate> {
         let is_known = self.ancestry(landmarks.iter().copied());
         self.updates().zip(is_known).filter_map(|(update, is)| (!is).then_some(update))
+    }
+
+    /// Whether a stranger's ledger gives `me` a seat that is worth taking.
+    ///
+    /// One that this ledger contradicts is not, while someone stands in both and can say which is
+    /// right. Otherwise two who are out could revive each other as fast as they are told the truth.
+    fn is_invitation(&self, me: PersonId, theirs: &Ledger) -> bool {
+        let has_witness = self.seats.standing().iter().any(|&person| theirs.seats.stands(person));
+        let together = || Ledger::of(self.group, self.updates().chain(theirs.updates()));
+        theirs.seats.stands(me) && (!has_witness || together().seats.stands(me))
     }
 
     /// Takes the updates whose authors stand, until there are no more or the source turns out to
