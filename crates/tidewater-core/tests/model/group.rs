@@ -1,0 +1,241 @@
+//! The model: what people hold, and the steps that they can take.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Mutex, MutexGuard},
+};
+
+use stateright::{Model, Property};
+use tidewater_core::{UpdateId, epochs::winner::winner, ledger::seats::Outcome};
+
+use crate::{
+    properties,
+    rules::{Change, EpochRef, LedgerRef, Person, Rules},
+};
+
+/// How much of the world is explored.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub people: usize,
+    /// Those who are members at first.
+    pub founders: usize,
+    /// Joins, removals, leaves and refreshes, in all.
+    pub updates: usize,
+    /// Whether commits come in every order too. If not, they are only made to see how it ends.
+    pub commits: bool,
+}
+
+/// One person's node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Node {
+    pub ledger: LedgerRef,
+    pub head: Option<EpochRef>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    pub nodes: Vec<Node>,
+    updates_left: usize,
+    /// Updates by someone whom all others with a seat in any ledger had removed, and by whom.
+    pub powerless: BTreeSet<(UpdateId, Person)>,
+    /// What all other updates have asked for.
+    pub asked: BTreeSet<Change>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    /// A member asks for a change.
+    Ask(Person, Change),
+    /// A member commits only a new key.
+    Refresh(Person),
+    /// A member commits the difference between its ledger and its head.
+    Commit(Person),
+    /// A person hears another's ledger.
+    Fetch { me: Person, peer: Person },
+    /// The same from a peer who has refused that person's ledger, and found a seat in it.
+    FetchUnderAlias { me: Person, peer: Person },
+    /// A member moves to another's head.
+    Follow { me: Person, peer: Person },
+}
+
+pub struct Group {
+    pub limits: Limits,
+    /// The names of the [situations](properties::SITUATIONS) that have to come up.
+    expected: Vec<&'static str>,
+    first: Node,
+    rules: Mutex<Rules>,
+}
+
+impl Group {
+    pub fn new(limits: Limits, expected: &[&'static str]) -> Group {
+        let (mut rules, ledger) = Rules::new(limits.people, limits.founders);
+        let first = Node { ledger, head: Some(rules.commit(0, None, ledger)) };
+        Group { limits, expected: expected.to_vec(), first, rules: Mutex::new(rules) }
+    }
+
+    pub fn rules(&self) -> MutexGuard<'_, Rules> {
+        self.rules.lock().unwrap()
+    }
+}
+
+impl State {
+    pub fn people(&self) -> std::ops::Range<Person> {
+        0..self.nodes.len()
+    }
+
+    /// Every ordered pair of people.
+    pub fn pairs(&self) -> impl Iterator<Item = (Person, Person)> + use<> {
+        let people = self.people();
+        let pairs = self.people().flat_map(move |a| people.clone().map(move |b| (a, b)));
+        pairs.filter(|(a, b)| a != b)
+    }
+
+    /// The steps that pass on ledgers.
+    pub fn fetches(&self) -> impl Iterator<Item = Step> + use<> {
+        self.pairs()
+            .flat_map(|(me, peer)| [Step::Fetch { me, peer }, Step::FetchUnderAlias { me, peer }])
+    }
+
+    /// The steps that change heads without anyone asking.
+    pub fn rebases(&self) -> impl Iterator<Item = Step> + use<> {
+        let follows = self.pairs().map(|(me, peer)| Step::Follow { me, peer });
+        follows.chain(self.people().map(Step::Commit))
+    }
+
+    /// The join by which `whom` stands in `viewer`'s ledger.
+    pub fn seat(&self, rules: &Rules, viewer: Person, whom: Person) -> Option<UpdateId> {
+        rules.seat(self.nodes[viewer].ledger, whom)
+    }
+
+    /// Takes a step, unless it is impossible or changes nothing.
+    pub fn take(&mut self, rules: &mut Rules, step: Step) -> Option<()> {
+        match step {
+            Step::Ask(me, change) => self.ask(rules, me, change),
+            Step::Refresh(me) => {
+                let Node { ledger, head } = self.nodes[me];
+                self.nodes[me].head = Some(rules.commit(me, Some(head?), ledger));
+                self.updates_left -= 1;
+                Some(())
+            }
+            Step::Commit(me) => self.commit(rules, me),
+            Step::Fetch { me, peer } => self.fetch(rules, me, peer, self.seat(rules, peer, peer)),
+            Step::FetchUnderAlias { me, peer } => {
+                self.seat(rules, peer, peer).filter(|_| self.seat(rules, peer, me).is_none())?;
+                let alias = self.seat(rules, me, peer)?;
+                let has_refused =
+                    self.clone().take(rules, Step::Fetch { me: peer, peer: me }).is_none();
+                has_refused.then(|| self.fetch(rules, me, peer, Some(alias)))?
+            }
+            Step::Follow { me, peer } => self.follow(rules, me, peer),
+        }
+    }
+
+    fn ask(&mut self, rules: &mut Rules, me: Person, change: Change) -> Option<()> {
+        let seat = self.seat(rules, me, me)?;
+        let is_needed = match change {
+            Change::Invite(whom) => self.seat(rules, me, whom).is_none(),
+            Change::Remove(whom) => self.seat(rules, me, whom).is_some(),
+        };
+        is_needed.then_some(())?;
+        let (ledger, update) = rules.draft(me, self.nodes[me].ledger, change);
+        let is_seated = |person| self.people().any(|p| self.seat(rules, p, person).is_some());
+        let mut others = self.people().filter(|&person| person != me && is_seated(person));
+        let has_removed_me = |other: Person| {
+            let seats = rules.ledger(self.nodes[other].ledger).seats();
+            seats.outcome(rules.ids[me], seat) == Outcome::Ended
+        };
+        if others.next().is_some_and(has_removed_me) && others.all(has_removed_me) {
+            self.powerless.insert((update, me));
+        } else {
+            self.asked.insert(change);
+        }
+        self.updates_left -= 1;
+        self.change_ledger(rules, me, ledger)
+    }
+
+    fn fetch(
+        &mut self,
+        rules: &mut Rules,
+        me: Person,
+        peer: Person,
+        seat: Option<UpdateId>,
+    ) -> Option<()> {
+        let pair = [me, peer].map(|person| (person, self.nodes[person].ledger));
+        // Nobody talks to someone whom no ledger of theirs has named.
+        let knows =
+            |a: Person, b: Person| rules.ledger(self.nodes[a].ledger).seats().get(rules.ids[b]);
+        knows(me, peer).or(knows(peer, me)).filter(|_| pair[0].1 != pair[1].1)?;
+        let ledger = rules.take(pair, seat);
+        self.change_ledger(rules, me, ledger)
+    }
+
+    /// Keys go with the seat that they were for.
+    fn change_ledger(&mut self, rules: &Rules, me: Person, ledger: LedgerRef) -> Option<()> {
+        let (seat, node) = (self.seat(rules, me, me), &mut self.nodes[me]);
+        node.head.take_if(|_| !rules.ledger(ledger).seats().stands_under(rules.ids[me], seat));
+        (std::mem::replace(&mut node.ledger, ledger) != ledger).then_some(())
+    }
+
+    fn commit(&mut self, rules: &mut Rules, me: Person) -> Option<()> {
+        let Node { ledger, head } = self.nodes[me];
+        self.seat(rules, me, me)?;
+        let is_due = match head {
+            Some(head) => rules.epoch(head).roster[..] != *rules.ledger(ledger).seats().standing(),
+            // A new root is for when no member has a state.
+            None => {
+                self.people().all(|p| self.seat(rules, me, p).and(self.nodes[p].head).is_none())
+            }
+        };
+        is_due.then(|| self.nodes[me].head = Some(rules.commit(me, head, ledger)))
+    }
+
+    fn follow(&mut self, rules: &Rules, me: Person, peer: Person) -> Option<()> {
+        let (ledger, theirs) = (rules.ledger(self.nodes[me].ledger), self.nodes[peer].head?);
+        let (epoch, seat) = (rules.epoch(theirs), self.seat(rules, peer, peer)?);
+        let is_believed = ledger.seats().stands(rules.ids[peer])
+            && (!ledger.holds(seat) || ledger.seats().stands_under(rules.ids[peer], Some(seat)));
+        let can_enter = self.seat(rules, me, me).is_some()
+            && epoch.roster.lists(rules.ids[me])
+            && ledger.holds_all(&epoch.header.ledger);
+        let mine = self.nodes[me].head.map(|head| rules.epoch(head).tag());
+        winner(mine, [epoch.tag()].into_iter()).filter(|_| is_believed && can_enter)?;
+        self.nodes[me].head = Some(theirs);
+        Some(())
+    }
+}
+
+impl Model for Group {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut nodes = vec![self.first; self.limits.founders];
+        nodes.resize(self.limits.people, Node::default());
+        let (powerless, asked) = Default::default();
+        vec![State { nodes, updates_left: self.limits.updates, powerless, asked }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        steps.extend(state.fetches());
+        steps.extend(state.rebases().filter(|_| self.limits.commits));
+        for me in state.people().filter(|_| state.updates_left > 0) {
+            let changes = state.people().flat_map(|p| [Change::Invite(p), Change::Remove(p)]);
+            steps.extend(changes.map(|change| Step::Ask(me, change)));
+            steps.extend(self.limits.commits.then_some(Step::Refresh(me)));
+        }
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        next.take(&mut self.rules(), step).map(|()| next)
+    }
+
+    fn properties(&self) -> Vec<Property<Group>> {
+        let sometimes = |&name: &&'static str| {
+            let (_, comes_up) = properties::SITUATIONS.iter().find(|(n, _)| *n == name).unwrap();
+            Property::sometimes(name, *comes_up)
+        };
+        let always = properties::INVARIANTS.map(|(name, holds)| Property::always(name, holds));
+        self.expected.iter().map(sometimes).chain(always).collect()
+    }
+}

@@ -1,0 +1,66 @@
+//! An exhaustive check of the ledger, the winner rule and the send gate.
+//!
+//! A few people make a few updates, and exchange ledgers and heads in every possible order, which
+//! covers every split, delay and loss. What each does with what it hears is decided by the shipped
+//! [`Ledger`](tidewater_core::ledger::Ledger), [`winner`](tidewater_core::epochs::winner) and
+//! [`gate`](tidewater_core::messages::gate). There is no MLS, no disk and no time here, and anyone
+//! may commit a difference at any moment, as if every wait had run out at once.
+
+mod group;
+mod properties;
+mod rules;
+
+use group::{Group, Limits};
+use stateright::{Checker, Model};
+
+/// Visits every state. Fails with the steps to a state that breaks a property, or if something
+/// that is meant to be possible never happens.
+fn check(limits: Limits, expected: &[&'static str]) {
+    let checker = Group::new(limits, expected).checker().spawn_bfs().join();
+    println!("{limits:?}: {} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn three_members_and_an_outsider_agree_on_seats_after_any_three_updates() {
+    check(
+        Limits { people: 4, founders: 3, updates: 3, commits: false },
+        &[
+            "a schism",
+            "a mutual removal",
+            "an overturned join",
+            "a second seat",
+            "a dropped update",
+            "a removed member who goes on asking",
+        ],
+    );
+}
+
+#[test]
+fn four_members_agree_on_seats_after_any_three_updates() {
+    check(
+        Limits { people: 4, founders: 4, updates: 3, commits: false },
+        &[
+            "a mutual removal",
+            "a second seat",
+            "a dropped update",
+            "a removed member who goes on asking",
+        ],
+    );
+}
+
+#[test]
+fn three_members_agree_on_an_epoch_after_any_two_updates_and_any_commits() {
+    check(
+        Limits { people: 3, founders: 3, updates: 2, commits: true },
+        &["a fork", "a gate shut by a rebase", "a second seat"],
+    );
+}
+
+#[test]
+fn two_members_and_an_outsider_agree_on_an_epoch_after_any_three_updates_and_any_commits() {
+    check(
+        Limits { people: 3, founders: 2, updates: 3, commits: true },
+        &["a fork", "a gate shut by a rebase", "a schism", "an overturned join"],
+    );
+}

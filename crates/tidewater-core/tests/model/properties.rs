@@ -1,0 +1,193 @@
+//! What must always hold, and what must come up for that to mean anything.
+//!
+//! Where it can, a property reads the updates themselves and not the seats that follow from them,
+//! so that it does not share a mistake with the rules.
+
+use tidewater_core::{
+    PersonId,
+    api::SeatState,
+    ledger::{
+        Ledger,
+        update::{Action, SignedUpdate},
+    },
+    messages::gate,
+};
+
+use crate::{
+    group::{Group, Node, State},
+    rules::{Change, Person, Rules},
+};
+
+type Condition = (&'static str, fn(&Group, &State) -> bool);
+
+/// A heal that takes more rounds than this is going in circles.
+const MOST_ROUNDS: usize = 12;
+
+pub const INVARIANTS: [Condition; 5] = [
+    ("a heal ends in one epoch or a schism", converges),
+    ("no open gate lets a removed member read", gates_keep_out_the_removed),
+    ("a member never drops an update", members_keep_their_updates),
+    ("no join stands that its inviter's removal had not seen", has_no_puppets),
+    ("a removed member alone can do nothing", removed_members_are_powerless),
+];
+
+pub const SITUATIONS: [Condition; 8] = [
+    ("a removed member who goes on asking", |_, state| {
+        state.powerless.iter().any(|&(_, by)| state.asked.iter().eq([&Change::Remove(by)]))
+    }),
+    ("a fork", |group, state| {
+        let rules = group.rules();
+        let head = |person: Person| state.nodes[person].head.map(|head| rules.epoch(head).id);
+        let mut heads = state.pairs().filter_map(|(a, b)| head(a).zip(head(b)));
+        heads.any(|(a, b)| a.height == b.height && a != b)
+    }),
+    ("a gate shut by a rebase", |group, state| {
+        let rules = &mut *group.rules();
+        state.people().any(|me| {
+            is_gate_open(rules, state, me)
+                && state.rebases().any(|step| {
+                    let mut next = state.clone();
+                    next.take(rules, step).is_some() && !is_gate_open(rules, &next, me)
+                })
+        })
+    }),
+    ("a schism", |group, state| {
+        let rules = &mut *group.rules();
+        healed(rules, state)
+            .is_some_and(|end| members(rules, &end).any(|(a, b)| end.seat(rules, a, b).is_none()))
+    }),
+    ("a mutual removal", |group, state| {
+        any_ledger(group, state, |ledger| {
+            let removed_by = || removals(ledger).map(|(by, (person, _))| (by.author, person));
+            removed_by().any(|(a, b)| a != b && removed_by().any(|other| other == (b, a)))
+        })
+    }),
+    ("an overturned join", |group, state| {
+        any_ledger(group, state, |ledger| {
+            ledger.seats().all().any(|(_, seat)| seat.state == SeatState::Overturned)
+        })
+    }),
+    ("a second seat", |group, state| {
+        any_ledger(group, state, |ledger| ledger.seats().all().any(|(_, seat)| seat.generation > 0))
+    }),
+    ("a dropped update", |group, state| !drops(&mut group.rules(), state).is_empty()),
+];
+
+/// From any state, once everyone hears everyone and nobody asks for more, the steps run out. Any
+/// two members then share a ledger and an epoch in which they can send, or give each other no seat.
+fn converges(group: &Group, state: &State) -> bool {
+    let rules = &mut *group.rules();
+    let Some(end) = healed(rules, state) else { return false };
+    let agree = members(rules, &end).all(|(a, b)| {
+        let is_schism = end.seat(rules, a, b).is_none() && end.seat(rules, b, a).is_none();
+        is_schism || end.nodes[a] == end.nodes[b]
+    });
+    let can_send = |me| end.seat(rules, me, me).is_none() || is_gate_open(rules, &end, me);
+    let nobody_is_left_out = end.pairs().all(|(a, b)| {
+        end.seat(rules, a, a).and(end.seat(rules, a, b)).is_none()
+            || end.seat(rules, b, b).is_some()
+    });
+    agree && nobody_is_left_out && end.people().all(can_send)
+}
+
+fn gates_keep_out_the_removed(group: &Group, state: &State) -> bool {
+    let rules = group.rules();
+    state.people().filter(|&me| is_gate_open(&rules, state, me)).all(|me| {
+        let Node { ledger, head } = state.nodes[me];
+        let (ledger, roster) = (rules.ledger(ledger), &rules.epoch(head.unwrap()).roster);
+        removals(ledger).filter(|(_, (person, _))| roster.lists(*person)).all(|(_, ended)| {
+            let mut invites = ledger.updates().flat_map(|update| update.invites());
+            invites.any(|again| again.profile.person == ended.0 && again.generation > ended.1)
+        })
+    })
+}
+
+fn members_keep_their_updates(group: &Group, state: &State) -> bool {
+    drops(&mut group.rules(), state).iter().all(|kept_its_seat| !kept_its_seat)
+}
+
+fn has_no_puppets(group: &Group, state: &State) -> bool {
+    !any_ledger(group, state, |ledger| {
+        removals(ledger).any(|(removal, ended)| {
+            let gave_the_ended_seat = |join: &&SignedUpdate| {
+                join.invites().iter().any(|seat| (seat.profile.person, seat.generation) == ended)
+            };
+            let seats: Vec<_> =
+                ledger.updates().filter(gave_the_ended_seat).map(|join| Some(join.id())).collect();
+            let seen = [removal.id()];
+            let unseen = ledger.beyond(&seen);
+            let mut unseen =
+                unseen.filter(|join| join.author == ended.0 && seats.contains(&join.under));
+            unseen.any(|join| {
+                let mut guests = join.invites().iter().map(|guest| guest.profile.person);
+                guests.any(|guest| ledger.seats().stands_under(guest, Some(join.id())))
+            })
+        })
+    })
+}
+
+/// Once everyone has taken a removal, what its victim goes on to ask for reaches no founder whose
+/// own seat is beyond doubt. That stops if the victim is invited again: see docs/promises.md.
+fn removed_members_are_powerless(group: &Group, state: &State) -> bool {
+    let rules = group.rules();
+    let mut members =
+        (0..group.limits.founders).filter(|&p| !state.asked.contains(&Change::Remove(p)));
+    members.all(|me| {
+        state.powerless.iter().all(|&(update, author)| {
+            author == me
+                || state.asked.contains(&Change::Invite(author))
+                || !rules.ledger(state.nodes[me].ledger).holds(update)
+        })
+    })
+}
+
+/// Where a fair heal leads, if it ends.
+fn healed(rules: &mut Rules, state: &State) -> Option<State> {
+    let mut state = state.clone();
+    for _ in 0..MOST_ROUNDS {
+        let steps = state.fetches().chain(state.rebases());
+        if steps.filter_map(|step| state.take(rules, step)).count() == 0 {
+            return Some(state);
+        }
+    }
+    None
+}
+
+/// For each next step that makes a ledger lose an update: whether its owner keeps its seat.
+fn drops(rules: &mut Rules, state: &State) -> Vec<bool> {
+    let mut drops = Vec::new();
+    for step in state.fetches() {
+        let mut next = state.clone();
+        next.take(rules, step);
+        for me in state.people().filter(|&me| next.nodes[me] != state.nodes[me]) {
+            let [old, new] = [state, &next].map(|state| rules.ledger(state.nodes[me].ledger));
+            if !new.holds_all(&old.heads()) {
+                drops.push(new.seats().stands_under(rules.ids[me], state.seat(rules, me, me)));
+            }
+        }
+    }
+    drops
+}
+
+/// The pairs in which each has a seat in their own ledger.
+fn members<'a>(rules: &'a Rules, state: &'a State) -> impl Iterator<Item = (Person, Person)> + 'a {
+    state.pairs().filter(|&(a, b)| state.seat(rules, a, a).and(state.seat(rules, b, b)).is_some())
+}
+
+fn is_gate_open(rules: &Rules, state: &State, me: Person) -> bool {
+    let Node { ledger, head } = state.nodes[me];
+    head.is_some_and(|head| gate::is_open(rules.ledger(ledger), rules.epoch(head), rules.ids[me]))
+}
+
+fn any_ledger(group: &Group, state: &State, test: impl Fn(&Ledger) -> bool) -> bool {
+    let rules = group.rules();
+    state.nodes.iter().any(|node| test(rules.ledger(node.ledger)))
+}
+
+/// Each removal, with the seat that it ends.
+fn removals(ledger: &Ledger) -> impl Iterator<Item = (&SignedUpdate, (PersonId, u32))> {
+    ledger.updates().filter_map(|update| match update.action {
+        Action::Remove { person, generation, .. } => Some((update, (person, generation))),
+        _ => None,
+    })
+}

@@ -1,0 +1,172 @@
+//! The shipped rules, with each ledger and epoch stored once so that a state is a few numbers.
+
+use std::{collections::HashMap, sync::Arc};
+
+use tidewater_core::{
+    GroupId, Identity, KeyFingerprint, PersonId, UpdateId,
+    epochs::{
+        header::{Epoch, Header},
+        roster::Roster,
+    },
+    identity::{Profile, Signed},
+    ledger::{
+        Ledger, Offer,
+        update::{Action, Invite, Update},
+    },
+};
+
+/// Counts the people from 0.
+pub type Person = usize;
+
+/// Names a ledger.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct LedgerRef(u32);
+
+/// Names an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct EpochRef(u32);
+
+/// A change of seats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Change {
+    Invite(Person),
+    Remove(Person),
+}
+
+/// Every ledger and epoch that has come up, and the answers that have been worked out.
+pub struct Rules {
+    identities: Vec<Identity>,
+    pub ids: Vec<PersonId>,
+    group: GroupId,
+    ledgers: Vec<Ledger>,
+    by_digest: HashMap<[u8; 12], LedgerRef>,
+    epochs: Vec<Epoch>,
+    commits: HashMap<(Person, Option<EpochRef>, LedgerRef), EpochRef>,
+    drafts: HashMap<(Person, LedgerRef, Change), (LedgerRef, UpdateId)>,
+    takes: HashMap<([(Person, LedgerRef); 2], Option<UpdateId>), LedgerRef>,
+}
+
+impl Rules {
+    /// The rules for this many people, and the ledger in which person 0 has seated the founders.
+    pub fn new(people: usize, founders: usize) -> (Rules, LedgerRef) {
+        let identities: Vec<_> =
+            (0..people).map(|person| Identity::from_secret(&[person as u8; 32])).collect();
+        let (name, founder) = ("model".to_owned(), invite(&identities[0], 0));
+        let action = Action::Found { name, nonce: [0; 16], founder };
+        let founding = Update { author: identities[0].id(), under: None, after: vec![], action };
+        let group = founding.founds().unwrap();
+        let founded = Ledger::of(group, [&Arc::new(Signed::new(&identities[0], founding))]);
+        let invites = identities[1..founders].iter().map(|guest| invite(guest, 0)).collect();
+        let mut rules = Rules {
+            ids: identities.iter().map(Identity::id).collect(),
+            identities,
+            group,
+            ledgers: Vec::new(),
+            by_digest: HashMap::new(),
+            epochs: Vec::new(),
+            commits: HashMap::new(),
+            drafts: HashMap::new(),
+            takes: HashMap::new(),
+        };
+        assert_eq!(rules.store(Ledger::of(group, [])), LedgerRef::default());
+        let (seated, _) = rules.append(0, founded, Action::Join(invites));
+        (rules, seated)
+    }
+
+    pub fn ledger(&self, ledger: LedgerRef) -> &Ledger {
+        &self.ledgers[ledger.0 as usize]
+    }
+
+    pub fn epoch(&self, epoch: EpochRef) -> &Epoch {
+        &self.epochs[epoch.0 as usize]
+    }
+
+    /// The join by which a person stands in a ledger, if they do.
+    pub fn seat(&self, ledger: LedgerRef, person: Person) -> Option<UpdateId> {
+        Some(self.ledger(ledger).seats().standing_seat(self.ids[person])?.join)
+    }
+
+    /// The author's ledger once they have asked for a change, and that update.
+    pub fn draft(&mut self, by: Person, from: LedgerRef, change: Change) -> (LedgerRef, UpdateId) {
+        if let Some(&known) = self.drafts.get(&(by, from, change)) {
+            return known;
+        }
+        let generation = |whom| self.ledger(from).seats().next_generation(self.ids[whom]);
+        let action = match change {
+            Change::Invite(whom) => {
+                Action::Join(vec![invite(&self.identities[whom], generation(whom))])
+            }
+            Change::Remove(whom) => Action::Remove {
+                person: self.ids[whom],
+                generation: generation(whom),
+                seen: vec![],
+            },
+        };
+        let drafted = self.append(by, self.ledger(from).clone(), action);
+        *self.drafts.entry((by, from, change)).or_insert(drafted)
+    }
+
+    /// My ledger once I have been offered all of a peer's, who speaks under the join `seat`.
+    pub fn take(&mut self, pair: [(Person, LedgerRef); 2], seat: Option<UpdateId>) -> LedgerRef {
+        if let Some(&known) = self.takes.get(&(pair, seat)) {
+            return known;
+        }
+        let [(me, mine), (peer, theirs)] = pair;
+        let (mut mine, theirs) = (self.ledger(mine).clone(), self.ledger(theirs));
+        let updates = theirs.beyond(&mine.landmarks()).cloned().collect();
+        mine.take(self.ids[me], self.ids[peer], &Offer { updates, heads: theirs.heads(), seat });
+        let taken = self.store(mine);
+        *self.takes.entry((pair, seat)).or_insert(taken)
+    }
+
+    /// The epoch that lists everyone who stands in its author's ledger. Its hash is a real one.
+    pub fn commit(&mut self, by: Person, parent: Option<EpochRef>, ledger: LedgerRef) -> EpochRef {
+        if let Some(&known) = self.commits.get(&(by, parent, ledger)) {
+            return known;
+        }
+        let roster = Roster::new(self.ledger(ledger).seats().standing().to_vec());
+        let header = Header {
+            group: self.group,
+            height: parent.map_or(0, |parent| self.epoch(parent).id.height + 1),
+            parent: parent.map(|parent| self.epoch(parent).id.hash),
+            author: self.ids[by],
+            ledger: self.ledger(ledger).heads(),
+            context: [0; 16],
+            roster: roster.hash(),
+            key: KeyFingerprint::default(),
+            commit: None,
+            welcome: None,
+            welcomed: Default::default(),
+        };
+        let (id, header) = (header.id(), Signed::new(&self.identities[by], header));
+        let epoch = EpochRef(self.epochs.len() as u32);
+        self.epochs.push(Epoch { id, header, roster });
+        *self.commits.entry((by, parent, ledger)).or_insert(epoch)
+    }
+
+    fn append(&mut self, by: Person, mut ledger: Ledger, action: Action) -> (LedgerRef, UpdateId) {
+        let update = ledger.draft(self.ids[by], action).expect("only members ask");
+        let id = update.id();
+        ledger.insert_all([&Arc::new(Signed::new(&self.identities[by], update))]);
+        (self.store(ledger), id)
+    }
+
+    /// Treating two ledgers with one digest as one is sound only if the order in which their
+    /// updates came has left no trace in their seats, so that is checked every time.
+    fn store(&mut self, ledger: Ledger) -> LedgerRef {
+        let next = LedgerRef(self.ledgers.len() as u32);
+        let stored = *self.by_digest.entry(ledger.digest()).or_insert(next);
+        if stored == next {
+            self.ledgers.push(ledger);
+        } else {
+            assert!(self.ledger(stored).seats().all().eq(ledger.seats().all()), "{ledger:#?}");
+        }
+        stored
+    }
+}
+
+fn invite(guest: &Identity, generation: u32) -> Invite {
+    let address = ([192, 0, 2, 1], 7400).into();
+    let profile = Profile { person: guest.id(), name: "someone".to_owned(), address, version: 1 };
+    Invite { profile: Signed::new(guest, profile), generation }
+}
