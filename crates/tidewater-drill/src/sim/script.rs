@@ -15,12 +15,14 @@ use crate::{
     NodeIndex,
     director::{Runner, Seen},
     link::LinkFault,
-    scenario::{LinkKeys, NodeFault, NodeSet},
+    scenario::{Between, LinkKeys, NodeFault, NodeSet},
     time::{MILLISECOND, Micros},
 };
 
 /// How often [`Script::wait_for`] looks.
 const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// The time in which members are promised to agree.
+const CONVERGENCE: Duration = Duration::from_secs(10);
 
 /// A [`Mesh`] with the manners of a test: whatever goes wrong panics.
 ///
@@ -49,8 +51,18 @@ impl Script {
 
     /// Starts nodes with this seed, on these links. `RUST_LOG` turns their tracing on.
     pub fn start_with(seed: u64, nodes: NodeIndex, link: LinkKeys) -> Script {
+        Script::start_between(seed, nodes, link, &[])
+    }
+
+    /// The same, with other links between some of the nodes.
+    pub fn start_between(
+        seed: u64,
+        nodes: NodeIndex,
+        link: LinkKeys,
+        between: &[Between],
+    ) -> Script {
         super::trace_if_asked();
-        let mut mesh = Mesh::new(seed, nodes, link, &[]);
+        let mut mesh = Mesh::new(seed, nodes, link, between);
         mesh.change_links(&LinkFault::EndSetUp);
         let mut script = Script { mesh, cards: vec![String::new(); nodes as usize] };
         script.run_for(Duration::from_micros(10 * MILLISECOND));
@@ -138,6 +150,34 @@ impl Script {
         self.command(by, |node, now| node.refresh(now, group))
     }
 
+    /// `by` makes this many commits, a second apart, which change only its key.
+    #[track_caller]
+    pub fn commit(&mut self, by: NodeIndex, group: GroupId, count: u32) {
+        for _ in 0..count {
+            let refresh = self.refresh(by, group);
+            self.run_for(Duration::from_secs(1));
+            assert_eq!(self.update(by, group, refresh), api::UpdateState::Applied);
+        }
+    }
+
+    /// Lets the promised ten seconds pass. These nodes must then be in one epoch, which lists them
+    /// and nobody else.
+    #[track_caller]
+    pub fn converge(&mut self, group: GroupId, members: impl Into<NodeSet>) -> api::EpochId {
+        let members = members.into();
+        self.run_for(CONVERGENCE);
+        let heads: Vec<_> = members.iter().map(|node| Some(self.epoch(node, group)?.id)).collect();
+        assert!(self.agree(group, members.clone()), "{members} are in {heads:#?}");
+        members.iter().for_each(|node| assert_eq!(self.roster(node, group), members));
+        heads[0].expect("they agree on an epoch")
+    }
+
+    /// Stops a node by this fault, and starts it again.
+    pub fn restart(&mut self, node: NodeIndex, fault: NodeFault) {
+        self.inflict(node, fault);
+        self.inflict(node, NodeFault::Start);
+    }
+
     /// Splits the mesh, both ways.
     pub fn partition(&mut self, sides: impl IntoIterator<Item = impl Into<NodeSet>>) {
         let sides = sides.into_iter().map(Into::into).collect();
@@ -201,6 +241,36 @@ impl Script {
         let nodes = nodes.into();
         let mut epochs = nodes.iter().map(|node| self.epoch(node, group));
         epochs.next().flatten().is_some_and(|first| epochs.all(|e| e.as_ref() == Some(&first)))
+    }
+
+    /// A node's place in a group, if the node runs and knows it.
+    pub fn standing(&self, node: NodeIndex, group: GroupId) -> Option<api::Standing> {
+        self.group(node, group).map(|group| group.standing)
+    }
+
+    /// A running node's last word on an update of its own.
+    #[track_caller]
+    pub fn update(&self, node: NodeIndex, group: GroupId, id: UpdateId) -> api::UpdateState {
+        let (node, _) = self.mesh.node(node).expect("the node is stopped");
+        let reports = node.updates(group).expect("the node refused");
+        reports.iter().find(|report| report.id == id).expect("no such update").state
+    }
+
+    /// A running node's last word on a message of its own.
+    #[track_caller]
+    pub fn delivery(&self, node: NodeIndex, group: GroupId, id: MessageId) -> api::Delivery {
+        let (node, _) = self.mesh.node(node).expect("the node is stopped");
+        node.delivery(group, id).expect("the node refused")
+    }
+
+    /// The epochs that a running node has entered, in order.
+    #[track_caller]
+    pub fn entries(&self, node: NodeIndex, group: GroupId) -> Vec<api::EpochEntry> {
+        let entry = |what| match what {
+            Happening::Epoch(entry) => Some(entry),
+            _ => None,
+        };
+        self.events(node, group).into_iter().filter_map(entry).collect()
     }
 
     /// All that a running node's log says of a group.

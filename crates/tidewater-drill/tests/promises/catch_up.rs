@@ -1,0 +1,112 @@
+//! Coming back from far behind, with the same disk, an old one or none.
+
+use tidewater_core::{GroupId, api::Content};
+use tidewater_drill::{
+    scenario::{LinkKeys, NodeFault},
+    sim::Script,
+};
+
+use crate::{head, numbered, reference_link, secs, settled, settled_on, shown};
+
+const AWAY: u32 = 3;
+
+fn to_go(mesh: &Script, group: GroupId) -> u64 {
+    mesh.group(AWAY, group).map_or(0, |group| group.to_go)
+}
+
+fn returns_from_400_epochs_behind(fault: NodeFault) {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(AWAY, NodeFault::Backup);
+    let mut texts = vec!["before it left".to_owned()];
+    mesh.send(0, group, &texts[0]);
+    mesh.commit(AWAY, group, 1);
+    let left_in = head(&mesh, AWAY, group);
+    mesh.inflict(AWAY, fault);
+    for epoch in 0..400 {
+        mesh.commit(epoch % 3, group, 1);
+        texts.push(format!("in epoch {epoch}"));
+        mesh.send(0, group, texts.last().unwrap());
+    }
+    assert!(head(&mesh, 0, group).height >= left_in.height + 400);
+
+    mesh.inflict(AWAY, NodeFault::Start);
+    for _ in 0..50 {
+        texts.push(format!("meanwhile, {}", texts.len()));
+        mesh.send(0, group, texts.last().unwrap());
+        mesh.run_for(secs(1) / 5);
+        assert_eq!(mesh.inbox(1, group).last(), texts.last(), "the group had to wait");
+    }
+    assert!(mesh.agree(group, 0..4));
+    assert!(mesh.node(AWAY).unwrap().0.stats().commits_processed <= 16);
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.inbox(AWAY, group), texts);
+}
+
+#[test]
+fn a_node_400_epochs_behind_is_back_in_ten_seconds_without_replaying_or_stalling_anyone() {
+    returns_from_400_epochs_behind(NodeFault::Kill);
+}
+
+#[test]
+fn a_node_restored_from_400_epochs_ago_is_back_in_ten_seconds() {
+    returns_from_400_epochs_behind(NodeFault::Restore);
+}
+
+#[test]
+fn a_node_wiped_400_epochs_ago_is_back_in_ten_seconds() {
+    returns_from_400_epochs_behind(NodeFault::Wipe);
+}
+
+/// A node has just started, with half a minute's worth of its link to fetch.
+fn with_backlog() -> (Script, GroupId, Vec<String>) {
+    let (mut mesh, group) = settled_on(Script::start_with(1, 4, reference_link()), 4);
+    mesh.inflict(AWAY, NodeFault::Kill);
+    let texts: Vec<_> = (0..2000).map(|number| numbered(number, 400)).collect();
+    for batch in texts.chunks(20) {
+        batch.iter().for_each(|text| _ = mesh.send(0, group, text));
+        mesh.run_for(secs(1));
+    }
+    mesh.set_link(LinkKeys { node_kbit_s: Some(256.0), ..LinkKeys::default() });
+    mesh.inflict(AWAY, NodeFault::Start);
+    mesh.wait_for(secs(10), |mesh| to_go(mesh, group) > 0);
+    (mesh, group, texts)
+}
+
+#[test]
+fn a_backlog_is_counted_down_truthfully() {
+    let (mut mesh, group, texts) = with_backlog();
+    let mut counts = Vec::new();
+    while counts.last() != Some(&0) {
+        let count = to_go(&mesh, group);
+        assert_eq!(count as usize, texts.len() - mesh.inbox(AWAY, group).len(), "{counts:?}");
+        assert!(counts.len() < 120, "{counts:?}");
+        counts.push(count);
+        mesh.run_for(secs(1));
+    }
+    counts.dedup();
+    assert!(counts.len() >= 10, "{counts:?}");
+    assert!(mesh.inbox(AWAY, group) == texts);
+}
+
+#[test]
+fn an_urgent_message_overtakes_the_backlog() {
+    let (mut mesh, group, texts) = with_backlog();
+    mesh.run_for(secs(3));
+    for sender in [1, 2] {
+        let content = Content { text: "evacuate".into(), urgent: true, ..Content::default() };
+        mesh.command(sender, |node, now| node.send(now, group, content, None));
+    }
+    mesh.run_for(secs(2));
+    assert_eq!(shown(&mesh, AWAY, group, "evacuate").len(), 2);
+    assert!(mesh.inbox(AWAY, group).len() < texts.len() / 2);
+}
+
+#[test]
+fn a_member_that_moves_to_a_new_address_is_found_there() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.restart(AWAY, NodeFault::Move);
+    mesh.commit(0, group, 1);
+    mesh.send(0, group, "where are you?");
+    mesh.converge(group, 0..4);
+    assert_eq!(mesh.inbox(AWAY, group), ["where are you?"]);
+}

@@ -1,0 +1,144 @@
+//! Long messages, narrow paths, missing links and more traffic than fits.
+
+use tidewater_core::{
+    GroupId, MAX_DATAGRAM_BYTES,
+    api::{Content, DeliveryState, Error, MAX_TEXT_BYTES},
+};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{Between, LinkKeys},
+    sim::Script,
+};
+
+use crate::{numbered, reference_link, secs, settled, settled_on};
+
+#[test]
+fn the_longest_message_arrives_whole_in_datagrams_of_at_most_1200_bytes() {
+    let link = LinkKeys { loss: Some(0.2), corrupt: Some(0.02), mtu: None, ..reference_link() };
+    // More members than a sender writes to itself, so the pieces are forwarded.
+    let (mut mesh, group) = settled_on(Script::start_with(1, 30, link), 30);
+    let text: String = (0..MAX_TEXT_BYTES / 8).map(|word| numbered(word, 8)).collect();
+    mesh.tap();
+    let message = mesh.send(0, group, &text);
+    mesh.send(0, group, "over");
+    mesh.run_for(secs(30));
+
+    (1..30).for_each(|node| assert!(mesh.inbox(node, group) == [&text, "over"], "node {node}"));
+    assert_eq!(mesh.delivery(0, group, message).state, DeliveryState::Saved);
+    assert!(mesh.take_tapped().iter().all(|sent| sent.bytes.len() <= MAX_DATAGRAM_BYTES));
+}
+
+#[test]
+fn messages_and_keys_get_through_a_path_that_starts_dropping_large_datagrams() {
+    for mtu in [1000, 576, 300] {
+        let (mut mesh, group) = settled_on(Script::start_with(1, 5, reference_link()), 4);
+        mesh.set_link(LinkKeys { mtu: Some(mtu), ..LinkKeys::default() });
+        let text = numbered(mtu, 5000);
+        mesh.send(0, group, &text);
+        mesh.add(1, group, 4);
+        mesh.wait_for(secs(60), |mesh| {
+            mesh.agree(group, 0..5) && (1..4).all(|node| mesh.inbox(node, group) == [&*text])
+        });
+    }
+}
+
+#[test]
+fn a_group_forms_on_a_path_that_never_took_large_datagrams() {
+    let link = LinkKeys { mtu: Some(400), ..reference_link() };
+    let (mut mesh, group) = settled_on(Script::start_with(1, 4, link), 4);
+    mesh.send(3, group, &numbered(1, 2000));
+    mesh.wait_for(secs(10), |mesh| mesh.inbox(1, group) == [numbered(1, 2000)]);
+}
+
+#[test]
+fn a_senders_messages_are_shown_in_order_on_a_link_that_reorders_and_loses() {
+    let link = LinkKeys { jitter_ms: Some(150.0), loss: Some(0.25), ..reference_link() };
+    let (mut mesh, group) = settled_on(Script::start_with(1, 5, link), 5);
+    let texts: Vec<_> = (0..200).map(|number| numbered(number, 40)).collect();
+    for (number, text) in (0..).zip(&texts) {
+        mesh.send(0, group, text);
+        if number % 40 == 0 {
+            mesh.refresh(1, group);
+            mesh.refresh(2, group);
+        }
+        mesh.run_for(secs(1) / 50);
+    }
+    mesh.run_for(secs(60));
+    (1..5).for_each(|node| assert_eq!(mesh.inbox(node, group), texts));
+}
+
+/// Each node reaches only the one before it and the one after.
+fn chain(nodes: NodeIndex) -> Vec<Between> {
+    let cut = |node| {
+        let entry = format!("a = '{node}'\nb = '{}..{nodes}'\ncut = true", node + 2);
+        toml::from_str(&entry).unwrap()
+    };
+    (0..nodes - 2).map(cut).collect()
+}
+
+#[test]
+fn members_who_reach_each_other_only_through_a_chain_of_others_chat_and_resolve_a_fork() {
+    let mesh = Script::start_between(1, 6, reference_link(), &chain(6));
+    let (mut mesh, group) = settled_on(mesh, 6);
+    let messages = [(0, mesh.send(0, group, "west")), (5, mesh.send(5, group, "east"))];
+    mesh.refresh(0, group);
+    mesh.refresh(5, group);
+    mesh.converge(group, 0..6);
+
+    mesh.wait_for(secs(20), |mesh| {
+        let is_saved = |&(by, id)| mesh.delivery(by, group, id).state == DeliveryState::Saved;
+        mesh.inbox(5, group) == ["west"]
+            && mesh.inbox(0, group) == ["east"]
+            && messages.iter().all(is_saved)
+    });
+}
+
+#[test]
+fn the_far_end_of_a_chain_rejoins_after_losing_a_long_fork() {
+    let mesh = Script::start_between(1, 6, reference_link(), &chain(6));
+    let (mut mesh, group) = settled_on(mesh, 6);
+    mesh.partition([0..2, 2..6]);
+    mesh.commit(0, group, 30);
+    mesh.commit(5, group, 10);
+    mesh.heal();
+    mesh.converge(group, 0..6);
+}
+
+/// Sends texts of this size until node 0 says that it is busy, and returns those that it took.
+fn send_until_busy(mesh: &mut Script, group: GroupId, bytes: usize) -> Vec<String> {
+    let mut accepted = Vec::new();
+    loop {
+        let text = numbered(accepted.len(), bytes);
+        let content = Content { text: text.clone(), ..Content::default() };
+        match mesh.call(0, |node, now| node.send(now, group, content, None)).unwrap() {
+            Ok(_) => accepted.push(text),
+            Err(Error::Busy) => return accepted,
+            Err(other) => panic!("{other}"),
+        }
+        assert!(accepted.len() < 20_000, "the sender is never told to wait");
+        mesh.run_for(secs(1) / 200);
+    }
+}
+
+#[test]
+fn a_sender_who_outruns_its_link_is_told_to_wait_and_loses_nothing() {
+    let (mut mesh, group) = settled_on(Script::start_with(1, 4, reference_link()), 4);
+    let mut accepted = send_until_busy(&mut mesh, group, 8000);
+    mesh.run_for(secs(60));
+    accepted.push("there is room again".to_owned());
+    mesh.send(0, group, "there is room again");
+    mesh.run_for(secs(5));
+    (1..4).for_each(|node| assert!(mesh.inbox(node, group) == accepted, "node {node}"));
+}
+
+#[test]
+fn a_sender_who_is_cut_off_is_told_to_wait_in_the_end_and_loses_nothing() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.partition([0..1, 1..3]);
+    let accepted = send_until_busy(&mut mesh, group, 20);
+    assert!(accepted.len() >= 1000);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    (1..3).for_each(|node| assert!(mesh.inbox(node, group) == accepted, "node {node}"));
+    mesh.send(0, group, "there is room again");
+}

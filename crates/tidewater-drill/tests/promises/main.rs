@@ -1,0 +1,82 @@
+//! The promises, one situation at a time, on real nodes in a simulated mesh.
+//!
+//! Which of two commits has the greater hash changes with any change to the code. So a test that
+//! needs a certain winner makes that branch higher, and one about a tie holds for either outcome.
+
+mod catch_up;
+mod crashes;
+mod forks;
+mod input;
+mod known_bugs;
+mod links;
+mod old_states;
+mod saved;
+mod seats;
+mod seeds;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tidewater_core::{GroupId, api::EpochId};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{LinkKeys, NodeSet},
+    sim::Script,
+};
+
+const fn secs(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// The link of the shipped scenarios.
+fn reference_link() -> LinkKeys {
+    LinkKeys {
+        delay_ms: Some(20.0),
+        jitter_ms: Some(10.0),
+        loss: Some(0.05),
+        duplicate: Some(0.01),
+        node_kbit_s: Some(2000.0),
+        mtu: Some(1200),
+        ..LinkKeys::default()
+    }
+}
+
+/// A mesh whose first `members` nodes have been a group for a while.
+fn settled(nodes: NodeIndex, members: NodeIndex) -> (Script, GroupId) {
+    settled_on(Script::start(nodes), members)
+}
+
+/// The same on a mesh that has been started.
+fn settled_on(mut mesh: Script, members: NodeIndex) -> (Script, GroupId) {
+    let group = mesh.create_group(0..members);
+    mesh.run_for(secs(5));
+    (mesh, group)
+}
+
+/// The epoch that a node is in.
+#[track_caller]
+fn head(mesh: &Script, node: NodeIndex, group: GroupId) -> EpochId {
+    mesh.epoch(node, group).expect("the node is in no epoch").id
+}
+
+/// Whether the commits that these nodes made lead from `ancestor` to `epoch`.
+fn descends(
+    mesh: &Script,
+    (group, nodes): (GroupId, impl Into<NodeSet>),
+    epoch: EpochId,
+    ancestor: EpochId,
+) -> bool {
+    let nodes = nodes.into();
+    let entries = nodes.iter().flat_map(|node| mesh.entries(node, group));
+    let parents: BTreeMap<_, _> = entries.map(|entry| (entry.id.hash, entry.parent)).collect();
+    std::iter::successors(Some(epoch.hash), |hash| parents[hash]).any(|hash| hash == ancestor.hash)
+}
+
+/// The texts that a node has shown which start this way, in order.
+fn shown(mesh: &Script, node: NodeIndex, group: GroupId, start: &str) -> Vec<String> {
+    mesh.inbox(node, group).into_iter().filter(|text| text.starts_with(start)).collect()
+}
+
+/// A text of this many bytes that begins with `number`.
+fn numbered(number: usize, bytes: usize) -> String {
+    format!("{number:~<bytes$}")
+}

@@ -1,0 +1,122 @@
+//! What *saved* means, also in groups too small for it.
+
+use tidewater_core::api::{DeliveryState, Standing, UpdateState};
+use tidewater_drill::scenario::NodeFault;
+
+use crate::{secs, settled};
+
+#[test]
+fn a_message_is_not_saved_until_two_others_hold_it() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([0..2, 2..4]);
+    let message = mesh.send(0, group, "one holder");
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.inbox(1, group), ["one holder"]);
+    assert_eq!(mesh.delivery(0, group, message).state, DeliveryState::Sent);
+    mesh.heal();
+    mesh.wait_for(secs(10), |mesh| mesh.delivery(0, group, message).state == DeliveryState::Saved);
+}
+
+#[test]
+fn a_saved_message_outlives_its_sender_and_either_holder() {
+    for lost in [1, 2] {
+        let (mut mesh, group) = settled(4, 4);
+        mesh.partition([0..3, 3..4]);
+        mesh.commit(0, group, 1);
+        mesh.commit(3, group, 3);
+        let message = mesh.send(0, group, "saved on a branch that will lose");
+        mesh.wait_for(secs(1), |m| m.delivery(0, group, message).state == DeliveryState::Saved);
+        mesh.restart(3 - lost, NodeFault::PowerLoss);
+        mesh.inflict(0, NodeFault::Destroy);
+        mesh.inflict(lost, NodeFault::Destroy);
+        mesh.heal();
+        mesh.wait_for(secs(20), |m| m.inbox(3, group) == ["saved on a branch that will lose"]);
+    }
+}
+
+#[test]
+fn a_holder_whose_sync_never_ends_is_not_counted() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.crash_after_syncs(2, 0, NodeFault::PowerLoss);
+    let message = mesh.send(0, group, "heard, and not kept");
+    mesh.run_for(secs(10));
+    assert!(mesh.node(2).is_none());
+    let delivery = mesh.delivery(0, group, message);
+    assert_eq!((delivery.state, delivery.holders), (DeliveryState::Sent, vec![mesh.person(1)]));
+}
+
+#[test]
+fn a_group_of_one_works_and_saves_nothing() {
+    let (mut mesh, group) = settled(2, 1);
+    let note = mesh.send(0, group, "a note to myself");
+    mesh.commit(0, group, 2);
+    mesh.restart(0, NodeFault::PowerLoss);
+    mesh.converge(group, 0..1);
+    let delivery = mesh.delivery(0, group, note);
+    assert_eq!((delivery.state, delivery.holders), (DeliveryState::Sent, vec![]));
+
+    mesh.add(0, group, 1);
+    mesh.converge(group, 0..2);
+    mesh.send(0, group, "company");
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.inbox(1, group), ["company"]);
+}
+
+#[test]
+fn the_last_member_can_leave() {
+    let (mut mesh, group) = settled(1, 1);
+    let leave = mesh.remove(0, group, 0);
+    mesh.run_for(secs(1));
+    assert_eq!(mesh.update(0, group, leave), UpdateState::Applied);
+    assert_eq!(mesh.standing(0, group), Some(Standing::Out));
+}
+
+#[test]
+fn in_a_group_of_two_a_message_names_its_holder_and_is_never_called_saved() {
+    let (mut mesh, group) = settled(2, 2);
+    mesh.partition([0..1, 1..2]);
+    (0..2).for_each(|node| mesh.commit(node, group, 1));
+    let messages = [mesh.send(0, group, "from 0"), mesh.send(1, group, "from 1")];
+    mesh.run_for(secs(5));
+    assert_eq!(mesh.delivery(0, group, messages[0]).holders, []);
+    mesh.heal();
+    mesh.converge(group, 0..2);
+
+    for (sender, message) in (0..2).zip(messages) {
+        assert_eq!(mesh.inbox(1 - sender, group), [format!("from {sender}")]);
+        let delivery = mesh.delivery(sender, group, message);
+        assert_eq!(delivery.state, DeliveryState::Sent);
+        assert_eq!(delivery.holders, [mesh.person(1 - sender)]);
+    }
+}
+
+#[test]
+fn a_pair_does_not_keep_a_later_message_from_being_saved() {
+    let (mut mesh, group) = settled(3, 2);
+    mesh.send(0, group, "between two");
+    mesh.add(0, group, 2);
+    let message = mesh.send(0, group, "among three");
+    mesh.converge(group, 0..3);
+    assert_eq!(mesh.delivery(0, group, message).state, DeliveryState::Saved);
+    assert_eq!(mesh.inbox(2, group), ["among three"]);
+}
+
+/// This is where "eventually shown" stops: see docs/promises.md.
+#[test]
+fn a_message_whose_predecessor_died_with_its_sender_is_neither_saved_nor_shown() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.send(0, group, "first");
+    mesh.run_for(secs(1));
+    mesh.partition([0..1, 1..3]);
+    mesh.send(0, group, "second");
+    mesh.run_for(secs(1) / 50);
+    mesh.heal();
+    let third = mesh.send(0, group, "third");
+    mesh.run_for(secs(1) / 100);
+    assert_eq!(mesh.delivery(0, group, third).state, DeliveryState::Sent);
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.run_for(secs(60));
+
+    assert_eq!(mesh.inbox(1, group), ["first"]);
+    assert_eq!(mesh.group(1, group).unwrap().to_go, 1, "the third should be known to wait");
+}
