@@ -1,6 +1,7 @@
 //! After a run, tries every key on each removed node's disk on every message of that group.
 //!
 //! The ciphertext comes from all the nodes' disks, which is all that a thief could have captured.
+//! Each removed node also [asks](super::asking) the peer with the most messages for their keys.
 //! Whatever opens goes into the history, and the verdict says whether it should have.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,20 +9,30 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tidewater_core::{
-    Disk, GroupId, PersonId, codec, forensics, messages::sealed::Sealed, mls::ReadKey,
+    Disk, GroupId, Identity, PersonId, codec, forensics, messages::sealed::Sealed, mls::ReadKey,
 };
 use tidewater_verdict::history::{Attack, Id};
 
+use super::asking::Witness;
 use crate::{GroupIndex, NodeIndex};
+
+/// All that a thief gets with a stopped node.
+pub type Device = (Identity, Box<dyn Disk>);
 
 /// Everyone whom some ledger has removed, by group.
 #[derive(Default)]
 pub(super) struct Removed(BTreeMap<GroupId, (GroupIndex, BTreeSet<NodeIndex>)>);
 
+/// A node, in a group that it was removed from.
+type Thief = (GroupId, NodeIndex);
+
 /// What was found on some disks.
 #[derive(Default)]
 struct Loot {
-    keys: BTreeMap<(GroupId, NodeIndex), Vec<ReadKey>>,
+    keys: BTreeMap<Thief, Vec<ReadKey>>,
+    identities: BTreeMap<NodeIndex, Identity>,
+    /// For each group, the disk with the most messages, and how many that is.
+    fullest: BTreeMap<GroupId, (usize, NodeIndex)>,
     /// By their bytes, since most are on many disks.
     messages: BTreeMap<GroupId, BTreeMap<Vec<u8>, (PersonId, Sealed)>>,
 }
@@ -35,17 +46,24 @@ impl Removed {
     pub fn attack(
         &self,
         nodes: Vec<NodeIndex>,
-        open: impl Fn(NodeIndex) -> Result<Box<dyn Disk>> + Sync,
+        open: impl Fn(NodeIndex) -> Result<Device> + Sync,
     ) -> Result<Vec<Attack>> {
         if self.0.is_empty() {
             return Ok(Vec::new());
         }
         let search = |node| {
-            let loot = open(node).and_then(|disk| self.search(node, &*disk));
-            loot.with_context(|| format!("can't read node {node}'s disk"))
+            open(node)
+                .and_then(|device| self.search(node, device))
+                .with_context(|| format!("can't read node {node}'s disk"))
         };
-        let loot =
+        let mut loot =
             nodes.into_par_iter().map(search).try_reduce(Loot::default, |a, b| Ok(a.and(b)))?;
+        for (thief, keys) in loot.ask_for_keys(&open)? {
+            let held = loot.keys.entry(thief).or_default();
+            held.extend(keys);
+            held.sort_by_cached_key(ReadKey::fingerprint);
+            held.dedup_by_key(|key| key.fingerprint());
+        }
         let attacks = loot.keys.par_iter().map(|(&(id, node), keys)| {
             let messages = &loot.messages[&id];
             let opened = messages.values().filter_map(|(sender, sealed)| {
@@ -58,8 +76,8 @@ impl Removed {
         Ok(attacks.collect())
     }
 
-    fn search(&self, node: NodeIndex, disk: &dyn Disk) -> Result<Loot> {
-        let mut loot = Loot::default();
+    fn search(&self, node: NodeIndex, (identity, disk): Device) -> Result<Loot> {
+        let (mut loot, disk) = (Loot::default(), &*disk);
         for (&id, (_, removed)) in &self.0 {
             let rosters = forensics::rosters(disk, id);
             let mut messages = BTreeMap::new();
@@ -72,9 +90,11 @@ impl Removed {
             }
             if removed.contains(&node) {
                 loot.keys.insert((id, node), forensics::read_keys(disk, id));
+                loot.identities.insert(node, identity.clone());
             } else if messages.is_empty() {
                 continue;
             }
+            loot.fullest.insert(id, (messages.len(), node));
             loot.messages.insert(id, messages);
         }
         Ok(loot)
@@ -82,8 +102,35 @@ impl Removed {
 }
 
 impl Loot {
+    /// Has each thief ask for the key of every epoch that has a message, and returns what it got.
+    fn ask_for_keys(
+        &self,
+        open: &(impl Fn(NodeIndex) -> Result<Device> + Sync),
+    ) -> Result<Vec<(Thief, Vec<ReadKey>)>> {
+        let mut visits: BTreeMap<NodeIndex, Vec<Thief>> = BTreeMap::new();
+        for &(group, thief) in self.keys.keys() {
+            let (_, peer) = self.fullest[&group];
+            visits.entry(peer).or_default().extend((thief != peer).then_some((group, thief)));
+        }
+        let visit = |(peer, thieves): (NodeIndex, Vec<Thief>)| {
+            let mut witness = Witness::start(open(peer)?)?;
+            let ask = |(group, thief): Thief| {
+                let messages = self.messages[&group].values();
+                let epochs = messages.map(|(_, sealed)| sealed.envelope.epoch).collect();
+                Ok(((group, thief), witness.ask(&self.identities[&thief], group, &epochs)?))
+            };
+            thieves.into_iter().map(ask).collect::<Result<Vec<_>>>()
+        };
+        Ok(visits.into_par_iter().map(visit).collect::<Result<Vec<_>>>()?.concat())
+    }
+
     fn and(mut self, other: Loot) -> Loot {
         self.keys.extend(other.keys);
+        self.identities.extend(other.identities);
+        for (group, theirs) in other.fullest {
+            let mine = self.fullest.entry(group).or_insert(theirs);
+            *mine = theirs.max(*mine);
+        }
         for (group, messages) in other.messages {
             self.messages.entry(group).or_default().extend(messages);
         }

@@ -6,6 +6,7 @@
 //! On many machines, each has a director with the same plan. Each acts only for its own [`Share`]
 //! of the nodes, and tells the others the few facts that their choices depend on: the [`News`].
 
+mod asking;
 mod attack;
 mod cast;
 mod clients;
@@ -23,6 +24,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+pub use attack::Device;
 use attack::Removed;
 use cast::{Cast, State};
 use clients::Clients;
@@ -33,7 +35,6 @@ pub(crate) use runner::digest_inbox;
 pub use runner::{Errand, News, Observation, Runner, Seen};
 use task::Intent;
 pub use task::{Request, Task};
-use tidewater_core::Disk;
 use tidewater_core::api::{self, DeliveryState, Happening, Standing, Via, WaitReason};
 use tidewater_verdict::history::{self, Entry, Fault, Header, Id, Mode, Phase};
 
@@ -267,9 +268,9 @@ impl Director {
     pub fn finish(
         mut self,
         now: Micros,
-        open_disk: impl Fn(NodeIndex) -> Result<Box<dyn Disk>> + Sync,
+        open: impl Fn(NodeIndex) -> Result<Device> + Sync,
     ) -> Result<Log> {
-        for attack in self.removed.attack(self.running_here(), open_disk)? {
+        for attack in self.removed.attack(self.running_here(), open)? {
             self.log.write(now, Entry::Attack(attack))?;
         }
         Ok(self.log)

@@ -6,9 +6,10 @@ use std::{
 };
 
 use tidewater::identity::{Passphrase, Secret};
-use tidewater_core::Disk;
 use tidewater_store::Store;
 use walkdir::WalkDir;
+
+use crate::director::Device;
 
 /// How much of a failed node's log goes into the error.
 const LAST_LINES: usize = 12;
@@ -65,9 +66,10 @@ impl Home {
     }
 
     /// Unlocks a stopped node's store, as a thief who has the whole device would.
-    pub fn open_disk(&self) -> anyhow::Result<Box<dyn Disk>> {
+    pub fn unlock(&self) -> anyhow::Result<Device> {
         let identity = Secret::load(&self.identity(), Passphrase(None))?.identity();
-        Ok(Store::open(&self.data(), &identity.derive_key("database"))?.disk())
+        let disk = Store::open(&self.data(), &identity.derive_key("database"))?.disk();
+        Ok((identity, disk))
     }
 
     pub fn data_bytes(&self) -> u64 {

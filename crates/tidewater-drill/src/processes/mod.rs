@@ -130,7 +130,7 @@ impl Run {
                 // A store can be opened only once its process is gone.
                 drop(fleet);
                 let home = |node: NodeIndex| Home::at(options.data.join(node.to_string()));
-                let mut log = director.finish(now, |node| home(node)?.open_disk())?;
+                let mut log = director.finish(now, |node| home(node)?.unlock())?;
                 for note in notes {
                     log.write(now, Entry::Note(note))?;
                 }

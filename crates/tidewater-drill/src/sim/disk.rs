@@ -24,9 +24,14 @@ struct Platter {
 }
 
 impl SimDisk {
+    /// Another disk, with all that is on this one.
+    pub fn copy(&self) -> SimDisk {
+        SimDisk(Arc::new(Mutex::new(self.0.lock().clone())))
+    }
+
     /// Another disk, with what a power loss would leave of this one.
     pub fn durable_copy(&self) -> SimDisk {
-        let copy = SimDisk(Arc::new(Mutex::new(self.0.lock().clone())));
+        let copy = self.copy();
         copy.lose_power();
         copy
     }

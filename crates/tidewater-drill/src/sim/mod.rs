@@ -45,8 +45,12 @@ pub fn run(
         let next = director.advance(&mut mesh, now, STRIDE)?;
         report(&mut mesh, &mut director)?;
         if director.is_finished() {
-            let disks: Vec<_> = (0..scenario.nodes).map(|node| mesh.disk(node).clone()).collect();
-            let log = director.finish(now, |node| Ok(Box::new(disks[node as usize].clone())))?;
+            let device = |node| (mesh.identity(node).clone(), mesh.disk(node).clone());
+            let devices: Vec<_> = (0..scenario.nodes).map(device).collect();
+            let log = director.finish(now, |node| {
+                let (identity, disk) = &devices[node as usize];
+                Ok((identity.clone(), Box::new(disk.copy())))
+            })?;
             return Ok((log, mesh));
         }
         show_progress(&director.progress(now));

@@ -1,0 +1,104 @@
+//! A removed node asks a peer for read keys, which an honest one would not do.
+//!
+//! The peer is a real node on the disk that the run left. The asker is a bare link that proves the
+//! removed node's identity. They are joined directly, so this works after any kind of run.
+
+use std::{
+    collections::BTreeSet,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
+use tidewater_core::{
+    Config, GroupId, Identity, Instant, Node, Now, codec,
+    epochs::header::EpochTag,
+    link::{Class, Event, Links},
+    mls::ReadKey,
+    wire::{Basis, Frame, Talk, Want},
+};
+
+use super::attack::Device;
+
+const WITNESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 1);
+const THIEF: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 2)), 1);
+const TURN: Duration = Duration::from_millis(2);
+/// Far more than a handshake and the longest answer take.
+const MOST_TURNS: usize = 5000;
+
+/// The node that is asked. Its writes are never committed.
+pub(super) struct Witness {
+    node: Node,
+    now: Now,
+}
+
+impl Witness {
+    pub fn start((identity, disk): Device) -> Result<Witness> {
+        let now = Now { instant: Instant::default(), unix_s: 0 };
+        let config = Config { refresh_every: None, ..Config::new(WITNESS) };
+        Ok(Witness { node: Node::open(identity, disk, config, [0; 32], now)?, now })
+    }
+
+    /// The keys that `thief` is given when it asks for each epoch's proof and for its messages.
+    pub fn ask(
+        &mut self,
+        thief: &Identity,
+        group: GroupId,
+        epochs: &BTreeSet<EpochTag>,
+    ) -> Result<Vec<ReadKey>> {
+        let seed = codec::hash("asking", &(thief.id(), group));
+        let mut links = Links::new(thief.clone(), 0, ChaCha20Rng::from_seed(seed));
+        links.locate(self.now.instant, self.node.id(), WITNESS, 0);
+        let mut keys = Vec::new();
+        for &epoch in epochs {
+            let backlog = Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], Basis::Ledger);
+            for talk in [Talk::AskProof(epoch, Basis::Ledger), backlog] {
+                let frame = codec::encode(&Frame::Talk(group, talk)).into();
+                links.send(self.now.instant, self.node.id(), Class::Live, frame, None);
+            }
+            // A request for a proof may rightly go unanswered, but one for backlog never does.
+            let is_answered = (0..MOST_TURNS).any(|_| {
+                let frames = self.turn(&mut links);
+                keys.extend(frames.iter().flat_map(keys_in).cloned());
+                frames.iter().any(|frame| matches!(frame, Frame::Talk(_, Talk::Backlog(_))))
+            });
+            ensure!(is_answered, "a removed node's request for keys never reached its peer");
+        }
+        Ok(keys)
+    }
+
+    /// Passes datagrams both ways, and returns the frames that the thief has heard.
+    fn turn(&mut self, thief: &mut Links<()>) -> Vec<Frame> {
+        let Witness { node, now } = self;
+        now.instant = now.instant + TURN;
+        thief.tick(now.instant);
+        while let Some(datagram) = thief.poll_transmit(now.instant) {
+            node.receive(*now, THIEF, &datagram.bytes);
+        }
+        let mark = node.begin_sync();
+        node.synced(*now, mark);
+        while node.poll_event().is_some() {}
+        while let Some(datagram) = node.poll_transmit(*now) {
+            if datagram.to == THIEF {
+                thief.receive(now.instant, WITNESS, &datagram.bytes);
+            }
+        }
+        let frame = |event| match event {
+            Event::Frame(_, bytes) => codec::decode(&bytes),
+            _ => None,
+        };
+        std::iter::from_fn(|| thief.poll_event()).filter_map(frame).collect()
+    }
+}
+
+fn keys_in(frame: &Frame) -> Vec<&ReadKey> {
+    match frame {
+        Frame::Push(_, push) => push.key.iter().collect(),
+        Frame::Talk(_, Talk::Proof(proof)) => proof.key.iter().collect(),
+        Frame::Talk(_, Talk::Backlog(backlog)) => {
+            backlog.proofs.iter().filter_map(|proof| proof.key.as_ref()).collect()
+        }
+        _ => Vec::new(),
+    }
+}
