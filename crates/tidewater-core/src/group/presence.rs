@@ -116,15 +116,17 @@ impl Presence {
     pub fn poll(&mut self, cx: &mut Context, keys: &Keys, is_fetching: bool) {
         let seats = keys.book.seats();
         if let Some(listening) = &mut self.listening {
-            // Members who were restored together must not take each other's word.
+            // Members who were restored together must not take each other's word, even if their
+            // ledgers name nobody else: those who know better may have joined since.
             let sure = listening.heard.values().filter(|&&is_sure| is_sure).count();
             let mut unheard = seats
                 .standing()
                 .iter()
                 .filter(|&&p| p != cx.me && !listening.heard.contains_key(&p));
             let is_enough = match seats.standing().len() {
-                0..=tuning::DIRECT_MEMBERS => {
-                    unheard.all(|&p| sure > 0 && cx.links.reach(p) == Reach::Lost)
+                0..=1 => true,
+                2..=tuning::DIRECT_MEMBERS => {
+                    sure > 0 && unheard.all(|&p| cx.links.reach(p) == Reach::Lost)
                 }
                 _ => sure >= tuning::LISTEN_PEERS,
             };
