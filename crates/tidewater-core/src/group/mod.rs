@@ -222,18 +222,14 @@ impl Group {
 
     /// Starts again the updates that fell through no fault of this node's seat.
     fn restart_fallen(&mut self, cx: &mut Context) {
-        while let Some((at, kind, generation)) = self.reports.next_fallen(cx, &self.keys) {
-            let is_same_seat =
-                |person| self.keys.book.seats().next_generation(person) == generation;
+        while let Some((at, kind)) = self.reports.next_fallen(cx, &self.keys) {
             let carrier = match kind {
-                UpdateKind::Join(person) if is_same_seat(person) => {
+                UpdateKind::Join(person) => {
                     let card = self.card_of(cx, person);
                     self.invite(cx, card.as_slice()).map(|mut carriers| carriers.remove(&person))
                 }
-                UpdateKind::Remove(person) if is_same_seat(person) => {
-                    self.unseat(cx, person).map(Some)
-                }
-                _ => Ok(None),
+                UpdateKind::Remove(person) => self.unseat(cx, person).map(Some),
+                UpdateKind::Refresh => Ok(None),
             };
             let carrier = match carrier {
                 Err(Error::GroupFull) => Carrier::Closed(UpdateState::Refused(Refusal::GroupFull)),

@@ -12,8 +12,8 @@ use crate::{
     api::{Happening, Refusal, UpdateKind, UpdateReport, UpdateState},
     context::Context,
     epochs::Keys,
-    ids::{GroupId, UpdateId},
-    ledger::seats::Outcome,
+    ids::{GroupId, PersonId, UpdateId},
+    ledger::{Ledger, seats::Outcome},
     records::{Key, Records, Table},
     tuning,
 };
@@ -43,6 +43,8 @@ impl Carrier {
 struct Row {
     order: u64,
     carrier: Carrier,
+    /// The entries that carried it before, and fell. The group may yet take one from elsewhere.
+    fallen: Vec<UpdateId>,
     report: UpdateReport,
 }
 
@@ -100,7 +102,8 @@ impl Reports {
         }
         let epoch = keys.branch.head().map(|head| head.epoch.id);
         let report = UpdateReport { id: UpdateId(cx.rng.random()), kind, state, epoch, settled };
-        let row = Row { order: self.rows.back().map_or(0, |last| last.order + 1), carrier, report };
+        let order = self.rows.back().map_or(0, |last| last.order + 1);
+        let row = Row { order, carrier, fallen: Vec::new(), report };
         write(&mut cx.records, self.group, &row);
         self.unsettled += usize::from(!settled);
         let id = row.report.id;
@@ -117,23 +120,18 @@ impl Reports {
 
     /// An update that fell with the join that this node acted under, though it has the same seat
     /// by another join. It was never removed, so it is entitled to ask again.
-    pub fn next_fallen(&self, cx: &Context, keys: &Keys) -> Option<(usize, UpdateKind, u32)> {
-        let seats = keys.book.seats();
-        let mine = seats.standing_seat(cx.me)?.generation;
-        self.rows.iter().enumerate().find_map(|(at, row)| {
-            let Carrier::Ledger { id, seat, generation } = row.carrier else { return None };
-            let has_fallen = match row.report.kind {
-                UpdateKind::Join(person) => seats.outcome(person, id) == Outcome::Void,
-                _ => !keys.book.holds(id),
-            };
-            (seat == mine && has_fallen).then(|| (at, row.report.kind.clone(), generation))
-        })
+    pub fn next_fallen(&self, cx: &Context, keys: &Keys) -> Option<(usize, UpdateKind)> {
+        let is_undone = |row: &Row| fate(cx, &keys.book, row) == Some(Fate::Undone);
+        let at = self.rows.iter().position(is_undone)?;
+        Some((at, self.rows[at].report.kind.clone()))
     }
 
     /// Gives an update that had fallen a new carrier.
     pub fn carry_again(&mut self, records: &mut Records, at: usize, carrier: Carrier) {
         let row = &mut self.rows[at];
-        row.carrier = carrier;
+        if let Carrier::Ledger { id, .. } = std::mem::replace(&mut row.carrier, carrier) {
+            row.fallen.push(id);
+        }
         records.put(&key(self.group, row), row);
     }
 
@@ -187,22 +185,60 @@ fn judge(cx: &Context, keys: &Keys, row: &Row, is_settled: bool) -> UpdateState 
         if is_applied { UpdateState::Applied } else { UpdateState::Pending }
     };
     let lists = |person| head.map(|head| head.epoch.roster.lists(person));
-    match (row.carrier, &row.report.kind) {
+    match (row.carrier, fate(cx, &keys.book, row)) {
         (Carrier::Closed(state), _) => state,
         (Carrier::Leaf(count), _) => applied_if(head.map(|head| head.refreshes >= count)),
-        (Carrier::Ledger { id, .. }, &UpdateKind::Join(person)) => {
-            match seats.outcome(person, id) {
-                Outcome::Stands => applied_if(lists(person)),
-                Outcome::Ended => UpdateState::Applied,
-                Outcome::NoRoom => UpdateState::Refused(Refusal::GroupFull),
-                Outcome::Void => UpdateState::Refused(Refusal::StarterLostSeat),
-            }
-        }
-        (Carrier::Ledger { id, .. }, &UpdateKind::Remove(person)) if keys.book.holds(id) => {
+        (_, Some(Fate::Seated(person))) => applied_if(lists(person)),
+        (_, Some(Fate::Unseated(person))) => {
             applied_if(lists(person).map(|is_listed| !is_listed || seats.stands(person)))
         }
-        (Carrier::Ledger { .. }, _) => UpdateState::Refused(Refusal::StarterLostSeat),
+        (_, Some(Fate::Outlived)) => UpdateState::Applied,
+        (_, Some(Fate::Refused(reason))) => UpdateState::Refused(reason),
+        (_, Some(Fate::Undone) | None) => UpdateState::Pending,
     }
+}
+
+/// What a ledger makes of a join or a removal.
+#[derive(PartialEq)]
+enum Fate {
+    /// It gives this person their seat.
+    Seated(PersonId),
+    /// It ends this person's seat.
+    Unseated(PersonId),
+    /// The seat that it asked for has been given, and has ended since.
+    Outlived,
+    Refused(Refusal),
+    /// It has fallen, and this node may ask for it again.
+    Undone,
+}
+
+fn fate(cx: &Context, ledger: &Ledger, row: &Row) -> Option<Fate> {
+    let Carrier::Ledger { id, seat, generation } = row.carrier else { return None };
+    let (seats, mut ids) = (ledger.seats(), row.fallen.iter().copied().chain([id]));
+    let has_kept_seat = seats.standing_seat(cx.me).is_some_and(|mine| mine.generation == seat);
+    let lost_seat = Fate::Refused(Refusal::StarterLostSeat);
+    Some(match row.report.kind {
+        UpdateKind::Join(person) => {
+            match ids.map(|id| seats.outcome(person, id)).find(|&found| found != Outcome::Void) {
+                Some(Outcome::Stands) => Fate::Seated(person),
+                Some(Outcome::Ended) => Fate::Outlived,
+                Some(_) => Fate::Refused(Refusal::GroupFull),
+                None if !has_kept_seat => lost_seat,
+                None if seats.has_ended(person, generation) => Fate::Outlived,
+                None if seats.stands(person) => Fate::Refused(Refusal::AlreadyDone),
+                None => Fate::Undone,
+            }
+        }
+        UpdateKind::Remove(person) => match seats.standing_seat(person) {
+            _ if ids.any(|id| ledger.holds(id)) => Fate::Unseated(person),
+            _ if !has_kept_seat => lost_seat,
+            Some(theirs) if theirs.generation == generation => Fate::Undone,
+            _ if seats.has_ended(person, generation) => Fate::Refused(Refusal::AlreadyDone),
+            // The seat that it was about fell along with this node's.
+            _ => lost_seat,
+        },
+        UpdateKind::Refresh => return None,
+    })
 }
 
 fn key(group: GroupId, row: &Row) -> Key {
