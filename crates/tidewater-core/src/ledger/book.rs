@@ -201,6 +201,13 @@ impl Book {
         if before.entries.is_empty() {
             return;
         }
+        // A seat can also vanish, with the updates that a node drops when it is out.
+        for (person, old) in before.seats.all().filter(|(_, old)| old.state == SeatState::Standing)
+        {
+            if self.seats().get(person).is_none_or(|seat| seat.generation < old.generation) {
+                tell(person, old.generation, SeatState::Overturned, old.inviter);
+            }
+        }
         let mut ended = BTreeSet::new();
         for update in new {
             if let Action::Remove { person, generation, .. } = update.action
