@@ -175,6 +175,12 @@ pub const LISTEN_PEERS: usize = 4;
 pub const LISTEN_TRIPS: u32 = 16;
 /// or this on a fast one; and this long for a ledger that it has heard of.
 pub const LISTEN_LIMITS: (Duration, Duration) = (s(4), s(20));
+/// How long a message from an unknown sender waits for the updates that would seat them.
+pub const LEDGER_PATIENCE: Duration = s(10);
+/// How long a missing message is waited for, in case a holder is away, before any is asked about.
+pub const GAP_PATIENCE: Duration = s(40);
+/// How many rounds of asking follow. If they don't settle it, the wait begins again.
+pub const GAP_ASKS: u32 = 10;
 /// Two who exclude each other for this long, though in touch, are in a schism.
 pub const SCHISM_WAIT: Duration = ms(1500);
 

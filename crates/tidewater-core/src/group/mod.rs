@@ -3,12 +3,14 @@
 //! Inputs only record what has happened. [`Group::settle`] then lets each part act on it, in the
 //! order in which they depend on each other, so no input has to know all that follows from it.
 
+mod gaps;
 mod post;
 mod presence;
 mod reports;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use gaps::Gaps;
 use post::Post;
 use presence::Presence;
 use rand::{RngExt, seq::IteratorRandom};
@@ -73,6 +75,7 @@ pub struct Group {
     chase: Chase,
     proposer: Proposer,
     post: Post,
+    gaps: Gaps,
     presence: Presence,
     reports: Reports,
     seen: Seen,
@@ -108,6 +111,7 @@ impl Group {
             chase: Chase::new(id),
             proposer: Proposer::new(id),
             post: Post::default(),
+            gaps: Gaps::default(),
             presence: Presence::load(id, cx, true),
             reports: Reports::load(id, &cx.records),
             seen: Seen { seat, ..Seen::default() },
@@ -438,6 +442,9 @@ impl Group {
                     .get(usize::from(sealed.envelope.sender))
                     .copied()
                     .unwrap_or_default();
+                if !self.keys.book.holds_all(&known.epoch.header.ledger) {
+                    self.updates.note_later(cx, Lead::unspoken(from), &known.epoch.header.ledger);
+                }
                 let arrival =
                     self.mail.receive(&mut cx.records, cx.now, &mut self.keys, known, sealed);
                 if arrival == Arrival::New {
@@ -646,6 +653,9 @@ impl Group {
             (keys.book.seats().stands(peer), hello.ledger == keys.book.digest());
         self.presence.on_hello(cx, keys, peer, hello);
         self.backlog.note(cx, keys, &self.mail, peer, hello.tally, hello.tone == Tone::Tell);
+        if hello.tally == self.mail.archive.total_for(peer) && self.knows(peer) {
+            self.gaps.on_level(peer);
+        }
         // Someone who was invited again and has yet to hear of it is still in an epoch of old.
         let is_current = hello.seat.is_none_or(|seat| {
             !keys.book.holds(seat) || keys.book.seats().stands_under(peer, Some(seat))
@@ -788,6 +798,7 @@ impl Group {
         self.follow_head(cx);
         self.introduce(cx);
         self.release(cx);
+        self.unblock_inbox(cx);
 
         let asked = self.post.poll(cx, &self.keys, &mut self.mail, &mut self.spread);
         self.greet(cx, asked.iter().copied(), Tone::Tell);
@@ -812,6 +823,8 @@ impl Group {
         let more = [
             self.proposer.deadline(),
             self.post.deadline(),
+            self.gaps.deadline(),
+            self.mail.inbox.deadline(),
             self.presence.deadline(),
             self.keys.branch.deadline(),
         ];
@@ -870,6 +883,19 @@ impl Group {
             _ = self.start(cx, Action::Introduce(cx.own.profile().clone()), Vec::new());
             self.follow_ledger(cx);
         }
+    }
+
+    /// Shows the messages that have waited for updates, or for messages that nobody has.
+    fn unblock_inbox(&mut self, cx: &mut Context) {
+        let sources = (&self.keys.book, &mut self.keys.keyring, &self.mail.archive);
+        self.mail.inbox.resume(&mut cx.records, cx.now, sources);
+        let in_reach = |cx: &Context, keys: &Keys| {
+            let circle = self.rounds.circle(&keys.book);
+            circle.filter(|&person| self.spread.reaches(cx, &keys.book, person)).collect()
+        };
+        let asked = self.gaps.poll(cx, &mut self.keys, &mut self.mail, in_reach);
+        self.greet_beyond(cx, asked.iter().copied());
+        self.greet(cx, asked, Tone::Ask);
     }
 
     fn release(&mut self, cx: &mut Context) {

@@ -1,8 +1,13 @@
 //! Shows each sender's messages once, in the order sent, whatever order they come in.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use super::{archive::Archive, sealed::Sealed};
+use super::{
+    archive::Archive,
+    sealed::{Envelope, Sealed},
+};
 use crate::{
     api::{Happening, Message},
     epochs::{
@@ -21,6 +26,8 @@ use crate::{
 struct Counts {
     clock: u64,
     early: u64,
+    /// Messages that wait for the ledger: see [`Inbox::defer`].
+    deferred: Vec<Place>,
 }
 
 /// One group's inbox.
@@ -28,12 +35,19 @@ pub struct Inbox {
     group: GroupId,
     me: PersonId,
     counts: Counts,
+    /// When the deferred messages have waited long enough.
+    deferred_until: Option<Instant>,
+    /// The senders who have had a message come early since this was last taken.
+    pub stalled: BTreeSet<PersonId>,
 }
 
 impl Inbox {
     /// Loads it.
     pub fn load(group: GroupId, me: PersonId, records: &Records) -> Inbox {
-        Inbox { group, me, counts: records.get(&Key::of(Table::Inbox, group)).unwrap_or_default() }
+        let counts = records.get(&Key::of(Table::Inbox, group)).unwrap_or_default();
+        let early: Vec<Early> = records.scan(&Key::of(Table::Early, group), usize::MAX);
+        let stalled = early.iter().map(|early| early.sender).collect();
+        Inbox { group, me, counts, deferred_until: None, stalled }
     }
 
     /// How many messages wait for an earlier one.
@@ -79,21 +93,89 @@ impl Inbox {
         if let Some(after) = after.filter(|n| !self.shown(records, sender, n.run).contains(n.count))
         {
             let place = (envelope.epoch, envelope.sender, envelope.number);
-            records.put(&self.early_key(sender, after, Some(place)), &place);
+            records
+                .put(&self.early_key(sender, after, Some(place)), &Early { sender, after, place });
             self.counts.early += 1;
+            self.stalled.insert(sender);
         } else {
-            let mut ready = vec![(known, sealed)];
-            while let Some((known, sealed)) = ready.pop() {
-                self.show(records, book, &known, &sealed);
-                for (epoch, position, number) in
-                    self.take_early(records, sender, sealed.envelope.number)
-                {
-                    let next = archive.get(records, epoch, position, number);
-                    ready.extend(keyring.get(records, now, epoch).zip(next));
-                }
-            }
+            self.show_chain(records, now, (book, keyring, archive), vec![(known, sealed)]);
         }
         records.put(&Key::of(Table::Inbox, self.group), &self.counts);
+    }
+
+    /// Holds back a message from someone without a seat, sealed under an epoch whose updates have
+    /// yet to come. They probably give the sender a seat, and a mark is never taken off again.
+    pub fn defer(&mut self, records: &mut Records, envelope: &Envelope) {
+        self.counts.deferred.push((envelope.epoch, envelope.sender, envelope.number));
+        records.put(&Key::of(Table::Inbox, self.group), &self.counts);
+    }
+
+    /// When [`Inbox::resume`] will stop waiting.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.deferred_until
+    }
+
+    /// Delivers the deferred messages whose updates have come, or all once it seems they won't.
+    pub fn resume(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        (book, keyring, archive): (&Book, &mut Keyring, &Archive),
+    ) {
+        let until = self.deferred_until.unwrap_or(now + tuning::LEDGER_PATIENCE);
+        let is_ready = |&mut (epoch, ..): &mut Place| {
+            let is_vouched_for = |known: Known| book.holds_all(&known.epoch.header.ledger);
+            until <= now || keyring.get(records, now, epoch).is_none_or(is_vouched_for)
+        };
+        for place in self.counts.deferred.extract_if(.., is_ready).collect::<Vec<_>>() {
+            if let Some(message) = fetch(records, now, (keyring, archive), place) {
+                self.deliver(records, now, (book, keyring, archive), message);
+            }
+        }
+        self.deferred_until = (!self.counts.deferred.is_empty()).then_some(until);
+    }
+
+    /// Whether any message of this sender's waits for an earlier one.
+    pub fn has_gap(&self, records: &Records, sender: PersonId) -> bool {
+        !records.scan::<Early>(&Key::of(Table::Early, self.group).and(sender.0), 1).is_empty()
+    }
+
+    /// Shows all of a sender's messages that wait, in order, without those that they wait for.
+    pub fn skip_gaps(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        (book, keyring, archive): (&Book, &mut Keyring, &Archive),
+        sender: PersonId,
+    ) {
+        let places = self.take_early(records, &Key::of(Table::Early, self.group).and(sender.0));
+        let mut waiting: Vec<_> = places
+            .into_iter()
+            .filter_map(|place| fetch(records, now, (keyring, archive), place))
+            .collect();
+        waiting.sort_by_cached_key(|(known, sealed)| {
+            known.own_key().and_then(|key| sealed.open(key)).map(|body| body.clock)
+        });
+        waiting.iter().for_each(|(known, sealed)| self.show(records, book, known, sealed));
+        records.put(&Key::of(Table::Inbox, self.group), &self.counts);
+    }
+
+    /// Shows a message, and then those that waited for it.
+    fn show_chain(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        (book, keyring, archive): (&Book, &mut Keyring, &Archive),
+        mut ready: Vec<(Known, Sealed)>,
+    ) {
+        while let Some((known, sealed)) = ready.pop() {
+            self.show(records, book, &known, &sealed);
+            let sender = known.epoch.roster[usize::from(sealed.envelope.sender)];
+            let waiting = self.early_key(sender, sealed.envelope.number, None);
+            for place in self.take_early(records, &waiting) {
+                ready.extend(fetch(records, now, (keyring, archive), place));
+            }
+        }
     }
 
     fn show(&mut self, records: &mut Records, book: &Book, known: &Known, sealed: &Sealed) {
@@ -133,16 +215,17 @@ impl Inbox {
         is_new
     }
 
-    fn take_early(&mut self, records: &mut Records, sender: PersonId, after: Number) -> Vec<Place> {
+    fn take_early(&mut self, records: &mut Records, prefix: &Key) -> Vec<Place> {
         if self.counts.early == 0 {
             return Vec::new();
         }
-        let places: Vec<Place> = records.scan(&self.early_key(sender, after, None), usize::MAX);
-        places
-            .iter()
-            .for_each(|&place| records.delete(&self.early_key(sender, after, Some(place))));
-        self.counts.early = self.counts.early.saturating_sub(places.len() as u64);
-        places
+        let rows: Vec<Early> = records.scan(prefix, usize::MAX);
+        self.counts.early = self.counts.early.saturating_sub(rows.len() as u64);
+        let take = |Early { sender, after, place }| {
+            records.delete(&self.early_key(sender, after, Some(place)));
+            place
+        };
+        rows.into_iter().map(take).collect()
     }
 
     fn shown_key(&self, sender: PersonId) -> Key {
@@ -160,3 +243,20 @@ impl Inbox {
 
 /// Where a message is in the archive.
 type Place = (EpochTag, u16, Number);
+
+/// A message that waits for an earlier one.
+#[derive(Serialize, Deserialize)]
+struct Early {
+    sender: PersonId,
+    after: Number,
+    place: Place,
+}
+
+fn fetch(
+    records: &Records,
+    now: Instant,
+    (keyring, archive): (&mut Keyring, &Archive),
+    (epoch, position, number): Place,
+) -> Option<(Known, Sealed)> {
+    keyring.get(records, now, epoch).zip(archive.get(records, epoch, position, number))
+}

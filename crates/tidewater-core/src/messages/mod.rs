@@ -82,12 +82,13 @@ impl Mail {
             return Arrival::Refused;
         }
         self.archive.add(records, &keys.keyring, now, &known, sealed);
-        self.inbox.deliver(
-            records,
-            now,
-            (&keys.book, &mut keys.keyring, &self.archive),
-            (known, sealed.clone()),
-        );
+        let is_unseated = sender != self.me && !keys.book.seats().stands(sender);
+        if is_unseated && !keys.book.holds_all(&known.epoch.header.ledger) {
+            self.inbox.defer(records, &sealed.envelope);
+        } else {
+            let sources = (&keys.book, &mut keys.keyring, &self.archive);
+            self.inbox.deliver(records, now, sources, (known, sealed.clone()));
+        }
         Arrival::New
     }
 }

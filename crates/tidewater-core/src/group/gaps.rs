@@ -1,0 +1,68 @@
+//! Giving up on a message that no disk holds any more, so that its sender's later ones are shown.
+//!
+//! A message that is skipped and then turns up is shown out of order, so the bar is high. Its
+//! sender keeps everything for as long as it keeps its disk, and has to be seen to lack it; so does
+//! everyone else in reach; and those out of reach are given a long time to come back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{context::Context, epochs::Keys, ids::PersonId, messages::Mail, time::Instant, tuning};
+
+struct Gap {
+    due_at: Instant,
+    asks: u32,
+    /// Those who, since the asking began, have held nothing that this node lacked.
+    level: BTreeSet<PersonId>,
+}
+
+impl Gap {
+    fn new(now: Instant) -> Gap {
+        Gap { due_at: now + tuning::GAP_PATIENCE, asks: 0, level: BTreeSet::new() }
+    }
+}
+
+/// One group's gaps, by sender.
+#[derive(Default)]
+pub struct Gaps(BTreeMap<PersonId, Gap>);
+
+impl Gaps {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.0.values().map(|gap| gap.due_at).min()
+    }
+
+    /// Someone holds the same messages as this node.
+    pub fn on_level(&mut self, peer: PersonId) {
+        self.0.values_mut().filter(|gap| gap.asks > 0).for_each(|gap| _ = gap.level.insert(peer));
+    }
+
+    /// Skips the gaps that nobody can fill, and says whom to ask about the others.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        keys: &mut Keys,
+        mail: &mut Mail,
+        in_reach: impl Fn(&Context, &Keys) -> Vec<PersonId>,
+    ) -> BTreeSet<PersonId> {
+        let (now, stalled) = (cx.now, std::mem::take(&mut mail.inbox.stalled));
+        self.0.extend(stalled.into_iter().map(|sender| (sender, Gap::new(now))));
+        self.0.retain(|&sender, gap| now < gap.due_at || mail.inbox.has_gap(&cx.records, sender));
+        let mut asked = BTreeSet::new();
+        for (&sender, gap) in self.0.iter_mut().filter(|(_, gap)| gap.due_at <= now) {
+            let is_unheard = |person: &PersonId| *person != cx.me && !gap.level.contains(person);
+            let unheard: Vec<_> = match is_unheard(&sender) {
+                true => vec![sender],
+                false => in_reach(cx, keys).into_iter().filter(is_unheard).collect(),
+            };
+            if unheard.is_empty() {
+                let sources = (&keys.book, &mut keys.keyring, &mail.archive);
+                mail.inbox.skip_gaps(&mut cx.records, now, sources, sender);
+            }
+            (gap.asks, gap.due_at) = (gap.asks + 1, now + tuning::RESTLESS_ROUND);
+            if gap.asks > tuning::GAP_ASKS {
+                *gap = Gap::new(now);
+            }
+            asked.extend(unheard);
+        }
+        asked
+    }
+}
