@@ -77,6 +77,8 @@ pub const BODY_TRIPS: u32 = 10;
 pub const PIECE_TRIPS: u32 = 6;
 /// How long an answer may take, or pause.
 pub const ANSWER_TRIPS: u32 = 8;
+/// How often a node is sent on to a body's author in vain before it is told to rejoin.
+pub const MOST_REFERRALS: u32 = 3;
 /// How long a ticket is given before it is sent to everyone.
 pub const TICKET_TRIPS: u32 = 30;
 /// How long others keep a ticket.

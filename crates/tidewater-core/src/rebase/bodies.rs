@@ -130,31 +130,40 @@ impl Bodies {
                 sizes().filter(|size| size.0 == BodyKind::Commit).map(|size| size.1).sum();
             let rejoin = tuning::REJOIN_BASE_BYTES
                 + tuning::REJOIN_BYTES_PER_MEMBER * head.epoch.roster.len();
-            match (&bodies, steps.first()) {
-                (Some(_), _)
+            match &bodies {
+                Some(_)
                     if replayed <= rejoin
                         && cx.is_too_busy_for(sizes().map(|size| size.1).sum()) =>
                 {
                     return Talk::Busy(Topic::Way);
                 }
-                (Some(bodies), _) if replayed <= rejoin => {
+                Some(bodies) if replayed <= rejoin => {
                     let step = |((known, kind), body): (&(Known, _), &&Arc<Bytes>)| {
                         (prover.prove(known), *kind, (***body).clone())
                     };
                     return Talk::Way(Way::Steps(steps.iter().zip(bodies).map(step).collect()));
                 }
-                (None, Some((first, BodyKind::Welcome)))
-                    if !ask.was_referred
-                        && first.epoch.header.author != cx.me
-                        && is_at_hand(first.epoch.header.author) =>
-                {
-                    return Talk::Way(Way::Referral(first.epoch.header.author));
+                // A rejoin leaves one more member without that epoch's commit, who would send
+                // others to rejoin in turn. So a body that is only lacking here is no reason.
+                None if !ask.was_referred => {
+                    let lacking =
+                        steps.iter().filter(|(s, kind)| self.get(s.epoch.tag(), *kind).is_none());
+                    let mut authors = lacking.map(|(step, _)| step.epoch.header.author);
+                    if let Some(author) =
+                        authors.find(|&author| author != cx.me && is_at_hand(author))
+                    {
+                        return Talk::Way(Way::Referral(author));
+                    }
                 }
                 _ => {}
             }
         }
-        let committer =
-            Some(head.epoch.header.author).filter(|&author| author != peer && is_at_hand(author));
+        // A Welcome from beyond this node's reach may never come, so then it offers its own. In a
+        // large group too many would offer at once.
+        let is_small = head.epoch.roster.len() <= tuning::DIRECT_MEMBERS;
+        let committer = Some(head.epoch.header.author)
+            .filter(|&author| author != peer && is_at_hand(author))
+            .or(is_small.then_some(cx.me));
         Talk::Way(Way::Rejoin {
             head: prover.prove(known),
             serial: head.state.serial(peer),

@@ -58,7 +58,8 @@ struct Attempt {
     /// When to ask, as last worked out.
     ask_at: Instant,
     referral: Option<PersonId>,
-    was_referred: bool,
+    /// How many referrals have come to nothing since the last ticket.
+    referrals: u32,
     in_full: bool,
 }
 
@@ -144,6 +145,7 @@ impl Chase {
         if let Some(attempt) = &mut self.attempt
             && attempt.asking.take_if(|asking| asking.0 == peer).is_some()
         {
+            attempt.referrals = 0;
             attempt.not_before = cx.now + cx.trips(1) + cx.up_to(cx.trips(tuning::GATHER_TRIPS));
         }
     }
@@ -164,7 +166,10 @@ impl Chase {
                 attempt.not_before = cx.now + cx.trips(tuning::GATHER_TRIPS);
                 self.on_claim(cx, keys, peer, *head);
             }
-            Way::Referral(other) => (attempt.referral, attempt.was_referred) = (Some(*other), true),
+            Way::Referral(other) => {
+                attempt.referral = Some(*other);
+                attempt.referrals += 1;
+            }
             Way::Steps(steps) => {
                 attempt.not_before = cx.now + cx.trips(tuning::GATHER_TRIPS);
                 for (proof, kind, body) in steps.iter().take(tuning::MOST_REPLAYED) {
@@ -179,6 +184,7 @@ impl Chase {
             }
             Way::Rejoin { head, serial, committer } if was_asked => {
                 attempt.not_before = cx.now + cx.trips(tuning::TICKET_TRIPS);
+                attempt.referrals = 0;
                 keys.keyring.learn(&cx.records, cx.now, &keys.book, head);
                 self.on_claim(cx, keys, peer, Some(head.header.id().into()));
                 self.send_ticket(
@@ -225,7 +231,8 @@ impl Chase {
         let ticket = &mut self.tickets[0];
         ticket.sent_at = cx.now;
         let everyone = crate::epochs::roster::Roster::new(keys.book.seats().standing().to_vec());
-        let route = route.filter(|_| !is_repeat && everyone.len() > tuning::DIRECT_MEMBERS);
+        let is_large = everyone.len() > tuning::DIRECT_MEMBERS;
+        let route = route.filter(|(via, committer)| !is_repeat && (is_large || via == committer));
         let item =
             Item::Ticket(ticket.package.package.clone(), route.map(|(_, committer)| committer));
         let cargo = Cargo::new(Arc::new(item), everyone, None);
@@ -285,7 +292,7 @@ impl Chase {
             not_before: now,
             ask_at: now,
             referral: None,
-            was_referred: false,
+            referrals: 0,
             in_full: false,
         };
         let attempt = self.attempt.get_or_insert_with(first);
@@ -406,7 +413,7 @@ impl Chase {
         let ask = AskWay {
             footholds: keys.branch.footholds().map(|foothold| foothold.epoch.tag()).collect(),
             spoiled: self.spoiled.clone(),
-            was_referred: attempt.was_referred,
+            was_referred: attempt.referrals >= tuning::MOST_REFERRALS,
             basis: if attempt.in_full { Basis::Nothing } else { proofs::basis(keys) },
         };
         cx.talk(self.group, peer, Talk::AskWay(ask));
