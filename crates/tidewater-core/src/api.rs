@@ -200,7 +200,7 @@ pub enum WaitReason {
     Listening,
     /// This node has no keys for the group yet.
     Joining,
-    /// The epoch still lists someone who has been removed.
+    /// The epoch still lists someone who has been removed, or lacks someone just added from here.
     Rekeying,
     /// The user must repeat or withdraw a removal: see [`Group::questions`].
     Question,

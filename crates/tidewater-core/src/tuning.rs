@@ -100,6 +100,8 @@ pub const MOST_GATHER_TRIPS: u32 = 14;
 pub const STANDBY_TRIPS: u32 = 10;
 /// and this much more each time that their rank doubles.
 pub const RANK_TRIPS: f32 = 4.0;
+/// How long messages wait for a commit to let in those whom their sender has just added.
+pub const GUEST_TRIPS: u32 = 40;
 /// A new refresh that had to wait is still committed by its starter for this long.
 pub const EAGER_TRIPS: u32 = 12;
 

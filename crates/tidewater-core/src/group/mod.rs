@@ -162,6 +162,7 @@ impl Group {
 
     pub fn add(&mut self, cx: &mut Context, cards: &[Card]) -> Result<Vec<UpdateId>, Error> {
         let mut carriers = self.invite(cx, cards)?;
+        self.post.await_guests(cx, carriers.keys().copied());
         // The joiners tell their neighbours, so a few are enough to begin with.
         let first: Vec<_> = carriers.keys().copied().sample(&mut cx.rng, tuning::MOST_SOUGHT);
         let report = |card: &Card| {
@@ -930,6 +931,7 @@ impl Group {
             &self.keys,
             self.chase.target(&self.keys),
             self.presence.is_listening(),
+            self.post.guests(cx.now),
         )
     }
 

@@ -11,12 +11,13 @@ use crate::{
     ids::{GroupId, PersonId, Run},
     messages::{Mail, gate, sealed::Receipt},
     spread::Spread,
-    time::Instant,
+    time::{Instant, earliest},
     tuning,
     wire::Item,
 };
 
-/// The epoch to seal under: the best whose key this node has and which passes the gate.
+/// The epoch to seal under: the best whose key this node has, which passes the gate, and which
+/// lists the `guests`.
 ///
 /// That may be a `target` that it has not entered yet, whose key came ahead of its commit. So a
 /// sender never waits for a commit's many pieces, or for its own rejoin.
@@ -25,6 +26,7 @@ pub fn sealing_epoch(
     keys: &Keys,
     target: Option<EpochTag>,
     is_listening: bool,
+    guests: &[PersonId],
 ) -> Result<Known, WaitReason> {
     if is_listening {
         return Err(WaitReason::Listening);
@@ -35,7 +37,11 @@ pub fn sealing_epoch(
     let candidates =
         target.into_iter().chain(keys.branch.tag()).filter_map(|tag| keys.keyring.recent(tag));
     let mut open = candidates.filter(|known| {
-        known.own_key().is_some() && gate::is_open(&keys.book, &known.epoch, cx.me)
+        let is_left_out =
+            |&guest: &PersonId| keys.book.seats().stands(guest) && !known.epoch.roster.lists(guest);
+        known.own_key().is_some()
+            && gate::is_open(&keys.book, &known.epoch, cx.me)
+            && !guests.iter().any(is_left_out)
     });
     open.next().cloned().ok_or(if keys.branch.head().is_some() {
         WaitReason::Rekeying
@@ -69,11 +75,26 @@ pub fn promise_receipt(cx: &mut Context, group: GroupId, mail: &Mail, sender: Pe
 pub struct Post {
     query_at: Option<Instant>,
     wait: Duration,
+    /// Those whom this node has just added, and until when its messages wait for them.
+    guests: Vec<PersonId>,
+    guests_until: Option<Instant>,
 }
 
 impl Post {
     pub fn deadline(&self) -> Option<Instant> {
-        self.query_at
+        earliest([self.query_at, self.guests_until])
+    }
+
+    /// Whoever adds someone and then writes means them to read it. The join may have to wait for
+    /// a commit, so messages do too, but not for long: it may be one that nobody can carry out.
+    pub fn await_guests(&mut self, cx: &Context, guests: impl Iterator<Item = PersonId>) {
+        self.guests.extend(guests);
+        self.guests_until = Some(cx.now + cx.trips(tuning::GUEST_TRIPS));
+    }
+
+    /// Those whom a message sealed now has to be readable by.
+    pub fn guests(&self, now: Instant) -> &[PersonId] {
+        if self.guests_until.is_some_and(|until| now < until) { &self.guests } else { &[] }
     }
 
     /// Someone has come into reach, or has been sent something new: ask for receipts soon.
@@ -115,6 +136,9 @@ impl Post {
         mail: &mut Mail,
         spread: &mut Spread,
     ) -> Vec<PersonId> {
+        if self.guests_until.take_if(|until| *until <= cx.now).is_some() {
+            self.guests = Vec::new();
+        }
         if !mail.outbox.has_unsaved() {
             self.query_at = None;
         } else if self.query_at.is_none() {
