@@ -243,7 +243,8 @@ pub enum UpdateState {
     /// This node's epoch does not carry it out: not yet, or its commit lost and it is being
     /// proposed again.
     Pending,
-    /// This node's epoch carries it out (for a join: or did, until a later removal).
+    /// This node's epoch carries it out. For a join: or a removal has since ended the seat, which
+    /// may be before any epoch listed it.
     Applied,
     /// It will not be carried out.
     Refused(Refusal),
