@@ -268,6 +268,15 @@ impl Node {
         })
     }
 
+    /// Checks on a few members who have been silent. A node that only listens does not notice a
+    /// split for a long time, so a client calls this every few seconds while someone is looking.
+    pub fn watch(&mut self, now: Now, group: GroupId) -> Result<(), Error> {
+        self.command(now, group, |group, cx| {
+            group.watch(cx);
+            Ok(())
+        })
+    }
+
     /// Withdraws a removal that the group lacks. To repeat it instead, call [`Node::remove`].
     pub fn withdraw(&mut self, now: Now, group: GroupId, person: PersonId) -> Result<(), Error> {
         self.command(now, group, |group, cx| group.withdraw(cx, person))

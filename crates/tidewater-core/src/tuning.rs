@@ -149,6 +149,11 @@ pub const RESTLESS_ROUND: Duration = s(1);
 pub const BUSY_ROUND: Duration = s(12);
 /// The longest interval for the node as a whole: its quiet groups share it.
 pub const IDLE_ROUND: Duration = s(10);
+/// How long a member of a watched group may be silent before it is pinged, for each member that
+/// the group has. So watching costs about two pings a second, whatever the size.
+pub const WATCHED_SILENCE_PER_MEMBER: Duration = ms(500);
+/// The most silent members that one look at a group pings.
+pub const WATCH_PINGS: usize = 4;
 /// One knock this often is half of what an idle node may send.
 pub const KNOCK_INTERVAL: Duration = ms(700);
 /// How long a message that a peer has may still be on its way here.

@@ -81,7 +81,11 @@ export async function followNode(onEvent) {
 
 function refreshWhenLooking() {
   const ifLooking = () => state.link === "up" && !document.hidden && refresh();
-  setInterval(ifLooking, POLL_MS);
+  setInterval(() => {
+    // Left alone, a node saves airtime and is slow to notice who has gone.
+    if (ifLooking() && state.route.group)
+      api.post(`/app/conversations/${state.route.group}/watch`).catch(() => {});
+  }, POLL_MS);
   document.addEventListener("visibilitychange", ifLooking);
   let open = state.route.group;
   onChange(() => {

@@ -299,6 +299,24 @@ impl Group {
         Ok(id)
     }
 
+    /// Pings a few of the members who have been silent, and one who is lost and may be back.
+    pub fn watch(&self, cx: &mut Context) {
+        let seats = self.keys.book.seats();
+        let members = || seats.all().map(|(id, _)| id).filter(|&id| seats.stands(id));
+        let patience = tuning::WATCHED_SILENCE_PER_MEMBER * members().count() as u32;
+        let (lost, silent): (Vec<_>, Vec<_>) = members()
+            .filter(|&id| {
+                id != cx.me && cx.links.heard_at(id).is_none_or(|at| cx.now - at > patience)
+            })
+            .partition(|&id| cx.links.reach(id) == Reach::Lost);
+        let mut chosen = silent.into_iter().sample(&mut cx.rng, tuning::WATCH_PINGS);
+        chosen.extend(lost.into_iter().choose(&mut cx.rng));
+        for id in chosen {
+            cx.locate(id);
+            cx.links.ping(cx.now, id);
+        }
+    }
+
     // What the client reads.
 
     pub fn view(&self, cx: &Context, now: Instant) -> api::Group {

@@ -1,7 +1,10 @@
 //! Routes that read conversations from the index.
 
 use serde::Deserialize;
-use tidewater_core::{GroupId, MessageId, api::DeliveryState};
+use tidewater_core::{
+    GroupId, MessageId, Node,
+    api::{DeliveryState, Group},
+};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
@@ -18,6 +21,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(entries))
         .routes(routes!(mark_read))
         .routes(routes!(search))
+        .routes(routes!(watch))
 }
 
 /// The cursor of the node's last event as a string, since JavaScript would round the number.
@@ -34,6 +38,15 @@ async fn list_conversations(api: Api, keeper: Indexed) -> Reply<Vec<Conversation
     let groups = api.node.read(|node, _| Ok(node.groups())).await?;
     let all = keeper.ask(move |index| groups.iter().map(|&g| index.conversation(g)).collect());
     Ok(Json(all.await?))
+}
+
+/// A group that someone is looking at. The node checks on a few members who have been silent.
+#[utoipa::path(post, path = "/v1/app/conversations/{group}/watch", tag = "app",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Group)))]
+async fn watch(api: Api, Path(group): Path<GroupId>) -> Reply<Group> {
+    let look =
+        move |node: &mut Node, now| node.watch(now, group).and_then(|()| node.group(now, group));
+    Ok(Json(api.node.command(look).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
