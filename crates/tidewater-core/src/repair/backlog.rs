@@ -50,19 +50,19 @@ pub struct BacklogFetch {
     group: GroupId,
     doubts: Vec<Doubt>,
     pull: Option<Pull>,
+    /// How many messages the last listing showed to be lacking, less those fetched since. It
+    /// outlasts a pull that is given up, so that a catch-up never looks finished halfway.
+    to_go: u64,
 }
 
 impl BacklogFetch {
     pub fn new(group: GroupId) -> BacklogFetch {
-        BacklogFetch { group, doubts: Vec::new(), pull: None }
+        BacklogFetch { group, doubts: Vec::new(), pull: None, to_go: 0 }
     }
 
     /// How many messages are known to be still to fetch.
     pub fn to_go(&self) -> u64 {
-        self.pull
-            .iter()
-            .flat_map(|pull| &pull.wanted)
-            .fold(0, |sum, &(_, count)| sum.saturating_add(count))
+        self.to_go
     }
 
     /// Notes the tally in a peer's hello.
@@ -82,6 +82,9 @@ impl BacklogFetch {
             .map(|at| self.doubts.remove(at));
         let mine = mail.archive.total_for(peer);
         if theirs == mine {
+            if self.pull.is_none() && self.doubts.is_empty() {
+                self.to_go = 0;
+            }
             return;
         }
         let is_plain = theirs.count.saturating_sub(mine.count) > tuning::RECENT_MESSAGES as u64 / 2;
@@ -186,7 +189,10 @@ impl BacklogFetch {
                 let size = (page.len() * 8).min(tuning::SHELF_PAGES.1);
                 cx.talk(self.group, peer, Talk::AskShelves(Some(lowest), size as u16));
             }
-            _ => self.fetch(cx, keys, mail, false),
+            _ => {
+                self.to_go = pull.wanted.iter().fold(0, |sum, want| sum.saturating_add(want.1));
+                self.fetch(cx, keys, mail, false);
+            }
         }
     }
 
@@ -210,16 +216,9 @@ impl BacklogFetch {
             }
             let Some(known) = keys.keyring.get(&cx.records, cx.now, epoch) else { continue };
             match mail.receive(&mut cx.records, cx.now, keys, known, sealed) {
-                Arrival::New => gained = true,
+                Arrival::New => (gained, self.to_go) = (true, self.to_go.saturating_sub(1)),
                 Arrival::Refused => refused = true,
-                Arrival::AlreadyHeld => continue,
-            }
-            if let Some(pull) = &mut self.pull {
-                pull.wanted
-                    .iter_mut()
-                    .take(tuning::MOST_WANTED.1)
-                    .filter(|want| want.0 == epoch)
-                    .for_each(|want| want.1 = want.1.saturating_sub(1));
+                Arrival::AlreadyHeld => {}
             }
         }
         let Some(pull) = self.pull.as_mut().filter(|pull| pull.peer == peer) else { return gained };
@@ -229,6 +228,9 @@ impl BacklogFetch {
         if !is_retry {
             // A shelf that yields nothing is given up, or a peer could keep this node busy for good.
             let finished = usize::from(backlog.finished).max(usize::from(!gained));
+            if usize::from(backlog.finished) >= pull.wanted.len() {
+                self.to_go = 0;
+            }
             pull.wanted.drain(..finished.min(pull.wanted.len()));
         }
         if refused && pull.has_gained {
