@@ -88,7 +88,12 @@ fn nothing_is_sealed_under_a_winner_that_lacks_the_senders_removal() {
 
 #[test]
 fn a_storm_of_updates_settles_in_a_few_commits() {
-    let (mut mesh, group) = settled_on(Script::start_with(1, 70, reference_link()), 60);
+    // The last three once never settled: each rejoin caused more.
+    [1, 401, 601, 701].into_iter().for_each(storm);
+}
+
+fn storm(seed: u64) {
+    let (mut mesh, group) = settled_on(Script::start_with(seed, 70, reference_link()), 60);
     let commits = |mesh: &Script| -> u64 {
         (0..70).map(|node| mesh.node(node).unwrap().0.stats().commits_made).sum()
     };
@@ -105,7 +110,8 @@ fn a_storm_of_updates_settles_in_a_few_commits() {
     mesh.heal();
     mesh.converge(group, (0..50).chain(60..70).collect::<NodeSet>());
 
-    assert!((1..=10).contains(&(commits(&mesh) - before)), "{}", commits(&mesh) - before);
+    let made = commits(&mesh) - before;
+    assert!((1..=10).contains(&made), "seed {seed}: {made} commits");
     for (starter, update) in updates {
         assert_eq!(mesh.update(starter, group, update), UpdateState::Applied);
     }

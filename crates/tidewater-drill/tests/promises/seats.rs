@@ -177,3 +177,45 @@ fn a_message_that_waits_when_its_sender_loses_its_seat_is_reported_unsent() {
     assert_eq!(mesh.delivery(3, group, message).state, DeliveryState::Unsent);
     assert_eq!(mesh.inbox(0, group), [""; 0]);
 }
+
+/// This is where the removal promise stops: see docs/promises.md.
+#[test]
+fn a_restored_member_who_hears_only_those_who_lack_a_removal_seals_by_what_it_has() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.partition([0..3, 3..5]);
+    mesh.remove(0, group, 4);
+    mesh.run_for(secs(5));
+    mesh.partition([NodeSet::from([0, 3, 4]), NodeSet::from(1..3)]);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.send(0, group, "nobody could have told me");
+    mesh.wait_for(secs(30), |mesh| mesh.inbox(4, group).len() == 1);
+
+    mesh.heal();
+    mesh.converge(group, 0..4);
+    mesh.send(0, group, "now I know");
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.inbox(4, group), ["nobody could have told me"]);
+}
+
+#[test]
+fn two_who_are_out_do_not_keep_bringing_each_other_back() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([0..2, 2..4]);
+    for (by, whom) in [(0, 2), (0, 3), (2, 0)] {
+        mesh.remove(by, group, whom);
+    }
+    mesh.run_for(secs(2));
+    // Node 2 learns that it is out, and then hears only from 3, who has not.
+    mesh.partition([0..3, 3..4]);
+    mesh.wait_for(secs(10), |mesh| mesh.standing(2, group) == Some(Standing::Out));
+    mesh.run_for(secs(2));
+    mesh.partition([0..2, 2..4]);
+    for _ in 0..3000 {
+        mesh.run_for(secs(1) / 100);
+        assert_eq!(mesh.standing(2, group), Some(Standing::Out));
+    }
+    mesh.heal();
+    mesh.converge(group, 0..2);
+    (2..4).for_each(|node| assert_eq!(mesh.standing(node, group), Some(Standing::Out)));
+}

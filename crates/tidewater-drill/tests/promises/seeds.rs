@@ -18,7 +18,7 @@ fn history(seed: u64, threads: usize) -> Vec<u8> {
 }
 
 #[test]
-fn a_seed_gives_the_same_history_byte_for_byte_on_any_number_of_threads() {
+fn a_seed_gives_the_same_history_through_every_kind_of_fault() {
     let first = history(1, 1);
     assert!(first.len() > 100_000);
     assert!(first == history(1, 3), "one seed gave two histories");
