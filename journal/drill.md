@@ -1,0 +1,74 @@
+# The drill: one director, two runners
+
+All figures are from one 32-core machine that had other work at the same time, so wall times are
+poor and each comes with the load average. Each is a single run.
+
+## One director
+
+**Problem.** A simulated run is worth something only if it is the same run as the real one.
+
+The director and the link model read no clock and open no socket; a runner does. On smoke.toml both
+modes made the same 159 sends and 18 updates, with the same 825 pairs in `shown_ms` and 668 in
+`backlog_ms`. The median wait was 37 ms simulated and 48 ms real (load 35), which pays for CPU.
+
+## The simulator's speed
+
+**Problem.** full.toml has 15 million deliveries, each with a signature to check, and 30 minutes.
+
+Nodes run in parallel within windows of the least link delay. For that, every queue that several
+senders share lies *behind* the delay, and calls are handed to nodes 20 ms before they are due. No
+other design was built.
+
+| run | load | wall | CPU | peak memory |
+|---|---|---|---|---|
+| main.toml | 35 to 48 | 153 s | 782 s | 4.1 GB |
+| full.toml, 24 threads, with its verdict | 44 to 168 | 1,614 s | 9,670 s | 67 GB |
+| 300 seeds of the swarm | 35 | 3.4 s | 69 s | |
+
+main.toml was meant to take well under a minute, and that has not been seen. Our first guess was that
+one heavy node holds up each window. Timing every node in every window showed otherwise:
+
+| phase of main.toml | CPU in nodes | the slowest node of each window, summed | wall, at load 40 |
+|---|---|---|---|
+| the first 8 s of set-up | 236 s | 16.7 s | 45.4 s |
+| 12 s of load | 29 s | 1.0 s | 4.1 s |
+
+So the windows would allow 14 and 28 cores to work, and what is lost is lost to barriers on a busy
+machine. Over half of the CPU is Curve25519, and set-up alone is about 240 s of it.
+
+We expected the disks to hold the same large values many times over, and planned to share them. In a
+group of 200 that would have saved 33 MB of 301: messages are equal on all disks, but events and key
+states are not. It was left out. full.toml therefore does not fit a small machine.
+
+## The relay
+
+**Problem.** Faults must come from outside the nodes, for 1,000 of them, adding under a millisecond.
+
+A socket for each public address would be 12,000 on each machine of a full run. Instead each address is
+a loopback address computed from the node's number, and a few sockets on the loopback device take them
+all. The kernel's timestamp starts the delay, so time spent in the socket is not added to it. The price
+is Linux only, and that two machines' shares need two network namespaces to run on one host.
+
+| traffic | late p50 | p99 | max | dropped at the relay |
+|---|---|---|---|---|
+| 40,000 a second from bare sockets | 0.08 ms | 0.17 | 0.7 | 0 |
+| 400,000 a second | 0.05 | 0.11 | 0.7 | 0 |
+| 1,000 daemons around a stand-in core: 26,000 datagrams and 12,000 events a second | 0.08 | 0.19 | 3.7 | 0 |
+| the same, counting its set-up, a burst of 240,000 on uncapped links | 0.09 | 59 | 93 | 0 |
+| smoke.toml, while a swarm and a simulation filled every core | 0.14 | 4.25 | 50 | 0 |
+
+All as root, where the relay gets priority. The last two rows miss the aim, which is why every report
+gives its own figure.
+
+## Many machines
+
+One director that commands all machines would be simpler, but then the drill is a service that runs what
+it is sent. So each machine has a director with the same plan, and they share facts. Starters are drawn
+by lots that don't depend on who else is eligible, so machines rarely disagree about whose turn it is.
+
+Tried with a stand-in core as three network namespaces on one host: smoke.toml started its 18 updates,
+and clocks were within 0.4 ms. Then one share was killed for 9 s and started again; its history went on,
+and nothing was reported lost or shown twice.
+
+The first plan for power cuts was to notice dead node processes. But a real cut takes that machine's
+drill too, so it is the drill that comes back, from its own history.
