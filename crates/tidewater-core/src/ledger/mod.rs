@@ -51,6 +51,8 @@ struct Entry {
     update: SignedUpdate,
     /// The length of the longest chain of predecessors.
     depth: u32,
+    /// Whether every earlier entry leads up to it, as is usual. A walk into the past can end here.
+    follows_all: bool,
     /// In a removal: the joins by the removed person that it had seen.
     saw: BTreeSet<UpdateId>,
     /// In a join: those for whom it skips a generation that it had not seen end.
@@ -64,6 +66,10 @@ pub struct Ledger {
     /// In the order taken, so each is after its predecessors.
     entries: Vec<Entry>,
     positions: BTreeMap<UpdateId, usize>,
+    /// Where the joins are that each person made, so that a new entry need not read all others.
+    joins_by: BTreeMap<PersonId, Vec<usize>>,
+    /// Likewise each person's removals, with the generation that they end.
+    removals_of: BTreeMap<PersonId, Vec<(u32, usize)>>,
     heads: BTreeSet<UpdateId>,
     digest: [u8; 12],
     seats: Seats,
@@ -72,8 +78,9 @@ pub struct Ledger {
 impl Ledger {
     /// A ledger of these updates, taken on trust.
     pub fn of<'a>(group: GroupId, updates: impl IntoIterator<Item = &'a SignedUpdate>) -> Ledger {
-        let (positions, heads, digest, seats) = Default::default();
-        let mut ledger = Ledger { group, entries: Vec::new(), positions, heads, digest, seats };
+        let (entries, positions, joins_by, removals_of, heads, digest, seats) = Default::default();
+        let mut ledger =
+            Ledger { group, entries, positions, joins_by, removals_of, heads, digest, seats };
         ledger.insert_all(updates);
         ledger
     }
@@ -239,8 +246,16 @@ impl Ledger {
         let (saw, skips) = self.look_back(update);
         update.predecessors().for_each(|id| _ = self.heads.remove(&id));
         self.heads.insert(id);
-        self.positions.insert(id, self.entries.len());
-        self.entries.push(Entry { id, update: update.clone(), depth, saw, skips });
+        let (at, follows_all) = (self.entries.len(), self.heads.len() == 1);
+        self.positions.insert(id, at);
+        match update.action {
+            Action::Join(_) => self.joins_by.entry(update.author).or_default().push(at),
+            Action::Remove { person, generation, .. } => {
+                self.removals_of.entry(person).or_default().push((generation, at));
+            }
+            _ => {}
+        }
+        self.entries.push(Entry { id, update: update.clone(), depth, follows_all, saw, skips });
     }
 
     /// What the rules need to know of an update's past: see [`Entry`].
@@ -250,21 +265,16 @@ impl Ledger {
         if removed.is_none() && update.invites().iter().all(|invite| invite.generation == 0) {
             return Default::default();
         }
-        let (mut saw, mut ended) = (BTreeSet::new(), BTreeSet::new());
-        let past = self.entries.iter().zip(self.ancestry(update.predecessors()));
-        for (entry, _) in past.filter(|(_, is_past)| *is_past) {
-            match entry.update.action {
-                Action::Join(_) if Some(entry.update.author) == removed => _ = saw.insert(entry.id),
-                Action::Remove { person, generation, .. } if removed.is_none() => {
-                    ended.insert((person, generation));
-                }
-                _ => {}
-            }
-        }
+        let is_past = self.ancestry(update.predecessors());
+        let joins = removed.and_then(|person| self.joins_by.get(&person)).into_iter().flatten();
+        let saw = joins.filter(|&&at| is_past[at]).map(|&at| self.entries[at].id);
         let skips = update.invites().iter().filter(|invite| {
-            (0..invite.generation).any(|earlier| !ended.contains(&(invite.profile.person, earlier)))
+            let removals = self.removals_of.get(&invite.profile.person).into_iter().flatten();
+            let ended: BTreeSet<u32> =
+                removals.filter(|(_, at)| is_past[*at]).map(|(ended, _)| *ended).collect();
+            (0..invite.generation).any(|earlier| !ended.contains(&earlier))
         });
-        (saw, skips.map(|invite| invite.profile.person).collect())
+        (saw.collect(), skips.map(|invite| invite.profile.person).collect())
     }
 
     /// For each entry, whether it is one of these or leads up to one.
@@ -272,10 +282,46 @@ impl Ledger {
         let mut is_ancestor = vec![false; self.entries.len()];
         ids.filter_map(|id| self.positions.get(&id)).for_each(|&at| is_ancestor[at] = true);
         for (at, entry) in self.entries.iter().enumerate().rev() {
-            if is_ancestor[at] {
+            if is_ancestor[at] && entry.follows_all {
+                is_ancestor[..at].fill(true);
+                break;
+            } else if is_ancestor[at] {
                 entry.update.predecessors().for_each(|id| is_ancestor[self.positions[&id]] = true);
             }
         }
         is_ancestor
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{update::Invite, *};
+    use crate::identity::{Identity, Profile, Signed};
+
+    #[test]
+    fn an_update_has_seen_only_its_own_side_of_a_fork_until_the_sides_meet() {
+        let me = Identity::from_secret(&[1; 32]);
+        let (author, address) = (me.id(), ([127, 0, 0, 1], 1).into());
+        let profile = Profile { person: author, name: "Me".into(), address, version: 0 };
+        let founder = Invite { profile: Signed::new(&me, profile), generation: 0 };
+        let action = Action::Found { name: "Ops".into(), nonce: [0; 16], founder };
+        let root = SignedUpdate::new(Signed::new(
+            &me,
+            Update { author, under: None, after: Vec::new(), action },
+        ));
+        let rename = |name: &str, after: &[&SignedUpdate]| {
+            let (under, action) = (Some(root.id()), Action::Rename(name.into()));
+            let after = after.iter().map(|update| update.id()).collect();
+            SignedUpdate::new(Signed::new(&me, Update { author, under, after, action }))
+        };
+        let (left, right) = (rename("left", &[&root]), rename("right", &[&root]));
+        let further = rename("further right", &[&right]);
+        let both = rename("both", &[&left, &further]);
+        let ledger = Ledger::of(GroupId(root.id().0), [&root, &left, &right, &further, &both]);
+
+        let unseen = |by: &SignedUpdate| ledger.beyond(&[by.id()]).cloned().collect::<Vec<_>>();
+        assert_eq!(unseen(&left), [right, further.clone(), both.clone()]);
+        assert_eq!(unseen(&further), [left, both.clone()]);
+        assert_eq!(unseen(&both), []);
     }
 }
