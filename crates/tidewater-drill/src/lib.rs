@@ -15,7 +15,7 @@ pub mod scenario;
 pub mod sim;
 pub mod swarm;
 pub mod time;
-mod timetable;
+pub mod timetable;
 
 /// A node's number in its scenario.
 pub type NodeIndex = tidewater_verdict::history::Node;

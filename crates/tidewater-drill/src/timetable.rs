@@ -5,7 +5,7 @@ use std::{cmp::Ordering, collections::BinaryHeap};
 use crate::time::Micros;
 
 /// Gives items back by their time, and those of one time in the order in which they came.
-pub(crate) struct Timetable<T> {
+pub struct Timetable<T> {
     heap: BinaryHeap<Entry<T>>,
     pushed: u64,
 }
@@ -16,6 +16,7 @@ struct Entry<T> {
 }
 
 impl<T> Timetable<T> {
+    /// Adds an item that is due at `at`.
     pub fn push(&mut self, at: Micros, item: T) {
         self.pushed += 1;
         self.heap.push(Entry { key: (at, self.pushed), item });

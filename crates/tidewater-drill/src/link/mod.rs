@@ -8,6 +8,7 @@
 
 mod address;
 mod conditions;
+mod medium;
 mod queue;
 mod radio;
 #[cfg(test)]
@@ -17,6 +18,7 @@ pub use address::{Address, MAX_NODES};
 pub(crate) use address::{private_ip, private_node};
 pub use conditions::LinkFault;
 pub(crate) use conditions::{Conditions, PipeId};
+pub use medium::Medium;
 pub(crate) use queue::Pipes;
 pub use radio::Air;
 pub(crate) use radio::Radio;
