@@ -41,9 +41,8 @@ def play(setup, name, text):
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "scenario.toml").write_text(text)
     command = [setup.programs / "tidewater-drill", folder / "scenario.toml", "--simulated"]
-    run = subprocess.run(
-        [*command, "--out", folder, "--seed", str(setup.seed)], capture_output=True, text=True
-    )
+    command += ["--out", folder, "--seed", str(setup.seed)]
+    run = subprocess.run(command, capture_output=True, text=True, check=False)
     if run.returncode not in (0, 1):
         raise RuntimeError(f"{folder}: {run.stderr}")
     # A heavy load's history takes a gigabyte, and the seed gives it again.

@@ -57,8 +57,12 @@ struct Storm {
 /// Prints both tables.
 pub fn compare(world: &World) -> Result<()> {
     let cast = Cast::draw(world);
-    let (rejoins, ours) = tidewater::run(world, &cast)?;
-    let catch_ups = rejoins.into_iter().chain(openmls::run(world, &cast)?);
+    let ((ours, openmls), (p2panda, beekem)) = rayon::join(
+        || rayon::join(|| tidewater::run(world, &cast), || openmls::run(world, &cast)),
+        || rayon::join(|| p2panda::run(world, &cast), || beekem::run(world, &cast)),
+    );
+    let (rejoins, ours) = ours?;
+    let catch_ups = rejoins.into_iter().chain(openmls?);
 
     println!("\nCatching up on {MISSED_COMMITS} commits, {} members\n", cast.members);
     println!("| | KB, the member | KB, each other | ms on the link | CPU ms, the member |");
@@ -73,7 +77,7 @@ pub fn compare(world: &World) -> Result<()> {
         "| group | | KB to a member | KB from the busiest | ms on the link | CPU ms a member |"
     );
     println!("|---|---|--:|--:|--:|--:|");
-    let contenders = [ours, p2panda::run(world, &cast)?, beekem::run(world, &cast)?];
+    let contenders = [ours, p2panda?, beekem?];
     for (at, age) in ["young", "used"].into_iter().enumerate() {
         for storm in contenders.iter().map(|storms| &storms[at]) {
             let (bytes, busiest) = (kb(storm.member_bytes), storm.busiest_bytes.map(kb));

@@ -33,7 +33,7 @@ struct Group {
     mesh: Script,
     id: GroupId,
     members: NodeIndex,
-    /// The founder's, as the commits leave it.
+    /// Of the latest commit.
     height: u64,
 }
 
@@ -89,7 +89,12 @@ impl Group {
         // One thread, whose time is then all that the nodes and the simulator use.
         let thread = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
         let mut charge = |mesh: &mut Script, work: &(dyn Fn(&mut Script) + Sync)| {
-            let work = || timed(|| anyhow::Ok(work(mesh)));
+            let work = || {
+                timed(|| {
+                    work(mesh);
+                    Ok(())
+                })
+            };
             thread.install(work).map(|((), spent)| cpu += spent)
         };
         for &updater in &cast.updaters {
