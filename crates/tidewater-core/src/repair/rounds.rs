@@ -167,17 +167,23 @@ impl Rounds {
         let standing = book.seats().standing();
         let ring: BTreeSet<_> =
             standing.iter().chain(&self.unaware).copied().filter(|&p| p != cx.me).collect();
-        let (mut chosen, mut members) = (Vec::new(), 0);
+        let (mut chosen, mut members, mut doubtful) = (Vec::new(), 0, 0);
         for &person in ring.range(cx.me..).chain(ring.range(..cx.me)) {
             let is_member = !self.unaware.contains(&person);
             if members == 2 && (is_member || standing.len() > tuning::DIRECT_MEMBERS) {
                 continue;
             }
-            if cx.links.reach(person) == Reach::Lost {
-                self.miss_if_behind(cx, person);
-            } else {
-                chosen.push(person);
-                members += usize::from(is_member);
+            match cx.links.reach(person) {
+                Reach::Lost => _ = self.miss_if_behind(cx, person),
+                // Where most members are absent, finding that out two at a time takes too long.
+                Reach::Untried | Reach::Suspect if is_member => {
+                    doubtful += 1;
+                    chosen.extend((doubtful <= 2).then_some(person));
+                }
+                _ => {
+                    chosen.push(person);
+                    members += usize::from(is_member);
+                }
             }
         }
         chosen
