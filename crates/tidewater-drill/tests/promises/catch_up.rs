@@ -1,9 +1,11 @@
 //! Coming back from far behind, with the same disk, an old one or none.
 
+use std::time::Duration;
+
 use tidewater_core::{GroupId, api::Content};
 use tidewater_drill::{
     scenario::{LinkKeys, NodeFault},
-    sim::Script,
+    sim::{SYNC_TIME, Script},
 };
 
 use crate::{head, numbered, reference_link, secs, settled, settled_on, shown};
@@ -78,7 +80,11 @@ fn a_backlog_is_counted_down_truthfully() {
     let mut counts = Vec::new();
     while counts.last() != Some(&0) {
         let count = to_go(&mesh, group);
-        assert_eq!(count as usize, texts.len() - mesh.inbox(AWAY, group).len(), "{counts:?}");
+        // A message that has just come is not shown until it is synced.
+        let unshown = |mesh: &Script| (texts.len() - mesh.inbox(AWAY, group).len()) as u64;
+        let before_the_sync = unshown(&mesh);
+        mesh.run_for(Duration::from_micros(2 * SYNC_TIME));
+        assert!([before_the_sync, unshown(&mesh)].contains(&count), "{count} after {counts:?}");
         assert!(counts.len() < 120, "{counts:?}");
         counts.push(count);
         mesh.run_for(secs(1));
