@@ -26,6 +26,9 @@ pub struct LedgerRef(u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct EpochRef(u32);
 
+/// Someone who hears a ledger and someone who offers it, each with their own.
+type Pair = [(Person, LedgerRef); 2];
+
 /// A change of seats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Change {
@@ -43,7 +46,7 @@ pub struct Rules {
     epochs: Vec<Epoch>,
     commits: HashMap<(Person, Option<EpochRef>, LedgerRef), EpochRef>,
     drafts: HashMap<(Person, LedgerRef, Change), (LedgerRef, UpdateId)>,
-    takes: HashMap<([(Person, LedgerRef); 2], Option<UpdateId>), LedgerRef>,
+    takes: HashMap<(Pair, Option<UpdateId>), LedgerRef>,
 }
 
 impl Rules {
@@ -107,7 +110,7 @@ impl Rules {
     }
 
     /// My ledger once I have been offered all of a peer's, who speaks under the join `seat`.
-    pub fn take(&mut self, pair: [(Person, LedgerRef); 2], seat: Option<UpdateId>) -> LedgerRef {
+    pub fn take(&mut self, pair: Pair, seat: Option<UpdateId>) -> LedgerRef {
         if let Some(&known) = self.takes.get(&(pair, seat)) {
             return known;
         }
