@@ -38,7 +38,7 @@ pub struct State {
     updates_left: usize,
     /// Updates by someone whom all others with a seat in any ledger had removed, and by whom.
     pub powerless: BTreeSet<(UpdateId, Person)>,
-    /// What all other updates have asked for.
+    /// Every invitation, and all other removals.
     pub asked: BTreeSet<Change>,
 }
 
@@ -144,9 +144,9 @@ impl State {
             let seats = rules.ledger(self.nodes[other].ledger).seats();
             seats.outcome(rules.ids[me], seat) == Outcome::Ended
         };
-        if others.next().is_some_and(has_removed_me) && others.all(has_removed_me) {
-            self.powerless.insert((update, me));
-        } else {
+        let is_powerless = others.next().is_some_and(has_removed_me) && others.all(has_removed_me);
+        self.powerless.extend(is_powerless.then_some((update, me)));
+        if !is_powerless || matches!(change, Change::Invite(_)) {
             self.asked.insert(change);
         }
         self.updates_left -= 1;
