@@ -178,6 +178,7 @@ TAMPERINGS = {
         "dropped": lambda s: s.drop("r"),
         "pending for good": lambda s: s.body("r").update(state="pending"),
         "applied in an epoch that lacks it": lambda s: s.body("r").update(epoch=epoch(1)),
+        "a join that no epoch lists": lambda s: s.body("j1").update(kind={"join": "eve"}),
         "a seat that was not lost": lambda s: s.body("j1").update(state={"refused": "starter_lost_seat"}),
         "done by nobody": lambda s: s.body("j1").update(state={"refused": "already_done"}),
         "a full group of four": lambda s: s.body("j1").update(state={"refused": "group_full"}),

@@ -78,12 +78,13 @@ def new_lives_answer_for_removals(history):
         # Only the simple case is judged: a first and only seat, whose end stands.
         person, group = event.body["person"], event.group
         gone = history.node[person] not in members[group] and joins.count((group, person)) == 1
-        if event.body["state"] == "removed" and gone and life == 0 and node in members[group]:
+        witness = node in members[group] and history.kept_disk(node, life)
+        if event.body["state"] == "removed" and gone and witness:
             knows[group].append((event.t, node, person))
     for message in history.by_id.values():
         if message.life and message.epoch:
             since = max(born[message.node, message.life], message.call["began"] - IN_REACH_S)
-            near = always_in_reach(history, message.node, since, message.sealed.t)
+            near = always_in_reach(history, message.node, since, message.sealed.t) - {message.node}
             for person in {person for t, node, person in knows[message.group] if t < since and node in near}:
                 yield (person not in history.rosters.get(message.epoch, ()),
                        f"{message} is open to node {history.node[person]}")

@@ -59,7 +59,12 @@ def settled_removals_stand(history):
             alone = could_have_reached(history, call, settled[id_].t) == {call["node"]}
             yield not alone, f"{name} was settled at {settled[id_].t:.1f} s, with nobody in reach"
             state = words[id_]["state"]
-            yield state in ("applied", {"refused": "already_done"}), f"{name} was settled, then {state}"
+            # A leave may be refused because someone else's removal ended the same seat.
+            [person] = call["people"]
+            left = call["op"] == "leave" and (
+                call["node"] not in history.members()[group] or _invitations(history, group, person) > 1)
+            yield (left or state in ("applied", {"refused": "already_done"}),
+                   f"{name} was settled, then {state}")
 
 
 def _started(history):
@@ -98,7 +103,10 @@ def _carried_out(history, call, group, report):
     out = report["epoch"] is None and history.lost_seat(call["node"], group)
     match report["kind"]:
         case {"join": person}:
-            return any(person in listed for (at, *_), listed in history.rosters.items() if at == group)
+            rosters = (listed for (at, *_), listed in history.rosters.items() if at == group)
+            removed = _requests(history, group, "remove", person)
+            ended = bool(removed) and history.lost_seat(history.node[person], group)
+            return ended or any(person in listed for listed in rosters)
         case {"remove": person} if roster and person in roster:
             return _invitations(history, group, person) > 1
     return out or roster is not None
