@@ -574,6 +574,8 @@ impl Group {
             Talk::Shelves(total, page) => {
                 return self.backlog.on_shelves(cx, keys, mail, peer, (total, &page));
             }
+            // An epoch is only its author's word, so a stranger could bring one to write under.
+            Talk::Backlog(_) if keys.book.profile(peer).is_none() => return,
             Talk::Backlog(batch) => {
                 if self.backlog.on_backlog(cx, keys, mail, peer, &batch) {
                     self.rounds.on_change(cx);
@@ -671,9 +673,11 @@ impl Group {
         let (is_member, has_my_ledger) =
             (keys.book.seats().stands(peer), hello.ledger == keys.book.digest());
         self.presence.on_hello(cx, keys, peer, hello);
-        self.backlog.note(cx, keys, &self.mail, peer, hello.tally, hello.tone == Tone::Tell);
-        if hello.tally == self.mail.archive.total_for(peer) && self.knows(peer) {
-            self.gaps.on_level(peer);
+        if self.knows(peer) {
+            self.backlog.note(cx, keys, &self.mail, peer, hello.tally, hello.tone == Tone::Tell);
+            if hello.tally == self.mail.archive.total_for(peer) {
+                self.gaps.on_level(peer);
+            }
         }
         // Someone who was invited again and has yet to hear of it is still in an epoch of old.
         let is_current = hello.seat.is_none_or(|seat| {
