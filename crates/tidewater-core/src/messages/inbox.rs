@@ -78,6 +78,23 @@ impl Inbox {
             .collect()
     }
 
+    /// Whether a message that has yet to be shown may have been written after its sender's removal.
+    ///
+    /// A removal vouches for all numbers up to the last that it saw. But an honest sender's
+    /// messages are shown in order, so one that fills a gap is using a number that was skipped.
+    pub fn is_after_removal(
+        &self,
+        records: &Records,
+        book: &Book,
+        sender: PersonId,
+        number: Number,
+    ) -> bool {
+        let fills_gap = || self.shown(records, sender, number.run).last() >= Some(number.count);
+        sender != self.me
+            && (book.is_after_removal(sender, number)
+                || !book.seats().stands(sender) && fills_gap())
+    }
+
     /// Shows a message that has just gone into the archive, and any that waited for it; or, if it
     /// is early itself, notes what it waits for.
     pub fn deliver(
@@ -181,6 +198,7 @@ impl Inbox {
     fn show(&mut self, records: &mut Records, book: &Book, known: &Known, sealed: &Sealed) {
         let (sender, number) =
             (known.epoch.roster[usize::from(sealed.envelope.sender)], sealed.envelope.number);
+        let after_removal = self.is_after_removal(records, book, sender, number);
         // A restored sender may seal one message under a second epoch.
         if !self.mark_shown(records, sender, number) {
             return;
@@ -196,7 +214,7 @@ impl Inbox {
             content: body.content,
             clock,
             sent_at_unix_s: body.sent_at_unix_s,
-            after_removal: sender != self.me && book.is_after_removal(sender, number),
+            after_removal,
         };
         let what = if sender == self.me {
             Happening::Accepted(message)

@@ -75,8 +75,7 @@ impl Mail {
         if self.archive.holds(records, &sealed.envelope) {
             return Arrival::AlreadyHeld;
         }
-        if sender != self.me
-            && keys.book.is_after_removal(sender, sealed.envelope.number)
+        if self.inbox.is_after_removal(records, &keys.book, sender, sealed.envelope.number)
             && !self.unseated.take(now)
         {
             return Arrival::Refused;
