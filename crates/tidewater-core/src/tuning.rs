@@ -35,8 +35,12 @@ pub const MOST_UNSAVED: usize = 4096;
 pub const MOST_REPORTS: usize = 2048;
 /// Messages a second from senders without a seat: enough for a backlog, too few to drown a group.
 pub const UNSEATED_MESSAGES_PER_S: u32 = 50;
-/// Pushes that wait for their epoch's proof: a Welcome's worth of pieces.
+/// People in messages' rosters whom the ledger has not named. Honestly, their joins are on the way.
+pub const MOST_UNNAMED_READERS: usize = 1000;
+/// What waits for its epoch's proof, counted in pieces: a few Welcomes' worth.
 pub const MOST_PARKED: usize = 512;
+/// Three times our own. A larger one would stay in the tree, and so in every Welcome.
+pub const MOST_PACKAGE_BYTES: usize = 1000;
 
 // Epochs.
 

@@ -439,13 +439,9 @@ impl Group {
                 .get(&cx.records, cx.now, epoch)
                 .filter(|k| !needs_key || k.own_key().is_some());
             if known.is_none() {
-                return self.parking.want(
-                    cx,
-                    epoch,
-                    needs_key && push.key.is_none(),
-                    from,
-                    Some(push),
-                );
+                // A key that came with it will do once the proof is here, and if not, it is false.
+                let may_have_key = push.key.is_some() && self.keys.keyring.recent(epoch).is_none();
+                return self.parking.want(cx, epoch, needs_key && !may_have_key, from, Some(push));
             }
         }
         let mut keyed = known

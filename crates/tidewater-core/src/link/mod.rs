@@ -497,6 +497,7 @@ impl<T> Links<T> {
         remote: Index,
         noise: &[u8],
     ) -> Option<()> {
+        self.has_room_for_reply().then_some(())?;
         let opening = codec::hash("opening", &(noise, from));
         let same = |known: &&Answered| known.opening == opening && known.session.remote == remote;
         let bytes = if let Some(known) = self.answered.iter().find(same) {
@@ -591,8 +592,13 @@ impl<T> Links<T> {
         self.on_packet(now, person, (index, number), postcard::from_bytes(&plaintext).ok()?)
     }
 
+    /// Nothing is sent while the disk is stalled, and replies to anyone must not pile up meanwhile.
+    fn has_room_for_reply(&self) -> bool {
+        self.unsealed.len() < tuning::MOST_PEERS
+    }
+
     fn hint(&mut self, now: Instant, to: SocketAddr, index: Index) {
-        if self.hints.take(now) {
+        if self.has_room_for_reply() && self.hints.take(now) {
             self.unsealed.push_back(Transmit { to, bytes: noise::unknown(index) });
         }
     }

@@ -121,6 +121,11 @@ impl Archive {
         total
     }
 
+    /// How many people it keeps a total for.
+    pub fn readers(&self) -> usize {
+        self.totals.len()
+    }
+
     /// The latest messages that came at `since` or later.
     pub fn arrivals(&self, since: Instant) -> impl Iterator<Item = Tally> + '_ {
         self.recent.iter().take_while(move |(at, _)| *at >= since).map(|&(_, tally)| tally)

@@ -80,6 +80,11 @@ impl Mail {
         {
             return Arrival::Refused;
         }
+        if self.archive.readers() > keys.book.profiles().len() + tuning::MOST_UNNAMED_READERS
+            && known.epoch.roster.iter().any(|&reader| keys.book.profile(reader).is_none())
+        {
+            return Arrival::Refused;
+        }
         self.archive.add(records, &keys.keyring, now, &known, sealed);
         let is_unseated = sender != self.me && !keys.book.seats().stands(sender);
         if is_unseated && !keys.book.holds_all(&known.epoch.header.ledger) {

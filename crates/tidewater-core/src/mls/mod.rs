@@ -31,6 +31,7 @@ use crate::{
     codec::{self, Bytes},
     identity::Identity,
     ids::{GroupId, KeyFingerprint, PersonId},
+    tuning,
 };
 
 /// The label under which the read key is exported from an epoch.
@@ -156,6 +157,7 @@ impl Mls {
 
     /// Whose key package this claims to be, and its stamp. No signature is checked.
     pub fn peek(package: &[u8]) -> Option<(PersonId, Option<Stamp>)> {
+        (package.len() <= tuning::MOST_PACKAGE_BYTES).then_some(())?;
         let message = MlsMessage::from_bytes(package).ok()?;
         read_leaf(message.as_key_package()?.signing_identity())
     }

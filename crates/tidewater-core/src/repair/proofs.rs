@@ -1,6 +1,7 @@
 //! Pushes that came before their epoch's proof or key, and asking for those.
 
 use crate::{
+    codec,
     context::Context,
     epochs::{
         Keys,
@@ -57,6 +58,8 @@ struct Wanted {
     asks: u32,
     due_at: Instant,
     parked: Vec<(PersonId, Push)>,
+    /// The size of all that has been parked, in pieces.
+    weight: usize,
 }
 
 /// One group's parked pushes.
@@ -80,7 +83,9 @@ impl Parking {
         source: PersonId,
         push: Option<Push>,
     ) {
-        if self.wanted.iter().map(|wanted| 1 + wanted.parked.len()).sum::<usize>()
+        let weight = codec::encode(&push).len() / tuning::PIECE_BYTES;
+        let weight = weight.max(push.is_some().into());
+        if self.wanted.iter().map(|wanted| 1 + wanted.weight).sum::<usize>() + weight
             >= tuning::MOST_PARKED
         {
             return;
@@ -95,10 +100,12 @@ impl Parking {
                 asks: 0,
                 due_at,
                 parked: Vec::new(),
+                weight: 0,
             });
             self.wanted.len() - 1
         });
         self.wanted[at].source = source;
+        self.wanted[at].weight += weight;
         self.wanted[at].parked.extend(push.map(|push| (source, push)));
     }
 
