@@ -822,7 +822,7 @@ impl Group {
         let asked = self.post.poll(cx, &self.keys, &mut self.mail, &mut self.spread);
         self.greet(cx, asked.iter().copied(), Tone::Tell);
         self.greet_beyond(cx, asked);
-        let behind = self.backlog.poll(cx, &self.mail);
+        let behind = self.backlog.poll(cx, &self.keys, &self.mail);
         self.greet(cx, behind, Tone::Answer);
         let is_restless = self.tone() == Tone::Ask || self.chase.target(&self.keys).is_some();
         if let Some(partners) = self.rounds.poll(cx, &self.keys.book, is_restless) {

@@ -29,6 +29,13 @@ struct Doubt {
     may_answer: bool,
 }
 
+impl Doubt {
+    /// Anyone can boast of a count, and only a member can be removed for it.
+    fn weight(&self, keys: &Keys) -> (bool, u64) {
+        (keys.book.seats().stands(self.peer), self.theirs.count)
+    }
+}
+
 struct Pull {
     peer: PersonId,
     asked_at: Instant,
@@ -92,7 +99,7 @@ impl BacklogFetch {
         let due_at = cx.now + grace + reluctance(cx, peer, keys.book.seats().standing().len());
         if self.doubts.len() == tuning::MOST_DOUBTS {
             let least = |&at: &usize| {
-                (self.doubts[at].theirs.count, std::cmp::Reverse(self.doubts[at].due_at))
+                (self.doubts[at].weight(keys), std::cmp::Reverse(self.doubts[at].due_at))
             };
             (0..self.doubts.len()).min_by_key(least).map(|at| self.doubts.remove(at));
         }
@@ -109,12 +116,10 @@ impl BacklogFetch {
 
     /// Looks into the doubts that are due. Returns the peers who may lack something themselves,
     /// and should be sent a hello.
-    pub fn poll(&mut self, cx: &mut Context, mail: &Mail) -> Vec<PersonId> {
+    pub fn poll(&mut self, cx: &mut Context, keys: &Keys, mail: &Mail) -> Vec<PersonId> {
         let mut behind = Vec::new();
-        while self.deadline(cx).is_some_and(|at| at <= cx.now) {
-            self.pull = None;
-            let due = (0..self.doubts.len()).filter(|&at| self.doubts[at].due_at <= cx.now);
-            let Some(at) = due.max_by_key(|&at| self.doubts[at].theirs.count) else { break };
+        self.pull.take_if(|pull| cx.answer_due(pull.peer, pull.asked_at) <= cx.now);
+        while let Some(at) = self.next_doubt(cx.now, keys) {
             let Doubt { peer, theirs, heard_at, may_answer, .. } = self.doubts.remove(at);
             let is_explained = |since| {
                 mail.archive.total_for(peer).differs_only_by(theirs, mail.archive.arrivals(since))
@@ -239,6 +244,18 @@ impl BacklogFetch {
             self.fetch(cx, keys, mail, is_retry);
         }
         gained
+    }
+
+    /// The doubt to look into now. A member's interrupts a pull from someone without a seat, who
+    /// could drag it out for ever.
+    fn next_doubt(&self, now: Instant, keys: &Keys) -> Option<usize> {
+        let stands = |peer| keys.book.seats().stands(peer);
+        let is_ready = |doubt: &Doubt| {
+            doubt.due_at <= now
+                && self.pull.as_ref().is_none_or(|pull| stands(doubt.peer) && !stands(pull.peer))
+        };
+        let ready = self.doubts.iter().enumerate().filter(|(_, doubt)| is_ready(doubt));
+        ready.max_by_key(|(_, doubt)| doubt.weight(keys)).map(|(at, _)| at)
     }
 
     fn fetch(&mut self, cx: &mut Context, keys: &Keys, mail: &Mail, in_full: bool) {

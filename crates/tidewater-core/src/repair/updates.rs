@@ -67,8 +67,9 @@ impl UpdateFetch {
         let earlier = self.leads.iter().position(|(known, _)| known.peer == lead.peer);
         let earlier = earlier.map(|at| self.leads.remove(at).1);
         let wait = reluctance(cx, lead.peer, keys.book.seats().standing().len());
-        if self.leads.len() == 4 * tuning::MOST_DOUBTS {
-            self.leads.remove(0);
+        while self.leads.len() >= 4 * tuning::MOST_DOUBTS {
+            let is_unseated = |(lead, _): &(Lead, _)| !keys.book.seats().stands(lead.peer);
+            self.leads.remove(self.leads.iter().position(is_unseated).unwrap_or(0));
         }
         self.leads.push((lead, earlier.unwrap_or(cx.now + wait)));
         true
@@ -132,10 +133,16 @@ impl UpdateFetch {
         if let Some((lead, ..)) = self.awaited.take_if(|awaited| awaited.2 <= cx.now) {
             self.note(cx, keys, lead);
         }
+        // Someone without a seat could drag an answer out for ever, so members go before them.
+        let stands = |lead: &Lead| keys.book.seats().stands(lead.peer);
+        if self.leads.iter().any(|(lead, at)| stands(lead) && *at <= cx.now) {
+            self.leads.extend(self.asking.take_if(|(lead, _)| !stands(lead)));
+        }
         while self.deadline(cx).is_some_and(|at| at <= cx.now) {
             self.asking = None;
+            let rank = |lead: &Lead| (!stands(lead), cx.links.reach(lead.peer));
             let due = (0..self.leads.len()).filter(|&at| self.leads[at].1 <= cx.now);
-            if let Some(at) = due.min_by_key(|&at| cx.links.reach(self.leads[at].0.peer)) {
+            if let Some(at) = due.min_by_key(|&at| rank(&self.leads[at].0)) {
                 let (lead, _) = self.leads.remove(at);
                 self.asking = Some((lead, cx.now));
                 let ask = Talk::AskLedger(keys.book.landmarks(), keys.branch.tag());
