@@ -156,6 +156,12 @@ impl Context {
         bytes > 4 * tuning::PIECE_BYTES && self.links.queued_bytes() > tuning::BUSY_BYTES
     }
 
+    /// Whether this much can be queued for someone without a seat, and leave room for members.
+    pub fn has_room_to_spare(&self, bytes: usize) -> bool {
+        self.links.queued_bytes() + self.tunnels.links.queued_bytes() + bytes
+            < tuning::BUSY_BYTES / 2
+    }
+
     /// Notes the address in a profile, if it is the newest.
     pub fn learn_address(&mut self, &Profile { person, address, version, .. }: &Profile) {
         if self.addresses.get(&person).is_none_or(|&(_, known)| known < version) {

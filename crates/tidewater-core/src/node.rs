@@ -492,6 +492,7 @@ impl Node {
             Frame::Push(short, push) => match self.find(short, peer) {
                 Some(id) => _ = self.with_group(id, |group, cx| group.on_push(cx, peer, push)),
                 None if push.duty == Duty::None && matches!(*push.item, Item::Piece(_)) => {}
+                None if !self.cx.has_room_to_spare(codec::encode(&push).len()) => {}
                 None => self.cx.send(peer, Class::Live, &Frame::Bounce(short, push), None),
             },
             Frame::Bounce(short, push) => {

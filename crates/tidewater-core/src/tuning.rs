@@ -35,6 +35,8 @@ pub const MOST_UNSAVED: usize = 4096;
 pub const MOST_REPORTS: usize = 2048;
 /// Messages a second from senders without a seat: enough for a backlog, too few to drown a group.
 pub const UNSEATED_MESSAGES_PER_S: u32 = 50;
+/// The largest item that is passed on for them: a tunnel's datagram fits.
+pub const UNSEATED_ITEM_BYTES: usize = 1300;
 /// People in messages' rosters whom the ledger has not named. Honestly, their joins are on the way.
 pub const MOST_UNNAMED_READERS: usize = 1000;
 /// What waits for its epoch's proof, counted in pieces: a few Welcomes' worth.

@@ -3,6 +3,7 @@
 //! Inputs only record what has happened. [`Group::settle`] then lets each part act on it, in the
 //! order in which they depend on each other, so no input has to know all that follows from it.
 
+mod courtesy;
 mod gaps;
 mod post;
 mod presence;
@@ -10,6 +11,7 @@ mod reports;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use courtesy::Courtesy;
 use gaps::Gaps;
 use post::Post;
 use presence::Presence;
@@ -76,6 +78,7 @@ pub struct Group {
     proposer: Proposer,
     post: Post,
     gaps: Gaps,
+    courtesy: Courtesy,
     presence: Presence,
     reports: Reports,
     seen: Seen,
@@ -112,6 +115,7 @@ impl Group {
             proposer: Proposer::new(id),
             post: Post::default(),
             gaps: Gaps::default(),
+            courtesy: Courtesy::new(),
             presence: Presence::load(id, cx, true),
             reports: Reports::load(id, &cx.records),
             seen: Seen { seat, ..Seen::default() },
@@ -491,7 +495,8 @@ impl Group {
                 is_news
             }
             (Item::Body(epoch, kind, body), Some(known)) => {
-                !self.chase.is_beaten(&self.keys, *epoch)
+                (is_member || self.keys.book.seats().stands(known.epoch.header.author))
+                    && !self.chase.is_beaten(&self.keys, *epoch)
                     && self.chase.bodies.add(cx.now, &known.epoch, *kind, body)
             }
             (Item::Ticket(package, committer), _) => {
@@ -529,6 +534,7 @@ impl Group {
         if is_worth_carrying
             && push.duty != Duty::None
             && let Some(crowd) = self.audience(push.item.audience())
+            && (is_member || self.courtesy.carries(cx.now, &push.item))
         {
             self.spread.carry(
                 cx,
@@ -541,11 +547,14 @@ impl Group {
     }
 
     pub fn on_talk(&mut self, cx: &mut Context, peer: PersonId, talk: Talk) {
+        let is_heeded =
+            self.keys.book.seats().stands(peer) || self.is_prospect() || cx.has_room_to_spare(0);
         let (keys, mail) = (&mut self.keys, &mut self.mail);
         let answer = match talk {
-            Talk::Hello(hello) => return self.on_hello(cx, peer, &hello),
             Talk::Ledger(offer, packages) => return self.on_offer(cx, peer, &offer, &packages),
             Talk::Busy(Topic::Ledger) => return self.updates.on_busy(cx, peer),
+            _ if !is_heeded => return,
+            Talk::Hello(hello) => return self.on_hello(cx, peer, &hello),
             _ if keys.book.updates().next().is_none() => return,
             Talk::Busy(Topic::Way) => return self.chase.on_busy(cx, peer),
             Talk::Busy(Topic::Backlog) => return self.backlog.on_busy(cx, peer),
