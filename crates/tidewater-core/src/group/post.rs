@@ -36,14 +36,20 @@ pub fn sealing_epoch(
     }
     let candidates =
         target.into_iter().chain(keys.branch.tag()).filter_map(|tag| keys.keyring.recent(tag));
-    let mut open = candidates.filter(|known| {
+    let open = candidates.filter(|known| {
         let is_left_out =
             |&guest: &PersonId| keys.book.seats().stands(guest) && !known.epoch.roster.lists(guest);
         known.own_key().is_some()
             && gate::is_open(&keys.book, &known.epoch, cx.me)
             && !guests.iter().any(is_left_out)
     });
-    open.next().cloned().ok_or(if keys.branch.head().is_some() {
+    // A target is only its author's word. One that nobody can enter must not cut members off.
+    let omits_a_member = |known: &&Known| {
+        keys.branch.head().is_some_and(|head| {
+            head.epoch.roster.without(&known.epoch.roster).any(|p| keys.book.seats().stands(p))
+        })
+    };
+    open.min_by_key(omits_a_member).cloned().ok_or(if keys.branch.head().is_some() {
         WaitReason::Rekeying
     } else {
         WaitReason::Joining
