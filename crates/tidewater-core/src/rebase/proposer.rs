@@ -277,20 +277,16 @@ impl Proposer {
         spread: &mut Spread,
         refreshes: u64,
     ) {
-        let Some(parent) =
-            keys.branch.head().filter(|head| head.epoch.id.height + 1 < HEIGHT_LIMIT).cloned()
-        else {
-            return;
-        };
-        let difference = self.difference(cx, keys, &parent);
-        if difference.len() == 0 && parent.refreshes >= refreshes {
-            return;
+        let Some(parent) = keys.branch.head().cloned() else { return };
+        // Only a lie leads this high. A root beats such a height, as it does any absurd one.
+        if parent.epoch.id.height + 1 >= HEIGHT_LIMIT {
+            return self.begin_root(cx, keys, refreshes);
         }
-        let packages: Vec<_> = difference.add.values().collect();
-        let Some(Committed { entered, commit, welcome }) =
-            cx.mls.commit(self.group, &parent.state, &difference.remove, &packages)
+        // The second try is at once, or whoever sent a bad key package could send it again first.
+        let mut attempt = || self.carry_out(cx, keys, &parent, refreshes);
+        let Some((difference, Committed { entered, commit, welcome })) = attempt().or_else(attempt)
         else {
-            return self.discard_bad_packages(cx, keys, &parent, &difference);
+            return;
         };
         let child = self.sign(
             cx,
@@ -311,7 +307,7 @@ impl Proposer {
         );
         cx.records.sync_before_sending();
         cx.stats.commits_made += 1;
-        tracing::debug!(epoch = ?epoch.tag(), removed = difference.remove.len(), added = packages.len(), "committed");
+        tracing::debug!(epoch = ?epoch.tag(), removed = difference.remove.len(), added = difference.add.len(), "committed");
 
         // A removal shuts every send gate, so its notice brings the key that opens them again.
         let keyed = keys
@@ -337,6 +333,26 @@ impl Proposer {
             }
         }
         spread.broadcast(cx, &keys.book, cargoes);
+    }
+
+    /// The difference and its MLS commit, unless there is nothing to do or a key package is bad.
+    fn carry_out(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        parent: &Foothold,
+        refreshes: u64,
+    ) -> Option<(Difference, Committed)> {
+        let difference = self.difference(cx, keys, parent);
+        if difference.len() == 0 && parent.refreshes >= refreshes {
+            return None;
+        }
+        let packages: Vec<_> = difference.add.values().collect();
+        let committed = cx.mls.commit(self.group, &parent.state, &difference.remove, &packages);
+        if committed.is_none() {
+            self.discard_bad_packages(cx, keys, parent, &difference);
+        }
+        Some((difference, committed?))
     }
 
     /// MLS would not have the difference, so someone's key package is bad. Drops each that fails
