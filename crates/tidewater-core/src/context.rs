@@ -205,6 +205,11 @@ impl Context {
             Talk::AskBacklog(..) | Talk::Backlog(_) | Talk::Shelves(..) => Class::Backlog,
             _ => Class::Live,
         };
+        self.talk_in(class, group, to, talk);
+    }
+
+    /// The same, in this class.
+    pub fn talk_in(&mut self, class: Class, group: GroupId, to: PersonId, talk: Talk) {
         let frame = Frame::Talk(group, talk);
         if self.is_tunnelled(to) {
             self.tunnels.links.send(self.now, to, class, codec::encode(&frame).into(), None);

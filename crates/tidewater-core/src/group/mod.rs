@@ -37,7 +37,7 @@ use crate::{
         seats::Seat,
         update::{self, Action, Invite, SignedUpdate, Update},
     },
-    link::Reach,
+    link::{Class, Reach},
     messages::{
         Arrival, Mail,
         sealed::{Body, Receipt},
@@ -614,7 +614,11 @@ impl Group {
             }
             Talk::Way(_) | Talk::Reaches(_) => return,
         };
-        cx.talk(self.id, peer, answer);
+        if self.keys.book.seats().stands(peer) {
+            cx.talk(self.id, peer, answer);
+        } else {
+            cx.talk_in(Class::Backlog, self.id, peer, answer);
+        }
     }
 
     /// A sync has made a receipt true.
