@@ -155,15 +155,18 @@ impl Forger {
 
     /// Makes a real MLS commit on its head, and moves to the new epoch.
     pub fn commit(&mut self, remove: &[PersonId], add: &[Bytes]) -> Forged {
+        self.try_commit(remove, add).expect("a sound commit")
+    }
+
+    /// The same, if MLS will have it.
+    pub fn try_commit(&mut self, remove: &[PersonId], add: &[Bytes]) -> Option<Forged> {
         let (parent, packages) = (&self.head.epoch, add.iter().collect::<Vec<_>>());
-        let Committed { entered: (state, members), commit, welcome } = self
-            .mls
-            .commit(self.group, &self.head.state, remove, &packages)
-            .expect("a sound commit");
+        let Committed { entered: (state, members), commit, welcome } =
+            self.mls.commit(self.group, &self.head.state, remove, &packages)?;
         let roster = Roster::new(members);
         let added: Vec<_> = add.iter().filter_map(|package| Some(Mls::peek(package)?.0)).collect();
         let header = Header {
-            height: parent.id.height + 1,
+            height: parent.id.height.wrapping_add(1),
             parent: Some(parent.id.hash),
             context: state.context,
             commit: Some(body_hash(&commit)),
@@ -174,7 +177,7 @@ impl Forger {
         let welcome = welcome.map(|welcome| (BodyKind::Welcome, welcome));
         let bodies = [(BodyKind::Commit, commit)].into_iter().chain(welcome).collect();
         self.head = Forged { epoch: self.sign(header, roster), state, bodies };
-        self.head.clone()
+        Some(self.head.clone())
     }
 
     /// Tells a lie in its head's header, and signs that again.
@@ -192,6 +195,11 @@ impl Forger {
         state.read_key = codec::decode(&self.rng.random::<[u8; 32]>()).expect("any 32 bytes");
         let header = Header { height, ..self.header(&roster, &state.read_key) };
         Forged { epoch: self.sign(header, roster), state, bodies: Vec::new() }
+    }
+
+    /// Signs any header, and pairs it with any roster.
+    pub fn sign(&self, header: Header, roster: Roster) -> Arc<Epoch> {
+        Arc::new(Epoch { id: header.id(), header: Signed::new(&self.identity, header), roster })
     }
 
     /// The envelope of a message of its own that waits for no other.
@@ -238,9 +246,5 @@ impl Forger {
             welcome: None,
             welcomed: Bytes::new(),
         }
-    }
-
-    fn sign(&self, header: Header, roster: Roster) -> Arc<Epoch> {
-        Arc::new(Epoch { id: header.id(), header: Signed::new(&self.identity, header), roster })
     }
 }

@@ -9,7 +9,7 @@ use tidewater_core::{
 };
 use tidewater_hostile::Forged;
 
-use crate::siege::{Enemy, MOMENT, Siege};
+use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
 
 /// Makes every request whose answer has room for a key.
 fn ask_for(enemy: &mut Enemy, peer: PersonId, epoch: EpochTag) {
@@ -46,11 +46,6 @@ fn leaked(siege: &Siege, head: &Forged) -> Vec<Item> {
     head.items().into_iter().chain(messages.map(Item::Message)).collect()
 }
 
-fn was_pushed_a_message(enemy: &Enemy) -> bool {
-    let is_message = |item: &Item| matches!(item, Item::Message(_));
-    enemy.intruder.heard().any(|(_, f)| matches!(f, Frame::Push(_, push) if is_message(&push.item)))
-}
-
 #[test]
 fn a_removed_member_asks_its_peers_for_later_read_keys_and_gets_none() {
     let mut siege = Siege::start(5, 5);
@@ -80,7 +75,10 @@ fn a_removed_member_asks_its_peers_for_later_read_keys_and_gets_none() {
     }
 
     assert!(thief.intruder.has_heard_key(earlier.key()), "its own epoch's key is its due");
-    assert!(was_pushed_a_message(&accomplice), "the push was never tried");
+    assert!(
+        accomplice.overheard().iter().any(|item| matches!(item, Item::Message(_))),
+        "the push was never tried"
+    );
     for epoch in later {
         assert!(!thief.intruder.has_heard_key(epoch.key()), "it was given the key for asking");
         assert!(!accomplice.intruder.has_heard_key(epoch.key()), "the key came with a push");
@@ -95,7 +93,7 @@ fn a_member_gets_no_key_from_before_it_joined() {
     siege.run_for(MOMENT);
     let earlier = siege.head(0);
     siege.add(0, id, 3);
-    siege.wait_for(crate::siege::SETTLE, |mesh| mesh.agree(id, 0..4));
+    siege.wait_for(SETTLE, |mesh| mesh.agree(id, 0..4));
     siege.run_for(MOMENT);
     let mut newcomer = siege.turn(3);
     siege.refresh(0, id);

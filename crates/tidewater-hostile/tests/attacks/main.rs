@@ -2,5 +2,10 @@
 //! which claim rests on which test.
 
 mod door;
-#[allow(dead_code)]
+mod greed;
+mod interop;
+mod member;
+mod outsider;
+mod removed;
 mod siege;
+mod thief;

@@ -8,7 +8,7 @@ use std::{
 
 use tidewater_core::{
     GroupId, Identity, Instant, PersonId,
-    api::{Happening, Message, Standing},
+    api::{EpochEntry, Happening, Message, Standing},
     codec::Bytes,
     forensics,
     identity::Card,
@@ -71,6 +71,15 @@ impl Enemy {
         talks
     }
 
+    /// Every item that has been pushed to it.
+    pub fn overheard(&self) -> Vec<Item> {
+        let item = |(_, frame)| match frame {
+            Frame::Push(_, push) => Some((*push.item).clone()),
+            _ => None,
+        };
+        self.intruder.heard().filter_map(item).collect()
+    }
+
     /// Whether it has been sent a request or an answer of some kind.
     pub fn was_told(&self, is_it: impl Fn(&Talk) -> bool) -> bool {
         self.intruder
@@ -113,6 +122,20 @@ impl Siege {
         for _ in 0..span.as_millis().div_ceil(STEP.as_millis()) {
             self.step(enemies);
         }
+    }
+
+    /// Lets time pass, with an enemy doing `mischief` at every step.
+    pub fn suffer(&mut self, span: Duration, enemy: &mut Enemy, mischief: impl FnMut(&mut Enemy)) {
+        let until = self.now() + span.as_micros() as u64;
+        self.endure(span + STEP, enemy, mischief, |siege| siege.now() >= until);
+    }
+
+    /// Node 0 removes this node, which then turns hostile with the disk that it had before.
+    pub fn expel(&mut self, node: NodeIndex) -> Enemy {
+        let (mut enemy, id) = (self.turn(node), self.id);
+        self.remove(0, id, node);
+        self.pass(4 * MOMENT, &mut [&mut enemy]);
+        enemy
     }
 
     /// Lets time pass until `holds`, with an enemy doing `mischief` at every step.
@@ -194,6 +217,12 @@ impl Siege {
     /// The key package on a node's card.
     pub fn package(&self, node: NodeIndex) -> Bytes {
         Card::from_text(&self.card(node)).ok().and_then(|card| card.package).expect("a full card")
+    }
+
+    /// The epochs that a node has entered.
+    pub fn entered(&self, node: NodeIndex) -> Vec<EpochEntry> {
+        let entry = |what| if let Happening::Epoch(entry) = what { Some(entry) } else { None };
+        self.events(node, self.id).into_iter().filter_map(entry).collect()
     }
 
     /// The messages that a node has shown.

@@ -1,0 +1,186 @@
+//! Peers who try to use up a node's memory, its attention or its radio.
+
+use std::time::Duration;
+
+use tidewater_core::{
+    PersonId, codec,
+    epochs::header::EpochTag,
+    identity::Signed,
+    ledger::update::Action,
+    messages::sealed::Receipt,
+    wire::{Audience, BodyKind, Duty, Item, Piece, Talk},
+};
+use tidewater_drill::scenario::NodeFault;
+
+use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
+
+const MB: i64 = 1_000_000;
+
+/// The most that the heap grows by while an enemy says something at every step. All of the mesh,
+/// its disks and the enemy are in it too.
+fn growth(
+    siege: &mut Siege,
+    enemy: &mut Enemy,
+    steps: u32,
+    mut say: impl FnMut(&mut Enemy, u32),
+) -> i64 {
+    let mut count = 0;
+    let mischief = |enemy: &mut Enemy| {
+        count += 1;
+        say(enemy, count);
+    };
+    let span = Duration::from_millis(10) * steps;
+    allocation_counter::measure(|| siege.suffer(span, enemy, mischief)).bytes_max as i64
+}
+
+fn made_up(count: u32) -> EpochTag {
+    EpochTag { height: 5, hash: codec::hash("made up", &count) }
+}
+
+#[test]
+fn pushes_for_epochs_that_never_come_are_bounded() {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, victim) = (siege.expel(3), siege.person(0));
+    // With the epoch known and its key false, the push waits for something that seems to be there.
+    let epoch = thief.forger.invent(5, [victim]);
+    let mut keyless = epoch.proof();
+    keyless.key = None;
+    let message = thief.forger.message(&epoch, 1, &"x".repeat(100_000));
+    thief.push(victim, Item::Body(epoch.tag(), BodyKind::Commit, codec::Bytes::new()));
+    thief.talk(victim, Talk::Proof(keyless));
+    let grown = growth(&mut siege, &mut thief, 1000, |thief, count| {
+        if count % 5 == 0 {
+            let false_key = Some(thief.forger.head.key());
+            let push = thief.forger.push(Item::Message(message.clone()), Duty::None, false_key);
+            thief.intruder.say(victim, &push);
+            thief
+                .push(victim, Item::Body(made_up(count), BodyKind::Commit, vec![0; 10_000].into()));
+        }
+    });
+    assert!(grown < 4 * MB, "{grown}");
+    siege.outlast(0..3, &mut thief, |_| ());
+}
+
+#[test]
+fn pieces_that_never_add_up_are_bounded() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, victim) = (siege.turn(3), siege.person(0));
+    let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
+        for index in 0..20 {
+            let (audience, whole, bytes) =
+                (Audience::Members, made_up(count).hash, vec![0; 1000].into());
+            culprit.push(victim, Item::Piece(Piece { audience, whole, index, count: 21, bytes }));
+        }
+    });
+    assert!(grown < 5 * MB, "{grown}");
+    siege.outlast(0..3, &mut culprit, |_| ());
+}
+
+#[test]
+fn made_up_epochs_are_bounded() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, victim) = (siege.turn(3), siege.person(0));
+    let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
+        let crowd = (0..400u32).map(|n| PersonId(codec::hash("crowd", &(count, n))));
+        let epoch = culprit.forger.invent(0, crowd);
+        epoch.items().into_iter().for_each(|item| culprit.push(victim, item));
+    });
+    assert!(grown < 4 * MB, "{grown}");
+    siege.outlast(0..3, &mut culprit, |_| ());
+}
+
+#[test]
+fn made_up_readers_are_bounded() {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, victim) = (siege.expel(3), siege.person(0));
+    let grown = growth(&mut siege, &mut thief, 1000, |thief, count| {
+        let crowd = (0..400u32).map(|n| PersonId(codec::hash("crowd", &(count, n))));
+        let epoch = thief.forger.invent(1, crowd.chain([victim]));
+        let message = thief.forger.message(&epoch, count, "x");
+        thief.talk(victim, Talk::Backlog(epoch.backlog(vec![message])));
+    });
+    assert!(grown < 8 * MB, "{grown}");
+    siege.outlast(0..3, &mut thief, |_| ());
+}
+
+#[test]
+fn a_removed_member_cannot_have_the_group_flood_itself() {
+    let mut siege = Siege::start(8, 8);
+    let (mut thief, victim) = (siege.expel(7), siege.person(0));
+    let bytes_sent = |siege: &Siege| siege.node(0).unwrap().0.stats().bytes_sent;
+    let (before, group, holder) = (bytes_sent(&siege), siege.id, thief.forger.id());
+    let (mut count, mut pushed) = (0u32, 0);
+    siege.suffer(SETTLE, &mut thief, |thief| {
+        count += 1;
+        let counts = codec::decode(&codec::encode(&vec![(count, count); 2_000])).unwrap();
+        let receipt = Receipt { group, holder, sender: holder, run: [0; 5], counts };
+        let item = Item::Receipt(Signed::new(&thief.forger.identity, receipt));
+        let push = thief.forger.push(item, Duty::Everyone, None);
+        pushed += codec::encode(&push).len() as u64;
+        thief.intruder.say(victim, &push);
+    });
+    let sent = bytes_sent(&siege) - before;
+    assert!(sent < pushed / 10, "{sent} for {pushed}");
+}
+
+/// Node 2 has missed a message and an update, and can only get them by repair.
+fn with_one_behind() -> (Siege, Enemy) {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, id) = (siege.expel(3), siege.id);
+    siege.partition([0..2, 2..3]);
+    siege.pass(SETTLE, &mut [&mut thief]);
+    siege.send(0, id, "missed");
+    siege.command(0, |node, now| node.rename(now, id, "renamed"));
+    siege.pass(SETTLE, &mut [&mut thief]);
+    (siege, thief)
+}
+
+fn has_caught_up(siege: &Siege) -> bool {
+    siege.inbox(2, siege.id) == ["missed"] && siege.group(2, siege.id).unwrap().name == "renamed"
+}
+
+#[test]
+fn a_removed_member_who_boasts_and_never_answers_does_not_starve_repair() {
+    let (mut siege, mut thief) = with_one_behind();
+    let (victim, mut count) = (siege.person(2), 0u32);
+    let mut stall = |thief: &mut Enemy| {
+        count += 1;
+        let mut hello = thief.forger.hello();
+        hello.ledger = codec::hash("boast", &count);
+        hello.tally.count = u64::MAX;
+        thief.talk(victim, Talk::Hello(hello));
+        // A frame in several datagrams looks like an answer that is on its way.
+        thief.intruder.say_bytes(victim, &[0xff; 2_000]);
+    };
+    siege.suffer(MOMENT, &mut thief, &mut stall);
+    siege.heal();
+    siege.endure(SETTLE, &mut thief, stall, has_caught_up);
+}
+
+#[test]
+fn a_removed_member_who_asks_without_end_does_not_keep_a_node_busy() {
+    let (mut siege, mut thief) = with_one_behind();
+    let (victim, id) = (siege.person(0), siege.id);
+    siege.inflict(1, NodeFault::Kill);
+    let mut nag = |thief: &mut Enemy| {
+        (0..50).for_each(|_| thief.talk(victim, Talk::AskLedger(Vec::new(), None)));
+    };
+    siege.suffer(4 * MOMENT, &mut thief, &mut nag);
+    siege.heal();
+    siege.endure(SETTLE, &mut thief, nag, has_caught_up);
+    siege.send(0, id, "not refused");
+}
+
+#[test]
+fn a_member_who_forks_the_ledger_a_thousand_ways_can_still_be_removed() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, victim) = (siege.turn(3), siege.person(0));
+    let ledger = culprit.forger.ledger.clone();
+    for count in 0..1100 {
+        culprit.forger.ledger = ledger.clone();
+        let update = culprit.forger.update(Action::Rename(format!("name {count}")));
+        culprit.push(victim, Item::Update(update, Vec::new()));
+    }
+    siege.pass(SETTLE, &mut [&mut culprit]);
+    siege.outlast(0..3, &mut culprit, |_| ());
+}

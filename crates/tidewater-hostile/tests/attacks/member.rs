@@ -1,0 +1,293 @@
+//! A member in good standing who lies. Each attack ends with the group removing it and going on.
+
+use tidewater_core::{
+    api::{DeliveryState, EpochEntry, Via},
+    codec,
+    epochs::{header::Header, roster::Roster, winner::HEIGHT_LIMIT},
+    forensics,
+    identity::Signed,
+    messages::sealed::Receipt,
+    ranges::Ranges,
+    wire::{Item, Talk},
+};
+use tidewater_drill::scenario::NodeFault;
+use tidewater_hostile::Forged;
+
+use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
+
+/// A new MLS group with every honest member in it by their cards, so any height can be claimed.
+fn welcome_at(height: u64, siege: &Siege, culprit: &mut Enemy) -> Forged {
+    let forger = &mut culprit.forger;
+    forger.head.state = forger.mls.root(forger.group).0;
+    forger.commit(&[], &[0, 1, 2].map(|node| siege.package(node)));
+    forger.falsify(|header| header.height = height)
+}
+
+/// Mischief: goes on claiming to be in its head.
+fn insist(siege: &Siege) -> impl FnMut(&mut Enemy) + use<> {
+    let (peers, mut steps) = (siege.people(0..3), 0);
+    move |culprit| {
+        steps += 1;
+        if steps % 20 == 1 {
+            let head = culprit.forger.head.clone();
+            peers.iter().for_each(|&peer| culprit.announce(peer, &head));
+        }
+    }
+}
+
+#[test]
+fn replaying_someones_old_rejoin_request_evicts_nobody() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id) = (siege.turn(3), siege.id);
+    for _ in 0..2 {
+        siege.refresh(0, id);
+        siege.pass(MOMENT, &mut [&mut culprit]);
+        siege.inflict(2, NodeFault::Wipe);
+        siege.inflict(2, NodeFault::Start);
+        siege.endure(3 * SETTLE, &mut culprit, |_| (), |siege| siege.agree(id, 0..3));
+        siege.pass(MOMENT, &mut [&mut culprit]);
+    }
+    let tickets: Vec<_> =
+        culprit.overheard().into_iter().filter(|item| matches!(item, Item::Ticket(..))).collect();
+    assert!(tickets.len() >= 2);
+
+    let before = siege.epoch(0, id);
+    for (peer, ticket) in
+        siege.people(0..3).into_iter().flat_map(|p| tickets.iter().map(move |t| (p, t)))
+    {
+        culprit.push(peer, ticket.clone());
+    }
+    siege.pass(SETTLE, &mut [&mut culprit]);
+    assert!((0..3).all(|node| siege.epoch(node, id) == before));
+    siege.outlast(0..3, &mut culprit, |_| ());
+}
+
+#[test]
+fn forged_acks_do_not_make_a_message_saved() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id, sender) = (siege.turn(3), siege.id, siege.person(0));
+    siege.partition([0..1, 1..3]);
+    let message = siege.send(0, id, "only the culprit has this");
+    siege.pass(MOMENT, &mut [&mut culprit]);
+    let number = forensics::sealed_messages(siege.disk(0), id)[0].envelope.number;
+    let mut counts = Ranges::default();
+    counts.insert(number.count);
+
+    // In others' names, in its own again and again, and from a key that the roster lacks.
+    let (own, puppet) = (culprit.forger.identity.clone(), siege.stranger(1, 0).forger.identity);
+    let forged = siege.people(0..4).into_iter().chain([own.id()]).map(|holder| (&own, holder));
+    for (signer, holder) in forged.chain([(&puppet, puppet.id())]) {
+        let receipt =
+            Receipt { group: id, holder, sender, run: number.run, counts: counts.clone() };
+        culprit.push(sender, Item::Receipt(Signed::new(signer, receipt)));
+    }
+    siege.pass(MOMENT, &mut [&mut culprit]);
+
+    let delivery = siege.node(0).unwrap().0.delivery(id, message).unwrap();
+    assert_eq!((delivery.state, delivery.holders), (DeliveryState::Sent, vec![own.id()]));
+    siege.heal();
+    siege.outlast(0..3, &mut culprit, |_| ());
+}
+
+#[test]
+fn a_message_in_anothers_name_is_not_shown_and_does_not_block_the_real_one() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id) = (siege.turn(3), siege.id);
+    siege.partition([0..1, 1..3]);
+    siege.send(0, id, "hold the line");
+    siege.pass(MOMENT, &mut [&mut culprit]);
+    let real = forensics::sealed_messages(siege.disk(0), id).remove(0);
+    let forged = culprit.forger.seal(&culprit.forger.head, real.envelope.clone(), "fall back");
+    let mut renumbered = real;
+    renumbered.envelope.number.count += 1;
+    for peer in siege.people(1..3) {
+        culprit.push(peer, Item::Message(forged.clone()));
+        let backlog = culprit.forger.head.backlog(vec![forged.clone(), renumbered.clone()]);
+        culprit.talk(peer, Talk::Backlog(backlog));
+    }
+    siege.pass(MOMENT, &mut [&mut culprit]);
+    siege.heal();
+    siege.pass(SETTLE, &mut [&mut culprit]);
+
+    assert!((1..3).all(|node| siege.inbox(node, id) == ["hold the line"]));
+    siege.outlast(0..3, &mut culprit, |_| ());
+}
+
+#[test]
+fn of_two_messages_under_one_number_each_reader_shows_one_and_their_ids_differ() {
+    let mut siege = Siege::start(4, 4);
+    let mut culprit = siege.turn(3);
+    let epoch = culprit.forger.head.clone();
+    for texts in [["go north", "go south"], ["go south", "go north"]] {
+        for (peer, text) in siege.people(0..2).into_iter().zip(texts) {
+            culprit.push(peer, Item::Message(culprit.forger.message(&epoch, 1, text)));
+        }
+        siege.pass(2 * SETTLE, &mut [&mut culprit]);
+    }
+
+    assert!((0..3).all(|node| siege.shown(node).len() == 1));
+    assert_ne!(siege.shown(0)[0].id, siege.shown(1)[0].id);
+    siege.outlast(0..3, &mut culprit, |_| ());
+}
+
+#[test]
+fn an_absurd_height_is_not_followed() {
+    for height in [1 << 33, HEIGHT_LIMIT - 1, u64::MAX] {
+        let mut siege = Siege::start(4, 4);
+        let (mut culprit, before) = (siege.turn(3), siege.epoch(0, siege.id));
+        welcome_at(height, &siege, &mut culprit);
+        let mut mischief = insist(&siege);
+        siege.suffer(SETTLE, &mut culprit, &mut mischief);
+
+        assert_eq!(siege.epoch(0, siege.id), before);
+        siege.outlast(0..3, &mut culprit, mischief);
+    }
+}
+
+#[test]
+fn members_led_to_heights_that_beat_each_other_in_a_circle_come_together() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, step) = (siege.turn(3), (1 << 32) - 100);
+    siege.partition([0..1, 1..2, 2..3]);
+    for (node, height) in [(1, step), (2, step), (2, 2 * step)] {
+        let epoch = welcome_at(height, &siege, &mut culprit);
+        culprit.announce(siege.person(node), &epoch);
+        siege.endure(SETTLE, &mut culprit, |_| (), |siege| siege.head(node).tag() == epoch.tag());
+    }
+
+    siege.heal();
+    siege.outlast(0..3, &mut culprit, |_| ());
+}
+
+#[test]
+fn a_group_that_was_led_to_the_last_height_can_still_remove_someone() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id) = (siege.turn(3), siege.id);
+    // A node with no epoch has nothing to call a height absurd by. So it is in a group that the
+    // culprit founds, and after wipes.
+    for node in 0..3 {
+        siege.inflict(node, NodeFault::Wipe);
+        siege.inflict(node, NodeFault::Start);
+    }
+    siege.run_for(MOMENT);
+    let epoch = welcome_at(HEIGHT_LIMIT - 1, &siege, &mut culprit);
+    let mut claim = insist(&siege);
+    let mischief = |culprit: &mut Enemy| {
+        claim(culprit);
+        culprit.listen();
+    };
+    let is_there =
+        |siege: &Siege, node| siege.epoch(node, id).is_some_and(|e| e.id == epoch.epoch.id);
+    siege.endure(SETTLE, &mut culprit, mischief, |siege| (0..3).all(|node| is_there(siege, node)));
+
+    siege.outlast(0..3, &mut culprit, |_| ());
+}
+
+#[test]
+fn a_member_who_cannot_open_a_commit_rejoins() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id, victim) = (siege.turn(3), siege.id, siege.person(2));
+    // The commit gives node 2 a new leaf, and the header says that it keeps its old one.
+    culprit.forger.commit(&[victim], &[siege.package(2)]);
+    let epoch = culprit.forger.falsify(|header| header.welcomed.clear());
+    siege.people(0..3).into_iter().for_each(|peer| culprit.announce(peer, &epoch));
+    siege.pass(MOMENT / 5, &mut [&mut culprit]);
+    siege.send(0, id, "meanwhile");
+    siege.endure(SETTLE, &mut culprit, |_| (), |siege| siege.agree(id, 0..3));
+
+    assert!(siege.entered(0).iter().any(|entry| entry.id == epoch.epoch.id));
+    assert!(siege.entered(2).iter().all(|entry| entry.id != epoch.epoch.id));
+    assert_eq!(siege.entered(2).last().unwrap().via, Via::Welcomed);
+    assert_eq!(siege.inbox(2, id), ["meanwhile"]);
+    siege.outlast(0..3, &mut culprit, |_| ());
+}
+
+#[test]
+fn a_winner_that_nobody_can_open_stops_neither_talk_nor_a_removal() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id) = (siege.turn(3), siege.id);
+    culprit.forger.head = culprit.forger.invent(1000, siege.people(0..4));
+    let mut mischief = insist(&siege);
+    siege.suffer(MOMENT, &mut culprit, &mut mischief);
+    siege.send(0, id, "meanwhile");
+    siege.endure(SETTLE, &mut culprit, &mut mischief, |siege| siege.inbox(2, id) == ["meanwhile"]);
+
+    siege.outlast(0..3, &mut culprit, mischief);
+}
+
+#[test]
+fn a_made_up_winner_that_leaves_someone_out_does_not_cut_them_off() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id) = (siege.turn(3), siege.id);
+    culprit.forger.head = culprit.forger.invent(1000, siege.people(0..2));
+    let mut mischief = insist(&siege);
+    siege.suffer(MOMENT, &mut culprit, &mut mischief);
+    siege.send(0, id, "for everyone");
+    siege.endure(SETTLE, &mut culprit, &mut mischief, |siege| {
+        siege.inbox(2, id) == ["for everyone"]
+    });
+
+    siege.outlast(0..3, &mut culprit, mischief);
+}
+
+#[test]
+fn a_commit_that_drops_a_member_without_a_removal_is_seen_and_undone() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id, victim) = (siege.turn(3), siege.id, siege.person(2));
+    let epoch = culprit.forger.commit(&[victim], &[]);
+    siege.people(0..3).into_iter().for_each(|peer| culprit.announce(peer, &epoch));
+    siege.pass(MOMENT / 5, &mut [&mut culprit]);
+    siege.endure(SETTLE, &mut culprit, |_| (), |siege| siege.agree(id, 0..3));
+
+    let blames =
+        |entry: &EpochEntry| entry.author == culprit.forger.id() && entry.removed == [victim];
+    assert!(siege.entered(0).iter().any(blames));
+    siege.outlast(0..3, &mut culprit, |_| ());
+}
+
+#[test]
+fn a_commit_that_slips_in_a_reader_without_a_seat_is_never_written_under() {
+    for is_hidden in [false, true] {
+        let mut siege = Siege::start(4, 5);
+        let (mut culprit, id) = (siege.turn(3), siege.id);
+        let mut epoch = culprit.forger.commit(&[], &[siege.package(4)]);
+        if is_hidden {
+            let roster = Roster::new(siege.people(0..4));
+            let (hash, welcomed) = (roster.hash(), codec::Bytes::new());
+            let header = Header { roster: hash, welcomed, ..(*epoch.epoch.header).clone() };
+            epoch.epoch = culprit.forger.sign(header, roster);
+        }
+        for (peer, item) in siege
+            .people(0..3)
+            .into_iter()
+            .flat_map(|p| epoch.items().into_iter().map(move |i| (p, i)))
+        {
+            culprit.push(peer, item);
+        }
+        siege.pass(MOMENT / 10, &mut [&mut culprit]);
+        siege.send(0, id, "members only");
+        siege.endure(SETTLE, &mut culprit, |_| (), |siege| !siege.shown(1).is_empty());
+
+        let was_entered = siege.entered(0).iter().any(|entry| entry.id == epoch.epoch.id);
+        assert_eq!(was_entered, !is_hidden);
+        assert!(is_hidden || siege.shown(1)[0].epoch != Some(epoch.epoch.id));
+        siege.outlast(0..3, &mut culprit, |_| ());
+    }
+}
+
+#[test]
+fn a_flood_of_commits_stops_neither_talk_nor_a_removal() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id, peers) = (siege.turn(3), siege.id, siege.people(0..3));
+    let mut flood = |culprit: &mut Enemy| {
+        let epoch = culprit.forger.commit(&[], &[]);
+        peers.iter().for_each(|&peer| culprit.announce(peer, &epoch));
+    };
+    siege.suffer(4 * MOMENT, &mut culprit, &mut flood);
+    siege.send(0, id, "meanwhile");
+    siege.endure(2 * MOMENT, &mut culprit, &mut flood, |siege| siege.inbox(2, id) == ["meanwhile"]);
+
+    assert!(siege.head(0).tag().height > 100);
+    assert!((0..3).all(|node| siege.node(node).unwrap().0.stats().old_states_max <= 8));
+    siege.outlast(0..3, &mut culprit, flood);
+}

@@ -1,0 +1,186 @@
+//! Listeners, and people who transmit without ever having had a seat.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::{Ipv4Addr, SocketAddr},
+};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use tidewater_core::{
+    GroupId,
+    api::Error,
+    codec,
+    identity::Card,
+    wire::{AskWay, Basis, Item, Talk, Want},
+};
+use tidewater_drill::{
+    scenario::NodeFault,
+    sim::{Script, Tapped},
+};
+
+use crate::siege::{MOMENT, SETTLE, Siege};
+
+const TEXT: &str = "the levee has gone at mile four";
+
+/// Every datagram of a life with all of its kinds: a founding, talk, a removal and a restart.
+fn record(mesh: &mut Script) -> (GroupId, Vec<Tapped>) {
+    mesh.tap();
+    for node in 0..4 {
+        mesh.command(node, |me, now| me.set_name(now, &format!("Responder {node}")));
+    }
+    let id = mesh.create_group(0..4);
+    mesh.command(0, |node, now| node.rename(now, id, "Flood response"));
+    mesh.send(1, id, TEXT);
+    mesh.remove(0, id, 3);
+    mesh.run_for(SETTLE);
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.inflict(2, NodeFault::Start);
+    mesh.send(1, id, TEXT);
+    mesh.run_for(SETTLE);
+    assert_eq!(mesh.inbox(2, id), [TEXT, TEXT]);
+    (id, mesh.take_tapped())
+}
+
+/// A datagram as it was, cut short, with a bit flipped, with a new tail, and as noise.
+fn variants(bytes: &[u8], rng: &mut ChaCha20Rng) -> [Vec<u8>; 5] {
+    let (at, mut flipped) = (rng.random_range(0..bytes.len()), bytes.to_vec());
+    flipped[at] ^= 1 << rng.random_range(0..8);
+    let noise: Vec<u8> = (0..rng.random_range(0..1500)).map(|_| rng.random()).collect();
+    let grafted = [&bytes[..bytes.len().min(6)], &noise].concat();
+    [bytes.to_vec(), bytes[..at].to_vec(), flipped, grafted, noise]
+}
+
+fn node_at(mesh: &Script, address: SocketAddr) -> u32 {
+    (0..4).find(|&node| mesh.address(node) == address).expect("it was sent to a node")
+}
+
+#[test]
+fn forged_replayed_truncated_and_random_datagrams_change_nothing() {
+    let (mut mesh, mut rng) = (Script::start(4), ChaCha20Rng::seed_from_u64(1));
+    let (id, recorded) = record(&mut mesh);
+    let disks = |mesh: &Script| (0..4).map(|node| mesh.disk(node).rows()).collect::<Vec<_>>();
+    let addresses = |mesh: &Script| {
+        let peers =
+            (0..4).filter_map(|node| mesh.node(node)).flat_map(|(node, now)| node.peers(now));
+        peers.map(|peer| (peer.id, peer.address)).collect::<BTreeSet<_>>()
+    };
+    let before = (disks(&mesh), addresses(&mesh));
+
+    for datagram in &recorded {
+        let to = node_at(&mesh, datagram.to);
+        for from in [mesh.address(datagram.from), ([127, 0, 1, 1], 9).into()] {
+            variants(&datagram.bytes, &mut rng)
+                .into_iter()
+                .for_each(|bytes| mesh.inject(from, to, bytes));
+        }
+        mesh.run_for(MOMENT / 50);
+    }
+
+    assert!((disks(&mesh), addresses(&mesh)) == before);
+    mesh.send(0, id, "still here");
+    mesh.wait_for(MOMENT, |mesh| mesh.inbox(2, id) == [TEXT, TEXT, "still here"]);
+}
+
+#[test]
+fn an_unproven_address_is_sent_no_more_than_it_sent() {
+    let (mut mesh, mut rng) = (Script::start(4), ChaCha20Rng::seed_from_u64(1));
+    let (_, recorded) = record(&mut mesh);
+    // Each request claims a port of its own, so that every reply can be put down to one.
+    let mut requests = Vec::new();
+    for datagram in &recorded {
+        let to = node_at(&mesh, datagram.to);
+        for bytes in variants(&datagram.bytes, &mut rng) {
+            requests.push(bytes.len());
+            mesh.inject(([127, 0, 1, 1], requests.len() as u16 - 1).into(), to, bytes);
+        }
+        mesh.run_for(MOMENT / 50);
+    }
+    mesh.run_for(6 * SETTLE);
+
+    let mut replies = vec![0; requests.len()];
+    for reply in mesh.take_tapped().iter().filter(|d| d.to.ip() == Ipv4Addr::new(127, 0, 1, 1)) {
+        replies[usize::from(reply.to.port())] += reply.bytes.len();
+    }
+    assert!(replies.iter().any(|&bytes| bytes > 50), "no replayed opening was answered");
+    assert!(replies.iter().zip(&requests).all(|(reply, request)| reply <= request));
+}
+
+#[test]
+fn a_listener_sees_no_names_text_rosters_or_group_identifiers() {
+    let mut mesh = Script::start(4);
+    let (id, recorded) = record(&mut mesh);
+    let epoch = mesh.epoch(0, id).unwrap();
+    let mut secrets =
+        vec![&b"Responder"[..], b"Flood", b"levee", &id.0[..4], &epoch.id.hash.0[..4]];
+    let people: Vec<_> = (0..4).map(|node| mesh.person(node)).collect();
+    secrets.extend(people.iter().map(|person| &person.0[..4]));
+    for secret in secrets {
+        assert!(
+            recorded.iter().all(|d| d.bytes.windows(secret.len()).all(|bytes| bytes != secret))
+        );
+    }
+
+    // Nor anything else that lasts: no six bytes that one pair sends are sent by another pair.
+    let mut pairs = BTreeMap::new();
+    for datagram in &recorded {
+        let ends = BTreeSet::from([mesh.address(datagram.from), datagram.to]);
+        for bytes in datagram.bytes.windows(6) {
+            assert_eq!(*pairs.entry(bytes).or_insert_with(|| ends.clone()), ends);
+        }
+    }
+}
+
+#[test]
+fn a_stranger_who_knows_a_groups_id_gets_its_ledger_and_no_key_or_message() {
+    let mut siege = Siege::start(3, 3);
+    let (id, victim) = (siege.id, siege.person(0));
+    siege.send(1, id, TEXT);
+    siege.run_for(MOMENT);
+    let (mut stranger, epoch, basis) = (siege.stranger(1, 2), siege.head(0).tag(), Basis::Nothing);
+    let way = AskWay { footholds: Vec::new(), spoiled: Vec::new(), was_referred: true, basis };
+    for ask in [
+        Talk::Hello(stranger.forger.hello()),
+        Talk::AskLedger(Vec::new(), None),
+        Talk::AskProof(epoch, basis),
+        Talk::AskWay(way),
+        Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], basis),
+    ] {
+        stranger.talk(victim, ask);
+    }
+    siege.pass(MOMENT, &mut [&mut stranger]);
+
+    assert!(stranger.was_told(|talk| matches!(talk, Talk::Ledger(..))));
+    assert!(!stranger.was_told(|talk| matches!(talk, Talk::Backlog(b) if !b.messages.is_empty())));
+    assert!(!stranger.intruder.has_heard_key(&siege.key(0)));
+}
+
+#[test]
+fn a_stranger_who_knows_a_groups_id_cannot_write_in_it() {
+    let mut siege = Siege::start(3, 3);
+    let (mut stranger, victim) = (siege.stranger(1, 2), siege.person(0));
+    let epoch = stranger.forger.invent(1, siege.people(0..3));
+    let message = stranger.forger.message(&epoch, 1, "evacuate now");
+    stranger.announce(victim, &epoch);
+    stranger.push(victim, Item::Message(message.clone()));
+    stranger.talk(victim, Talk::Backlog(epoch.backlog(vec![message])));
+    siege.pass(SETTLE, &mut [&mut stranger]);
+
+    assert!((0..3).all(|node| siege.shown(node).is_empty()));
+    siege.outlast(0..3, &mut stranger, |_| ());
+}
+
+#[test]
+fn a_card_with_someone_elses_key_package_or_a_changed_address_is_refused() {
+    let mut siege = Siege::start(1, 3);
+    let (id, card) = (siege.id, Card::from_text(&siege.card(1)).unwrap());
+    let swapped = Card { package: Some(siege.package(2)), ..card.clone() };
+    let mut bytes = codec::encode(&card);
+    let address = codec::encode(&card.profile.address);
+    let at = bytes.windows(address.len()).position(|found| found == address).unwrap();
+    bytes[at + 1] ^= 1;
+    for card in [swapped, codec::decode(&bytes).unwrap()] {
+        let added = siege.call(0, |node, now| node.add(now, id, &[card.to_text()]));
+        assert_eq!(added, Some(Err(Error::BadCard)));
+    }
+}

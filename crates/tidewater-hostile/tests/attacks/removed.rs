@@ -1,0 +1,192 @@
+//! A removed member, or a thief whose victim has been removed, trying to get back in or be heard.
+
+use tidewater_core::{
+    Identity, codec, forensics,
+    identity::Card,
+    mls::Stamp,
+    wire::{Item, Talk},
+};
+use tidewater_drill::scenario::NodeFault;
+
+use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
+
+/// Pushes every update that it has to everyone, and has them fetch its ledger too.
+fn press_ledger(siege: &mut Siege, enemy: &mut Enemy) {
+    for peer in siege.people(enemy.reaches.clone()) {
+        for update in enemy.forger.offer().updates {
+            enemy.push(peer, Item::Update(update, Vec::new()));
+        }
+        enemy.talk(peer, Talk::Hello(enemy.forger.hello()));
+    }
+    siege.suffer(4 * MOMENT, enemy, |enemy| _ = enemy.listen());
+}
+
+#[test]
+fn a_longer_branch_from_before_a_removal_wins_nothing() {
+    let mut siege = Siege::start(4, 4);
+    let mut thief = siege.expel(3);
+    let before = siege.epoch(0, siege.id);
+    for _ in 0..10 {
+        let epoch = thief.forger.commit(&[], &[]);
+        siege.people(0..3).into_iter().for_each(|peer| thief.announce(peer, &epoch));
+    }
+    siege.pass(SETTLE, &mut [&mut thief]);
+
+    assert!((0..3).all(|node| siege.epoch(node, siege.id) == before));
+    siege.outlast(0..3, &mut thief, |_| ());
+}
+
+#[test]
+fn a_longer_branch_that_a_member_was_led_onto_does_not_undo_the_removal() {
+    let mut siege = Siege::start(4, 4);
+    let id = siege.id;
+    siege.partition([0..2, 2..4]);
+    let mut thief = siege.turn(3);
+    thief.reaches = (2..3).into();
+    siege.remove(0, id, 3);
+    for _ in 0..10 {
+        let epoch = thief.forger.commit(&[], &[]);
+        thief.announce(siege.person(2), &epoch);
+        siege.pass(MOMENT / 2, &mut [&mut thief]);
+    }
+    assert_eq!(siege.head(2).tag(), thief.forger.head.tag());
+
+    siege.heal();
+    thief.reaches = (0..3).into();
+    for count in 0..200 {
+        siege.send(0, id, &format!("secret {count}"));
+        siege.pass(MOMENT / 25, &mut [&mut thief]);
+    }
+    siege.outlast(0..3, &mut thief, |_| ());
+
+    assert!(siege.head(0).tag() > thief.forger.head.tag(), "the longer branch never won");
+    let entered = siege.entered(0).into_iter().chain(siege.entered(2));
+    let thiefs: Vec<_> = entered.filter(|e| e.author == thief.forger.id()).map(|e| e.id).collect();
+    assert!(siege.shown(1).iter().all(|message| !thiefs.contains(&message.epoch.unwrap())));
+}
+
+#[test]
+fn a_removed_member_cannot_rejoin() {
+    let mut siege = Siege::start(4, 4);
+    let mut thief = siege.expel(3);
+    let before = siege.epoch(0, siege.id);
+    let stamp = Stamp { group: codec::prefix(&siege.id.0), serial: 1 };
+    let ticket = thief.forger.mls.package(Some(stamp)).package;
+    for peer in siege.people(0..3) {
+        thief.push(peer, Item::Ticket(ticket.clone(), None));
+        thief.push(peer, Item::Ticket(ticket.clone(), Some(peer)));
+    }
+    siege.pass(SETTLE, &mut [&mut thief]);
+
+    assert_eq!(siege.epoch(0, siege.id), before);
+    siege.outlast(0..3, &mut thief, |_| ());
+}
+
+#[test]
+fn replaying_an_old_join_or_inviting_oneself_gives_no_seat() {
+    let mut siege = Siege::start(4, 4);
+    let mut thief = siege.expel(3);
+    press_ledger(&mut siege, &mut thief);
+    // It has the group's ledger too, so its new join can name the removal and the next generation.
+    let (me, id) = (thief.forger.identity.clone(), siege.id);
+    thief.forger.invite(&me, 0);
+    thief.forger.ledger.insert_all(forensics::ledger(siege.disk(0), id).updates());
+    thief.forger.invite(&me, 1);
+    press_ledger(&mut siege, &mut thief);
+
+    assert!(thief.was_told(|talk| matches!(talk, Talk::AskLedger(..))));
+    assert!((0..3).all(|node| !siege.is_seated(node, me.id())));
+    siege.outlast(0..3, &mut thief, |_| ());
+}
+
+#[test]
+fn a_removed_member_cannot_remove_anyone() {
+    let mut siege = Siege::start(4, 4);
+    let mut thief = siege.expel(3);
+    thief.forger.remove(siege.person(0));
+    press_ledger(&mut siege, &mut thief);
+
+    assert!((0..3).all(|node| siege.is_seated(node, siege.person(0))));
+    siege.outlast(0..3, &mut thief, |_| ());
+}
+
+#[test]
+fn a_puppet_invited_through_a_member_who_has_not_heard_is_overturned() {
+    let mut siege = Siege::start(4, 4);
+    let id = siege.id;
+    siege.partition([0..2, 2..4]);
+    let (mut thief, mut puppet) = (siege.turn(3), siege.stranger(1, 3));
+    thief.reaches = (2..3).into();
+    siege.remove(0, id, 3);
+    let (identity, person): (Identity, _) = (puppet.forger.identity.clone(), puppet.forger.id());
+    let join = thief.forger.invite(&identity, 0);
+    thief.push(siege.person(2), Item::Update(join, vec![puppet.forger.mls.package(None).package]));
+    siege.endure(SETTLE, &mut thief, |_| (), |siege| siege.head(2).epoch.roster.lists(person));
+
+    siege.heal();
+    for count in 0..200 {
+        siege.send(0, id, &format!("secret {count}"));
+        siege.pass(MOMENT / 25, &mut [&mut thief, &mut puppet]);
+    }
+    assert!((0..3).all(|node| !siege.is_seated(node, person)));
+    siege.outlast(0..3, &mut puppet, |_| ());
+
+    // It may have all that was sealed under an epoch that lists it, and that is none of these.
+    puppet.talk(siege.person(0), Talk::AskShelves(None, 100));
+    siege.pass(MOMENT, &mut [&mut puppet]);
+    assert!(puppet.was_told(|talk| matches!(talk, Talk::Shelves(total, _) if total.count == 0)));
+}
+
+#[test]
+fn what_a_removed_member_writes_is_marked_and_slow() {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, victim) = (siege.expel(3), siege.person(0));
+    for count in 1..=500 {
+        thief.push(victim, Item::Message(thief.forger.message(&thief.forger.head, count, "spam")));
+    }
+    siege.pass(2 * MOMENT, &mut [&mut thief]);
+
+    let shown = siege.shown(0);
+    assert!((1..=100).contains(&shown.len()) && shown.iter().all(|message| message.after_removal));
+}
+
+#[test]
+fn numbers_skipped_before_a_removal_are_no_way_round_the_mark() {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, victim, id) = (siege.turn(3), siege.person(0), siege.id);
+    let epoch = thief.forger.head.clone();
+    thief.push(victim, Item::Message(thief.forger.message(&epoch, u32::MAX, "innocent")));
+    siege.pass(MOMENT, &mut [&mut thief]);
+    siege.remove(0, id, 3);
+    for count in 1..=500 {
+        thief.push(victim, Item::Message(thief.forger.message(&epoch, count, "spam")));
+    }
+    siege.pass(2 * MOMENT, &mut [&mut thief]);
+
+    let shown = siege.shown(0);
+    assert!((2..=101).contains(&shown.len()), "{} were shown", shown.len());
+    assert!(shown.iter().all(|message| message.after_removal == (message.content.text == "spam")));
+}
+
+#[test]
+fn a_removed_member_cannot_hold_up_the_rekeying_with_false_key_packages() {
+    let mut siege = Siege::start(4, 5);
+    let (id, absent) = (siege.id, siege.person(4));
+    siege.inflict(4, NodeFault::Kill);
+    let mut card = Card::from_text(&siege.card(4)).unwrap();
+    let mut package = card.package.take().unwrap();
+    *package.last_mut().unwrap() ^= 1;
+    siege.command(0, |node, now| node.add(now, id, &[card.to_text()]));
+    siege.run_for(MOMENT);
+    let (mut thief, peers) = (siege.turn(3), siege.people(0..3));
+    let by_a_member = thief.forger.offer().updates.pop().unwrap();
+    let mut poison = |thief: &mut Enemy| {
+        for &peer in &peers {
+            thief.push(peer, Item::Update(by_a_member.clone(), vec![package.clone()]));
+        }
+    };
+    siege.suffer(MOMENT, &mut thief, &mut poison);
+
+    siege.outlast(0..3, &mut thief, &mut poison);
+    assert!(siege.is_seated(0, absent));
+}
