@@ -2,9 +2,11 @@
 //!
 //! It is no honest node with a switch thrown. An [`Intruder`] has real links under some identity,
 //! says whatever it is told to, and keeps all that it hears. A [`Forger`] has that identity's key
-//! and stolen disk, and signs whatever it is told to. The attacks are in `tests/attacks/`.
+//! and stolen disk, and signs whatever it is told to. The attacks are in `tests/attacks/`, and
+//! [`fuzz`] lets a fuzzer tell them what to do.
 
 mod forger;
+pub mod fuzz;
 mod intruder;
 
 pub use forger::{Forged, Forger};

@@ -1,0 +1,157 @@
+//! Everything that parses a peer's or a client's bytes, with no signature in the way.
+
+use std::sync::LazyLock;
+
+use arbitrary::Unstructured;
+use tidewater_core::{
+    EpochHash, GroupId, PersonId,
+    codec::{self, Bytes},
+    epochs::{header::Proof, roster::RosterCode},
+    identity::Card,
+    ledger::{Ledger, Offer},
+    messages::sealed::Body,
+    mls::{Mls, OwnPackage, Stamp},
+    ranges::Ranges,
+    read_card,
+    wire::{BodyKind, Frame, Item, Talk, Way},
+};
+
+use super::{
+    nonsense::Nonsense,
+    world::{MEMBER, STRANGER, VICTIM, WORLD, identity},
+};
+use crate::{Forged, Forger};
+
+/// A member, and a real commit and Welcome that it could be sent.
+struct Reader {
+    forger: Forger,
+    author: PersonId,
+    own: OwnPackage,
+    commit: Forged,
+    welcome: Forged,
+}
+
+static READER: LazyLock<Reader> = LazyLock::new(|| {
+    let forger = WORLD.forger(VICTIM);
+    let own = forger.mls.package(Some(Stamp { group: [0; 4], serial: 1 }));
+    let commit = WORLD.forger(MEMBER).commit(&[], &WORLD.packages[STRANGER..]);
+    let welcome = WORLD.forger(MEMBER).commit(&[forger.id()], std::slice::from_ref(&own.package));
+    Reader { forger, author: identity(MEMBER).id(), own, commit, welcome }
+});
+
+/// Frames, items, message bodies, cards and IDs. The first byte says which.
+pub fn decoders(input: &[u8]) {
+    let Some((kind, bytes)) = input.split_first() else { return };
+    match kind % 8 {
+        0 => _ = codec::decode::<Body>(bytes).map(|body| body.content.check()),
+        1 => _ = codec::decode::<Card>(bytes).map(|card| card.package.map(|p| Mls::peek(&p))),
+        2 => {
+            let text = String::from_utf8_lossy(bytes);
+            _ = (read_card(&text), text.parse::<GroupId>(), text.parse::<EpochHash>());
+        }
+        3 => codec::decode::<Item>(bytes).iter().for_each(use_item),
+        _ => codec::decode::<Frame>(bytes).iter().for_each(use_frame),
+    }
+}
+
+/// Key packages, commits and Welcomes, handed to MLS as a node would.
+pub fn mls(input: &[u8]) {
+    let Some((kind, bytes)) = input.split_first() else { return };
+    let Reader { forger: Forger { mls, group, head, .. }, author, own, .. } = &*READER;
+    match kind % 3 {
+        0 => _ = mls.process(*group, &head.state, *author, bytes),
+        1 => _ = mls.join(*group, bytes, own),
+        // A package that came with a join is committed unchecked.
+        _ if Mls::peek(bytes).is_some() => {
+            let added = mls.commit(*group, &head.state, &[], &[&Bytes::from(bytes)]);
+            // The version in front of a package is not signed, and a commit does not look at it.
+            let package = [&[0, 1], &bytes[2..]].concat();
+            assert!(added.is_none() || mls.is_genuine(&package), "a false package got a leaf");
+        }
+        _ => {}
+    }
+}
+
+/// Well-formed inputs to start from, each with the name of its target.
+pub fn samples() -> Vec<(&'static str, Vec<u8>)> {
+    let Reader { commit, welcome, own, forger, .. } = &*READER;
+    let tagged = |kind: u8, bytes: &[u8]| [&[kind], bytes].concat();
+    let body = |epoch: &Forged, kind| {
+        epoch
+            .bodies
+            .iter()
+            .find(|body| body.0 == kind)
+            .map(|body| body.1.to_vec())
+            .unwrap_or_default()
+    };
+    let profile = forger.ledger.updates().flat_map(|update| update.profiles()).next();
+    let card =
+        Card { profile: profile.expect("a founder").clone(), package: Some(own.package.clone()) };
+    let mut samples = vec![
+        ("mls", tagged(0, &body(commit, BodyKind::Commit))),
+        ("mls", tagged(1, &body(welcome, BodyKind::Welcome))),
+        ("mls", tagged(2, &WORLD.packages[STRANGER])),
+        ("decoders", tagged(1, &codec::encode(&card))),
+        ("decoders", tagged(2, card.to_text().as_bytes())),
+    ];
+    for seed in 0..200u32 {
+        let choices: Vec<u8> =
+            (0..8u8).flat_map(|n| codec::hash::<32, _>("sample", &(seed, n))).collect();
+        let mut nonsense = Nonsense::new(WORLD.forger(MEMBER));
+        let frames = nonsense.frames(&mut Unstructured::new(&choices)).unwrap_or_default();
+        samples.extend(frames.iter().map(|frame| ("decoders", tagged(4, &codec::encode(frame)))));
+        samples.push(("member", choices));
+    }
+    samples
+}
+
+/// What decodes must encode to something that means the same, and be safe to use.
+fn use_frame(frame: &Frame) {
+    let encoded = codec::encode(frame);
+    let again = codec::decode::<Frame>(&encoded).expect("what was encoded decodes");
+    assert_eq!(codec::encode(&again), encoded);
+    match frame {
+        Frame::Push(_, push) | Frame::Bounce(_, push) => use_item(&push.item),
+        Frame::Talk(_, Talk::Ledger(offer, _)) => use_offer(offer),
+        Frame::Talk(_, Talk::Proof(head) | Talk::Way(Way::Rejoin { head, .. })) => use_proof(head),
+        Frame::Talk(_, Talk::Backlog(backlog)) => backlog.proofs.iter().for_each(use_proof),
+        Frame::Talk(_, Talk::AskBacklog(wants, _)) => {
+            wants.iter().flat_map(|want| &want.held).for_each(|held| use_ranges(&held.counts));
+        }
+        Frame::Talk(..) => {}
+    }
+}
+
+fn use_item(item: &Item) {
+    match item {
+        Item::Message(sealed) => _ = (sealed.envelope.after_for(0), sealed.bytes()),
+        Item::Notice(header, roster) => use_roster(roster, header.roster),
+        Item::Ticket(package, _) => _ = Mls::peek(package),
+        Item::Receipt(receipt) => use_ranges(&receipt.counts),
+        _ => {}
+    }
+}
+
+fn use_offer(offer: &Offer) {
+    let mut ledger: Ledger = READER.forger.ledger.clone();
+    ledger.take(READER.forger.id(), READER.author, offer);
+}
+
+fn use_proof(proof: &Proof) {
+    proof.header.parent_tag();
+    use_roster(&proof.roster, proof.header.roster);
+}
+
+fn use_roster(code: &RosterCode, hash: [u8; 20]) {
+    let base = &READER.commit.epoch.roster;
+    let complete = |start| base.iter().copied().find(|person| codec::prefix(&person.0) == start);
+    if let Some(roster) = code.decode(hash, |_| Some(base.clone()), complete) {
+        assert_eq!(roster.hash(), hash);
+    }
+}
+
+fn use_ranges(theirs: &Ranges) {
+    let mut mine = Ranges::default();
+    [0, 1, 2, 9, u32::MAX].into_iter().for_each(|count| _ = mine.insert(count));
+    assert!(mine.without(theirs).all(|count| mine.contains(count) && !theirs.contains(count)));
+}

@@ -1,0 +1,180 @@
+//! A whole node, among a member, a removed member and a stranger who all talk signed nonsense.
+//!
+//! Whatever they say, it must not panic or spin, give a key to someone outside that key's roster,
+//! show a message in an honest person's name, or spoil its disk. And if it still has a seat when
+//! they fall silent, it must be able to remove everyone else and write again.
+
+use std::time::Duration;
+
+use arbitrary::{Result, Unstructured};
+use tidewater_core::{
+    Instant, Node, PersonId, Transmit,
+    api::{Content, DeliveryState, Happening, Standing},
+    codec, forensics,
+    wire::Frame,
+};
+
+use super::{
+    nonsense::Nonsense,
+    world::{self, ABSENT, MEMBER, Memory, PEOPLE, REMOVED, STRANGER, VICTIM, WORLD, address, at},
+};
+use crate::Intruder;
+
+const MOST_TURNS: u8 = 32;
+const TRIP: Duration = Duration::from_millis(20);
+/// Far more than any wait for a winner or a ledger that never comes.
+const RECOVERY: Duration = Duration::from_secs(120);
+
+struct Enemy {
+    person: usize,
+    intruder: Intruder,
+    nonsense: Nonsense,
+}
+
+struct Bout {
+    now: Instant,
+    node: Node,
+    disk: Memory,
+    victim: PersonId,
+    enemies: Vec<Enemy>,
+}
+
+/// Plays one input to a fresh copy of the victim.
+pub fn member(input: &[u8]) {
+    let (now, disk) = (Instant::default(), WORLD.disks[VICTIM].copy());
+    let node = world::open(VICTIM, &disk, 1, now);
+    let mut bout = Bout { now, victim: node.id(), node, disk, enemies: Vec::new() };
+    let mut input = Unstructured::new(input);
+    for turn in 0..MOST_TURNS {
+        if input.is_empty() || bout.turn(turn, &mut input).is_err() {
+            break;
+        }
+    }
+    bout.check_keys();
+    bout.enemies.clear();
+    bout.recover();
+    bout.check_events();
+    world::open(VICTIM, &bout.disk, u8::MAX, bout.now);
+}
+
+impl Bout {
+    fn turn(&mut self, turn: u8, input: &mut Unstructured) -> Result<()> {
+        let (now, group, victim) = (at(self.now), WORLD.group, self.victim);
+        let mut span = TRIP;
+        match input.int_in_range(0..=23)? {
+            0 => span = Duration::from_millis(*input.choose(&[100, 500, 2_000, 5_000])?),
+            1 => _ = self.node.send(now, group, Content::default(), None),
+            2 => _ = self.node.refresh(now, group),
+            3 => {
+                _ = self.node.remove(now, group, world::identity(input.choose_index(PEOPLE)?).id())
+            }
+            4 => {
+                let card = self.node.card_of(world::identity(input.choose_index(PEOPLE)?).id());
+                _ = self.node.add(now, group, card.as_slice());
+            }
+            5 => self.node = world::open(VICTIM, &self.disk, 2 + turn, self.now),
+            kind => {
+                let enemy = self.enemy(*input.choose(&[MEMBER, MEMBER, REMOVED, STRANGER])?);
+                for frame in enemy.nonsense.frames(input)? {
+                    let mut bytes = codec::encode(&frame);
+                    if kind == 6 {
+                        let at = input.choose_index(bytes.len())?;
+                        bytes[at] = input.arbitrary()?;
+                    }
+                    enemy.intruder.say_bytes(victim, &bytes);
+                }
+            }
+        }
+        self.pass(span);
+        Ok(())
+    }
+
+    /// Each comes on only when it is first needed, since a handshake costs more than most turns.
+    fn enemy(&mut self, person: usize) -> &mut Enemy {
+        let at =
+            self.enemies.iter().position(|enemy| enemy.person == person).unwrap_or_else(|| {
+                let mut intruder = Intruder::new(world::identity(person));
+                intruder.locate(self.victim, address(VICTIM));
+                let nonsense = Nonsense::new(WORLD.forger(person));
+                self.enemies.push(Enemy { person, intruder, nonsense });
+                self.enemies.len() - 1
+            });
+        &mut self.enemies[at]
+    }
+
+    fn pass(&mut self, span: Duration) {
+        let until = self.now + span;
+        while self.now < until {
+            let was_quiet = self.exchange();
+            let next = self.node.deadline().filter(|_| was_quiet).unwrap_or_default();
+            self.now = next.max(self.now + TRIP / 4).min(until);
+        }
+    }
+
+    /// Passes datagrams both ways, and says whether the node was sent none.
+    fn exchange(&mut self) -> bool {
+        let (sent, mut was_quiet) = (world::drain(&mut self.node, self.now), true);
+        for Enemy { person, intruder, nonsense } in &mut self.enemies {
+            for datagram in sent.iter().filter(|datagram| datagram.to == address(*person)) {
+                intruder.receive(self.now, address(VICTIM), &datagram.bytes);
+            }
+            for (_, frame) in intruder.take_news() {
+                if let Some(answer) = nonsense.hear(frame) {
+                    intruder.say(self.victim, &Frame::Talk(WORLD.group, answer));
+                }
+            }
+            while let Some(Transmit { bytes, .. }) = intruder.poll_transmit(self.now) {
+                self.node.receive(at(self.now), address(*person), &bytes);
+                was_quiet = false;
+            }
+        }
+        was_quiet
+    }
+
+    fn check_keys(&self) {
+        let heads =
+            [&WORLD.disks[VICTIM], &self.disk].map(|disk| forensics::head(disk, WORLD.group));
+        for (epoch, state) in
+            heads.iter().flatten().filter(|(epoch, _)| epoch.header.author == self.victim)
+        {
+            for enemy in &self.enemies {
+                let is_listed = epoch.roster.lists(world::identity(enemy.person).id());
+                assert!(
+                    is_listed || !enemy.intruder.has_heard_key(&state.read_key),
+                    "a key leaked"
+                );
+            }
+        }
+    }
+
+    fn check_events(&mut self) {
+        let honest = [self.victim, world::identity(ABSENT).id()];
+        for event in self.node.events_after(0, usize::MAX).expect("cursor 0 is always known") {
+            if let Happening::Shown(message) = event.what {
+                assert!(!honest.contains(&message.sender), "a forged message was shown");
+            }
+        }
+    }
+
+    fn recover(&mut self) {
+        let (group, deadline) = (WORLD.group, self.now + RECOVERY);
+        let mut message = None;
+        loop {
+            let view = self.node.group(at(self.now), group).expect("a group is never forgotten");
+            let sent = message.and_then(|id| self.node.delivery(group, id).ok());
+            let is_alone = view.epoch.is_some_and(|epoch| epoch.roster == [self.victim]);
+            if view.standing == Standing::Out
+                || is_alone && sent.is_some_and(|sent| sent.state == DeliveryState::Sent)
+            {
+                return;
+            }
+            assert!(self.now < deadline, "the node is stuck: {:?}", view.waiting);
+            for other in view.members.iter().filter(|member| member.id != self.victim) {
+                _ = self.node.remove(at(self.now), group, other.id);
+            }
+            message = message
+                .or_else(|| self.node.send(at(self.now), group, Content::default(), None).ok());
+            self.pass(if is_alone { TRIP } else { TRIP * 25 });
+        }
+    }
+}

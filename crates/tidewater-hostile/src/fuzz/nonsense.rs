@@ -1,0 +1,451 @@
+//! Turns a fuzzer's bytes into frames that are well signed and need not make sense.
+//!
+//! A fuzzer can't guess a hash, so each name is mostly chosen among those that exist, and each
+//! number among those at the edges.
+
+use std::sync::Arc;
+
+use arbitrary::{Result, Unstructured};
+use tidewater_core::{
+    Number, PersonId, Run, UpdateId,
+    codec::{self, Bytes},
+    epochs::{
+        header::{EpochTag, Header, Proof, body_hash},
+        roster::RosterCode,
+        winner::HEIGHT_LIMIT,
+    },
+    identity::{Profile, Signed},
+    ledger::{
+        Offer,
+        update::{Action, Invite, SignedUpdate, Update},
+    },
+    messages::{
+        sealed::{After, Envelope, Receipt, Sealed},
+        tally::{Held, Tally},
+    },
+    mls::{Mls, Stamp},
+    ranges::Ranges,
+    wire::{
+        AskWay, Backlog, Basis, BodyKind, Duty, Frame, Hello, Item, Piece, Push, Short, Talk, Tone,
+        Topic, Want, Way,
+    },
+};
+
+use super::world::{self, MEMBER, PEOPLE, REMOVED, STRANGER, WORLD};
+use crate::{Forged, Forger};
+
+type Input<'a, 'b> = &'a mut Unstructured<'b>;
+
+/// A forger, and all that it has made or heard and so can name.
+pub struct Nonsense {
+    forger: Forger,
+    people: Vec<PersonId>,
+    epochs: Vec<Forged>,
+    tags: Vec<EpochTag>,
+    runs: Vec<Run>,
+    packages: Vec<Bytes>,
+    overheard: Vec<Arc<Item>>,
+    /// Whether it answers requests for its ledger.
+    is_obliging: bool,
+}
+
+impl Nonsense {
+    pub fn new(forger: Forger) -> Nonsense {
+        Nonsense {
+            people: (0..PEOPLE).map(|person| world::identity(person).id()).collect(),
+            epochs: vec![forger.head.clone()],
+            tags: vec![forger.head.tag()],
+            runs: vec![[7; 5], [0xff; 5]],
+            packages: WORLD.packages.clone(),
+            overheard: Vec::new(),
+            is_obliging: true,
+            forger,
+        }
+    }
+
+    /// Notes what can be reused of a frame, and gives the answer to it if there is one.
+    pub fn hear(&mut self, frame: Frame) -> Option<Talk> {
+        match frame {
+            Frame::Push(_, Push { item, .. }) => {
+                match &*item {
+                    Item::Message(sealed) => self.runs.push(sealed.envelope.number.run),
+                    Item::Notice(header, _) => self.tags.push(header.id().into()),
+                    Item::Ticket(package, _) => self.packages.push(package.clone()),
+                    Item::Update(update, _) => _ = self.forger.ledger.insert_all([update]),
+                    _ => {}
+                }
+                self.overheard.push(item);
+            }
+            Frame::Talk(_, Talk::Hello(hello)) => self.tags.extend(hello.head),
+            Frame::Talk(_, Talk::AskLedger(..)) if self.is_obliging => {
+                return Some(Talk::Ledger(self.forger.offer(), Vec::new()));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// The frames of one turn.
+    pub fn frames(&mut self, u: Input) -> Result<Vec<Frame>> {
+        let items = match u.int_in_range(0..=9)? {
+            0..=3 => return Ok(vec![Frame::Talk(self.forger.group, self.talk(u)?)]),
+            4 | 5 => self.new_epoch(u)?.items(),
+            6 => pieces(&self.item(u)?, u)?,
+            _ => vec![self.item(u)?],
+        };
+        let group = codec::prefix(&self.forger.group.0);
+        let key = maybe(u, |u| Ok(self.epoch(u)?.key().clone()))?;
+        let (duty, wants_receipt, is_bounce) = (self.duty(u)?, u.arbitrary()?, rarely(u)?);
+        let frame = |item| {
+            let push =
+                Push { duty: duty.clone(), wants_receipt, key: key.clone(), item: Arc::new(item) };
+            if is_bounce { Frame::Bounce(group, push) } else { Frame::Push(group, push) }
+        };
+        Ok(items.into_iter().map(frame).collect())
+    }
+
+    fn talk(&mut self, u: Input) -> Result<Talk> {
+        Ok(match u.int_in_range(0..=14)? {
+            0..=2 => Talk::Hello(self.hello(u)?),
+            3 => Talk::Reaches(few(u, |u| Ok((self.short(u)?, u.arbitrary()?)))?),
+            4 => Talk::Busy(*u.choose(&[Topic::Ledger, Topic::Way, Topic::Backlog])?),
+            5 => Talk::AskLedger(few(u, |u| self.update_id(u))?, maybe(u, |u| self.tag(u))?),
+            6 => Talk::Ledger(self.offer(u)?, few(u, |u| self.package(u))?),
+            7 => Talk::AskProof(self.tag(u)?, self.basis(u)?),
+            8 => Talk::Proof(self.proof(u)?),
+            9 => Talk::AskWay(AskWay {
+                footholds: few(u, |u| self.tag(u))?,
+                spoiled: few(u, |u| self.tag(u))?,
+                was_referred: u.arbitrary()?,
+                basis: self.basis(u)?,
+            }),
+            10 => Talk::Way(self.way(u)?),
+            11 => Talk::AskShelves(maybe(u, |u| self.tag(u))?, edge(u)? as u16),
+            12 => Talk::Shelves(tally(u)?, few(u, |u| Ok((self.tag(u)?, tally(u)?)))?),
+            13 => Talk::AskBacklog(few(u, |u| self.want(u))?, self.basis(u)?),
+            _ => Talk::Backlog(Backlog {
+                proofs: few(u, |u| self.proof(u))?,
+                messages: few(u, |u| self.message(u))?,
+                finished: edge(u)? as u16,
+            }),
+        })
+    }
+
+    fn item(&mut self, u: Input) -> Result<Item> {
+        Ok(match u.int_in_range(0..=10)? {
+            0 | 1 => Item::Message(self.message(u)?),
+            2 | 3 => Item::Update(self.update(u)?, few(u, |u| self.package(u))?),
+            4 => self.proof(u).map(|proof| Item::Notice(proof.header, proof.roster))?,
+            5 => self
+                .step(u)
+                .map(|(proof, kind, body)| Item::Body(proof.header.id().into(), kind, body))?,
+            6 => Item::Ticket(self.package(u)?, maybe(u, |u| self.person(u))?),
+            7 => Item::Query(self.person(u)?, latest(u, &self.runs)?),
+            8 => {
+                let (holder, sender, run) =
+                    (self.author(u)?, self.person(u)?, latest(u, &self.runs)?);
+                let receipt =
+                    Receipt { group: self.forger.group, holder, sender, run, counts: ranges(u)? };
+                Item::Receipt(Signed::new(&self.forger.identity, receipt))
+            }
+            9 => Item::Tunnel(self.short(u)?, self.short(u)?, junk(u)?),
+            _ => (*latest(u, &self.overheard)?).clone(),
+        })
+    }
+
+    fn hello(&mut self, u: Input) -> Result<Hello> {
+        let honest = self.forger.hello();
+        self.is_obliging = !rarely(u)?;
+        Ok(Hello {
+            tone: *u.choose(&[Tone::Ask, Tone::Tell, Tone::Answer])?,
+            seat: if rarely(u)? { maybe(u, |u| self.update_id(u))? } else { honest.seat },
+            you_stand: !rarely(u)?,
+            is_listening: rarely(u)?,
+            ledger: if rarely(u)? { [u.arbitrary()?; 12] } else { honest.ledger },
+            head: maybe(u, |u| self.tag(u))?,
+            target: maybe(u, |u| self.tag(u))?,
+            tally: tally(u)?,
+            seeks: few(u, |u| self.short(u))?,
+        })
+    }
+
+    fn way(&mut self, u: Input) -> Result<Way> {
+        Ok(match u.int_in_range(0..=3)? {
+            0 => Way::None(maybe(u, |u| self.tag(u))?),
+            1 => Way::Steps(few(u, |u| self.step(u))?),
+            2 => Way::Referral(self.person(u)?),
+            _ => Way::Rejoin {
+                head: self.proof(u)?,
+                serial: edge(u)?,
+                committer: maybe(u, |u| self.person(u))?,
+            },
+        })
+    }
+
+    /// A real commit or a made-up epoch, with a few lies in its header.
+    fn new_epoch(&mut self, u: Input) -> Result<Forged> {
+        let mut forged = self.epoch(u)?;
+        let members = forged.epoch.roster.clone();
+        let add = few(u, |u| latest(u, &self.packages))?;
+        let mut remove = few(u, |u| self.person(u))?;
+        remove.extend(add.iter().filter_map(|package| Some(Mls::peek(package)?.0)));
+        remove.retain(|&person| person != self.forger.id() && members.lists(person));
+        self.forger.head = forged;
+        forged = match self.forger.try_commit(&remove, &add) {
+            Some(real) if !rarely(u)? => real,
+            _ => self.forger.invent(edge(u)?, few(u, |u| self.person(u))?),
+        };
+        let mut header = (*forged.epoch.header).clone();
+        for _ in 0..u.int_in_range(0..=2)? {
+            self.lie(u, &mut header, &mut forged.bodies)?;
+        }
+        self.forger.head = forged;
+        let forged = self.forger.falsify(|true_header| *true_header = header);
+        self.tags.push(forged.tag());
+        self.epochs.push(forged.clone());
+        Ok(forged)
+    }
+
+    fn lie(&self, u: Input, header: &mut Header, bodies: &mut [(BodyKind, Bytes)]) -> Result<()> {
+        match u.int_in_range(0..=6)? {
+            0 => header.height = edge(u)?,
+            1 => header.height = header.height.wrapping_add(edge(u)?),
+            2 => header.parent = maybe(u, |u| Ok(self.epoch(u)?.epoch.id.hash))?,
+            3 => header.author = self.person(u)?,
+            4 => header.ledger = few(u, |u| self.update_id(u))?,
+            5 => header.welcomed = junk(u)?,
+            _ => {
+                let (kind, body) = &mut bodies[u.choose_index(bodies.len())?];
+                let at = u.choose_index(body.len())?;
+                body[at] = u.arbitrary()?;
+                let named = if *kind == BodyKind::Commit {
+                    &mut header.commit
+                } else {
+                    &mut header.welcome
+                };
+                *named = Some(body_hash(body));
+            }
+        }
+        Ok(())
+    }
+
+    fn update(&mut self, u: Input) -> Result<SignedUpdate> {
+        let generation = |u: Input| Ok(edge(u)? as u32);
+        let action = match u.int_in_range(0..=4)? {
+            0 => Action::Join(few(u, |u| {
+                Ok(Invite { profile: self.profile(u)?, generation: generation(u)? })
+            })?),
+            1 => Action::Remove {
+                person: self.person(u)?,
+                generation: generation(u)?,
+                seen: few(u, |u| self.number(u))?,
+            },
+            2 => Action::Rename(name(u)?),
+            3 => Action::Introduce(self.profile(u)?),
+            _ => {
+                let founder = Invite { profile: self.profile(u)?, generation: generation(u)? };
+                Action::Found { name: name(u)?, nonce: [0; 16], founder }
+            }
+        };
+        if !rarely(u)? {
+            return Ok(self.forger.update(action));
+        }
+        let (under, after) = (maybe(u, |u| self.update_id(u))?, few(u, |u| self.update_id(u))?);
+        let update = Update { author: self.author(u)?, under, after, action };
+        let update = Arc::new(Signed::new(&self.forger.identity, update));
+        self.forger.ledger.insert_all([&update]);
+        Ok(update)
+    }
+
+    fn offer(&mut self, u: Input) -> Result<Offer> {
+        few(u, |u| self.update(u))?;
+        let mut offer = self.forger.offer();
+        match u.int_in_range(0..=4)? {
+            0 => offer.heads = few(u, |u| self.update_id(u))?,
+            1 => offer.seat = maybe(u, |u| self.update_id(u))?,
+            2 => _ = offer.updates.remove(u.choose_index(offer.updates.len())?),
+            3 => offer.updates.reverse(),
+            _ => {}
+        }
+        Ok(offer)
+    }
+
+    /// A profile from the ledger, or a new one of someone whose key it has.
+    fn profile(&self, u: Input) -> Result<Signed<Profile>> {
+        if u.arbitrary()? {
+            let known: Vec<_> =
+                self.forger.ledger.updates().flat_map(|update| update.profiles()).collect();
+            return latest(u, &known).cloned();
+        }
+        let owner = world::identity(*u.choose(&[MEMBER, REMOVED, STRANGER])?);
+        let address = world::address(u.choose_index(PEOPLE + 1)?);
+        Ok(Signed::new(
+            &owner,
+            Profile { person: owner.id(), name: name(u)?, address, version: edge(u)? },
+        ))
+    }
+
+    fn message(&self, u: Input) -> Result<Sealed> {
+        let after = |u: Input| match u.int_in_range(0..=2)? {
+            0 => Ok(After::Nothing),
+            1 => Ok(After::Previous),
+            _ => self.number(u).map(After::Message),
+        };
+        let under = self.epoch(u)?;
+        let honest = self.forger.envelope(&under, 0);
+        let envelope = Envelope {
+            epoch: if rarely(u)? { self.tag(u)? } else { honest.epoch },
+            sender: if rarely(u)? { edge(u)? as u16 } else { honest.sender },
+            number: self.number(u)?,
+            after: after(u)?,
+            except: few(u, |u| Ok((edge(u)? as u16, after(u)?)))?,
+            urgent: u.arbitrary()?,
+        };
+        Ok(self.forger.seal(&under, envelope, &"x".repeat(*u.choose(&[1, 0, 2_000, 17_000])?)))
+    }
+
+    fn proof(&self, u: Input) -> Result<Proof> {
+        let forged = self.epoch(u)?;
+        let (mut proof, roster) = (forged.proof(), &forged.epoch.roster);
+        match u.int_in_range(0..=4)? {
+            0 => {}
+            1 => proof.key = maybe(u, |u| Ok(self.epoch(u)?.key().clone()))?,
+            2 => proof.roster = RosterCode::new(roster, None),
+            3 => proof.roster = RosterCode::new(roster, Some(&self.epoch(u)?.epoch.roster)),
+            _ => proof.roster = RosterCode::Full(few(u, |u| self.person(u))?),
+        }
+        Ok(proof)
+    }
+
+    fn step(&self, u: Input) -> Result<(Proof, BodyKind, Bytes)> {
+        let forged = self.epoch(u)?;
+        let (kind, body) = latest(u, &forged.bodies).unwrap_or((BodyKind::Commit, Bytes::new()));
+        Ok((forged.proof(), kind, body))
+    }
+
+    fn package(&mut self, u: Input) -> Result<Bytes> {
+        if u.arbitrary()? {
+            let stamp = Stamp { group: codec::prefix(&self.forger.group.0), serial: edge(u)? };
+            self.packages.push(self.forger.mls.package(Some(stamp)).package);
+        }
+        let mut package = latest(u, &self.packages)?;
+        if rarely(u)? {
+            let at = u.choose_index(package.len())?;
+            package[at] = u.arbitrary()?;
+        }
+        Ok(package)
+    }
+
+    fn want(&self, u: Input) -> Result<Want> {
+        let held = |u: Input| {
+            Ok(Held { sender: edge(u)? as u16, run: latest(u, &self.runs)?, counts: ranges(u)? })
+        };
+        Ok(Want { epoch: self.tag(u)?, held: few(u, held)? })
+    }
+
+    fn duty(&self, u: Input) -> Result<Duty> {
+        Ok(match u.int_in_range(0..=3)? {
+            0 => Duty::None,
+            1 => Duty::Everyone,
+            2 => Duty::Row(u.arbitrary()?),
+            _ => Duty::These {
+                reachable: few(u, |u| self.short(u))?,
+                lost: few(u, |u| self.short(u))?,
+                hops: u.arbitrary()?,
+            },
+        })
+    }
+
+    fn basis(&self, u: Input) -> Result<Basis> {
+        let roster = Basis::Roster(self.epoch(u)?.epoch.header.roster);
+        u.choose(&[Basis::Nothing, Basis::Ledger, roster]).copied()
+    }
+
+    fn tag(&self, u: Input) -> Result<EpochTag> {
+        let tag = latest(u, &self.tags)?;
+        Ok(if rarely(u)? { EpochTag { height: edge(u)?, ..tag } } else { tag })
+    }
+
+    fn update_id(&self, u: Input) -> Result<UpdateId> {
+        let held = self.forger.ledger.updates().map(|update| update.id());
+        latest(u, &[UpdateId::default()].into_iter().chain(held).collect::<Vec<_>>())
+    }
+
+    fn number(&self, u: Input) -> Result<Number> {
+        Ok(Number { run: latest(u, &self.runs)?, count: edge(u)? as u32 })
+    }
+
+    fn epoch(&self, u: Input) -> Result<Forged> {
+        latest(u, &self.epochs)
+    }
+
+    fn author(&self, u: Input) -> Result<PersonId> {
+        if rarely(u)? { self.person(u) } else { Ok(self.forger.id()) }
+    }
+
+    fn person(&self, u: Input) -> Result<PersonId> {
+        if rarely(u)? {
+            Ok(PersonId([u.arbitrary()?; 32]))
+        } else {
+            u.choose(&self.people).copied()
+        }
+    }
+
+    fn short(&self, u: Input) -> Result<Short> {
+        Ok(codec::prefix(&self.person(u)?.0))
+    }
+}
+
+/// An item in two pieces, which may disagree on what they are.
+fn pieces(item: &Item, u: Input) -> Result<Vec<Item>> {
+    let bytes = Bytes::from(codec::encode(item));
+    let (audience, whole) = (item.audience(), codec::hash("whole", &bytes));
+    let piece = |(index, part): (u16, &[u8])| {
+        let (index, count) =
+            if rarely(u)? { (edge(u)? as u16, edge(u)? as u16) } else { (index, 2) };
+        Ok(Item::Piece(Piece { audience, whole, index, count, bytes: part.to_vec().into() }))
+    };
+    (0..).zip(bytes.chunks(bytes.len().div_ceil(2))).map(piece).collect()
+}
+
+/// Small, or near a limit of some width.
+fn edge(u: Input) -> Result<u64> {
+    let limit = *u.choose(&[0, 0, 0, 0, 1 << 16, 1 << 32, 1 << 33, HEIGHT_LIMIT])?;
+    Ok(limit.wrapping_add_signed(*u.choose(&[0, 1, 2, 3, 4, 5, -1, -2])?))
+}
+
+fn ranges(u: Input) -> Result<Ranges> {
+    let pairs = few(u, |u| Ok((edge(u)? as u32, edge(u)? as u32)))?;
+    Ok(codec::decode(&codec::encode(&pairs)).expect("ranges are pairs on the wire"))
+}
+
+fn tally(u: Input) -> Result<Tally> {
+    let fields = (edge(u)?, [u.arbitrary::<u8>()?; 16]);
+    Ok(codec::decode(&codec::encode(&fields)).expect("a tally is a count and a digest on the wire"))
+}
+
+fn name(u: Input) -> Result<String> {
+    Ok("n".repeat(*u.choose(&[1, 2, 0, 80, 81])?))
+}
+
+fn junk(u: Input) -> Result<Bytes> {
+    few(u, |u| u.arbitrary()).map(Bytes::from)
+}
+
+/// One of some things, counting back from the newest.
+fn latest<T: Clone>(u: Input, things: &[T]) -> Result<T> {
+    let back = u.choose_index(things.len())?;
+    Ok(things[things.len() - 1 - back].clone())
+}
+
+fn few<T>(u: Input, mut one: impl FnMut(Input) -> Result<T>) -> Result<Vec<T>> {
+    (0..u.int_in_range(0..=3)?).map(|_| one(u)).collect()
+}
+
+fn maybe<T>(u: Input, one: impl FnOnce(Input) -> Result<T>) -> Result<Option<T>> {
+    if u.int_in_range(0..=2)? == 2 { Ok(None) } else { one(u).map(Some) }
+}
+
+fn rarely(u: Input) -> Result<bool> {
+    Ok(u.int_in_range(0..=7)? == 7)
+}

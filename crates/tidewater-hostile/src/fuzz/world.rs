@@ -1,0 +1,154 @@
+//! The group that every fuzzed input starts from, and the least driver that can run a node.
+
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    ops::Bound,
+    sync::{Arc, LazyLock, Mutex, MutexGuard},
+};
+
+use tidewater_core::{
+    Config, Disk, GroupId, Identity, Instant, MAX_DATAGRAM_BYTES, Node, Now, Row, Transmit,
+    api::Content, codec::Bytes, identity::Card,
+};
+
+use crate::Forger;
+
+/// The honest node that is attacked.
+pub const VICTIM: usize = 0;
+/// A member in good standing, and hostile.
+pub const MEMBER: usize = 1;
+/// Removed, and hostile.
+pub const REMOVED: usize = 2;
+/// An honest member who is away.
+pub const ABSENT: usize = 3;
+/// Never invited, and hostile.
+pub const STRANGER: usize = 4;
+/// How many people that is.
+pub const PEOPLE: usize = 5;
+
+/// One timer may make another due at once, but not without end.
+const MOST_POLLS: usize = 8;
+
+pub fn identity(person: usize) -> Identity {
+    Identity::from_secret(&[person as u8 + 1; 32])
+}
+
+pub fn address(person: usize) -> SocketAddr {
+    ([127, 0, 0, person as u8 + 1], 7400).into()
+}
+
+/// A disk that loses nothing. Its clones are the same disk.
+#[derive(Clone, Default)]
+pub struct Memory(Arc<Mutex<BTreeMap<Vec<u8>, Vec<u8>>>>);
+
+impl Memory {
+    pub fn copy(&self) -> Memory {
+        Memory(Arc::new(Mutex::new(self.rows().clone())))
+    }
+
+    fn rows(&self) -> MutexGuard<'_, BTreeMap<Vec<u8>, Vec<u8>>> {
+        self.0.lock().expect("nothing panics while it holds the lock")
+    }
+}
+
+impl Disk for Memory {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.rows().get(key).cloned()
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<Row> {
+        let rows = self.rows();
+        let rows = rows.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+        let rows = rows.take_while(|(key, _)| &key[..] < to).take(limit);
+        rows.map(|(key, value)| (key.clone(), value.clone())).collect()
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.rows().insert(key.to_vec(), value.to_vec());
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.rows().remove(key);
+    }
+}
+
+pub fn at(instant: Instant) -> Now {
+    Now { instant, unix_s: 1_800_000_000 }
+}
+
+/// Starts a person's node. `run` must differ from one start to the next.
+pub fn open(person: usize, disk: &Memory, run: u8, now: Instant) -> Node {
+    let mut seed = [run; 32];
+    seed[0] = person as u8;
+    let (disk, config) = (Box::new(disk.clone()), Config::new(address(person)));
+    Node::open(identity(person), disk, config, seed, at(now)).expect("no peer can damage a disk")
+}
+
+/// Syncs, and gives all that a node has to send.
+pub fn drain(node: &mut Node, now: Instant) -> Vec<Transmit> {
+    let mut sent = Vec::new();
+    for _ in 0..MOST_POLLS {
+        sent.extend(std::iter::from_fn(|| node.poll_transmit(at(now))));
+        if node.sync_need().is_none() && node.deadline().is_none_or(|due| due > now) {
+            assert!(sent.iter().all(|datagram| datagram.bytes.len() <= MAX_DATAGRAM_BYTES));
+            return sent;
+        }
+        let mark = node.begin_sync();
+        node.synced(at(now), mark);
+    }
+    panic!("the node spins");
+}
+
+/// A group of four that has talked, removed one, and talked again.
+pub struct World {
+    pub group: GroupId,
+    /// Everyone's disk. The removed member's is from before its removal.
+    pub disks: Vec<Memory>,
+    /// The key packages on their cards.
+    pub packages: Vec<Bytes>,
+}
+
+pub static WORLD: LazyLock<World> = LazyLock::new(World::new);
+
+impl World {
+    fn new() -> World {
+        let mut now = Instant::default();
+        let mut disks: Vec<_> = (0..PEOPLE).map(|_| Memory::default()).collect();
+        let mut nodes: Vec<_> = (0..PEOPLE).map(|n| open(n, &disks[n], 0, now)).collect();
+        let cards: Vec<_> = nodes.iter().map(Node::card).collect();
+        let text = || Content { text: "hello".into(), ..Content::default() };
+
+        let group = nodes[VICTIM].create_group(at(now), "fuzz").expect("a good name");
+        nodes[VICTIM].add(at(now), group, &cards[MEMBER..=ABSENT]).expect("good cards");
+        settle(&mut nodes, &mut now);
+        nodes[REMOVED].send(at(now), group, text(), None).expect("a member");
+        settle(&mut nodes, &mut now);
+        disks[REMOVED] = disks[REMOVED].copy();
+        nodes[VICTIM].remove(at(now), group, identity(REMOVED).id()).expect("a member");
+        nodes[VICTIM].send(at(now), group, text(), None).expect("a member");
+        settle(&mut nodes, &mut now);
+
+        let package = |card: &String| Card::from_text(card).ok()?.package;
+        World { group, disks, packages: cards.iter().filter_map(package).collect() }
+    }
+
+    /// The stranger has been shown the removed member's disk.
+    pub fn forger(&self, person: usize) -> Forger {
+        let disk = &self.disks[if person == STRANGER { REMOVED } else { person }];
+        Forger::new(identity(person), disk, self.group)
+    }
+}
+
+/// Runs honest nodes for ten seconds.
+fn settle(nodes: &mut [Node], now: &mut Instant) {
+    for _ in 0..1000 {
+        now.0 += 10_000;
+        for from in 0..nodes.len() {
+            for Transmit { to, bytes } in drain(&mut nodes[from], *now) {
+                let to = (0..nodes.len()).find(|&n| address(n) == to).expect("one of them");
+                nodes[to].receive(at(*now), address(from), &bytes);
+            }
+        }
+    }
+}
