@@ -23,6 +23,8 @@ pub const MOST_PROSPECTS: usize = 128;
 pub const PROSPECT_LIFE: Duration = s(60);
 /// Every member can add a head at once, with room to spare.
 pub const MOST_HEADS: usize = 1024;
+/// Half a frame. Heads beyond these are sent again with every page, and could fill it.
+pub const MOST_LANDMARKS: usize = 32_000;
 /// The runs of a sender that a removal speaks for. Messages of others are marked.
 pub const MOST_RUNS_SEEN: usize = 16;
 /// The runs that are compared in one epoch: every member restarting thirty times.

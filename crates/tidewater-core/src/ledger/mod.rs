@@ -193,7 +193,8 @@ impl Ledger {
     pub fn landmarks(&self) -> Vec<UpdateId> {
         let earlier = (1..).map_while(|power| self.entries.len().checked_sub(1 << power));
         let earlier = earlier.chain(0..self.entries.len().min(2));
-        self.heads().into_iter().chain(earlier.map(|at| self.entries[at].id)).collect()
+        let heads = self.heads.iter().copied().take(tuning::MOST_LANDMARKS);
+        heads.chain(earlier.map(|at| self.entries[at].id)).collect()
     }
 
     /// The updates that a peer with these landmarks may lack.
