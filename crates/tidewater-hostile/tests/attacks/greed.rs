@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use tidewater_core::{
-    PersonId, codec,
+    Identity, Instant, PersonId, codec,
     epochs::header::EpochTag,
     identity::Signed,
-    ledger::update::Action,
+    ledger::update::{Action, Update},
     messages::sealed::Receipt,
     wire::{Audience, BodyKind, Duty, Item, Piece, Talk},
 };
 use tidewater_drill::scenario::NodeFault;
+use tidewater_hostile::Intruder;
 
 use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
 
@@ -183,4 +184,43 @@ fn a_member_who_forks_the_ledger_a_thousand_ways_can_still_be_removed() {
     }
     siege.pass(SETTLE, &mut [&mut culprit]);
     siege.outlast(0..3, &mut culprit, |_| ());
+}
+
+#[test]
+fn forks_of_the_ledger_that_fill_several_pages_do_not_hide_a_removal_from_a_latecomer() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, victim) = (siege.turn(3), siege.person(0));
+    siege.partition([0..2, 2..3]);
+    let ledger = culprit.forger.ledger.clone();
+    let model = culprit.forger.update(Action::Rename("model".into()));
+    for count in 0..2500 {
+        // Naming one predecessor many times makes an update as large as one likes.
+        let (after, action) = (ledger.heads().repeat(30), Action::Rename(format!("name {count}")));
+        let update = Update { after, action, ..(**model).clone() };
+        let update = Signed::new(&culprit.forger.identity, update).into();
+        culprit.push(victim, Item::Update(update, Vec::new()));
+        if count % 100 == 0 {
+            siege.pass(MOMENT / 5, &mut [&mut culprit]);
+        }
+    }
+    siege.pass(SETTLE, &mut [&mut culprit]);
+    let id = siege.id;
+    siege.remove(0, id, 3);
+    siege.pass(SETTLE, &mut [&mut culprit]);
+
+    siege.heal();
+    siege.outlast(0..3, &mut culprit, |_| ());
+}
+
+#[test]
+fn replies_to_replayed_openings_do_not_pile_up_while_nothing_can_be_sent() {
+    let [caller, callee] = [1, 2].map(|secret| Identity::from_secret(&[secret; 32]));
+    let (person, address, now) = (callee.id(), ([127, 0, 0, 1], 9).into(), Instant::default());
+    let (mut caller, mut callee) = (Intruder::new(caller), Intruder::new(callee));
+    caller.locate(person, address);
+    caller.say_bytes(person, b"");
+    let opening = caller.poll_transmit(now).unwrap().bytes;
+    (0..20_000).for_each(|_| callee.receive(now, address, &opening));
+
+    assert!((1..5_000).contains(&std::iter::from_fn(|| callee.poll_transmit(now)).count()));
 }

@@ -4,6 +4,7 @@
 mod door;
 mod greed;
 mod interop;
+mod limits;
 mod member;
 mod outsider;
 mod removed;

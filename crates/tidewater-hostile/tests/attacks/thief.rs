@@ -2,7 +2,7 @@
 
 use tidewater_core::{
     PersonId, codec, forensics,
-    wire::{Basis, BodyKind, Item, Talk, Want},
+    wire::{BodyKind, Item},
 };
 use tidewater_hostile::Forger;
 
@@ -52,22 +52,4 @@ fn a_stolen_disk_has_the_keys_of_its_messages_and_of_its_head_and_no_others() {
     };
     assert_eq!(keys.iter().map(is_on_disk).collect::<Vec<_>>(), [false, true, false, true]);
     assert!(forensics::sealed_messages(siege.disk(2), id)[0].open(&keys[1]).is_some());
-}
-
-/// This is a limit, and here so that the threat model stays true.
-#[test]
-fn a_thief_who_speaks_with_a_members_key_is_that_member_even_after_a_refresh() {
-    let mut siege = Siege::start(3, 3);
-    let id = siege.id;
-    siege.refresh(2, id);
-    siege.run_for(MOMENT);
-    siege.send(0, id, "after the refresh");
-    siege.run_for(MOMENT);
-    let (mut thief, epoch) = (siege.turn(2), siege.head(0).tag());
-    let wants = vec![Want { epoch, held: Vec::new() }];
-    thief.talk(siege.person(0), Talk::AskBacklog(wants, Basis::Nothing));
-    siege.pass(MOMENT, &mut [&mut thief]);
-
-    assert!(thief.intruder.has_heard_key(&siege.key(0)));
-    siege.outlast(0..2, &mut thief, |_| ());
 }
