@@ -52,12 +52,11 @@ fn replaying_someones_old_rejoin_request_evicts_nobody() {
     assert!(tickets.len() >= 2);
 
     let before = siege.epoch(0, id);
-    for (peer, ticket) in
-        siege.people(0..3).into_iter().flat_map(|p| tickets.iter().map(move |t| (p, t)))
-    {
-        culprit.push(peer, ticket.clone());
+    // One at a time, or the newest would hide the others.
+    for ticket in tickets {
+        siege.people(0..3).into_iter().for_each(|peer| culprit.push(peer, ticket.clone()));
+        siege.pass(SETTLE, &mut [&mut culprit]);
     }
-    siege.pass(SETTLE, &mut [&mut culprit]);
     assert!((0..3).all(|node| siege.epoch(node, id) == before));
     siege.outlast(0..3, &mut culprit, |_| ());
 }
