@@ -34,12 +34,14 @@ class Trio:
         self.absent_cards = absent_cards
         self.sent = {node: 0 for node in nodes}
         founder = nodes[0]
-        cards = [node.call("GET", "/v1/me")["card"] for node in nodes[1:]] + absent_cards
-        self.groups = []
-        for _ in range(groups):
-            self.groups.append(founder.call("POST", "/v1/groups", {"name": "growth"})["id"])
-            founder.call("POST", f"/v1/groups/{self.groups[-1]}/members", {"cards": cards})
-        wait_until(self.agree, "the groups to form")
+        running_cards = [node.call("GET", "/v1/me")["card"] for node in nodes[1:]]
+        found = ("POST", "/v1/groups", {"name": "growth"})
+        self.groups = [founder.call(*found)["id"] for _ in range(groups)]
+        # The running ones first: among hundreds of absent invitees they take minutes to be found.
+        for cards in filter(None, [running_cards, absent_cards]):
+            for group in self.groups:
+                founder.call("POST", f"/v1/groups/{group}/members", {"cards": cards})
+            wait_until(self.agree, "the groups to form")
 
     def agree(self):
         """Whether all three are in the same epoch of every group."""
