@@ -61,10 +61,10 @@ def settled_removals_stand(history):
             state = words[id_]["state"]
             # A leave may be refused because someone else's removal ended the same seat.
             [person] = call["people"]
-            left = call["op"] == "leave" and (
-                call["node"] not in history.members()[group] or _invitations(history, group, person) > 1)
+            seated = history.node[person] in history.members()[group]
+            left = call["op"] == "leave" and (not seated or _invitations(history, group, person) > 1)
             yield (left or state in ("applied", {"refused": "already_done"}),
-                   f"{name} was settled, then {state}")
+                   f"{name} was settled, then {state}; its target ends {seated=}")
 
 
 def _started(history):
