@@ -23,6 +23,9 @@ author committed three times a second for as long as the test ran. Now a member 
 the asker to its author, and in a small group one who can't reach the author commits the ticket itself.
 With that alone, on 18 seeds, no chain failed and every storm converged, one of them in 14 commits.
 
+**Absent members.** News goes to the next two members on the ring, and those counted even if they had never
+answered. With only those who answer counting, the 501st member's test passed on 24 seeds of 24.
+
 ## The model
 
 A state is a ledger and a head for each person. Ledgers and epochs are stored once and the rules' answers
@@ -35,9 +38,11 @@ ledger that the other had just given up. The first fix, declining a join that on
 cycle but let an overturned guest be revived once it had dropped its own join. Now a seat from a stranger is
 declined if the two ledgers together deny it and someone stands in both.
 
-"A removed member alone can do nothing" was wrong four times before it was right, and the counterexamples
+"A removed member alone can do nothing" was wrong five times before it was right, and the counterexamples
 are its exceptions: an invitee who has not heard, a puppet's own branch, a node that is itself out, and a
 second invitation.
+
+The four runs visit 900,789 states, in 43 s on two cores.
 
 Not covered: four updates (so no schism among four founders), commits among four people, pushed single
 updates, restored disks, and ties the other way round, since each pair of commits has its one real hash.
