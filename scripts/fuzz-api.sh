@@ -15,7 +15,7 @@ if [ ! -x "$venv/bin/schemathesis" ]; then
     python3 -m venv "$venv"
     "$venv/bin/pip" install --quiet 'schemathesis>=4,<5'
 fi
-cargo build --quiet --package tidewater
+cargo build --quiet --workspace --bins
 
 work=$(mktemp -d)
 pids=()

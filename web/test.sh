@@ -4,18 +4,10 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-missing=()
-command -v npm >/dev/null || missing+=(nodejs npm)
-command -v chromium >/dev/null || [ -n "${CHROMIUM:-}" ] || missing+=(chromium)
-if [ ${#missing[@]} -gt 0 ]; then
-  if ! command -v apt-get >/dev/null; then
-    echo "Install ${missing[*]} (or set CHROMIUM to a Chrome), and run this again." >&2
-    exit 2
-  fi
-  as_root=$([ "$(id -u)" = 0 ] || echo sudo)
-  $as_root apt-get update -qq
-  $as_root apt-get install -y -qq "${missing[@]}"
-fi
+source ../scripts/needs.sh
+need "nodejs npm" command -v npm
+need chromium command -v "${CHROMIUM:-chromium}"
+install_missing
 [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --silent
 
 # TIDEWATER_BIN names a folder that already holds both programs.

@@ -1,0 +1,9 @@
+#!/usr/bin/env bash
+# Builds Tidewater, after installing what that needs, and starts the demo's mesh of real nodes.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+source scripts/needs.sh
+
+install_build_tools
+cargo build --locked --release
+exec "${CARGO_TARGET_DIR:-target}/release/tidewater-drill" demo "$@"
