@@ -20,7 +20,7 @@ use crate::{
     time::{Instant, Now},
     tuning,
     tunnels::Tunnels,
-    wire::{Duty, Frame, Item, Talk},
+    wire::{Duty, Frame, Item, Scope, Talk},
 };
 
 /// An item that this node is passing on.
@@ -30,6 +30,8 @@ pub struct Cargo {
     pub item: Arc<Item>,
     /// Its audience, and so those who may help to carry it.
     pub crowd: Roster,
+    /// How far it is to go.
+    pub scope: Scope,
     /// Its priority.
     pub class: Class,
     /// The epoch whose read key goes with it, to those whom the door allows.

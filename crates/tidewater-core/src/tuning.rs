@@ -117,6 +117,10 @@ pub const EAGER_TRIPS: u32 = 12;
 
 /// Up to this many, sending every copy oneself takes less time than a second hop would.
 pub const DIRECT_MEMBERS: usize = 24;
+/// The rows that carry an item to other sites. The second is for when the first has a loss.
+pub const CROSSINGS: usize = 2;
+/// The near members that a node tries to know in each row, when there are several sites.
+pub const NEAR_RELAYS: usize = 3;
 /// A piece and its headers fill one datagram.
 pub const PIECE_BYTES: usize = 1090;
 /// The bytes of half-finished items for one group.
@@ -125,8 +129,7 @@ pub const MOST_PIECE_BYTES: usize = 2 << 20;
 pub const MOST_HOPS: u8 = 6;
 /// How long a member's word that it reaches another is used.
 pub const ROUTE_LIFE: Duration = s(20);
-/// It says so only of those who have answered it this recently.
-pub const ROUTE_FRESHNESS: Duration = s(10);
+
 /// Members sought in one hello.
 pub const MOST_SOUGHT: usize = 8;
 /// How long a duty is remembered, so that a repeated datagram does not repeat a whole row.
@@ -248,8 +251,8 @@ pub mod link {
     pub const SUSPECT_STRIKES: u32 = 2;
     /// With a ping beside each retry, a live peer at 30% loss gets here once in a thousand times.
     pub const LOST_STRIKES: u32 = 7;
-    /// What a suspect may have in flight.
-    pub const SUSPECT_FLIGHTS: usize = 3;
+    /// The datagrams of bulk that one peer may have in flight.
+    pub const PEER_FLIGHTS: usize = 64;
     /// A part that is lost this often to a peer who answers will never get through.
     pub const MOST_LOSSES: u8 = 60;
     /// Datagrams that were given up on, and whose late acks are still understood.

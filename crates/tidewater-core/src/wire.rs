@@ -39,12 +39,25 @@ pub enum Frame {
 pub struct Push {
     /// Whom to pass it on to.
     pub duty: Duty,
+    /// How far it is to go.
+    pub scope: Scope,
     /// Whether the message's sender would like a receipt from this receiver.
     pub wants_receipt: bool,
     /// The read key of the item's epoch, when the receiver may not have it yet.
     pub key: Option<ReadKey>,
     /// The news.
     pub item: Arc<Item>,
+}
+
+/// How far a push is to go. A *site* is members who are near each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scope {
+    /// To everyone in the duty.
+    Whole,
+    /// Only to those in the receiver's site. The other sites have it from a crossing.
+    Site,
+    /// To everyone in the duty, and whoever gets it from far away spreads it in their own site.
+    Crossing,
 }
 
 /// The part of an item's audience that a receiver answers for.
@@ -58,9 +71,9 @@ pub enum Duty {
     Everyone,
     /// These members.
     These {
-        /// Those whom the sender could have reached itself.
+        /// Those whom the sender knows a way to.
         reachable: Vec<Short>,
-        /// Those whom it could not. It would like to know if the receiver can.
+        /// The others. It would like to know if the receiver reaches them.
         lost: Vec<Short>,
         /// How many more members the item may pass through.
         hops: u8,
@@ -142,8 +155,8 @@ pub struct Piece {
 pub enum Talk {
     /// "This is where I am."
     Hello(Hello),
-    /// "I reach these members", each through this many others.
-    Reaches(Vec<(Short, u8)>),
+    /// "I reach these members."
+    Reaches(Vec<Reached>),
     /// "Ask someone else, or later."
     Busy(Topic),
     /// "Send the updates beyond these landmarks. This is my head."
@@ -166,6 +179,18 @@ pub enum Talk {
     AskBacklog(Vec<Want>, Basis),
     /// The answer.
     Backlog(Backlog),
+}
+
+/// A member whom the sender reaches.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Reached {
+    /// Who.
+    pub person: Short,
+    /// Through how many others.
+    pub hops: u8,
+    /// For how many seconds that may be believed. It is passed on with what is left, so that
+    /// members can't keep a dead route alive between them.
+    pub life_s: u8,
 }
 
 /// What a busy node was asked for.

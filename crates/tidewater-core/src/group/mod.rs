@@ -50,10 +50,10 @@ use crate::{
         rounds::Rounds,
         updates::{self, Lead, UpdateFetch},
     },
-    spread::{Spread, tree},
+    spread::Spread,
     time::{Instant, earliest},
     tuning, tunnels,
-    wire::{Audience, BodyKind, Duty, Hello, Item, Push, Short, Talk, Tone, Topic},
+    wire::{Audience, BodyKind, Duty, Hello, Item, Push, Scope, Short, Talk, Tone, Topic},
 };
 
 /// The ledger, seat and head that [`Group::settle`] last acted on.
@@ -339,7 +339,7 @@ impl Group {
                 .heard_at(id)
                 .max(self.spoke_at.get(&id).copied())
                 .map(|at| (now - at).as_millis() as u64),
-            in_reach: self.spread.reaches(cx, &self.keys.book, id),
+            in_reach: self.spread.routes.reaches(cx, id),
         };
         let (members, former) =
             self.keys.book.seats().all().map(member).partition(|m| m.seat == SeatState::Standing);
@@ -409,26 +409,15 @@ impl Group {
 
     /// A member does not know the group yet. It is told, and its duty falls back to this node.
     pub fn on_bounce(&mut self, cx: &mut Context, peer: PersonId, push: Push) {
-        if !matches!(*push.item, Item::Piece(_)) {
+        if !matches!(*push.item, Item::Piece(_)) && push.scope != Scope::Site {
             self.greet(cx, [peer], Tone::Tell);
         }
-        let duty = match push.duty {
-            Duty::Row(bits) => {
-                let row = tree::row(self.keys.book.seats().standing(), peer, bits).iter();
-                let row = row.filter(|&&person| match push.item.audience() {
-                    Audience::Members => true,
-                    audience => self.audience(audience).is_some_and(|crowd| crowd.lists(person)),
-                });
-                Duty::These {
-                    reachable: row.map(|person| person.short()).collect(),
-                    lost: Vec::new(),
-                    hops: 1,
-                }
-            }
-            Duty::None => return,
-            duty => duty,
-        };
-        self.on_push(cx, peer, Push { duty, wants_receipt: false, ..push });
+        if let Some(crowd) =
+            self.audience(push.item.audience()).filter(|_| self.keys.book.seats().stands(peer))
+        {
+            let cargo = Cargo { scope: push.scope, ..Cargo::new(push.item, crowd, None) };
+            self.spread.on_bounce(cx, &self.keys.book, cargo, peer, push.duty);
+        }
     }
 
     /// Checks an item, takes it in, and passes it on as its duty says.
@@ -513,7 +502,12 @@ impl Group {
                     self.on_push(
                         cx,
                         from,
-                        Push { duty: Duty::None, item: Arc::new(item), ..push.clone() },
+                        Push {
+                            duty: Duty::None,
+                            scope: Scope::Whole,
+                            item: Arc::new(item),
+                            ..push.clone()
+                        },
                     );
                 }
                 // A piece can't be checked by itself, so only a member's word is taken for it.
@@ -532,14 +526,14 @@ impl Group {
             (Item::Message(_) | Item::Body(..), None) => false,
         };
         if is_worth_carrying
-            && push.duty != Duty::None
+            && (push.duty != Duty::None || push.scope != Scope::Whole)
             && let Some(crowd) = self.audience(push.item.audience())
             && (is_member || self.courtesy.carries(cx.now, &push.item))
         {
             self.spread.carry(
                 cx,
                 &self.keys.book,
-                Cargo::new(push.item, crowd, keyed),
+                Cargo { scope: push.scope, ..Cargo::new(push.item, crowd, keyed) },
                 from,
                 &push.duty,
             );
@@ -606,7 +600,7 @@ impl Group {
                 );
             }
             Talk::Reaches(reached) if keys.book.seats().stands(peer) => {
-                let new = self.spread.on_reaches(cx, &keys.book, peer, &reached);
+                let new = self.spread.routes.learn(cx, &keys.book, peer, &reached);
                 if !new.is_empty() {
                     self.post.hurry(cx);
                 }
@@ -644,7 +638,7 @@ impl Group {
     fn greet_beyond(&self, cx: &mut Context, peers: impl IntoIterator<Item = PersonId>) {
         let (keys, archive) = (&self.keys, &self.mail.archive);
         for peer in peers {
-            let Some(via) = self.spread.route(cx, &keys.book, peer) else { continue };
+            let Some(via) = self.spread.routes.via(cx, peer) else { continue };
             let is_small = keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
             let mut shelves = archive
                 .shelves_for((&cx.records, &keys.keyring), peer, None)
@@ -652,7 +646,7 @@ impl Group {
             let is_closed = |shelf: crate::messages::archive::Shelf| {
                 !shelf.lists(&cx.records, &keys.keyring, via)
             };
-            let is_needed = is_small || shelves.any(is_closed);
+            let is_needed = is_small && archive.total_for(peer).count > 0 || shelves.any(is_closed);
             drop(shelves);
             if is_needed && cx.links.reach(peer) == Reach::Lost {
                 cx.tunnels.open(cx.now, self.id, peer);
@@ -695,7 +689,7 @@ impl Group {
         self.chase.on_claim(cx, keys, peer, hello.head.filter(|_| is_current));
         if is_member {
             hello.target.inspect(|&target| self.chase.on_hearsay(cx, target));
-            self.spread.tell_routes(cx, &keys.book, peer, &hello.seeks);
+            self.spread.routes.inquire(cx, &keys.book, peer, &hello.seeks);
             if has_my_ledger && self.reports.has_unsettled() {
                 self.reports.review(cx, keys, (true, hello.head == keys.branch.tag()));
             }
@@ -832,6 +826,7 @@ impl Group {
         self.release(cx);
         self.unblock_inbox(cx);
 
+        self.spread.routes.poll(cx);
         let asked = self.post.poll(cx, &self.keys, &mut self.mail, &mut self.spread);
         self.greet(cx, asked.iter().copied(), Tone::Tell);
         self.greet_beyond(cx, asked);
@@ -840,9 +835,12 @@ impl Group {
         let is_restless = self.tone() == Tone::Ask || self.chase.target(&self.keys).is_some();
         if let Some(partners) = self.rounds.poll(cx, &self.keys.book, is_restless) {
             self.keys.keyring.expire(cx.now);
+            if self.spread.scout(cx, &self.keys.book) {
+                self.rounds.hurry(cx);
+            }
             let rival = self.presence.rivals().choose(&mut cx.rng);
             self.greet(cx, partners.into_iter().chain(rival), self.tone());
-            let beyond = self.spread.routed().choose(&mut cx.rng);
+            let beyond = self.spread.routes.routed().choose(&mut cx.rng);
             self.greet_beyond(cx, beyond);
         }
 
@@ -851,6 +849,7 @@ impl Group {
             self.backlog.deadline(cx),
             self.chase.deadline(cx),
             self.parking.deadline(),
+            self.spread.routes.deadline(),
         ];
         let more = [
             self.proposer.deadline(),
@@ -989,8 +988,12 @@ impl Group {
     fn greet(&self, cx: &mut Context, peers: impl IntoIterator<Item = PersonId>, tone: Tone) {
         let (book, me) = (&self.keys.book, cx.me);
         for peer in peers.into_iter().filter(|&peer| peer != me && !self.is_prospect()) {
+            // In a large group the pushes find their own routes.
+            let is_small = book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
             let is_sought = |&person: &PersonId| {
-                cx.links.reach(person) == Reach::Lost && !self.spread.reaches(cx, book, person)
+                (is_small || !book.seats().stands(person) || self.mail.outbox.has_unsaved())
+                    && cx.links.reach(person) == Reach::Lost
+                    && !self.spread.routes.is_fresh(cx.now, person)
             };
             let sought: Vec<_> =
                 self.rounds.circle(book).filter(is_sought).map(PersonId::short).collect();

@@ -158,7 +158,7 @@ impl Post {
             let mut holders: Vec<_> = holders.into_iter().collect();
             holders.shuffle(&mut cx.rng);
             holders.sort_by_key(|&holder| {
-                (cx.links.reach(holder), !spread.reaches(cx, &keys.book, holder))
+                (cx.links.reach(holder), !spread.routes.reaches(cx, holder))
             });
             holders.truncate(tuning::RECEIPTS_ASKED);
             spread.send(
@@ -167,9 +167,7 @@ impl Post {
                 Cargo::new(Arc::new(Item::Query(cx.me, run)), keys.members(), None),
                 &holders,
             );
-            asked.extend(
-                holders.into_iter().filter(|&holder| spread.reaches(cx, &keys.book, holder)),
-            );
+            asked.extend(holders.into_iter().filter(|&holder| spread.routes.reaches(cx, holder)));
         }
         let longest =
             if asked.is_empty() { tuning::RECEIPT_WAITS.1 } else { tuning::RECEIPT_WAITS.0 };

@@ -115,10 +115,18 @@ impl<T> Peer<T> {
         (self.owed_ack.is_some() || self.wants_ping) && !self.sessions.is_empty()
     }
 
-    /// The class of what it could send now. A suspect gets little until it answers.
+    /// The class of what it could send now. After a split half of all peers are silent, and what
+    /// is sent to them must not fill the radio. So a peer gets less with each timeout: one
+    /// datagram of bulk, then one of live traffic only, and then nothing but pings.
     pub fn ready_class(&self) -> Option<Class> {
-        let is_throttled = self.is_suspect() && self.flights.len() >= tuning::SUSPECT_FLIGHTS;
-        self.queue.first_class().filter(|_| !self.sessions.is_empty() && !is_throttled)
+        let is_quiet = || self.flights.iter().all(|flight| flight.slices.is_empty());
+        self.queue.first_class().filter(|class| match self.strikes {
+            _ if self.sessions.is_empty() => false,
+            0 => class.is_live() || self.flights.len() < tuning::PEER_FLIGHTS,
+            1 => class.is_live() || is_quiet(),
+            2 => class.is_live() && is_quiet(),
+            _ => false,
+        })
     }
 
     pub fn deadline(&self) -> Option<Instant> {

@@ -93,6 +93,11 @@ impl Rounds {
         self.due_at = self.due_at.min(first);
     }
 
+    /// Has the next round come soon.
+    pub fn hurry(&mut self, cx: &Context) {
+        self.due_at = self.due_at.min(cx.now + cx.trips(tuning::FIRST_ROUND_TRIPS));
+    }
+
     /// A message has come by the push, which has probably brought it to everyone.
     pub fn on_message(&mut self, now: Instant) {
         self.news_at = now;
@@ -104,7 +109,7 @@ impl Rounds {
         let is_owed = book.seats().stands(peer) || self.unaware.contains(&peer);
         if is_owed && self.miss_if_behind(cx, peer) {
             self.is_ring_due = true;
-            self.due_at = self.due_at.min(cx.now + cx.trips(tuning::FIRST_ROUND_TRIPS));
+            self.hurry(cx);
         }
     }
 

@@ -4,15 +4,14 @@
 //! [repair](crate::repair) does.
 
 mod pieces;
+mod routes;
 pub mod tree;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use pieces::Assembly;
 use rand::{RngExt, seq::IndexedRandom};
+use routes::Routes;
 use tree::{Leg, Plan, Terrain};
 
 use crate::{
@@ -24,7 +23,7 @@ use crate::{
     link::{Class, Reach},
     time::Instant,
     tuning,
-    wire::{Duty, Frame, Item, Push, Short, Talk},
+    wire::{Duty, Frame, Item, Push, Scope},
 };
 
 impl Cargo {
@@ -35,21 +34,14 @@ impl Cargo {
             Item::Body(..) | Item::Piece(_) | Item::Tunnel(..) => Class::Keys,
             _ => Class::Live,
         };
-        Cargo { item, crowd, class, keyed }
+        Cargo { item, crowd, scope: Scope::Whole, class, keyed }
     }
-}
-
-/// A member who has said that they reach another.
-struct Route {
-    via: PersonId,
-    hops: u8,
-    until: Instant,
 }
 
 /// One group's push.
 pub struct Spread {
     group: GroupId,
-    routes: BTreeMap<PersonId, Route>,
+    pub routes: Routes,
     /// The duties that were done lately, and when.
     done: VecDeque<([u8; 8], Instant)>,
     pub assembly: Assembly,
@@ -58,7 +50,7 @@ pub struct Spread {
 struct Survey<'a> {
     cx: &'a Context,
     book: &'a Book,
-    routes: &'a BTreeMap<PersonId, Route>,
+    routes: &'a Routes,
 }
 
 impl Terrain for Survey<'_> {
@@ -70,9 +62,8 @@ impl Terrain for Survey<'_> {
         self.book.seats().stands(person)
     }
 
-    fn route(&self, person: PersonId) -> Option<PersonId> {
-        let route = self.routes.get(&person).filter(|route| route.until > self.cx.now)?;
-        (self.reach(route.via) != Reach::Lost).then_some(route.via)
+    fn route(&self, person: PersonId) -> Option<(PersonId, bool)> {
+        Some((self.routes.via(self.cx, person)?, self.routes.is_fresh(self.cx.now, person)))
     }
 }
 
@@ -80,7 +71,7 @@ impl Spread {
     pub fn new(group: GroupId) -> Spread {
         Spread {
             group,
-            routes: BTreeMap::new(),
+            routes: Routes::new(group),
             done: VecDeque::new(),
             assembly: Assembly::default(),
         }
@@ -100,9 +91,12 @@ impl Spread {
         for cargo in cargoes {
             let pieces = if cargo.crowd.len() > 3 { pieces::cut(&cargo.item) } else { Vec::new() };
             if pieces.is_empty() {
-                let mut plan = Plan::default();
-                plan.everyone(&self.survey(cx, book), &cargo.crowd, cx.me);
-                pushes.push((0, cargo, plan));
+                let receipts = if matches!(*cargo.item, Item::Message(_)) {
+                    tuning::RECEIPTS_ASKED
+                } else {
+                    0
+                };
+                self.cover_all(cx, book, cargo, cx.me, receipts);
                 continue;
             }
             let mut helpers: Vec<_> =
@@ -115,7 +109,7 @@ impl Spread {
             helpers.rotate_left(cx.rng.random_range(0..best));
             for (turn, piece) in pieces.into_iter().enumerate() {
                 helpers.rotate_left(1);
-                let mut plan = Plan::default();
+                let mut plan = Plan::new(Scope::Whole);
                 let to = helpers
                     .iter()
                     .position(|&p| cx.links.reach(p) < Reach::Suspect && book.seats().stands(p));
@@ -131,17 +125,15 @@ impl Spread {
         // The items take turns, so that nobody thinks that theirs is not coming.
         pushes.sort_by_key(|(turn, ..)| *turn);
         for (_, cargo, plan) in pushes {
-            let receipts =
-                if matches!(*cargo.item, Item::Message(_)) { tuning::RECEIPTS_ASKED } else { 0 };
-            self.dispatch(cx, Arc::new(cargo), plan, receipts);
+            self.dispatch(cx, Arc::new(cargo), plan, 0);
         }
     }
 
     /// Sends an item to some members, through others if need be.
     pub fn send(&mut self, cx: &mut Context, book: &Book, cargo: Cargo, targets: &[PersonId]) {
-        let mut plan = Plan::default();
+        let mut plan = Plan::new(Scope::Whole);
         plan.cover(&self.survey(cx, book), targets.iter().copied(), tuning::MOST_HOPS);
-        if plan.legs.is_empty() {
+        if plan.legs.is_empty() && cargo.class.is_live() {
             self.plan_detour(cx, book, &mut plan, &cargo, targets.to_vec(), tuning::MOST_HOPS);
         }
         self.dispatch(cx, Arc::new(cargo), plan, 0);
@@ -152,7 +144,7 @@ impl Spread {
         let duty = Duty::These { reachable: vec![target.short()], lost: Vec::new(), hops: 2 };
         let leg =
             Leg { to: via, duty: if via == target { Duty::None } else { duty }, detour: None };
-        self.dispatch(cx, Arc::new(cargo), Plan { legs: vec![leg], ..Plan::default() }, 0);
+        self.dispatch(cx, Arc::new(cargo), Plan { legs: vec![leg], ..Plan::new(Scope::Whole) }, 0);
     }
 
     /// Does the duty that came with an item from `from`.
@@ -164,18 +156,30 @@ impl Spread {
         from: PersonId,
         duty: &Duty,
     ) {
-        if !self.is_new_duty(cx, &cargo.item, duty) {
+        let has_crossed = cx.links.reach(from) == Reach::Far;
+        if cargo.scope == Scope::Site && has_crossed && *duty != Duty::None {
+            let push = Push {
+                duty: duty.clone(),
+                scope: cargo.scope,
+                wants_receipt: false,
+                key: None,
+                item: cargo.item,
+            };
+            return cx.send(from, cargo.class, &Frame::Bounce(self.group.short(), push), None);
+        }
+        // The first to have it in a site spreads it there.
+        let is_first =
+            cargo.scope != Scope::Whole && self.is_new_duty(cx, &cargo.item, &Duty::None);
+        if is_first && has_crossed && cargo.scope == Scope::Crossing {
+            self.cover_all(cx, book, Cargo { scope: Scope::Site, ..cargo.clone() }, from, 0);
+        }
+        if *duty == Duty::None || !self.is_new_duty(cx, &cargo.item, duty) {
             return;
         }
-        let (mut plan, survey, me) = (Plan::default(), self.survey(cx, book), cx.me);
+        let (mut plan, survey, me) = (Plan::new(cargo.scope), self.survey(cx, book), cx.me);
         let is_other = |&person: &PersonId| person != me && person != from;
         match *duty {
-            Duty::None => {}
-            Duty::Everyone => plan.everyone(
-                &survey,
-                &cargo.crowd.iter().copied().filter(is_other).collect::<Vec<_>>(),
-                me,
-            ),
+            Duty::None | Duty::Everyone => return self.cover_all(cx, book, cargo, from, 0),
             Duty::Row(bits) => {
                 let mates = tree::row(&cargo.crowd, me, bits).iter().copied();
                 plan.cover(&survey, mates.filter(is_other), tuning::MOST_HOPS);
@@ -184,10 +188,105 @@ impl Spread {
                 let targets = reachable.iter().chain(lost).take(crate::api::MAX_MEMBERS);
                 let targets = targets.filter_map(|&short| book.complete(short)).filter(is_other);
                 plan.cover(&survey, targets, hops.min(tuning::MOST_HOPS));
-                self.tell_routes(cx, book, from, lost);
+                self.routes.inquire(cx, book, from, lost);
             }
         }
         self.dispatch(cx, Arc::new(cargo), plan, 0);
+    }
+
+    /// A member has handed a duty back, so it goes to another.
+    pub fn on_bounce(
+        &mut self,
+        cx: &mut Context,
+        book: &Book,
+        cargo: Cargo,
+        peer: PersonId,
+        duty: Duty,
+    ) {
+        let Duty::Row(bits) = duty else { return self.carry(cx, book, cargo, peer, &duty) };
+        let others = tree::row(&cargo.crowd, peer, bits)
+            .iter()
+            .copied()
+            .filter(|&p| p != peer && p != cx.me);
+        let (mut plan, survey) = (Plan::new(cargo.scope), self.survey(cx, book));
+        // Those who don't know the group may be many, and would hand it to and fro.
+        match cargo.scope {
+            Scope::Site => plan.delegate(&survey, duty, others.collect()),
+            _ => plan.cover(&survey, others, 1),
+        }
+        if self.is_new_duty(
+            cx,
+            &cargo.item,
+            &Duty::These { reachable: vec![peer.short()], lost: Vec::new(), hops: 0 },
+        ) {
+            self.dispatch(cx, Arc::new(cargo), plan, 0);
+        }
+    }
+
+    /// Pushes an item to its whole audience, but for `except`.
+    ///
+    /// If much of that is far away there are several sites, and probably thin pipes between them.
+    /// Then most rows are served in this site alone, and only a few carry the item across.
+    fn cover_all(
+        &mut self,
+        cx: &mut Context,
+        book: &Book,
+        cargo: Cargo,
+        except: PersonId,
+        receipts: usize,
+    ) {
+        let (audience, me) = (
+            cargo.crowd.iter().copied().filter(|&person| person != except).collect::<Vec<_>>(),
+            cx.me,
+        );
+        let survey = self.survey(cx, book);
+        let is_split = cargo.scope == Scope::Whole && tree::has_sites(&survey, &audience, me);
+        let mut plan = Plan::new(if is_split { Scope::Site } else { cargo.scope });
+        let mut crossing = Plan::new(Scope::Crossing);
+        match tree::row_bits(audience.len()) {
+            0 => plan.cover(
+                &survey,
+                audience.iter().copied().filter(|&other| other != me),
+                tuning::MOST_HOPS,
+            ),
+            bits => {
+                let mut rows: Vec<_> = tree::rows(&audience, me, bits).collect();
+                if is_split {
+                    let turn = codec::hash::<1, _>("crossing", &cargo.item)[0];
+                    let first = usize::from(turn) % rows.len();
+                    rows.rotate_left(first);
+                }
+                for (at, row) in rows.into_iter().enumerate() {
+                    let plan =
+                        if is_split && at < tuning::CROSSINGS { &mut crossing } else { &mut plan };
+                    plan.delegate(&survey, Duty::Row(bits), row);
+                }
+            }
+        }
+        for (plan, receipts) in [(crossing, 0), (plan, receipts)] {
+            self.dispatch(
+                cx,
+                Arc::new(Cargo { scope: plan.scope, ..cargo.clone() }),
+                plan,
+                receipts,
+            );
+        }
+    }
+
+    /// Where there are several sites, opens sessions until every row has near relays. Says
+    /// whether there is more to do.
+    pub fn scout(&self, cx: &mut Context, book: &Book) -> bool {
+        let (survey, members) = (self.survey(cx, book), book.seats().standing());
+        let next = if tree::has_sites(&survey, members, cx.me) {
+            tree::unscouted(&survey, members, cx.me)
+        } else {
+            Vec::new()
+        };
+        for &person in &next {
+            cx.locate(person);
+            cx.links.connect(cx.now, person);
+        }
+        !next.is_empty()
     }
 
     /// A push has gone unacknowledged. It is still being retried, and now goes another way too.
@@ -197,7 +296,7 @@ impl Spread {
         book: &Book,
         Fallback { cargo, detour, .. }: Fallback,
     ) {
-        let mut plan = Plan::default();
+        let mut plan = Plan::new(cargo.scope);
         match detour {
             Detour::Delegate(duty, candidates) => {
                 plan.delegate(&self.survey(cx, book), duty, candidates)
@@ -212,82 +311,12 @@ impl Spread {
                 );
                 let silent = silent.into_iter().map(|(_, person)| person).collect();
                 // Bulk is late mostly when the links are full, and more copies would not help.
-                if cargo.class.is_live() || matches!(*cargo.item, Item::Tunnel(..)) {
+                if cargo.class.is_live() || cargo.scope == Scope::Crossing {
                     self.plan_detour(cx, book, &mut plan, &cargo, silent, hops.min(2));
                 }
             }
         }
         self.dispatch(cx, cargo, plan, 0);
-    }
-
-    /// Tells `peer` which of the members that it seeks this node can reach, and looks for the rest.
-    pub fn tell_routes(&self, cx: &mut Context, book: &Book, peer: PersonId, sought: &[Short]) {
-        let mut reached = Vec::new();
-        for person in
-            sought.iter().take(2 * tuning::DIRECT_MEMBERS).filter_map(|&short| book.complete(short))
-        {
-            let is_fresh = cx
-                .links
-                .answered_at(person)
-                .is_some_and(|at| cx.now - at < tuning::ROUTE_FRESHNESS);
-            let route =
-                self.routes.get(&person).filter(|route| route.until > cx.now && route.via != peer);
-            match (cx.links.reach(person), route) {
-                (Reach::Near | Reach::Far, _) if is_fresh => reached.push((person.short(), 0)),
-                (Reach::Lost, Some(route)) => reached.push((person.short(), route.hops + 1)),
-                (Reach::Lost, None) => cx.links.miss(cx.now, person),
-                (reach, _) => {
-                    // In a small group the next chance to say so may be far off.
-                    let is_small = book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
-                    reached
-                        .extend((is_small && reach <= Reach::Far).then_some((person.short(), 0)));
-                    cx.locate(person);
-                    cx.links.ping(cx.now, person);
-                }
-            }
-        }
-        if !reached.is_empty() {
-            cx.talk(self.group, peer, Talk::Reaches(reached));
-        }
-    }
-
-    /// Notes whom a member reaches, and returns those who had no route before.
-    pub fn on_reaches(
-        &mut self,
-        cx: &Context,
-        book: &Book,
-        via: PersonId,
-        reached: &[(Short, u8)],
-    ) -> Vec<PersonId> {
-        self.routes.retain(|_, route| route.until > cx.now);
-        let mut new = Vec::new();
-        for &(short, hops) in reached.iter().filter(|(_, hops)| *hops < tuning::MOST_HOPS - 1) {
-            if let Some(person) = book.complete(short).filter(|&person| person != via)
-                && self
-                    .routes
-                    .get(&person)
-                    .is_none_or(|known| known.via == via || hops < known.hops)
-            {
-                let route = Route { via, hops, until: cx.now + tuning::ROUTE_LIFE };
-                new.extend(self.routes.insert(person, route).is_none().then_some(person));
-            }
-        }
-        new
-    }
-
-    /// The member through whom this one is reached.
-    pub fn route(&self, cx: &Context, book: &Book, person: PersonId) -> Option<PersonId> {
-        self.survey(cx, book).route(person)
-    }
-
-    /// Those who have lately been reached through others.
-    pub fn routed(&self) -> impl Iterator<Item = PersonId> + '_ {
-        self.routes.keys().copied()
-    }
-
-    /// Whether a member is in reach, directly or through others, as far as this node knows.
-    pub fn reaches(&self, cx: &Context, book: &Book, person: PersonId) -> bool {
-        cx.links.reach(person) != Reach::Lost || self.route(cx, book, person).is_some()
     }
 
     fn survey<'a>(&'a self, cx: &'a Context, book: &'a Book) -> Survey<'a> {
@@ -307,7 +336,7 @@ impl Spread {
     ) {
         let Some(&first) = targets.first() else { return };
         let survey = self.survey(cx, book);
-        let routed = survey.route(first);
+        let routed = self.routes.via(cx, first);
         let mates =
             tree::row(&cargo.crowd, first, tree::row_bits(cargo.crowd.len())).iter().copied();
         let mates: Vec<_> =
@@ -346,7 +375,8 @@ impl Spread {
                 receipts > 0 && (is_short_of_answers || cx.links.reach(to) <= Reach::Far);
             receipts -= usize::from(wants_receipt);
             let key = cargo.keyed.as_ref().and_then(|known| known.key_for(to));
-            let push = Push { duty, wants_receipt, key, item: cargo.item.clone() };
+            let push =
+                Push { duty, scope: cargo.scope, wants_receipt, key, item: cargo.item.clone() };
             let fallback =
                 detour.map(|detour| Fallback { group: self.group, cargo: cargo.clone(), detour });
             cx.send(to, cargo.class, &Frame::Push(self.group.short(), push), fallback);

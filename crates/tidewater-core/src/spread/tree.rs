@@ -6,7 +6,13 @@
 //! slowest 1%. Rows depend on nothing but the IDs, so nobody has to agree on a tree, and a member
 //! keeps its neighbours when others come and go, and from one group to the next.
 
-use crate::{context::Detour, ids::PersonId, link::Reach, tuning, wire::Duty};
+use crate::{
+    context::Detour,
+    ids::PersonId,
+    link::Reach,
+    tuning,
+    wire::{Duty, Scope},
+};
 
 /// One push.
 pub struct Leg {
@@ -20,13 +26,13 @@ pub trait Terrain {
     fn reach(&self, person: PersonId) -> Reach;
     /// Whether they can be trusted with a duty.
     fn can_relay(&self, person: PersonId) -> bool;
-    /// A member who has said that they reach this one.
-    fn route(&self, person: PersonId) -> Option<PersonId>;
+    /// A member who has said that they reach this one, and whether that was lately.
+    fn route(&self, person: PersonId) -> Option<(PersonId, bool)>;
 }
 
 /// The pushes to make, and the members who are lost and so will miss the item.
-#[derive(Default)]
 pub struct Plan {
+    pub scope: Scope,
     pub legs: Vec<Leg>,
     pub missed: Vec<PersonId>,
     /// Members worth a handshake, because they may turn out to be nearer relays.
@@ -55,7 +61,11 @@ pub fn row(audience: &[PersonId], person: PersonId, bits: u8) -> &[PersonId] {
 
 /// Each row, in the order in which `me` would ask its members to relay: from the place in it
 /// that `me` has in its own. So the work is shared evenly, and each member needs few sessions.
-fn rows(audience: &[PersonId], me: PersonId, bits: u8) -> impl Iterator<Item = Vec<PersonId>> + '_ {
+pub fn rows(
+    audience: &[PersonId],
+    me: PersonId,
+    bits: u8,
+) -> impl Iterator<Item = Vec<PersonId>> + '_ {
     audience.chunk_by(move |&a, &b| row_of(a, bits) == row_of(b, bits)).map(move |row| {
         let (before, after) =
             row.split_at(row.partition_point(|&other| place(other) << bits < place(me) << bits));
@@ -75,18 +85,29 @@ pub fn neighbours(audience: &[PersonId], me: PersonId) -> Vec<PersonId> {
     rows(audience, me, bits).flat_map(of_row).collect()
 }
 
+/// Whether a good part of an audience is far away.
+pub fn has_sites(terrain: &impl Terrain, audience: &[PersonId], me: PersonId) -> bool {
+    let reaches: Vec<_> =
+        neighbours(audience, me).into_iter().map(|person| terrain.reach(person)).collect();
+    let count = |reach| reaches.iter().filter(|&&other| other == reach).count();
+    row_bits(audience.len()) > 0
+        && count(Reach::Far) * 4 > count(Reach::Near)
+        && count(Reach::Far) > 2
+}
+
+/// For each row with too few near members known, the next one to try.
+pub fn unscouted(terrain: &impl Terrain, audience: &[PersonId], me: PersonId) -> Vec<PersonId> {
+    let next = |row: Vec<PersonId>| {
+        let near = row.iter().filter(|&&person| terrain.reach(person) == Reach::Near).count();
+        row.into_iter()
+            .find(|&person| near < tuning::NEAR_RELAYS && terrain.reach(person) == Reach::Untried)
+    };
+    rows(audience, me, row_bits(audience.len())).filter_map(next).collect()
+}
+
 impl Plan {
-    /// Covers a whole audience.
-    pub fn everyone(&mut self, terrain: &impl Terrain, audience: &[PersonId], me: PersonId) {
-        match row_bits(audience.len()) {
-            0 => self.cover(
-                terrain,
-                audience.iter().copied().filter(|&other| other != me),
-                tuning::MOST_HOPS,
-            ),
-            bits => rows(audience, me, bits)
-                .for_each(|row| self.delegate(terrain, Duty::Row(bits), row)),
-        }
+    pub fn new(scope: Scope) -> Plan {
+        Plan { scope, legs: Vec::new(), missed: Vec::new(), scout: Vec::new() }
     }
 
     /// Gives a duty to the first of the best-reached candidates.
@@ -95,6 +116,9 @@ impl Plan {
         let mut untried = None;
         for (at, &person) in candidates.iter().enumerate().filter(|(_, p)| terrain.can_relay(**p)) {
             let reach = terrain.reach(person);
+            if reach == Reach::Far && self.scope == Scope::Site {
+                continue;
+            }
             untried = untried.or((reach == Reach::Untried).then_some(person));
             best = best.filter(|best| best.0 <= reach).or(Some((reach, at)));
             if reach == Reach::Near {
@@ -127,12 +151,15 @@ impl Plan {
         let (mut direct, mut far, mut lost) = (Vec::new(), Vec::new(), Vec::new());
         for target in targets {
             match terrain.reach(target) {
+                Reach::Far if self.scope == Scope::Site => {}
                 Reach::Lost => lost.push(target),
                 Reach::Far if hops > 0 && terrain.can_relay(target) => far.push(target),
                 _ => direct.push(target),
             }
         }
         self.missed.extend(&lost);
+        // In one site's push, those who don't answer are most likely in another.
+        let hops = if self.scope == Scope::Site { 0 } else { hops };
         let mut loads: Vec<Load> = Vec::new();
         if let Some((&first, rest)) = far.split_first() {
             loads.push(Load {
@@ -148,11 +175,21 @@ impl Plan {
             loads.iter().map(|load| load.to).filter(|&to| terrain.can_relay(to)).collect();
         let carrier = carriers.into_iter().find(|&to| terrain.reach(to) <= Reach::Far);
         for target in lost.into_iter().filter(|_| hops > 0) {
-            let Some(to) = terrain.route(target).or(carrier) else { continue };
-            match loads.iter_mut().find(|load| load.to == to) {
-                Some(load) => load.lost.push(target),
-                None => loads.push(Load { to, lost: vec![target], ..Load::default() }),
-            }
+            let Some((to, is_known)) = terrain.route(target).or(carrier.map(|to| (to, false)))
+            else {
+                continue;
+            };
+            // All who lie beyond the far ones go with the one copy that crosses.
+            let to = far
+                .first()
+                .copied()
+                .filter(|_| terrain.reach(to) == Reach::Far && self.scope == Scope::Crossing)
+                .unwrap_or(to);
+            let at = loads.iter().position(|load| load.to == to).unwrap_or_else(|| {
+                loads.push(Load { to, ..Load::default() });
+                loads.len() - 1
+            });
+            if is_known { loads[at].reachable.push(target) } else { loads[at].lost.push(target) }
         }
         self.legs.extend(loads.into_iter().map(|load| load.into_leg(hops)));
     }
@@ -211,7 +248,7 @@ mod tests {
             true
         }
 
-        fn route(&self, _: PersonId) -> Option<PersonId> {
+        fn route(&self, _: PersonId) -> Option<(PersonId, bool)> {
             None
         }
     }
@@ -223,12 +260,12 @@ mod tests {
         let (me, terrain) = (audience[0], Flat(audience[400..].to_vec()));
         let mut expected = audience[1..400].to_vec();
         audience.sort();
-        let mut first = Plan::default();
-        first.everyone(&terrain, &audience, me);
+        let mut first = Plan::new(Scope::Whole);
+        rows(&audience, me, 4).for_each(|row| first.delegate(&terrain, Duty::Row(4), row));
         assert_eq!(first.legs.len(), 16);
         let mut reached = Vec::new();
         for Leg { to: relay, .. } in first.legs {
-            let mut second = Plan::default();
+            let mut second = Plan::new(Scope::Whole);
             let mates = row(&audience, relay, 4).iter().copied().filter(|&p| p != relay && p != me);
             second.cover(&terrain, mates, 1);
             reached.extend(second.legs.iter().map(|leg| leg.to).chain([relay]));

@@ -1,0 +1,151 @@
+//! Who reaches the members that this node can't.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::{
+    context::Context,
+    ids::{GroupId, PersonId},
+    ledger::book::Book,
+    link::Reach,
+    time::Instant,
+    tuning,
+    wire::{Reached, Short, Talk},
+};
+
+struct Route {
+    via: PersonId,
+    hops: u8,
+    until: Instant,
+}
+
+/// A member's question about another, who has been pinged to find out.
+struct Inquiry {
+    asker: PersonId,
+    person: PersonId,
+    asked_at: Instant,
+    due_at: Instant,
+}
+
+/// One group's routes.
+pub struct Routes {
+    group: GroupId,
+    routes: BTreeMap<PersonId, Route>,
+    inquiries: Vec<Inquiry>,
+}
+
+impl Routes {
+    pub fn new(group: GroupId) -> Routes {
+        Routes { group, routes: BTreeMap::new(), inquiries: Vec::new() }
+    }
+
+    /// The member through whom this one is reached.
+    pub fn via(&self, cx: &Context, person: PersonId) -> Option<PersonId> {
+        let route = self.routes.get(&person).filter(|route| route.until > cx.now)?;
+        (cx.links.reach(route.via) != Reach::Lost).then_some(route.via)
+    }
+
+    /// Whether the route to this member has enough life left that it need not be confirmed.
+    pub fn is_fresh(&self, now: Instant, person: PersonId) -> bool {
+        self.routes.get(&person).is_some_and(|route| route.until - now > tuning::ROUTE_LIFE / 2)
+    }
+
+    /// Whether a member is in reach, directly or through others, as far as this node knows.
+    pub fn reaches(&self, cx: &Context, person: PersonId) -> bool {
+        cx.links.reach(person) != Reach::Lost || self.via(cx, person).is_some()
+    }
+
+    /// Those who have lately been reached through others.
+    pub fn routed(&self) -> impl Iterator<Item = PersonId> + '_ {
+        self.routes.keys().copied()
+    }
+
+    /// Notes whom a member reaches, and returns those who had no route before.
+    pub fn learn(
+        &mut self,
+        cx: &Context,
+        book: &Book,
+        via: PersonId,
+        reached: &[Reached],
+    ) -> Vec<PersonId> {
+        self.routes.retain(|_, route| route.until > cx.now);
+        let mut new = Vec::new();
+        for &Reached { person, hops, life_s } in
+            reached.iter().filter(|r| r.hops < tuning::MOST_HOPS - 1)
+        {
+            if let Some(person) = book.complete(person).filter(|&person| person != via)
+                && self
+                    .routes
+                    .get(&person)
+                    .is_none_or(|known| known.via == via || hops < known.hops)
+            {
+                let until = cx.now + Duration::from_secs(life_s.into()).min(tuning::ROUTE_LIFE);
+                new.extend(
+                    self.routes
+                        .insert(person, Route { via, hops, until })
+                        .is_none()
+                        .then_some(person),
+                );
+            }
+        }
+        new
+    }
+
+    /// A member seeks these others. It is told of those who answer this node from now on.
+    pub fn inquire(&mut self, cx: &mut Context, book: &Book, asker: PersonId, sought: &[Short]) {
+        let is_small = book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+        for person in
+            sought.iter().take(tuning::DIRECT_MEMBERS).filter_map(|&short| book.complete(short))
+        {
+            let is_worth_trying = match cx.links.reach(person) {
+                Reach::Lost => self.via(cx, person).is_some_and(|via| via != asker),
+                Reach::Untried => is_small && person != cx.me,
+                _ => true,
+            };
+            let is_new =
+                self.inquiries.iter().all(|known| (known.asker, known.person) != (asker, person));
+            if is_worth_trying && is_new && self.inquiries.len() < 4 * tuning::DIRECT_MEMBERS {
+                self.inquiries.push(Inquiry {
+                    asker,
+                    person,
+                    asked_at: cx.now,
+                    due_at: cx.now + cx.trips(1),
+                });
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.inquiries.iter().map(|inquiry| inquiry.due_at).min()
+    }
+
+    /// Answers the inquiries that can be. A push has often just gone to those who are sought, so
+    /// they are pinged only if that has shown nothing.
+    pub fn poll(&mut self, cx: &mut Context) {
+        let mut answers: BTreeMap<PersonId, Vec<Reached>> = BTreeMap::new();
+        let now = cx.now;
+        for inquiry in
+            self.inquiries.extract_if(.., |inquiry| inquiry.due_at <= now).collect::<Vec<_>>()
+        {
+            let Inquiry { asker, person, asked_at, .. } = inquiry;
+            let (hops, life) = match (cx.links.reach(person), self.routes.get(&person)) {
+                (Reach::Lost, Some(route)) if route.via != asker => {
+                    (route.hops + 1, route.until - now)
+                }
+                (Reach::Lost, _) => continue,
+                _ if cx.links.answered_at(person) > Some(asked_at) => (0, tuning::ROUTE_LIFE),
+                _ if now - asked_at > cx.trips(3 * tuning::ANSWER_TRIPS) => continue,
+                _ => {
+                    cx.locate(person);
+                    cx.links.ping(now, person);
+                    self.inquiries.push(Inquiry { due_at: now + cx.trips(2), ..inquiry });
+                    continue;
+                }
+            };
+            let reached = Reached { person: person.short(), hops, life_s: life.as_secs() as u8 };
+            answers.entry(asker).or_default().push(reached);
+        }
+        for (asker, reached) in answers {
+            cx.talk(self.group, asker, Talk::Reaches(reached));
+        }
+    }
+}
