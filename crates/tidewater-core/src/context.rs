@@ -12,7 +12,7 @@ use crate::{
     epochs::{keyring::Known, roster::Roster},
     identity::{Identity, Profile},
     ids::{GroupId, PersonId, Run},
-    link::{Class, Links, Reach},
+    link::{Class, Insurance, Links, Reach},
     messages::sealed::Receipt,
     mls::Mls,
     own::Own,
@@ -155,7 +155,7 @@ impl Context {
 
     /// Whether an answer of this size should be left to someone else.
     pub fn is_too_busy_for(&self, bytes: usize) -> bool {
-        bytes > 4 * tuning::PIECE_BYTES && self.links.queued_bytes() > tuning::BUSY_BYTES
+        bytes > 4 * tuning::PIECE_BYTES && self.links.backlog() > self.trips(tuning::BUSY_TRIPS)
     }
 
     /// Whether this much can be queued for someone without a seat, and leave room for members.
@@ -197,13 +197,17 @@ impl Context {
         }
         let bytes = codec::encode(frame);
         tracing::trace!(from = ?self.me, ?to, bytes = bytes.len(), "{frame:?}");
-        self.links.send(self.now, to, class, bytes.into(), fallback);
+        let insure = |fallback: Fallback| Insurance {
+            is_vital: matches!(fallback.detour, Detour::Delegate(..)),
+            fallback,
+        };
+        self.links.send(self.now, to, class, bytes.into(), fallback.map(insure));
     }
 
     /// Says something to one member.
     pub fn talk(&mut self, group: GroupId, to: PersonId, talk: Talk) {
         let class = match talk {
-            Talk::Ledger(..) | Talk::Way(crate::wire::Way::Steps(_)) => Class::Keys,
+            Talk::Ledger(..) | Talk::Way(crate::wire::Way::Steps(_)) => Class::Fetched,
             Talk::AskBacklog(..) | Talk::Backlog(_) | Talk::Shelves(..) => Class::Backlog,
             _ => Class::Live,
         };

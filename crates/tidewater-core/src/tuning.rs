@@ -80,9 +80,11 @@ pub const CLAIM_LIFE: Duration = s(8);
 /// How long word of a higher head, at second hand, keeps a node from committing.
 pub const HEARSAY_TRIPS: u32 = 20;
 /// How long a body that was announced may take to begin arriving.
-pub const BODY_TRIPS: u32 = 10;
-/// How long its pieces may pause: two losses in a row.
-pub const PIECE_TRIPS: u32 = 6;
+pub const BODY_TRIPS: u32 = 8;
+/// How long its pieces may pause before the rest are asked for.
+pub const PIECE_TRIPS: u32 = 3;
+/// How many members are asked for them in vain before the way is asked instead.
+pub const PIECE_ASKS: u32 = 3;
 /// How long an answer may take, or pause.
 pub const ANSWER_TRIPS: u32 = 8;
 /// How often a node is sent on to a body's author in vain before it is told to rejoin.
@@ -105,13 +107,17 @@ pub const GATHER_TRIPS: u32 = 2;
 /// But a difference that keeps growing delays it by no more than this.
 pub const MOST_GATHER_TRIPS: u32 = 14;
 /// The others wait this long, for the first one's notice to arrive,
-pub const STANDBY_TRIPS: u32 = 10;
+pub const STANDBY_TRIPS: u32 = 8;
 /// and this much more each time that their rank doubles.
 pub const RANK_TRIPS: f32 = 4.0;
 /// How long messages wait for a commit to let in those whom their sender has just added.
 pub const GUEST_TRIPS: u32 = 40;
-/// A new refresh that had to wait is still committed by its starter for this long.
-pub const EAGER_TRIPS: u32 = 12;
+/// How long the tickets of a losing side take to gather.
+pub const LOSERS_TRIPS: u32 = 16;
+/// How long a commit takes to reach a large group once it has left its author.
+pub const SPREAD_TRIPS: u32 = 6;
+/// A new update that had to wait is still committed by its starter for this long.
+pub const EAGER_TRIPS: u32 = 40;
 
 // Spreading. See journal/spreading.md.
 
@@ -123,6 +129,8 @@ pub const CROSSINGS: usize = 2;
 pub const NEAR_RELAYS: usize = 3;
 /// A piece and its headers fill one datagram.
 pub const PIECE_BYTES: usize = 1090;
+/// The most pieces that one request is answered with.
+pub const PIECES_RESENT: usize = 32;
 /// The bytes of half-finished items for one group.
 pub const MOST_PIECE_BYTES: usize = 2 << 20;
 /// How many members a detour may pass through.
@@ -165,6 +173,8 @@ pub const IDLE_ROUND: Duration = s(10);
 pub const WATCHED_SILENCE_PER_MEMBER: Duration = ms(500);
 /// The most silent members that one look at a group pings.
 pub const WATCH_PINGS: usize = 4;
+/// A member who falls silent this soon after some news may not have had it.
+pub const FRESH_NEWS: Duration = s(8);
 /// One knock this often is half of what an idle node may send.
 pub const KNOCK_INTERVAL: Duration = ms(700);
 /// How long a message that a peer has may still be on its way here.
@@ -188,7 +198,7 @@ pub const LEDGER_PAGE_BYTES: usize = 500_000;
 /// Up to this many members, key packages always go with their joins.
 pub const ALWAYS_PACKAGED_MEMBERS: usize = 32;
 /// A node with this much to send turns large requests away, so that they go to someone else.
-pub const BUSY_BYTES: usize = 200_000;
+pub const BUSY_TRIPS: u32 = 8;
 /// After a start, a node waits to hear from everyone in a small group, and this many in a large,
 pub const LISTEN_PEERS: usize = 4;
 /// but no longer than this on a slow link,
@@ -216,8 +226,8 @@ pub mod link {
     pub const LEAST_ROUND_TRIP: Duration = ms(25);
     /// Anything longer was held up somewhere, and says nothing of the link.
     pub const LONGEST_ROUND_TRIP: Duration = s(5);
-    /// Enough that the least of them is near the true floor.
-    pub const RECENT_ROUND_TRIPS: usize = 24;
+    /// Long enough to hear from a near peer, and short enough to follow a network that slows.
+    pub const NEAREST_PERIOD: Duration = s(5);
     /// How long a peer's shortest round trip is believed.
     pub const FLOOR_MEMORY: Duration = s(20);
     /// For the peer to be scheduled and answer.
@@ -230,15 +240,17 @@ pub mod link {
     pub const FAR_MARGIN: Duration = ms(10);
 
     /// About two round trips of a Wi-Fi mesh. A thinner link shrinks it within one burst.
-    pub const FIRST_WINDOW_BYTES: usize = 20_000;
-    /// Two datagrams.
-    pub const LEAST_WINDOW_BYTES: usize = 2_400;
-    /// Well within a socket's buffer.
-    pub const MOST_WINDOW_BYTES: usize = 128_000;
-    /// Growth for each timely ack of a full window.
+    pub const FIRST_WINDOW_BYTES: usize = 17_000;
+    /// A few datagrams.
+    pub const LEAST_WINDOW_BYTES: usize = 4_000;
+    /// Enough for a ledger in a few round trips, and little enough to unlearn when a link thins.
+    pub const MOST_WINDOW_BYTES: usize = 24_000;
+    /// Slow answers in a row that are put down to this node's own queue.
+    pub const SLOW_ANSWERS: u32 = 4;
+    /// The most that one answer makes it grow.
     pub const WINDOW_STEP_BYTES: usize = 400;
     /// The queueing that is put up with, as a share of the floor. Jitter has to fit in it too.
-    pub const QUEUE_SHARE: f32 = 0.9;
+    pub const QUEUE_SHARE: f32 = 0.6;
 
     /// The sizes of datagram that are tried.
     pub const MTU_STEPS: [usize; 3] = [crate::MAX_DATAGRAM_BYTES, 500, 240];
@@ -249,6 +261,8 @@ pub mod link {
 
     /// One timeout is chance. After two, what depended on the peer goes another way as well.
     pub const SUSPECT_STRIKES: u32 = 2;
+    /// After this many it is worth asking whether someone else reaches the peer.
+    pub const SILENT_STRIKES: u32 = 4;
     /// With a ping beside each retry, a live peer at 30% loss gets here once in a thousand times.
     pub const LOST_STRIKES: u32 = 7;
     /// The datagrams of bulk that one peer may have in flight.

@@ -18,6 +18,7 @@ use crate::{
         tally::{Held, Tally},
     },
     mls::ReadKey,
+    ranges::Ranges,
 };
 
 /// The first four bytes of a person's or a group's ID.
@@ -167,6 +168,8 @@ pub enum Talk {
     AskProof(EpochTag, Basis),
     /// An epoch's proof.
     Proof(Proof),
+    /// "Push me the pieces of this body, other than these."
+    AskPieces(EpochTag, BodyKind, Ranges),
     /// "How do I get to your head?"
     AskWay(AskWay),
     /// The answer.
@@ -329,6 +332,7 @@ impl fmt::Debug for Frame {
                 Talk::Ledger(..) => "ledger",
                 Talk::AskProof(..) => "ask-proof",
                 Talk::Proof(_) => "proof",
+                Talk::AskPieces(..) => "ask-pieces",
                 Talk::AskWay(_) => "ask-way",
                 Talk::Way(Way::None(_)) => "no-way",
                 Talk::Way(Way::Steps(_)) => "steps",

@@ -250,7 +250,7 @@ impl Group {
 
     pub fn refresh(&mut self, cx: &mut Context) -> Result<UpdateId, Error> {
         self.keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
-        self.proposer.on_own_update(cx, true);
+        self.proposer.on_own_update(cx);
         cx.links.renew_sessions();
         let carrier = self.reports.next_refresh(&self.keys);
         Ok(self.reports.start(cx, &self.keys, UpdateKind::Refresh, carrier))
@@ -297,7 +297,7 @@ impl Group {
         let (id, update) = (update.id(), Arc::new(Signed::new(&cx.identity, update)));
         self.keys.book.add(&mut cx.records, &update);
         self.on_updates(cx, std::slice::from_ref(&update), &packages);
-        self.proposer.on_own_update(cx, false);
+        self.proposer.on_own_update(cx);
         let cargo = Cargo::new(Arc::new(Item::Update(update, packages)), self.keys.members(), None);
         self.spread.broadcast(cx, &self.keys.book, [cargo]);
         Ok(id)
@@ -392,7 +392,9 @@ impl Group {
 
     pub fn on_found(&mut self, cx: &mut Context, peer: PersonId) {
         self.post.hurry(cx);
-        self.greet(cx, [peer], self.tone());
+        if self.rounds.may_welcome(cx, &self.keys.book) {
+            self.greet(cx, [peer], self.tone());
+        }
     }
 
     pub fn on_lost(&mut self, cx: &mut Context, peer: PersonId) {
@@ -459,7 +461,7 @@ impl Group {
                     self.rounds.on_message(cx.now);
                     self.knows(sender).then(|| self.spoke_at.insert(sender, cx.now));
                 }
-                if push.wants_receipt && arrival != Arrival::Refused {
+                if push.wants_receipt && arrival == Arrival::New {
                     post::promise_receipt(
                         cx,
                         self.id,
@@ -563,6 +565,14 @@ impl Group {
                 let Some(known) = known.filter(may_know) else { return };
                 Talk::Proof(Prover::new(cx, keys, peer, basis).prove(&known))
             }
+            Talk::AskPieces(epoch, kind, held) if keys.book.seats().stands(peer) => {
+                let body = self
+                    .chase
+                    .bodies
+                    .get(epoch, kind)
+                    .map(|body| Item::Body(epoch, kind, (**body).clone()));
+                return self.spread.resend(cx, peer, Audience::Entrants(epoch, kind), body, &held);
+            }
             Talk::AskWay(ask) => self.chase.bodies.serve(cx, keys, peer, &ask),
             Talk::AskShelves(above, count) => {
                 backlog::serve_shelves(cx, keys, mail, peer, above, count)
@@ -582,11 +592,8 @@ impl Group {
                 return;
             }
             Talk::Proof(proof) => {
-                let epoch = proof.header.id().into();
-                if self.parking.expects(epoch)
-                    && keys.keyring.learn(&cx.records, cx.now, &keys.book, &proof).is_none()
-                {
-                    self.parking.on_undecodable(cx.now, epoch);
+                if self.parking.expects(proof.header.id().into()) {
+                    keys.keyring.learn(&cx.records, cx.now, &keys.book, &proof);
                 }
                 return;
             }
@@ -600,13 +607,15 @@ impl Group {
                 );
             }
             Talk::Reaches(reached) if keys.book.seats().stands(peer) => {
-                let new = self.spread.routes.learn(cx, &keys.book, peer, &reached);
-                if !new.is_empty() {
+                if self.spread.routes.learn(cx, &keys.book, peer, &reached)
+                    && keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS
+                {
                     self.post.hurry(cx);
+                    self.rounds.quicken(cx);
                 }
-                return self.greet_beyond(cx, new);
+                return;
             }
-            Talk::Way(_) | Talk::Reaches(_) => return,
+            Talk::Way(_) | Talk::Reaches(_) | Talk::AskPieces(..) => return,
         };
         if self.keys.book.seats().stands(peer) {
             cx.talk(self.id, peer, answer);
@@ -638,7 +647,7 @@ impl Group {
     fn greet_beyond(&self, cx: &mut Context, peers: impl IntoIterator<Item = PersonId>) {
         let (keys, archive) = (&self.keys, &self.mail.archive);
         for peer in peers {
-            let Some(via) = self.spread.routes.via(cx, peer) else { continue };
+            let Some(via) = self.spread.routes.lasting_via(cx, peer) else { continue };
             let is_small = keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
             let mut shelves = archive
                 .shelves_for((&cx.records, &keys.keyring), peer, None)
@@ -689,6 +698,10 @@ impl Group {
         self.chase.on_claim(cx, keys, peer, hello.head.filter(|_| is_current));
         if is_member {
             hello.target.inspect(|&target| self.chase.on_hearsay(cx, target));
+            let is_large = keys.book.seats().standing().len() > tuning::DIRECT_MEMBERS;
+            if is_large && hello.head.is_some_and(|head| self.chase.is_beaten(keys, head)) {
+                self.proposer.on_loser(cx);
+            }
             self.spread.routes.inquire(cx, &keys.book, peer, &hello.seeks);
             if has_my_ledger && self.reports.has_unsettled() {
                 self.reports.review(cx, keys, (true, hello.head == keys.branch.tag()));
@@ -812,7 +825,9 @@ impl Group {
         }
         self.chase.poll(cx, &mut self.keys, &self.spread, self.rounds.neighbours());
         self.presence.poll(cx, &self.keys, self.updates.is_pending());
-        let must_wait = self.presence.is_listening() || self.chase.must_wait(cx, &self.keys);
+        let is_pressed = self.mail.outbox.is_waiting() || self.reports.has_pending();
+        let must_wait =
+            self.presence.is_listening() || self.chase.must_wait(cx, &self.keys, is_pressed);
         self.proposer.poll(
             cx,
             &mut self.keys,
@@ -840,7 +855,7 @@ impl Group {
             }
             let rival = self.presence.rivals().choose(&mut cx.rng);
             self.greet(cx, partners.into_iter().chain(rival), self.tone());
-            let beyond = self.spread.routes.routed().choose(&mut cx.rng);
+            let beyond = self.spread.routes.routed().sample(&mut cx.rng, 3);
             self.greet_beyond(cx, beyond);
         }
 

@@ -76,6 +76,11 @@ impl Reports {
         self.unsettled > 0
     }
 
+    /// Whether one of the latest updates has yet to be carried out.
+    pub fn has_pending(&self) -> bool {
+        self.rows.iter().rev().take(16).any(|row| row.report.state == UpdateState::Pending)
+    }
+
     pub fn all(&self) -> Vec<UpdateReport> {
         self.rows.iter().map(|row| row.report.clone()).collect()
     }

@@ -17,14 +17,17 @@ pub enum Class {
     Urgent,
     /// Messages on their first way out, and the small talk that keeps a group together.
     Live,
-    /// Commits, Welcomes, ledgers, and the pieces of long messages.
+    /// Commits and Welcomes on their first way out, and the pieces of long messages.
     Keys,
+    /// Ledgers and keys that one peer has asked for. Many are waiting for what is pushed.
+    Fetched,
     /// Messages that a peer missed.
     Backlog,
 }
 
 impl Class {
-    pub(super) const ALL: [Class; 4] = [Class::Urgent, Class::Live, Class::Keys, Class::Backlog];
+    pub(super) const ALL: [Class; 5] =
+        [Class::Urgent, Class::Live, Class::Keys, Class::Fetched, Class::Backlog];
 
     pub(crate) fn is_live(self) -> bool {
         self <= Class::Live
@@ -81,13 +84,30 @@ pub struct Slice {
     pub class: Class,
     /// How often it has gone unacknowledged.
     pub losses: u8,
+    /// Whether a second copy follows without waiting for this one to be lost.
+    pub is_echoed: bool,
     bytes: Arc<[u8]>,
     range: Range<usize>,
 }
 
 impl Slice {
     pub fn new(frame: u16, class: Class, bytes: Arc<[u8]>) -> Slice {
-        Slice { frame, class, losses: 0, range: 0..bytes.len(), bytes }
+        Slice { frame, class, losses: 0, is_echoed: false, range: 0..bytes.len(), bytes }
+    }
+
+    /// The second copy. It counts as the first retry.
+    pub fn echo(&self) -> Slice {
+        Slice {
+            losses: 1,
+            is_echoed: false,
+            bytes: self.bytes.clone(),
+            range: self.range.clone(),
+            ..*self
+        }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.range.len() == self.bytes.len()
     }
 
     pub fn is_last(&self) -> bool {
@@ -96,7 +116,7 @@ impl Slice {
 
     pub fn part(&self) -> Part<'_> {
         let bytes = &self.bytes[self.range.clone()];
-        if bytes.len() == self.bytes.len() {
+        if self.is_whole() {
             return Part::Whole(bytes);
         }
         let (total, offset) = (self.bytes.len() as u32, self.range.start as u32);
@@ -104,8 +124,7 @@ impl Slice {
     }
 
     fn encoded_len(&self) -> usize {
-        let whole = self.range.len() == self.bytes.len();
-        self.range.len() + if whole { WHOLE_HEADER_BYTES } else { CHUNK_HEADER_BYTES }
+        self.range.len() + if self.is_whole() { WHOLE_HEADER_BYTES } else { CHUNK_HEADER_BYTES }
     }
 
     fn cut_front(&mut self, length: usize) -> Slice {
@@ -118,7 +137,7 @@ impl Slice {
 /// What waits to go to one peer.
 #[derive(Default)]
 pub struct Queue {
-    classes: [VecDeque<Slice>; 4],
+    classes: [VecDeque<Slice>; Class::ALL.len()],
     bytes: usize,
 }
 

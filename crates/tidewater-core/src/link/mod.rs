@@ -61,11 +61,20 @@ pub enum Reach {
     Lost,
 }
 
+/// What to do about a frame that goes unacknowledged, besides sending it again.
+pub struct Insurance<T> {
+    /// What to hand back: see [`Event::Late`].
+    pub fallback: T,
+    /// Whether others depend on the frame. It is then sent twice at once, and is late if both
+    /// copies are lost. Any other is late only when its peer has been silent for a while.
+    pub is_vital: bool,
+}
+
 /// What the links have to tell.
 pub enum Event<T> {
     /// A frame from a peer.
     Frame(PersonId, Vec<u8>),
-    /// The fallback of a frame that is still unacknowledged after a retry.
+    /// The fallback of a frame that is late.
     Late(T),
     /// A peer answers that was lost, has restarted, or is new.
     Found(PersonId),
@@ -95,7 +104,7 @@ pub struct Links<T> {
     answered: VecDeque<Answered>,
     /// Peers who are owed an ack or a ping, and for each class those with frames to send.
     prompt: VecDeque<PersonId>,
-    lines: [VecDeque<PersonId>; 4],
+    lines: [VecDeque<PersonId>; Class::ALL.len()],
     timers: BTreeSet<(Instant, PersonId)>,
     /// Lost peers who lack news, in the order of their next probes.
     missing: VecDeque<PersonId>,
@@ -178,6 +187,11 @@ impl<T> Links<T> {
         self.queued_bytes
     }
 
+    /// About how long that will take.
+    pub fn backlog(&self) -> Duration {
+        self.path.airtime(self.queued_bytes)
+    }
+
     /// Every peer, for people to look at.
     pub fn peers(&self, now: Instant) -> Vec<api::Peer> {
         let describe = |(&id, peer): (&PersonId, &Box<Peer<T>>)| api::Peer {
@@ -212,13 +226,13 @@ impl<T> Links<T> {
         to: PersonId,
         class: Class,
         frame: Arc<[u8]>,
-        fallback: Option<T>,
+        insurance: Option<Insurance<T>>,
     ) {
         let has_room = self.queued_bytes < tuning::MOST_QUEUED_BYTES;
         let is_queued = self.with_peer(to, |peer, _| {
             peer.is_wanted = true;
             let fits = has_room && peer.queue.bytes() < tuning::MOST_FRAME_BYTES && !peer.is_lost();
-            fits.then(|| peer.enqueue(class, frame, fallback))
+            fits.then(|| peer.enqueue(class, frame, insurance))
         });
         if is_queued.flatten().is_some() {
             self.connect(now, to);

@@ -3,7 +3,7 @@
 //! A radio mesh loses datagrams for no reason, so loss says nothing about congestion here. Delay
 //! does: the window shrinks when round trips grow past their floor.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use crate::{time::Instant, tuning::link as tuning};
 
@@ -11,9 +11,17 @@ use crate::{time::Instant, tuning::link as tuning};
 #[derive(Clone, Copy, Debug)]
 pub struct RoundTrip {
     pub smoothed: Duration,
+    jitter: Duration,
     /// The least seen lately: the path without its queues.
     floor: Duration,
     floor_seen_at: Instant,
+}
+
+/// What a datagram takes of the window.
+#[derive(Clone, Copy)]
+pub struct Load {
+    pub bytes: usize,
+    pub is_bulk: bool,
 }
 
 /// How things stood when a datagram left.
@@ -26,33 +34,36 @@ pub struct Departure {
 
 /// What is shared by all of a node's links, since they all leave by one radio.
 pub struct Path {
-    /// The latest round trips to anyone.
-    recent: VecDeque<Duration>,
-    /// The least of them: how far away the nearest peers are.
+    /// The least round trip to anyone in this period and the last: how far the nearest peers are.
     nearest: Duration,
+    /// When this period began, and the least in it.
+    period: Option<(Instant, Duration)>,
     typical: Duration,
-    /// How far a round trip usually strays from its peer's mean.
+    /// How far a near peer's round trip usually strays from its mean. One figure for all of them,
+    /// since most are measured too rarely to have their own.
     jitter: Duration,
     window_bytes: usize,
     /// How many round trips in a row were too long.
     delays: u32,
     /// When the radio is expected to have sent all that it has been given.
     busy_until: Instant,
-    pub in_flight_bytes: usize,
+    in_flight_bytes: usize,
+    bulk_in_flight: usize,
     pub mtu: Mtu,
 }
 
 impl Path {
     pub fn new() -> Path {
         Path {
-            recent: VecDeque::new(),
-            nearest: Duration::ZERO,
+            nearest: tuning::FIRST_ROUND_TRIP,
+            period: None,
             typical: tuning::FIRST_ROUND_TRIP,
             jitter: tuning::FIRST_ROUND_TRIP / 8,
             window_bytes: tuning::FIRST_WINDOW_BYTES,
             delays: 0,
             busy_until: Instant::default(),
             in_flight_bytes: 0,
+            bulk_in_flight: 0,
             mtu: Mtu::default(),
         }
     }
@@ -64,8 +75,12 @@ impl Path {
 
     /// How long an ack from this peer may take.
     pub fn timeout(&self, peer: Option<RoundTrip>) -> Duration {
-        let expected = peer.filter(|rtt| self.is_current(rtt)).map_or(self.typical, |r| r.smoothed);
-        (expected + self.jitter * 3 + tuning::TIMEOUT_SLACK).max(tuning::LEAST_TIMEOUT)
+        let (expected, jitter) = match peer.filter(|rtt| self.is_current(rtt)) {
+            Some(rtt) if self.is_far(rtt) => (rtt.smoothed, rtt.jitter.max(self.jitter) * 3 / 2),
+            Some(rtt) => (rtt.smoothed, self.jitter),
+            None => (self.typical, self.jitter),
+        };
+        (expected + jitter * 5 / 2 + tuning::TIMEOUT_SLACK).max(tuning::LEAST_TIMEOUT)
     }
 
     /// Whether this peer is markedly farther away than the nearest ones: behind a pipe, probably.
@@ -74,17 +89,33 @@ impl Path {
     }
 
     /// Whether there is room for another datagram. Live traffic may overdraw the window, so that
-    /// it never waits behind bulk.
+    /// it never waits behind bulk, and bulk always gets one datagram, so that it never starves.
     pub fn has_room(&self, live: bool) -> bool {
         let overdraft = if live { self.window_bytes / 2 } else { 0 };
-        self.in_flight_bytes < self.window_bytes + overdraft
+        self.in_flight_bytes < self.window_bytes + overdraft || !live && self.bulk_in_flight == 0
+    }
+
+    /// About how long the radio takes to send this much.
+    pub fn airtime(&self, bytes: usize) -> Duration {
+        longest_allowed(self.nearest).mul_f32(bytes as f32 / self.window_bytes as f32)
     }
 
     /// Notes a datagram leaving, and guesses how long it will queue behind this node's others.
     pub fn on_send(&mut self, now: Instant, bytes: usize) -> Departure {
-        let share = (bytes + tuning::IP_HEADER_BYTES) as f32 / self.window_bytes as f32;
-        self.busy_until = self.busy_until.max(now) + longest_allowed(self.nearest).mul_f32(share);
+        self.busy_until = self.busy_until.max(now) + self.airtime(bytes + tuning::IP_HEADER_BYTES);
         Departure { queued: self.busy_until - now, in_flight_bytes: self.in_flight_bytes + bytes }
+    }
+
+    /// A datagram now waits for its ack.
+    pub fn on_take_off(&mut self, load: Load) {
+        self.in_flight_bytes += load.bytes;
+        self.bulk_in_flight += usize::from(load.is_bulk);
+    }
+
+    /// It has been acknowledged or given up on.
+    pub fn on_landing(&mut self, load: Load) {
+        self.in_flight_bytes -= load.bytes;
+        self.bulk_in_flight -= usize::from(load.is_bulk);
     }
 
     /// Takes in a measured round trip.
@@ -102,20 +133,28 @@ impl Path {
         // The guess at the queue may be too high, and must not invent a shorter path.
         let least = known.map_or(self.nearest, |rtt| rtt.floor).min(measured);
         let sample = measured.saturating_sub(departure.queued).max(least);
-        self.on_any_round_trip(sample);
+        self.note_nearest(now, measured);
 
-        let mut rtt =
-            known.unwrap_or(RoundTrip { smoothed: sample, floor: sample, floor_seen_at: now });
-        if known.is_some() {
-            let stray = rtt.smoothed.abs_diff(sample).min(rtt.smoothed + tuning::TIMEOUT_SLACK);
-            self.jitter = (self.jitter * 15 + stray) / 16;
-        }
+        let first =
+            RoundTrip { smoothed: sample, jitter: sample / 8, floor: sample, floor_seen_at: now };
+        let mut rtt = known.unwrap_or(first);
+        let stray = rtt.smoothed.abs_diff(sample).min(rtt.smoothed + tuning::TIMEOUT_SLACK);
+        rtt.jitter = (rtt.jitter * 3 + stray) / 4;
         let weight = if sample * 2 < rtt.smoothed { 1 } else { 3 };
         rtt.smoothed = (rtt.smoothed * weight + sample) / (weight + 1);
-        if sample <= rtt.floor || now - rtt.floor_seen_at > tuning::FLOOR_MEMORY {
-            (rtt.floor, rtt.floor_seen_at) = (sample.min(rtt.smoothed), now);
+        if sample <= rtt.floor {
+            (rtt.floor, rtt.floor_seen_at) = (sample, now);
+        } else if now - rtt.floor_seen_at > tuning::FLOOR_MEMORY {
+            (rtt.floor, rtt.floor_seen_at) = ((rtt.floor * 3 + sample.min(rtt.floor * 2)) / 4, now);
         }
         *peer = Some(rtt);
+
+        // A full pipe to another site says nothing about this node's radio or its neighbours.
+        self.typical =
+            (self.typical * 7 + sample.min(rtt.floor * 3 + tuning::LEAST_ROUND_TRIP)) / 8;
+        if known.is_some() && !self.is_far(rtt) {
+            self.jitter = (self.jitter * 15 + stray) / 16;
+        }
         self.steer_window(measured, longest_allowed(rtt.floor), departure.in_flight_bytes);
     }
 
@@ -124,37 +163,43 @@ impl Path {
         rtt.floor * 2 + tuning::TIMEOUT_SLACK >= self.nearest
     }
 
-    fn on_any_round_trip(&mut self, sample: Duration) {
-        if self.recent.is_empty() || sample > self.typical * 4 + tuning::LEAST_ROUND_TRIP {
-            // Another network, or a stall. Too long a timeout is the cheaper mistake.
-            (self.typical, self.jitter) = (sample, sample / 8);
-            self.window_bytes = self.window_bytes.min(tuning::FIRST_WINDOW_BYTES);
-            self.recent.clear();
-        }
-        if self.recent.len() == tuning::RECENT_ROUND_TRIPS {
-            self.recent.pop_front();
-        }
-        self.recent.push_back(sample);
-        self.nearest = self.recent.iter().copied().min().unwrap_or(sample);
-        self.typical = (self.typical * 7 + sample) / 8;
-    }
-
-    /// What was in flight took `measured` to deliver, so a window that takes no longer than is
-    /// `allowed` is that much smaller. One slow answer may be the peer's doing, and is ignored.
-    fn steer_window(&mut self, measured: Duration, allowed: Duration, in_flight_bytes: usize) {
-        let window = self.window_bytes;
-        self.delays = if measured > allowed { self.delays + 1 } else { 0 };
-        if self.delays >= 2 && in_flight_bytes > tuning::LEAST_WINDOW_BYTES {
-            let fitting = (in_flight_bytes as f32 * allowed.div_duration_f32(measured)) as usize;
-            let fitting = fitting.clamp(tuning::LEAST_WINDOW_BYTES, window);
-            self.window_bytes = (window * 3 + fitting) / 4;
-        } else if self.delays == 0 && in_flight_bytes * 3 >= window {
-            let fitting = in_flight_bytes as f32 * allowed.div_duration_f32(measured);
-            if fitting > window as f32 {
-                self.window_bytes =
-                    (window + tuning::WINDOW_STEP_BYTES).min(tuning::MOST_WINDOW_BYTES);
+    fn note_nearest(&mut self, now: Instant, measured: Duration) {
+        match &mut self.period {
+            Some((since, least)) if now - *since < tuning::NEAREST_PERIOD => {
+                *least = measured.min(*least)
+            }
+            // A period in which only far peers were heard must not make them look near.
+            Some((_, least)) => {
+                self.nearest = (*least).min(self.nearest * 3 / 2 + tuning::TIMEOUT_SLACK);
+                self.period = Some((now, measured));
+            }
+            None => {
+                (self.nearest, self.typical, self.jitter) = (measured, measured, measured / 8);
+                self.period = Some((now, measured));
             }
         }
+        self.nearest = self.nearest.min(measured);
+    }
+
+    /// What was in flight took `measured` to deliver, which shows what window would take as long
+    /// as is `allowed`. A fast answer proves that much room at once. A slow one may be the peer's
+    /// doing or the path's, and only this node's own queue slows the answers of everyone. So the
+    /// window shrinks only when many in a row are slow, and gently unless they are very slow.
+    fn steer_window(&mut self, measured: Duration, allowed: Duration, in_flight_bytes: usize) {
+        let fitting =
+            (in_flight_bytes as f32 * allowed.div_duration_f32(measured).min(1.5)) as usize;
+        let window = self.window_bytes;
+        self.delays = if measured > allowed { self.delays + 1 } else { 0 };
+        let window = if fitting > window {
+            window + (fitting - window).min(tuning::WINDOW_STEP_BYTES)
+        } else if self.delays >= tuning::SLOW_ANSWERS
+            && in_flight_bytes > tuning::LEAST_WINDOW_BYTES
+        {
+            window - (window - fitting) / if measured > allowed * 3 / 2 { 6 } else { 24 }
+        } else {
+            window
+        };
+        self.window_bytes = window.clamp(tuning::LEAST_WINDOW_BYTES, tuning::MOST_WINDOW_BYTES);
     }
 }
 

@@ -3,9 +3,10 @@
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 use super::{
+    Insurance,
     frames::{Ack, Class, PACKET_HEADER_BYTES, Packet, Part, Queue, Reassembly, Slice},
     noise::{Index, NUMBER_LIMIT, OVERHEAD_BYTES, Opening, Session},
-    path::{Departure, Path, RoundTrip},
+    path::{Departure, Load, Path, RoundTrip},
 };
 use crate::{codec, time::Instant, tuning::link as tuning};
 
@@ -15,7 +16,7 @@ struct Flight {
     sent_at: Instant,
     departure: Departure,
     due_at: Instant,
-    bytes: usize,
+    load: Load,
     slices: Vec<Slice>,
 }
 
@@ -61,7 +62,7 @@ pub struct Peer<T> {
     flights: VecDeque<Flight>,
     /// Given up on, but a late ack still tells the round trip and that the peer is there.
     overdue: VecDeque<Flight>,
-    fallbacks: Vec<(u16, T)>,
+    fallbacks: Vec<(u16, Insurance<T>)>,
 }
 
 impl<T> Peer<T> {
@@ -141,10 +142,13 @@ impl<T> Peer<T> {
         path.timeout(self.round_trip) * (2 + backoff) / 2
     }
 
-    pub fn enqueue(&mut self, class: Class, bytes: Arc<[u8]>, fallback: Option<T>) {
+    pub fn enqueue(&mut self, class: Class, bytes: Arc<[u8]>, insurance: Option<Insurance<T>>) {
         self.next_frame = self.next_frame.wrapping_add(1);
-        self.queue.push(Slice::new(self.next_frame, class, bytes));
-        self.fallbacks.extend(fallback.map(|fallback| (self.next_frame, fallback)));
+        let mut slice = Slice::new(self.next_frame, class, bytes);
+        slice.is_echoed =
+            class.is_live() && insurance.as_ref().is_some_and(|insurance| insurance.is_vital);
+        self.queue.push(slice);
+        self.fallbacks.extend(insurance.map(|insurance| (self.next_frame, insurance)));
     }
 
     /// Builds a datagram from the ack that is owed and whatever the window has room for.
@@ -160,6 +164,12 @@ impl<T> Peer<T> {
             let is_live = self.queue.first_class().is_some_and(Class::is_live);
             slices = self.queue.take(capacity, if is_live { Class::Live } else { Class::Backlog });
         }
+        for slice in &mut slices {
+            slice.is_echoed &= slice.is_whole();
+            if slice.is_echoed {
+                self.queue.push(slice.echo());
+            }
+        }
         let ping = std::mem::take(&mut self.wants_ping).then_some(Part::Ping);
         let parts: Vec<Part> = slices.iter().map(Slice::part).chain(ping).collect();
         let needs_ack = !parts.is_empty();
@@ -168,14 +178,15 @@ impl<T> Peer<T> {
         let bytes = datagram.len();
         let departure = path.on_send(now, bytes);
         if needs_ack {
-            path.in_flight_bytes += bytes;
+            let load = Load { bytes, is_bulk: slices.iter().any(|slice| !slice.class.is_live()) };
+            path.on_take_off(load);
             let due_at = now + departure.queued + self.timeout(path);
             self.flights.push_back(Flight {
                 number,
                 sent_at: now,
                 departure,
                 due_at,
-                bytes,
+                load,
                 slices,
             });
         }
@@ -210,27 +221,31 @@ impl<T> Peer<T> {
             newest = newest.or((age == 0).then_some((now - flight.sent_at, flight.departure)));
             path.mtu.on_acked(
                 now,
-                flight.bytes,
+                flight.load.bytes,
                 flight.slices.first().map_or(0, |slice| slice.losses),
             );
             true
         };
         self.overdue.retain(|flight| !settle(flight, path));
-        let mut landed_bytes = 0;
+        let mut landed = Vec::new();
         self.flights.retain(|flight| {
             if !settle(flight, path) {
                 return true;
             }
-            landed_bytes += flight.bytes;
+            path.on_landing(flight.load);
             for slice in flight.slices.iter().filter(|slice| slice.is_last()) {
                 self.fallbacks.retain(|(frame, _)| *frame != slice.frame);
+                landed.extend(slice.is_echoed.then_some(slice.frame));
             }
             false
         });
+        for flight in self.flights.iter_mut().filter(|_| !landed.is_empty()) {
+            flight.slices.retain(|echo| !landed.contains(&echo.frame));
+        }
         if let Some((measured, departure)) = newest {
             path.on_round_trip(now, &mut self.round_trip, measured, departure);
         }
-        path.in_flight_bytes -= landed_bytes;
+
         if any {
             self.on_answer(now);
         }
@@ -248,15 +263,22 @@ impl<T> Peer<T> {
         let mut repeats = 0;
         while let Some(at) = self.flights.iter().position(|flight| flight.due_at <= now) {
             let mut flight = self.flights.remove(at).expect("it was just found");
-            path.in_flight_bytes -= flight.bytes;
+            path.on_landing(flight.load);
             if self.acked_at.is_none_or(|at| at <= flight.sent_at) {
                 self.strike(now, flight.sent_at);
             }
             repeats += u64::from(!flight.slices.is_empty());
-            for mut slice in flight.slices.drain(..).rev() {
+            for mut slice in flight.slices.drain(..).rev().filter(|slice| !slice.is_echoed) {
                 slice.losses += 1;
                 if u32::from(slice.losses) >= tuning::SUSPECT_STRIKES {
-                    late.extend(self.fallbacks.extract_if(.., |f| f.0 == slice.frame).map(|f| f.1));
+                    let is_late = |(frame, insurance): &mut (u16, Insurance<T>)| {
+                        *frame == slice.frame && insurance.is_vital && slice.class.is_live()
+                    };
+                    late.extend(
+                        self.fallbacks
+                            .extract_if(.., is_late)
+                            .map(|(_, insurance)| insurance.fallback),
+                    );
                 }
                 if slice.losses < tuning::MOST_LOSSES {
                     self.queue.push(slice);
@@ -265,12 +287,22 @@ impl<T> Peer<T> {
             self.overdue.truncate(tuning::OVERDUE_FLIGHTS - 1);
             self.overdue.push_front(flight);
             // A ping is small enough for any path, and doubles the chance of hearing back.
-            let has_no_retry = self.strikes > 0 && self.queue.bytes() == 0;
+            let has_no_retry =
+                self.strikes > 0 && self.queue.bytes() == 0 && self.flights.is_empty();
             self.wants_ping |= !self.is_lost() && (self.is_suspect() || has_no_retry);
         }
-        if self.is_suspect() {
-            late.extend(self.fallbacks.drain(..).map(|(_, fallback)| fallback));
-        }
+        let strikes = self.strikes;
+        let is_late = |(_, insurance): &mut (u16, Insurance<T>)| {
+            strikes
+                >= if insurance.is_vital {
+                    tuning::SUSPECT_STRIKES + 1
+                } else {
+                    tuning::SILENT_STRIKES
+                }
+        };
+        late.extend(
+            self.fallbacks.extract_if(.., is_late).map(|(_, insurance)| insurance.fallback),
+        );
         if self.is_lost() {
             self.queue = Queue::default();
         }
@@ -288,7 +320,7 @@ impl<T> Peer<T> {
     /// Puts all that is in flight back in the queue: the session that it went by is no more.
     pub fn recall(&mut self, path: &mut Path) {
         for flight in self.flights.drain(..) {
-            path.in_flight_bytes -= flight.bytes;
+            path.on_landing(flight.load);
             flight.slices.into_iter().for_each(|slice| self.queue.push(slice));
         }
         self.overdue.clear();

@@ -113,7 +113,7 @@ impl Bodies {
             return Talk::Way(Way::None(keys.branch.tag()));
         };
         let is_at_hand =
-            |person| keys.book.seats().stands(person) && cx.links.reach(person) < Reach::Suspect;
+            |person| keys.book.seats().stands(person) && cx.links.reach(person) != Reach::Lost;
         let mut prover = Prover::new(cx, keys, peer, ask.basis);
         if let Some(Path { steps, .. }) =
             path(&keys.keyring, head.epoch.tag(), peer, &ask.footholds, &ask.spoiled)

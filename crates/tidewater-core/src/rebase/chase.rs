@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::bodies::{self, Bodies, Path};
 use crate::{
@@ -38,6 +38,8 @@ use crate::{
 struct Claim {
     head: EpochTag,
     at: Instant,
+    /// Whether it said so to this node, rather than in a notice to everyone.
+    is_personal: bool,
     /// How often it has been asked the way since this node last moved.
     asks: u32,
 }
@@ -48,6 +50,8 @@ struct Ticket {
     /// How many refreshes had been asked for when it was made.
     refreshes: u64,
     sent_at: Instant,
+    /// The target when it was last sent, and how often it has been sent for that one.
+    sent_for: (Option<EpochTag>, u32),
 }
 
 /// How the present attempt to get in is going.
@@ -57,6 +61,9 @@ struct Attempt {
     not_before: Instant,
     /// When to ask, as last worked out.
     ask_at: Instant,
+    /// How often pieces have been asked for since any came.
+    piece_asks: u32,
+    pieces_at: Option<Instant>,
     referral: Option<PersonId>,
     /// How many referrals have come to nothing since the last ticket.
     referrals: u32,
@@ -103,11 +110,13 @@ impl Chase {
     }
 
     /// Whether this node has to leave committing to those in a better head, or two branches
-    /// would leapfrog. A winner that it can't get into does not hold it up for ever.
-    pub fn must_wait(&self, cx: &Context, keys: &Keys) -> bool {
+    /// would leapfrog. A winner that it can't get into does not hold it up for ever if it
+    /// `is_pressed` by an update or a message of its own.
+    pub fn must_wait(&self, cx: &Context, keys: &Keys, is_pressed: bool) -> bool {
         let is_believed = |(head, until)| cx.now < until && winner::beats(head, keys.branch.tag());
-        let is_hopeful =
-            |attempt: &Attempt| cx.now - attempt.since < cx.trips(tuning::GIVE_UP_TRIPS);
+        let is_hopeful = |attempt: &Attempt| {
+            !is_pressed || cx.now - attempt.since < cx.trips(tuning::GIVE_UP_TRIPS)
+        };
         self.attempt.as_ref().map_or(self.hearsay.is_some_and(is_believed), is_hopeful)
     }
 
@@ -123,7 +132,7 @@ impl Chase {
         if let Some(head) =
             head.filter(|&head| person != cx.me && winner::beats(head, keys.branch.tag()))
         {
-            self.claims.insert(person, Claim { head, at: cx.now, asks });
+            self.claims.insert(person, Claim { head, at: cx.now, is_personal: true, asks });
             self.prune(cx, keys);
         }
     }
@@ -132,6 +141,7 @@ impl Chase {
     pub fn on_notice(&mut self, cx: &Context, keys: &Keys, author: PersonId, head: EpochTag) {
         if self.claims.get(&author).is_none_or(|claim| claim.head < head) {
             self.on_claim(cx, keys, author, Some(head));
+            self.claims.entry(author).and_modify(|claim| claim.is_personal = false);
         }
     }
 
@@ -226,13 +236,23 @@ impl Chase {
             let serial = serial.clamp(last, last + u64::from(u32::MAX)) + 1;
             let package = cx.mls.package(Some(Stamp { group: self.group.short(), serial }));
             self.tickets.truncate(tuning::OWN_TICKETS - 1);
-            self.tickets.push_front(Ticket { package, serial, refreshes, sent_at: cx.now });
+            self.tickets.push_front(Ticket {
+                package,
+                serial,
+                refreshes,
+                sent_at: cx.now,
+                sent_for: (None, 0),
+            });
         }
+        let target = self.target(keys);
         let ticket = &mut self.tickets[0];
+        ticket.sent_for =
+            (target, if ticket.sent_for.0 == target { ticket.sent_for.1 + 1 } else { 1 });
         ticket.sent_at = cx.now;
         let everyone = crate::epochs::roster::Roster::new(keys.book.seats().standing().to_vec());
         let is_large = everyone.len() > tuning::DIRECT_MEMBERS;
-        let route = route.filter(|(via, committer)| !is_repeat && (is_large || via == committer));
+        let is_early = ticket.sent_for.1 <= 2;
+        let route = route.filter(|(via, committer)| is_early && (is_large || via == committer));
         let item =
             Item::Ticket(ticket.package.package.clone(), route.map(|(_, committer)| committer));
         let cargo = Cargo::new(Arc::new(item), everyone, None);
@@ -291,12 +311,15 @@ impl Chase {
             asking: None,
             not_before: now,
             ask_at: now,
+            piece_asks: 0,
+            pieces_at: None,
             referral: None,
             referrals: 0,
             in_full: false,
         };
         let attempt = self.attempt.get_or_insert_with(first);
         attempt.asking.take_if(|&mut (peer, asked_at)| cx.answer_due(peer, asked_at) <= now);
+        let mut lacking = None;
         attempt.ask_at = match awaited {
             // It is the ledger that is lacking. Asking the way again at least brings a fresh claim.
             Some((known, kind)) if self.bodies.get(known.epoch.tag(), kind).is_some() => {
@@ -307,13 +330,36 @@ impl Chase {
                 let progress =
                     spread.assembly.progress_at(Audience::Entrants(known.epoch.tag(), kind));
                 let expected = progress.map(|at| at + cx.trips(tuning::PIECE_TRIPS)).max(announced);
+                if std::mem::replace(&mut attempt.pieces_at, progress) != progress {
+                    attempt.piece_asks = 0;
+                }
+                lacking =
+                    Some((known.epoch, kind)).filter(|_| attempt.piece_asks < tuning::PIECE_ASKS);
                 // A ticket that has been granted is no longer a reason to wait.
-                attempt.not_before = attempt.not_before.min(now + cx.trips(tuning::GATHER_TRIPS));
+                attempt.not_before = attempt.not_before.min(now + cx.trips(tuning::PIECE_TRIPS));
                 attempt.not_before.max(expected.unwrap_or(now))
             }
             None => attempt.not_before.max(attempt.since + cx.trips(1) / 2),
         };
-        if attempt.asking.is_none() && attempt.ask_at <= now {
+        if attempt.asking.is_some() || attempt.ask_at > now {
+            return;
+        }
+        // A few lost pieces are the usual trouble, and anyone who had the same push may have them.
+        let helper = lacking.and_then(|(epoch, kind)| {
+            let entrants = epoch.members(kind == BodyKind::Welcome).into_iter();
+            let helper = entrants
+                .filter(|&person| cx.links.reach(person) == Reach::Near)
+                .choose(&mut cx.rng)?;
+            Some((helper, epoch.tag(), kind))
+        });
+        if let Some((helper, epoch, kind)) = helper {
+            attempt.piece_asks += 1;
+            attempt.not_before = now + cx.trips(tuning::PIECE_TRIPS);
+            attempt.ask_at = attempt.not_before;
+            let held = spread.assembly.held(Audience::Entrants(epoch, kind));
+            cx.talk(self.group, helper, Talk::AskPieces(epoch, kind, held));
+        } else {
+            attempt.piece_asks = 0;
             self.ask(cx, keys, neighbours);
         }
     }
@@ -383,23 +429,22 @@ impl Chase {
     fn ask(&mut self, cx: &mut Context, keys: &Keys, neighbours: &[PersonId]) {
         let (target, members) = (self.target(keys), keys.book.seats().standing().len());
         let Some(attempt) = &mut self.attempt else { return };
-        let rank = |(person, claim): &(&PersonId, &mut Claim)| {
-            (cx.links.reach(**person).max(Reach::Near), claim.asks, Some(claim.head) != target)
+        let cost = |(person, claim): &(&PersonId, &mut Claim)| {
+            let reach = cx.links.reach(**person) as u32;
+            claim.asks
+                + reach
+                + u32::from(Some(claim.head) != target)
+                + 2 * u32::from(!claim.is_personal)
         };
-        let Some((&witness, claim)) = self.claims.iter_mut().min_by_key(|claim| {
-            let (reach, asks, is_lesser) = rank(claim);
-            (asks + reach as u32 + 2 * u32::from(is_lesser), reach)
-        }) else {
-            return;
-        };
+        let Some((&witness, claim)) = self.claims.iter_mut().min_by_key(cost) else { return };
         claim.asks += 1;
         let near: Vec<_> = neighbours
             .iter()
             .copied()
             .filter(|&person| cx.links.reach(person) == Reach::Near)
             .collect();
-        let is_remote = cx.links.reach(witness) != Reach::Near
-            && claim.asks % 2 == 1
+        let is_remote = (cx.links.reach(witness) != Reach::Near || !claim.is_personal)
+            && !claim.asks.is_multiple_of(4)
             && members > tuning::DIRECT_MEMBERS;
         let neighbour = near.choose(&mut cx.rng).copied().filter(|_| is_remote);
         if is_remote && claim.asks == 1 && cx.links.reach(witness) == Reach::Far {

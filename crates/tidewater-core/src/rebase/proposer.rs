@@ -23,7 +23,7 @@ use crate::{
     ids::{GroupId, PersonId},
     mls::{Committed, Entered, Mls},
     spread::Spread,
-    time::Instant,
+    time::{Instant, earliest},
     tuning,
     wire::{BodyKind, Item},
 };
@@ -60,34 +60,53 @@ struct Wait {
     rank: usize,
 }
 
+/// An update of this node's own that it has not yet committed.
+struct Eager {
+    since: Instant,
+    due_at: Option<Instant>,
+}
+
 /// One group's commits.
 pub struct Proposer {
     group: GroupId,
     tickets: BTreeMap<PersonId, Ticket>,
-    /// Until when this node commits at once, for an update of its own.
-    eager_until: Option<Instant>,
+    eager: Option<Eager>,
     /// The ledger and head that the wait is for, unless tickets have come since.
     looked_at: Option<([u8; 12], Option<EpochTag>)>,
     head: Option<EpochTag>,
     wait: Option<Wait>,
     due_at: Option<Instant>,
+    /// When this node's last commit should have reached everyone.
+    spread_at: Instant,
+    /// Until when turns are put off for tickets that are expected.
+    standby_until: Instant,
 }
 
 impl Proposer {
     pub fn new(group: GroupId) -> Proposer {
-        let (tickets, eager_until, looked_at, head, wait, due_at) = Default::default();
-        Proposer { group, tickets, eager_until, looked_at, head, wait, due_at }
+        let (tickets, eager, looked_at, head, wait, due_at, spread_at) = Default::default();
+        let standby_until = Instant::default();
+        Proposer { group, tickets, eager, looked_at, head, wait, due_at, spread_at, standby_until }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
         self.due_at
     }
 
-    /// This node has started an update. If it can't commit now, a join or a removal is left to
-    /// whoever is first in line; a refresh is cheapest done by its starter, so that waits a while.
-    pub fn on_own_update(&mut self, cx: &Context, is_refresh: bool) {
-        let until = cx.now + cx.trips(if is_refresh { tuning::EAGER_TRIPS } else { 0 });
-        self.eager_until = self.eager_until.max(Some(until));
+    /// This node has started an update, and commits it as soon as it may.
+    ///
+    /// Leaving that to one member would be simpler, but a commit fills in only its author's path
+    /// of the MLS tree, and until many have done that each is as long as the group is large.
+    pub fn on_own_update(&mut self, cx: &Context) {
+        self.eager = Some(Eager { since: cx.now, due_at: None });
+    }
+
+    /// A member has turned up on a branch that lost. Its ticket will soon be with a committer,
+    /// and so, at a heal, will hundreds: one commit can do for those and the difference both.
+    pub fn on_loser(&mut self, cx: &Context) {
+        if cx.now - self.standby_until > cx.trips(tuning::TICKET_TRIPS) {
+            self.standby_until = cx.now + cx.trips(tuning::LOSERS_TRIPS);
+        }
     }
 
     /// Whether a ticket is a member's for this group. It is kept if it is for this node to commit.
@@ -138,7 +157,7 @@ impl Proposer {
             Duration::ZERO,
         );
         cx.records.sync_before_sending();
-        self.on_own_update(cx, false);
+        self.on_own_update(cx);
     }
 
     /// Commits if it is this node's turn. `refreshes` is how many it has been asked for, and
@@ -155,24 +174,41 @@ impl Proposer {
         self.due_at = None;
         if must_wait || !keys.book.seats().stands(cx.me) {
             (self.wait, self.looked_at) = (None, None);
+            self.eager.iter_mut().for_each(|eager| eager.due_at = None);
             return;
         }
         let Some(head) = keys.branch.head() else { return self.wait_for_root(cx, keys, refreshes) };
-        let is_eager = self.eager_until.take().is_some_and(|until| cx.now <= until);
+
         let is_stale = head.refreshes < refreshes;
         self.look(cx, keys, head);
-        let mut is_due = is_eager && (is_stale || self.wait.is_some());
+        let has_work = is_stale || self.wait.is_some();
+        self.eager
+            .take_if(|eager| !has_work || cx.now - eager.since > cx.trips(tuning::EAGER_TRIPS));
+        // Several who had to wait for the same epoch would all commit on entering it.
+        let eager_at = self.eager.as_mut().map(|eager| {
+            let spread = if eager.since == cx.now { 0 } else { tuning::GATHER_TRIPS };
+            *eager.due_at.get_or_insert_with(|| cx.now + cx.up_to(cx.trips(spread)))
+        });
+        let mut is_due = eager_at.is_some_and(|at| at <= cx.now);
+        self.due_at = eager_at;
         if let Some(wait) = &self.wait {
             let turn = turn(cx, wait.rank);
             let due_at =
                 (wait.grew_at + turn).min(wait.since + turn + cx.trips(tuning::MOST_GATHER_TRIPS));
+            let due_at = if wait.rank > 0 { due_at.max(self.standby_until + turn) } else { due_at };
+
+            // Commits that come faster than they spread leave everyone behind, so the last has to
+            // be on its way first. Whatever comes meanwhile shares the next.
+            let is_mine = head.epoch.header.author == cx.me;
+            let due_at = if is_mine { due_at.max(self.spread_at) } else { due_at };
             is_due |= due_at <= cx.now;
-            self.due_at = Some(due_at);
+            self.due_at = earliest([self.due_at, Some(due_at)]);
         }
-        if is_stale && !is_due {
+        if is_stale && !is_due && self.eager.is_none() {
             is_due = self.redo_refresh(cx, keys, chase, spread, refreshes);
         }
         if is_due {
+            self.eager = None;
             self.commit(cx, keys, chase, spread, refreshes);
             // Looks again at once: part of the difference may have been left out.
             (self.wait, self.looked_at, self.due_at) = (None, None, Some(cx.now + cx.trips(1)));
@@ -332,7 +368,11 @@ impl Proposer {
                 ));
             }
         }
+        let before = cx.links.backlog();
         spread.broadcast(cx, &keys.book, cargoes);
+        let hops =
+            if epoch.roster.len() > tuning::DIRECT_MEMBERS { tuning::SPREAD_TRIPS } else { 0 };
+        self.spread_at = cx.now + cx.trips(hops) + cx.links.backlog().saturating_sub(before);
     }
 
     /// The difference and its MLS commit, unless there is nothing to do or a key package is bad.
@@ -407,14 +447,12 @@ impl Proposer {
     }
 }
 
-/// A member's place in line at an epoch. Its author is first, being the one member who is known
-/// to have been there; the rest follow in an order that each epoch draws anew.
+/// A member's place in line at an epoch, in an order that each epoch draws anew. Place 0 is for
+/// whoever holds tickets that nobody else does.
 fn rank(me: PersonId, keys: &Keys, epoch: &Epoch) -> usize {
-    let place = |person: PersonId| {
-        (person != epoch.header.author, codec::hash::<8, _>("rank", &(epoch.id, person)))
-    };
+    let place = |person: PersonId| codec::hash::<8, _>("rank", &(epoch.id, person));
     let mine = place(me);
-    epoch
+    1 + epoch
         .roster
         .iter()
         .filter(|&&other| keys.book.seats().stands(other) && place(other) < mine)

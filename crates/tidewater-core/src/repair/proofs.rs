@@ -114,12 +114,6 @@ impl Parking {
         self.wanted.iter().any(|wanted| wanted.epoch == epoch)
     }
 
-    /// A proof came that could not be decoded, so ask for it in full.
-    pub fn on_undecodable(&mut self, now: Instant, epoch: EpochTag) {
-        let is_first = |wanted: &&mut Wanted| wanted.epoch == epoch && wanted.asks == 1;
-        self.wanted.iter_mut().filter(is_first).for_each(|wanted| wanted.due_at = now);
-    }
-
     pub fn deadline(&self) -> Option<Instant> {
         self.wanted.iter().map(|wanted| wanted.due_at).min()
     }
@@ -136,7 +130,7 @@ impl Parking {
         self.wanted.retain(|wanted| wanted.asks < 3 || wanted.due_at > cx.now);
         let now = cx.now;
         for wanted in self.wanted.iter_mut().filter(|wanted| wanted.due_at <= now) {
-            let basis = if wanted.asks == 0 { basis(keys) } else { Basis::Nothing };
+            let basis = if wanted.asks < 2 { basis(keys) } else { Basis::Nothing };
             cx.talk(self.group, wanted.source, Talk::AskProof(wanted.epoch, basis));
             wanted.asks += 1;
             wanted.due_at = now + cx.trips(tuning::ANSWER_TRIPS);

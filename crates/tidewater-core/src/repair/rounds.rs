@@ -24,6 +24,8 @@ pub struct Rounds {
     neighbours: Vec<PersonId>,
     /// People who have lost their seats and are not known to have heard.
     unaware: BTreeSet<PersonId>,
+    /// Since when peers who came into reach have been counted, and how many.
+    welcomed: (Instant, usize),
     /// How many rounds and knocks there have been, from a random start.
     round: usize,
     knock: usize,
@@ -38,6 +40,7 @@ impl Rounds {
             news_at: cx.now,
             neighbours: Vec::new(),
             unaware: BTreeSet::new(),
+            welcomed: (cx.now, 0),
             round: cx.rng.random::<u16>().into(),
             knock: cx.rng.random::<u16>().into(),
         }
@@ -88,9 +91,29 @@ impl Rounds {
     pub fn on_change(&mut self, cx: &mut Context) {
         self.news_at = cx.now;
         self.is_ring_due = true;
+        self.quicken(cx);
+    }
+
+    /// Begins the doubling of intervals again.
+    pub fn quicken(&mut self, cx: &mut Context) {
         self.interval = cx.trips(tuning::FIRST_ROUND_TRIPS);
         let first = cx.now + self.interval / 2 + cx.up_to(self.interval / 2);
         self.due_at = self.due_at.min(first);
+    }
+
+    /// Whether to say hello to a peer who has just come into reach. At a heal dozens do at once,
+    /// with the same news, so in a large group a few are enough and the rounds do the rest.
+    pub fn may_welcome(&mut self, cx: &mut Context, book: &Book) -> bool {
+        if cx.now - self.welcomed.0 > cx.trips(tuning::IN_FLIGHT_TRIPS) {
+            self.welcomed = (cx.now, 0);
+        }
+        self.welcomed.1 += 1;
+        let may = self.welcomed.1 <= tuning::LISTEN_PEERS
+            || book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+        if !may {
+            self.quicken(cx);
+        }
+        may
     }
 
     /// Has the next round come soon.
@@ -137,6 +160,8 @@ impl Rounds {
         }
         let live: Vec<_> =
             self.neighbours.iter().copied().filter(|&p| cx.links.reach(p) != Reach::Lost).collect();
+        let near: Vec<_> =
+            live.iter().copied().filter(|&p| cx.links.reach(p) == Reach::Near).collect();
         // Now and then anyone at all, for what neighbours can't tell: a bridge between two sites,
         // or a former member with messages to give or get.
         let has_few = live.len() * 2 <= self.neighbours.len();
@@ -148,7 +173,8 @@ impl Rounds {
                 cx.links.ping(cx.now, person)
             }
         });
-        let neighbour = live.get(self.round % live.len().max(1)).copied();
+        let pool = if near.len() > tuning::DIRECT_MEMBERS / 2 { near } else { live };
+        let neighbour = pool.get(self.round % pool.len().max(1)).copied();
         Some(anyone.into_iter().chain(neighbour.filter(|_| has_few || anyone.is_none())).collect())
     }
 
@@ -195,8 +221,11 @@ impl Rounds {
     }
 
     fn miss_if_behind(&self, cx: &mut Context, person: PersonId) -> bool {
-        let is_behind =
-            cx.links.answered_at(person).is_none_or(|at| at < self.news_at + cx.trips(4));
+        // Older news has been round the ring, and whoever lacked it then is being looked for.
+        let is_fresh =
+            cx.now - self.news_at < tuning::FRESH_NEWS.max(cx.trips(tuning::TICKET_TRIPS));
+        let is_behind = is_fresh
+            && cx.links.answered_at(person).is_none_or(|at| at < self.news_at + cx.trips(4));
         if is_behind {
             cx.links.miss(cx.now, person);
         }

@@ -78,8 +78,10 @@ impl UpdateFetch {
     /// Notes that `lead` knows of these updates. They are probably on their way by the push, so
     /// they are asked for only if they have not come in a while.
     pub fn note_later(&mut self, cx: &Context, lead: Lead, heads: &[UpdateId]) {
-        let due_at =
-            self.awaited.take().map_or(cx.now + cx.trips(tuning::PIECE_TRIPS), |awaited| awaited.2);
+        let due_at = self
+            .awaited
+            .take()
+            .map_or(cx.now + cx.trips(tuning::IN_FLIGHT_TRIPS), |awaited| awaited.2);
         self.awaited = Some((lead, heads.to_vec(), due_at));
     }
 

@@ -10,7 +10,7 @@ pub mod tree;
 use std::{collections::VecDeque, sync::Arc};
 
 use pieces::Assembly;
-use rand::{RngExt, seq::IndexedRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use routes::Routes;
 use tree::{Leg, Plan, Terrain};
 
@@ -21,9 +21,10 @@ use crate::{
     ids::{GroupId, PersonId},
     ledger::book::Book,
     link::{Class, Reach},
+    ranges::Ranges,
     time::Instant,
     tuning,
-    wire::{Duty, Frame, Item, Push, Scope},
+    wire::{Audience, Duty, Frame, Item, Push, Scope},
 };
 
 impl Cargo {
@@ -101,12 +102,16 @@ impl Spread {
             }
             let mut helpers: Vec<_> =
                 cargo.crowd.iter().copied().filter(|&person| person != cx.me).collect();
-            helpers.sort_by_key(|&person| cx.links.reach(person));
-            let best =
+            helpers.shuffle(&mut cx.rng);
+            // Those who have answered lately are the least likely to be behind a new split.
+            let is_stale = |person| {
+                cx.links.answered_at(person).is_none_or(|at| cx.now - at > tuning::FRESH_NEWS)
+            };
+            helpers.sort_by_key(|&person| (cx.links.reach(person), is_stale(person)));
+            let near =
                 helpers.iter().take_while(|&&person| cx.links.reach(person) == Reach::Near).count();
-            let best = best.max(pieces.len().min(tuning::DIRECT_MEMBERS)).min(helpers.len());
-            helpers.truncate(best);
-            helpers.rotate_left(cx.rng.random_range(0..best));
+            helpers.truncate(near.max(tuning::DIRECT_MEMBERS / 2));
+            helpers.rotate_right(1);
             for (turn, piece) in pieces.into_iter().enumerate() {
                 helpers.rotate_left(1);
                 let mut plan = Plan::new(Scope::Whole);
@@ -194,6 +199,40 @@ impl Spread {
         self.dispatch(cx, Arc::new(cargo), plan, 0);
     }
 
+    /// Sends a member the pieces that it lacks of an item: cut from the `whole` if this node has
+    /// that, and otherwise whichever have come.
+    pub fn resend(
+        &self,
+        cx: &mut Context,
+        peer: PersonId,
+        audience: Audience,
+        whole: Option<Item>,
+        held: &Ranges,
+    ) {
+        let pieces = match whole {
+            Some(item) => {
+                Some(pieces::cut(&item)).filter(|pieces| !pieces.is_empty()).unwrap_or(vec![item])
+            }
+            None => self.assembly.pieces(audience),
+        };
+        let is_lacking =
+            |item: &Item| !matches!(item, Item::Piece(piece) if held.contains(piece.index.into()));
+        let lacking: Vec<_> =
+            pieces.into_iter().filter(is_lacking).sample(&mut cx.rng, tuning::PIECES_RESENT);
+        if !cx.is_too_busy_for(lacking.len() * tuning::PIECE_BYTES) {
+            for item in lacking {
+                let push = Push {
+                    duty: Duty::None,
+                    scope: Scope::Whole,
+                    wants_receipt: false,
+                    key: None,
+                    item: Arc::new(item),
+                };
+                cx.send(peer, Class::Fetched, &Frame::Push(self.group.short(), push), None);
+            }
+        }
+    }
+
     /// A member has handed a duty back, so it goes to another.
     pub fn on_bounce(
         &mut self,
@@ -211,7 +250,7 @@ impl Spread {
         let (mut plan, survey) = (Plan::new(cargo.scope), self.survey(cx, book));
         // Those who don't know the group may be many, and would hand it to and fro.
         match cargo.scope {
-            Scope::Site => plan.delegate(&survey, duty, others.collect()),
+            Scope::Site => plan.delegate(&survey, duty, others.collect(), false),
             _ => plan.cover(&survey, others, 1),
         }
         if self.is_new_duty(
@@ -256,10 +295,15 @@ impl Spread {
                     let first = usize::from(turn) % rows.len();
                     rows.rotate_left(first);
                 }
-                for (at, row) in rows.into_iter().enumerate() {
+                let is_piece = matches!(*cargo.item, Item::Piece(_));
+                let is_calm = is_piece && tree::is_calm(&survey, &audience, me);
+                for (at, mut row) in rows.into_iter().enumerate() {
                     let plan =
                         if is_split && at < tuning::CROSSINGS { &mut crossing } else { &mut plan };
-                    plan.delegate(&survey, Duty::Row(bits), row);
+                    if let Item::Piece(piece) = &*cargo.item {
+                        tree::take_turn(&survey, &mut row, piece, is_calm);
+                    }
+                    plan.delegate(&survey, Duty::Row(bits), row, is_piece && is_calm);
                 }
             }
         }
@@ -299,7 +343,7 @@ impl Spread {
         let mut plan = Plan::new(cargo.scope);
         match detour {
             Detour::Delegate(duty, candidates) => {
-                plan.delegate(&self.survey(cx, book), duty, candidates)
+                plan.delegate(&self.survey(cx, book), duty, candidates, false)
             }
             Detour::Around(targets, hops) => {
                 let (silent, others): (Vec<_>, _) =

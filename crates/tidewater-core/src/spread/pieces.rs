@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::{
     codec::{self, Bytes},
+    ranges::Ranges,
     time::Instant,
     tuning,
     wire::{Audience, Item, Piece},
@@ -32,6 +33,7 @@ pub fn cut(item: &Item) -> Vec<Item> {
 struct Partial {
     whole: [u8; 12],
     audience: Audience,
+    count: u16,
     parts: BTreeMap<u16, Bytes>,
     progress_at: Instant,
 }
@@ -54,7 +56,7 @@ impl Assembly {
         }
         let mut partial = match self.partial.iter().position(|partial| partial.whole == whole) {
             Some(at) => self.partial.remove(at),
-            None => Partial { whole, audience, parts: BTreeMap::new(), progress_at: now },
+            None => Partial { whole, audience, count, parts: BTreeMap::new(), progress_at: now },
         };
         partial.progress_at = now;
         partial.parts.entry(index).or_insert_with(|| bytes.clone());
@@ -76,11 +78,31 @@ impl Assembly {
         (!matches!(item, Item::Piece(_))).then_some(item)
     }
 
+    /// Which pieces have come of the latest item for this audience.
+    pub fn held(&self, audience: Audience) -> Ranges {
+        let mut held = Ranges::default();
+        let indexes = self.latest(audience).into_iter().flat_map(|partial| partial.parts.keys());
+        indexes.for_each(|&index| _ = held.insert(index.into()));
+        held
+    }
+
+    /// Those pieces.
+    pub fn pieces(&self, audience: Audience) -> Vec<Item> {
+        let Some(&Partial { whole, count, ref parts, .. }) = self.latest(audience) else {
+            return Vec::new();
+        };
+        let piece = |(&index, bytes): (&u16, &Bytes)| {
+            Item::Piece(Piece { audience, whole, index, count, bytes: bytes.clone() })
+        };
+        parts.iter().map(piece).collect()
+    }
+
+    fn latest(&self, audience: Audience) -> Option<&Partial> {
+        self.partial.iter().rfind(|partial| partial.audience == audience)
+    }
+
     /// When a piece for this audience last came.
     pub fn progress_at(&self, audience: Audience) -> Option<Instant> {
-        self.partial
-            .iter()
-            .rfind(|partial| partial.audience == audience)
-            .map(|partial| partial.progress_at)
+        self.latest(audience).map(|partial| partial.progress_at)
     }
 }

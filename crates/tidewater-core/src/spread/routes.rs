@@ -15,6 +15,7 @@ use crate::{
 struct Route {
     via: PersonId,
     hops: u8,
+    since: Instant,
     until: Instant,
 }
 
@@ -44,6 +45,13 @@ impl Routes {
         (cx.links.reach(route.via) != Reach::Lost).then_some(route.via)
     }
 
+    /// The same, if the route has lasted so long that the direct way would have been found.
+    pub fn lasting_via(&self, cx: &Context, person: PersonId) -> Option<PersonId> {
+        let has_lasted =
+            self.routes.get(&person)?.since + cx.trips(2 * tuning::ANSWER_TRIPS) <= cx.now;
+        self.via(cx, person).filter(|_| has_lasted)
+    }
+
     /// Whether the route to this member has enough life left that it need not be confirmed.
     pub fn is_fresh(&self, now: Instant, person: PersonId) -> bool {
         self.routes.get(&person).is_some_and(|route| route.until - now > tuning::ROUTE_LIFE / 2)
@@ -59,16 +67,16 @@ impl Routes {
         self.routes.keys().copied()
     }
 
-    /// Notes whom a member reaches, and returns those who had no route before.
+    /// Notes whom a member reaches, and says whether any had no route before.
     pub fn learn(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         book: &Book,
         via: PersonId,
         reached: &[Reached],
-    ) -> Vec<PersonId> {
+    ) -> bool {
         self.routes.retain(|_, route| route.until > cx.now);
-        let mut new = Vec::new();
+        let mut is_news = false;
         for &Reached { person, hops, life_s } in
             reached.iter().filter(|r| r.hops < tuning::MOST_HOPS - 1)
         {
@@ -79,15 +87,15 @@ impl Routes {
                     .is_none_or(|known| known.via == via || hops < known.hops)
             {
                 let until = cx.now + Duration::from_secs(life_s.into()).min(tuning::ROUTE_LIFE);
-                new.extend(
-                    self.routes
-                        .insert(person, Route { via, hops, until })
-                        .is_none()
-                        .then_some(person),
-                );
+                let since = self.routes.get(&person).map_or(cx.now, |known| known.since);
+                if self.routes.insert(person, Route { via, hops, since, until }).is_none() {
+                    // The usual reason is that a split has just healed.
+                    cx.links.ping(cx.now, person);
+                    is_news = true;
+                }
             }
         }
-        new
+        is_news
     }
 
     /// A member seeks these others. It is told of those who answer this node from now on.

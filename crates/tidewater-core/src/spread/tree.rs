@@ -11,7 +11,7 @@ use crate::{
     ids::PersonId,
     link::Reach,
     tuning,
-    wire::{Duty, Scope},
+    wire::{Duty, Piece, Scope},
 };
 
 /// One push.
@@ -41,7 +41,7 @@ pub struct Plan {
 
 /// How many leading bits tell the rows of an audience apart. None for one that needs no relays.
 pub fn row_bits(members: usize) -> u8 {
-    if members <= tuning::DIRECT_MEMBERS { 0 } else { ((members * 3 / 2).ilog2() / 2) as u8 }
+    if members <= tuning::DIRECT_MEMBERS { 0 } else { ((members * 2).ilog2() / 2) as u8 }
 }
 
 fn place(person: PersonId) -> u64 {
@@ -95,6 +95,26 @@ pub fn has_sites(terrain: &impl Terrain, audience: &[PersonId], me: PersonId) ->
         && count(Reach::Far) > 2
 }
 
+/// Whether nearly all neighbours are near and answer, so that other members probably do too.
+pub fn is_calm(terrain: &impl Terrain, audience: &[PersonId], me: PersonId) -> bool {
+    let neighbours = neighbours(audience, me);
+    let is_trouble =
+        |&&person: &&PersonId| !matches!(terrain.reach(person), Reach::Near | Reach::Untried);
+    neighbours.iter().filter(is_trouble).count() * 8 <= neighbours.len()
+}
+
+/// Puts first the member of a row whose turn it is to relay this piece.
+///
+/// A piece takes its relay a long time, so it matters more that no relay gets two than that
+/// there is a session already. In troubled times only those known to be near take turns.
+pub fn take_turn(terrain: &impl Terrain, row: &mut [PersonId], piece: &Piece, is_calm: bool) {
+    row.sort_by_key(|&person| (!is_calm && terrain.reach(person) != Reach::Near, person));
+    let takers =
+        row.iter().filter(|&&person| is_calm || terrain.reach(person) == Reach::Near).count();
+    row[..takers]
+        .rotate_left((usize::from(piece.whole[0]) + usize::from(piece.index)) % takers.max(1));
+}
+
 /// For each row with too few near members known, the next one to try.
 pub fn unscouted(terrain: &impl Terrain, audience: &[PersonId], me: PersonId) -> Vec<PersonId> {
     let next = |row: Vec<PersonId>| {
@@ -110,12 +130,22 @@ impl Plan {
         Plan { scope, legs: Vec::new(), missed: Vec::new(), scout: Vec::new() }
     }
 
-    /// Gives a duty to the first of the best-reached candidates.
-    pub fn delegate(&mut self, terrain: &impl Terrain, duty: Duty, mut candidates: Vec<PersonId>) {
+    /// Gives a duty to the first of the best-reached candidates. If `is_trusting`, one who has
+    /// not been tried is as good as any.
+    pub fn delegate(
+        &mut self,
+        terrain: &impl Terrain,
+        duty: Duty,
+        mut candidates: Vec<PersonId>,
+        is_trusting: bool,
+    ) {
         let mut best: Option<(Reach, usize)> = None;
         let mut untried = None;
         for (at, &person) in candidates.iter().enumerate().filter(|(_, p)| terrain.can_relay(**p)) {
-            let reach = terrain.reach(person);
+            let reach = match terrain.reach(person) {
+                Reach::Untried if is_trusting => Reach::Near,
+                reach => reach,
+            };
             if reach == Reach::Far && self.scope == Scope::Site {
                 continue;
             }
@@ -261,7 +291,7 @@ mod tests {
         let mut expected = audience[1..400].to_vec();
         audience.sort();
         let mut first = Plan::new(Scope::Whole);
-        rows(&audience, me, 4).for_each(|row| first.delegate(&terrain, Duty::Row(4), row));
+        rows(&audience, me, 4).for_each(|row| first.delegate(&terrain, Duty::Row(4), row, false));
         assert_eq!(first.legs.len(), 16);
         let mut reached = Vec::new();
         for Leg { to: relay, .. } in first.legs {
