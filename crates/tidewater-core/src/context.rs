@@ -198,10 +198,12 @@ impl Context {
         let bytes = codec::encode(frame);
         tracing::trace!(from = ?self.me, ?to, bytes = bytes.len(), "{frame:?}");
         let insure = |fallback: Fallback| Insurance {
-            is_vital: matches!(fallback.detour, Detour::Delegate(..)),
+            is_vital: matches!(fallback.detour, Detour::Delegate(..))
+                || fallback.cargo.scope == Scope::Crossing && self.links.is_near(to),
             fallback,
         };
-        self.links.send(self.now, to, class, bytes.into(), fallback.map(insure));
+        let insurance = fallback.map(insure);
+        self.links.send(self.now, to, class, bytes.into(), insurance);
     }
 
     /// Says something to one member.

@@ -79,8 +79,8 @@ pub const LEAST_REFRESH_WAIT: Duration = s(600);
 pub const CLAIM_LIFE: Duration = s(8);
 /// How long word of a higher head, at second hand, keeps a node from committing.
 pub const HEARSAY_TRIPS: u32 = 20;
-/// How long a body that was announced may take to begin arriving.
-pub const BODY_TRIPS: u32 = 8;
+/// How long the push of a commit takes, besides the time for its bytes.
+pub const BODY_TRIPS: u32 = 7;
 /// How long its pieces may pause before the rest are asked for.
 pub const PIECE_TRIPS: u32 = 3;
 /// How many members are asked for them in vain before the way is asked instead.
@@ -114,8 +114,7 @@ pub const RANK_TRIPS: f32 = 4.0;
 pub const GUEST_TRIPS: u32 = 40;
 /// How long the tickets of a losing side take to gather.
 pub const LOSERS_TRIPS: u32 = 16;
-/// How long a commit takes to reach a large group once it has left its author.
-pub const SPREAD_TRIPS: u32 = 6;
+
 /// A new update that had to wait is still committed by its starter for this long.
 pub const EAGER_TRIPS: u32 = 40;
 
@@ -125,6 +124,8 @@ pub const EAGER_TRIPS: u32 = 40;
 pub const DIRECT_MEMBERS: usize = 24;
 /// The rows that carry an item to other sites. The second is for when the first has a loss.
 pub const CROSSINGS: usize = 2;
+/// How many pipes a crossing may pass: to a site, back if that was the wrong way, and on.
+pub const CROSSING_HOPS: u8 = 3;
 /// The near members that a node tries to know in each row, when there are several sites.
 pub const NEAR_RELAYS: usize = 3;
 /// A piece and its headers fill one datagram.
@@ -143,7 +144,7 @@ pub const MOST_SOUGHT: usize = 8;
 /// How long a duty is remembered, so that a repeated datagram does not repeat a whole row.
 pub const DUTY_TRIPS: u32 = 12;
 /// How many duties that is at most.
-pub const REMEMBERED_DUTIES: usize = 512;
+pub const REMEMBERED_DUTIES: usize = 256;
 
 // Receipts.
 
@@ -160,7 +161,7 @@ pub const RECEIPT_WINDOW: usize = 64;
 
 // Repair. See journal/repair.md.
 
-/// After a change a hello goes out this soon, and then at doubling intervals.
+/// After a change a hello goes out this soon, and then ever less often.
 pub const FIRST_ROUND_TRIPS: u32 = 6;
 /// The longest interval while this node is waiting for something.
 pub const RESTLESS_ROUND: Duration = s(1);
@@ -173,6 +174,10 @@ pub const IDLE_ROUND: Duration = s(10);
 pub const WATCHED_SILENCE_PER_MEMBER: Duration = ms(500);
 /// The most silent members that one look at a group pings.
 pub const WATCH_PINGS: usize = 4;
+/// For each member of a site, the time over which its questions to other sites are spread.
+pub const FAR_ASK_PER_MEMBER: Duration = ms(20);
+/// How often one site, all its members together, says hello to others.
+pub const CROSSING_HELLO: Duration = ms(150);
 /// A member who falls silent this soon after some news may not have had it.
 pub const FRESH_NEWS: Duration = s(8);
 /// One knock this often is half of what an idle node may send.
@@ -234,6 +239,12 @@ pub mod link {
     pub const TIMEOUT_SLACK: Duration = ms(6);
     /// So that a busy peer on a fast link is not taken for a lost one.
     pub const LEAST_TIMEOUT: Duration = ms(40);
+    /// A peer that seems far is measured after this long, and then at doubling intervals.
+    pub const SURVEY_WAIT: Duration = ms(80);
+    /// A node measures at most this often, and less when the answers are slow.
+    pub const SURVEY_INTERVAL: Duration = ms(40);
+    /// It is far once this many measurements from an idle radio have all said so.
+    pub const FAR_SAMPLES: u8 = 3;
     /// A peer is far if its floor is this many times the nearest's,
     pub const FAR_FACTOR: f32 = 1.6;
     /// and this much more.

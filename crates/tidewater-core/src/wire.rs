@@ -57,8 +57,10 @@ pub enum Scope {
     Whole,
     /// Only to those in the receiver's site. The other sites have it from a crossing.
     Site,
-    /// To everyone in the duty, and whoever gets it from far away spreads it in their own site.
+    /// To everyone in the duty, and so to other sites.
     Crossing,
+    /// The same, and it has just come from another site: the receiver spreads it in its own.
+    Crossed,
 }
 
 /// The part of an item's audience that a receiver answers for.
@@ -261,6 +263,8 @@ pub struct AskWay {
     pub spoiled: Vec<EpochTag>,
     /// Whether it has already been sent to someone else.
     pub was_referred: bool,
+    /// Whether only a short answer is wanted, because it would have to pass a shared pipe.
+    pub is_brief: bool,
     /// For the rosters.
     pub basis: Basis,
 }

@@ -228,7 +228,13 @@ impl Forger {
 
     /// The frame that pushes an item in its group.
     pub fn push(&self, item: Item, duty: Duty, key: Option<&ReadKey>) -> Frame {
-        let push = Push { duty, wants_receipt: false, key: key.cloned(), item: Arc::new(item) };
+        let push = Push {
+            duty,
+            scope: tidewater_core::wire::Scope::Whole,
+            wants_receipt: false,
+            key: key.cloned(),
+            item: Arc::new(item),
+        };
         Frame::Push(codec::prefix(&self.group.0), push)
     }
 

@@ -392,7 +392,7 @@ impl Group {
 
     pub fn on_found(&mut self, cx: &mut Context, peer: PersonId) {
         self.post.hurry(cx);
-        if self.rounds.may_welcome(cx, &self.keys.book) {
+        if self.rounds.may_welcome(cx, &self.keys.book, peer) {
             self.greet(cx, [peer], self.tone());
         }
     }
@@ -755,6 +755,7 @@ impl Group {
         }
         let is_by_member = self.keys.book.seats().stands_under(update.author, update.under);
         if is_by_member {
+            self.updates.pushed_at = Some(cx.now);
             let offer = Offer { updates: vec![update.clone()], heads: vec![id], seat: None };
             let new = self.keys.book.take(&mut cx.records, cx.me, from, &offer);
             self.on_updates(cx, &new, packages);
@@ -823,7 +824,7 @@ impl Group {
         for (from, push) in self.parking.poll(cx, &self.keys) {
             self.on_push(cx, from, push);
         }
-        self.chase.poll(cx, &mut self.keys, &self.spread, self.rounds.neighbours());
+        self.chase.poll(cx, &mut self.keys, &self.spread, &self.rounds);
         self.presence.poll(cx, &self.keys, self.updates.is_pending());
         let is_pressed = self.mail.outbox.is_waiting() || self.reports.has_pending();
         let must_wait =
@@ -937,7 +938,7 @@ impl Group {
         self.mail.inbox.resume(&mut cx.records, cx.now, sources);
         let in_reach = |cx: &Context, keys: &Keys| {
             let circle = self.rounds.circle(&keys.book);
-            circle.filter(|&person| self.spread.reaches(cx, &keys.book, person)).collect()
+            circle.filter(|&person| self.spread.routes.reaches(cx, person)).collect()
         };
         let asked = self.gaps.poll(cx, &mut self.keys, &mut self.mail, in_reach);
         self.greet_beyond(cx, asked.iter().copied());

@@ -22,7 +22,7 @@ use std::{
 pub use frames::Class;
 use frames::{Packet, Part};
 use noise::{Datagram, Greeting, Index, Opening, Session};
-use path::Path;
+use path::{Path, RoundTrip};
 use peer::{Dial, Peer};
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
@@ -106,6 +106,9 @@ pub struct Links<T> {
     prompt: VecDeque<PersonId>,
     lines: [VecDeque<PersonId>; Class::ALL.len()],
     timers: BTreeSet<(Instant, PersonId)>,
+    /// When to measure the peers of whom it is not yet plain whether they are far.
+    surveys: BTreeSet<(Instant, PersonId)>,
+    survey_at: Instant,
     /// Lost peers who lack news, in the order of their next probes.
     missing: VecDeque<PersonId>,
     missing_since: Instant,
@@ -135,6 +138,8 @@ impl<T> Links<T> {
             prompt: VecDeque::new(),
             lines: Default::default(),
             timers: BTreeSet::new(),
+            surveys: BTreeSet::new(),
+            survey_at: Instant::default(),
             missing: VecDeque::new(),
             missing_since: Instant::default(),
             probe_at: Instant::default(),
@@ -155,11 +160,39 @@ impl<T> Links<T> {
             Some(peer) if peer.is_lost() => Reach::Lost,
             Some(peer) if peer.is_suspect() => Reach::Suspect,
             Some(peer) if !peer.sessions.is_empty() => {
-                let is_far = peer.round_trip.is_some_and(|rtt| self.path.is_far(rtt));
-                if is_far { Reach::Far } else { Reach::Near }
+                if peer.round_trip.is_some_and(|rtt| self.path.is_far(rtt)) {
+                    Reach::Far
+                } else {
+                    Reach::Near
+                }
             }
             _ => Reach::Untried,
         }
+    }
+
+    /// Whether a peer was far when it last answered.
+    pub fn is_far(&self, person: PersonId) -> bool {
+        self.peers
+            .get(&person)
+            .and_then(|peer| peer.round_trip)
+            .is_some_and(|rtt| self.path.is_far(rtt))
+    }
+
+    /// Whether it has been measured, and never to be near. Where there are known to be several
+    /// sites, that is evidence enough.
+    pub fn seems_far(&self, person: PersonId) -> bool {
+        self.peers
+            .get(&person)
+            .and_then(|peer| peer.round_trip)
+            .is_some_and(|rtt| self.path.seems_far(rtt))
+    }
+
+    /// Whether a peer has been measured to be near.
+    pub fn is_near(&self, person: PersonId) -> bool {
+        self.peers
+            .get(&person)
+            .and_then(|peer| peer.round_trip)
+            .is_some_and(|rtt| !self.path.seems_far(rtt))
     }
 
     /// The usual round trip. Every wait above the links is a multiple of it.
@@ -192,16 +225,21 @@ impl<T> Links<T> {
         self.path.airtime(self.queued_bytes)
     }
 
+    /// About how long it takes to send this much.
+    pub fn airtime(&self, bytes: usize) -> Duration {
+        self.path.airtime(bytes)
+    }
+
     /// Every peer, for people to look at.
     pub fn peers(&self, now: Instant) -> Vec<api::Peer> {
-        let describe = |(&id, peer): (&PersonId, &Box<Peer<T>>)| api::Peer {
+        let describe = |(&id, peer): (&PersonId, &Peer<T>)| api::Peer {
             id,
             address: peer.address,
             last_heard_ms_ago: peer.heard_at.map(|at| (now - at).as_millis() as u64),
             round_trip_ms: peer.round_trip.map(|rtt| rtt.smoothed.as_millis() as u64),
             in_reach: peer.acked_at.is_some() && !peer.is_lost(),
         };
-        self.peers.iter().map(describe).collect()
+        self.peers.iter().map(|(id, peer)| describe((id, peer))).collect()
     }
 
     /// Whether anything is known of where this person is.
@@ -240,7 +278,19 @@ impl<T> Links<T> {
     }
 
     /// Makes sure of a session with a peer, so that a later frame need not wait for a handshake.
-    pub fn connect(&mut self, now: Instant, to: PersonId) {
+    /// Also finds out whether it is far.
+    pub fn befriend(&mut self, now: Instant, to: PersonId) {
+        self.connect(now, to);
+        if self
+            .peers
+            .get_mut(&to)
+            .is_some_and(|peer| !std::mem::replace(&mut peer.is_surveyed, true))
+        {
+            self.surveys.insert((now + self.round_trip() * 3, to));
+        }
+    }
+
+    fn connect(&mut self, now: Instant, to: PersonId) {
         let is_due = |peer: &Peer<T>| peer.sessions.is_empty() || now >= peer.renew_at;
         if self.peers.get(&to).is_some_and(|peer| !peer.is_lost() && is_due(peer)) {
             self.dial(now, to);
@@ -289,13 +339,23 @@ impl<T> Links<T> {
     /// When [`Links::tick`] next has work.
     pub fn deadline(&self) -> Option<Instant> {
         let probe = (!self.missing.is_empty()).then_some(self.probe_at);
-        self.timers.first().map(|&(at, _)| at).into_iter().chain(probe).min()
+        self.timers
+            .first()
+            .into_iter()
+            .chain(self.surveys.first())
+            .map(|&(at, _)| at)
+            .chain(probe)
+            .min()
     }
 
     /// Runs the timers that are due.
     pub fn tick(&mut self, now: Instant) {
         while let Some(&(_, person)) = self.timers.first().filter(|(at, _)| *at <= now) {
             self.on_timeout(now, person);
+        }
+        while let Some(&(at, person)) = self.surveys.first().filter(|(at, _)| *at <= now) {
+            self.surveys.remove(&(at, person));
+            self.survey(now, person);
         }
         if now >= self.probe_at
             && let Some(person) = self.missing.pop_front()
@@ -448,6 +508,25 @@ impl<T> Links<T> {
         }
     }
 
+    /// Pings a peer that seems far, at a pace that a pipe can bear from a whole site at once.
+    fn survey(&mut self, now: Instant, person: PersonId) {
+        let Some(peer) = self.peers.get_mut(&person) else { return };
+        let Some(wait) = self.path.next_survey(peer.round_trip).filter(|_| !peer.is_lost()) else {
+            peer.is_surveyed = !peer.is_lost();
+            return;
+        };
+        let at = if self.path.is_idle(now) && now >= self.survey_at {
+            let strain = peer.round_trip.map_or(1, RoundTrip::strain)
+                * (1 + 8 * u32::from(peer.is_suspect()));
+            self.survey_at = now + tuning::SURVEY_INTERVAL * strain;
+            self.ping(now, person);
+            now + wait.max(self.round_trip() * 2)
+        } else {
+            self.survey_at.max(now) + tuning::SURVEY_WAIT.mul_f32(self.rng.random())
+        };
+        self.surveys.insert((at, person));
+    }
+
     fn probe(&mut self, now: Instant, person: PersonId) {
         // A restarted peer's hint that it lacks our session may be lost among junk.
         if self.rng.random_ratio(1, 16) { self.dial(now, person) } else { self.ping(now, person) }
@@ -469,13 +548,19 @@ impl<T> Links<T> {
         }
         let transmit = self.with_peer(person, |peer, path| {
             if let Some(opening) = fresh {
-                peer.dial = Some(Dial { opening, begun_at: now, tries: 0, due_at: None });
+                peer.dial = Some(Dial {
+                    opening,
+                    begun_at: now,
+                    tries: 0,
+                    departure: Default::default(),
+                    due_at: None,
+                });
             }
             let timeout = peer.timeout(path);
             let dial = peer.dial.as_mut()?;
-            let queued = path.on_send(now, dial.opening.datagram.len()).queued;
+            dial.departure = path.on_send(now, dial.opening.datagram.len());
             dial.tries += 1;
-            dial.due_at = Some(now + queued + timeout);
+            dial.due_at = Some(now + dial.departure.queued + timeout);
             Some(Transmit { to: peer.address, bytes: dial.opening.datagram.clone() })
         });
         self.unsealed.extend(transmit.flatten());
@@ -548,12 +633,7 @@ impl<T> Links<T> {
             let greeting = dial.opening.read_answer(noise)?;
             let dial = peer.dial.take()?;
             if dial.tries == 1 && peer.round_trip.is_none() {
-                path.on_round_trip(
-                    now,
-                    &mut peer.round_trip,
-                    now - dial.begun_at,
-                    Default::default(),
-                );
+                path.on_round_trip(now, &mut peer.round_trip, now - dial.begun_at, dial.departure);
             }
             Some((greeting, dial.opening.into_session(remote)?, peer.address))
         })??;

@@ -15,6 +15,23 @@ pub struct RoundTrip {
     /// The least seen lately: the path without its queues.
     floor: Duration,
     floor_seen_at: Instant,
+    /// How many were measured while this node's radio was idle.
+    clean: u8,
+}
+
+impl RoundTrip {
+    /// Whether its floor rests on more than one answer from an idle radio.
+    pub fn is_measured(self) -> bool {
+        self.clean > 1
+    }
+
+    /// 1 for a path without a queue, and steeply more for one with.
+    pub fn strain(self) -> u32 {
+        self.smoothed
+            .div_duration_f32(self.floor.max(tuning::LEAST_ROUND_TRIP))
+            .clamp(1.0, 6.0)
+            .powi(3) as u32
+    }
 }
 
 /// What a datagram takes of the window.
@@ -76,7 +93,11 @@ impl Path {
     /// How long an ack from this peer may take.
     pub fn timeout(&self, peer: Option<RoundTrip>) -> Duration {
         let (expected, jitter) = match peer.filter(|rtt| self.is_current(rtt)) {
-            Some(rtt) if self.is_far(rtt) => (rtt.smoothed, rtt.jitter.max(self.jitter) * 3 / 2),
+            // A shared pipe's queue comes and goes with what others send.
+            Some(rtt) if self.seems_far(rtt) => (
+                (rtt.smoothed * 3 / 2).max(rtt.floor * if rtt.is_measured() { 3 } else { 1 }),
+                rtt.jitter.max(self.jitter),
+            ),
             Some(rtt) => (rtt.smoothed, self.jitter),
             None => (self.typical, self.jitter),
         };
@@ -85,6 +106,24 @@ impl Path {
 
     /// Whether this peer is markedly farther away than the nearest ones: behind a pipe, probably.
     pub fn is_far(&self, peer: RoundTrip) -> bool {
+        peer.clean >= tuning::FAR_SAMPLES && self.seems_far(peer)
+    }
+
+    /// When to measure this peer again, unless it is plainly near or has been measured enough. A
+    /// peer that is busy for a moment must not be taken for a far one.
+    pub fn next_survey(&self, peer: Option<RoundTrip>) -> Option<Duration> {
+        let Some(peer) = peer else { return Some(tuning::SURVEY_WAIT) };
+        let is_settled = !self.seems_far(peer) || peer.clean >= tuning::FAR_SAMPLES;
+        (!is_settled).then(|| tuning::SURVEY_WAIT * (1 << (2 * peer.clean)))
+    }
+
+    /// Whether a datagram that left now would not queue.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.busy_until <= now
+    }
+
+    /// Whether the measurements so far all say that it is far.
+    pub fn seems_far(&self, peer: RoundTrip) -> bool {
         peer.floor > self.nearest.mul_f32(tuning::FAR_FACTOR) + tuning::FAR_MARGIN
     }
 
@@ -133,19 +172,34 @@ impl Path {
         // The guess at the queue may be too high, and must not invent a shorter path.
         let least = known.map_or(self.nearest, |rtt| rtt.floor).min(measured);
         let sample = measured.saturating_sub(departure.queued).max(least);
-        self.note_nearest(now, measured);
+        // A period in which only far peers were heard must not make them look near.
+        if self.period.is_none()
+            || measured < self.nearest
+            || known.is_some_and(|rtt| !self.seems_far(rtt))
+        {
+            self.note_nearest(now, measured);
+        }
 
-        let first =
-            RoundTrip { smoothed: sample, jitter: sample / 8, floor: sample, floor_seen_at: now };
+        let first = RoundTrip {
+            smoothed: sample,
+            jitter: sample / 8,
+            floor: measured,
+            floor_seen_at: now,
+            clean: 0,
+        };
         let mut rtt = known.unwrap_or(first);
         let stray = rtt.smoothed.abs_diff(sample).min(rtt.smoothed + tuning::TIMEOUT_SLACK);
         rtt.jitter = (rtt.jitter * 3 + stray) / 4;
         let weight = if sample * 2 < rtt.smoothed { 1 } else { 3 };
         rtt.smoothed = (rtt.smoothed * weight + sample) / (weight + 1);
-        if sample <= rtt.floor {
-            (rtt.floor, rtt.floor_seen_at) = (sample, now);
+        rtt.clean = rtt
+            .clean
+            .saturating_add(u8::from(departure.queued < self.nearest / 6 + tuning::TIMEOUT_SLACK));
+        if measured <= rtt.floor {
+            (rtt.floor, rtt.floor_seen_at) = (measured, now);
         } else if now - rtt.floor_seen_at > tuning::FLOOR_MEMORY {
-            (rtt.floor, rtt.floor_seen_at) = ((rtt.floor * 3 + sample.min(rtt.floor * 2)) / 4, now);
+            (rtt.floor, rtt.floor_seen_at) =
+                ((rtt.floor * 3 + measured.min(rtt.floor * 2)) / 4, now);
         }
         *peer = Some(rtt);
 
@@ -168,9 +222,8 @@ impl Path {
             Some((since, least)) if now - *since < tuning::NEAREST_PERIOD => {
                 *least = measured.min(*least)
             }
-            // A period in which only far peers were heard must not make them look near.
             Some((_, least)) => {
-                self.nearest = (*least).min(self.nearest * 3 / 2 + tuning::TIMEOUT_SLACK);
+                self.nearest = (self.nearest * 3 + (*least).min(measured)) / 4;
                 self.period = Some((now, measured));
             }
             None => {

@@ -25,6 +25,7 @@ pub struct Dial {
     pub opening: Opening,
     pub begun_at: Instant,
     pub tries: u32,
+    pub departure: Departure,
     /// When to send the opening again, if at all.
     pub due_at: Option<Instant>,
 }
@@ -51,6 +52,7 @@ pub struct Peer<T> {
     pub timer: Option<Instant>,
     /// Whether this node has ever had something to say to it. Strangers are forgotten first.
     pub is_wanted: bool,
+    pub is_surveyed: bool,
     pub wants_ping: bool,
     /// Rounds of timeouts since the peer last acknowledged anything.
     strikes: u32,
@@ -84,6 +86,7 @@ impl<T> Peer<T> {
             in_line: None,
             timer: None,
             is_wanted: false,
+            is_surveyed: false,
             wants_ping: false,
             strikes: 0,
             struck_at: Instant::default(),
@@ -139,6 +142,9 @@ impl<T> Peer<T> {
     pub fn timeout(&self, path: &Path) -> Duration {
         let backoff =
             self.strikes.saturating_sub(tuning::SUSPECT_STRIKES).min(tuning::LOST_STRIKES);
+        // Everyone's retries share a far peer's pipe, so those slow down from the first.
+        let is_far = self.round_trip.is_some_and(|rtt| rtt.is_measured() && path.seems_far(rtt));
+        let backoff = if is_far { 3 * self.strikes.min(3) } else { backoff };
         path.timeout(self.round_trip) * (2 + backoff) / 2
     }
 

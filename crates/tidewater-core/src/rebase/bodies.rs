@@ -1,6 +1,6 @@
 //! Recent commits and Welcomes, and the way through them to a head.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use crate::{
     codec::Bytes,
@@ -60,6 +60,16 @@ pub fn path(
         }
     }
     None
+}
+
+/// About how long an epoch's bodies take to reach everyone by the push. That is not the same on
+/// every link, nor for a refresh as for hundreds of rejoins.
+pub fn spreading_time(cx: &Context, epoch: &Epoch) -> Duration {
+    let welcomed =
+        epoch.header.welcomed.iter().map(|bits| bits.count_ones() as usize).sum::<usize>();
+    let tree = if welcomed > 2 { epoch.roster.len() / 2 } else { 0 };
+    let bytes = (epoch.roster.len() / 16 + welcomed + tree) * tuning::REJOIN_BYTES_PER_MEMBER;
+    cx.trips(tuning::BODY_TRIPS) + cx.links.airtime(bytes)
 }
 
 /// One group's bodies. They are only in memory: without them, others rejoin.
@@ -133,7 +143,8 @@ impl Bodies {
             match &bodies {
                 Some(_)
                     if replayed <= rejoin
-                        && cx.is_too_busy_for(sizes().map(|size| size.1).sum()) =>
+                        && (ask.is_brief
+                            || cx.is_too_busy_for(sizes().map(|size| size.1).sum())) =>
                 {
                     return Talk::Busy(Topic::Way);
                 }
@@ -148,11 +159,12 @@ impl Bodies {
                 None if !ask.was_referred => {
                     let lacking =
                         steps.iter().filter(|(s, kind)| self.get(s.epoch.tag(), *kind).is_none());
-                    let mut authors = lacking.map(|(step, _)| step.epoch.header.author);
-                    if let Some(author) =
-                        authors.find(|&author| author != cx.me && is_at_hand(author))
+                    let mut holders =
+                        lacking.map(|(step, kind)| likely_holder(cx, &step.epoch, *kind, peer));
+                    if let Some(holder) =
+                        holders.find(|&holder| holder != cx.me && is_at_hand(holder))
                     {
-                        return Talk::Way(Way::Referral(author));
+                        return Talk::Way(Way::Referral(holder));
                     }
                 }
                 _ => {}
@@ -170,4 +182,13 @@ impl Bodies {
             committer,
         })
     }
+}
+
+/// Someone who should have this body. Its author does, but can't serve a large group alone.
+fn likely_holder(cx: &Context, epoch: &Epoch, kind: BodyKind, asker: PersonId) -> PersonId {
+    let mut entrants = epoch.members(kind == BodyKind::Welcome);
+    let is_crowd = entrants.len() > tuning::DIRECT_MEMBERS;
+    entrants.retain(|&person| is_crowd && person != asker && cx.links.reach(person) == Reach::Near);
+    let turn = usize::from(asker.0[31]) + (cx.now.0 >> 16) as usize;
+    entrants.get(turn % entrants.len().max(1)).copied().unwrap_or(epoch.header.author)
 }

@@ -12,7 +12,10 @@ use std::{
     sync::Arc,
 };
 
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
 
 use super::bodies::{self, Bodies, Path};
 use crate::{
@@ -27,7 +30,7 @@ use crate::{
     ids::{GroupId, PersonId},
     link::Reach,
     mls::{OwnPackage, Stamp},
-    repair::{proofs, reluctance},
+    repair::{proofs, rounds::Rounds},
     spread::Spread,
     time::{Instant, earliest},
     tuning,
@@ -64,6 +67,8 @@ struct Attempt {
     /// How often pieces have been asked for since any came.
     piece_asks: u32,
     pieces_at: Option<Instant>,
+    /// When it is this node's turn to ask in another site.
+    far_at: Option<Instant>,
     referral: Option<PersonId>,
     /// How many referrals have come to nothing since the last ticket.
     referrals: u32,
@@ -193,7 +198,10 @@ impl Chase {
                 });
             }
             Way::Rejoin { head, serial, committer } if was_asked => {
-                attempt.not_before = cx.now + cx.trips(tuning::TICKET_TRIPS);
+                let members = keys.book.seats().standing().len();
+                attempt.not_before = cx.now
+                    + cx.trips(tuning::TICKET_TRIPS)
+                    + cx.links.airtime(members * tuning::REJOIN_BYTES_PER_MEMBER);
                 attempt.referrals = 0;
                 keys.keyring.learn(&cx.records, cx.now, &keys.book, head);
                 self.on_claim(cx, keys, peer, Some(head.header.id().into()));
@@ -272,13 +280,7 @@ impl Chase {
     }
 
     /// Moves as far towards the winner as the bodies at hand allow, and asks for the rest.
-    pub fn poll(
-        &mut self,
-        cx: &mut Context,
-        keys: &mut Keys,
-        spread: &Spread,
-        neighbours: &[PersonId],
-    ) {
+    pub fn poll(&mut self, cx: &mut Context, keys: &mut Keys, spread: &Spread, rounds: &Rounds) {
         self.bodies.expire(cx.now);
         let awaited = loop {
             self.prune(cx, keys);
@@ -313,6 +315,7 @@ impl Chase {
             ask_at: now,
             piece_asks: 0,
             pieces_at: None,
+            far_at: None,
             referral: None,
             referrals: 0,
             in_full: false,
@@ -326,15 +329,20 @@ impl Chase {
                 attempt.not_before.max(attempt.since) + cx.trips(tuning::TICKET_TRIPS)
             }
             Some((known, kind)) => {
-                let announced = known.learned_at.map(|at| at + cx.trips(tuning::BODY_TRIPS));
+                let spreading = bodies::spreading_time(cx, &known.epoch);
+                let announced = known.learned_at.map(|at| at + spreading);
                 let progress =
                     spread.assembly.progress_at(Audience::Entrants(known.epoch.tag(), kind));
                 let expected = progress.map(|at| at + cx.trips(tuning::PIECE_TRIPS)).max(announced);
                 if std::mem::replace(&mut attempt.pieces_at, progress) != progress {
                     attempt.piece_asks = 0;
                 }
-                lacking =
-                    Some((known.epoch, kind)).filter(|_| attempt.piece_asks < tuning::PIECE_ASKS);
+                // In a large group, asking the way too soon has hundreds fetch what is about to come.
+                let is_crowded =
+                    known.epoch.members(kind == BodyKind::Welcome).len() > tuning::DIRECT_MEMBERS;
+                let is_early = is_crowded && announced.is_some_and(|at| now < at + 2 * spreading);
+                lacking = Some((known.epoch, kind))
+                    .filter(|_| is_early || attempt.piece_asks < tuning::PIECE_ASKS);
                 // A ticket that has been granted is no longer a reason to wait.
                 attempt.not_before = attempt.not_before.min(now + cx.trips(tuning::PIECE_TRIPS));
                 attempt.not_before.max(expected.unwrap_or(now))
@@ -344,12 +352,18 @@ impl Chase {
         if attempt.asking.is_some() || attempt.ask_at > now {
             return;
         }
+        let home = rounds.home_size(cx, &keys.book);
         // A few lost pieces are the usual trouble, and anyone who had the same push may have them.
         let helper = lacking.and_then(|(epoch, kind)| {
             let entrants = epoch.members(kind == BodyKind::Welcome).into_iter();
-            let helper = entrants
-                .filter(|&person| cx.links.reach(person) == Reach::Near)
-                .choose(&mut cx.rng)?;
+            // A piece that a whole site lacks has to be fetched from another, by a few.
+            let is_my_turn = home.is_some_and(|home| cx.rng.random_range(0..home.max(1)) == 0);
+            let reach = if is_my_turn { Reach::Far } else { Reach::Near };
+            let is_fit = |&person: &PersonId| {
+                cx.links.reach(person) == reach
+                    && (home.is_none() || is_my_turn || cx.links.is_near(person))
+            };
+            let helper = entrants.filter(is_fit).choose(&mut cx.rng)?;
             Some((helper, epoch.tag(), kind))
         });
         if let Some((helper, epoch, kind)) = helper {
@@ -360,7 +374,7 @@ impl Chase {
             cx.talk(self.group, helper, Talk::AskPieces(epoch, kind, held));
         } else {
             attempt.piece_asks = 0;
-            self.ask(cx, keys, neighbours);
+            self.ask(cx, keys, rounds.neighbours(), home);
         }
     }
 
@@ -426,7 +440,7 @@ impl Chase {
     /// Asks the way of someone who was recommended, or else who is known to be further on and has
     /// been asked least. A notice names only its author, who can't serve everyone, so failing a
     /// nearer witness any neighbour is tried first: it has probably had the same push.
-    fn ask(&mut self, cx: &mut Context, keys: &Keys, neighbours: &[PersonId]) {
+    fn ask(&mut self, cx: &mut Context, keys: &Keys, neighbours: &[PersonId], home: Option<usize>) {
         let (target, members) = (self.target(keys), keys.book.seats().standing().len());
         let Some(attempt) = &mut self.attempt else { return };
         let cost = |(person, claim): &(&PersonId, &mut Claim)| {
@@ -441,24 +455,38 @@ impl Chase {
         let near: Vec<_> = neighbours
             .iter()
             .copied()
-            .filter(|&person| cx.links.reach(person) == Reach::Near)
+            .filter(|&person| {
+                cx.links.reach(person) == Reach::Near
+                    && (home.is_none() || cx.links.is_near(person))
+            })
             .collect();
         let is_remote = (cx.links.reach(witness) != Reach::Near || !claim.is_personal)
-            && !claim.asks.is_multiple_of(4)
-            && members > tuning::DIRECT_MEMBERS;
+            && !claim.asks.is_multiple_of(8)
+            && members > tuning::DIRECT_MEMBERS
+            && (home.is_none() || attempt.far_at.is_none_or(|at| at > cx.now) && claim.asks > 1);
         let neighbour = near.choose(&mut cx.rng).copied().filter(|_| is_remote);
-        if is_remote && claim.asks == 1 && cx.links.reach(witness) == Reach::Far {
-            attempt.not_before = cx.now + reluctance(cx, witness, members) / 4;
-            attempt.ask_at = attempt.not_before + cx.trips(1);
-            return;
+        let mut peer = attempt.referral.take().or(neighbour).unwrap_or(witness);
+        // A site's members spread their questions to other sites over time, and leave the long
+        // answers to a few. The rest get those from the few.
+        let crowd = home.filter(|_| !cx.links.is_near(peer) && keys.branch.head().is_some());
+        if let Some(crowd) = crowd {
+            let wait = tuning::FAR_ASK_PER_MEMBER * crowd as u32;
+            let far_at = *attempt.far_at.get_or_insert_with(|| cx.now + cx.up_to(wait));
+            if far_at <= cx.now {
+                attempt.far_at = Some(cx.now + wait);
+            } else {
+                peer = near.choose(&mut cx.rng).copied().unwrap_or(peer);
+            }
         }
-        let peer = attempt.referral.take().or(neighbour).unwrap_or(witness);
+        let is_brief = !cx.links.is_near(peer)
+            && crowd.is_some_and(|crowd| cx.rng.random_range(0..crowd.max(1)) > 1);
         attempt.asking = Some((peer, cx.now));
         attempt.not_before = cx.now + cx.trips(1);
         let ask = AskWay {
             footholds: keys.branch.footholds().map(|foothold| foothold.epoch.tag()).collect(),
             spoiled: self.spoiled.clone(),
             was_referred: attempt.referrals >= tuning::MOST_REFERRALS,
+            is_brief,
             basis: if attempt.in_full { Basis::Nothing } else { proofs::basis(keys) },
         };
         cx.talk(self.group, peer, Talk::AskWay(ask));

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use super::chase::Chase;
+use super::{bodies, chase::Chase};
 use crate::{
     api::Via,
     codec::{self, Bytes},
@@ -76,17 +76,15 @@ pub struct Proposer {
     head: Option<EpochTag>,
     wait: Option<Wait>,
     due_at: Option<Instant>,
-    /// When this node's last commit should have reached everyone.
-    spread_at: Instant,
     /// Until when turns are put off for tickets that are expected.
     standby_until: Instant,
 }
 
 impl Proposer {
     pub fn new(group: GroupId) -> Proposer {
-        let (tickets, eager, looked_at, head, wait, due_at, spread_at) = Default::default();
+        let (tickets, eager, looked_at, head, wait, due_at) = Default::default();
         let standby_until = Instant::default();
-        Proposer { group, tickets, eager, looked_at, head, wait, due_at, spread_at, standby_until }
+        Proposer { group, tickets, eager, looked_at, head, wait, due_at, standby_until }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -199,8 +197,14 @@ impl Proposer {
 
             // Commits that come faster than they spread leave everyone behind, so the last has to
             // be on its way first. Whatever comes meanwhile shares the next.
-            let is_mine = head.epoch.header.author == cx.me;
-            let due_at = if is_mine { due_at.max(self.spread_at) } else { due_at };
+            let is_large = head.epoch.roster.len() > tuning::DIRECT_MEMBERS;
+            let made_at = keys
+                .keyring
+                .recent(head.epoch.tag())
+                .and_then(|known| known.learned_at)
+                .filter(|_| is_large);
+            let spread_at = made_at.map(|at| at + bodies::spreading_time(cx, &head.epoch) + turn);
+            let due_at = due_at.max(spread_at.unwrap_or_default());
             is_due |= due_at <= cx.now;
             self.due_at = earliest([self.due_at, Some(due_at)]);
         }
@@ -368,11 +372,8 @@ impl Proposer {
                 ));
             }
         }
-        let before = cx.links.backlog();
+
         spread.broadcast(cx, &keys.book, cargoes);
-        let hops =
-            if epoch.roster.len() > tuning::DIRECT_MEMBERS { tuning::SPREAD_TRIPS } else { 0 };
-        self.spread_at = cx.now + cx.trips(hops) + cx.links.backlog().saturating_sub(before);
     }
 
     /// The difference and its MLS commit, unless there is nothing to do or a key package is bad.

@@ -13,12 +13,12 @@ pub mod updates;
 
 use std::time::Duration;
 
-use crate::{context::Context, ids::PersonId, link::Reach, tuning};
+use crate::{context::Context, ids::PersonId, tuning};
 
 /// How long to put off fetching from `peer`. If it is far, then most of those on this side wait
 /// long enough to get it from the few who didn't, and the pipe between is spared.
 pub fn reluctance(cx: &mut Context, peer: PersonId, members: usize) -> Duration {
-    if cx.links.reach(peer) == Reach::Far && members > tuning::DIRECT_MEMBERS {
+    if cx.links.is_far(peer) && members > tuning::DIRECT_MEMBERS {
         cx.up_to(tuning::FAR_WAIT_PER_MEMBER * members as u32)
     } else {
         Duration::ZERO

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use rand::RngExt;
+use rand::{RngExt, seq::IteratorRandom};
 
 use crate::{
     context::Context, ids::PersonId, ledger::book::Book, link::Reach, spread::tree, time::Instant,
@@ -26,6 +26,8 @@ pub struct Rounds {
     unaware: BTreeSet<PersonId>,
     /// Since when peers who came into reach have been counted, and how many.
     welcomed: (Instant, usize),
+    /// When this node may next say hello to another site.
+    may_cross_at: Option<Instant>,
     /// How many rounds and knocks there have been, from a random start.
     round: usize,
     knock: usize,
@@ -41,6 +43,7 @@ impl Rounds {
             neighbours: Vec::new(),
             unaware: BTreeSet::new(),
             welcomed: (cx.now, 0),
+            may_cross_at: None,
             round: cx.rng.random::<u16>().into(),
             knock: cx.rng.random::<u16>().into(),
         }
@@ -78,7 +81,7 @@ impl Rounds {
         self.neighbours = tree::neighbours(book.seats().standing(), cx.me);
         for &person in &self.neighbours {
             cx.locate(person);
-            cx.links.connect(cx.now, person);
+            cx.links.befriend(cx.now, person);
         }
     }
 
@@ -103,7 +106,10 @@ impl Rounds {
 
     /// Whether to say hello to a peer who has just come into reach. At a heal dozens do at once,
     /// with the same news, so in a large group a few are enough and the rounds do the rest.
-    pub fn may_welcome(&mut self, cx: &mut Context, book: &Book) -> bool {
+    pub fn may_welcome(&mut self, cx: &mut Context, book: &Book, peer: PersonId) -> bool {
+        if !cx.links.is_near(peer) && self.home_size(cx, book).is_some() {
+            return self.may_cross(cx, book);
+        }
         if cx.now - self.welcomed.0 > cx.trips(tuning::IN_FLIGHT_TRIPS) {
             self.welcomed = (cx.now, 0);
         }
@@ -155,8 +161,15 @@ impl Rounds {
         self.interval = (self.interval * 2).max(cx.trips(tuning::FIRST_ROUND_TRIPS)).min(longest);
         self.due_at = cx.now + self.interval * 3 / 4 + cx.up_to(self.interval / 2);
         self.round += 1;
+        let has_sites = self.home_size(cx, book).is_some();
+        let far = self
+            .neighbours
+            .iter()
+            .copied()
+            .filter(|&p| has_sites && cx.links.reach(p) == Reach::Far);
+        let far = far.choose(&mut cx.rng).filter(|_| self.may_cross(cx, book));
         if std::mem::take(&mut self.is_ring_due) {
-            return Some(self.successors(cx, book));
+            return Some(self.successors(cx, book, has_sites).into_iter().chain(far).collect());
         }
         let live: Vec<_> =
             self.neighbours.iter().copied().filter(|&p| cx.links.reach(p) != Reach::Lost).collect();
@@ -167,13 +180,14 @@ impl Rounds {
         let has_few = live.len() * 2 <= self.neighbours.len();
         let anyone = (self.round.is_multiple_of(4) || has_few)
             .then(|| in_turn(book, self.round / if has_few { 1 } else { 4 }));
-        let anyone = anyone.flatten().filter(|&person| person != cx.me);
+        let is_allowed = |&person: &PersonId| !has_sites || !book.seats().stands(person);
+        let anyone = anyone.flatten().filter(|&person| person != cx.me).filter(is_allowed).or(far);
         anyone.inspect(|&person| {
             if cx.links.reach(person) == Reach::Lost {
                 cx.links.ping(cx.now, person)
             }
         });
-        let pool = if near.len() > tuning::DIRECT_MEMBERS / 2 { near } else { live };
+        let pool = if has_sites && !near.is_empty() { near } else { live };
         let neighbour = pool.get(self.round % pool.len().max(1)).copied();
         Some(anyone.into_iter().chain(neighbour.filter(|_| has_few || anyone.is_none())).collect())
     }
@@ -194,7 +208,7 @@ impl Rounds {
 
     /// The next two members in reach, and any unaware former members up to there. In a small
     /// group all of those: if they have removed us in turn, every one of us has to find that out.
-    fn successors(&self, cx: &mut Context, book: &Book) -> Vec<PersonId> {
+    fn successors(&self, cx: &mut Context, book: &Book, has_sites: bool) -> Vec<PersonId> {
         let standing = book.seats().standing();
         let ring: BTreeSet<_> =
             standing.iter().chain(&self.unaware).copied().filter(|&p| p != cx.me).collect();
@@ -206,6 +220,7 @@ impl Rounds {
             }
             match cx.links.reach(person) {
                 Reach::Lost => _ = self.miss_if_behind(cx, person),
+                _ if has_sites && is_member && !cx.links.is_near(person) => {}
                 // Where most members are absent, finding that out two at a time takes too long.
                 Reach::Untried | Reach::Suspect if is_member => {
                     doubtful += 1;
@@ -218,6 +233,27 @@ impl Rounds {
             }
         }
         chosen
+    }
+
+    /// About how many members are in this node's site, if the group is large and has several.
+    pub fn home_size(&self, cx: &Context, book: &Book) -> Option<usize> {
+        let members = book.seats().standing().len();
+        let far = self.neighbours.iter().filter(|&&person| cx.links.is_far(person)).count();
+        let near =
+            self.neighbours.iter().filter(|&&person| cx.links.reach(person) == Reach::Near).count();
+        tree::is_split(members, near, far).then(|| members * near / (near + far))
+    }
+
+    /// A whole site shares one pipe, so its members take turns at hellos across it.
+    fn may_cross(&mut self, cx: &mut Context, book: &Book) -> bool {
+        let turn = tuning::CROSSING_HELLO * self.home_size(cx, book).unwrap_or(0) as u32;
+        let may = *self.may_cross_at.get_or_insert_with(|| cx.now + cx.up_to(turn)) <= cx.now;
+        // An unused turn lapses, or at a heal everyone would have one.
+        let is_lapsed = self.may_cross_at.is_some_and(|at| cx.now - at > tuning::RESTLESS_ROUND);
+        if may {
+            self.may_cross_at = Some(cx.now + cx.up_to(2 * turn));
+        }
+        may && (!is_lapsed || cx.up_to(turn) <= tuning::RESTLESS_ROUND)
     }
 
     fn miss_if_behind(&self, cx: &mut Context, person: PersonId) -> bool {

@@ -41,6 +41,8 @@ pub struct UpdateFetch {
     leads: Vec<(Lead, Instant)>,
     asking: Option<(Lead, Instant)>,
     awaited: Option<(Lead, Vec<UpdateId>, Instant)>,
+    /// When an update last came by the push.
+    pub pushed_at: Option<Instant>,
     /// Ledgers of which this node's holds everything.
     contained: VecDeque<Digest>,
     /// Leads that were followed, with this node's digest afterwards. While neither has changed
@@ -51,7 +53,7 @@ pub struct UpdateFetch {
 impl UpdateFetch {
     pub fn new(group: GroupId) -> UpdateFetch {
         let (leads, asking, awaited, contained, followed) = Default::default();
-        UpdateFetch { group, leads, asking, awaited, contained, followed }
+        UpdateFetch { group, pushed_at: None, leads, asking, awaited, contained, followed }
     }
 
     /// Whether some peer may have updates that have not been fetched.
@@ -66,7 +68,16 @@ impl UpdateFetch {
         }
         let earlier = self.leads.iter().position(|(known, _)| known.peer == lead.peer);
         let earlier = earlier.map(|at| self.leads.remove(at).1);
-        let wait = reluctance(cx, lead.peer, keys.book.seats().standing().len());
+        // Right after a change, a difference is mostly more of the same, still on its way.
+        let is_stirred =
+            self.pushed_at.is_some_and(|at| cx.now - at < cx.trips(tuning::IN_FLIGHT_TRIPS));
+        let members = keys.book.seats().standing().len();
+        let grace = if is_stirred && members > tuning::DIRECT_MEMBERS {
+            cx.trips(tuning::IN_FLIGHT_TRIPS)
+        } else {
+            Default::default()
+        };
+        let wait = grace + reluctance(cx, lead.peer, members);
         while self.leads.len() >= 4 * tuning::MOST_DOUBTS {
             let is_unseated = |(lead, _): &(Lead, _)| !keys.book.seats().stands(lead.peer);
             self.leads.remove(self.leads.iter().position(is_unseated).unwrap_or(0));

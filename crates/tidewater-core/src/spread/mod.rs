@@ -59,6 +59,18 @@ impl Terrain for Survey<'_> {
         self.cx.links.reach(person)
     }
 
+    fn is_far(&self, person: PersonId) -> bool {
+        self.cx.links.is_far(person)
+    }
+
+    fn seems_far(&self, person: PersonId) -> bool {
+        self.cx.links.seems_far(person)
+    }
+
+    fn is_near(&self, person: PersonId) -> bool {
+        self.cx.links.is_near(person)
+    }
+
     fn can_relay(&self, person: PersonId) -> bool {
         self.book.seats().stands(person)
     }
@@ -161,8 +173,13 @@ impl Spread {
         from: PersonId,
         duty: &Duty,
     ) {
-        let has_crossed = cx.links.reach(from) == Reach::Far;
-        if cargo.scope == Scope::Site && has_crossed && *duty != Duty::None {
+        let has_crossed = cargo.scope == Scope::Crossed;
+        let cargo = if has_crossed { Cargo { scope: Scope::Crossing, ..cargo } } else { cargo };
+        if cargo.scope == Scope::Site && cx.links.is_far(from) && *duty != Duty::None {
+            if !self.is_new_duty(cx, &cargo.item, duty) {
+                return;
+            }
+            // The two disagree on how far apart they are, and the ack will tell this node more.
             let push = Push {
                 duty: duty.clone(),
                 scope: cargo.scope,
@@ -175,7 +192,7 @@ impl Spread {
         // The first to have it in a site spreads it there.
         let is_first =
             cargo.scope != Scope::Whole && self.is_new_duty(cx, &cargo.item, &Duty::None);
-        if is_first && has_crossed && cargo.scope == Scope::Crossing {
+        if is_first && has_crossed {
             self.cover_all(cx, book, Cargo { scope: Scope::Site, ..cargo.clone() }, from, 0);
         }
         if *duty == Duty::None || !self.is_new_duty(cx, &cargo.item, duty) {
@@ -183,18 +200,27 @@ impl Spread {
         }
         let (mut plan, survey, me) = (Plan::new(cargo.scope), self.survey(cx, book), cx.me);
         let is_other = |&person: &PersonId| person != me && person != from;
+        let hops = match *duty {
+            Duty::These { hops, .. } => hops.min(tuning::MOST_HOPS),
+            _ if cargo.scope == Scope::Crossing => tuning::CROSSING_HOPS,
+            _ => tuning::MOST_HOPS,
+        };
         match *duty {
             Duty::None | Duty::Everyone => return self.cover_all(cx, book, cargo, from, 0),
             Duty::Row(bits) => {
                 let mates = tree::row(&cargo.crowd, me, bits).iter().copied();
-                plan.cover(&survey, mates.filter(is_other), tuning::MOST_HOPS);
+                plan.cover(&survey, mates.filter(is_other), hops);
             }
-            Duty::These { ref reachable, ref lost, hops } => {
+            Duty::These { ref reachable, ref lost, .. } => {
                 let targets = reachable.iter().chain(lost).take(crate::api::MAX_MEMBERS);
                 let targets = targets.filter_map(|&short| book.complete(short)).filter(is_other);
-                plan.cover(&survey, targets, hops.min(tuning::MOST_HOPS));
+                plan.cover(&survey, targets, hops);
                 self.routes.inquire(cx, book, from, lost);
             }
+        }
+        let stranded = std::mem::take(&mut plan.stranded);
+        if !stranded.is_empty() && self.is_new_duty(cx, &cargo.item, &Duty::Row(0)) {
+            self.plan_detour(cx, book, &mut plan, &cargo, stranded, hops);
         }
         self.dispatch(cx, Arc::new(cargo), plan, 0);
     }
@@ -221,9 +247,10 @@ impl Spread {
             pieces.into_iter().filter(is_lacking).sample(&mut cx.rng, tuning::PIECES_RESENT);
         if !cx.is_too_busy_for(lacking.len() * tuning::PIECE_BYTES) {
             for item in lacking {
+                let scope = if cx.links.is_far(peer) { Scope::Crossed } else { Scope::Whole };
                 let push = Push {
                     duty: Duty::None,
-                    scope: Scope::Whole,
+                    scope,
                     wants_receipt: false,
                     key: None,
                     item: Arc::new(item),
@@ -295,11 +322,11 @@ impl Spread {
                     let first = usize::from(turn) % rows.len();
                     rows.rotate_left(first);
                 }
+                let crossings = if cargo.class.is_live() { tuning::CROSSINGS } else { 1 };
                 let is_piece = matches!(*cargo.item, Item::Piece(_));
                 let is_calm = is_piece && tree::is_calm(&survey, &audience, me);
                 for (at, mut row) in rows.into_iter().enumerate() {
-                    let plan =
-                        if is_split && at < tuning::CROSSINGS { &mut crossing } else { &mut plan };
+                    let plan = if is_split && at < crossings { &mut crossing } else { &mut plan };
                     if let Item::Piece(piece) = &*cargo.item {
                         tree::take_turn(&survey, &mut row, piece, is_calm);
                     }
@@ -328,7 +355,7 @@ impl Spread {
         };
         for &person in &next {
             cx.locate(person);
-            cx.links.connect(cx.now, person);
+            cx.links.befriend(cx.now, person);
         }
         !next.is_empty()
     }
@@ -354,8 +381,12 @@ impl Spread {
                     hops,
                 );
                 let silent = silent.into_iter().map(|(_, person)| person).collect();
-                // Bulk is late mostly when the links are full, and more copies would not help.
-                if cargo.class.is_live() || cargo.scope == Scope::Crossing {
+                // Bulk is late mostly when the links are full, and more copies would not help. And
+                // for a crossing one detour is enough, since whoever gets it covers their site.
+                if cargo.class.is_live() && cargo.scope == Scope::Whole
+                    || cargo.scope == Scope::Crossing
+                        && self.is_new_duty(cx, &cargo.item, &Duty::Row(0))
+                {
                     self.plan_detour(cx, book, &mut plan, &cargo, silent, hops.min(2));
                 }
             }
@@ -380,7 +411,7 @@ impl Spread {
     ) {
         let Some(&first) = targets.first() else { return };
         let survey = self.survey(cx, book);
-        let routed = self.routes.via(cx, first);
+        let routed = self.routes.via(cx, first).filter(|_| cargo.scope != Scope::Crossing);
         let mates =
             tree::row(&cargo.crowd, first, tree::row_bits(cargo.crowd.len())).iter().copied();
         let mates: Vec<_> =
@@ -402,9 +433,16 @@ impl Spread {
     fn is_new_duty(&mut self, cx: &Context, item: &Item, duty: &Duty) -> bool {
         let hash = codec::hash("duty", &(item, duty));
         let memory = cx.trips(tuning::DUTY_TRIPS);
+        // These are rightly repeated when they have come to nothing.
+        let is_repeatable = matches!(
+            item,
+            Item::Query(..) | Item::Receipt(_) | Item::Ticket(..) | Item::Tunnel(..)
+        );
         self.done.truncate(tuning::REMEMBERED_DUTIES);
-        while self.done.pop_back_if(|(_, at)| cx.now - *at > memory).is_some() {}
-        let is_new = self.done.iter().all(|(done, _)| *done != hash);
+        let is_new = self
+            .done
+            .iter()
+            .all(|&(done, at)| done != hash || is_repeatable && cx.now - at > memory);
         if is_new {
             self.done.push_front((hash, cx.now));
         }
@@ -419,8 +457,9 @@ impl Spread {
                 receipts > 0 && (is_short_of_answers || cx.links.reach(to) <= Reach::Far);
             receipts -= usize::from(wants_receipt);
             let key = cargo.keyed.as_ref().and_then(|known| known.key_for(to));
-            let push =
-                Push { duty, scope: cargo.scope, wants_receipt, key, item: cargo.item.clone() };
+            let has_crossed = cargo.scope == Scope::Crossing && cx.links.seems_far(to);
+            let scope = if has_crossed { Scope::Crossed } else { cargo.scope };
+            let push = Push { duty, scope, wants_receipt, key, item: cargo.item.clone() };
             let fallback =
                 detour.map(|detour| Fallback { group: self.group, cargo: cargo.clone(), detour });
             cx.send(to, cargo.class, &Frame::Push(self.group.short(), push), fallback);
@@ -428,7 +467,7 @@ impl Spread {
         plan.missed.into_iter().for_each(|person| cx.links.miss(cx.now, person));
         for person in plan.scout {
             cx.locate(person);
-            cx.links.connect(cx.now, person);
+            cx.links.befriend(cx.now, person);
         }
     }
 }

@@ -24,6 +24,12 @@ pub struct Leg {
 /// What the planner needs to know of the members.
 pub trait Terrain {
     fn reach(&self, person: PersonId) -> Reach;
+    /// Whether they were far when they last answered.
+    fn is_far(&self, person: PersonId) -> bool;
+    /// Whether they probably are.
+    fn seems_far(&self, person: PersonId) -> bool;
+    /// Whether they have been measured to be near, and not only failed to seem far.
+    fn is_near(&self, person: PersonId) -> bool;
     /// Whether they can be trusted with a duty.
     fn can_relay(&self, person: PersonId) -> bool;
     /// A member who has said that they reach this one, and whether that was lately.
@@ -35,6 +41,8 @@ pub struct Plan {
     pub scope: Scope,
     pub legs: Vec<Leg>,
     pub missed: Vec<PersonId>,
+    /// Lost members of a crossing, for whom no copy is going to another site anyway.
+    pub stranded: Vec<PersonId>,
     /// Members worth a handshake, because they may turn out to be nearer relays.
     pub scout: Vec<PersonId>,
 }
@@ -87,12 +95,15 @@ pub fn neighbours(audience: &[PersonId], me: PersonId) -> Vec<PersonId> {
 
 /// Whether a good part of an audience is far away.
 pub fn has_sites(terrain: &impl Terrain, audience: &[PersonId], me: PersonId) -> bool {
-    let reaches: Vec<_> =
-        neighbours(audience, me).into_iter().map(|person| terrain.reach(person)).collect();
-    let count = |reach| reaches.iter().filter(|&&other| other == reach).count();
-    row_bits(audience.len()) > 0
-        && count(Reach::Far) * 4 > count(Reach::Near)
-        && count(Reach::Far) > 2
+    let (far, others): (Vec<_>, _) =
+        neighbours(audience, me).into_iter().partition(|&person| terrain.is_far(person));
+    let near = others.iter().filter(|&&person| terrain.reach(person) != Reach::Lost).count();
+    is_split(audience.len(), near, far.len())
+}
+
+/// The same, from how many neighbours are near and far.
+pub fn is_split(members: usize, near: usize, far: usize) -> bool {
+    row_bits(members) > 0 && far * 4 > near && far > 2
 }
 
 /// Whether nearly all neighbours are near and answer, so that other members probably do too.
@@ -115,19 +126,35 @@ pub fn take_turn(terrain: &impl Terrain, row: &mut [PersonId], piece: &Piece, is
         .rotate_left((usize::from(piece.whole[0]) + usize::from(piece.index)) % takers.max(1));
 }
 
-/// For each row with too few near members known, the next one to try.
+/// For each row with too few near members known, the next one to try. Most of those will be far,
+/// so while members are being lost, and the pipes may be full, one for each row has to do.
 pub fn unscouted(terrain: &impl Terrain, audience: &[PersonId], me: PersonId) -> Vec<PersonId> {
+    let is_troubled = audience.iter().any(|&person| terrain.reach(person) == Reach::Lost);
+    let wanted = if is_troubled { 1 } else { tuning::NEAR_RELAYS };
     let next = |row: Vec<PersonId>| {
-        let near = row.iter().filter(|&&person| terrain.reach(person) == Reach::Near).count();
-        row.into_iter()
-            .find(|&person| near < tuning::NEAR_RELAYS && terrain.reach(person) == Reach::Untried)
+        let near = row
+            .iter()
+            .filter(|&&person| terrain.reach(person) == Reach::Near && terrain.is_near(person))
+            .count();
+        row.into_iter().find(|&person| {
+            near < wanted
+                && terrain.reach(person) < Reach::Suspect
+                && !terrain.is_near(person)
+                && !terrain.seems_far(person)
+        })
     };
     rows(audience, me, row_bits(audience.len())).filter_map(next).collect()
 }
 
 impl Plan {
     pub fn new(scope: Scope) -> Plan {
-        Plan { scope, legs: Vec::new(), missed: Vec::new(), scout: Vec::new() }
+        Plan {
+            scope,
+            legs: Vec::new(),
+            missed: Vec::new(),
+            stranded: Vec::new(),
+            scout: Vec::new(),
+        }
     }
 
     /// Gives a duty to the first of the best-reached candidates. If `is_trusting`, one who has
@@ -144,9 +171,12 @@ impl Plan {
         for (at, &person) in candidates.iter().enumerate().filter(|(_, p)| terrain.can_relay(**p)) {
             let reach = match terrain.reach(person) {
                 Reach::Untried if is_trusting => Reach::Near,
+                Reach::Near if self.scope != Scope::Whole && !terrain.is_near(person) => {
+                    Reach::Untried
+                }
                 reach => reach,
             };
-            if reach == Reach::Far && self.scope == Scope::Site {
+            if self.scope != Scope::Whole && terrain.seems_far(person) {
                 continue;
             }
             untried = untried.or((reach == Reach::Untried).then_some(person));
@@ -157,7 +187,7 @@ impl Plan {
         }
         match best {
             Some((reach, at)) if reach != Reach::Lost => {
-                self.scout.extend(untried.filter(|_| reach == Reach::Far));
+                self.scout.extend(untried.filter(|_| reach != Reach::Near));
                 let to = candidates.remove(at);
                 self.legs.push(Leg {
                     to,
@@ -179,17 +209,26 @@ impl Plan {
         hops: u8,
     ) {
         let (mut direct, mut far, mut lost) = (Vec::new(), Vec::new(), Vec::new());
+        let is_far = |person| {
+            if self.scope == Scope::Whole {
+                terrain.is_far(person)
+            } else {
+                terrain.seems_far(person)
+            }
+        };
         for target in targets {
             match terrain.reach(target) {
-                Reach::Far if self.scope == Scope::Site => {}
+                _ if (self.scope == Scope::Site || self.scope == Scope::Crossing && hops == 0)
+                    && is_far(target) => {}
                 Reach::Lost => lost.push(target),
-                Reach::Far if hops > 0 && terrain.can_relay(target) => far.push(target),
+                _ if hops > 0 && is_far(target) && terrain.can_relay(target) => far.push(target),
                 _ => direct.push(target),
             }
         }
         self.missed.extend(&lost);
         // In one site's push, those who don't answer are most likely in another.
         let hops = if self.scope == Scope::Site { 0 } else { hops };
+        far.sort_by_key(|&person| terrain.reach(person));
         let mut loads: Vec<Load> = Vec::new();
         if let Some((&first, rest)) = far.split_first() {
             loads.push(Load {
@@ -205,28 +244,36 @@ impl Plan {
             loads.iter().map(|load| load.to).filter(|&to| terrain.can_relay(to)).collect();
         let carrier = carriers.into_iter().find(|&to| terrain.reach(to) <= Reach::Far);
         for target in lost.into_iter().filter(|_| hops > 0) {
-            let Some((to, is_known)) = terrain.route(target).or(carrier.map(|to| (to, false)))
-            else {
+            let way = match self.scope {
+                // All who lie beyond the far ones go with the one copy that crosses.
+                Scope::Crossing => far.first().map(|&to| (to, true)),
+                _ => terrain.route(target).or(carrier.map(|to| (to, false))),
+            };
+            let Some((to, is_known)) = way else {
+                self.stranded.extend((self.scope == Scope::Crossing).then_some(target));
                 continue;
             };
-            // All who lie beyond the far ones go with the one copy that crosses.
-            let to = far
-                .first()
-                .copied()
-                .filter(|_| terrain.reach(to) == Reach::Far && self.scope == Scope::Crossing)
-                .unwrap_or(to);
             let at = loads.iter().position(|load| load.to == to).unwrap_or_else(|| {
                 loads.push(Load { to, ..Load::default() });
                 loads.len() - 1
             });
             if is_known { loads[at].reachable.push(target) } else { loads[at].lost.push(target) }
         }
-        self.legs.extend(loads.into_iter().map(|load| load.into_leg(hops)));
+        for mut leg in loads.into_iter().map(|load| load.into_leg(hops)) {
+            // A crossing that is late is in a full pipe, and another row has one too.
+            leg.detour.take_if(|_| self.scope == Scope::Crossing && far.first() == Some(&leg.to));
+            self.legs.push(leg);
+        }
     }
 
     /// Has `via` pass an item to members who are not answering this node.
     pub fn around(&mut self, via: PersonId, targets: Vec<PersonId>, hops: u8) {
-        let leg = Load { to: via, lost: targets, ..Load::default() }.into_leg(hops);
+        let (reachable, lost) = if self.scope == Scope::Crossing {
+            (targets, Vec::new())
+        } else {
+            (Vec::new(), targets)
+        };
+        let leg = Load { to: via, is_target: false, reachable, lost }.into_leg(hops);
         self.legs.push(Leg { detour: None, ..leg });
     }
 }
@@ -272,6 +319,18 @@ mod tests {
     impl Terrain for Flat {
         fn reach(&self, person: PersonId) -> Reach {
             if self.0.contains(&person) { Reach::Lost } else { Reach::Near }
+        }
+
+        fn is_far(&self, _: PersonId) -> bool {
+            false
+        }
+
+        fn seems_far(&self, _: PersonId) -> bool {
+            false
+        }
+
+        fn is_near(&self, _: PersonId) -> bool {
+            true
         }
 
         fn can_relay(&self, _: PersonId) -> bool {

@@ -18,7 +18,13 @@ fn ask_for(enemy: &mut Enemy, peer: PersonId, epoch: EpochTag) {
         enemy.talk(peer, Talk::AskProof(epoch, basis));
         enemy.talk(peer, Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], basis));
         for footholds in [Vec::new(), vec![mine.tag()]] {
-            let ask = AskWay { footholds, spoiled: Vec::new(), was_referred: true, basis };
+            let ask = AskWay {
+                footholds,
+                spoiled: Vec::new(),
+                was_referred: true,
+                is_brief: false,
+                basis,
+            };
             enemy.talk(peer, Talk::AskWay(ask));
         }
     }
