@@ -89,7 +89,7 @@ impl Node {
             Some((DISK_VERSION, owner)) if owner == identity.id() => {}
             Some((DISK_VERSION, _)) => return Err(OpenError::WrongIdentity),
             Some((found, _)) => return Err(OpenError::Version { found, expected: DISK_VERSION }),
-            None if records.cursor() > 0 => return Err(OpenError::Damaged),
+            None if records.durable_cursor() > 0 => return Err(OpenError::Damaged),
             None => records.put(&Key::own(Table::Stamp), &(DISK_VERSION, identity.id())),
         }
         // A receipt may speak of what an earlier run wrote and did not live to sync.
@@ -183,7 +183,7 @@ impl Node {
 
     /// The cursor of the last durable event, or 0.
     pub fn cursor(&self) -> u64 {
-        self.cx.records.cursor()
+        self.cx.records.durable_cursor()
     }
 
     /// This node's person.

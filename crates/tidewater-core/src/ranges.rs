@@ -15,6 +15,12 @@ impl Ranges {
         self.range_of(n).is_some()
     }
 
+    /// How many numbers it has.
+    pub fn count(&self) -> usize {
+        let size = |&(first, last): &(u32, u32)| last.saturating_sub(first) as usize + 1;
+        self.0.iter().map(size).fold(0, usize::saturating_add)
+    }
+
     /// The highest number in the set.
     pub fn last(&self) -> Option<u32> {
         self.0.last().map(|&(_, last)| last)

@@ -251,7 +251,7 @@ impl Records {
     }
 
     /// The cursor of the last durable event.
-    pub fn cursor(&self) -> u64 {
+    pub fn durable_cursor(&self) -> u64 {
         self.durable_cursor
     }
 

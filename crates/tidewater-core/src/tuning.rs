@@ -105,7 +105,7 @@ pub const ROOT_WAIT: Duration = s(3);
 /// The member who is first in line commits once the difference has stopped growing for this long.
 pub const GATHER_TRIPS: u32 = 2;
 /// But a difference that keeps growing delays it by no more than this.
-pub const MOST_GATHER_TRIPS: u32 = 14;
+pub const MOST_GATHER_TRIPS: u32 = 24;
 /// The others wait this long, for the first one's notice to arrive,
 pub const STANDBY_TRIPS: u32 = 8;
 /// and this much more each time that their rank doubles.
@@ -130,6 +130,10 @@ pub const CROSSING_HOPS: u8 = 3;
 pub const NEAR_RELAYS: usize = 3;
 /// A piece and its headers fill one datagram.
 pub const PIECE_BYTES: usize = 1090;
+/// One spare piece for this many, and one more.
+pub const PIECES_PER_SPARE: usize = 5;
+/// Decoding more takes longer than fetching what is lacking.
+pub const MOST_CODED_PIECES: usize = 96;
 /// The most pieces that one request is answered with.
 pub const PIECES_RESENT: usize = 32;
 /// The bytes of half-finished items for one group.
@@ -266,7 +270,7 @@ pub mod link {
     /// The sizes of datagram that are tried.
     pub const MTU_STEPS: [usize; 3] = [crate::MAX_DATAGRAM_BYTES, 500, 240];
     /// Small datagrams that arrive where large ones did not, with no large one arriving between.
-    pub const MTU_RESCUES: u32 = 6;
+    pub const MTU_RESCUES: u32 = 4;
     /// When the next larger size is tried again.
     pub const MTU_RETRY: Duration = s(60);
 

@@ -26,6 +26,7 @@ pub type Short = [u8; 4];
 
 /// One frame.
 #[derive(Clone, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "it lives only until it is encoded or handled")]
 pub enum Frame {
     /// News, on its way to everyone.
     Push(Short, Push),
@@ -147,7 +148,7 @@ pub struct Piece {
     pub whole: [u8; 12],
     /// Which part this is,
     pub index: u16,
-    /// and of how many.
+    /// and how many it takes. Those past that are Reed-Solomon spares.
     pub count: u16,
     /// The part.
     pub bytes: Bytes,
@@ -155,6 +156,7 @@ pub struct Piece {
 
 /// Requests and answers between two members.
 #[derive(Clone, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "it lives only until it is encoded or handled")]
 pub enum Talk {
     /// "This is where I am."
     Hello(Hello),
@@ -271,6 +273,7 @@ pub struct AskWay {
 
 /// The way to a member's head.
 #[derive(Clone, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "it lives only until it is encoded or handled")]
 pub enum Way {
     /// "I am no further than you."
     None(Option<EpochTag>),
@@ -278,6 +281,15 @@ pub enum Way {
     Steps(Vec<(Proof, BodyKind, Bytes)>),
     /// "This member has a Welcome for you."
     Referral(PersonId),
+    /// "I am where you are, and was told to rejoin. Do as I did."
+    Likewise {
+        /// The serial of the asker's leaf in the epoch that both are in.
+        serial: u64,
+        /// The member to send a ticket by,
+        via: PersonId,
+        /// and the one that it is for.
+        committer: PersonId,
+    },
     /// Send a ticket.
     Rejoin {
         /// The head.
@@ -342,6 +354,7 @@ impl fmt::Debug for Frame {
                 Talk::Way(Way::Steps(_)) => "steps",
                 Talk::Way(Way::Referral(_)) => "referral",
                 Talk::Way(Way::Rejoin { .. }) => "rejoin",
+                Talk::Way(Way::Likewise { .. }) => "likewise",
                 Talk::AskShelves(..) => "ask-shelves",
                 Talk::Shelves(..) => "shelves",
                 Talk::AskBacklog(..) => "ask-backlog",

@@ -573,7 +573,7 @@ impl Group {
                     .map(|body| Item::Body(epoch, kind, (**body).clone()));
                 return self.spread.resend(cx, peer, Audience::Entrants(epoch, kind), body, &held);
             }
-            Talk::AskWay(ask) => self.chase.bodies.serve(cx, keys, peer, &ask),
+            Talk::AskWay(ask) => self.chase.serve(cx, keys, peer, &ask),
             Talk::AskShelves(above, count) => {
                 backlog::serve_shelves(cx, keys, mail, peer, above, count)
             }

@@ -771,7 +771,9 @@ impl<T> Links<T> {
             retired
                 .extend(peer.sessions.drain(kept.min(peer.sessions.len())..).map(|old| old.index));
             peer.sessions.push_front(session);
-            peer.dial.as_mut().map(|dial| dial.tries = tuning::LOST_STRIKES);
+            if let Some(dial) = &mut peer.dial {
+                dial.tries = tuning::LOST_STRIKES;
+            }
             (peer.address, peer.source, peer.renew_at) = (address, source, now + life);
             peer.address_version = peer.address_version.max(profile_version);
             peer.heard_at = Some(now);

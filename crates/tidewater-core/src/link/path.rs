@@ -282,6 +282,7 @@ impl Mtu {
         tuning::MTU_STEPS[self.step.max(Self::step_after(losses))]
     }
 
+    /// `losses` is 0 unless the datagram ends a frame that had to be cut.
     pub fn on_acked(&mut self, now: Instant, bytes: usize, losses: u8) {
         let step = Self::step_after(losses);
         if tuning::MTU_STEPS.get(self.step + 1).is_some_and(|&smaller| bytes > smaller) {

@@ -228,7 +228,11 @@ impl<T> Peer<T> {
             path.mtu.on_acked(
                 now,
                 flight.load.bytes,
-                flight.slices.first().map_or(0, |slice| slice.losses),
+                flight
+                    .slices
+                    .first()
+                    .filter(|slice| !slice.is_whole() && slice.is_last())
+                    .map_or(0, |slice| slice.losses),
             );
             true
         };

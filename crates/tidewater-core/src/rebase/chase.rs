@@ -69,6 +69,8 @@ struct Attempt {
     pieces_at: Option<Instant>,
     /// When it is this node's turn to ask in another site.
     far_at: Option<Instant>,
+    /// By way of whom and to whom it was told to send a ticket.
+    advice: Option<(PersonId, PersonId)>,
     referral: Option<PersonId>,
     /// How many referrals have come to nothing since the last ticket.
     referrals: u32,
@@ -175,6 +177,9 @@ impl Chase {
         refreshes: u64,
     ) {
         let Some(attempt) = &mut self.attempt else { return };
+        let members = keys.book.seats().standing().len();
+        let patience = cx.trips(tuning::TICKET_TRIPS)
+            + cx.links.airtime(members * tuning::REJOIN_BYTES_PER_MEMBER);
         let was_asked = attempt.asking.take_if(|asking| asking.0 == peer).is_some();
         match way {
             Way::None(head) => {
@@ -198,10 +203,8 @@ impl Chase {
                 });
             }
             Way::Rejoin { head, serial, committer } if was_asked => {
-                let members = keys.book.seats().standing().len();
-                attempt.not_before = cx.now
-                    + cx.trips(tuning::TICKET_TRIPS)
-                    + cx.links.airtime(members * tuning::REJOIN_BYTES_PER_MEMBER);
+                attempt.not_before = cx.now + patience;
+                attempt.advice = committer.map(|committer| (peer, committer));
                 attempt.referrals = 0;
                 keys.keyring.learn(&cx.records, cx.now, &keys.book, head);
                 self.on_claim(cx, keys, peer, Some(head.header.id().into()));
@@ -213,7 +216,32 @@ impl Chase {
                     committer.map(|committer| (peer, committer)),
                 );
             }
-            Way::Rejoin { .. } => {}
+            // Only once: if that ticket comes to nothing, it takes a member of the winner to say why.
+            &Way::Likewise { serial, via, committer } if was_asked && attempt.advice.is_none() => {
+                attempt.not_before = cx.now + patience;
+                attempt.advice = Some((via, committer));
+                self.send_ticket(cx, keys, spread, (serial, refreshes), Some((via, committer)));
+            }
+            Way::Rejoin { .. } | Way::Likewise { .. } => {
+                attempt.not_before = attempt.not_before.max(cx.now + cx.trips(tuning::GATHER_TRIPS))
+            }
+        }
+    }
+
+    /// The answer to a member who asks the way. After a long split there may be hundreds of losers
+    /// and few winners to ask, so the losers pass on what they are told.
+    pub fn serve(&self, cx: &Context, keys: &Keys, peer: PersonId, ask: &AskWay) -> Talk {
+        let advice = self.attempt.as_ref().and_then(|attempt| attempt.advice);
+        let shared =
+            keys.branch.head().filter(|head| ask.footholds.first() == Some(&head.epoch.tag()));
+        match (advice, shared) {
+            (Some((via, committer)), Some(head))
+                if keys.book.seats().stands(peer)
+                    && head.epoch.roster.len() > tuning::DIRECT_MEMBERS =>
+            {
+                Talk::Way(Way::Likewise { serial: head.state.serial(peer), via, committer })
+            }
+            _ => self.bodies.serve(cx, keys, peer, ask),
         }
     }
 
@@ -316,6 +344,7 @@ impl Chase {
             piece_asks: 0,
             pieces_at: None,
             far_at: None,
+            advice: None,
             referral: None,
             referrals: 0,
             in_full: false,

@@ -190,7 +190,7 @@ impl Proposer {
         let mut is_due = eager_at.is_some_and(|at| at <= cx.now);
         self.due_at = eager_at;
         if let Some(wait) = &self.wait {
-            let turn = turn(cx, wait.rank);
+            let turn = turn(cx, wait.rank, wait.size);
             let due_at =
                 (wait.grew_at + turn).min(wait.since + turn + cx.trips(tuning::MOST_GATHER_TRIPS));
             let due_at = if wait.rank > 0 { due_at.max(self.standby_until + turn) } else { due_at };
@@ -256,11 +256,14 @@ impl Proposer {
         refreshes: u64,
     ) -> bool {
         let Some(head) = keys.branch.head() else { return false };
-        let (author, patience) = (head.epoch.header.author, cx.trips(tuning::TICKET_TRIPS));
+        let (author, patience) = (
+            head.epoch.header.author,
+            cx.trips(tuning::TICKET_TRIPS) + 3 * bodies::spreading_time(cx, &head.epoch),
+        );
         let entered_at = keys.keyring.recent(head.epoch.tag()).and_then(|known| known.learned_at);
         let sent_at =
             chase.ticket_sent_at().filter(|&at| Some(at) >= entered_at || cx.now - at < patience);
-        let due_at = sent_at.map(|at| at + patience + turn(cx, rank(cx.me, keys, &head.epoch)));
+        let due_at = sent_at.map(|at| at + patience + turn(cx, rank(cx.me, keys, &head.epoch), 1));
         if author == cx.me || due_at.is_some_and(|at| at <= cx.now) {
             return true;
         }
@@ -278,7 +281,7 @@ impl Proposer {
     fn wait_for_root(&mut self, cx: &mut Context, keys: &mut Keys, refreshes: u64) {
         let rank = keys.book.seats().standing().binary_search(&cx.me).unwrap_or(0);
         let wait = self.wait.get_or_insert(Wait { since: cx.now, grew_at: cx.now, size: 0, rank });
-        let due_at = wait.since + tuning::ROOT_WAIT + turn(cx, rank);
+        let due_at = wait.since + tuning::ROOT_WAIT + turn(cx, rank, 1);
         self.due_at = Some(due_at.max(cx.now));
         if due_at <= cx.now {
             self.wait = None;
@@ -460,11 +463,12 @@ fn rank(me: PersonId, keys: &Keys, epoch: &Epoch) -> usize {
         .count()
 }
 
-/// How long the member at this place in line waits. The number whose waits have ended doubles at
+/// How long the member at this place in line waits with a difference of this size: a large one is
+/// likelier to grow. The number whose waits have ended doubles at
 /// each step, so a few dead members cost little and a live one's notice stops nearly everyone.
-fn turn(cx: &Context, rank: usize) -> Duration {
+fn turn(cx: &Context, rank: usize, size: usize) -> Duration {
     match rank {
-        0 => cx.trips(tuning::GATHER_TRIPS),
+        0 => cx.trips(tuning::GATHER_TRIPS + (size.max(1).ilog2()).min(4)),
         _ => {
             cx.trips(tuning::STANDBY_TRIPS)
                 + cx.trips(1).mul_f32(tuning::RANK_TRIPS * (rank as f32).log2())

@@ -243,8 +243,14 @@ impl Spread {
         };
         let is_lacking =
             |item: &Item| !matches!(item, Item::Piece(piece) if held.contains(piece.index.into()));
-        let lacking: Vec<_> =
-            pieces.into_iter().filter(is_lacking).sample(&mut cx.rng, tuning::PIECES_RESENT);
+        let needed = match pieces.first() {
+            Some(Item::Piece(piece)) => usize::from(piece.count).saturating_sub(held.count()),
+            _ => 1,
+        };
+        let lacking = pieces
+            .into_iter()
+            .filter(is_lacking)
+            .sample(&mut cx.rng, needed.min(tuning::PIECES_RESENT));
         if !cx.is_too_busy_for(lacking.len() * tuning::PIECE_BYTES) {
             for item in lacking {
                 let scope = if cx.links.is_far(peer) { Scope::Crossed } else { Scope::Whole };

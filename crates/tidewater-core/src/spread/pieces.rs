@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use reed_solomon_erasure::galois_8::ReedSolomon;
+
 use crate::{
     codec::{self, Bytes},
     ranges::Ranges,
@@ -10,24 +12,45 @@ use crate::{
     wire::{Audience, Item, Piece},
 };
 
+/// The code for an item of this many pieces: any `count` of all its pieces make it whole. So
+/// nobody waits for the piece that met a dead relay or three losses in a row. A very large item
+/// has no spares, since they cost the square of its size to work out.
+fn code(count: usize) -> Option<ReedSolomon> {
+    let spares = 1 + count / tuning::PIECES_PER_SPARE;
+    (count <= tuning::MOST_CODED_PIECES).then(|| ReedSolomon::new(count, spares).ok())?
+}
+
 /// The pieces of an item, or none if it fits in one datagram.
 pub fn cut(item: &Item) -> Vec<Item> {
-    let bytes = Bytes::from(codec::encode(item));
+    let mut bytes = codec::encode(item);
     let count = bytes.len().div_ceil(tuning::PIECE_BYTES);
     if count == 1 {
         return Vec::new();
     }
-    let (audience, whole) = (item.audience(), codec::hash("whole", &bytes));
-    let piece = |(index, part): (u16, &[u8])| {
-        Item::Piece(Piece {
-            audience,
-            whole,
-            index,
-            count: count as u16,
-            bytes: part.to_vec().into(),
-        })
+    let size = bytes.len().div_ceil(count);
+    bytes.resize(size * count, 0);
+    let mut parts: Vec<Vec<u8>> = bytes.chunks(size).map(<[u8]>::to_vec).collect();
+    if let Some(code) = code(count) {
+        parts.resize(code.total_shard_count(), vec![0; size]);
+        code.encode(&mut parts).expect("the parts are of one size, and as many as the code has");
+    }
+    let (audience, whole) = (item.audience(), codec::hash("whole", &Bytes::from(bytes)));
+    let piece = |(index, part): (u16, Vec<u8>)| {
+        Item::Piece(Piece { audience, whole, index, count: count as u16, bytes: part.into() })
     };
-    (0..).zip(bytes.chunks(bytes.len().div_ceil(count))).map(piece).collect()
+    (0..).zip(parts).map(piece).collect()
+}
+
+/// The padded bytes of an item, from as many pieces as it takes.
+fn join(count: usize, parts: BTreeMap<u16, Bytes>) -> Option<Bytes> {
+    if parts.keys().all(|&index| usize::from(index) < count) {
+        return Some(parts.into_values().flatten().collect::<Vec<u8>>().into());
+    }
+    let code = code(count)?;
+    let part = |index| parts.get(&(index as u16)).map(|part| part.to_vec());
+    let mut parts: Vec<_> = (0..code.total_shard_count()).map(part).collect();
+    code.reconstruct_data(&mut parts).ok()?;
+    Some(parts.into_iter().take(count).flatten().flatten().collect::<Vec<u8>>().into())
 }
 
 struct Partial {
@@ -51,7 +74,8 @@ impl Assembly {
     /// attempt: the item is then fetched by repair.
     pub fn add(&mut self, now: Instant, piece: &Piece) -> Option<Item> {
         let Piece { audience, whole, index, count, ref bytes } = *piece;
-        if self.finished.contains(&whole) || index >= count || bytes.len() > tuning::PIECE_BYTES {
+        if self.finished.contains(&whole) || index / 2 >= count || bytes.len() > tuning::PIECE_BYTES
+        {
             return None;
         }
         let mut partial = match self.partial.iter().position(|partial| partial.whole == whole) {
@@ -72,9 +96,9 @@ impl Assembly {
         }
         self.finished.truncate(tuning::link::FINISHED_FRAMES);
         self.finished.push_front(whole);
-        let bytes = Bytes::from(partial.parts.into_values().flatten().collect::<Vec<u8>>());
-        let item =
-            codec::decode::<Item>(&bytes).filter(|_| codec::hash("whole", &bytes) == whole)?;
+        let bytes = join(count.into(), partial.parts)
+            .filter(|bytes| codec::hash("whole", bytes) == whole)?;
+        let item: Item = postcard::from_bytes(&bytes).ok()?;
         (!matches!(item, Item::Piece(_))).then_some(item)
     }
 
