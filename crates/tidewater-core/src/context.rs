@@ -161,7 +161,7 @@ impl Context {
     /// Whether this much can be queued for someone without a seat, and leave room for members.
     pub fn has_room_to_spare(&self, bytes: usize) -> bool {
         self.links.queued_bytes() + self.tunnels.links.queued_bytes() + bytes
-            < tuning::BUSY_BYTES / 2
+            < tuning::UNSEATED_QUEUE_BYTES
     }
 
     /// Notes the address in a profile, if it is the newest.

@@ -180,6 +180,8 @@ pub const WATCHED_SILENCE_PER_MEMBER: Duration = ms(500);
 pub const WATCH_PINGS: usize = 4;
 /// For each member of a site, the time over which its questions to other sites are spread.
 pub const FAR_ASK_PER_MEMBER: Duration = ms(20);
+/// Of a site's members, about this many follow up a hello from another site.
+pub const FAR_FETCHERS: usize = 8;
 /// How often one site, all its members together, says hello to others.
 pub const CROSSING_HELLO: Duration = ms(150);
 /// A member who falls silent this soon after some news may not have had it.
@@ -189,7 +191,7 @@ pub const KNOCK_INTERVAL: Duration = ms(700);
 /// How long a message that a peer has may still be on its way here.
 pub const IN_FLIGHT_TRIPS: u32 = 6;
 /// For each member of the group, how long to leave fetching from far away to someone else.
-pub const FAR_WAIT_PER_MEMBER: Duration = ms(10);
+pub const FAR_WAIT_PER_MEMBER: Duration = ms(3);
 /// Peers who seem to have more, and wait their turn to be asked.
 pub const MOST_DOUBTS: usize = 6;
 /// The arrivals that can explain a difference between two tallies.
@@ -208,6 +210,8 @@ pub const LEDGER_PAGE_BYTES: usize = 500_000;
 pub const ALWAYS_PACKAGED_MEMBERS: usize = 32;
 /// A node with this much to send turns large requests away, so that they go to someone else.
 pub const BUSY_TRIPS: u32 = 8;
+/// What may wait to be sent to people without a seat.
+pub const UNSEATED_QUEUE_BYTES: usize = 100_000;
 /// After a start, a node waits to hear from everyone in a small group, and this many in a large,
 pub const LISTEN_PEERS: usize = 4;
 /// but no longer than this on a slow link,
@@ -282,6 +286,8 @@ pub mod link {
     pub const LOST_STRIKES: u32 = 7;
     /// The datagrams of bulk that one peer may have in flight.
     pub const PEER_FLIGHTS: usize = 64;
+    /// The same for a far one, and fewer when its answers slow down.
+    pub const FAR_FLIGHTS: usize = 4;
     /// A part that is lost this often to a peer who answers will never get through.
     pub const MOST_LOSSES: u8 = 60;
     /// Datagrams that were given up on, and whose late acks are still understood.

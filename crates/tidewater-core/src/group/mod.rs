@@ -686,7 +686,16 @@ impl Group {
             (keys.book.seats().stands(peer), hello.ledger == keys.book.digest());
         self.presence.on_hello(cx, keys, peer, hello);
         if self.knows(peer) {
-            self.backlog.note(cx, keys, &self.mail, peer, hello.tally, hello.tone == Tone::Tell);
+            if self.rounds.may_fetch_from(cx, &keys.book, peer) {
+                self.backlog.note(
+                    cx,
+                    keys,
+                    &self.mail,
+                    peer,
+                    hello.tally,
+                    hello.tone == Tone::Tell,
+                );
+            }
             if hello.tally == self.mail.archive.total_for(peer) {
                 self.gaps.on_level(peer);
             }

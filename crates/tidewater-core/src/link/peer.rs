@@ -57,6 +57,8 @@ pub struct Peer<T> {
     /// Rounds of timeouts since the peer last acknowledged anything.
     strikes: u32,
     struck_at: Instant,
+    /// How many datagrams may be in flight before bulk has to wait.
+    bulk_flights: usize,
     /// The session and the oldest number that an ack is owed for.
     owed_ack: Option<(Index, u32)>,
     next_number: u32,
@@ -89,6 +91,7 @@ impl<T> Peer<T> {
             is_surveyed: false,
             wants_ping: false,
             strikes: 0,
+            bulk_flights: tuning::FAR_FLIGHTS,
             struck_at: Instant::default(),
             owed_ack: None,
             next_number: first_number.into(),
@@ -126,7 +129,7 @@ impl<T> Peer<T> {
         let is_quiet = || self.flights.iter().all(|flight| flight.slices.is_empty());
         self.queue.first_class().filter(|class| match self.strikes {
             _ if self.sessions.is_empty() => false,
-            0 => class.is_live() || self.flights.len() < tuning::PEER_FLIGHTS,
+            0 => class.is_live() || self.flights.len() < self.bulk_flights,
             1 => class.is_live() || is_quiet(),
             2 => class.is_live() && is_quiet(),
             _ => false,
@@ -259,6 +262,12 @@ impl<T> Peer<T> {
         if any {
             self.on_answer(now);
         }
+        // The node's window guards its own radio. A pipe is shared with senders that it can't see.
+        self.bulk_flights =
+            match self.round_trip.filter(|&rtt| rtt.is_measured() && path.seems_far(rtt)) {
+                Some(rtt) => (tuning::FAR_FLIGHTS / rtt.strain() as usize).max(1),
+                None => tuning::PEER_FLIGHTS,
+            };
     }
 
     /// The link works both ways.

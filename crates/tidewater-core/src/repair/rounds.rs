@@ -244,6 +244,15 @@ impl Rounds {
         tree::is_split(members, near, far).then(|| members * near / (near + far))
     }
 
+    /// Whether to fetch messages from this peer. From another site only a few do, and the rest
+    /// get them from the few.
+    pub fn may_fetch_from(&self, cx: &mut Context, book: &Book, peer: PersonId) -> bool {
+        let home = (!cx.links.is_near(peer) && book.seats().stands(peer))
+            .then(|| self.home_size(cx, book))
+            .flatten();
+        home.is_none_or(|home| cx.rng.random_range(0..home.max(1)) < tuning::FAR_FETCHERS)
+    }
+
     /// A whole site shares one pipe, so its members take turns at hellos across it.
     fn may_cross(&mut self, cx: &mut Context, book: &Book) -> bool {
         let turn = tuning::CROSSING_HELLO * self.home_size(cx, book).unwrap_or(0) as u32;
