@@ -136,6 +136,13 @@ impl Context {
         wait.mul_f32(self.rng.random())
     }
 
+    /// Whether this node is one of the `few` in a site of this size who fetch something large from
+    /// another site now. While the way there is full, far fewer are.
+    pub fn is_far_turn(&mut self, site: usize, few: usize) -> bool {
+        let crowd = if self.links.is_strained(self.now) { 8 * site } else { site };
+        self.rng.random_range(0..crowd.max(1)) < few
+    }
+
     /// When to stop waiting for the answer to a request. A long answer may take as long as it
     /// keeps coming, and may have queued behind others.
     pub fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant {

@@ -83,6 +83,8 @@ pub const HEARSAY_TRIPS: u32 = 20;
 pub const BODY_TRIPS: u32 = 7;
 /// How long its pieces may pause before the rest are asked for.
 pub const PIECE_TRIPS: u32 = 3;
+/// How many bodies are asked for at once, each of a different member.
+pub const BODIES_ASKED: usize = 4;
 /// How many members are asked for them in vain before the way is asked instead.
 pub const PIECE_ASKS: u32 = 3;
 /// How long an answer may take, or pause.
@@ -253,6 +255,8 @@ pub mod link {
     pub const SURVEY_INTERVAL: Duration = ms(40);
     /// It is far once this many measurements from an idle radio have all said so.
     pub const FAR_SAMPLES: u8 = 3;
+    /// How long a slow answer from a far peer keeps a node from asking other sites for much.
+    pub const STRAIN_MEMORY: Duration = s(3);
     /// A peer is far if its floor is this many times the nearest's,
     pub const FAR_FACTOR: f32 = 1.6;
     /// and this much more.

@@ -172,8 +172,8 @@ pub enum Talk {
     AskProof(EpochTag, Basis),
     /// An epoch's proof.
     Proof(Proof),
-    /// "Push me the pieces of this body, other than these."
-    AskPieces(EpochTag, BodyKind, Ranges),
+    /// "Push me the pieces of this body, other than these", and whether they are for a whole site.
+    AskPieces(EpochTag, BodyKind, Ranges, bool),
     /// "How do I get to your head?"
     AskWay(AskWay),
     /// The answer.

@@ -565,13 +565,19 @@ impl Group {
                 let Some(known) = known.filter(may_know) else { return };
                 Talk::Proof(Prover::new(cx, keys, peer, basis).prove(&known))
             }
-            Talk::AskPieces(epoch, kind, held) if keys.book.seats().stands(peer) => {
+            Talk::AskPieces(epoch, kind, held, is_for_site) if keys.book.seats().stands(peer) => {
                 let body = self
                     .chase
                     .bodies
                     .get(epoch, kind)
                     .map(|body| Item::Body(epoch, kind, (**body).clone()));
-                return self.spread.resend(cx, peer, Audience::Entrants(epoch, kind), body, &held);
+                return self.spread.resend(
+                    cx,
+                    (peer, if is_for_site { Scope::Crossed } else { Scope::Whole }),
+                    Audience::Entrants(epoch, kind),
+                    body,
+                    &held,
+                );
             }
             Talk::AskWay(ask) => self.chase.serve(cx, keys, peer, &ask),
             Talk::AskShelves(above, count) => {

@@ -187,6 +187,11 @@ impl<T> Links<T> {
             .is_some_and(|rtt| self.path.seems_far(rtt))
     }
 
+    /// Whether the way to other sites seems full.
+    pub fn is_strained(&self, now: Instant) -> bool {
+        now < self.path.strained_until
+    }
+
     /// Whether a peer has been measured to be near.
     pub fn is_near(&self, person: PersonId) -> bool {
         self.peers

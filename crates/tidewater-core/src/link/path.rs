@@ -67,6 +67,8 @@ pub struct Path {
     in_flight_bytes: usize,
     bulk_in_flight: usize,
     pub mtu: Mtu,
+    /// Until when the way to other sites counts as full, because a far peer's answer was slow.
+    pub strained_until: Instant,
 }
 
 impl Path {
@@ -82,6 +84,7 @@ impl Path {
             in_flight_bytes: 0,
             bulk_in_flight: 0,
             mtu: Mtu::default(),
+            strained_until: Instant::default(),
         }
     }
 
@@ -202,6 +205,9 @@ impl Path {
                 ((rtt.floor * 3 + measured.min(rtt.floor * 2)) / 4, now);
         }
         *peer = Some(rtt);
+        if self.seems_far(rtt) && measured > rtt.floor.min(self.nearest * 3) * 5 / 2 {
+            self.strained_until = now + tuning::STRAIN_MEMORY;
+        }
 
         // A full pipe to another site says nothing about this node's radio or its neighbours.
         self.typical =

@@ -263,11 +263,10 @@ impl<T> Peer<T> {
             self.on_answer(now);
         }
         // The node's window guards its own radio. A pipe is shared with senders that it can't see.
-        self.bulk_flights =
-            match self.round_trip.filter(|&rtt| rtt.is_measured() && path.seems_far(rtt)) {
-                Some(rtt) => (tuning::FAR_FLIGHTS / rtt.strain() as usize).max(1),
-                None => tuning::PEER_FLIGHTS,
-            };
+        self.bulk_flights = match self.round_trip.filter(|&rtt| path.seems_far(rtt)) {
+            Some(rtt) => (tuning::FAR_FLIGHTS / rtt.strain() as usize).max(1),
+            None => tuning::PEER_FLIGHTS,
+        };
     }
 
     /// The link works both ways.

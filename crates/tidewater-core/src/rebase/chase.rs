@@ -25,6 +25,7 @@ use crate::{
         Keys,
         branch::Foothold,
         header::{Epoch, EpochTag},
+        keyring::Known,
         winner,
     },
     ids::{GroupId, PersonId},
@@ -320,9 +321,9 @@ impl Chase {
                 keys.branch.footholds().map(|foothold| foothold.epoch.tag()).collect();
             let Some(path) = bodies::path(&keys.keyring, target, cx.me, &footholds, &self.spoiled)
             else {
-                break None;
+                break Vec::new();
             };
-            let is_ready = |(known, kind): &&(crate::epochs::keyring::Known, _)| {
+            let is_ready = |(known, kind): &&(Known, _)| {
                 self.bodies.get(known.epoch.tag(), *kind).is_some()
                     && keys.book.holds_all(&known.epoch.header.ledger)
             };
@@ -330,7 +331,7 @@ impl Chase {
             let reached =
                 path.steps[..ready].last().map(|(known, _)| known.epoch.tag()).or(path.from);
             if reached.is_none_or(|reached| !winner::beats(reached, keys.branch.tag())) {
-                break path.steps.get(ready).cloned();
+                break path.steps[ready..].to_vec();
             }
             self.walk(cx, keys, Path { from: path.from, steps: path.steps[..ready].to_vec() });
         };
@@ -351,8 +352,8 @@ impl Chase {
         };
         let attempt = self.attempt.get_or_insert_with(first);
         attempt.asking.take_if(|&mut (peer, asked_at)| cx.answer_due(peer, asked_at) <= now);
-        let mut lacking = None;
-        attempt.ask_at = match awaited {
+        let mut lacking = Vec::new();
+        attempt.ask_at = match awaited.first().cloned() {
             // It is the ledger that is lacking. Asking the way again at least brings a fresh claim.
             Some((known, kind)) if self.bodies.get(known.epoch.tag(), kind).is_some() => {
                 attempt.not_before.max(attempt.since) + cx.trips(tuning::TICKET_TRIPS)
@@ -370,8 +371,18 @@ impl Chase {
                 let is_crowded =
                     known.epoch.members(kind == BodyKind::Welcome).len() > tuning::DIRECT_MEMBERS;
                 let is_early = is_crowded && announced.is_some_and(|at| now < at + 2 * spreading);
-                lacking = Some((known.epoch, kind))
-                    .filter(|_| is_early || attempt.piece_asks < tuning::PIECE_ASKS);
+                if is_early || attempt.piece_asks < tuning::PIECE_ASKS {
+                    let is_overdue = |(at, (step, kind)): &(usize, (Known, BodyKind))| {
+                        let due_at =
+                            step.learned_at.map(|at| at + bodies::spreading_time(cx, &step.epoch));
+                        *at == 0
+                            || self.bodies.get(step.epoch.tag(), *kind).is_none()
+                                && due_at <= Some(now)
+                    };
+                    let overdue =
+                        awaited.into_iter().enumerate().filter(is_overdue).map(|(_, step)| step);
+                    lacking.extend(overdue.take(tuning::BODIES_ASKED));
+                }
                 // A ticket that has been granted is no longer a reason to wait.
                 attempt.not_before = attempt.not_before.min(now + cx.trips(tuning::PIECE_TRIPS));
                 attempt.not_before.max(expected.unwrap_or(now))
@@ -383,24 +394,34 @@ impl Chase {
         }
         let home = rounds.home_size(cx, &keys.book);
         // A few lost pieces are the usual trouble, and anyone who had the same push may have them.
-        let helper = lacking.and_then(|(epoch, kind)| {
-            let entrants = epoch.members(kind == BodyKind::Welcome).into_iter();
+        let mut asks = Vec::new();
+        for (known, kind) in lacking {
             // A piece that a whole site lacks has to be fetched from another, by a few.
-            let is_my_turn = home.is_some_and(|home| cx.rng.random_range(0..home.max(1)) == 0);
-            let reach = if is_my_turn { Reach::Far } else { Reach::Near };
-            let is_fit = |&person: &PersonId| {
-                cx.links.reach(person) == reach
-                    && (home.is_none() || is_my_turn || cx.links.is_near(person))
+            let is_far = asks.is_empty() && home.is_some_and(|home| cx.is_far_turn(2 * home, 1));
+            let is_fit = |&person: &PersonId| match cx.links.reach(person) {
+                Reach::Near => !is_far && (home.is_none() || cx.links.is_near(person)),
+                reach => is_far && reach == Reach::Far,
             };
-            let helper = entrants.filter(is_fit).choose(&mut cx.rng)?;
-            Some((helper, epoch.tag(), kind))
-        });
-        if let Some((helper, epoch, kind)) = helper {
+            let fit: Vec<_> =
+                known.epoch.members(kind == BodyKind::Welcome).into_iter().filter(is_fit).collect();
+            // Those who are known to be further on are the likeliest, but may be few and busy.
+            let further = fit
+                .iter()
+                .filter(|person| self.claims.get(person).is_some_and(|claim| claim.is_personal));
+            let further = further.choose(&mut cx.rng).filter(|_| cx.rng.random_ratio(2, 3));
+            let helper = further.or(fit.choose(&mut cx.rng));
+            let held = spread.assembly.held(Audience::Entrants(known.epoch.tag(), kind));
+            asks.extend(
+                helper.map(|&helper| {
+                    (helper, Talk::AskPieces(known.epoch.tag(), kind, held, is_far))
+                }),
+            );
+        }
+        if !asks.is_empty() {
             attempt.piece_asks += 1;
             attempt.not_before = now + cx.trips(tuning::PIECE_TRIPS);
             attempt.ask_at = attempt.not_before;
-            let held = spread.assembly.held(Audience::Entrants(epoch, kind));
-            cx.talk(self.group, helper, Talk::AskPieces(epoch, kind, held));
+            asks.into_iter().for_each(|(helper, ask)| cx.talk(self.group, helper, ask));
         } else {
             attempt.piece_asks = 0;
             self.ask(cx, keys, rounds.neighbours(), home);
@@ -507,8 +528,8 @@ impl Chase {
                 peer = near.choose(&mut cx.rng).copied().unwrap_or(peer);
             }
         }
-        let is_brief = !cx.links.is_near(peer)
-            && crowd.is_some_and(|crowd| cx.rng.random_range(0..crowd.max(1)) > 1);
+        let is_brief =
+            !cx.links.is_near(peer) && crowd.is_some_and(|crowd| !cx.is_far_turn(crowd, 1));
         attempt.asking = Some((peer, cx.now));
         attempt.not_before = cx.now + cx.trips(1);
         let ask = AskWay {

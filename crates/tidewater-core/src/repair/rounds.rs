@@ -250,7 +250,7 @@ impl Rounds {
         let home = (!cx.links.is_near(peer) && book.seats().stands(peer))
             .then(|| self.home_size(cx, book))
             .flatten();
-        home.is_none_or(|home| cx.rng.random_range(0..home.max(1)) < tuning::FAR_FETCHERS)
+        home.is_none_or(|home| cx.is_far_turn(home, tuning::FAR_FETCHERS))
     }
 
     /// A whole site shares one pipe, so its members take turns at hellos across it.

@@ -199,7 +199,11 @@ impl Spread {
             return;
         }
         let (mut plan, survey, me) = (Plan::new(cargo.scope), self.survey(cx, book), cx.me);
-        let is_other = |&person: &PersonId| person != me && person != from;
+        // Bulk that is meant for one site must not slip into a pipe for want of a measurement.
+        let is_careful = cargo.scope == Scope::Site && !cargo.class.is_live();
+        let is_other = |&person: &PersonId| {
+            person != me && person != from && (!is_careful || survey.is_near(person))
+        };
         let hops = match *duty {
             Duty::These { hops, .. } => hops.min(tuning::MOST_HOPS),
             _ if cargo.scope == Scope::Crossing => tuning::CROSSING_HOPS,
@@ -230,7 +234,7 @@ impl Spread {
     pub fn resend(
         &self,
         cx: &mut Context,
-        peer: PersonId,
+        (peer, scope): (PersonId, Scope),
         audience: Audience,
         whole: Option<Item>,
         held: &Ranges,
@@ -253,7 +257,6 @@ impl Spread {
             .sample(&mut cx.rng, needed.min(tuning::PIECES_RESENT));
         if !cx.is_too_busy_for(lacking.len() * tuning::PIECE_BYTES) {
             for item in lacking {
-                let scope = if cx.links.is_far(peer) { Scope::Crossed } else { Scope::Whole };
                 let push = Push {
                     duty: Duty::None,
                     scope,
@@ -315,7 +318,9 @@ impl Spread {
         let is_split = cargo.scope == Scope::Whole && tree::has_sites(&survey, &audience, me);
         let mut plan = Plan::new(if is_split { Scope::Site } else { cargo.scope });
         let mut crossing = Plan::new(Scope::Crossing);
-        match tree::row_bits(audience.len()) {
+        // Sites are served by the rows of the whole group, whose members have been measured.
+        let members = if plan.scope == Scope::Site { book.seats().standing().len() } else { 0 };
+        match tree::row_bits(audience.len().max(members)) {
             0 => plan.cover(
                 &survey,
                 audience.iter().copied().filter(|&other| other != me),

@@ -53,7 +53,7 @@ fn play(input: &mut Unstructured) -> Result<()> {
                 *peer,
                 Class::Keys,
                 vec![0; 40 * usize::from(length)].into(),
-                Some(()),
+                Some(tidewater_core::link::Insurance { fallback: (), is_vital: true }),
             ),
             2 | 3 => {
                 let mut datagram = input.bytes(length.into())?.to_vec();

@@ -26,8 +26,8 @@ use tidewater_core::{
     mls::{Mls, Stamp},
     ranges::Ranges,
     wire::{
-        AskWay, Backlog, Basis, BodyKind, Duty, Frame, Hello, Item, Piece, Push, Short, Talk, Tone,
-        Topic, Want, Way,
+        AskWay, Backlog, Basis, BodyKind, Duty, Frame, Hello, Item, Piece, Push, Reached, Scope,
+        Short, Talk, Tone, Topic, Want, Way,
     },
 };
 
@@ -96,9 +96,15 @@ impl Nonsense {
         let group = codec::prefix(&self.forger.group.0);
         let key = maybe(u, |u| Ok(self.epoch(u)?.key().clone()))?;
         let (duty, wants_receipt, is_bounce) = (self.duty(u)?, u.arbitrary()?, rarely(u)?);
+        let scope = *u.choose(&[Scope::Whole, Scope::Site, Scope::Crossing, Scope::Crossed])?;
         let frame = |item| {
-            let push =
-                Push { duty: duty.clone(), wants_receipt, key: key.clone(), item: Arc::new(item) };
+            let push = Push {
+                duty: duty.clone(),
+                scope,
+                wants_receipt,
+                key: key.clone(),
+                item: Arc::new(item),
+            };
             if is_bounce { Frame::Bounce(group, push) } else { Frame::Push(group, push) }
         };
         Ok(items.into_iter().map(frame).collect())
@@ -107,13 +113,16 @@ impl Nonsense {
     fn talk(&mut self, u: Input) -> Result<Talk> {
         Ok(match u.int_in_range(0..=14)? {
             0..=2 => Talk::Hello(self.hello(u)?),
-            3 => Talk::Reaches(few(u, |u| Ok((self.short(u)?, u.arbitrary()?)))?),
+            3 => Talk::Reaches(few(u, |u| {
+                Ok(Reached { person: self.short(u)?, hops: u.arbitrary()?, life_s: u.arbitrary()? })
+            })?),
             4 => Talk::Busy(*u.choose(&[Topic::Ledger, Topic::Way, Topic::Backlog])?),
             5 => Talk::AskLedger(few(u, |u| self.update_id(u))?, maybe(u, |u| self.tag(u))?),
             6 => Talk::Ledger(self.offer(u)?, few(u, |u| self.package(u))?),
             7 => Talk::AskProof(self.tag(u)?, self.basis(u)?),
             8 => Talk::Proof(self.proof(u)?),
             9 => Talk::AskWay(AskWay {
+                is_brief: u.arbitrary()?,
                 footholds: few(u, |u| self.tag(u))?,
                 spoiled: few(u, |u| self.tag(u))?,
                 was_referred: u.arbitrary()?,
