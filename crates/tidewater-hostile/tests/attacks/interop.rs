@@ -63,8 +63,13 @@ impl Guest {
     fn catch_up(&mut self, siege: &mut Siege) {
         siege.pass(4 * MOMENT, &mut [&mut self.peer]);
         let footholds = self.head.into_iter().collect();
-        let ask =
-            AskWay { footholds, spoiled: Vec::new(), was_referred: true, basis: Basis::Nothing };
+        let ask = AskWay {
+            footholds,
+            spoiled: Vec::new(),
+            was_referred: true,
+            is_brief: false,
+            basis: Basis::Nothing,
+        };
         self.peer.talk(siege.person(0), Talk::AskWay(ask));
         siege.pass(MOMENT, &mut [&mut self.peer]);
         for (_, talk) in self.peer.listen() {

@@ -138,7 +138,13 @@ fn a_stranger_who_knows_a_groups_id_gets_its_ledger_and_no_key_or_message() {
     siege.send(1, id, TEXT);
     siege.run_for(MOMENT);
     let (mut stranger, epoch, basis) = (siege.stranger(1, 2), siege.head(0).tag(), Basis::Nothing);
-    let way = AskWay { footholds: Vec::new(), spoiled: Vec::new(), was_referred: true, basis };
+    let way = AskWay {
+        footholds: Vec::new(),
+        spoiled: Vec::new(),
+        was_referred: true,
+        is_brief: false,
+        basis,
+    };
     for ask in [
         Talk::Hello(stranger.forger.hello()),
         Talk::AskLedger(Vec::new(), None),
