@@ -449,9 +449,7 @@ impl Node {
 
     fn drain_links(&mut self) {
         // What else a tunnel has to tell says nothing of where a peer is or how it can be reached.
-        let is_talk = |event: &link::Event<_>| {
-            matches!(event, link::Event::Frame(..) | link::Event::Found(_))
-        };
+        let is_talk = |event: &link::Event<_>| matches!(event, link::Event::Frame(..));
         while let Some(event) = (self.cx.links.poll_event())
             .or_else(|| std::iter::from_fn(|| self.cx.tunnels.links.poll_event()).find(is_talk))
         {

@@ -12,6 +12,7 @@ use std::{
 use crate::{
     ids::{GroupId, PersonId},
     link::{Links, Reach},
+    messages::tally::Tally,
     time::Instant,
     tuning,
     wire::Short,
@@ -22,11 +23,13 @@ pub struct Tunnels<T> {
     pub links: Links<T>,
     /// When this node last chose to talk to someone this way.
     chosen_at: BTreeMap<PersonId, Instant>,
+    /// What each such peer last held in common with this node, and when.
+    level: BTreeMap<(GroupId, PersonId), (Tally, Instant)>,
 }
 
 impl<T> Tunnels<T> {
     pub fn new(links: Links<T>) -> Tunnels<T> {
-        Tunnels { links, chosen_at: BTreeMap::new() }
+        Tunnels { links, chosen_at: BTreeMap::new(), level: BTreeMap::new() }
     }
 
     /// Talks to `peer` through the members of this group, until it is heard directly again.
@@ -37,6 +40,20 @@ impl<T> Tunnels<T> {
         if self.links.reach(peer) == Reach::Lost {
             self.links.ping(now, peer);
         }
+    }
+
+    /// A peer holds the same messages of a group as this node.
+    pub fn on_level(&mut self, now: Instant, (group, peer): (GroupId, PersonId), tally: Tally) {
+        if self.links.knows(peer) {
+            self.level.retain(|_, (_, at)| now - *at < tuning::ROUTE_LIFE);
+            self.level.insert((group, peer), (tally, now));
+        }
+    }
+
+    /// Whether it lately held just this, so that a tunnel would have nothing to carry.
+    pub fn is_level(&self, now: Instant, peer: (GroupId, PersonId), tally: Tally) -> bool {
+        let level = self.level.get(&peer);
+        level.is_some_and(|&(theirs, at)| theirs == tally && now - at < tuning::ROUTE_LIFE)
     }
 
     /// Whether talk with `peer` goes this way, given when it was last heard directly.

@@ -494,6 +494,7 @@ impl Group {
                 self.proposer.on_ticket(cx, &self.keys, package, *committer)
             }
             (Item::Query(sender, run), _) => {
+                self.spread.routes.on_relayed(cx, &self.keys.book, sender.short(), from);
                 post::promise_receipt(cx, self.id, &self.mail, *sender, *run);
                 true
             }
@@ -516,6 +517,7 @@ impl Group {
                 is_member && !is_beaten
             }
             (Item::Tunnel(sender, to, datagram), _) => {
+                self.spread.routes.on_relayed(cx, &self.keys.book, *sender, from);
                 if *to == cx.me.short() {
                     cx.tunnels.links.receive(
                         cx.now,
@@ -655,17 +657,14 @@ impl Group {
         for peer in peers {
             let Some(via) = self.spread.routes.lasting_via(cx, peer) else { continue };
             let is_small = keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
-            let mut shelves = archive
+            let is_needed = archive
                 .shelves_for((&cx.records, &keys.keyring), peer, None)
-                .take(tuning::OPEN_SHELVES);
-            let is_closed = |shelf: crate::messages::archive::Shelf| {
-                !shelf.lists(&cx.records, &keys.keyring, via)
-            };
-            let is_needed = is_small && archive.total_for(peer).count > 0 || shelves.any(is_closed);
-            drop(shelves);
-            if is_needed && cx.links.reach(peer) == Reach::Lost {
+                .take(if is_small { tuning::SHELF_PAGES.1 } else { tuning::OPEN_SHELVES })
+                .any(|shelf| !shelf.lists(&cx.records, &keys.keyring, via));
+            let is_level = cx.tunnels.is_level(cx.now, (self.id, peer), archive.total_for(peer));
+            if is_needed && !is_level && cx.links.reach(peer) == Reach::Lost {
                 cx.tunnels.open(cx.now, self.id, peer);
-                self.greet(cx, [peer], Tone::Tell);
+                self.greet(cx, [peer], Tone::Ask);
             }
         }
     }
@@ -704,6 +703,7 @@ impl Group {
             }
             if hello.tally == self.mail.archive.total_for(peer) {
                 self.gaps.on_level(peer);
+                cx.tunnels.on_level(cx.now, (self.id, peer), hello.tally);
             }
         }
         // Someone who was invited again and has yet to hear of it is still in an epoch of old.
@@ -711,13 +711,15 @@ impl Group {
             !keys.book.holds(seat) || keys.book.seats().stands_under(peer, Some(seat))
         });
         self.chase.on_claim(cx, keys, peer, hello.head.filter(|_| is_current));
+        if self.knows(peer) {
+            self.spread.routes.inquire(cx, &keys.book, peer, &hello.seeks);
+        }
         if is_member {
             hello.target.inspect(|&target| self.chase.on_hearsay(cx, target));
             let is_large = keys.book.seats().standing().len() > tuning::DIRECT_MEMBERS;
             if is_large && hello.head.is_some_and(|head| self.chase.is_beaten(keys, head)) {
                 self.proposer.on_loser(cx);
             }
-            self.spread.routes.inquire(cx, &keys.book, peer, &hello.seeks);
             if has_my_ledger && self.reports.has_unsettled() {
                 self.reports.review(cx, keys, (true, hello.head == keys.branch.tag()));
             }

@@ -98,6 +98,20 @@ impl Routes {
         is_news
     }
 
+    /// Something from `origin` has come by way of a member, so an answer can go back that way.
+    pub fn on_relayed(&mut self, cx: &Context, book: &Book, origin: Short, via: PersonId) {
+        let is_unrouted = |&person: &PersonId| {
+            person != via && cx.links.reach(person) == Reach::Lost && self.via(cx, person).is_none()
+        };
+        if let Some(person) = book.complete(origin).filter(is_unrouted)
+            && book.seats().stands(via)
+        {
+            // Never so fresh that a better one is not sought.
+            let (hops, until) = (tuning::MOST_HOPS, cx.now + tuning::ROUTE_LIFE / 2);
+            self.routes.insert(person, Route { via, hops, since: cx.now, until });
+        }
+    }
+
     /// A member seeks these others. It is told of those who answer this node from now on.
     pub fn inquire(&mut self, cx: &mut Context, book: &Book, asker: PersonId, sought: &[Short]) {
         let is_small = book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
