@@ -859,14 +859,18 @@ impl Group {
         self.release(cx);
         self.unblock_inbox(cx);
 
-        self.spread.routes.poll(cx);
+        let is_small = self.keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+        if self.spread.routes.poll(cx) && is_small {
+            self.rounds.on_change(cx);
+        }
         let asked = self.post.poll(cx, &self.keys, &mut self.mail, &mut self.spread);
         self.greet(cx, asked.iter().copied(), Tone::Tell);
         self.greet_beyond(cx, asked);
         let behind = self.backlog.poll(cx, &self.keys, &self.mail);
         self.greet(cx, behind, Tone::Answer);
         let is_restless = self.tone() == Tone::Ask || self.chase.target(&self.keys).is_some();
-        if let Some(partners) = self.rounds.poll(cx, &self.keys.book, is_restless) {
+        let is_bridge = self.spread.routes.is_bridge(cx.now);
+        if let Some(partners) = self.rounds.poll(cx, &self.keys.book, is_restless, is_bridge) {
             self.keys.keyring.expire(cx.now);
             if self.spread.scout(cx, &self.keys.book) {
                 self.rounds.hurry(cx);

@@ -148,6 +148,7 @@ impl Rounds {
         cx: &mut Context,
         book: &Book,
         is_restless: bool,
+        is_bridge: bool,
     ) -> Option<Vec<PersonId>> {
         let restless = tuning::RESTLESS_ROUND.max(cx.trips(tuning::FIRST_ROUND_TRIPS));
         if is_restless {
@@ -169,7 +170,8 @@ impl Rounds {
             .filter(|&p| has_sites && cx.links.reach(p) == Reach::Far);
         let far = far.choose(&mut cx.rng).filter(|_| self.may_cross(cx, book));
         if std::mem::take(&mut self.is_ring_due) {
-            return Some(self.successors(cx, book, has_sites).into_iter().chain(far).collect());
+            let successors = self.successors(cx, book, has_sites, is_bridge);
+            return Some(successors.into_iter().chain(far).collect());
         }
         let live: Vec<_> =
             self.neighbours.iter().copied().filter(|&p| cx.links.reach(p) != Reach::Lost).collect();
@@ -208,14 +210,26 @@ impl Rounds {
 
     /// The next two members in reach, and any unaware former members up to there. In a small
     /// group all of those: if they have removed us in turn, every one of us has to find that out.
-    fn successors(&self, cx: &mut Context, book: &Book, has_sites: bool) -> Vec<PersonId> {
+    ///
+    /// The ring does not get past a cut that only some members span. So in a small group a node
+    /// that has lost someone tells all whom it has not, and so does one that bridges for others.
+    fn successors(
+        &self,
+        cx: &mut Context,
+        book: &Book,
+        has_sites: bool,
+        is_bridge: bool,
+    ) -> Vec<PersonId> {
         let standing = book.seats().standing();
+        let tells_all = standing.len() <= tuning::DIRECT_MEMBERS
+            && (is_bridge || standing.iter().any(|&person| cx.links.reach(person) == Reach::Lost));
         let ring: BTreeSet<_> =
             standing.iter().chain(&self.unaware).copied().filter(|&p| p != cx.me).collect();
         let (mut chosen, mut members, mut doubtful) = (Vec::new(), 0, 0);
         for &person in ring.range(cx.me..).chain(ring.range(..cx.me)) {
             let is_member = !self.unaware.contains(&person);
-            if members == 2 && (is_member || standing.len() > tuning::DIRECT_MEMBERS) {
+            if members >= 2 && !tells_all && (is_member || standing.len() > tuning::DIRECT_MEMBERS)
+            {
                 continue;
             }
             match cx.links.reach(person) {
@@ -224,7 +238,7 @@ impl Rounds {
                 // Where most members are absent, finding that out two at a time takes too long.
                 Reach::Untried | Reach::Suspect if is_member => {
                     doubtful += 1;
-                    chosen.extend((doubtful <= 2).then_some(person));
+                    chosen.extend((doubtful <= 2 || tells_all).then_some(person));
                 }
                 _ => {
                     chosen.push(person);

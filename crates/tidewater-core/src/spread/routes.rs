@@ -32,11 +32,18 @@ pub struct Routes {
     group: GroupId,
     routes: BTreeMap<PersonId, Route>,
     inquiries: Vec<Inquiry>,
+    /// Until when another member may be counting on this node to reach a third.
+    bridges_until: Instant,
 }
 
 impl Routes {
     pub fn new(group: GroupId) -> Routes {
-        Routes { group, routes: BTreeMap::new(), inquiries: Vec::new() }
+        Routes {
+            group,
+            routes: BTreeMap::new(),
+            inquiries: Vec::new(),
+            bridges_until: Instant::default(),
+        }
     }
 
     /// The member through whom this one is reached.
@@ -60,6 +67,11 @@ impl Routes {
     /// Whether a member is in reach, directly or through others, as far as this node knows.
     pub fn reaches(&self, cx: &Context, person: PersonId) -> bool {
         cx.links.reach(person) != Reach::Lost || self.via(cx, person).is_some()
+    }
+
+    /// Whether this node has lately told someone that it reaches a member whom they can't.
+    pub fn is_bridge(&self, now: Instant) -> bool {
+        now < self.bridges_until
     }
 
     /// Those who have lately been reached through others.
@@ -141,8 +153,8 @@ impl Routes {
     }
 
     /// Answers the inquiries that can be. A push has often just gone to those who are sought, so
-    /// they are pinged only if that has shown nothing.
-    pub fn poll(&mut self, cx: &mut Context) {
+    /// they are pinged only if that has shown nothing. Says whether this node has become a bridge.
+    pub fn poll(&mut self, cx: &mut Context) -> bool {
         let mut answers: BTreeMap<PersonId, Vec<Reached>> = BTreeMap::new();
         let now = cx.now;
         for inquiry in
@@ -166,8 +178,11 @@ impl Routes {
             let reached = Reached { person: person.short(), hops, life_s: life.as_secs() as u8 };
             answers.entry(asker).or_default().push(reached);
         }
+        let was_bridge = self.is_bridge(now);
         for (asker, reached) in answers {
             cx.talk(self.group, asker, Talk::Reaches(reached));
+            self.bridges_until = now + tuning::ROUTE_LIFE;
         }
+        !was_bridge && self.is_bridge(now)
     }
 }
