@@ -844,8 +844,9 @@ impl Group {
         self.chase.poll(cx, &mut self.keys, &self.spread, &self.rounds);
         self.presence.poll(cx, &self.keys, self.updates.is_pending());
         let is_pressed = self.mail.outbox.is_waiting() || self.reports.has_pending();
-        let must_wait =
-            self.presence.is_listening() || self.chase.must_wait(cx, &self.keys, is_pressed);
+        // A root lists nobody else, so the wait for one can run while this node listens.
+        let must_wait = self.presence.is_listening() && self.keys.branch.head().is_some()
+            || self.chase.must_wait(cx, &self.keys, is_pressed);
         self.proposer.poll(
             cx,
             &mut self.keys,
