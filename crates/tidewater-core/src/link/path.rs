@@ -291,9 +291,11 @@ impl Mtu {
     /// `losses` is 0 unless the datagram ends a frame that had to be cut.
     pub fn on_acked(&mut self, now: Instant, bytes: usize, losses: u8) {
         let step = Self::step_after(losses);
-        if tuning::MTU_STEPS.get(self.step + 1).is_some_and(|&smaller| bytes > smaller) {
+        // The limit may lie between two steps, so a datagram of middling size proves nothing. Nor
+        // is it a rescue when one arrives that would have been small anyway.
+        if bytes > tuning::MTU_STEPS[self.step] * 7 / 8 {
             self.rescues = 0;
-        } else if step > self.step {
+        } else if step > self.step && bytes > tuning::MTU_STEPS[step] / 2 {
             self.rescues += 1;
             if self.rescues >= tuning::MTU_RESCUES {
                 *self = Mtu { step: self.step + 1, rescues: 0, changed_at: now };
