@@ -257,6 +257,8 @@ pub mod link {
     pub const FAR_SAMPLES: u8 = 3;
     /// How long a slow answer from a far peer keeps a node from asking other sites for much.
     pub const STRAIN_MEMORY: Duration = s(3);
+    /// In a tunnel: longer than the links under it take to give up on a frame.
+    pub const LEAST_NESTED_TIMEOUT: Duration = s(2);
     /// A peer is far if its floor is this many times the nearest's,
     pub const FAR_FACTOR: f32 = 1.6;
     /// and this much more.

@@ -29,7 +29,7 @@ pub struct Tunnels<T> {
 
 impl<T> Tunnels<T> {
     pub fn new(links: Links<T>) -> Tunnels<T> {
-        Tunnels { links, chosen_at: BTreeMap::new(), level: BTreeMap::new() }
+        Tunnels { links: links.nested(), chosen_at: BTreeMap::new(), level: BTreeMap::new() }
     }
 
     /// Talks to `peer` through the members of this group, until it is heard directly again.

@@ -154,6 +154,13 @@ impl<T> Links<T> {
         }
     }
 
+    /// For links whose datagrams travel as frames of other links. Those are sent again by
+    /// themselves, so one that is late is most likely in a queue, which a copy would only lengthen.
+    pub fn nested(mut self) -> Links<T> {
+        self.path.least_timeout = tuning::LEAST_NESTED_TIMEOUT;
+        self
+    }
+
     /// How well a peer can be reached.
     pub fn reach(&self, person: PersonId) -> Reach {
         match self.peers.get(&person) {

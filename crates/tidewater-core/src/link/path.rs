@@ -69,6 +69,7 @@ pub struct Path {
     pub mtu: Mtu,
     /// Until when the way to other sites counts as full, because a far peer's answer was slow.
     pub strained_until: Instant,
+    pub least_timeout: Duration,
 }
 
 impl Path {
@@ -85,6 +86,7 @@ impl Path {
             bulk_in_flight: 0,
             mtu: Mtu::default(),
             strained_until: Instant::default(),
+            least_timeout: tuning::LEAST_TIMEOUT,
         }
     }
 
@@ -104,7 +106,7 @@ impl Path {
             Some(rtt) => (rtt.smoothed, self.jitter),
             None => (self.typical, self.jitter),
         };
-        (expected + jitter * 5 / 2 + tuning::TIMEOUT_SLACK).max(tuning::LEAST_TIMEOUT)
+        (expected + jitter * 5 / 2 + tuning::TIMEOUT_SLACK).max(self.least_timeout)
     }
 
     /// Whether this peer is markedly farther away than the nearest ones: behind a pipe, probably.
