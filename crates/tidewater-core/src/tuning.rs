@@ -326,6 +326,8 @@ pub mod link {
     pub const HINTS_PER_S: u32 = 500;
     /// The neighbours of a hundred groups.
     pub const MOST_PEERS: usize = 4096;
+    /// How far back in a peer's queue a new frame's twin is looked for.
+    pub const REPEATS_SOUGHT: usize = 32;
     /// The largest frame, and the most that waits for one peer.
     pub const MOST_FRAME_BYTES: usize = 1 << 20;
     /// The most that waits for all peers.

@@ -155,6 +155,12 @@ impl Queue {
         self.classes.iter().find_map(VecDeque::front).map_or(0, |slice| slice.losses)
     }
 
+    /// Whether this very frame, or the end of it, has yet to go out for the first time.
+    pub fn holds(&self, class: Class, frame: &[u8]) -> bool {
+        let newest = self.classes[class as usize].iter().rev().take(tuning::REPEATS_SOUGHT);
+        newest.filter(|slice| slice.losses == 0).any(|slice| *slice.bytes == *frame)
+    }
+
     pub fn push(&mut self, slice: Slice) {
         self.bytes += slice.range.len();
         let queue = &mut self.classes[slice.class as usize];

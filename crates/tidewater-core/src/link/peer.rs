@@ -152,6 +152,10 @@ impl<T> Peer<T> {
     }
 
     pub fn enqueue(&mut self, class: Class, bytes: Arc<[u8]>, insurance: Option<Insurance<T>>) {
+        // When the queue is long, peers ask again for what is in it.
+        if insurance.is_none() && self.queue.holds(class, &bytes) {
+            return;
+        }
         self.next_frame = self.next_frame.wrapping_add(1);
         let mut slice = Slice::new(self.next_frame, class, bytes);
         slice.is_echoed =
