@@ -131,6 +131,12 @@ impl Context {
         self.links.round_trip() * count
     }
 
+    /// A wait before something is tried again. On a slow link it is fewer round trips, since the
+    /// ten seconds in which members have to agree do not grow with them.
+    pub fn patience(&self, trips: u32) -> Duration {
+        self.trips(trips).min(tuning::LONGEST_PATIENCE.max(self.trips(tuning::ANSWER_TRIPS)))
+    }
+
     /// A random part of a wait, so that members don't all act at once.
     pub fn up_to(&mut self, wait: Duration) -> Duration {
         wait.mul_f32(self.rng.random())
@@ -151,7 +157,9 @@ impl Context {
         match links.progress_at(peer).filter(|&at| at > asked_at) {
             _ if links.reach(peer) == Reach::Lost => asked_at,
             Some(at) => at + 3 * patience,
-            None if links.answered_at(peer) > Some(asked_at) => asked_at + 3 * patience,
+            None if links.answered_at(peer) > Some(asked_at) => {
+                asked_at + (3 * patience).min(tuning::LONGEST_PATIENCE.max(patience))
+            }
             None => asked_at + patience,
         }
     }

@@ -93,6 +93,8 @@ pub const ANSWER_TRIPS: u32 = 8;
 pub const MOST_REFERRALS: u32 = 3;
 /// How long a ticket is given before it is sent to everyone.
 pub const TICKET_TRIPS: u32 = 30;
+/// The longest that a ticket or an answer is waited for, unless one answer takes longer.
+pub const LONGEST_PATIENCE: Duration = s(2);
 /// How long others keep a ticket.
 pub const TICKET_LIFE: Duration = s(20);
 /// A node's own tickets whose Welcomes it can still open.

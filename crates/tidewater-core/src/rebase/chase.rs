@@ -155,7 +155,7 @@ impl Chase {
 
     pub fn on_hearsay(&mut self, cx: &Context, head: EpochTag) {
         if self.hearsay.is_none_or(|(known, _)| known != head) {
-            self.hearsay = Some((head, cx.now + cx.trips(tuning::HEARSAY_TRIPS)));
+            self.hearsay = Some((head, cx.now + cx.patience(tuning::HEARSAY_TRIPS)));
         }
     }
 
@@ -179,7 +179,7 @@ impl Chase {
     ) {
         let Some(attempt) = &mut self.attempt else { return };
         let members = keys.book.seats().standing().len();
-        let patience = cx.trips(tuning::TICKET_TRIPS)
+        let patience = cx.patience(tuning::TICKET_TRIPS)
             + cx.links.airtime(members * tuning::REJOIN_BYTES_PER_MEMBER);
         let was_asked = attempt.asking.take_if(|asking| asking.0 == peer).is_some();
         match way {
@@ -356,7 +356,7 @@ impl Chase {
         attempt.ask_at = match awaited.first().cloned() {
             // It is the ledger that is lacking. Asking the way again at least brings a fresh claim.
             Some((known, kind)) if self.bodies.get(known.epoch.tag(), kind).is_some() => {
-                attempt.not_before.max(attempt.since) + cx.trips(tuning::TICKET_TRIPS)
+                attempt.not_before.max(attempt.since) + cx.patience(tuning::TICKET_TRIPS)
             }
             Some((known, kind)) => {
                 let spreading = bodies::spreading_time(cx, &known.epoch);

@@ -102,7 +102,7 @@ impl Proposer {
     /// A member has turned up on a branch that lost. Its ticket will soon be with a committer,
     /// and so, at a heal, will hundreds: one commit can do for those and the difference both.
     pub fn on_loser(&mut self, cx: &Context) {
-        if cx.now - self.standby_until > cx.trips(tuning::TICKET_TRIPS) {
+        if cx.now - self.standby_until > cx.patience(tuning::TICKET_TRIPS) {
             self.standby_until = cx.now + cx.trips(tuning::LOSERS_TRIPS);
         }
     }
@@ -258,7 +258,7 @@ impl Proposer {
         let Some(head) = keys.branch.head() else { return false };
         let (author, patience) = (
             head.epoch.header.author,
-            cx.trips(tuning::TICKET_TRIPS) + 3 * bodies::spreading_time(cx, &head.epoch),
+            cx.patience(tuning::TICKET_TRIPS) + 3 * bodies::spreading_time(cx, &head.epoch),
         );
         let entered_at = keys.keyring.recent(head.epoch.tag()).and_then(|known| known.learned_at);
         let sent_at =
