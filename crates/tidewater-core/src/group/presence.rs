@@ -31,7 +31,7 @@ pub struct Presence {
     /// Those who believe that they are members and this node is not, while it believes the
     /// opposite: since when, and whether that has lasted.
     rivals: BTreeMap<PersonId, (Instant, bool)>,
-    /// The seats that this node has been given in the ledgers of people who have none in its own.
+    /// The joins that seat this node in the ledgers that it has refused.
     aliases: BTreeMap<PersonId, UpdateId>,
     told: Option<Standing>,
 }
@@ -63,8 +63,7 @@ impl Presence {
     /// The join to speak under to this peer.
     pub fn seat_for(&self, cx: &Context, keys: &Keys, peer: PersonId) -> Option<UpdateId> {
         let seat = keys.book.seats().standing_seat(cx.me)?;
-        let alias = self.aliases.get(&peer).filter(|_| !keys.book.seats().stands(peer));
-        Some(alias.copied().unwrap_or(seat.join))
+        Some(self.aliases.get(&peer).copied().unwrap_or(seat.join))
     }
 
     /// This node has all that a member's ledger has.
@@ -76,6 +75,9 @@ impl Presence {
     }
 
     pub fn on_hello(&mut self, cx: &Context, keys: &Keys, peer: PersonId, hello: &Hello) {
+        if hello.ledger == keys.book.digest() || keys.book.seats().stands_under(peer, hello.seat) {
+            self.aliases.remove(&peer);
+        }
         let is_rival = hello.seat.is_some() && !hello.you_stand && !keys.book.seats().stands(peer);
         if !is_rival {
             self.rivals.remove(&peer);
