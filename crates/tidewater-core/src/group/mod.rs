@@ -614,7 +614,9 @@ impl Group {
                     self.reports.refreshes(),
                 );
             }
-            Talk::Reaches(reached) if keys.book.seats().stands(peer) => {
+            Talk::Reaches(reached)
+                if keys.book.seats().stands(peer) || self.presence.is_rival(peer) =>
+            {
                 if self.spread.routes.learn(cx, &keys.book, peer, &reached)
                     && keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS
                 {
@@ -657,10 +659,12 @@ impl Group {
         for peer in peers {
             let Some(via) = self.spread.routes.lasting_via(cx, peer) else { continue };
             let is_small = keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
-            let is_needed = archive
-                .shelves_for((&cx.records, &keys.keyring), peer, None)
-                .take(if is_small { tuning::SHELF_PAGES.1 } else { tuning::OPEN_SHELVES })
-                .any(|shelf| !shelf.lists(&cx.records, &keys.keyring, via));
+            // Across a schism not even updates are passed on, and the peer may know who is right.
+            let is_needed = !keys.book.seats().stands(via)
+                || archive
+                    .shelves_for((&cx.records, &keys.keyring), peer, None)
+                    .take(if is_small { tuning::SHELF_PAGES.1 } else { tuning::OPEN_SHELVES })
+                    .any(|shelf| !shelf.lists(&cx.records, &keys.keyring, via));
             let is_level = cx.tunnels.is_level(cx.now, (self.id, peer), archive.total_for(peer));
             if is_needed && !is_level && cx.links.reach(peer) == Reach::Lost {
                 cx.tunnels.open(cx.now, self.id, peer);

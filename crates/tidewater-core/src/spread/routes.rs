@@ -92,6 +92,11 @@ impl Routes {
         for &Reached { person, hops, life_s } in
             reached.iter().filter(|r| r.hops < tuning::MOST_HOPS - 1)
         {
+            // The word of someone without a seat is a last resort, and never stops the search.
+            let (hops, life_s) = match book.seats().stands(via) {
+                true => (hops, life_s),
+                false => (tuning::MOST_HOPS, life_s.min(tuning::ROUTE_LIFE.as_secs() as u8 / 2)),
+            };
             if let Some(person) = book.complete(person).filter(|&person| person != via)
                 && self
                     .routes
