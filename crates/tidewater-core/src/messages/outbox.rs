@@ -234,18 +234,26 @@ impl Outbox {
         self.retire(records);
     }
 
-    /// For each run with unsaved messages near the front, who could still vouch for one.
-    pub fn wanted_receipts(&mut self, now: Instant) -> BTreeMap<Run, BTreeSet<PersonId>> {
+    /// For each run with unsaved messages near the front, who could still vouch for one. Those for
+    /// the very first come apart, since all wait for it and the others may be easier to reach.
+    pub fn wanted_receipts(&mut self, now: Instant) -> Vec<(Run, BTreeSet<PersonId>)> {
         self.forget_stale_receipts(now);
-        let mut wanted: BTreeMap<Run, BTreeSet<PersonId>> = BTreeMap::new();
+        let (mut first, mut wanted) = (None, BTreeMap::<Run, BTreeSet<PersonId>>::new());
         for sent in
             self.sent.iter().filter(|sent| !sent.is_held_enough()).take(tuning::RECEIPT_WINDOW)
         {
             let others =
                 sent.roster.iter().filter(|&&person| person != self.me && !sent.is_held_by(person));
-            wanted.entry(sent.number.run).or_default().extend(others);
+            match &first {
+                None => first = Some((sent.number.run, others.copied().collect::<BTreeSet<_>>())),
+                Some((run, asked)) => {
+                    let is_new =
+                        |person: &&PersonId| *run != sent.number.run || !asked.contains(person);
+                    wanted.entry(sent.number.run).or_default().extend(others.filter(is_new));
+                }
+            }
         }
-        wanted
+        first.into_iter().chain(wanted).filter(|(_, holders)| !holders.is_empty()).collect()
     }
 
     /// The latest word on one of this node's messages.
