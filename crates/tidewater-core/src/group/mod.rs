@@ -846,7 +846,7 @@ impl Group {
             self.on_push(cx, from, push);
         }
         self.chase.poll(cx, &mut self.keys, &self.spread, &self.rounds);
-        self.presence.poll(cx, &self.keys, self.updates.is_pending());
+        self.presence.poll(cx, &self.keys, self.is_catching_up(cx));
         let is_pressed = self.mail.outbox.is_waiting() || self.reports.has_pending();
         // A root lists nobody else, so the wait for one can run while this node listens.
         let must_wait = self.presence.is_listening() && self.keys.branch.head().is_some()
@@ -906,6 +906,15 @@ impl Group {
         deadline.max(cx.now + Duration::from_micros(100))
     }
 
+    /// Whether something is being fetched that this node should have before it seals: updates, or
+    /// messages that may show that those which it found waiting on its disk were sent long ago.
+    fn is_catching_up(&self, cx: &Context) -> bool {
+        self.updates.is_pending()
+            || self.presence.is_listening()
+                && self.backlog.is_pending()
+                && self.mail.outbox.has_leftovers(&cx.records)
+    }
+
     fn follow_ledger(&mut self, cx: &mut Context) {
         let (digest, seats) = (self.keys.book.digest(), self.keys.book.seats());
         if self.seen.ledger.replace(digest) == Some(digest) {
@@ -939,7 +948,7 @@ impl Group {
                 cx.stats.old_states_max.max(self.keys.branch.old_states() as u64);
             self.rounds.on_change(cx);
             self.reports.review(cx, &self.keys, (false, false));
-            self.presence.poll(cx, &self.keys, self.updates.is_pending());
+            self.presence.poll(cx, &self.keys, self.is_catching_up(cx));
         }
     }
 

@@ -118,7 +118,7 @@ impl Presence {
     }
 
     /// Ends the listening when it is time, and tells the client if this node's place has changed.
-    /// `is_fetching` says whether a member has updates that this node has yet to get.
+    /// `is_fetching` says whether a member has something that this node needs first.
     pub fn poll(&mut self, cx: &mut Context, keys: &Keys, is_fetching: bool) {
         let seats = keys.book.seats();
         if let Some(listening) = &mut self.listening {

@@ -86,6 +86,9 @@ impl Mail {
             return Arrival::Refused;
         }
         self.archive.add(records, &keys.keyring, now, &known, sealed);
+        if sender == self.me {
+            self.outbox.on_returned(records, &keys.keyring, &known.epoch, sealed.envelope.number);
+        }
         let is_unseated = sender != self.me && !keys.book.seats().stands(sender);
         if is_unseated && !keys.book.holds_all(&known.epoch.header.ledger) {
             self.inbox.defer(records, &sealed.envelope);

@@ -193,21 +193,40 @@ impl Outbox {
             except,
             urgent: body.content.urgent,
         };
-        let stage = Stage::Sealed(epoch.id, epoch.header.roster);
-        records.put(&self.row_key(order), &Row { order, id, number, stage });
-        let sent = Sent {
-            order,
-            id,
-            number,
-            epoch: epoch.id,
-            roster: epoch.roster.clone(),
-            holders: Vec::new(),
-        };
-        self.report(records, id, DeliveryState::Sent, Some(&sent));
-        self.sent.push_back(sent);
-        self.retire(records);
+        self.follow(records, (order, id, number), epoch);
         records.sync_before_sending();
         Some(Sealed::new(identity, epoch, key, envelope, &body))
+    }
+
+    /// Whether the first message that waits was accepted before this start.
+    pub fn has_leftovers(&self, records: &Records) -> bool {
+        let first =
+            self.waiting.front().and_then(|&order| records.get::<Row>(&self.row_key(order)));
+        first.is_some_and(|row| row.number.run != self.number.run)
+    }
+
+    /// One of this node's own messages has come back. If it still waits here, then the disk is a
+    /// restored one, and sealing it again would show it to new readers after its successors.
+    pub fn on_returned(
+        &mut self,
+        records: &mut Records,
+        keyring: &Keyring,
+        epoch: &Epoch,
+        number: Number,
+    ) {
+        let rows = self.waiting.iter().map_while(|&order| records.get::<Row>(&self.row_key(order)));
+        let mut leftovers = rows.take_while(|row| row.number.run != self.number.run).enumerate();
+        let Some((at, Row { order, id, .. })) = leftovers.find(|(_, row)| row.number == number)
+        else {
+            return;
+        };
+        self.waiting.remove(at);
+        self.told = (0, None);
+        // An earlier one that does not come back is sealed again, and must not wait for this.
+        if at == 0 {
+            self.extend_chain(records, keyring, epoch, number);
+        }
+        self.follow(records, (order, id, number), epoch);
     }
 
     /// Whether a receipt says anything new, and so is worth verifying.
@@ -264,6 +283,28 @@ impl Outbox {
             delivery.holders = sent.holders.iter().map(|&(holder, _)| holder).collect();
         }
         Some(delivery)
+    }
+
+    /// Follows a sealed message until it is saved.
+    fn follow(
+        &mut self,
+        records: &mut Records,
+        (order, id, number): (u64, MessageId, Number),
+        epoch: &Epoch,
+    ) {
+        let stage = Stage::Sealed(epoch.id, epoch.header.roster);
+        records.put(&self.row_key(order), &Row { order, id, number, stage });
+        let sent = Sent {
+            order,
+            id,
+            number,
+            epoch: epoch.id,
+            roster: epoch.roster.clone(),
+            holders: Vec::new(),
+        };
+        self.report(records, id, DeliveryState::Sent, Some(&sent));
+        self.sent.push_back(sent);
+        self.retire(records);
     }
 
     /// A holder may have lost its disk since it spoke, so old receipts are asked for again.

@@ -72,6 +72,11 @@ impl BacklogFetch {
         self.to_go
     }
 
+    /// Whether some peer may have messages that have not been fetched.
+    pub fn is_pending(&self) -> bool {
+        self.pull.is_some() || !self.doubts.is_empty()
+    }
+
     /// Notes the tally in a peer's hello.
     pub fn note(
         &mut self,
