@@ -614,9 +614,7 @@ impl Group {
                     self.reports.refreshes(),
                 );
             }
-            Talk::Reaches(reached)
-                if keys.book.seats().stands(peer) || self.presence.is_rival(peer) =>
-            {
+            Talk::Reaches(reached) if keys.book.profile(peer).is_some() => {
                 if self.spread.routes.learn(cx, &keys.book, peer, &reached)
                     && keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS
                 {

@@ -56,10 +56,6 @@ impl Presence {
         self.rivals.keys().copied()
     }
 
-    pub fn is_rival(&self, peer: PersonId) -> bool {
-        self.rivals.contains_key(&peer)
-    }
-
     pub fn deadline(&self) -> Option<Instant> {
         self.listening.as_ref().map(|listening| listening.ends_at)
     }

@@ -120,9 +120,7 @@ impl Routes {
         let is_unrouted = |&person: &PersonId| {
             person != via && cx.links.reach(person) == Reach::Lost && self.via(cx, person).is_none()
         };
-        if let Some(person) = book.complete(origin).filter(is_unrouted)
-            && book.seats().stands(via)
-        {
+        if let Some(person) = book.complete(origin).filter(is_unrouted) {
             // Never so fresh that a better one is not sought.
             let (hops, until) = (tuning::MOST_HOPS, cx.now + tuning::ROUTE_LIFE / 2);
             self.routes.insert(person, Route { via, hops, since: cx.now, until });
