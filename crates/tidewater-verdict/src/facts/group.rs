@@ -131,6 +131,9 @@ impl GroupFacts {
             Happening::Accepted(ref accepted) => {
                 let index = self.message(accepted.id, node, Some(accepted.text));
                 self.messages[index].accept(now, life, accepted.epoch);
+                if replayed && accepted.epoch.is_none() {
+                    self.messages[index].restored_in = Some(life);
+                }
             }
             Happening::Delivery { id, state, epoch, ref holders } => {
                 let index = self.message(id, node, None);

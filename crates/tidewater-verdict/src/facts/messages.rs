@@ -14,6 +14,8 @@ pub struct MessageFacts {
     pub logged: Option<Moment>,
     /// The last life of the sender whose log had it.
     pub held_in: Option<Life>,
+    /// The last life of the sender that found it on a restored disk.
+    pub restored_in: Option<Life>,
     /// One, unless a restored sender sealed it again.
     pub seals: Vec<Seal>,
     pub saved: Option<Saved>,
@@ -54,6 +56,7 @@ impl MessageFacts {
             replied: None,
             logged: None,
             held_in: None,
+            restored_in: None,
             seals: Vec::new(),
             saved: None,
             unsent: None,

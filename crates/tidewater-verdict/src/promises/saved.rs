@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{Clause, Findings, Promise};
 use crate::{
     case::{Case, Repaid},
-    facts::{Life, MessageFacts},
+    facts::MessageFacts,
     history::{Micros, Node},
     limits::SETTLE_US,
 };
@@ -138,18 +138,20 @@ fn check_debts(case: &Case, message: &MessageFacts, findings: &mut Findings) {
 
 /// The messages of running senders that should have been reported saved by now, and were not.
 fn unsaved<'a>(case: &Case<'a>) -> Vec<&'a MessageFacts> {
-    let mut chains = BTreeMap::<(Node, Life), Vec<&MessageFacts>>::new();
+    let mut chains = BTreeMap::<Node, Vec<&MessageFacts>>::new();
     for message in case.group.messages.iter().filter(|message| message.unsent.is_none()) {
         let Some(call) = message.call else { continue };
-        if case.sender_kept(message) && case.is_running(call.node, case.end) {
-            chains.entry((call.node, call.life)).or_default().push(message);
+        // What a restored disk still had unsaved comes before the new life's messages.
+        let is_inherited = message.restored_in == Some(case.run.node(call.node).life());
+        if (case.sender_kept(message) || is_inherited) && case.is_running(call.node, case.end) {
+            chains.entry(call.node).or_default().push(message);
         }
     }
     let mut unsaved = Vec::new();
     for mut chain in chains.into_values() {
         chain.sort_by_key(|message| message.logged.or(message.replied));
         let due = chain.into_iter().take_while(|message| could_be_saved(case, message));
-        unsaved.extend(due.filter(|message| message.saved.is_none()));
+        unsaved.extend(due.filter(|message| message.saved.is_none() && case.sender_kept(message)));
     }
     unsaved
 }
