@@ -55,9 +55,13 @@ impl<'a, R: Fn(Node, Node) -> bool> Camps<'a, R> {
         self.camps[camp].nodes.iter().copied().filter(move |&node| !self.is_removed(node, camp))
     }
 
-    /// Whether a node belongs to the other side of a schism from this camp.
-    pub fn is_rival(&self, camp: usize, node: Node) -> bool {
-        self.side(node).is_some_and(|side| self.are_rivals(camp, side))
+    /// Whether a node is on this camp's side of any schism. One that is out of both groups is on
+    /// neither side: what it says of an update can't be true of both.
+    pub fn is_with(&self, camp: usize, node: Node) -> bool {
+        match self.side(node) {
+            Some(side) => !self.are_rivals(camp, side),
+            None => (0..self.camps.len()).all(|other| !self.are_rivals(camp, other)),
+        }
     }
 
     /// Pairs of members in reach that report different epochs: one pair for each straggler.

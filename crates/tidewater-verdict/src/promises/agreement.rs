@@ -27,7 +27,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
     for (index, camp) in camps.camps.iter().enumerate() {
         let members: Vec<Node> = camps.members(index).collect();
         let is_heard = |starter| {
-            !camps.is_rival(index, starter) && members.iter().any(|&m| reach.joins(m, starter))
+            camps.is_with(index, starter) && members.iter().any(|&m| reach.joins(m, starter))
         };
         if !members.is_empty() {
             check_roster(case, camp, &implied_seats(case, &members, is_heard), findings);
