@@ -106,6 +106,10 @@ impl Slice {
         }
     }
 
+    pub fn is_of(&self, frame: &[u8]) -> bool {
+        *self.bytes == *frame
+    }
+
     pub fn is_whole(&self) -> bool {
         self.range.len() == self.bytes.len()
     }
@@ -155,10 +159,10 @@ impl Queue {
         self.classes.iter().find_map(VecDeque::front).map_or(0, |slice| slice.losses)
     }
 
-    /// Whether this very frame, or the end of it, has yet to go out for the first time.
+    /// Whether this very frame, or part of it, is waiting.
     pub fn holds(&self, class: Class, frame: &[u8]) -> bool {
-        let newest = self.classes[class as usize].iter().rev().take(tuning::REPEATS_SOUGHT);
-        newest.filter(|slice| slice.losses == 0).any(|slice| *slice.bytes == *frame)
+        let mut newest = self.classes[class as usize].iter().rev().take(tuning::REPEATS_SOUGHT);
+        newest.any(|slice| (slice.losses == 0 || !class.is_live()) && slice.is_of(frame))
     }
 
     pub fn push(&mut self, slice: Slice) {

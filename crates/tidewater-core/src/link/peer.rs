@@ -152,8 +152,12 @@ impl<T> Peer<T> {
     }
 
     pub fn enqueue(&mut self, class: Class, bytes: Arc<[u8]>, insurance: Option<Insurance<T>>) {
-        // When the queue is long, peers ask again for what is in it.
-        if insurance.is_none() && self.queue.holds(class, &bytes) {
+        // A request arrives twice when its ack is lost, and is repeated when its answer is slow.
+        let is_under_way = || {
+            let mut flying = self.flights.iter().flat_map(|flight| &flight.slices);
+            !class.is_live() && flying.any(|slice| !slice.is_whole() && slice.is_of(&bytes))
+        };
+        if insurance.is_none() && (self.queue.holds(class, &bytes) || is_under_way()) {
             return;
         }
         self.next_frame = self.next_frame.wrapping_add(1);
