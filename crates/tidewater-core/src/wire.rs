@@ -263,6 +263,8 @@ pub struct AskWay {
     pub footholds: Vec<EpochTag>,
     /// Those whose bodies it has tried and could not open.
     pub spoiled: Vec<EpochTag>,
+    /// No Welcome below this height can be for a key package that it still has.
+    pub lowest_welcome: u64,
     /// Whether it has already been sent to someone else.
     pub was_referred: bool,
     /// Whether only a short answer is wanted, because it would have to pass a shared pipe.

@@ -34,6 +34,7 @@ pub fn path(
     person: PersonId,
     footholds: &[EpochTag],
     spoiled: &[EpochTag],
+    lowest_welcome: u64,
 ) -> Option<Path> {
     let mut steps = Vec::new();
     if footholds.contains(&head) {
@@ -50,7 +51,7 @@ pub fn path(
         }
         if epoch.welcomes(person) {
             steps.insert(0, (known.clone(), BodyKind::Welcome));
-            return Some(Path { from: None, steps });
+            return (epoch.id.height >= lowest_welcome).then_some(Path { from: None, steps });
         }
         steps.insert(0, (known.clone(), BodyKind::Commit));
         if let from @ Some(_) =
@@ -125,9 +126,14 @@ impl Bodies {
         let is_at_hand =
             |person| keys.book.seats().stands(person) && cx.links.reach(person) != Reach::Lost;
         let mut prover = Prover::new(cx, keys, peer, ask.basis);
-        if let Some(Path { steps, .. }) =
-            path(&keys.keyring, head.epoch.tag(), peer, &ask.footholds, &ask.spoiled)
-        {
+        if let Some(Path { steps, .. }) = path(
+            &keys.keyring,
+            head.epoch.tag(),
+            peer,
+            &ask.footholds,
+            &ask.spoiled,
+            ask.lowest_welcome,
+        ) {
             let bodies: Option<Vec<_>> =
                 steps.iter().map(|(step, kind)| self.get(step.epoch.tag(), *kind)).collect();
             let sizes = || {

@@ -54,6 +54,8 @@ struct Ticket {
     /// How many refreshes had been asked for when it was made.
     refreshes: u64,
     sent_at: Instant,
+    /// The least height that it can have been committed on.
+    height: u64,
     /// The target when it was last sent, and how often it has been sent for that one.
     sent_for: (Option<EpochTag>, u32),
 }
@@ -278,6 +280,7 @@ impl Chase {
                 serial,
                 refreshes,
                 sent_at: cx.now,
+                height: u64::MAX,
                 sent_for: (None, 0),
             });
         }
@@ -286,6 +289,7 @@ impl Chase {
         ticket.sent_for =
             (target, if ticket.sent_for.0 == target { ticket.sent_for.1 + 1 } else { 1 });
         ticket.sent_at = cx.now;
+        ticket.height = ticket.height.min(target.or(keys.branch.tag()).map_or(0, |tag| tag.height));
         let everyone = crate::epochs::roster::Roster::new(keys.book.seats().standing().to_vec());
         let is_large = everyone.len() > tuning::DIRECT_MEMBERS;
         let is_early = ticket.sent_for.1 <= 2;
@@ -319,7 +323,9 @@ impl Chase {
             };
             let footholds: Vec<_> =
                 keys.branch.footholds().map(|foothold| foothold.epoch.tag()).collect();
-            let Some(path) = bodies::path(&keys.keyring, target, cx.me, &footholds, &self.spoiled)
+            let lowest = self.lowest_welcome(cx, keys);
+            let Some(path) =
+                bodies::path(&keys.keyring, target, cx.me, &footholds, &self.spoiled, lowest)
             else {
                 break Vec::new();
             };
@@ -428,6 +434,16 @@ impl Chase {
         }
     }
 
+    /// After a wipe, the Welcome that first let this node in is for a card whose secret is gone.
+    /// Fetching it, or waiting for it, would only put off the ticket.
+    fn lowest_welcome(&self, cx: &Context, keys: &Keys) -> u64 {
+        let card = keys.book.package(&cx.records, cx.me);
+        if card.is_none_or(|card| card == cx.own.package().package) {
+            return 0;
+        }
+        self.tickets.iter().map(|ticket| ticket.height + 1).min().unwrap_or(u64::MAX)
+    }
+
     fn prune(&mut self, cx: &Context, keys: &Keys) {
         let life = tuning::CLAIM_LIFE.max(cx.trips(2 * tuning::TICKET_TRIPS));
         let is_member = keys.book.seats().stands(cx.me);
@@ -492,6 +508,7 @@ impl Chase {
     /// nearer witness any neighbour is tried first: it has probably had the same push.
     fn ask(&mut self, cx: &mut Context, keys: &Keys, neighbours: &[PersonId], home: Option<usize>) {
         let (target, members) = (self.target(keys), keys.book.seats().standing().len());
+        let lowest_welcome = self.lowest_welcome(cx, keys);
         let Some(attempt) = &mut self.attempt else { return };
         let cost = |(person, claim): &(&PersonId, &mut Claim)| {
             let reach = cx.links.reach(**person) as u32;
@@ -535,6 +552,7 @@ impl Chase {
         let ask = AskWay {
             footholds: keys.branch.footholds().map(|foothold| foothold.epoch.tag()).collect(),
             spoiled: self.spoiled.clone(),
+            lowest_welcome,
             was_referred: attempt.referrals >= tuning::MOST_REFERRALS,
             is_brief,
             basis: if attempt.in_full { Basis::Nothing } else { proofs::basis(keys) },

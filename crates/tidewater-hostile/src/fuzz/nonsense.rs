@@ -125,6 +125,7 @@ impl Nonsense {
                 is_brief: u.arbitrary()?,
                 footholds: few(u, |u| self.tag(u))?,
                 spoiled: few(u, |u| self.tag(u))?,
+                lowest_welcome: u.arbitrary()?,
                 was_referred: u.arbitrary()?,
                 basis: self.basis(u)?,
             }),

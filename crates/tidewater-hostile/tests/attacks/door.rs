@@ -21,6 +21,7 @@ fn ask_for(enemy: &mut Enemy, peer: PersonId, epoch: EpochTag) {
             let ask = AskWay {
                 footholds,
                 spoiled: Vec::new(),
+                lowest_welcome: 0,
                 was_referred: true,
                 is_brief: false,
                 basis,

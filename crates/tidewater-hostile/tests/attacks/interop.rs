@@ -66,6 +66,7 @@ impl Guest {
         let ask = AskWay {
             footholds,
             spoiled: Vec::new(),
+            lowest_welcome: 0,
             was_referred: true,
             is_brief: false,
             basis: Basis::Nothing,
