@@ -187,6 +187,10 @@ impl Chase {
         match way {
             Way::None(head) => {
                 attempt.not_before = cx.now + cx.trips(tuning::GATHER_TRIPS);
+                // An author who has lost its disk has lost the body too.
+                if attempt.referrals > 0 && head.is_none() {
+                    attempt.referrals = tuning::MOST_REFERRALS;
+                }
                 self.on_claim(cx, keys, peer, *head);
             }
             Way::Referral(other) => {
@@ -365,7 +369,12 @@ impl Chase {
                 attempt.not_before.max(attempt.since) + cx.patience(tuning::TICKET_TRIPS)
             }
             Some((known, kind)) => {
-                let spreading = bodies::spreading_time(cx, &known.epoch);
+                // In a small group a body comes with its notice or not at all, and the way is cheap.
+                let is_small = known.epoch.roster.len() <= tuning::DIRECT_MEMBERS;
+                let spreading = match is_small {
+                    true => cx.trips(tuning::PIECE_TRIPS),
+                    false => bodies::spreading_time(cx, &known.epoch),
+                };
                 let announced = known.learned_at.map(|at| at + spreading);
                 let progress =
                     spread.assembly.progress_at(Audience::Entrants(known.epoch.tag(), kind));
@@ -377,7 +386,8 @@ impl Chase {
                 let is_crowded =
                     known.epoch.members(kind == BodyKind::Welcome).len() > tuning::DIRECT_MEMBERS;
                 let is_early = is_crowded && announced.is_some_and(|at| now < at + 2 * spreading);
-                if is_early || attempt.piece_asks < tuning::PIECE_ASKS {
+                let asks = if is_small { u32::from(progress.is_some()) } else { tuning::PIECE_ASKS };
+                if is_early || attempt.piece_asks < asks {
                     let is_overdue = |(at, (step, kind)): &(usize, (Known, BodyKind))| {
                         let due_at =
                             step.learned_at.map(|at| at + bodies::spreading_time(cx, &step.epoch));
