@@ -160,13 +160,16 @@ impl Reports {
         let is_alone = keys.book.seats().standing().iter().all(|&person| person == cx.me);
         for row in &mut self.rows {
             let is_held = match row.carrier {
-                Carrier::Ledger { id, .. } => is_shared.0 || !keys.book.holds(id),
+                _ if row.report.settled => true,
+                Carrier::Ledger { id, .. } => {
+                    is_shared.0 || !keys.book.holds(id) || keys.book.is_seen_by_another(id, cx.me)
+                }
                 Carrier::Leaf(count) => {
                     is_shared.1 && keys.branch.head().is_some_and(|head| head.refreshes >= count)
                 }
                 Carrier::Closed(_) => true,
             };
-            let settled = row.report.settled || is_held || is_alone;
+            let settled = is_held || is_alone;
             let state = judge(cx, keys, row, settled);
             if (state, settled) != (row.report.state, row.report.settled) {
                 let epoch = keys.branch.head().map(|head| head.epoch.id);

@@ -163,6 +163,14 @@ impl Ledger {
         ids.iter().all(|&id| self.holds(id))
     }
 
+    /// Whether someone other than its `author` has made an update after taking this one.
+    pub fn is_seen_by_another(&self, id: UpdateId, author: PersonId) -> bool {
+        let Some(&at) = self.positions.get(&id) else { return false };
+        let later = self.entries[at..].iter().filter(|entry| entry.update.author != author);
+        let later: Vec<_> = later.map(|entry| entry.id).collect();
+        !later.is_empty() && self.ancestry(later.into_iter())[at]
+    }
+
     /// Every update, each after its predecessors.
     pub fn updates(&self) -> impl Iterator<Item = &SignedUpdate> {
         self.entries.iter().map(|entry| &entry.update)
