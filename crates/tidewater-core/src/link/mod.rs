@@ -281,8 +281,10 @@ impl<T> Links<T> {
         let has_room = self.queued_bytes < tuning::MOST_QUEUED_BYTES;
         let is_queued = self.with_peer(to, |peer, _| {
             peer.is_wanted = true;
-            let fits = has_room && peer.queue.bytes() < tuning::MOST_FRAME_BYTES && !peer.is_lost();
-            fits.then(|| peer.enqueue(class, frame, insurance))
+            let fits = has_room && peer.queue.bytes() < tuning::MOST_FRAME_BYTES;
+            let is_hopeful = !peer.is_lost() || insurance.is_none() && peer.is_heard(now);
+            peer.wants_ping |= is_hopeful && peer.is_lost() && peer.is_idle();
+            (fits && is_hopeful).then(|| peer.enqueue(class, frame, insurance))
         });
         if is_queued.flatten().is_some() {
             self.connect(now, to);

@@ -110,6 +110,12 @@ impl<T> Peer<T> {
         self.strikes >= tuning::LOST_STRIKES
     }
 
+    /// A lost peer who is heard has more likely met a run of losses than a one-way link, so what it
+    /// asks for is kept while it is pinged.
+    pub fn is_heard(&self, now: Instant) -> bool {
+        self.heard_at.is_some_and(|at| now - at < tuning::HEARD_GRACE)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.flights.is_empty() && self.dial.as_ref().is_none_or(|dial| dial.due_at.is_none())
     }
@@ -329,7 +335,9 @@ impl<T> Peer<T> {
         late.extend(
             self.fallbacks.extract_if(.., is_late).map(|(_, insurance)| insurance.fallback),
         );
-        if self.is_lost() {
+        if self.is_lost() && self.is_heard(now) && self.queue.bytes() > 0 {
+            self.wants_ping = true;
+        } else if self.is_lost() {
             self.queue = Queue::default();
         }
         repeats
