@@ -154,12 +154,11 @@ impl Context {
     pub fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant {
         let links = if self.is_tunnelled(peer) { &self.tunnels.links } else { &self.links };
         let patience = links.round_trip() * tuning::ANSWER_TRIPS;
+        let pause = (3 * patience).min(tuning::LONGEST_PATIENCE.max(patience));
         match links.progress_at(peer).filter(|&at| at > asked_at) {
             _ if links.reach(peer) == Reach::Lost => asked_at,
-            Some(at) => at + 3 * patience,
-            None if links.answered_at(peer) > Some(asked_at) => {
-                asked_at + (3 * patience).min(tuning::LONGEST_PATIENCE.max(patience))
-            }
+            Some(at) => at + pause,
+            None if links.answered_at(peer) > Some(asked_at) => asked_at + pause,
             None => asked_at + patience,
         }
     }
@@ -224,7 +223,11 @@ impl Context {
     /// Says something to one member.
     pub fn talk(&mut self, group: GroupId, to: PersonId, talk: Talk) {
         let class = match talk {
-            Talk::Ledger(..) | Talk::Way(crate::wire::Way::Steps(_)) => Class::Fetched,
+            Talk::Ledger(..) | Talk::Way(crate::wire::Way::Steps(_))
+                if codec::encode(&talk).len() > tuning::PIECE_BYTES =>
+            {
+                Class::Fetched
+            }
             Talk::AskBacklog(..) | Talk::Backlog(_) | Talk::Shelves(..) => Class::Backlog,
             _ => Class::Live,
         };
