@@ -147,6 +147,10 @@ pub const MOST_HOPS: u8 = 6;
 /// How long a member's word that it reaches another is used.
 pub const ROUTE_LIFE: Duration = s(20);
 
+/// The tunnels that a node opens in one turn,
+pub const MOST_TUNNELS: usize = 2;
+/// and how long that is.
+pub const TUNNEL_TURN: Duration = s(1);
 /// Members sought in one hello.
 pub const MOST_SOUGHT: usize = 8;
 /// How long a duty is remembered, so that a repeated datagram does not repeat a whole row.

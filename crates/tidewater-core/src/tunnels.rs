@@ -42,6 +42,15 @@ impl<T> Tunnels<T> {
         }
     }
 
+    /// Whether a tunnel to `peer` may be opened. Across a cut every pair may want one, all through
+    /// the same member, so they take turns.
+    pub fn has_room(&self, now: Instant, peer: PersonId) -> bool {
+        let is_busy = |&(&other, &at): &(&PersonId, &Instant)| {
+            other != peer && now - at < tuning::TUNNEL_TURN
+        };
+        self.chosen_at.iter().filter(is_busy).count() < tuning::MOST_TUNNELS
+    }
+
     /// A peer holds the same messages of a group as this node.
     pub fn on_level(&mut self, now: Instant, (group, peer): (GroupId, PersonId), tally: Tally) {
         if self.links.knows(peer) {

@@ -658,13 +658,17 @@ impl Group {
             let Some(via) = self.spread.routes.lasting_via(cx, peer) else { continue };
             let is_small = keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
             // Across a schism not even updates are passed on, and the peer may know who is right.
-            let is_needed = !keys.book.seats().stands(via)
+            let is_needed = self.presence.rivals().any(|rival| rival == via)
                 || archive
                     .shelves_for((&cx.records, &keys.keyring), peer, None)
                     .take(if is_small { tuning::SHELF_PAGES.1 } else { tuning::OPEN_SHELVES })
                     .any(|shelf| !shelf.lists(&cx.records, &keys.keyring, via));
             let is_level = cx.tunnels.is_level(cx.now, (self.id, peer), archive.total_for(peer));
-            if is_needed && !is_level && cx.links.reach(peer) == Reach::Lost {
+            if is_needed
+                && !is_level
+                && cx.tunnels.has_room(cx.now, peer)
+                && cx.links.reach(peer) == Reach::Lost
+            {
                 cx.tunnels.open(cx.now, self.id, peer);
                 self.greet(cx, [peer], Tone::Ask);
             }

@@ -32,7 +32,8 @@ impl Cargo {
     pub fn new(item: Arc<Item>, crowd: Roster, keyed: Option<Known>) -> Cargo {
         let class = match &*item {
             Item::Message(sealed) if sealed.envelope.urgent => Class::Urgent,
-            Item::Body(..) | Item::Piece(_) | Item::Tunnel(..) => Class::Keys,
+            Item::Body(..) | Item::Piece(_) => Class::Keys,
+            Item::Tunnel(..) => Class::Backlog,
             _ => Class::Live,
         };
         Cargo { item, crowd, scope: Scope::Whole, class, keyed }
