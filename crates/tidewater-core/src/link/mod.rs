@@ -667,6 +667,8 @@ impl<T> Links<T> {
             peer.dial.as_mut().map(|dial| dial.tries = dial.tries.min(2))
         });
         self.dial(now, person);
+        // It is back, and knows nobody. If this handshake is lost, the next knock is far off.
+        self.miss(now, person);
         Some(())
     }
 
