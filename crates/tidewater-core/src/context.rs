@@ -169,7 +169,9 @@ impl Context {
 
     /// Whether an answer of this size should be left to someone else.
     pub fn is_too_busy_for(&self, bytes: usize) -> bool {
-        bytes > 4 * tuning::PIECE_BYTES && self.links.backlog() > self.trips(tuning::BUSY_TRIPS)
+        // On a thin link this node's own queue lengthens the round trip, and must not excuse itself.
+        let limit = self.trips(tuning::BUSY_TRIPS).min(tuning::LONGEST_BACKLOG);
+        bytes > tuning::PIECE_BYTES && self.links.backlog() > limit
     }
 
     /// Whether this much can be queued for someone without a seat, and leave room for members.

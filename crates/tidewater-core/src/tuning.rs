@@ -218,6 +218,8 @@ pub const LEDGER_PAGE_BYTES: usize = 500_000;
 pub const ALWAYS_PACKAGED_MEMBERS: usize = 32;
 /// A node with this much to send turns large requests away, so that they go to someone else.
 pub const BUSY_TRIPS: u32 = 8;
+/// However long a round trip is.
+pub const LONGEST_BACKLOG: Duration = ms(600);
 /// What may wait to be sent to people without a seat.
 pub const UNSEATED_QUEUE_BYTES: usize = 100_000;
 /// After a start, a node waits to hear from everyone in a small group, and this many in a large,
