@@ -392,7 +392,8 @@ pub struct Member {
     pub added_by: PersonId,
     /// When a datagram or a new message last came from them, if one has since this node started.
     pub last_heard_ms_ago: Option<u64>,
-    /// False once they have failed to answer this node or a member who said so.
+    /// Whether they answer this node, or a member who said so. In a large group most are never
+    /// tried: they count if they have written, or if most of those who were tried answer.
     pub in_reach: bool,
 }
 

@@ -324,6 +324,10 @@ impl Group {
     // What the client reads.
 
     pub fn view(&self, cx: &Context, now: Instant) -> api::Group {
+        // In a large group most members are never tried, and the neighbours are a sample of them.
+        let neighbours = self.rounds.neighbours();
+        let answering = neighbours.iter().filter(|&&person| cx.links.reach(person) <= Reach::Far);
+        let is_crowd_there = 2 * answering.count() > neighbours.len();
         let member = |(id, seat): (PersonId, Seat)| api::Member {
             id,
             name: self
@@ -339,7 +343,10 @@ impl Group {
                 .heard_at(id)
                 .max(self.spoke_at.get(&id).copied())
                 .map(|at| (now - at).as_millis() as u64),
-            in_reach: self.spread.routes.reaches(cx, id),
+            in_reach: match cx.links.reach(id) {
+                Reach::Untried => id == cx.me || self.spoke_at.contains_key(&id) || is_crowd_there,
+                _ => self.spread.routes.reaches(cx, id),
+            },
         };
         let (members, former) =
             self.keys.book.seats().all().map(member).partition(|m| m.seat == SeatState::Standing);
