@@ -304,6 +304,8 @@ pub mod link {
     pub const FAR_FLIGHTS: usize = 4;
     /// How long frames are kept for a lost peer after something has come from it.
     pub const HEARD_GRACE: Duration = s(2);
+    /// The pings that one silent peer may have in flight.
+    pub const MOST_PINGS: usize = 3;
     /// A part that is lost this often to a peer who answers will never get through.
     pub const MOST_LOSSES: u8 = 60;
     /// Datagrams that were given up on, and whose late acks are still understood.

@@ -321,7 +321,8 @@ impl<T> Peer<T> {
             // A ping is small enough for any path, and doubles the chance of hearing back.
             let has_no_retry =
                 self.strikes > 0 && self.queue.bytes() == 0 && self.flights.is_empty();
-            self.wants_ping |= !self.is_lost() && (self.is_suspect() || has_no_retry);
+            self.wants_ping |=
+                !self.is_lost() && (self.is_suspect() || has_no_retry) && !self.has_pings_out();
         }
         let strikes = self.strikes;
         let is_late = |(_, insurance): &mut (u16, Insurance<T>)| {
@@ -336,11 +337,16 @@ impl<T> Peer<T> {
             self.fallbacks.extract_if(.., is_late).map(|(_, insurance)| insurance.fallback),
         );
         if self.is_lost() && self.is_heard(now) && self.queue.bytes() > 0 {
-            self.wants_ping = true;
+            self.wants_ping |= !self.has_pings_out();
         } else if self.is_lost() {
             self.queue = Queue::default();
         }
         repeats
+    }
+
+    /// If every timeout brought a ping, a window of lost datagrams would go round for ever as pings.
+    fn has_pings_out(&self) -> bool {
+        self.flights.iter().filter(|flight| flight.slices.is_empty()).count() >= tuning::MOST_PINGS
     }
 
     /// Counts a timeout, once for all that was sent before the last one.
