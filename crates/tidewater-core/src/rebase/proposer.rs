@@ -21,6 +21,7 @@ use crate::{
     },
     identity::Signed,
     ids::{GroupId, PersonId},
+    link::Reach,
     mls::{Committed, Entered, Mls},
     spread::Spread,
     time::{Instant, earliest},
@@ -256,10 +257,10 @@ impl Proposer {
         refreshes: u64,
     ) -> bool {
         let Some(head) = keys.branch.head() else { return false };
-        let (author, patience) = (
-            head.epoch.header.author,
-            cx.patience(tuning::TICKET_TRIPS) + 3 * bodies::spreading_time(cx, &head.epoch),
-        );
+        let is_large = head.epoch.roster.len() > tuning::DIRECT_MEMBERS;
+        let spreading = 3 * bodies::spreading_time(cx, &head.epoch) * u32::from(is_large);
+        let (author, patience) =
+            (head.epoch.header.author, cx.patience(tuning::TICKET_TRIPS) + spreading);
         let entered_at = keys.keyring.recent(head.epoch.tag()).and_then(|known| known.learned_at);
         let sent_at =
             chase.ticket_sent_at().filter(|&at| Some(at) >= entered_at || cx.now - at < patience);
@@ -268,7 +269,9 @@ impl Proposer {
             return true;
         }
         if sent_at.is_none() {
-            let route = keys.book.seats().stands(author).then_some((author, author));
+            let is_at_hand =
+                keys.book.seats().stands(author) && cx.links.reach(author) != Reach::Lost;
+            let route = is_at_hand.then_some((author, author));
             chase.send_ticket(cx, keys, spread, (head.state.serial(cx.me), refreshes), route);
         }
         let next = due_at.unwrap_or(cx.now + patience);
