@@ -237,14 +237,14 @@ fn fate(cx: &Context, ledger: &Ledger, row: &Row) -> Option<Fate> {
                 None => Fate::Undone,
             }
         }
-        UpdateKind::Remove(person) => match seats.standing_seat(person) {
-            _ if ids.any(|id| ledger.holds(id)) => Fate::Unseated(person),
-            _ if !has_kept_seat => lost_seat,
-            Some(theirs) if theirs.generation == generation => Fate::Undone,
-            _ if seats.has_ended(person, generation) => Fate::Refused(Refusal::AlreadyDone),
-            // The seat that it was about fell along with this node's.
-            _ => lost_seat,
-        },
+        UpdateKind::Remove(person) if ids.any(|id| ledger.holds(id)) => Fate::Unseated(person),
+        UpdateKind::Remove(_) if !has_kept_seat => lost_seat,
+        UpdateKind::Remove(person)
+            if seats.has_ended(person, generation) || !seats.stands(person) =>
+        {
+            Fate::Refused(Refusal::AlreadyDone)
+        }
+        UpdateKind::Remove(_) => Fate::Undone,
         UpdateKind::Refresh => return None,
     })
 }
