@@ -757,7 +757,7 @@ impl Group {
         let new = self.keys.book.take(&mut cx.records, cx.me, peer, offer);
         self.on_updates(cx, &new, packages);
         let is_whole = self.keys.book.holds_all(&offer.heads);
-        self.updates.on_offer(cx, &self.keys, offer, !is_whole && !new.is_empty());
+        self.updates.on_offer(cx, &self.keys, (peer, offer), !is_whole && !new.is_empty());
         if !is_whole && self.presence.on_refused_offer(cx, &self.keys, peer, offer) {
             self.greet(cx, [peer], Tone::Tell);
         }

@@ -40,6 +40,8 @@ pub struct UpdateFetch {
     group: GroupId,
     leads: Vec<(Lead, Instant)>,
     asking: Option<(Lead, Instant)>,
+    /// Those who were given up on. On a bad link theirs may still be the first answer to come.
+    overdue: Vec<Lead>,
     awaited: Option<(Lead, Vec<UpdateId>, Instant)>,
     /// When an update last came by the push.
     pub pushed_at: Option<Instant>,
@@ -52,8 +54,8 @@ pub struct UpdateFetch {
 
 impl UpdateFetch {
     pub fn new(group: GroupId) -> UpdateFetch {
-        let (leads, asking, awaited, contained, followed) = Default::default();
-        UpdateFetch { group, pushed_at: None, leads, asking, awaited, contained, followed }
+        let (leads, asking, overdue, awaited, contained, followed) = Default::default();
+        UpdateFetch { group, pushed_at: None, leads, asking, overdue, awaited, contained, followed }
     }
 
     /// Whether some peer may have updates that have not been fetched.
@@ -104,12 +106,22 @@ impl UpdateFetch {
 
     /// Whether `peer` was asked. Nobody else's ledger is looked at.
     pub fn expects(&self, peer: PersonId) -> bool {
-        self.asking.is_some_and(|(lead, _)| lead.peer == peer)
+        self.asking.iter().map(|(lead, _)| lead).chain(&self.overdue).any(|lead| lead.peer == peer)
     }
 
     /// The peer's answer has been taken in, and `has_more` if it was cut short.
-    pub fn on_offer(&mut self, cx: &Context, keys: &Keys, offer: &Offer, has_more: bool) {
-        let Some((lead, _)) = self.asking.take() else { return };
+    pub fn on_offer(
+        &mut self,
+        cx: &Context,
+        keys: &Keys,
+        (peer, offer): (PersonId, &Offer),
+        has_more: bool,
+    ) {
+        let overdue = self.overdue.extract_if(.., |lead| lead.peer == peer).last();
+        let asked = self.asking.take_if(|(lead, _)| lead.peer == peer).map(|(lead, _)| lead);
+        let Some(lead) = asked.or(overdue) else { return };
+        // Whoever was asked in its place has been overtaken.
+        self.leads.extend(self.asking.take().map(|(lead, _)| (lead, cx.now)));
         if has_more {
             self.leads.push((Lead { digest: None, ..lead }, cx.now));
         } else if keys.book.holds_all(&offer.heads) {
@@ -152,7 +164,8 @@ impl UpdateFetch {
             self.leads.extend(self.asking.take_if(|(lead, _)| !stands(lead)));
         }
         while self.deadline(cx).is_some_and(|at| at <= cx.now) {
-            self.asking = None;
+            self.overdue.truncate(tuning::MOST_DOUBTS - 1);
+            self.overdue.splice(..0, self.asking.take().map(|(lead, _)| lead));
             let rank = |lead: &Lead| (!stands(lead), cx.links.reach(lead.peer));
             let due = (0..self.leads.len()).filter(|&at| self.leads[at].1 <= cx.now);
             if let Some(at) = due.min_by_key(|&at| rank(&self.leads[at].0)) {
