@@ -193,6 +193,9 @@ impl Chase {
                 }
                 self.on_claim(cx, keys, peer, *head);
             }
+            Way::Referral(other) if cx.links.reach(*other) == Reach::Lost => {
+                attempt.referrals = tuning::MOST_REFERRALS;
+            }
             Way::Referral(other) => {
                 attempt.referral = Some(*other);
                 attempt.referrals += 1;
