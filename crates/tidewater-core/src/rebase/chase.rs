@@ -389,7 +389,8 @@ impl Chase {
                 let is_crowded =
                     known.epoch.members(kind == BodyKind::Welcome).len() > tuning::DIRECT_MEMBERS;
                 let is_early = is_crowded && announced.is_some_and(|at| now < at + 2 * spreading);
-                let asks = if is_small { u32::from(progress.is_some()) } else { tuning::PIECE_ASKS };
+                let asks =
+                    if is_small { u32::from(progress.is_some()) } else { tuning::PIECE_ASKS };
                 if is_early || attempt.piece_asks < asks {
                     let is_overdue = |(at, (step, kind)): &(usize, (Known, BodyKind))| {
                         let due_at =
