@@ -171,7 +171,7 @@ impl Context {
     pub fn is_too_busy_for(&self, bytes: usize) -> bool {
         // On a thin link this node's own queue lengthens the round trip, and must not excuse itself.
         let limit = self.trips(tuning::BUSY_TRIPS).min(tuning::LONGEST_BACKLOG);
-        bytes > tuning::PIECE_BYTES && self.links.backlog() > limit
+        bytes > 4 * tuning::PIECE_BYTES && self.links.backlog() > limit
     }
 
     /// Whether this much can be queued for someone without a seat, and leave room for members.
@@ -224,12 +224,11 @@ impl Context {
 
     /// Says something to one member.
     pub fn talk(&mut self, group: GroupId, to: PersonId, talk: Talk) {
+        let is_longer_than = |pieces| codec::encode(&talk).len() > pieces * tuning::PIECE_BYTES;
         let class = match talk {
-            Talk::Ledger(..) | Talk::Way(crate::wire::Way::Steps(_))
-                if codec::encode(&talk).len() > tuning::PIECE_BYTES =>
-            {
-                Class::Fetched
-            }
+            // Whoever lacks a ledger can use nothing that is pushed, so a short one goes first.
+            Talk::Ledger(..) if is_longer_than(4) => Class::Fetched,
+            Talk::Way(crate::wire::Way::Steps(_)) if is_longer_than(1) => Class::Fetched,
             Talk::AskBacklog(..) | Talk::Backlog(_) | Talk::Shelves(..) => Class::Backlog,
             _ => Class::Live,
         };
