@@ -278,6 +278,8 @@ fn longest_allowed(floor: Duration) -> Duration {
 pub struct Mtu {
     step: usize,
     rescues: u32,
+    /// Whether a full datagram has arrived since the last rescue.
+    is_proven: bool,
     changed_at: Instant,
 }
 
@@ -285,27 +287,28 @@ impl Mtu {
     /// The size for a datagram whose contents have been lost this often.
     pub fn bytes(&mut self, now: Instant, losses: u8) -> usize {
         if self.step > 0 && now - self.changed_at > tuning::MTU_RETRY {
-            *self = Mtu { step: self.step - 1, rescues: 0, changed_at: now };
+            *self = Mtu { step: self.step - 1, changed_at: now, ..Mtu::default() };
         }
-        tuning::MTU_STEPS[self.step.max(Self::step_after(losses))]
+        tuning::MTU_STEPS[self.step.max(self.step_after(losses))]
     }
 
     /// `losses` is 0 unless the datagram ends a frame that had to be cut.
     pub fn on_acked(&mut self, now: Instant, bytes: usize, losses: u8) {
-        let step = Self::step_after(losses);
-        // The limit may lie between two steps, so a datagram of middling size proves nothing. Nor
-        // is it a rescue when one arrives that would have been small anyway.
+        let step = self.step_after(losses);
+        // The limit may lie between two steps, so a datagram of middling size proves nothing.
         if bytes > tuning::MTU_STEPS[self.step] * 7 / 8 {
-            self.rescues = 0;
-        } else if step > self.step && bytes > tuning::MTU_STEPS[step] / 2 {
-            self.rescues += 1;
+            (self.rescues, self.is_proven) = (0, true);
+        } else if step > self.step {
+            (self.rescues, self.is_proven) = (self.rescues + 1, false);
             if self.rescues >= tuning::MTU_RESCUES {
-                *self = Mtu { step: self.step + 1, rescues: 0, changed_at: now };
+                *self = Mtu { step: self.step + 1, changed_at: now, ..Mtu::default() };
             }
         }
     }
 
-    fn step_after(losses: u8) -> usize {
-        usize::from(losses.saturating_sub(1) / 2).min(tuning::MTU_STEPS.len() - 1)
+    /// Loss is taken for chance twice over, unless no full datagram is known to get through.
+    fn step_after(&self, losses: u8) -> usize {
+        let doubt = usize::from(losses > 0 && !self.is_proven);
+        usize::from(losses.saturating_sub(1) / 2).max(doubt).min(tuning::MTU_STEPS.len() - 1)
     }
 }
