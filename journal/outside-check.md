@@ -17,7 +17,7 @@
 | `after_removal` on messages of someone who was never removed: the reader had not yet heard of their join | 10 of the first 42 runs | fixed; none in the next 46 |
 | After a heal, at 2% loss, one node took in almost nothing for ten seconds, and the group converged in 10.7 s | once, in the first 42 | cause not established; the slowest of the next 46 took 5.0 s |
 | A join was `applied` though no epoch ever listed the joiner, who was removed 0.1 s later | once | the API's sentence changed, and check 9 with it |
-| A removal was `applied` and `settled`, and ended `refused: starter_lost_seat` | once | open. The record was lost, and three more runs of seed 65 did not show it |
+| A removal was `applied` and `settled`, and ended `refused: starter_lost_seat` | once | The documents disagreed: the ledger's rules allow this when all who held the removal are removed too. They now all say so, and check 15 excuses that case alone. The record was lost, and three more runs of seed 65 did not show it, so it is not known that this was that case |
 
 **Its own false alarms.** Each was fixed in the check, and the tampered records still fail.
 
