@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail};
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
-use crate::identity::random_bytes;
+use crate::random::random_bytes;
 
 /// How long to try for the lock. A node that was just killed holds it until it is quite gone.
 const LOCK_TRIES: u32 = 20;

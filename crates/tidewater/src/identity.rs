@@ -19,7 +19,7 @@ use sha2::{Digest, Sha256};
 use tidewater_core::Identity;
 use zeroize::Zeroizing;
 
-use crate::folder::write_private;
+use crate::{folder::write_private, random::random_bytes};
 
 const MAGIC: &str = "tidewater-identity";
 /// The format's version. It fixes the cost of the passphrase hash too.
@@ -29,13 +29,6 @@ const SALT_BYTES: usize = 16;
 const CHECK_BYTES: usize = 4;
 /// RFC 9106's choice for small machines: Argon2id with 64 MiB, three passes and four lanes.
 const HASH_COST: (u32, u32, u32) = (64 * 1024, 3, 4);
-
-/// Fresh randomness from the operating system, zeroed when dropped.
-pub fn random_bytes<const N: usize>() -> Zeroizing<[u8; N]> {
-    let mut bytes = Zeroizing::new([0; N]);
-    getrandom::fill(&mut *bytes).expect("the operating system has no randomness to give");
-    bytes
-}
 
 /// The 32 bytes that are a person.
 pub struct Secret(Zeroizing<[u8; 32]>);

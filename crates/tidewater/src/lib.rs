@@ -16,3 +16,4 @@ pub mod driver;
 pub mod folder;
 pub mod identity;
 mod log;
+pub mod random;

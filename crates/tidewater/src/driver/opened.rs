@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use tidewater_core::{Config, Identity, Node, Now, OpenError, SyncMark};
 use tidewater_store::{Flush, Store};
 
-use crate::identity::random_bytes;
+use crate::random::random_bytes;
 
 /// All that it takes to open a node, and to open it again after its disk has failed.
 pub struct Recipe {

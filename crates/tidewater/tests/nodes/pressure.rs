@@ -9,7 +9,7 @@ use std::{
 
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use serde_json::{Value, json};
-use tidewater::identity::random_bytes;
+use tidewater::random::random_bytes;
 use tidewater_core::{
     MAX_DATAGRAM_BYTES,
     api::{DeliveryState, Stats},
