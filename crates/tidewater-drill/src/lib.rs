@@ -19,5 +19,7 @@ pub mod timetable;
 
 /// A node's number in its scenario.
 pub type NodeIndex = tidewater_verdict::history::Node;
+/// The most nodes: two bytes of an address say which one it is.
+pub const MAX_NODES: NodeIndex = 1 << 16;
 /// A group's position in the plan.
 pub type GroupIndex = tidewater_verdict::history::Group;

@@ -12,20 +12,21 @@ use std::{
 use anyhow::{Result, ensure};
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 use tidewater_core::{
-    Config, GroupId, Identity, Instant, Node, Now, codec,
+    Config, Disk, GroupId, Identity, Instant, Node, Now, codec,
     epochs::header::EpochTag,
     link::{Class, Event, Links},
     mls::ReadKey,
     wire::{Basis, Frame, Talk, Want},
 };
 
-use super::attack::Device;
-
 const WITNESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 1);
 const THIEF: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 2)), 1);
 const TURN: Duration = Duration::from_millis(2);
 /// Far more than a handshake and the longest answer take.
 const MOST_TURNS: usize = 5000;
+
+/// All that a thief gets with a stopped node.
+pub type Device = (Identity, Box<dyn Disk>);
 
 /// The node that is asked. Its writes are never committed.
 pub(super) struct Witness {

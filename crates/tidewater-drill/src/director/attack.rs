@@ -9,15 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tidewater_core::{
-    Disk, GroupId, Identity, PersonId, codec, forensics, messages::sealed::Sealed, mls::ReadKey,
+    GroupId, Identity, PersonId, codec, forensics, messages::sealed::Sealed, mls::ReadKey,
 };
 use tidewater_verdict::history::{Attack, Id};
 
-use super::asking::Witness;
+use super::asking::{Device, Witness};
 use crate::{GroupIndex, NodeIndex};
-
-/// All that a thief gets with a stopped node.
-pub type Device = (Identity, Box<dyn Disk>);
 
 /// Everyone whom some ledger has removed, by group.
 #[derive(Default)]

@@ -24,7 +24,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-pub use attack::Device;
+pub use asking::Device;
 use attack::Removed;
 use cast::{Cast, State};
 use clients::Clients;

@@ -6,9 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeIndex;
 
-/// Two bytes of an address say which node it is.
-pub const MAX_NODES: NodeIndex = 1 << 16;
-
 /// The second byte of the address that a node's process really listens on.
 const PRIVATE_BLOCK: u8 = 63;
 /// The second byte of a node's first public address. Each move takes the next.

@@ -14,7 +14,7 @@ mod radio;
 #[cfg(test)]
 mod tests;
 
-pub use address::{Address, MAX_NODES};
+pub use address::Address;
 pub(crate) use address::{private_ip, private_node};
 pub use conditions::LinkFault;
 pub(crate) use conditions::{Conditions, PipeId};

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    path::PathBuf,
     sync::{Arc, mpsc},
 };
 
@@ -15,67 +14,23 @@ use tokio::{
 };
 
 use super::{
-    Client, Clock, Heard,
-    keeper::{Keeper, Order},
+    Client, Clock, Heard, Setup,
+    keeper::{Keeper, Order, Shared},
     launch::Launcher,
     machines::Machines,
     relay::{self, Relay},
+    reporter::Reporter,
 };
 use crate::{
     NodeIndex,
-    director::{Errand, News, Observation, Runner, Seen},
+    director::{Errand, News, Runner},
     link::{Air, LinkFault},
-    scenario::{Between, LinkKeys, NodeFault, NodeSet},
+    scenario::NodeFault,
     time::Micros,
 };
 
 /// Enough for the events of a thousand nodes, and few enough to leave them the machine.
 const MOST_CLIENT_THREADS: usize = 8;
-
-/// What a [`Fleet`] is made of.
-#[derive(Clone, Debug)]
-pub struct Setup {
-    /// How many nodes there are, on all machines.
-    pub nodes: NodeIndex,
-    /// Those on this machine.
-    pub share: NodeSet,
-    /// Each gets a folder in here, named by its number, which is emptied first.
-    pub folder: PathBuf,
-    /// For the links' draws.
-    pub seed: u64,
-    /// The default link. The links are clean until [`LinkFault::EndSetUp`].
-    pub link: LinkKeys,
-    /// Exceptions to it.
-    pub between: Vec<Between>,
-    /// The port of all public addresses, or 0 for any. All machines of a run need the same.
-    pub relay_port: u16,
-    /// The nodes whose clocks may be set. They run under libfaketime, if it is installed.
-    pub wrong_clocks: NodeSet,
-    /// After a power cut, how far each node's log had been read. The folders are then used as they
-    /// are, and the nodes stay stopped until they are started.
-    pub cursors: Option<BTreeMap<NodeIndex, u64>>,
-    /// Whether a node's API keeps its port over restarts, as an open page needs. Among hundreds of
-    /// nodes, another connection may have taken that port meanwhile.
-    pub steady_api_ports: bool,
-}
-
-impl Setup {
-    /// All nodes on this machine, on perfect links.
-    pub fn new(nodes: NodeIndex, folder: PathBuf) -> Setup {
-        Setup {
-            nodes,
-            share: (0..nodes).into(),
-            folder,
-            seed: 0,
-            link: LinkKeys::default(),
-            between: Vec::new(),
-            relay_port: 0,
-            wrong_clocks: NodeSet::default(),
-            cursors: None,
-            steady_api_ports: false,
-        }
-    }
-}
 
 /// Unmodified `tidewater` processes. Faults and errands go through its [`Runner`] methods.
 ///
@@ -90,25 +45,8 @@ pub struct Fleet {
     _relay_threads: relay::Threads,
 }
 
-/// What all keepers need.
-pub(super) struct Shared {
-    pub setup: Setup,
-    pub clock: Clock,
-    pub relay: Arc<Relay>,
-    pub launcher: Launcher,
-    clients: Mutex<BTreeMap<NodeIndex, Client>>,
-}
-
-/// Stamps what is seen at one node with the time, and passes it on.
-#[derive(Clone)]
-pub(super) struct Reporter {
-    node: NodeIndex,
-    clock: Clock,
-    heard: mpsc::Sender<Heard>,
-}
-
 impl Fleet {
-    /// Starts the nodes. Each reports [`Seen::Up`] to `heard` once it answers, and then its events.
+    /// Starts the nodes. Each reports [`Seen::Up`](crate::director::Seen::Up) to `heard` once it answers, and then its events.
     pub fn start(setup: Setup, heard: &mpsc::Sender<Heard>) -> Result<Fleet> {
         Fleet::start_among(None, setup, heard)
     }
@@ -206,23 +144,5 @@ impl Drop for Fleet {
     fn drop(&mut self) {
         self.orders.clear();
         self.runtime.block_on(async { while self.keepers.join_next().await.is_some() {} });
-    }
-}
-
-impl Shared {
-    pub fn client(&self, node: NodeIndex) -> Option<Client> {
-        self.clients.lock().get(&node).cloned()
-    }
-
-    pub fn set_client(&self, node: NodeIndex, client: Client) {
-        self.clients.lock().insert(node, client);
-    }
-}
-
-impl Reporter {
-    pub fn report(&self, seen: Seen) {
-        let observation = Observation { at: self.clock.now(), node: self.node, seen };
-        // Nobody listens once a run has been given up.
-        self.heard.send(Heard::Observation(Box::new(observation))).ok();
     }
 }

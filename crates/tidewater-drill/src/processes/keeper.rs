@@ -4,6 +4,7 @@
 //! more is heard from that process, and the history's order is beyond doubt.
 
 use std::{
+    collections::BTreeMap,
     fs, future, io,
     pin::Pin,
     sync::{
@@ -14,6 +15,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -23,11 +25,12 @@ use tokio::{
 };
 
 use super::{
-    Client, Endpoint,
-    fleet::{Reporter, Shared},
+    Client, Clock, Endpoint, Setup,
     home::Home,
-    launch::{FaketimeLitter, Flags},
+    launch::{FaketimeLitter, Flags, Launcher},
     meter::Meter,
+    relay::Relay,
+    reporter::Reporter,
     session::Session,
 };
 use crate::{
@@ -41,6 +44,25 @@ use crate::{
 const LAST_COUNTS: Duration = Duration::from_millis(20);
 /// A node whose connection broke has this long to turn out to be dead.
 const DYING: Duration = Duration::from_secs(2);
+
+/// What all keepers need.
+pub(super) struct Shared {
+    pub setup: Setup,
+    pub clock: Clock,
+    pub relay: Arc<Relay>,
+    pub launcher: Launcher,
+    pub clients: Mutex<BTreeMap<NodeIndex, Client>>,
+}
+
+impl Shared {
+    pub fn client(&self, node: NodeIndex) -> Option<Client> {
+        self.clients.lock().get(&node).cloned()
+    }
+
+    pub fn set_client(&self, node: NodeIndex, client: Client) {
+        self.clients.lock().insert(node, client);
+    }
+}
 
 pub(super) enum Order {
     Errand(Errand),

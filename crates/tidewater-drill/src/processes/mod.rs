@@ -11,7 +11,9 @@ mod launch;
 mod machines;
 mod meter;
 mod relay;
+mod reporter;
 mod session;
+mod setup;
 
 use std::{
     fmt::Display,
@@ -24,16 +26,18 @@ use std::{
 use anyhow::{Context, Result, bail};
 pub use client::{CallError, Client, Endpoint};
 pub use clock::Clock;
-pub use fleet::{Fleet, Setup};
+pub use fleet::Fleet;
 use home::Home;
 pub use launch::{TETHER_COMMAND, tether};
 pub use machines::Cluster;
 use machines::Machines;
+pub use reporter::Heard;
+pub use setup::Setup;
 use tidewater_verdict::history::{self, Entry, Mode};
 
 use crate::{
     NodeIndex,
-    director::{Comeback, Director, HISTORY_FILE, Log, News, Observation, Share},
+    director::{Comeback, Director, HISTORY_FILE, Log, Share},
     scenario::{NodeFault, NodeSet, Scenario},
     time::{MILLISECOND, Micros},
 };
@@ -43,19 +47,6 @@ const LONGEST_SLEEP: Micros = 100 * MILLISECOND;
 
 /// The longest wait for the next machine to finish.
 const HANDING_IN: Duration = Duration::from_secs(600);
-
-/// What wakes the director.
-#[derive(Debug)]
-pub enum Heard {
-    /// Something was seen at one of this machine's nodes.
-    Observation(Box<Observation>),
-    /// Another machine's director has news.
-    News(News),
-    /// A history has changed hands between this machine and another.
-    HandedIn,
-    /// The run must end, for this reason.
-    GiveUp(String),
-}
 
 /// How to play a scenario.
 #[derive(Debug)]

@@ -16,7 +16,7 @@ use tidewater_core::{GroupId, MessageId, PersonId, UpdateId, api};
 use tidewater_verdict::history::{Id, Outcome, Reply};
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use super::{CallError, Client, fleet::Reporter};
+use super::{CallError, Client, reporter::Reporter};
 use crate::director::{Errand, Request, Seen, Task, digest_inbox};
 
 /// The pause before following the events again, after a node has ended the stream.

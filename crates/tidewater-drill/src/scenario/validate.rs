@@ -3,7 +3,7 @@
 use tidewater_core::api::MAX_MEMBERS;
 
 use super::{Action, Between, Groups, LinkKeys, Load, Mix, NodeSet, Scenario, Span};
-use crate::link::MAX_NODES;
+use crate::MAX_NODES;
 
 type Checked = Result<(), String>;
 
