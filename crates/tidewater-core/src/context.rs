@@ -153,7 +153,8 @@ impl Context {
     /// keeps coming, and may have queued behind others.
     pub fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant {
         let links = if self.is_tunnelled(peer) { &self.tunnels.links } else { &self.links };
-        let patience = links.round_trip() * tuning::ANSWER_TRIPS;
+        let factor = if links.is_far(peer) { tuning::FAR_PATIENCE } else { 1 };
+        let patience = links.round_trip() * tuning::ANSWER_TRIPS * factor;
         let pause = (3 * patience).min(tuning::LONGEST_PATIENCE.max(patience));
         match links.progress_at(peer).filter(|&at| at > asked_at) {
             _ if links.reach(peer) == Reach::Lost => asked_at,

@@ -186,10 +186,12 @@ pub const IDLE_ROUND: Duration = s(10);
 pub const WATCHED_SILENCE_PER_MEMBER: Duration = ms(500);
 /// The most silent members that one look at a group pings.
 pub const WATCH_PINGS: usize = 4;
-/// For each member of a site, the time over which its questions to other sites are spread.
-pub const FAR_ASK_PER_MEMBER: Duration = ms(20);
+/// While a site is behind, about one more of its members asks in other sites this often.
+pub const ENVOY_INTERVAL: Duration = s(3);
+/// How many times longer an answer from another site is waited for.
+pub const FAR_PATIENCE: u32 = 6;
 /// Of a site's members, about this many follow up a hello from another site.
-pub const FAR_FETCHERS: usize = 8;
+pub const FAR_FETCHERS: usize = 4;
 /// How often one site, all its members together, says hello to others.
 pub const CROSSING_HELLO: Duration = ms(150);
 /// A member who falls silent this soon after some news may not have had it.

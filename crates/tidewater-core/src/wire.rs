@@ -267,8 +267,7 @@ pub struct AskWay {
     pub lowest_welcome: u64,
     /// Whether it has already been sent to someone else.
     pub was_referred: bool,
-    /// Whether only a short answer is wanted, because it would have to pass a shared pipe.
-    pub is_brief: bool,
+
     /// For the rosters.
     pub basis: Basis,
 }

@@ -607,8 +607,11 @@ impl Group {
                 return;
             }
             Talk::Proof(proof) => {
-                if self.parking.expects(proof.header.id().into()) {
-                    keys.keyring.learn(&cx.records, cx.now, &keys.book, &proof);
+                let epoch = proof.header.id().into();
+                if self.parking.expects(epoch)
+                    && keys.keyring.learn(&cx.records, cx.now, &keys.book, &proof).is_none()
+                {
+                    self.parking.on_undecodable(epoch);
                 }
                 return;
             }

@@ -149,8 +149,7 @@ impl Bodies {
             match &bodies {
                 Some(_)
                     if replayed <= rejoin
-                        && (ask.is_brief
-                            || cx.is_too_busy_for(sizes().map(|size| size.1).sum())) =>
+                        && cx.is_too_busy_for(sizes().map(|size| size.1).sum()) =>
                 {
                     return Talk::Busy(Topic::Way);
                 }

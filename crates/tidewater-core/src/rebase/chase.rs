@@ -70,14 +70,22 @@ struct Attempt {
     /// How often pieces have been asked for since any came.
     piece_asks: u32,
     pieces_at: Option<Instant>,
-    /// When it is this node's turn to ask in another site.
-    far_at: Option<Instant>,
+    /// Drawn from 0 to 1, to choose those who ask in other sites.
+    lot: f32,
     /// By way of whom and to whom it was told to send a ticket.
     advice: Option<(PersonId, PersonId)>,
     referral: Option<PersonId>,
     /// How many referrals have come to nothing since the last ticket.
     referrals: u32,
     in_full: bool,
+}
+
+impl Attempt {
+    /// Whether this node is one of the few in a site of this size who ask in another. There are
+    /// more the longer it takes, since by chance there may be none.
+    fn is_envoy(&self, now: Instant, site: usize) -> bool {
+        self.lot * (site as f32) < 1.0 + (now - self.since).div_duration_f32(tuning::ENVOY_INTERVAL)
+    }
 }
 
 /// One group's chase.
@@ -124,8 +132,10 @@ impl Chase {
     /// `is_pressed` by an update or a message of its own.
     pub fn must_wait(&self, cx: &Context, keys: &Keys, is_pressed: bool) -> bool {
         let is_believed = |(head, until)| cx.now < until && winner::beats(head, keys.branch.tag());
+        let is_large = keys.book.seats().standing().len() > tuning::DIRECT_MEMBERS;
+        let factor = if is_large { tuning::FAR_PATIENCE } else { 1 };
         let is_hopeful = |attempt: &Attempt| {
-            !is_pressed || cx.now - attempt.since < cx.trips(tuning::GIVE_UP_TRIPS)
+            !is_pressed || cx.now - attempt.since < cx.trips(tuning::GIVE_UP_TRIPS * factor)
         };
         self.attempt.as_ref().map_or(self.hearsay.is_some_and(is_believed), is_hopeful)
     }
@@ -350,6 +360,7 @@ impl Chase {
         };
 
         let now = cx.now;
+        let lot = cx.rng.random();
         let first = || Attempt {
             since: now,
             asking: None,
@@ -357,7 +368,7 @@ impl Chase {
             ask_at: now,
             piece_asks: 0,
             pieces_at: None,
-            far_at: None,
+            lot,
             advice: None,
             referral: None,
             referrals: 0,
@@ -414,10 +425,16 @@ impl Chase {
         }
         let home = rounds.home_size(cx, &keys.book);
         // A few lost pieces are the usual trouble, and anyone who had the same push may have them.
+        let is_envoy =
+            keys.branch.head().is_none() || home.is_none_or(|home| attempt.is_envoy(now, home));
         let mut asks = Vec::new();
         for (known, kind) in lacking {
             // A piece that a whole site lacks has to be fetched from another, by a few.
-            let is_far = asks.is_empty() && home.is_some_and(|home| cx.is_far_turn(2 * home, 1));
+            let is_far = asks.is_empty()
+                && home.is_some()
+                && is_envoy
+                && attempt.piece_asks % 4 == 1
+                && !cx.links.is_strained(now);
             let is_fit = |&person: &PersonId| match cx.links.reach(person) {
                 Reach::Near => !is_far && (home.is_none() || cx.links.is_near(person)),
                 reach => is_far && reach == Reach::Far,
@@ -444,7 +461,7 @@ impl Chase {
             asks.into_iter().for_each(|(helper, ask)| cx.talk(self.group, helper, ask));
         } else {
             attempt.piece_asks = 0;
-            self.ask(cx, keys, rounds.neighbours(), home);
+            self.ask(cx, keys, rounds.neighbours(), (home, is_envoy));
         }
     }
 
@@ -520,7 +537,13 @@ impl Chase {
     /// Asks the way of someone who was recommended, or else who is known to be further on and has
     /// been asked least. A notice names only its author, who can't serve everyone, so failing a
     /// nearer witness any neighbour is tried first: it has probably had the same push.
-    fn ask(&mut self, cx: &mut Context, keys: &Keys, neighbours: &[PersonId], home: Option<usize>) {
+    fn ask(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        neighbours: &[PersonId],
+        (home, is_envoy): (Option<usize>, bool),
+    ) {
         let (target, members) = (self.target(keys), keys.book.seats().standing().len());
         let lowest_welcome = self.lowest_welcome(cx, keys);
         let Some(attempt) = &mut self.attempt else { return };
@@ -544,23 +567,13 @@ impl Chase {
         let is_remote = (cx.links.reach(witness) != Reach::Near || !claim.is_personal)
             && !claim.asks.is_multiple_of(8)
             && members > tuning::DIRECT_MEMBERS
-            && (home.is_none() || attempt.far_at.is_none_or(|at| at > cx.now) && claim.asks > 1);
+            && (home.is_none() || !is_envoy || claim.asks.is_multiple_of(2));
         let neighbour = near.choose(&mut cx.rng).copied().filter(|_| is_remote);
         let mut peer = attempt.referral.take().or(neighbour).unwrap_or(witness);
-        // A site's members spread their questions to other sites over time, and leave the long
-        // answers to a few. The rest get those from the few.
-        let crowd = home.filter(|_| !cx.links.is_near(peer) && keys.branch.head().is_some());
-        if let Some(crowd) = crowd {
-            let wait = tuning::FAR_ASK_PER_MEMBER * crowd as u32;
-            let far_at = *attempt.far_at.get_or_insert_with(|| cx.now + cx.up_to(wait));
-            if far_at <= cx.now {
-                attempt.far_at = Some(cx.now + wait);
-            } else {
-                peer = near.choose(&mut cx.rng).copied().unwrap_or(peer);
-            }
+        // Only a few in a site ask in another. The rest get it from them, also the advice to rejoin.
+        if !is_envoy && !cx.links.is_near(peer) {
+            peer = near.choose(&mut cx.rng).copied().unwrap_or(peer);
         }
-        let is_brief =
-            !cx.links.is_near(peer) && crowd.is_some_and(|crowd| !cx.is_far_turn(crowd, 1));
         attempt.asking = Some((peer, cx.now));
         attempt.not_before = cx.now + cx.trips(1);
         let ask = AskWay {
@@ -568,7 +581,6 @@ impl Chase {
             spoiled: self.spoiled.clone(),
             lowest_welcome,
             was_referred: attempt.referrals >= tuning::MOST_REFERRALS,
-            is_brief,
             basis: if attempt.in_full { Basis::Nothing } else { proofs::basis(keys) },
         };
         cx.talk(self.group, peer, Talk::AskWay(ask));

@@ -56,6 +56,8 @@ struct Wanted {
     needs_key: bool,
     source: PersonId,
     asks: u32,
+    /// How many answers could not be decoded.
+    failures: u32,
     due_at: Instant,
     parked: Vec<(PersonId, Push)>,
     /// The size of all that has been parked, in pieces.
@@ -98,6 +100,7 @@ impl Parking {
                 needs_key,
                 source,
                 asks: 0,
+                failures: 0,
                 due_at,
                 parked: Vec::new(),
                 weight: 0,
@@ -112,6 +115,14 @@ impl Parking {
     /// Whether this epoch is being asked for.
     pub fn expects(&self, epoch: EpochTag) -> bool {
         self.wanted.iter().any(|wanted| wanted.epoch == epoch)
+    }
+
+    /// A proof came whose roster names people whom the ledger does not, or not yet.
+    pub fn on_undecodable(&mut self, epoch: EpochTag) {
+        self.wanted
+            .iter_mut()
+            .filter(|wanted| wanted.epoch == epoch)
+            .for_each(|wanted| wanted.failures += 1);
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -130,10 +141,11 @@ impl Parking {
         self.wanted.retain(|wanted| wanted.asks < 3 || wanted.due_at > cx.now);
         let now = cx.now;
         for wanted in self.wanted.iter_mut().filter(|wanted| wanted.due_at <= now) {
-            let basis = if wanted.asks < 2 { basis(keys) } else { Basis::Nothing };
+            let basis = if wanted.failures < 2 { basis(keys) } else { Basis::Nothing };
             cx.talk(self.group, wanted.source, Talk::AskProof(wanted.epoch, basis));
             wanted.asks += 1;
-            wanted.due_at = now + cx.trips(tuning::ANSWER_TRIPS);
+            let factor = if cx.links.seems_far(wanted.source) { tuning::FAR_PATIENCE } else { 1 };
+            wanted.due_at = now + cx.trips(tuning::ANSWER_TRIPS * factor);
         }
         ready
     }

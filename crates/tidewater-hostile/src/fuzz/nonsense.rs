@@ -122,7 +122,6 @@ impl Nonsense {
             7 => Talk::AskProof(self.tag(u)?, self.basis(u)?),
             8 => Talk::Proof(self.proof(u)?),
             9 => Talk::AskWay(AskWay {
-                is_brief: u.arbitrary()?,
                 footholds: few(u, |u| self.tag(u))?,
                 spoiled: few(u, |u| self.tag(u))?,
                 lowest_welcome: u.arbitrary()?,

@@ -23,7 +23,6 @@ fn ask_for(enemy: &mut Enemy, peer: PersonId, epoch: EpochTag) {
                 spoiled: Vec::new(),
                 lowest_welcome: 0,
                 was_referred: true,
-                is_brief: false,
                 basis,
             };
             enemy.talk(peer, Talk::AskWay(ask));

@@ -68,7 +68,6 @@ impl Guest {
             spoiled: Vec::new(),
             lowest_welcome: 0,
             was_referred: true,
-            is_brief: false,
             basis: Basis::Nothing,
         };
         self.peer.talk(siege.person(0), Talk::AskWay(ask));

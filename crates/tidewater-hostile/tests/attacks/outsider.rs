@@ -143,7 +143,6 @@ fn a_stranger_who_knows_a_groups_id_gets_its_ledger_and_no_key_or_message() {
         spoiled: Vec::new(),
         lowest_welcome: 0,
         was_referred: true,
-        is_brief: false,
         basis,
     };
     for ask in [
