@@ -186,8 +186,8 @@ pub const IDLE_ROUND: Duration = s(10);
 pub const WATCHED_SILENCE_PER_MEMBER: Duration = ms(500);
 /// The most silent members that one look at a group pings.
 pub const WATCH_PINGS: usize = 4;
-/// While a site is behind, about one more of its members asks in other sites this often.
-pub const ENVOY_INTERVAL: Duration = s(3);
+/// While a site is behind, another of its members begins to ask in other sites about this often.
+pub const ENVOY_INTERVAL: Duration = ms(1200);
 /// How many times longer an answer from another site is waited for.
 pub const FAR_PATIENCE: u32 = 6;
 /// Of a site's members, about this many follow up a hello from another site.
@@ -303,7 +303,7 @@ pub mod link {
     /// The datagrams of bulk that one peer may have in flight.
     pub const PEER_FLIGHTS: usize = 64;
     /// The same for a far one, and fewer when its answers slow down.
-    pub const FAR_FLIGHTS: usize = 4;
+    pub const FAR_FLIGHTS: usize = 8;
     /// How long frames are kept for a lost peer after something has come from it.
     pub const HEARD_GRACE: Duration = s(2);
     /// The pings that one silent peer may have in flight.

@@ -81,10 +81,13 @@ struct Attempt {
 }
 
 impl Attempt {
-    /// Whether this node is one of the few in a site of this size who ask in another. There are
-    /// more the longer it takes, since by chance there may be none.
+    /// Whether this node is one of the few in a site of this size who ask in another. They
+    /// take turns.
     fn is_envoy(&self, now: Instant, site: usize) -> bool {
-        self.lot * (site as f32) < 1.0 + (now - self.since).div_duration_f32(tuning::ENVOY_INTERVAL)
+        // Each has its own stretch of time, so that they don't fetch the same thing together.
+        let turns =
+            (now - self.since).div_duration_f32(tuning::ENVOY_INTERVAL) % site.max(1) as f32;
+        (self.lot * site as f32 - turns).abs() < 0.75 || site < 4
     }
 }
 
@@ -430,8 +433,7 @@ impl Chase {
         let mut asks = Vec::new();
         for (known, kind) in lacking {
             // A piece that a whole site lacks has to be fetched from another, by a few.
-            let is_far = asks.is_empty()
-                && home.is_some()
+            let is_far = home.is_some()
                 && is_envoy
                 && attempt.piece_asks % 4 == 1
                 && !cx.links.is_strained(now);
@@ -567,11 +569,12 @@ impl Chase {
         let is_remote = (cx.links.reach(witness) != Reach::Near || !claim.is_personal)
             && !claim.asks.is_multiple_of(8)
             && members > tuning::DIRECT_MEMBERS
-            && (home.is_none() || !is_envoy || claim.asks.is_multiple_of(2));
+            && (home.is_none() || !is_envoy);
         let neighbour = near.choose(&mut cx.rng).copied().filter(|_| is_remote);
         let mut peer = attempt.referral.take().or(neighbour).unwrap_or(witness);
         // Only a few in a site ask in another. The rest get it from them, also the advice to rejoin.
-        if !is_envoy && !cx.links.is_near(peer) {
+        if (!is_envoy || home.is_some() && cx.links.is_strained(cx.now)) && !cx.links.is_near(peer)
+        {
             peer = near.choose(&mut cx.rng).copied().unwrap_or(peer);
         }
         attempt.asking = Some((peer, cx.now));

@@ -252,9 +252,12 @@ impl Rounds {
     /// About how many members are in this node's site, if the group is large and has several.
     pub fn home_size(&self, cx: &Context, book: &Book) -> Option<usize> {
         let members = book.seats().standing().len();
-        let far = self.neighbours.iter().filter(|&&person| cx.links.is_far(person)).count();
-        let near =
-            self.neighbours.iter().filter(|&&person| cx.links.reach(person) == Reach::Near).count();
+        let far = self.neighbours.iter().filter(|&&person| cx.links.seems_far(person)).count();
+        let near = self
+            .neighbours
+            .iter()
+            .filter(|&&person| cx.links.reach(person) == Reach::Near && cx.links.is_near(person))
+            .count();
         tree::is_split(members, near, far).then(|| members * near / (near + far))
     }
 
