@@ -214,6 +214,8 @@ pub const SHELF_PAGES: (usize, usize) = (6, 512);
 pub const MOST_WANTED: (usize, usize) = (4096, 128);
 /// A quarter of a second of the reference link, so that round trips cost little.
 pub const BACKLOG_BATCH_BYTES: usize = 64_000;
+/// How often a ledger is asked for again when there is nobody else to ask.
+pub const LEDGER_RETRIES: u32 = 4;
 /// One page of a ledger. The largest update fits.
 pub const LEDGER_PAGE_BYTES: usize = 500_000;
 /// Up to this many members, key packages always go with their joins.

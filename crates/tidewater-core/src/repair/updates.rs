@@ -164,8 +164,9 @@ impl UpdateFetch {
             self.leads.extend(self.asking.take_if(|(lead, _)| !stands(lead)));
         }
         while self.deadline(cx).is_some_and(|at| at <= cx.now) {
-            self.overdue.truncate(tuning::MOST_DOUBTS - 1);
-            self.overdue.splice(..0, self.asking.take().map(|(lead, _)| lead));
+            if let Some((lead, _)) = self.asking.take() {
+                self.on_timeout(cx, lead);
+            }
             let rank = |lead: &Lead| (!stands(lead), cx.links.reach(lead.peer));
             let due = (0..self.leads.len()).filter(|&at| self.leads[at].1 <= cx.now);
             if let Some(at) = due.min_by_key(|&at| rank(&self.leads[at].0)) {
@@ -176,6 +177,17 @@ impl UpdateFetch {
             }
         }
         spent.into_iter().map(|(lead, _)| lead).collect()
+    }
+
+    /// The peer may only be slow, and for a joiner it may be the only one who ever says hello.
+    fn on_timeout(&mut self, cx: &mut Context, lead: Lead) {
+        self.overdue.truncate(2 * tuning::MOST_DOUBTS);
+        self.overdue.insert(0, lead);
+        let tries = self.overdue.iter().filter(|overdue| overdue.peer == lead.peer).count() as u32;
+        if tries <= tuning::LEDGER_RETRIES && self.leads.is_empty() {
+            cx.links.ping(cx.now, lead.peer);
+            self.leads.push((lead, cx.now + cx.trips(tuning::ANSWER_TRIPS * tries)));
+        }
     }
 
     fn is_exhausted(&self, cx: &Context, keys: &Keys, lead: Lead) -> bool {
