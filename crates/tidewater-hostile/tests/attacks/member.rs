@@ -39,6 +39,8 @@ fn insist(siege: &Siege) -> impl FnMut(&mut Enemy) + use<> {
 fn replaying_someones_old_rejoin_request_evicts_nobody() {
     let mut siege = Siege::start(4, 4);
     let (mut culprit, id) = (siege.turn(3), siege.id);
+    // A ticket goes to everyone, the culprit too, only if it can't be handed to the head's author.
+    siege.partition([0..1, 2..3]);
     for _ in 0..2 {
         siege.refresh(0, id);
         siege.pass(MOMENT, &mut [&mut culprit]);
