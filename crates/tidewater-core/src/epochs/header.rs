@@ -2,10 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    roster::{Roster, RosterCode, RosterHash},
-    winner::HEIGHT_LIMIT,
-};
+use super::roster::{Roster, RosterCode, RosterHash};
 use crate::{
     api::EpochId,
     codec::{self, Bytes},
@@ -14,6 +11,9 @@ use crate::{
     mls::ReadKey,
     tuning,
 };
+
+/// Heights stay below this, so that JSON can carry them.
+pub const HEIGHT_LIMIT: u64 = 1 << 53;
 
 /// An epoch's height and the start of its hash: its name on the wire. It sorts as [`EpochId`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

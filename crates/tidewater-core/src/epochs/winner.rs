@@ -5,9 +5,6 @@ use super::header::EpochTag;
 /// No honest group makes this many commits while one of its members is away.
 const ABSURD_LEAD: u64 = 1 << 32;
 
-/// Heights stay below this, so that JSON can carry them.
-pub const HEIGHT_LIMIT: u64 = 1 << 53;
-
 /// Whether a member in `mine` moves to `theirs`: the higher wins, and of two at one height, the
 /// greater hash.
 ///
@@ -33,6 +30,7 @@ pub fn winner(mine: Option<EpochTag>, heads: impl Iterator<Item = EpochTag>) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::epochs::header::HEIGHT_LIMIT;
 
     fn tag(height: u64, hash: u8) -> EpochTag {
         EpochTag { height, hash: [hash; 12] }

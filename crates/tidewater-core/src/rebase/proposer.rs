@@ -15,9 +15,8 @@ use crate::{
     epochs::{
         Keys,
         branch::Foothold,
-        header::{Epoch, EpochTag, Header, body_hash},
+        header::{Epoch, EpochTag, HEIGHT_LIMIT, Header, body_hash},
         roster::{Roster, RosterCode},
-        winner::HEIGHT_LIMIT,
     },
     identity::Signed,
     ids::{GroupId, PersonId},

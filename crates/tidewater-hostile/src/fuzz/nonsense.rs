@@ -10,9 +10,8 @@ use tidewater_core::{
     Number, PersonId, Run, UpdateId,
     codec::{self, Bytes},
     epochs::{
-        header::{EpochTag, Header, Proof, body_hash},
+        header::{EpochTag, HEIGHT_LIMIT, Header, Proof, body_hash},
         roster::RosterCode,
-        winner::HEIGHT_LIMIT,
     },
     identity::{Profile, Signed},
     ledger::{

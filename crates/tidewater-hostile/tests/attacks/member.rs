@@ -3,7 +3,10 @@
 use tidewater_core::{
     api::{DeliveryState, EpochEntry, Via},
     codec,
-    epochs::{header::Header, roster::Roster, winner::HEIGHT_LIMIT},
+    epochs::{
+        header::{HEIGHT_LIMIT, Header},
+        roster::Roster,
+    },
     forensics,
     identity::Signed,
     messages::sealed::Receipt,
