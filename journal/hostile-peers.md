@@ -1,0 +1,75 @@
+# Testing with hostile peers
+
+The drill's nodes are honest, so it says nothing about a peer that lies. [The threat model](../docs/threat-model.md) has
+the claims; this is how they were tested and what broke.
+
+## What plays the attacker
+
+These were weighed, not measured.
+
+- *A node with switches for misbehaving* would put fault injection in the shipped program, and could only tell the lies
+  that its own structure allows.
+- *Handing frames straight to a group* would skip the links, and with them queues, classes and timeouts. Three of the
+  attacks below work only through those.
+- *Chosen:* a separate crate on the core's public vocabulary. An `Intruder` has real links and a `Forger` has a stolen
+  key and disk. The price is that it has to follow every change to `wire.rs`.
+
+A leaked key is looked for in the raw bytes of every frame, so a new field can't hide one.
+
+## What broke
+
+The core was read line by line first, and each suspicion became a test before anything was fixed. Of the first 42
+tests, ten failed; an eleventh attack came later. None of them got a read key.
+
+| attack | before | fix |
+|---|---|---|
+| A stranger who knows the group's ID sends backlog under an epoch of its own | the message was shown | backlog only from people whom the ledger names |
+| A member uses the last number, is removed, and fills in the lower ones | 500 of 500 shown within a second | a number that fills a gap is marked and slowed |
+| A member claims a made-up winner that omits someone | messages were sealed without them, silently | the head is preferred to such a target |
+| A group is led to the last height | no removal could be committed | a new root, which beats an absurd height |
+| A removed member keeps sending a false key package for an absent member | the rekeying did not happen in 10 s | the commit is tried again at once |
+| A removed member boasts and never finishes an answer | no repair in 10 s | members go first, and interrupt |
+| A removed member asks for the ledger without end | no catching up in 10 s | heeded only with room to spare, and answered last |
+| A removed member has junk passed to everyone | 47.5 MB sent for 7.7 MB | only small items, 50 a second |
+| Large pushes for epochs that never come | heap grew 21 MB in 10 s | parking counts bytes |
+| Rosters of made-up people | heap and disk grew 65 MB in 10 s | at most 1,000 unnamed readers |
+| 2,500 forks of the ledger | a latecomer did not catch up in 10 s | a request names up to 32,000 heads |
+
+Three bounds were added from reading alone: on a key package's size, on replies that wait for a stalled disk, and on
+the list of leads, whose `==` could be stepped over.
+
+With the first ten fixes 46 of 3,000 swarm seeds failed, and without them 44, on a core that was still being repaired.
+One kind of failure appeared only with them, in one seed. It traced to a restored backup that seals a message again.
+
+## Wrong guesses
+
+- *Limiting what is queued for a removed member keeps a node free.* It did not: ledgers go in a class ahead of backlog,
+  so even a short queue starved it. The answers had to go last as well.
+- *The test of replayed rejoin requests worked.* With the serial check broken it still passed, since the newest request
+  hid the old one. It now replays them one at a time. Nine other checks and bounds were broken on purpose, and the door
+  too, and each time the test for it failed.
+- *Requiring the sender of a message to be in the ledger* looked like the natural rule against strangers. But a side of
+  a split whose joins are all refused can still have saved messages that are owed. So the rule is about who brings them.
+
+## Fuzzing
+
+libFuzzer on stable Rust, with overflow checks, and coverage counters only in our crates, `mls-rs` and `postcard`.
+
+| target | inputs | a second on one busy core |
+|---|---|---|
+| `decoders`: frames, items, bodies, cards, IDs | 145,851,137 | 47,000 to 71,000 |
+| `mls`: commits, Welcomes, key packages | 7,833,438 | about 25,000 |
+| `links`: datagrams, and plaintext inside a session | 2,584,000 | about 1,800 |
+| `member`: a whole node, up to 32 turns of signed nonsense | 313,467 | 26 to 95 |
+
+That is 157 million, but the total flatters: 93% went to the cheapest target, and the one that matters most was still
+finding new paths when it stopped. The core was changing meanwhile, so the runs are spread over four builds.
+
+No input made the core panic. Two stopped a fuzzer, and both were faults of its own checks; they are in the corpus.
+
+- A deadline may be due again straight after a poll, when one timer sets another. The check now allows eight polls.
+- A key package with a wrong version in front of it is committed, though it is not "genuine". That version is not
+  signed and is not in the commit. The check now verifies the package with the version put right.
+
+So reading found eleven holes and fuzzing none. Most of the eleven need a lie to be kept up for seconds, or have no
+symptom that the fuzzer looks for.
