@@ -157,7 +157,7 @@ fn assert_survives_failures(errno: Errno, length: usize, advice: &str) {
         advised += usize::from(!failures.is_empty());
     }
     // Not all: SQLite ignores a failure to sync a folder or to remove a log that it has emptied.
-    assert!(advised > calls / 2, "only {advised} of {calls} failures said {advice:?}");
+    assert!(advised * 100 >= calls * 95, "only {advised} of {calls} failures said {advice:?}");
 }
 
 #[test]
