@@ -61,6 +61,7 @@ use crate::{
 struct Seen {
     ledger: Option<[u8; 12]>,
     seat: Option<UpdateId>,
+    generation: Option<u32>,
     head: Option<EpochTag>,
 }
 
@@ -92,7 +93,8 @@ impl Group {
     pub fn load(cx: &mut Context, id: GroupId) -> Group {
         let keys = Keys::load(id, &mut cx.records, cx.now);
         keys.book.profiles().for_each(|profile| cx.learn_address(profile));
-        let seat = keys.book.seats().standing_seat(cx.me).map(|seat| seat.join);
+        let (seat, generation) =
+            keys.book.seats().standing_seat(cx.me).map(|seat| (seat.join, seat.generation)).unzip();
         let mut rounds = Rounds::new(cx);
         // Whether those who were removed have heard is not kept on disk, so a few are told again.
         let formers = keys
@@ -118,7 +120,7 @@ impl Group {
             courtesy: Courtesy::new(),
             presence: Presence::load(id, cx, true),
             reports: Reports::load(id, &cx.records),
-            seen: Seen { seat, ..Seen::default() },
+            seen: Seen { seat, generation, ..Seen::default() },
             opened_at: cx.now,
             spoke_at: BTreeMap::new(),
         }
@@ -934,7 +936,10 @@ impl Group {
         }
         let has_lost_seat = self.seen.seat.is_some() && !seats.stands_under(cx.me, self.seen.seat);
         self.updates.on_change(digest, self.seen.seat.is_some() && !has_lost_seat);
-        self.seen.seat = seats.standing_seat(cx.me).map(|seat| seat.join);
+        let seat = seats.standing_seat(cx.me);
+        let generation =
+            std::mem::replace(&mut self.seen.generation, seat.map(|seat| seat.generation));
+        self.seen.seat = seat.map(|seat| seat.join);
         let before = self.rounds.neighbours().to_vec();
         let listed =
             self.keys.branch.head().into_iter().flat_map(|head| head.epoch.roster.iter().copied());
@@ -946,6 +951,9 @@ impl Group {
         self.rounds.on_change(cx);
         if has_lost_seat {
             self.keys.branch.clear(&mut cx.records, &mut self.keys.keyring, cx.now);
+        }
+        // With the same seat by another join, a refresh is done again in the next epoch.
+        if generation != self.seen.generation {
             self.reports.close_refreshes(cx);
         }
         self.restart_fallen(cx);
