@@ -164,6 +164,11 @@ impl Group {
         self.keys.book.profile(person).is_some()
     }
 
+    /// Whether this person may push this item.
+    pub fn heeds(&self, person: PersonId, item: &Item) -> bool {
+        self.knows(person) || matches!(item, Item::Tunnel(..)) && self.presence.is_stranger(person)
+    }
+
     // What the client asks for.
 
     pub fn add(&mut self, cx: &mut Context, cards: &[Card]) -> Result<Vec<UpdateId>, Error> {
@@ -626,7 +631,9 @@ impl Group {
                     self.reports.refreshes(),
                 );
             }
-            Talk::Reaches(reached) if keys.book.profile(peer).is_some() => {
+            Talk::Reaches(reached)
+                if keys.book.profile(peer).is_some() || self.presence.is_stranger(peer) =>
+            {
                 if self.spread.routes.learn(cx, &keys.book, peer, &reached)
                     && keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS
                 {

@@ -1,7 +1,7 @@
 //! This node's place in a group, as its peers' hellos show it: whether it has heard enough since
 //! it started to trust its own disk, and whether there are people who believe in another group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     api::{Happening, MAX_MEMBERS, Standing},
@@ -33,6 +33,8 @@ pub struct Presence {
     rivals: BTreeMap<PersonId, (Instant, bool)>,
     /// The joins that seat this node in the ledgers that it has refused.
     aliases: BTreeMap<PersonId, UpdateId>,
+    /// Those who stand in a ledger that this node has refused, and whom its own has never named.
+    strangers: BTreeSet<PersonId>,
     told: Option<Standing>,
 }
 
@@ -44,6 +46,7 @@ impl Presence {
             listening: must_listen.then(|| Listening { since, heard: BTreeMap::new(), ends_at }),
             rivals: BTreeMap::new(),
             aliases: BTreeMap::new(),
+            strangers: BTreeSet::new(),
             told: cx.records.get(&Key::of(Table::Told, group).and("standing")),
         }
     }
@@ -54,6 +57,12 @@ impl Presence {
 
     pub fn rivals(&self) -> impl ExactSizeIterator<Item = PersonId> + '_ {
         self.rivals.keys().copied()
+    }
+
+    /// Whether this is a member of the other side of a schism who joined it later. They may be the
+    /// only way to anyone else, so they may carry a tunnel.
+    pub fn is_stranger(&self, peer: PersonId) -> bool {
+        self.strangers.contains(&peer)
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -96,7 +105,14 @@ impl Presence {
         peer: PersonId,
         offer: &Offer,
     ) -> bool {
-        let seat = keys.book.theirs(offer).and_then(|theirs| theirs.seats().standing_seat(cx.me));
+        let Some(theirs) = keys.book.theirs(offer) else { return false };
+        if theirs.seats().stands(peer)
+            && keys.book.profile(peer).is_none()
+            && self.strangers.len() < MAX_MEMBERS
+        {
+            self.strangers.insert(peer);
+        }
+        let seat = theirs.seats().standing_seat(cx.me);
         let has_room = self.aliases.len() < MAX_MEMBERS;
         seat.is_some_and(|seat| has_room && self.aliases.insert(peer, seat.join) != Some(seat.join))
     }
