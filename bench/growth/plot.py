@@ -49,11 +49,11 @@ def draw(axes, rows, x, columns):
     for column, ys in values.items():
         axes.plot([float(row[x]) for row in rows], ys, marker=".", label=column)
     top = values[columns[0]]
-    if max(top) > 25 * min(top):
+    if max(top) > 30 * min(top):
         axes.set_yscale("log")
     else:
         axes.set_ylim(0, 1.45 * max(top))
-    axes.set(xscale="log", xlabel=x)
+    axes.set(xscale="linear" if x == "messages/s" else "log", xlabel=x)
     axes.minorticks_off()
     axes.spines[["top", "right"]].set_visible(False)
     for axis in (axes.xaxis, axes.yaxis):
