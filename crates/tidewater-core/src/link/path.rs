@@ -280,6 +280,8 @@ pub struct Mtu {
     rescues: u32,
     /// Whether a full datagram has arrived since the last rescue.
     is_proven: bool,
+    /// Whether one ever has, at this step.
+    was_proven: bool,
     changed_at: Instant,
 }
 
@@ -292,13 +294,15 @@ impl Mtu {
         tuning::MTU_STEPS[self.step.max(self.step_after(losses))]
     }
 
-    /// `losses` is 0 unless the datagram ends a frame that had to be cut.
-    pub fn on_acked(&mut self, now: Instant, bytes: usize, losses: u8) {
+    /// `losses` is 0 unless the datagram has part of a frame that had to be cut. A rescue is a whole
+    /// such frame, but any part will do while no full datagram has ever arrived: behind a long
+    /// queue, frames take seconds to end.
+    pub fn on_acked(&mut self, now: Instant, bytes: usize, losses: u8, is_last: bool) {
         let step = self.step_after(losses);
         // The limit may lie between two steps, so a datagram of middling size proves nothing.
         if bytes > tuning::MTU_STEPS[self.step] * 7 / 8 {
-            (self.rescues, self.is_proven) = (0, true);
-        } else if step > self.step {
+            (self.rescues, self.is_proven, self.was_proven) = (0, true, true);
+        } else if step > self.step && (is_last || self.step == 0 && !self.was_proven) {
             (self.rescues, self.is_proven) = (self.rescues + 1, false);
             if self.rescues >= tuning::MTU_RESCUES {
                 *self = Mtu { step: self.step + 1, changed_at: now, ..Mtu::default() };

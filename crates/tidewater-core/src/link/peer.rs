@@ -242,15 +242,9 @@ impl<T> Peer<T> {
             let Some(age) = ack.covers(flight.number) else { return false };
             any = true;
             newest = newest.or((age == 0).then_some((now - flight.sent_at, flight.departure)));
-            path.mtu.on_acked(
-                now,
-                flight.load.bytes,
-                flight
-                    .slices
-                    .first()
-                    .filter(|slice| !slice.is_whole() && slice.is_last())
-                    .map_or(0, |slice| slice.losses),
-            );
+            let cut = flight.slices.first().filter(|slice| !slice.is_whole());
+            let (losses, is_last) = cut.map_or((0, false), |slice| (slice.losses, slice.is_last()));
+            path.mtu.on_acked(now, flight.load.bytes, losses, is_last);
             true
         };
         self.overdue.retain(|flight| !settle(flight, path));
