@@ -178,7 +178,7 @@ pub const FIRST_ROUND_TRIPS: u32 = 6;
 /// The longest interval while this node is waiting for something.
 pub const RESTLESS_ROUND: Duration = s(1);
 /// The longest that a message goes without being compared with anyone's.
-pub const BUSY_ROUND: Duration = s(12);
+pub const BUSY_ROUND: Duration = s(10);
 /// The longest interval for the node as a whole: its quiet groups share it.
 pub const IDLE_ROUND: Duration = s(10);
 /// How long a member of a watched group may be silent before it is pinged, for each member that
@@ -267,6 +267,8 @@ pub mod link {
     pub const SURVEY_INTERVAL: Duration = ms(40);
     /// It is far once this many measurements from an idle radio have all said so.
     pub const FAR_SAMPLES: u8 = 3;
+    /// After this long without news, a queue or a busy spell is taken to be over.
+    pub const QUEUE_MEMORY: Duration = s(2);
     /// How long a slow answer from a far peer keeps a node from asking other sites for much.
     pub const STRAIN_MEMORY: Duration = s(3);
     /// In a tunnel: longer than the links under it take to give up on a frame.

@@ -15,7 +15,9 @@ pub struct RoundTrip {
     /// The least seen lately: the path without its queues.
     floor: Duration,
     floor_seen_at: Instant,
-    /// How many were measured while this node's radio was idle.
+    measured_at: Instant,
+    /// How many were close to the floor while this node's radio was idle. Distance is steady, and
+    /// a peer that is only busy is not.
     clean: u8,
 }
 
@@ -64,6 +66,9 @@ pub struct Path {
     delays: u32,
     /// When the radio is expected to have sent all that it has been given.
     busy_until: Instant,
+    /// When the last round trip was measured, and when the last datagram left.
+    measured_at: Instant,
+    sent_at: Instant,
     in_flight_bytes: usize,
     bulk_in_flight: usize,
     pub mtu: Mtu,
@@ -82,6 +87,8 @@ impl Path {
             window_bytes: tuning::FIRST_WINDOW_BYTES,
             delays: 0,
             busy_until: Instant::default(),
+            measured_at: Instant::default(),
+            sent_at: Instant::default(),
             in_flight_bytes: 0,
             bulk_in_flight: 0,
             mtu: Mtu::default(),
@@ -98,6 +105,11 @@ impl Path {
     /// How long an ack from this peer may take.
     pub fn timeout(&self, peer: Option<RoundTrip>) -> Duration {
         let (expected, jitter) = match peer.filter(|rtt| self.is_current(rtt)) {
+            Some(rtt)
+                if !self.is_far(rtt) && self.sent_at - rtt.measured_at > tuning::QUEUE_MEMORY =>
+            {
+                (rtt.smoothed.min(self.calm(rtt)), self.jitter)
+            }
             // A shared pipe's queue comes and goes with what others send.
             Some(rtt) if self.seems_far(rtt) => (
                 (rtt.smoothed * 3 / 2).max(rtt.floor * if rtt.is_measured() { 3 } else { 1 }),
@@ -146,6 +158,14 @@ impl Path {
 
     /// Notes a datagram leaving, and guesses how long it will queue behind this node's others.
     pub fn on_send(&mut self, now: Instant, bytes: usize) -> Departure {
+        self.sent_at = now;
+        if self.period.is_some()
+            && self.in_flight_bytes == 0
+            && now - self.measured_at > tuning::QUEUE_MEMORY
+        {
+            self.typical = self.typical.min(self.nearest * 3 / 2);
+            self.jitter = self.jitter.min(self.nearest / 5);
+        }
         self.busy_until = self.busy_until.max(now) + self.airtime(bytes + tuning::IP_HEADER_BYTES);
         Departure { queued: self.busy_until - now, in_flight_bytes: self.in_flight_bytes + bytes }
     }
@@ -190,16 +210,22 @@ impl Path {
             jitter: sample / 8,
             floor: measured,
             floor_seen_at: now,
+            measured_at: now,
             clean: 0,
         };
         let mut rtt = known.unwrap_or(first);
+        if now - rtt.measured_at > tuning::QUEUE_MEMORY {
+            rtt.smoothed = rtt.smoothed.min(self.calm(rtt).max(sample));
+        }
         let stray = rtt.smoothed.abs_diff(sample).min(rtt.smoothed + tuning::TIMEOUT_SLACK);
         rtt.jitter = (rtt.jitter * 3 + stray) / 4;
         let weight = if sample * 2 < rtt.smoothed { 1 } else { 3 };
         rtt.smoothed = (rtt.smoothed * weight + sample) / (weight + 1);
-        rtt.clean = rtt
-            .clean
-            .saturating_add(u8::from(departure.queued < self.nearest / 6 + tuning::TIMEOUT_SLACK));
+        let is_close = |a: Duration, b: Duration| a <= b * 5 / 4 + tuning::TIMEOUT_SLACK;
+        let was_idle = departure.queued < self.nearest / 6 + tuning::TIMEOUT_SLACK;
+        let earlier = if is_close(rtt.floor, measured) { rtt.clean } else { 0 };
+        rtt.clean = earlier.saturating_add(u8::from(was_idle && is_close(measured, rtt.floor)));
+        (rtt.measured_at, self.measured_at) = (now, now);
         if measured <= rtt.floor {
             (rtt.floor, rtt.floor_seen_at) = (measured, now);
         } else if now - rtt.floor_seen_at > tuning::FLOOR_MEMORY {
@@ -218,6 +244,12 @@ impl Path {
             self.jitter = (self.jitter * 15 + stray) / 16;
         }
         self.steer_window(measured, longest_allowed(rtt.floor), departure.in_flight_bytes);
+    }
+
+    /// What to expect of a peer once whatever slowed it has had time to pass.
+    fn calm(&self, rtt: RoundTrip) -> Duration {
+        let floor = if rtt.is_measured() { rtt.floor } else { rtt.floor.min(self.typical) };
+        self.typical.max(floor) * 9 / 8
     }
 
     /// False for a measurement from before the whole network became slower.

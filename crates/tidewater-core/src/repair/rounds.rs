@@ -19,6 +19,8 @@ pub struct Rounds {
     interval: Duration,
     due_at: Instant,
     is_ring_due: bool,
+    /// Whether a message has come since the next member in the ring was last told.
+    has_message: bool,
     /// When this node last had news that a lost member can't have had from it.
     news_at: Instant,
     neighbours: Vec<PersonId>,
@@ -39,6 +41,7 @@ impl Rounds {
             interval: Duration::ZERO,
             due_at: cx.now,
             is_ring_due: false,
+            has_message: false,
             news_at: cx.now,
             neighbours: Vec::new(),
             unaware: BTreeSet::new(),
@@ -130,6 +133,7 @@ impl Rounds {
     /// A message has come by the push, which has probably brought it to everyone.
     pub fn on_message(&mut self, now: Instant) {
         self.news_at = now;
+        self.has_message = true;
         self.due_at = self.due_at.min(now + tuning::BUSY_ROUND);
     }
 
@@ -171,7 +175,18 @@ impl Rounds {
         let far = far.choose(&mut cx.rng).filter(|_| self.may_cross(cx, book));
         if std::mem::take(&mut self.is_ring_due) {
             let successors = self.successors(cx, book, has_sites, is_bridge);
+            self.has_message = false;
             return Some(successors.into_iter().chain(far).collect());
+        }
+        // A member whom the push missed can't know it, and partners drawn by chance would leave
+        // one in three such members untold. The ring leaves none.
+        if self.has_message && !self.round.is_multiple_of(4) {
+            self.has_message = false;
+            let successors = self.successors(cx, book, has_sites, is_bridge);
+            let wanted = if is_bridge || successors.len() > 2 { successors.len() } else { 1 };
+            return Some(successors.into_iter().take(wanted).chain(far).collect());
+        } else if self.has_message {
+            self.due_at = self.due_at.min(cx.now + tuning::BUSY_ROUND);
         }
         let live: Vec<_> =
             self.neighbours.iter().copied().filter(|&p| cx.links.reach(p) != Reach::Lost).collect();
@@ -234,7 +249,7 @@ impl Rounds {
             }
             match cx.links.reach(person) {
                 Reach::Lost => _ = self.miss_if_behind(cx, person),
-                _ if has_sites && is_member && !cx.links.is_near(person) => {}
+                _ if has_sites && is_member && cx.links.is_far(person) => {}
                 // Where most members are absent, finding that out two at a time takes too long.
                 Reach::Untried | Reach::Suspect if is_member => {
                     doubtful += 1;
@@ -258,7 +273,8 @@ impl Rounds {
             .iter()
             .filter(|&&person| cx.links.reach(person) == Reach::Near && cx.links.is_near(person))
             .count();
-        tree::is_split(members, near, far).then(|| members * near / (near + far))
+        let is_sure = self.neighbours.iter().filter(|&&person| cx.links.is_far(person)).count() > 2;
+        (is_sure && tree::is_split(members, near, far)).then(|| members * near / (near + far))
     }
 
     /// Whether to fetch messages from this peer. From another site only a few do, and the rest
