@@ -716,7 +716,8 @@ impl Group {
             (keys.book.seats().stands(peer), hello.ledger == keys.book.digest());
         self.presence.on_hello(cx, keys, peer, hello);
         if self.knows(peer) {
-            if self.rounds.may_fetch_from(cx, &keys.book, peer) {
+            let lacking = hello.tally.count.saturating_sub(self.mail.archive.total_for(peer).count);
+            if self.rounds.may_fetch_from(cx, &keys.book, peer, lacking) {
                 self.backlog.note(
                     cx,
                     keys,

@@ -278,12 +278,20 @@ impl Rounds {
     }
 
     /// Whether to fetch messages from this peer. From another site only a few do, and the rest
-    /// get them from the few.
-    pub fn may_fetch_from(&self, cx: &mut Context, book: &Book, peer: PersonId) -> bool {
+    /// get them from the few. More may when little is `lacking`.
+    pub fn may_fetch_from(
+        &self,
+        cx: &mut Context,
+        book: &Book,
+        peer: PersonId,
+        lacking: u64,
+    ) -> bool {
+        let few =
+            tuning::FAR_FETCHERS * if lacking < tuning::RECENT_MESSAGES as u64 / 4 { 8 } else { 1 };
         let home = (!cx.links.is_near(peer) && book.seats().stands(peer))
             .then(|| self.home_size(cx, book))
             .flatten();
-        home.is_none_or(|home| cx.is_far_turn(home, tuning::FAR_FETCHERS))
+        home.is_none_or(|home| cx.is_far_turn(home, few))
     }
 
     /// A whole site shares one pipe, so its members take turns at hellos across it.
