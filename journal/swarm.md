@@ -1,0 +1,92 @@
+# What the swarm found
+
+`tidewater-drill swarm` draws a small scenario from each seed and judges it. This is each bug that it found
+in the core, and what still fails. A seed is named where its file is in `scenarios/regressions/`, or where
+it showed the bug best. Any change of timing sends a run another way, so a kept file guards its scenario
+more than it guards one bug.
+
+## Failure rates
+
+The ranges differ, and the links were being reworked meanwhile, so only the trend means anything.
+
+| when | seeds | failed |
+|---|---|---|
+| the first whole core | 0..300 | 26 (8.7%) |
+| after the first five fixes below | 0..2000 | about 3.5% |
+| after the checker's false alarms were stopped | 0..1000 | 21 (2.1%) |
+| listening, words on updates, gaps | 1000..3000 | 29 (1.5%) |
+| the reworked links and routes | 0..2000 | 18 (0.9%) |
+| tunnels only when needed, news past a cut | 0..2000 | 12 (0.6%) |
+| three rounds of work on thin links | 3000..7000 | 24, 21, then 25 (0.6%) |
+| all of the below | 0..2000, which we had been looking at | 6 (0.3%) |
+| the same | 20000..24000, which we had not | 24 (0.6%) |
+
+The last row is the one to believe. None of its failures broke `removal`.
+
+## Leaks, lost messages and untrue words
+
+| seed | cause | fix |
+|---|---|---|
+| 388, 545 | Members restored together vouched for each other. | A hello says whether its sender is still listening. |
+| 976 | The same, when their ledgers named nobody else, so each had heard "everyone". | One of those heard must be done listening. |
+| 156 | A peer's spoken digest was remembered as fetched, though it had offered another ledger. | Remember the offered one. |
+| 66 | Updates fell with one of their starter's two joins; later, a refresh was refused for it. | They are asked for again. |
+| 478, 298, 1573, 59, 4301, 2541 | Words and seats at a node whose ledger shrinks. | See [ledger.md](ledger.md). |
+| 356 | A message waited for ever for one that every disk had lost. | After 40 s it is shown, if the sender and all in reach are seen to lack the other. |
+| 989 | A restored sender sealed a waiting message again, for a reader who had its successor. | It fetches its backlog first, and follows what comes back. |
+| 33, 212 | Two readers were joined only by someone who could not read. | Tunnels. |
+| 2026, 268 | That someone was a rival in a schism, or a rival whom the ledger never named. | They may carry a tunnel. |
+| 2084 | No receipt was asked for the oldest message, and a node that was out got no routes. | The oldest is always asked about; anyone named is answered. |
+
+## Not agreeing within ten seconds
+
+| seed | cause | fix |
+|---|---|---|
+| 282, 76, 1768, 224 | Finding a small MTU took 48 losses; then a 700-byte datagram "proved" that 1,200 get through; then no cut frame ended behind a long queue. | Only a nearly full datagram is proof, and without one the first retry is small. |
+| 2097 | Each lost datagram lived on as a ping. 120 of them filled a 256 kbit/s radio for good. | At most three pings to a peer. |
+| 1610, 1930 | Every pair across a cut opened a tunnel, and took the relay's queue for loss: 600 frames a second. | Only when the relay can't read, two at a time, last in line, with a 2 s timeout. |
+| 33, 1365 | The ring of hellos does not cross a cut. | In a small group, whoever has lost someone or bridges for others tells everyone. |
+| 3991, 6355 | A wiped node fetched, and waited for, a Welcome for a card whose secret was gone. | It says how low a Welcome can be of use. |
+| 4454 | A request arrived four times, and got four long answers. | A frame is not queued behind its twin. |
+| 297, 1332 | Waits of 30 round trips were 5 s. Once they were cut to 2 s, late ledgers were thrown away. | Both. |
+| 220 | The only bridge was always too busy for a short ledger. | Short ledgers go first. |
+| 1585, 1973 | A ticket or a question went to someone known to be out of reach. | It goes elsewhere. |
+| 2251 | The wait for a new root began only after listening. | They overlap. |
+
+## What did not help
+
+- Turning away requests of more than one datagram when busy: 23 failures in place of 25 among 41 hard seeds,
+  and it starved seed 220. It is four datagrams again.
+- Remembering long answers after they were delivered: seed 224 ran exactly as before. Dropped.
+- The third round on thin links (answers kept for a lost peer who is heard, tunnels taking turns, short answers
+  first) came with a change of the links under it, and the count went from 21 to 25. Each cures a stall that
+  a trace showed, so they stay, but no figure speaks for them. Keeping answers also made the ping flood endless,
+  which is how that was found.
+
+## What still fails
+
+**Ours to fix.**
+
+- *Ten seconds on a bad link*, about two thirds of all failures. Mostly 256 kbit/s with a dozen or more nodes,
+  several groups, or a quarter of all datagrams lost, and one node that everyone needs (967, 1843, 663). Nearly
+  all agree some seconds later. A few are on fast links with long delays, where a small MTU or heavy loss
+  makes each of six exchanges in a row slow (21668, 22281, 22627).
+- *A sender whom the reader's ledger never named* (22328, 9869): it was invited by someone already removed.
+  Backlog is taken only from people whom the ledger names, or any stranger could write.
+- *A message that is never shown again after several wipes or restores* (21544, 22571, 22965). Not traced.
+
+**Not to be had.**
+
+- *A gap whose sender is destroyed* (9111). From the reader, that looks like a sender who is away and has the
+  missing message. Showing the later one would break `order` after any long split.
+- *A backup of a waiting message* (9016, 21321, 1336). One life called it unsent, or sealed it for readers
+  who then lost it too. The next life can't know, and sends it.
+- *The only bridge is both wiped and moved* (502, 21861), so nobody can find it.
+- *An invitation across a schism* (633): see [ledger.md](ledger.md).
+
+## Changes to the checker
+
+Each follows the text of `FORMAT.md`, and each made one seed pass, so each wants a second reader.
+
+- 2511: "it and all before it" includes the unsaved messages that a restored sender finds on its disk.
+- 1966: a starter that is out of both groups of a schism binds neither. Its word can't be true of both.
