@@ -1,0 +1,61 @@
+# Who commits, and when
+
+Simulator figures, one run each, on cut-down versions of the scenarios.
+
+## The problem
+
+After a heal the winner lacks the loser's updates, and hundreds of members need new leaves. Anyone can
+commit the whole difference, and nearly everyone must not.
+
+## First built: the head's author is first in line
+
+It is the one member known to be alive and in that epoch, so it waited two round trips, and everyone else
+by rank. A starter who was behind left its update to it. This is in the history up to the commit "Share the
+relaying of pieces evenly".
+
+It failed in a way that the abstract model could not show. **A commit fills in only its author's path of
+the MLS tree.** Under steady updates the author was always ahead, so it made every commit, the tree
+stayed blank, and every commit was as long as the group is large.
+
+| 25 updates in 15 s, 450 members | pieces a commit | to reach everyone | `shown_ms` p99 | converged in 10 s |
+|---|---|---|---|---|
+| the author first | about 41 | 4 to 6 s | 1,661 | no |
+| starters commit; ranks by hash | about 12 | 0.7 to 0.9 s | 721 | yes |
+
+The second row also has even relaying of pieces (see `spreading.md`), so the commit's size is the clean
+comparison. It had also made one member a leader in all but name.
+
+## Kept
+
+- A starter commits its own update as soon as it is in the best head that it knows.
+- Anything else waits by rank, drawn anew for each epoch, and not before the last commit has had time to
+  spread. That time is worked out from its size and the link.
+- Tickets go to one likely committer, the head's author, and to everyone only if that comes to nothing.
+  Flooding them at once was the first fallback: on harsh.toml it sent 3,300 tickets every three seconds.
+- Losers pass the advice to rejoin on to each other. With 50 winners and 430 losers, asking neighbours at
+  random let tickets trickle in over six commits; passed on, 365 shared one.
+- A lost refresh is redone by a ticket, not by an MLS Update proposal. One mechanism serves both, and it
+  is not bound to an epoch. The price is a Welcome and a tree for each.
+
+| storm, heal of | first working version | kept |
+|---|---|---|
+| a split with 29 updates | did not settle in 14 s, 11 commits | 5.5 to 7 s, 2 or 3 commits |
+| 60 updates in one instant | did not settle in 14 s, 14 commits | 4.7 s, 3 commits |
+
+The target of 3 s is missed. The time goes to bytes: 280 rejoins are a commit of about 90 KB and a Welcome
+with its tree of about 130 KB, which leave one radio in a second and take another to spread, after a
+second or two of gathering tickets. Sending rejoiners only the part of the tree that they lack was not
+built.
+
+## Replay against rejoin
+
+Both are built, and the member who is asked picks: replay for up to twelve commits if that moves fewer
+bytes than a rejoin, and otherwise rejoin. Wrong guess: a member who merely lacks one body may as well say
+"rejoin". Each rejoin makes another member who lacks that commit, and storms never ended in 17 seeds of
+25. It now refers the asker to someone who has it. `docs/peers.md` has replay of 400 commits beside a
+rejoin.
+
+## The winner rule
+
+Only (height, hash) was built. Its cost shows in late.toml: 50 members who made twelve commits overturn 430
+who made eight, and the 430 move. A rule that counts authors would spare that, and has not been measured.
