@@ -58,6 +58,10 @@ The last row is the one to believe. None of its failures broke `removal`.
 - Turning away requests of more than one datagram when busy: 23 failures in place of 25 among 41 hard seeds,
   and it starved seed 220. It is four datagrams again.
 - Remembering long answers after they were delivered: seed 224 ran exactly as before. Dropped.
+- Retrying at the usual pace once 16 answers in a row have come from far peers. When the whole network slows
+  down, everyone seems far and gets the slow retries meant for a shared pipe (23996). This cured four such seeds,
+  and 20000..24000 went from 24 failures to 18. But `sites.toml` then sent 361 MB in place of 263 and did not
+  converge (one run each), so it is not in. A test for "no site is near" that a full pipe can't fool is wanted.
 - The third round on thin links (answers kept for a lost peer who is heard, tunnels taking turns, short answers
   first) came with a change of the links under it, and the count went from 21 to 25. Each cures a stall that
   a trace showed, so they stay, but no figure speaks for them. Keeping answers also made the ping flood endless,
@@ -68,12 +72,12 @@ The last row is the one to believe. None of its failures broke `removal`.
 **Ours to fix.**
 
 - *Ten seconds on a bad link*, about two thirds of all failures. Mostly 256 kbit/s with a dozen or more nodes,
-  several groups, or a quarter of all datagrams lost, and one node that everyone needs (967, 1843, 663). Nearly
-  all agree some seconds later. A few are on fast links with long delays, where a small MTU or heavy loss
-  makes each of six exchanges in a row slow (21668, 22281, 22627).
+  several groups, or a quarter of all datagrams lost, and one node that everyone needs (967, 1843, 663).
+  A few are on links that became slower during the run, as above (21668,
+  22281, 23996).
 - *A sender whom the reader's ledger never named* (22328, 9869): it was invited by someone already removed.
   Backlog is taken only from people whom the ledger names, or any stranger could write.
-- *A message that is never shown again after several wipes or restores* (21544, 22571, 22965). Not traced.
+- *A message that is never shown after several wipes or restores* (21544, 22571, 22965). Not traced.
 
 **Not to be had.**
 
