@@ -59,3 +59,21 @@ rejoin.
 
 Only (height, hash) was built. Its cost shows in late.toml: 50 members who made twelve commits overturn 430
 who made eight, and the 430 move. A rule that counts authors would spare that, and has not been measured.
+
+## A founder who could not keep up
+
+Real processes found what the simulator cannot, because a simulated node computes in no time.
+While 1,000 processes joined their groups on a busy machine, the founder of a 500-member group fell
+behind. Joiners took a slow Welcome for a lost one and sent new tickets, each of which the founder
+committed again: 157 commits, and 302 people still outside when the set-up gave up. The same delays
+made near peers look like other sites, so nodes began to scout them, which added to the load.
+
+Four changes, made together, so we don't know the share of each:
+
+- A joiner in a large group whose ticket was granted waits twice as long each time before it sends
+  another.
+- A committer spaces commits of tickets further apart the more of them it has just made.
+- A large group waits longer before it concludes that nobody holds a state and starts a new root.
+- Round trips count as evidence of distance only while near peers answer steadily.
+
+The same set-up then took 28 s. The 300 seeds of the swarm test still pass.

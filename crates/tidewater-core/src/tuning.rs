@@ -103,6 +103,10 @@ pub const OWN_TICKETS: usize = 4;
 pub const GIVE_UP_TRIPS: u32 = 160;
 /// With no state and nobody who has one, a new root is begun after this and a ranked wait.
 pub const ROOT_WAIT: Duration = s(3);
+/// How many times longer that is in a large group.
+pub const LARGE_ROOT_CAUTION: u32 = 10;
+/// How often the wait between tickets, or between commits of tickets, doubles.
+pub const MOST_SLOWDOWNS: usize = 3;
 
 // Re-proposal. See journal/re-proposal.md.
 

@@ -194,6 +194,11 @@ impl<T> Links<T> {
             .is_some_and(|rtt| self.path.seems_far(rtt))
     }
 
+    /// Whether round trips are steady enough to tell distance by.
+    pub fn is_steady(&self) -> bool {
+        self.path.is_steady()
+    }
+
     /// Whether the way to other sites seems full.
     pub fn is_strained(&self, now: Instant) -> bool {
         now < self.path.strained_until
@@ -532,6 +537,7 @@ impl<T> Links<T> {
         let at = if self.path.is_idle(now) && now >= self.survey_at {
             let strain = peer.round_trip.map_or(1, RoundTrip::strain)
                 * (1 + 8 * u32::from(peer.is_suspect()));
+            let strain = if self.path.is_steady() { strain } else { strain.max(8) };
             self.survey_at = now + tuning::SURVEY_INTERVAL * strain;
             self.ping(now, person);
             now + wait.max(self.round_trip() * 2)

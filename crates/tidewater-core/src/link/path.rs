@@ -134,6 +134,12 @@ impl Path {
         (!is_settled).then(|| tuning::SURVEY_WAIT * (1 << (2 * peer.clean)))
     }
 
+    /// Whether near peers answer steadily. While they don't, because processors or radios are
+    /// overloaded, a slow answer says nothing about distance.
+    pub fn is_steady(&self) -> bool {
+        self.jitter < self.nearest / 4 + tuning::TIMEOUT_SLACK / 2
+    }
+
     /// Whether a datagram that left now would not queue.
     pub fn is_idle(&self, now: Instant) -> bool {
         self.busy_until <= now
@@ -224,7 +230,9 @@ impl Path {
         let is_close = |a: Duration, b: Duration| a <= b * 5 / 4 + tuning::TIMEOUT_SLACK;
         let was_idle = departure.queued < self.nearest / 6 + tuning::TIMEOUT_SLACK;
         let earlier = if is_close(rtt.floor, measured) { rtt.clean } else { 0 };
-        rtt.clean = earlier.saturating_add(u8::from(was_idle && is_close(measured, rtt.floor)));
+        rtt.clean = earlier.saturating_add(u8::from(
+            was_idle && self.is_steady() && is_close(measured, rtt.floor),
+        ));
         (rtt.measured_at, self.measured_at) = (now, now);
         if measured <= rtt.floor {
             (rtt.floor, rtt.floor_seen_at) = (measured, now);
@@ -240,7 +248,9 @@ impl Path {
         // A full pipe to another site says nothing about this node's radio or its neighbours.
         self.typical =
             (self.typical * 7 + sample.min(rtt.floor * 3 + tuning::LEAST_ROUND_TRIP)) / 8;
-        if known.is_some() && !self.is_far(rtt) {
+        if known.is_some()
+            && !(self.seems_far(rtt) && is_close(measured, rtt.floor) || self.is_far(rtt))
+        {
             self.jitter = (self.jitter * 15 + stray) / 16;
         }
         self.steer_window(measured, longest_allowed(rtt.floor), departure.in_flight_bytes);

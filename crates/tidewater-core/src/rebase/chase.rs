@@ -74,6 +74,8 @@ struct Attempt {
     lot: f32,
     /// By way of whom and to whom it was told to send a ticket.
     advice: Option<(PersonId, PersonId)>,
+    /// How many tickets it has been told to send.
+    tickets: usize,
     referral: Option<PersonId>,
     /// How many referrals have come to nothing since the last ticket.
     referrals: u32,
@@ -196,6 +198,15 @@ impl Chase {
         let members = keys.book.seats().standing().len();
         let patience = cx.patience(tuning::TICKET_TRIPS)
             + cx.links.airtime(members * tuning::REJOIN_BYTES_PER_MEMBER);
+        let backoff = 1 << attempt.tickets.min(tuning::MOST_SLOWDOWNS);
+        let last = self
+            .tickets
+            .front()
+            .filter(|ticket| ticket.sent_at >= attempt.since && members > tuning::DIRECT_MEMBERS);
+        let granted = last
+            .filter(|ticket| cx.now - ticket.sent_at < patience * backoff)
+            .map(|ticket| ticket.serial);
+        let is_granted = |serial| granted == Some(serial);
         let was_asked = attempt.asking.take_if(|asking| asking.0 == peer).is_some();
         match way {
             Way::None(head) => {
@@ -225,7 +236,16 @@ impl Chase {
                     self.on_claim(cx, keys, peer, Some(proof.header.id().into()))
                 });
             }
+            // In a crowd, a Welcome that is slow to come is not lost, and a new ticket would only
+            // have it made and spread all over again.
+            Way::Rejoin { head, serial, .. } if was_asked && is_granted(*serial) => {
+                attempt.not_before = cx.now + cx.trips(tuning::ANSWER_TRIPS);
+                attempt.referrals = 0;
+                keys.keyring.learn(&cx.records, cx.now, &keys.book, head);
+                self.on_claim(cx, keys, peer, Some(head.header.id().into()));
+            }
             Way::Rejoin { head, serial, committer } if was_asked => {
+                attempt.tickets += 1;
                 attempt.not_before = cx.now + patience;
                 attempt.advice = committer.map(|committer| (peer, committer));
                 attempt.referrals = 0;
@@ -373,6 +393,7 @@ impl Chase {
             pieces_at: None,
             lot,
             advice: None,
+            tickets: 0,
             referral: None,
             referrals: 0,
             in_full: false,

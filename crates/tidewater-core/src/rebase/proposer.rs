@@ -16,6 +16,7 @@ use crate::{
         Keys,
         branch::Foothold,
         header::{Epoch, EpochTag, HEIGHT_LIMIT, Header, body_hash},
+        keyring::Known,
         roster::{Roster, RosterCode},
     },
     identity::Signed,
@@ -203,7 +204,10 @@ impl Proposer {
                 .recent(head.epoch.tag())
                 .and_then(|known| known.learned_at)
                 .filter(|_| is_large);
-            let spread_at = made_at.map(|at| at + bodies::spreading_time(cx, &head.epoch) + turn);
+            let spread_at = made_at.map(|at| {
+                at + bodies::spreading_time(cx, &head.epoch) * slowdown(cx, keys, &head.epoch)
+                    + turn
+            });
             let due_at = due_at.max(spread_at.unwrap_or_default());
             is_due |= due_at <= cx.now;
             self.due_at = earliest([self.due_at, Some(due_at)]);
@@ -283,7 +287,10 @@ impl Proposer {
     fn wait_for_root(&mut self, cx: &mut Context, keys: &mut Keys, refreshes: u64) {
         let rank = keys.book.seats().standing().binary_search(&cx.me).unwrap_or(0);
         let wait = self.wait.get_or_insert(Wait { since: cx.now, grew_at: cx.now, size: 0, rank });
-        let due_at = wait.since + tuning::ROOT_WAIT + turn(cx, rank, 1);
+        // A large group is unlikely to have lost every state, and a needless root costs it dearly.
+        let is_large = keys.book.seats().standing().len() > tuning::DIRECT_MEMBERS;
+        let caution = if is_large { tuning::LARGE_ROOT_CAUTION } else { 1 };
+        let due_at = wait.since + tuning::ROOT_WAIT * caution + turn(cx, rank, 1);
         self.due_at = Some(due_at.max(cx.now));
         if due_at <= cx.now {
             self.wait = None;
@@ -476,4 +483,15 @@ fn turn(cx: &Context, rank: usize, size: usize) -> Duration {
                 + cx.trips(1).mul_f32(tuning::RANK_TRIPS * (rank as f32).log2())
         }
     }
+}
+
+/// A member who commits again and again is being sent tickets by those whom its last Welcomes have
+/// not reached. More Welcomes would only queue behind those, so it waits longer each time.
+fn slowdown(cx: &Context, keys: &Keys, head: &Epoch) -> u32 {
+    let ancestry = keys.keyring.ancestry(head.tag()).take(tuning::MOST_SLOWDOWNS + 2);
+    let is_mine =
+        |known: &&Known| known.epoch.header.author == cx.me && known.epoch.header.welcome.is_some();
+    let run = ancestry.take_while(is_mine).count();
+    let is_queued = run > 0 && cx.links.backlog() > cx.trips(2 * tuning::BUSY_TRIPS);
+    1 << (run.saturating_sub(2) + usize::from(is_queued))
 }

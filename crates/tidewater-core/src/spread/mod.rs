@@ -360,7 +360,7 @@ impl Spread {
     /// whether there is more to do.
     pub fn scout(&self, cx: &mut Context, book: &Book) -> bool {
         let (survey, members) = (self.survey(cx, book), book.seats().standing());
-        let next = if tree::has_sites(&survey, members, cx.me) {
+        let next = if cx.links.is_steady() && tree::has_sites(&survey, members, cx.me) {
             tree::unscouted(&survey, members, cx.me)
         } else {
             Vec::new()
