@@ -149,6 +149,16 @@ impl Context {
         self.rng.random_range(0..crowd.max(1)) < few
     }
 
+    /// Whether a group of this size is served site by site.
+    pub fn spans_sites(&self, members: usize) -> bool {
+        members > tuning::DIRECT_MEMBERS && self.links.has_sites()
+    }
+
+    /// By how much to multiply a wait in a group of this size: `factor` if it spans sites.
+    pub fn across_sites(&self, members: usize, factor: u32) -> u32 {
+        if self.spans_sites(members) { factor } else { 1 }
+    }
+
     /// When to stop waiting for the answer to a request. A long answer may take as long as it
     /// keeps coming, and may have queued behind others.
     pub fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant {

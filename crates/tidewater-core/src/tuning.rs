@@ -136,6 +136,8 @@ pub const CROSSINGS: usize = 2;
 pub const CROSSING_HOPS: u8 = 3;
 /// The near members that a node tries to know in each row, when there are several sites.
 pub const NEAR_RELAYS: usize = 3;
+/// For this many or fewer, an item is not cut into pieces.
+pub const UNCUT_CROWD: usize = 3;
 /// A piece and its headers fill one datagram.
 pub const PIECE_BYTES: usize = 1090;
 /// One spare piece for this many, and one more.
@@ -194,6 +196,11 @@ pub const WATCH_PINGS: usize = 4;
 pub const ENVOY_INTERVAL: Duration = ms(1200);
 /// How many times longer an answer from another site is waited for.
 pub const FAR_PATIENCE: u32 = 6;
+/// With several sites, the longest way that is replayed. It has to fit in [`KEPT_BODIES`].
+pub const MOST_REPLAYED_ACROSS_SITES: usize = 32;
+/// With several sites, how many times longer a claim or a ticket is given: hellos and Welcomes
+/// cross seldom and slowly.
+pub const SITES_PATIENCE: u32 = 3;
 /// Of a site's members, about this many follow up a hello from another site.
 pub const FAR_FETCHERS: usize = 4;
 /// How often one site, all its members together, says hello to others.
@@ -275,6 +282,10 @@ pub mod link {
     pub const QUEUE_MEMORY: Duration = s(2);
     /// How long a slow answer from a far peer keeps a node from asking other sites for much.
     pub const STRAIN_MEMORY: Duration = s(3);
+    /// How long a group's word that it spans several sites is believed.
+    pub const SITES_MEMORY: Duration = s(60);
+    /// How long an ack may take through a full pipe, in round trips to the nearest peers.
+    pub const PIPE_TRIPS: u32 = 16;
     /// In a tunnel: longer than the links under it take to give up on a frame.
     pub const LEAST_NESTED_TIMEOUT: Duration = s(2);
     /// A peer is far if its floor is this many times the nearest's,

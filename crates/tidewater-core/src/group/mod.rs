@@ -581,6 +581,12 @@ impl Group {
                 let Some(known) = known.filter(may_know) else { return };
                 Talk::Proof(Prover::new(cx, keys, peer, basis).prove(&known))
             }
+            // The asker has mistaken this node for a near one, and so may many in its site.
+            Talk::AskPieces(.., false)
+                if cx.spans_sites(keys.book.seats().standing().len()) && cx.links.is_far(peer) =>
+            {
+                return;
+            }
             Talk::AskPieces(epoch, kind, held, is_for_site) if keys.book.seats().stands(peer) => {
                 let body = self
                     .chase

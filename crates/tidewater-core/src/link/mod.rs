@@ -212,6 +212,16 @@ impl<T> Links<T> {
             .is_some_and(|rtt| !self.path.seems_far(rtt))
     }
 
+    /// A group has found that it spans several sites.
+    pub fn on_sites(&mut self, now: Instant) {
+        self.path.sites_until = now + tuning::SITES_MEMORY;
+    }
+
+    /// Whether one has lately.
+    pub fn has_sites(&self) -> bool {
+        self.path.has_sites()
+    }
+
     /// The usual round trip. Every wait above the links is a multiple of it.
     pub fn round_trip(&self) -> Duration {
         self.path.typical()
@@ -759,7 +769,8 @@ impl<T> Links<T> {
 
     /// One lost peer is back, so the others may be too.
     fn sweep(&mut self, now: Instant) {
-        if self.swept_at.is_none_or(|at| now - at > tuning::SWEEP_INTERVAL) {
+        // A whole site's sweeps would fill its pipe, and lose the peers that they had found.
+        if !self.has_sites() && self.swept_at.is_none_or(|at| now - at > tuning::SWEEP_INTERVAL) {
             self.swept_at = Some(now);
             let lost =
                 self.peers.iter().filter(|(_, peer)| peer.is_lost()).map(|(&person, _)| person);

@@ -74,6 +74,8 @@ pub struct Path {
     pub mtu: Mtu,
     /// Until when the way to other sites counts as full, because a far peer's answer was slow.
     pub strained_until: Instant,
+    /// Until when some group is taken to span several sites.
+    pub sites_until: Instant,
     pub least_timeout: Duration,
 }
 
@@ -93,6 +95,7 @@ impl Path {
             bulk_in_flight: 0,
             mtu: Mtu::default(),
             strained_until: Instant::default(),
+            sites_until: Instant::default(),
             least_timeout: tuning::LEAST_TIMEOUT,
         }
     }
@@ -119,6 +122,21 @@ impl Path {
             None => (self.typical, self.jitter),
         };
         (expected + jitter * 5 / 2 + tuning::TIMEOUT_SLACK).max(self.least_timeout)
+    }
+
+    /// Whether some group has lately spanned several sites.
+    pub fn has_sites(&self) -> bool {
+        self.sent_at < self.sites_until
+    }
+
+    /// Whether there are several sites, and this peer is not known to be in this one.
+    pub fn may_be_piped(&self, peer: Option<RoundTrip>) -> bool {
+        self.has_sites() && peer.is_none_or(|rtt| self.seems_far(rtt))
+    }
+
+    /// How long an ack may take through a pipe that is full.
+    pub fn pipe_timeout(&self) -> Duration {
+        self.nearest.max(tuning::LEAST_ROUND_TRIP) * tuning::PIPE_TRIPS
     }
 
     /// Whether this peer is markedly farther away than the nearest ones: behind a pipe, probably.
@@ -273,7 +291,12 @@ impl Path {
                 *least = measured.min(*least)
             }
             Some((_, least)) => {
-                self.nearest = (self.nearest * 3 + (*least).min(measured)) / 4;
+                // If a busy spell raised it, the next site would look near, and be sent bulk.
+                let least = (*least).min(measured);
+                let is_spell =
+                    now < self.sites_until && least < self.nearest.mul_f32(tuning::FAR_FACTOR);
+                let weight = if is_spell { 63 } else { 3 };
+                self.nearest = (self.nearest * weight + least) / (weight + 1);
                 self.period = Some((now, measured));
             }
             None => {

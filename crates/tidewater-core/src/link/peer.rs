@@ -154,7 +154,9 @@ impl<T> Peer<T> {
         // Everyone's retries share a far peer's pipe, so those slow down from the first.
         let is_far = self.round_trip.is_some_and(|rtt| rtt.is_measured() && path.seems_far(rtt));
         let backoff = if is_far { 3 * self.strikes.min(3) } else { backoff };
-        path.timeout(self.round_trip) * (2 + backoff) / 2
+        let timeout = path.timeout(self.round_trip) * (2 + backoff) / 2;
+        let may_be_queued = self.strikes > 0 && path.may_be_piped(self.round_trip);
+        if may_be_queued { timeout.max(path.pipe_timeout()) } else { timeout }
     }
 
     pub fn enqueue(&mut self, class: Class, bytes: Arc<[u8]>, insurance: Option<Insurance<T>>) {
@@ -203,7 +205,12 @@ impl<T> Peer<T> {
         if needs_ack {
             let load = Load { bytes, is_bulk: slices.iter().any(|slice| !slice.class.is_live()) };
             path.on_take_off(load);
-            let due_at = now + departure.queued + self.timeout(path);
+            // Only live frames are worth repeating into a pipe while they may still be in its queue.
+            let is_patient = (load.is_bulk || slices.is_empty())
+                && self.round_trip.is_some()
+                && path.may_be_piped(self.round_trip);
+            let least = if is_patient { path.pipe_timeout() } else { Duration::ZERO };
+            let due_at = now + departure.queued + self.timeout(path).max(least);
             self.flights.push_back(Flight {
                 number,
                 sent_at: now,
@@ -315,8 +322,11 @@ impl<T> Peer<T> {
             // A ping is small enough for any path, and doubles the chance of hearing back.
             let has_no_retry =
                 self.strikes > 0 && self.queue.bytes() == 0 && self.flights.is_empty();
-            self.wants_ping |=
-                !self.is_lost() && (self.is_suspect() || has_no_retry) && !self.has_pings_out();
+            let is_in_pipe = path.may_be_piped(self.round_trip) && !self.flights.is_empty();
+            self.wants_ping |= !is_in_pipe
+                && !self.is_lost()
+                && (self.is_suspect() || has_no_retry)
+                && !self.has_pings_out();
         }
         let strikes = self.strikes;
         let is_late = |(_, insurance): &mut (u16, Insurance<T>)| {

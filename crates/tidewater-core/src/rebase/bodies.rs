@@ -35,12 +35,13 @@ pub fn path(
     footholds: &[EpochTag],
     spoiled: &[EpochTag],
     lowest_welcome: u64,
+    most_steps: usize,
 ) -> Option<Path> {
     let mut steps = Vec::new();
     if footholds.contains(&head) {
         return Some(Path { from: Some(head), steps });
     }
-    for known in keyring.ancestry(head).take(tuning::MOST_REPLAYED) {
+    for known in keyring.ancestry(head).take(most_steps) {
         let epoch = &known.epoch;
         // A member can't process its own commit.
         if !epoch.roster.lists(person)
@@ -63,6 +64,15 @@ pub fn path(
     None
 }
 
+/// The longest way that is replayed. A rejoin costs every pipe a commit and a Welcome, while a
+/// replay crosses once for a whole site, so with several sites it is worth going much further.
+pub fn most_steps(cx: &Context, keys: &Keys) -> usize {
+    match cx.spans_sites(keys.book.seats().standing().len()) {
+        true => tuning::MOST_REPLAYED_ACROSS_SITES,
+        false => tuning::MOST_REPLAYED,
+    }
+}
+
 /// About how long an epoch's bodies take to reach everyone by the push. That is not the same on
 /// every link, nor for a refresh as for hundreds of rejoins.
 pub fn spreading_time(cx: &Context, epoch: &Epoch) -> Duration {
@@ -71,6 +81,14 @@ pub fn spreading_time(cx: &Context, epoch: &Epoch) -> Duration {
     let tree = if welcomed > 2 { epoch.roster.len() / 2 } else { 0 };
     let bytes = (epoch.roster.len() / 16 + welcomed + tree) * tuning::REJOIN_BYTES_PER_MEMBER;
     cx.trips(tuning::BODY_TRIPS) + cx.links.airtime(bytes)
+}
+
+/// How long to wait for one of them. A Welcome for a few crosses the pipes whole, and whoever gave
+/// up on it would be told to rejoin, and wait for another.
+pub fn waiting_time(cx: &Context, epoch: &Epoch, kind: BodyKind) -> Duration {
+    let is_whole = kind == BodyKind::Welcome && epoch.members(true).len() <= tuning::UNCUT_CROWD;
+    let factor = if is_whole { 2 * tuning::FAR_PATIENCE } else { 1 };
+    spreading_time(cx, epoch) * cx.across_sites(epoch.roster.len(), factor)
 }
 
 /// One group's bodies. They are only in memory: without them, others rejoin.
@@ -133,6 +151,7 @@ impl Bodies {
             &ask.footholds,
             &ask.spoiled,
             ask.lowest_welcome,
+            most_steps(cx, keys),
         ) {
             let bodies: Option<Vec<_>> =
                 steps.iter().map(|(step, kind)| self.get(step.epoch.tag(), *kind)).collect();
@@ -144,9 +163,21 @@ impl Bodies {
             };
             let replayed: usize =
                 sizes().filter(|size| size.0 == BodyKind::Commit).map(|size| size.1).sum();
-            let rejoin = tuning::REJOIN_BASE_BYTES
-                + tuning::REJOIN_BYTES_PER_MEMBER * head.epoch.roster.len();
+            let members = head.epoch.roster.len();
+            let rejoin = match cx.spans_sites(members) {
+                true => tuning::link::MOST_FRAME_BYTES / 2,
+                false => tuning::REJOIN_BASE_BYTES + tuning::REJOIN_BYTES_PER_MEMBER * members,
+            };
+            let is_piped = cx.spans_sites(members)
+                && cx.links.seems_far(peer)
+                && matches!(steps[..], [(_, BodyKind::Commit), _, ..]);
             match &bodies {
+                // Another site gets only the headers. It then asks for pieces, which serve all in it.
+                Some(_) if is_piped && replayed <= rejoin => {
+                    let step =
+                        |(known, kind): &(Known, _)| (prover.prove(known), *kind, Bytes::default());
+                    return Talk::Way(Way::Steps(steps.iter().map(step).collect()));
+                }
                 Some(_)
                     if replayed <= rejoin
                         && cx.is_too_busy_for(sizes().map(|size| size.1).sum()) =>

@@ -72,6 +72,8 @@ struct Attempt {
     pieces_at: Option<Instant>,
     /// Drawn from 0 to 1, to choose those who ask in other sites.
     lot: f32,
+    /// When it may next ask for pieces in another site.
+    may_cross_at: Instant,
     /// By way of whom and to whom it was told to send a ticket.
     advice: Option<(PersonId, PersonId)>,
     /// How many tickets it has been told to send.
@@ -207,6 +209,7 @@ impl Chase {
             .filter(|ticket| cx.now - ticket.sent_at < patience * backoff)
             .map(|ticket| ticket.serial);
         let is_granted = |serial| granted == Some(serial);
+        let patience = patience * cx.across_sites(members, tuning::SITES_PATIENCE);
         let was_asked = attempt.asking.take_if(|asking| asking.0 == peer).is_some();
         match way {
             Way::None(head) => {
@@ -226,7 +229,7 @@ impl Chase {
             }
             Way::Steps(steps) => {
                 attempt.not_before = cx.now + cx.trips(tuning::GATHER_TRIPS);
-                for (proof, kind, body) in steps.iter().take(tuning::MOST_REPLAYED) {
+                for (proof, kind, body) in steps.iter().take(bodies::most_steps(cx, keys)) {
                     match keys.keyring.learn(&cx.records, cx.now, &keys.book, proof) {
                         Some(known) => _ = self.bodies.add(cx.now, &known.epoch, *kind, body),
                         None => attempt.in_full = true,
@@ -364,9 +367,16 @@ impl Chase {
             let footholds: Vec<_> =
                 keys.branch.footholds().map(|foothold| foothold.epoch.tag()).collect();
             let lowest = self.lowest_welcome(cx, keys);
-            let Some(path) =
-                bodies::path(&keys.keyring, target, cx.me, &footholds, &self.spoiled, lowest)
-            else {
+            let most_steps = bodies::most_steps(cx, keys);
+            let Some(path) = bodies::path(
+                &keys.keyring,
+                target,
+                cx.me,
+                &footholds,
+                &self.spoiled,
+                lowest,
+                most_steps,
+            ) else {
                 break Vec::new();
             };
             let is_ready = |(known, kind): &&(Known, _)| {
@@ -392,6 +402,7 @@ impl Chase {
             piece_asks: 0,
             pieces_at: None,
             lot,
+            may_cross_at: now,
             advice: None,
             tickets: 0,
             referral: None,
@@ -411,7 +422,7 @@ impl Chase {
                 let is_small = known.epoch.roster.len() <= tuning::DIRECT_MEMBERS;
                 let spreading = match is_small {
                     true => cx.trips(tuning::PIECE_TRIPS),
-                    false => bodies::spreading_time(cx, &known.epoch),
+                    false => bodies::waiting_time(cx, &known.epoch, kind),
                 };
                 let announced = known.learned_at.map(|at| at + spreading);
                 let progress =
@@ -452,12 +463,17 @@ impl Chase {
         let is_envoy =
             keys.branch.head().is_none() || home.is_none_or(|home| attempt.is_envoy(now, home));
         let mut asks = Vec::new();
+        let may_cross = attempt.may_cross_at <= now;
         for (known, kind) in lacking {
             // A piece that a whole site lacks has to be fetched from another, by a few.
             let is_far = home.is_some()
                 && is_envoy
                 && attempt.piece_asks % 4 == 1
+                && may_cross
                 && !cx.links.is_strained(now);
+            if is_far {
+                attempt.may_cross_at = now + 2 * tuning::ENVOY_INTERVAL;
+            }
             let is_fit = |&person: &PersonId| match cx.links.reach(person) {
                 Reach::Near => !is_far && (home.is_none() || cx.links.is_near(person)),
                 reach => is_far && reach == Reach::Far,
@@ -499,7 +515,8 @@ impl Chase {
     }
 
     fn prune(&mut self, cx: &Context, keys: &Keys) {
-        let life = tuning::CLAIM_LIFE.max(cx.trips(2 * tuning::TICKET_TRIPS));
+        let factor = cx.across_sites(keys.book.seats().standing().len(), tuning::SITES_PATIENCE);
+        let life = tuning::CLAIM_LIFE.max(cx.trips(2 * tuning::TICKET_TRIPS)) * factor;
         let is_member = keys.book.seats().stands(cx.me);
         self.claims.retain(|&person, claim| {
             let is_live = cx.now - claim.at < life

@@ -204,9 +204,12 @@ impl Proposer {
                 .recent(head.epoch.tag())
                 .and_then(|known| known.learned_at)
                 .filter(|_| is_large);
+            // Each Welcome has to cross the pipes, so between sites tickets gather for longer.
+            let factor = if self.tickets.is_empty() { 1 } else { tuning::FAR_PATIENCE };
+            let least = cx.across_sites(head.epoch.roster.len(), factor);
             let spread_at = made_at.map(|at| {
-                at + bodies::spreading_time(cx, &head.epoch) * slowdown(cx, keys, &head.epoch)
-                    + turn
+                let factor = slowdown(cx, keys, &head.epoch).max(least);
+                at + bodies::spreading_time(cx, &head.epoch) * factor + turn
             });
             let due_at = due_at.max(spread_at.unwrap_or_default());
             is_due |= due_at <= cx.now;
@@ -261,7 +264,8 @@ impl Proposer {
     ) -> bool {
         let Some(head) = keys.branch.head() else { return false };
         let is_large = head.epoch.roster.len() > tuning::DIRECT_MEMBERS;
-        let spreading = 3 * bodies::spreading_time(cx, &head.epoch) * u32::from(is_large);
+        let factor = 3 * cx.across_sites(head.epoch.roster.len(), tuning::FAR_PATIENCE);
+        let spreading = factor * bodies::spreading_time(cx, &head.epoch) * u32::from(is_large);
         let (author, patience) =
             (head.epoch.header.author, cx.patience(tuning::TICKET_TRIPS) + spreading);
         let entered_at = keys.keyring.recent(head.epoch.tag()).and_then(|known| known.learned_at);

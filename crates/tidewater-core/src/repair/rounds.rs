@@ -167,6 +167,9 @@ impl Rounds {
         self.due_at = cx.now + self.interval * 3 / 4 + cx.up_to(self.interval / 2);
         self.round += 1;
         let has_sites = self.home_size(cx, book).is_some();
+        if has_sites {
+            cx.links.on_sites(cx.now);
+        }
         let far = self
             .neighbours
             .iter()

@@ -103,7 +103,11 @@ impl Spread {
     ) {
         let mut pushes = Vec::new();
         for cargo in cargoes {
-            let pieces = if cargo.crowd.len() > 3 { pieces::cut(&cargo.item) } else { Vec::new() };
+            let pieces = if cargo.crowd.len() > tuning::UNCUT_CROWD {
+                pieces::cut(&cargo.item)
+            } else {
+                Vec::new()
+            };
             if pieces.is_empty() {
                 let receipts = if matches!(*cargo.item, Item::Message(_)) {
                     tuning::RECEIPTS_ASKED
