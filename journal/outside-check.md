@@ -25,3 +25,33 @@
 - It did not count founding a group as being given a seat.
 - It took a restored node's own earlier life for a member in reach that knew of a removal.
 - It objected to a settled leave that ended refused because someone else's removal had ended the same seat.
+
+## Repeated on 9b971c4
+
+Six new seeds, each run once, three at a time on a busy machine, with the time to converge judged. No check failed.
+Later commits, from a50bc30 on, are not covered by these runs.
+
+| seed | loss | forks | 400 epochs caught up in | converged within | checks that held |
+|---|---|---|---|---|---|
+| 31 | 2% | 24 | 3.7 s | 1.1 s | 26; no case for 16 |
+| 32 | 2% | 21 | 4.4 s | 0.6 s | 27 |
+| 33 | 10% | 21 | 6.0 s | 1.9 s | 27 |
+| 34 | 5% | 19 | 4.7 s | 0.8 s | 26; no case for 16 |
+| 35 | 2% | 27 | 1.8 s | 1.1 s | 27 |
+| 36 | 2% | 18 | 2.6 s | 1.1 s | 27 |
+
+**An independent review of 57b93c2: check 15 was weakened.** The brief allows an update to be refused, and checks 6, 9
+and 14 are as they were, so nothing of the brief's is checked less. But:
+
+- The API promised that a settled removal is done. The promise and the check were narrowed after a failure whose
+  record was lost, so nothing shows that the old check was wrong about that run. That failure is still unexplained.
+- The excuse is wider than "that case alone". The documents require that the holders *were removed*, by people who
+  *lacked* the removal. `_holders_fell` requires only that each was named in some request, at any time. Four tampered
+  records fail the old check and pass the new: the holders all remain members (the record of
+  `test_a_settled_removal_may_fall_with_all_who_held_it`); the requests got no answer; the holders left of their own
+  accord; the requests came from someone who held the removal.
+- The threat model still says to "treat a removal as done only once it is *settled*", without the exception.
+
+To be as strict as the documents, the excuse has to see each holder's seat ended by someone else, who had not yet
+reported the removal. The six runs do not lean on it: their records pass the old check 15 too, and it would have
+covered none of their 127 settled removals.
