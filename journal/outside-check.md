@@ -55,3 +55,6 @@ and 14 are as they were, so nothing of the brief's is checked less. But:
 To be as strict as the documents, the excuse has to see each holder's seat ended by someone else, who had not yet
 reported the removal. The six runs do not lean on it: their records pass the old check 15 too, and it would have
 covered none of their 127 settled removals.
+
+**So check 15 is back as it was**, with no excuse. It is now stricter than the documents. If it fails again, keep the
+record: it will show whether the cause is the documented case.

@@ -34,7 +34,7 @@ class Story:
         self.message("m2", 1, [1, 2, 3])
         self.call("remove", "remove", {"update": "r"}, people=[D])
         for node in range(3):
-            self.event(node, "seat", {"person": D, "generation": 0, "state": "removed", "by": A})
+            self.event(node, "seat", {"person": D, "generation": 0, "state": "removed"})
             self.epoch(node, 2, removed=[D])
         self.update("r", {"remove": D}, 2)
         self.message("m3", 2, [1, 2])
@@ -125,13 +125,6 @@ def view(standing, height, roster):
             "epoch": {"id": epoch(height), "roster": roster, "key_fingerprint": height}}
 
 
-def refuse_the_removal(story, also_removed=()):
-    for person in also_removed:
-        story.call(person, "remove", {"update": f"remove {person}"}, people=[person])
-        story[person]["node"] = 3
-    story.event(0, "update", {**story.body("r"), "state": {"refused": "starter_lost_seat"}})
-
-
 def restore_and_write_to_the_removed(story):
     story.repeat("start 0", life=1, t=100)
     story.repeat("send m1", life=1, began=101, t=102, body={"text": "m4", "retry_key": "m4"},
@@ -205,9 +198,8 @@ TAMPERINGS = {
     14: {"sealed under the old epoch": lambda s: s.body("saved m3").update(epoch=epoch(1))},
     15: {
         "settled while cut off": lambda s: s["partition"].update(sides=[[0]]),
-        "settled, then refused": refuse_the_removal,
-        "refused though a holder remains": lambda s: refuse_the_removal(s, [A, B]),
-        "refused though its starter remains": lambda s: refuse_the_removal(s, [B, C]),
+        "settled, then refused": lambda s: s.event(
+            0, "update", {**s.body("r"), "state": {"refused": "starter_lost_seat"}}),
     },
     16: {"a restored node writes to the removed": restore_and_write_to_the_removed},
     17: {"a member is marked": lambda s: s.body("m1 at 1").update(after_removal=True)},
@@ -274,11 +266,6 @@ class Checks(unittest.TestCase):
                     story = Story()
                     tamper(story)
                     self.assertTrue(complaints(story, check))
-
-    def test_a_settled_removal_may_fall_with_all_who_held_it(self):
-        story = Story()
-        refuse_the_removal(story, [A, B, C])
-        self.assertEqual(complaints(story, judge.updates.settled_removals_stand), [])
 
     def test_a_schism_that_both_sides_report_is_no_failure_to_converge(self):
         story = Story()

@@ -48,7 +48,7 @@ def rosters_follow_from_updates(history):
 
 
 def settled_removals_stand(history):
-    """A removal is settled only once another node can hold it, and then it stands while a holder does"""
+    """A removal is settled only once another node can hold it, and then it stands"""
     settled, words = {}, _last_words(history)
     for _, _, event in history.events("update"):
         if event.body["settled"] and event.body["state"] == "applied":
@@ -63,18 +63,8 @@ def settled_removals_stand(history):
             [person] = call["people"]
             seated = history.node[person] in history.members()[group]
             left = call["op"] == "leave" and (not seated or _invitations(history, group, person) > 1)
-            fell = state == {"refused": "starter_lost_seat"} and _holders_fell(history, call, group)
-            yield (left or fell or state in ("applied", {"refused": "already_done"}),
+            yield (left or state in ("applied", {"refused": "already_done"}),
                    f"{name} was settled, then {state}; its target ends {seated=}")
-
-
-def _holders_fell(history, call, group):
-    """Whether the starter of a removal, and every other node that took it, was to be removed too."""
-    starter = history.person[call["node"]]
-    took = {"person": call["people"][0], "state": "removed", "by": starter}
-    others = {history.person[node] for node, _, event in history.events("seat")
-              if event.group == group and took.items() <= event.body.items()} - {starter}
-    return others and all(_requests(history, group, "remove", holder) for holder in others | {starter})
 
 
 def _started(history):
