@@ -11,13 +11,20 @@ use crate::{context::Context, epochs::Keys, ids::PersonId, messages::Mail, time:
 struct Gap {
     due_at: Instant,
     asks: u32,
+    /// Whether it has outlasted the patience at least once.
+    is_overdue: bool,
     /// Those who, since the asking began, have held nothing that this node lacked.
     level: BTreeSet<PersonId>,
 }
 
 impl Gap {
     fn new(now: Instant) -> Gap {
-        Gap { due_at: now + tuning::GAP_PATIENCE, asks: 0, level: BTreeSet::new() }
+        Gap {
+            due_at: now + tuning::GAP_PATIENCE,
+            asks: 0,
+            is_overdue: false,
+            level: BTreeSet::new(),
+        }
     }
 }
 
@@ -28,6 +35,11 @@ pub struct Gaps(BTreeMap<PersonId, Gap>);
 impl Gaps {
     pub fn deadline(&self) -> Option<Instant> {
         self.0.values().map(|gap| gap.due_at).min()
+    }
+
+    /// Whether some sender's messages have been held back for too long.
+    pub fn has_overdue(&self) -> bool {
+        self.0.values().any(|gap| gap.is_overdue)
     }
 
     /// Someone holds the same messages as this node.
@@ -61,6 +73,7 @@ impl Gaps {
             if gap.asks > tuning::GAP_ASKS {
                 *gap = Gap::new(now);
             }
+            gap.is_overdue = true;
             asked.extend(unheard);
         }
         asked

@@ -723,7 +723,9 @@ impl Group {
         self.presence.on_hello(cx, keys, peer, hello);
         if self.knows(peer) {
             let lacking = hello.tally.count.saturating_sub(self.mail.archive.total_for(peer).count);
-            if self.rounds.may_fetch_from(cx, &keys.book, peer, lacking) {
+            // Hellos between sites are rare when all is quiet, and the lot may fall on nobody.
+            let is_starved = lacking > 0 && self.gaps.has_overdue();
+            if is_starved || self.rounds.may_fetch_from(cx, &keys.book, peer, lacking) {
                 self.backlog.note(
                     cx,
                     keys,
