@@ -24,6 +24,7 @@ const THIEF: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 2)
 const TURN: Duration = Duration::from_millis(2);
 /// Far more than a handshake and the longest answer take.
 const MOST_TURNS: usize = 5000;
+const TURNS_BETWEEN_ASKS: usize = 1000;
 
 /// All that a thief gets with a stopped node.
 pub type Device = (Identity, Box<dyn Disk>);
@@ -53,13 +54,17 @@ impl Witness {
         links.locate(self.now.instant, self.node.id(), WITNESS, 0);
         let mut keys = Vec::new();
         for &epoch in epochs {
-            let backlog = Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], Basis::Ledger);
-            for talk in [Talk::AskProof(epoch, Basis::Ledger), backlog] {
-                let frame = codec::encode(&Frame::Talk(group, talk)).into();
-                links.send(self.now.instant, self.node.id(), Class::Live, frame, None);
-            }
-            // A request for a proof may rightly go unanswered, but one for backlog never does.
-            let is_answered = (0..MOST_TURNS).any(|_| {
+            // A request for a proof may rightly go unanswered, but one for backlog never does,
+            // unless the peer is busy. So the thief keeps asking.
+            let is_answered = (0..MOST_TURNS).any(|turn| {
+                if turn.is_multiple_of(TURNS_BETWEEN_ASKS) {
+                    let wants = vec![Want { epoch, held: Vec::new() }];
+                    let backlog = Talk::AskBacklog(wants, Basis::Ledger);
+                    for talk in [Talk::AskProof(epoch, Basis::Ledger), backlog] {
+                        let frame = codec::encode(&Frame::Talk(group, talk)).into();
+                        links.send(self.now.instant, self.node.id(), Class::Live, frame, None);
+                    }
+                }
                 let frames = self.turn(&mut links);
                 keys.extend(frames.iter().flat_map(keys_in).cloned());
                 frames.iter().any(|frame| matches!(frame, Frame::Talk(_, Talk::Backlog(_))))
