@@ -33,6 +33,13 @@ All of it applies only once a large group has found that it spans sites.
 
 ## Doubts
 
-It was tuned on those six seeds; [performance](../docs/performance.md) has six others. The constants are first
+It was tuned on those six seeds; see below for others. The constants are first
 guesses, and the changes were not measured one by one. The target of 4 s is far off: in seed 1 the losing site
 goes on committing on its own branch for 40 s after the heal.
+
+## Seeds that it was not tuned on
+
+On seeds 7 to 30, ten broke a promise before the change and four after. But one of the four was of a new kind.
+In seed 10 a whole site was never shown 68 messages. Of those who get a hello from another site, only 4 in 100
+follow it up. Once all was quiet, such hellos were rare (about 50 in a minute), and the lot fell on nobody. Now a
+node whose gap is 40 s old draws no lots. Seed 10 then passes, and no other seed's verdict changes.
