@@ -72,3 +72,11 @@ and nothing was reported lost or shown twice.
 
 The first plan for power cuts was to notice dead node processes. But a real cut takes that machine's
 drill too, so it is the drill that comes back, from its own history.
+
+## A thief who asks again
+
+Three runs of storm and catch-up ended without a verdict: the removed node's request for keys got no answer. Asking
+again only after `Busy` did not help, so the request is dropped, probably because a node with full queues sheds what
+those without a seat send. The thief now asks every 2 s, within the same deadline, and still needs an answer for
+every epoch. A review found that a second answer could then be taken for the next epoch's, so after asking twice it
+listens for a whole deadline more, and tries every key that comes.

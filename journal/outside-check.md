@@ -58,3 +58,6 @@ covered none of their 127 settled removals.
 
 **So check 15 is back as it was**, with no excuse. It is now stricter than the documents. If it fails again, keep the
 record: it will show whether the cause is the documented case.
+
+After the last change to the node, seeds 51, 52 and 53 ran once each with the strict check. Nothing broke; check 16
+had no case in two of them.

@@ -55,9 +55,11 @@ impl Witness {
         let mut keys = Vec::new();
         for &epoch in epochs {
             // A request for a proof may rightly go unanswered, but one for backlog never does,
-            // unless the peer is busy. So the thief keeps asking.
+            // unless the peer is busy or sheds what those without a seat send. So the thief keeps asking.
+            let mut asks = 0;
             let is_answered = (0..MOST_TURNS).any(|turn| {
                 if turn.is_multiple_of(TURNS_BETWEEN_ASKS) {
+                    asks += 1;
                     let wants = vec![Want { epoch, held: Vec::new() }];
                     let backlog = Talk::AskBacklog(wants, Basis::Ledger);
                     for talk in [Talk::AskProof(epoch, Basis::Ledger), backlog] {
@@ -70,6 +72,10 @@ impl Witness {
                 frames.iter().any(|frame| matches!(frame, Frame::Talk(_, Talk::Backlog(_))))
             });
             ensure!(is_answered, "a removed node's request for keys never reached its peer");
+            // A second answer must not be taken for the next epoch's.
+            for _ in (0..MOST_TURNS).filter(|_| asks > 1) {
+                keys.extend(self.turn(&mut links).iter().flat_map(keys_in).cloned());
+            }
         }
         Ok(keys)
     }
