@@ -1,0 +1,268 @@
+//! Items that are pushed to a group: each is checked, taken in, and carried on.
+
+use std::sync::Arc;
+
+use super::{Group, post};
+use crate::{
+    codec::Bytes,
+    context::{Cargo, Context, Fallback},
+    epochs::{
+        header::{self, EpochTag, Header, Proof},
+        roster::{Roster, RosterCode},
+    },
+    identity::Signed,
+    ids::PersonId,
+    ledger::{
+        Offer,
+        update::{self, SignedUpdate},
+    },
+    messages::{Arrival, sealed::Receipt},
+    repair::updates::Lead,
+    tunnels,
+    wire::{Audience, BodyKind, Duty, Item, Push, Scope, Short, Tone},
+};
+
+impl Group {
+    pub fn on_late(&mut self, cx: &mut Context, fallback: Fallback) {
+        let audience = fallback.cargo.item.audience();
+        if !matches!(audience, Audience::Entrants(epoch, _) if self.chase.is_beaten(&self.keys, epoch))
+        {
+            self.spread.on_late(cx, &self.keys.book, fallback);
+        }
+    }
+
+    /// A member does not know the group yet. It is told, and its duty falls back to this node.
+    pub fn on_bounce(&mut self, cx: &mut Context, peer: PersonId, push: Push) {
+        if !matches!(*push.item, Item::Piece(_)) && push.scope != Scope::Site {
+            self.greet(cx, [peer], Tone::Tell);
+        }
+        if let Some(crowd) =
+            self.audience(push.item.audience()).filter(|_| self.keys.book.seats().stands(peer))
+        {
+            let cargo = Cargo { scope: push.scope, ..Cargo::new(push.item, crowd, None) };
+            self.spread.on_bounce(cx, &self.keys.book, cargo, peer, push.duty);
+        }
+    }
+
+    /// Checks an item, takes it in, and passes it on as its duty says.
+    pub fn on_push(&mut self, cx: &mut Context, from: PersonId, push: Push) {
+        let mut known = None;
+        if let Audience::Readers(epoch) | Audience::Entrants(epoch, _) = push.item.audience() {
+            let needs_key = matches!(push.item.audience(), Audience::Readers(_));
+            push.key.as_ref().inspect(|key| self.keys.keyring.learn_key(epoch, key));
+            known = self
+                .keys
+                .keyring
+                .get(&cx.records, cx.now, epoch)
+                .filter(|k| !needs_key || k.own_key().is_some());
+            if known.is_none() {
+                // A key that came with it will do once the proof is here, and if not, it is false.
+                let may_have_key = push.key.is_some() && self.keys.keyring.recent(epoch).is_none();
+                return self.parking.want(cx, epoch, needs_key && !may_have_key, from, Some(push));
+            }
+        }
+        let mut keyed = known
+            .as_ref()
+            .filter(|_| push.key.is_some())
+            .and_then(|known| post::if_young(cx, known));
+        let is_member = self.keys.book.seats().stands(from);
+        let is_worth_carrying = match (&*push.item, known) {
+            (Item::Message(sealed), Some(known)) => {
+                let sender = known
+                    .epoch
+                    .roster
+                    .get(usize::from(sealed.envelope.sender))
+                    .copied()
+                    .unwrap_or_default();
+                if !self.keys.book.holds_all(&known.epoch.header.ledger) {
+                    self.updates.note_later(cx, Lead::unspoken(from), &known.epoch.header.ledger);
+                }
+                let arrival =
+                    self.mail.receive(&mut cx.records, cx.now, &mut self.keys, known, sealed);
+                if arrival == Arrival::New {
+                    self.rounds.on_message(cx.now);
+                    self.knows(sender).then(|| self.spoke_at.insert(sender, cx.now));
+                }
+                if push.wants_receipt && arrival == Arrival::New {
+                    post::promise_receipt(
+                        cx,
+                        self.id,
+                        &self.mail,
+                        sender,
+                        sealed.envelope.number.run,
+                    );
+                }
+                arrival != Arrival::Refused
+            }
+            (Item::Update(update, packages), _) => {
+                self.on_pushed_update(cx, from, update, packages)
+            }
+            (Item::Notice(header, roster), _) => {
+                let is_news = self.on_notice(cx, from, header, roster, &push);
+                keyed = self
+                    .keys
+                    .keyring
+                    .recent(header.id().into())
+                    .filter(|_| push.key.is_some())
+                    .cloned();
+                is_news
+            }
+            (Item::Body(epoch, kind, body), Some(known)) => {
+                (is_member || self.keys.book.seats().stands(known.epoch.header.author))
+                    && !self.chase.is_beaten(&self.keys, *epoch)
+                    && self.chase.bodies.add(cx.now, &known.epoch, *kind, body)
+            }
+            (Item::Ticket(package, committer), _) => {
+                self.proposer.on_ticket(cx, &self.keys, package, *committer)
+            }
+            (Item::Query(sender, run), _) => {
+                self.spread.routes.on_relayed(cx, &self.keys.book, sender.short(), from);
+                post::promise_receipt(cx, self.id, &self.mail, *sender, *run);
+                true
+            }
+            (Item::Receipt(receipt), _) => self.on_receipt(cx, receipt),
+            (Item::Piece(piece), _) => {
+                let is_beaten = matches!(piece.audience, Audience::Entrants(epoch, _) if self.chase.is_beaten(&self.keys, epoch));
+                if let Some(item) = self.spread.assembly.add(cx.now, piece) {
+                    self.on_push(
+                        cx,
+                        from,
+                        Push {
+                            duty: Duty::None,
+                            scope: Scope::Whole,
+                            item: Arc::new(item),
+                            ..push.clone()
+                        },
+                    );
+                }
+                // A piece can't be checked by itself, so only a member's word is taken for it.
+                is_member && !is_beaten
+            }
+            (Item::Tunnel(sender, to, datagram), _) => {
+                self.spread.routes.on_relayed(cx, &self.keys.book, *sender, from);
+                if *to == cx.me.short() {
+                    cx.tunnels.links.receive(
+                        cx.now,
+                        tunnels::address(self.id.short(), *sender),
+                        datagram,
+                    );
+                }
+                true
+            }
+            (Item::Message(_) | Item::Body(..), None) => false,
+        };
+        if is_worth_carrying
+            && (push.duty != Duty::None || push.scope != Scope::Whole)
+            && let Some(crowd) = self.audience(push.item.audience())
+            && (is_member || self.courtesy.carries(cx.now, &push.item))
+        {
+            self.spread.carry(
+                cx,
+                &self.keys.book,
+                Cargo { scope: push.scope, ..Cargo::new(push.item, crowd, keyed) },
+                from,
+                &push.duty,
+            );
+        }
+    }
+
+    fn on_pushed_update(
+        &mut self,
+        cx: &mut Context,
+        from: PersonId,
+        update: &SignedUpdate,
+        packages: &[Bytes],
+    ) -> bool {
+        let id = update.id();
+        if !update::is_well_formed(update) {
+            return false;
+        }
+        let is_by_member = self.keys.book.seats().stands_under(update.author, update.under);
+        if is_by_member {
+            self.updates.pushed_at = Some(cx.now);
+            let offer = Offer { updates: vec![update.clone()], heads: vec![id], seat: None };
+            let new = self.keys.book.take(&mut cx.records, cx.me, from, &offer);
+            self.on_updates(cx, &new, packages);
+        }
+        if !self.keys.book.holds(id) {
+            self.updates.note(cx, &self.keys, Lead::unspoken(from));
+        }
+        is_by_member || self.keys.book.holds(id)
+    }
+
+    pub(super) fn on_updates(
+        &mut self,
+        cx: &mut Context,
+        new: &[SignedUpdate],
+        packages: &[Bytes],
+    ) {
+        self.keys.book.keep_packages(&mut cx.records, new, packages);
+        new.iter()
+            .flat_map(|update| update.profiles())
+            .for_each(|profile| cx.learn_address(profile));
+    }
+
+    fn on_notice(
+        &mut self,
+        cx: &mut Context,
+        from: PersonId,
+        header: &Signed<Header>,
+        roster: &RosterCode,
+        push: &Push,
+    ) -> bool {
+        let (keys, tag) = (&mut self.keys, EpochTag::from(header.id()));
+        if !keys.book.seats().stands(header.author) {
+            return false;
+        }
+        let proof = Proof { header: header.clone(), roster: roster.clone(), key: push.key.clone() };
+        // On another branch the roster can't be decoded, and the notice is news all the same.
+        let is_learned = keys.keyring.learn(&cx.records, cx.now, &keys.book, &proof).is_some();
+        if !(is_learned && push.duty == Duty::None || header::is_well_formed(header, self.id)) {
+            return false;
+        }
+        self.chase.on_notice(cx, keys, header.author, tag);
+        if !keys.book.holds_all(&header.ledger) {
+            self.updates.note_later(cx, Lead::unspoken(from), &header.ledger);
+        }
+        !self.chase.is_beaten(keys, tag)
+    }
+
+    fn on_receipt(&mut self, cx: &mut Context, receipt: &Signed<Receipt>) -> bool {
+        if (receipt.group, receipt.sender) == (self.id, cx.me)
+            && self.mail.outbox.wants(receipt)
+            && receipt.is_genuine()
+        {
+            self.mail.outbox.on_receipt(&mut cx.records, cx.now, receipt);
+        }
+        receipt.sender != cx.me
+    }
+
+    /// A sync has made a receipt true.
+    pub fn send_receipt(&mut self, cx: &mut Context, receipt: Receipt) {
+        let (sender, item) = (receipt.sender, Item::Receipt(Signed::new(&cx.identity, receipt)));
+        self.spread.send(
+            cx,
+            &self.keys.book,
+            Cargo::new(Arc::new(item), self.keys.members(), None),
+            &[sender],
+        );
+    }
+
+    /// Carries a tunnel's datagram.
+    pub fn send_through(&mut self, cx: &mut Context, peer: Short, datagram: Vec<u8>) {
+        let item = Item::Tunnel(cx.me.short(), peer, datagram.into());
+        let cargo = Cargo::new(Arc::new(item), self.keys.members(), None);
+        self.spread.send(cx, &self.keys.book, cargo, self.keys.book.complete(peer).as_slice());
+    }
+
+    fn audience(&self, audience: Audience) -> Option<Roster> {
+        let epoch = |tag| self.keys.keyring.recent(tag).map(|known| &known.epoch);
+        match audience {
+            Audience::Members => Some(self.keys.members()),
+            Audience::Readers(tag) => Some(epoch(tag)?.roster.clone()),
+            Audience::Entrants(tag, kind) => {
+                Some(Roster::new(epoch(tag)?.members(kind == BodyKind::Welcome)))
+            }
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! Talk between two nodes about a group: hellos, questions and their answers.
+
+use super::presence::Presence;
+use rand::seq::IteratorRandom;
+
+use super::Group;
+use crate::{
+    codec::Bytes,
+    context::Context,
+    epochs::keyring::Known,
+    ids::PersonId,
+    ledger::{
+        Offer,
+        update::{self, SignedUpdate},
+    },
+    link::{Class, Reach},
+    records::{Key, Table},
+    repair::{
+        backlog::{self},
+        proofs::Prover,
+        updates::{self, Lead},
+    },
+    tuning,
+    wire::{Audience, Hello, Item, Scope, Talk, Tone, Topic},
+};
+
+impl Group {
+    pub fn on_found(&mut self, cx: &mut Context, peer: PersonId) {
+        self.post.hurry(cx);
+        if self.rounds.may_welcome(cx, &self.keys.book, peer) {
+            self.greet(cx, [peer], self.tone());
+        }
+    }
+
+    pub fn on_lost(&mut self, cx: &mut Context, peer: PersonId) {
+        self.rounds.on_lost(cx, &self.keys.book, peer);
+    }
+
+    pub fn on_talk(&mut self, cx: &mut Context, peer: PersonId, talk: Talk) {
+        let is_heeded =
+            self.keys.book.seats().stands(peer) || self.is_prospect() || cx.has_room_to_spare(0);
+        let (keys, mail) = (&mut self.keys, &mut self.mail);
+        let answer = match talk {
+            Talk::Ledger(offer, packages) => return self.on_offer(cx, peer, &offer, &packages),
+            Talk::Busy(Topic::Ledger) => return self.updates.on_busy(cx, peer),
+            _ if !is_heeded => return,
+            Talk::Hello(hello) => return self.on_hello(cx, peer, &hello),
+            _ if keys.book.updates().next().is_none() => return,
+            Talk::Busy(Topic::Way) => return self.chase.on_busy(cx, peer),
+            Talk::Busy(Topic::Backlog) => return self.backlog.on_busy(cx, peer),
+            Talk::AskLedger(landmarks, head) => {
+                updates::serve(cx, keys, self.presence.seat_for(cx, keys, peer), &landmarks, head)
+            }
+            Talk::AskProof(epoch, basis) => {
+                let known = keys.keyring.get(&cx.records, cx.now, epoch);
+                let may_know = |known: &Known| {
+                    known.epoch.roster.lists(peer) || keys.book.seats().stands(peer)
+                };
+                let Some(known) = known.filter(may_know) else { return };
+                Talk::Proof(Prover::new(cx, keys, peer, basis).prove(&known))
+            }
+            // The asker has mistaken this node for a near one, and so may many in its site.
+            Talk::AskPieces(.., false)
+                if cx.spans_sites(keys.book.seats().standing().len()) && cx.links.is_far(peer) =>
+            {
+                return;
+            }
+            Talk::AskPieces(epoch, kind, held, is_for_site) if keys.book.seats().stands(peer) => {
+                let body = self
+                    .chase
+                    .bodies
+                    .get(epoch, kind)
+                    .map(|body| Item::Body(epoch, kind, (**body).clone()));
+                return self.spread.resend(
+                    cx,
+                    (peer, if is_for_site { Scope::Crossed } else { Scope::Whole }),
+                    Audience::Entrants(epoch, kind),
+                    body,
+                    &held,
+                );
+            }
+            Talk::AskWay(ask) => self.chase.serve(cx, keys, peer, &ask),
+            Talk::AskShelves(above, count) => {
+                backlog::serve_shelves(cx, keys, mail, peer, above, count)
+            }
+            Talk::AskBacklog(wants, basis) => {
+                backlog::serve_backlog(cx, keys, mail, peer, &wants, basis)
+            }
+            Talk::Shelves(total, page) => {
+                return self.backlog.on_shelves(cx, keys, mail, peer, (total, &page));
+            }
+            // An epoch is only its author's word, so a stranger could bring one to write under.
+            Talk::Backlog(_) if keys.book.profile(peer).is_none() => return,
+            Talk::Backlog(batch) => {
+                if self.backlog.on_backlog(cx, keys, mail, peer, &batch) {
+                    self.rounds.on_change(cx);
+                }
+                return;
+            }
+            Talk::Proof(proof) => {
+                let epoch = proof.header.id().into();
+                if self.parking.expects(epoch)
+                    && keys.keyring.learn(&cx.records, cx.now, &keys.book, &proof).is_none()
+                {
+                    self.parking.on_undecodable(epoch);
+                }
+                return;
+            }
+            Talk::Way(way) if keys.book.seats().stands(peer) => {
+                return self.chase.on_way(
+                    cx,
+                    keys,
+                    &mut self.spread,
+                    (peer, &way),
+                    self.reports.refreshes(),
+                );
+            }
+            Talk::Reaches(reached)
+                if keys.book.profile(peer).is_some() || self.presence.is_stranger(peer) =>
+            {
+                if self.spread.routes.learn(cx, &keys.book, peer, &reached)
+                    && keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS
+                {
+                    self.post.hurry(cx);
+                    self.rounds.quicken(cx);
+                }
+                return;
+            }
+            Talk::Way(_) | Talk::Reaches(_) | Talk::AskPieces(..) => return,
+        };
+        if self.keys.book.seats().stands(peer) {
+            cx.talk(self.id, peer, answer);
+        } else {
+            cx.talk_in(Class::Backlog, self.id, peer, answer);
+        }
+    }
+
+    fn on_hello(&mut self, cx: &mut Context, peer: PersonId, hello: &Hello) {
+        let lead = Lead {
+            peer,
+            digest: Some(hello.ledger),
+            seat: hello.seat,
+            is_sure: !hello.is_listening,
+        };
+        if !self.updates.note(cx, &self.keys, lead) && hello.seat.is_some() {
+            self.presence.on_heard(&self.keys, peer, lead.is_sure);
+        }
+        if self.is_prospect() {
+            return;
+        }
+        let keys = &self.keys;
+        let (is_member, has_my_ledger) =
+            (keys.book.seats().stands(peer), hello.ledger == keys.book.digest());
+        self.presence.on_hello(cx, keys, peer, hello);
+        if self.knows(peer) {
+            let lacking = hello.tally.count.saturating_sub(self.mail.archive.total_for(peer).count);
+            // Hellos between sites are rare when all is quiet, and the lot may fall on nobody.
+            let is_starved = lacking > 0 && self.gaps.has_overdue();
+            if is_starved || self.rounds.may_fetch_from(cx, &keys.book, peer, lacking) {
+                self.backlog.note(
+                    cx,
+                    keys,
+                    &self.mail,
+                    peer,
+                    hello.tally,
+                    hello.tone == Tone::Tell,
+                );
+            }
+            if hello.tally == self.mail.archive.total_for(peer) {
+                self.gaps.on_level(peer);
+                cx.tunnels.on_level(cx.now, (self.id, peer), hello.tally);
+            }
+        }
+        // Someone who was invited again and has yet to hear of it is still in an epoch of old.
+        let is_current = hello.seat.is_none_or(|seat| {
+            !keys.book.holds(seat) || keys.book.seats().stands_under(peer, Some(seat))
+        });
+        self.chase.on_claim(cx, keys, peer, hello.head.filter(|_| is_current));
+        if self.knows(peer) {
+            self.spread.routes.inquire(cx, &keys.book, peer, &hello.seeks);
+        }
+        if is_member {
+            hello.target.inspect(|&target| self.chase.on_hearsay(cx, target));
+            let is_large = keys.book.seats().standing().len() > tuning::DIRECT_MEMBERS;
+            if is_large && hello.head.is_some_and(|head| self.chase.is_beaten(keys, head)) {
+                self.proposer.on_loser(cx);
+            }
+            if has_my_ledger && self.reports.has_unsettled() {
+                self.reports.review(cx, keys, (true, hello.head == keys.branch.tag()));
+            }
+        } else if hello.seat.is_none() {
+            self.rounds.on_aware(peer);
+        }
+        let is_further = is_member
+            && keys.branch.tag().is_some_and(|head| crate::epochs::winner::beats(head, hello.head));
+        if hello.tone == Tone::Ask || hello.tone == Tone::Tell && (is_further || !has_my_ledger) {
+            self.greet(cx, [peer], Tone::Answer);
+        }
+    }
+
+    fn on_offer(&mut self, cx: &mut Context, peer: PersonId, offer: &Offer, packages: &[Bytes]) {
+        let is_sound = |update: &SignedUpdate| {
+            self.keys.book.holds(update.id()) || update::is_well_formed(update)
+        };
+        if !self.updates.expects(peer) || !offer.updates.iter().all(is_sound) {
+            return;
+        }
+        let was_prospect = self.is_prospect();
+        let new = self.keys.book.take(&mut cx.records, cx.me, peer, offer);
+        self.on_updates(cx, &new, packages);
+        let is_whole = self.keys.book.holds_all(&offer.heads);
+        self.updates.on_offer(cx, &self.keys, (peer, offer), !is_whole && !new.is_empty());
+        if !is_whole && self.presence.on_refused_offer(cx, &self.keys, peer, offer) {
+            self.greet(cx, [peer], Tone::Tell);
+        }
+        if was_prospect && !self.is_prospect() {
+            cx.records.put(&Key::own(Table::Group).and(self.id.0), &self.id);
+            self.presence = Presence::load(self.id, cx, true);
+            self.settle(cx);
+            self.greet(cx, self.rounds.neighbours().to_vec(), Tone::Ask);
+        }
+        if !new.is_empty() || self.presence.is_listening() && is_whole {
+            self.greet(cx, [peer], Tone::Ask);
+        }
+    }
+
+    /// Whether this node needs answers to its hellos even when nothing differs.
+    pub(super) fn tone(&self) -> Tone {
+        let is_joining = self.seen.seat.is_some() && self.keys.branch.head().is_none();
+        let needs_answers = self.presence.is_listening()
+            || self.reports.has_unsettled()
+            || self.presence.rivals().len() > 0;
+        if is_joining || needs_answers { Tone::Ask } else { Tone::Tell }
+    }
+
+    pub(super) fn greet(
+        &self,
+        cx: &mut Context,
+        peers: impl IntoIterator<Item = PersonId>,
+        tone: Tone,
+    ) {
+        let (book, me) = (&self.keys.book, cx.me);
+        for peer in peers.into_iter().filter(|&peer| peer != me && !self.is_prospect()) {
+            // In a large group the pushes find their own routes.
+            let is_small = book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+            let is_sought = |&person: &PersonId| {
+                (is_small || !book.seats().stands(person) || self.mail.outbox.has_unsaved())
+                    && cx.links.reach(person) == Reach::Lost
+                    && !self.spread.routes.is_fresh(cx.now, person)
+            };
+            let sought: Vec<_> =
+                self.rounds.circle(book).filter(is_sought).map(PersonId::short).collect();
+            let hello = Hello {
+                tone,
+                seat: self.presence.seat_for(cx, &self.keys, peer),
+                is_listening: self.presence.is_listening(),
+                you_stand: book.seats().stands(peer),
+                ledger: book.digest(),
+                head: self.keys.branch.tag(),
+                target: self.chase.target(&self.keys),
+                tally: self.mail.archive.total_for(peer),
+                seeks: sought.into_iter().sample(&mut cx.rng, tuning::MOST_SOUGHT),
+            };
+            cx.talk(self.id, peer, Talk::Hello(hello));
+        }
+    }
+
+    /// Says hello through a tunnel to those who are reached only through others, if those others
+    /// may be unable to pass on all that they are owed.
+    pub(super) fn greet_beyond(&self, cx: &mut Context, peers: impl IntoIterator<Item = PersonId>) {
+        let (keys, archive) = (&self.keys, &self.mail.archive);
+        for peer in peers {
+            let Some(via) = self.spread.routes.lasting_via(cx, peer) else { continue };
+            let is_small = keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+            // Across a schism not even updates are passed on, and the peer may know who is right.
+            let is_needed = self.presence.rivals().any(|rival| rival == via)
+                || archive
+                    .shelves_for((&cx.records, &keys.keyring), peer, None)
+                    .take(if is_small { tuning::SHELF_PAGES.1 } else { tuning::OPEN_SHELVES })
+                    .any(|shelf| !shelf.lists(&cx.records, &keys.keyring, via));
+            let is_level = cx.tunnels.is_level(cx.now, (self.id, peer), archive.total_for(peer));
+            if is_needed
+                && !is_level
+                && cx.tunnels.has_room(cx.now, peer)
+                && cx.links.reach(peer) == Reach::Lost
+            {
+                cx.tunnels.open(cx.now, self.id, peer);
+                self.greet(cx, [peer], Tone::Ask);
+            }
+        }
+    }
+
+    pub fn next_knock(&mut self) -> Option<PersonId> {
+        self.rounds.next_knock(&self.keys.book)
+    }
+}
