@@ -491,14 +491,14 @@ impl Node {
 
     fn on_frame(&mut self, peer: PersonId, frame: Frame) {
         match frame {
-            Frame::Push(short, push) => match self.find(short, peer, &push.item) {
+            Frame::Push(short, push) => match self.find(short, peer) {
                 Some(id) => _ = self.with_group(id, |group, cx| group.on_push(cx, peer, push)),
                 None if push.duty == Duty::None && matches!(*push.item, Item::Piece(_)) => {}
                 None if !self.cx.has_room_to_spare(codec::encode(&push).len()) => {}
                 None => self.cx.send(peer, Class::Live, &Frame::Bounce(short, push), None),
             },
             Frame::Bounce(short, push) => {
-                self.find(short, peer, &push.item)
+                self.find(short, peer)
                     .map(|id| self.with_group(id, |group, cx| group.on_bounce(cx, peer, push)));
             }
             Frame::Talk(id, talk) => {
@@ -515,10 +515,10 @@ impl Node {
     }
 
     /// The group that a push is for. Someone who has no part in it can't push to it.
-    fn find(&self, short: Short, peer: PersonId, item: &Item) -> Option<GroupId> {
+    fn find(&self, short: Short, peer: PersonId) -> Option<GroupId> {
         let first = GroupId(std::array::from_fn(|at| short.get(at).copied().unwrap_or(0)));
         let mut candidates = self.groups.range(first..).take_while(|(id, _)| id.short() == short);
-        candidates.find(|(_, (group, _))| group.heeds(peer, item)).map(|(&id, _)| id)
+        candidates.find(|(_, (group, _))| group.knows(peer)).map(|(&id, _)| id)
     }
 
     fn has_room_for_prospect(&self) -> bool {

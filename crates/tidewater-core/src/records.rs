@@ -72,6 +72,8 @@ pub enum Table {
     Delivery,
     /// By the client's key.
     Retry,
+    /// By person: what someone outside the ring of members last held in common with this node.
+    Level,
 }
 
 /// The key of a row, or the start of the keys of many.

@@ -41,6 +41,8 @@ pub const UNSEATED_MESSAGES_PER_S: u32 = 50;
 pub const UNSEATED_ITEM_BYTES: usize = 1300;
 /// People in messages' rosters whom the ledger has not named. Honestly, their joins are on the way.
 pub const MOST_UNNAMED_READERS: usize = 1000;
+/// People known only from ledgers that were refused: the other side of a schism, and its past.
+pub const MOST_STRANGERS: usize = 1000;
 /// What waits for its epoch's proof, counted in pieces: a few Welcomes' worth.
 pub const MOST_PARKED: usize = 512;
 /// Three times our own. A larger one would stay in the tree, and so in every Welcome.
@@ -213,6 +215,8 @@ pub const KNOCK_INTERVAL: Duration = ms(700);
 pub const IN_FLIGHT_TRIPS: u32 = 6;
 /// For each member of the group, how long to leave fetching from far away to someone else.
 pub const FAR_WAIT_PER_MEMBER: Duration = ms(3);
+/// The former members that one round greets: a long split's fifty within a few seconds.
+pub const FORMERS_GREETED: usize = 8;
 /// Peers who seem to have more, and wait their turn to be asked.
 pub const MOST_DOUBTS: usize = 6;
 /// The arrivals that can explain a difference between two tallies.

@@ -32,11 +32,13 @@ use crate::{
     messages::Mail,
     rebase::{chase::Chase, proposer::Proposer},
     records::{Key, Table},
-    repair::{backlog::BacklogFetch, proofs::Parking, rounds::Rounds, updates::UpdateFetch},
+    repair::{
+        backlog::BacklogFetch, formers::Formers, proofs::Parking, rounds::Rounds,
+        updates::UpdateFetch,
+    },
     spread::Spread,
     time::Instant,
     tuning,
-    wire::Item,
 };
 
 /// The ledger, seat and head that [`Group::settle`] last acted on.
@@ -55,6 +57,7 @@ pub struct Group {
     mail: Mail,
     spread: Spread,
     rounds: Rounds,
+    formers: Formers,
     updates: UpdateFetch,
     backlog: BacklogFetch,
     parking: Parking,
@@ -93,6 +96,7 @@ impl Group {
             keys,
             spread: Spread::new(id),
             rounds,
+            formers: Formers::load(id, &cx.records),
             updates: UpdateFetch::new(id),
             backlog: BacklogFetch::new(id),
             parking: Parking::new(id),
@@ -142,13 +146,8 @@ impl Group {
             && (!self.updates.is_pending() || now - self.opened_at > tuning::PROSPECT_LIFE)
     }
 
-    /// Whether this person has ever been named in the group.
+    /// Whether this person has ever had a seat in the group, by anyone's account.
     pub fn knows(&self, person: PersonId) -> bool {
         self.keys.book.profile(person).is_some()
-    }
-
-    /// Whether this person may push this item.
-    pub fn heeds(&self, person: PersonId, item: &Item) -> bool {
-        self.knows(person) || matches!(item, Item::Tunnel(..)) && self.presence.is_stranger(person)
     }
 }

@@ -1,14 +1,14 @@
 //! This node's place in a group, as its peers' hellos show it: whether it has heard enough since
 //! it started to trust its own disk, and whether there are people who believe in another group.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::{
     api::{Happening, MAX_MEMBERS, Standing},
     context::Context,
     epochs::Keys,
     ids::{GroupId, PersonId, UpdateId},
-    ledger::Offer,
+    ledger::Ledger,
     link::Reach,
     records::{Key, Table},
     time::Instant,
@@ -33,8 +33,6 @@ pub struct Presence {
     rivals: BTreeMap<PersonId, (Instant, bool)>,
     /// The joins that seat this node in the ledgers that it has refused.
     aliases: BTreeMap<PersonId, UpdateId>,
-    /// Those who stand in a ledger that this node has refused, and whom its own has never named.
-    strangers: BTreeSet<PersonId>,
     told: Option<Standing>,
 }
 
@@ -46,7 +44,6 @@ impl Presence {
             listening: must_listen.then(|| Listening { since, heard: BTreeMap::new(), ends_at }),
             rivals: BTreeMap::new(),
             aliases: BTreeMap::new(),
-            strangers: BTreeSet::new(),
             told: cx.records.get(&Key::of(Table::Told, group).and("standing")),
         }
     }
@@ -57,12 +54,6 @@ impl Presence {
 
     pub fn rivals(&self) -> impl ExactSizeIterator<Item = PersonId> + '_ {
         self.rivals.keys().copied()
-    }
-
-    /// Whether this is a member of the other side of a schism who joined it later. They may be the
-    /// only way to anyone else, so they may carry a tunnel.
-    pub fn is_stranger(&self, peer: PersonId) -> bool {
-        self.strangers.contains(&peer)
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -98,20 +89,7 @@ impl Presence {
 
     /// Someone whose ledger this node refuses may have invited it. If it speaks under that join
     /// they will listen, and learn why they are refused. Says whether that is news.
-    pub fn on_refused_offer(
-        &mut self,
-        cx: &Context,
-        keys: &Keys,
-        peer: PersonId,
-        offer: &Offer,
-    ) -> bool {
-        let Some(theirs) = keys.book.theirs(offer) else { return false };
-        if theirs.seats().stands(peer)
-            && keys.book.profile(peer).is_none()
-            && self.strangers.len() < MAX_MEMBERS
-        {
-            self.strangers.insert(peer);
-        }
+    pub fn on_refused(&mut self, cx: &Context, peer: PersonId, theirs: &Ledger) -> bool {
         let seat = theirs.seats().standing_seat(cx.me);
         let has_room = self.aliases.len() < MAX_MEMBERS;
         seat.is_some_and(|seat| has_room && self.aliases.insert(peer, seat.join) != Some(seat.join))

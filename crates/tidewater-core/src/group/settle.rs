@@ -67,6 +67,8 @@ impl Group {
             }
             let rival = self.presence.rivals().choose(&mut cx.rng);
             self.greet(cx, partners.into_iter().chain(rival), self.tone());
+            let formers = self.formers.due(cx, (&self.keys.book, &self.mail.archive));
+            self.greet(cx, formers, Tone::Ask);
             let beyond = self.spread.routes.routed().sample(&mut cx.rng, 3);
             self.greet_beyond(cx, beyond);
         }

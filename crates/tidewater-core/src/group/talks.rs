@@ -10,7 +10,7 @@ use crate::{
     epochs::keyring::Known,
     ids::PersonId,
     ledger::{
-        Offer,
+        Ledger, Offer,
         update::{self, SignedUpdate},
     },
     link::{Class, Reach},
@@ -115,9 +115,7 @@ impl Group {
                     self.reports.refreshes(),
                 );
             }
-            Talk::Reaches(reached)
-                if keys.book.profile(peer).is_some() || self.presence.is_stranger(peer) =>
-            {
+            Talk::Reaches(reached) if keys.book.profile(peer).is_some() => {
                 if self.spread.routes.learn(cx, &keys.book, peer, &reached)
                     && keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS
                 {
@@ -166,6 +164,9 @@ impl Group {
                     hello.tone == Tone::Tell,
                 );
             }
+            if self.formers.on_hello(cx, (&keys.book, &self.mail.archive), peer, hello.tally) {
+                self.rounds.hurry(cx);
+            }
             if hello.tally == self.mail.archive.total_for(peer) {
                 self.gaps.on_level(peer);
                 cx.tunnels.on_level(cx.now, (self.id, peer), hello.tally);
@@ -210,8 +211,8 @@ impl Group {
         self.on_updates(cx, &new, packages);
         let is_whole = self.keys.book.holds_all(&offer.heads);
         self.updates.on_offer(cx, &self.keys, (peer, offer), !is_whole && !new.is_empty());
-        if !is_whole && self.presence.on_refused_offer(cx, &self.keys, peer, offer) {
-            self.greet(cx, [peer], Tone::Tell);
+        if !is_whole && let Some(theirs) = self.keys.book.theirs(offer) {
+            self.on_refused(cx, peer, &theirs);
         }
         if was_prospect && !self.is_prospect() {
             cx.records.put(&Key::own(Table::Group).and(self.id.0), &self.id);
@@ -221,6 +222,20 @@ impl Group {
         }
         if !new.is_empty() || self.presence.is_listening() && is_whole {
             self.greet(cx, [peer], Tone::Ask);
+        }
+    }
+
+    /// A ledger that is refused still says who else has been in the group. They may be owed
+    /// messages, hold some for this node, or be the only way to someone who does.
+    fn on_refused(&mut self, cx: &mut Context, peer: PersonId, theirs: &Ledger) {
+        let met = self.keys.book.meet(&mut cx.records, theirs);
+        met.iter().for_each(|profile| cx.learn_address(profile));
+        let claimants = theirs.seats().standing().iter().copied();
+        self.formers
+            .on_claimants(claimants.filter(|&person| self.keys.book.profile(person).is_some()));
+        self.rounds.hurry(cx);
+        if self.presence.on_refused(cx, peer, theirs) {
+            self.greet(cx, [peer], Tone::Tell);
         }
     }
 

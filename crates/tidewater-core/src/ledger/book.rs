@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Ledger, Offer,
-    update::{Action, SignedUpdate},
+    seats::Outcome,
+    update::{Action, Invite, SignedUpdate},
 };
 use crate::{
     api::{Happening, SeatChange, SeatState},
@@ -15,6 +16,7 @@ use crate::{
     ids::{GroupId, Number, PersonId, UpdateId},
     mls::Mls,
     records::{Key, Records, Table},
+    tuning,
 };
 
 /// What has to outlast the updates that a node drops when it is out.
@@ -22,7 +24,7 @@ use crate::{
 struct Aside {
     /// Seats whose removal this node had applied, and the group lacks.
     questions: BTreeSet<(PersonId, u32)>,
-    /// People who may still be owed messages.
+    /// People whom only dropped or refused updates name.
     profiles: Vec<Signed<Profile>>,
 }
 
@@ -73,6 +75,28 @@ impl Book {
     pub fn add(&mut self, records: &mut Records, update: &SignedUpdate) {
         self.change(records, update.author, |ledger| _ = ledger.insert_all([update]));
         records.sync_before_sending();
+    }
+
+    /// Keeps the profiles of those who have had a seat in a ledger that this one has refused, and
+    /// returns the new ones. Only a chain of invitations from the founder gives such a seat.
+    pub fn meet(&mut self, records: &mut Records, theirs: &Ledger) -> Vec<Signed<Profile>> {
+        let mut met = Vec::new();
+        for entry in &theirs.entries {
+            for Invite { profile, .. } in entry.update.invites() {
+                if !self.profiles.contains_key(&profile.person)
+                    && theirs.seats.outcome(profile.person, entry.id) != Outcome::Void
+                    && self.aside.profiles.len() < tuning::MOST_STRANGERS
+                {
+                    keep_newest(&mut self.profiles, profile);
+                    self.aside.profiles.push(profile.clone());
+                    met.push(profile.clone());
+                }
+            }
+        }
+        if !met.is_empty() {
+            records.put(&Key::of(Table::Aside, self.group), &self.aside);
+        }
+        met
     }
 
     /// A person's newest profile.

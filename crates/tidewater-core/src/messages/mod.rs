@@ -90,7 +90,10 @@ impl Mail {
             self.outbox.on_returned(records, &keys.keyring, &known.epoch, sealed.envelope.number);
         }
         let is_unseated = sender != self.me && !keys.book.seats().stands(sender);
-        if is_unseated && !keys.book.holds_all(&known.epoch.header.ledger) {
+        // The updates that would seat a stranger have come already, and were refused.
+        let is_stranger =
+            keys.book.seats().get(sender).is_none() && keys.book.profile(sender).is_some();
+        if is_unseated && !is_stranger && !keys.book.holds_all(&known.epoch.header.ledger) {
             self.inbox.defer(records, &sealed.envelope);
         } else {
             let sources = (&keys.book, &mut keys.keyring, &self.archive);

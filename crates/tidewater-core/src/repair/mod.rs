@@ -7,6 +7,7 @@
 //! many members have what a node lacks, it is sent once.
 
 pub mod backlog;
+pub mod formers;
 pub mod proofs;
 pub mod rounds;
 pub mod updates;

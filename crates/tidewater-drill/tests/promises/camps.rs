@@ -1,0 +1,41 @@
+//! Two camps work apart for so long that few who knew both are left.
+
+use tidewater_core::api::Standing;
+use tidewater_drill::scenario::{NodeFault, NodeSet};
+
+use crate::{secs, settled};
+
+#[test]
+fn a_message_crosses_a_schism_from_someone_who_joined_the_other_side_later() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.partition([NodeSet::from([0, 3]), NodeSet::from(1..3)]);
+    mesh.remove(1, group, 0);
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(10));
+    mesh.send(3, group, "from a stranger");
+    mesh.run_for(secs(1));
+    mesh.inflict(0, NodeFault::Destroy);
+
+    mesh.heal();
+    mesh.run_for(secs(10));
+    (1..3).for_each(|reader| assert_eq!(mesh.inbox(reader, group), ["from a stranger"]));
+}
+
+#[test]
+fn both_sides_report_a_schism_when_everyone_who_knew_both_is_out() {
+    let (mut mesh, group) = settled(6, 2);
+    mesh.partition([NodeSet::from([0, 2, 4]), NodeSet::from([1, 3, 5])]);
+    mesh.remove(0, group, 1);
+    mesh.remove(1, group, 0);
+    for heir in 2..6 {
+        mesh.add(heir - 2, group, heir);
+        mesh.run_for(secs(5));
+        mesh.remove(heir, group, heir - 2);
+        mesh.run_for(secs(5));
+    }
+    mesh.run_for(secs(120));
+
+    mesh.heal();
+    mesh.run_for(secs(10));
+    (4..6).for_each(|heir| assert_eq!(mesh.standing(heir, group), Some(Standing::Schism)));
+}
