@@ -381,6 +381,7 @@ impl Node {
         act: impl FnOnce(&mut Group, &mut Context) -> T,
     ) -> Option<T> {
         let (group, due_at) = self.groups.get_mut(&id)?;
+        let _span = tracing::debug_span!("group", ?id).entered();
         let result = act(group, &mut self.cx);
         self.timers.remove(&(*due_at, id));
         *due_at = group.settle(&mut self.cx);

@@ -134,7 +134,9 @@ impl Presence {
                 }
             };
         }
-        self.listening.take_if(|listening| listening.ends_at <= cx.now);
+        if let Some(Listening { heard, .. }) = self.listening.take_if(|it| it.ends_at <= cx.now) {
+            tracing::debug!(?heard, "done listening");
+        }
         self.rivals.retain(|&rival, _| seats.stands(cx.me) && !seats.stands(rival));
         let standing = self.standing(cx, keys);
         if self.told.replace(standing) != Some(standing) {
