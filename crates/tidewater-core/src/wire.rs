@@ -229,8 +229,10 @@ pub struct Hello {
     pub tone: Tone,
     /// The join that the sender speaks under, if it believes that it has a seat.
     pub seat: Option<UpdateId>,
-    /// Whether it has just started, so that its ledger may be an old one.
-    pub is_listening: bool,
+    /// The sender's run, if it has just started, so that its ledger may be an old one.
+    pub listening: Option<Run>,
+    /// The `listening` of the hello that this one answers, to show that it was written since.
+    pub echo: Option<Run>,
     /// Whether the receiver has a seat in the sender's ledger.
     pub you_stand: bool,
     /// That ledger's digest.

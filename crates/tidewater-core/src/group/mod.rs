@@ -6,6 +6,7 @@
 mod commands;
 mod courtesy;
 mod gaps;
+mod listening;
 mod post;
 mod presence;
 mod pushes;
@@ -18,6 +19,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use courtesy::Courtesy;
 use gaps::Gaps;
+use listening::Listening;
 use post::Post;
 use presence::Presence;
 use rand::{RngExt, seq::IteratorRandom};
@@ -66,6 +68,7 @@ pub struct Group {
     post: Post,
     gaps: Gaps,
     courtesy: Courtesy,
+    listening: Option<Listening>,
     presence: Presence,
     reports: Reports,
     seen: Seen,
@@ -105,7 +108,8 @@ impl Group {
             post: Post::default(),
             gaps: Gaps::default(),
             courtesy: Courtesy::new(),
-            presence: Presence::load(id, cx, true),
+            listening: Some(Listening::new(cx.now)),
+            presence: Presence::load(id, cx),
             reports: Reports::load(id, &cx.records),
             seen: Seen { seat, generation, ..Seen::default() },
             opened_at: cx.now,
@@ -119,7 +123,7 @@ impl Group {
         let action = Action::Found { name: name.to_owned(), nonce: cx.rng.random(), founder };
         let founding = Update { author: cx.me, under: None, after: Vec::new(), action };
         let mut group = Group::load(cx, GroupId(founding.id().0));
-        group.presence = Presence::load(group.id, cx, false);
+        group.listening = None;
         let founding = Arc::new(Signed::new(&cx.identity, founding));
         group.keys.book.add(&mut cx.records, &founding);
         group.keys.book.keep_packages(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
-use super::{Group, post};
+use super::{Group, listening::Listening, post};
 use crate::{
     api::{self},
     context::Context,
@@ -18,10 +18,7 @@ use crate::{
 impl Group {
     /// Lets every part act on what has happened, and says when that is next needed.
     pub fn settle(&mut self, cx: &mut Context) -> Instant {
-        for lead in self.updates.poll(cx, &self.keys).into_iter().filter(|lead| lead.seat.is_some())
-        {
-            self.presence.on_heard(&self.keys, lead.peer, lead.is_sure);
-        }
+        self.updates.poll(cx, &self.keys);
         if self.is_prospect() {
             return self.updates.deadline(cx).unwrap_or(cx.now + tuning::PROSPECT_LIFE);
         }
@@ -31,10 +28,11 @@ impl Group {
             self.on_push(cx, from, push);
         }
         self.chase.poll(cx, &mut self.keys, &self.spread, &self.rounds);
-        self.presence.poll(cx, &self.keys, self.is_catching_up(cx));
+        self.listen(cx);
+        self.presence.poll(cx, &self.keys);
         let is_pressed = self.mail.outbox.is_waiting() || self.reports.has_pending();
         // A root lists nobody else, so the wait for one can run while this node listens.
-        let must_wait = self.presence.is_listening() && self.keys.branch.head().is_some()
+        let must_wait = self.listening.is_some() && self.keys.branch.head().is_some()
             || self.chase.must_wait(cx, &self.keys, is_pressed);
         self.proposer.poll(
             cx,
@@ -85,7 +83,7 @@ impl Group {
             self.post.deadline(),
             self.gaps.deadline(),
             self.mail.inbox.deadline(),
-            self.presence.deadline(),
+            self.listening.as_ref().map(Listening::deadline),
             self.keys.branch.deadline(),
         ];
         let deadline = earliest(parts.into_iter().chain(more))
@@ -93,13 +91,14 @@ impl Group {
         deadline.max(cx.now + Duration::from_micros(100))
     }
 
-    /// Whether something is being fetched that this node should have before it seals: updates, or
-    /// messages that may show that those which it found waiting on its disk were sent long ago.
-    fn is_catching_up(&self, cx: &Context) -> bool {
-        self.updates.is_pending()
-            || self.presence.is_listening()
-                && self.backlog.is_pending()
-                && self.mail.outbox.has_leftovers(&cx.records)
+    /// Listening goes on while something is being fetched that this node should have before it
+    /// seals: updates, or messages that may show that those which wait on its disk were sent.
+    fn listen(&mut self, cx: &Context) {
+        self.listening.take_if(|listening| {
+            let is_fetching = self.updates.is_pending()
+                || self.backlog.is_pending() && self.mail.outbox.has_leftovers(&cx.records);
+            listening.poll(cx, &self.keys, &self.updates, is_fetching)
+        });
     }
 
     fn follow_ledger(&mut self, cx: &mut Context) {
@@ -141,7 +140,7 @@ impl Group {
                 cx.stats.old_states_max.max(self.keys.branch.old_states() as u64);
             self.rounds.on_change(cx);
             self.reports.review(cx, &self.keys, (false, false));
-            self.presence.poll(cx, &self.keys, self.is_catching_up(cx));
+            self.presence.poll(cx, &self.keys);
         }
     }
 
@@ -151,7 +150,7 @@ impl Group {
             .keys
             .book
             .profile(cx.me)
-            .filter(|_| !self.presence.is_listening() && self.seen.seat.is_some());
+            .filter(|_| !self.listening.is_some() && self.seen.seat.is_some());
         if known.is_some_and(|known| {
             known != cx.own.profile() && cx.own.supersedes(&cx.identity, &mut cx.records, known)
         }) {
@@ -204,7 +203,7 @@ impl Group {
             cx,
             &self.keys,
             self.chase.target(&self.keys),
-            self.presence.is_listening(),
+            self.listening.is_some(),
             self.post.guests(cx.now),
         )
     }

@@ -1,9 +1,8 @@
 //! Talk between two nodes about a group: hellos, questions and their answers.
 
-use super::presence::Presence;
 use rand::seq::IteratorRandom;
 
-use super::Group;
+use super::{Group, listening::Listening};
 use crate::{
     codec::Bytes,
     context::Context,
@@ -134,15 +133,8 @@ impl Group {
     }
 
     fn on_hello(&mut self, cx: &mut Context, peer: PersonId, hello: &Hello) {
-        let lead = Lead {
-            peer,
-            digest: Some(hello.ledger),
-            seat: hello.seat,
-            is_sure: !hello.is_listening,
-        };
-        if !self.updates.note(cx, &self.keys, lead) && hello.seat.is_some() {
-            self.presence.on_heard(&self.keys, peer, lead.is_sure);
-        }
+        let lead = Lead { peer, digest: Some(hello.ledger), seat: hello.seat };
+        self.updates.note(cx, &self.keys, lead);
         if self.is_prospect() {
             return;
         }
@@ -151,6 +143,10 @@ impl Group {
             (keys.book.seats().stands(peer), hello.ledger == keys.book.digest());
         self.presence.on_hello(cx, keys, peer, hello);
         if self.knows(peer) {
+            if let Some(listening) = self.listening.as_mut().filter(|_| hello.echo == Some(cx.run))
+            {
+                listening.on_answer(lead, hello.listening.is_none());
+            }
             let lacking = hello.tally.count.saturating_sub(self.mail.archive.total_for(peer).count);
             // Hellos between sites are rare when all is quiet, and the lot may fall on nobody.
             let is_starved = lacking > 0 && self.gaps.has_overdue();
@@ -195,7 +191,8 @@ impl Group {
         let is_further = is_member
             && keys.branch.tag().is_some_and(|head| crate::epochs::winner::beats(head, hello.head));
         if hello.tone == Tone::Ask || hello.tone == Tone::Tell && (is_further || !has_my_ledger) {
-            self.greet(cx, [peer], Tone::Answer);
+            let answer = Hello { echo: hello.listening, ..self.hello(cx, peer, Tone::Answer) };
+            cx.talk(self.id, peer, Talk::Hello(answer));
         }
     }
 
@@ -216,11 +213,11 @@ impl Group {
         }
         if was_prospect && !self.is_prospect() {
             cx.records.put(&Key::own(Table::Group).and(self.id.0), &self.id);
-            self.presence = Presence::load(self.id, cx, true);
+            self.listening = Some(Listening::new(cx.now));
             self.settle(cx);
             self.greet(cx, self.rounds.neighbours().to_vec(), Tone::Ask);
         }
-        if !new.is_empty() || self.presence.is_listening() && is_whole {
+        if !new.is_empty() || self.listening.is_some() && is_whole {
             self.greet(cx, [peer], Tone::Ask);
         }
     }
@@ -242,7 +239,7 @@ impl Group {
     /// Whether this node needs answers to its hellos even when nothing differs.
     pub(super) fn tone(&self) -> Tone {
         let is_joining = self.seen.seat.is_some() && self.keys.branch.head().is_none();
-        let needs_answers = self.presence.is_listening()
+        let needs_answers = self.listening.is_some()
             || self.reports.has_unsettled()
             || self.presence.rivals().len() > 0;
         if is_joining || needs_answers { Tone::Ask } else { Tone::Tell }
@@ -254,29 +251,35 @@ impl Group {
         peers: impl IntoIterator<Item = PersonId>,
         tone: Tone,
     ) {
-        let (book, me) = (&self.keys.book, cx.me);
+        let me = cx.me;
         for peer in peers.into_iter().filter(|&peer| peer != me && !self.is_prospect()) {
-            // In a large group the pushes find their own routes.
-            let is_small = book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
-            let is_sought = |&person: &PersonId| {
-                (is_small || !book.seats().stands(person) || self.mail.outbox.has_unsaved())
-                    && cx.links.reach(person) == Reach::Lost
-                    && !self.spread.routes.is_fresh(cx.now, person)
-            };
-            let sought: Vec<_> =
-                self.rounds.circle(book).filter(is_sought).map(PersonId::short).collect();
-            let hello = Hello {
-                tone,
-                seat: self.presence.seat_for(cx, &self.keys, peer),
-                is_listening: self.presence.is_listening(),
-                you_stand: book.seats().stands(peer),
-                ledger: book.digest(),
-                head: self.keys.branch.tag(),
-                target: self.chase.target(&self.keys),
-                tally: self.mail.archive.total_for(peer),
-                seeks: sought.into_iter().sample(&mut cx.rng, tuning::MOST_SOUGHT),
-            };
+            let hello = self.hello(cx, peer, tone);
             cx.talk(self.id, peer, Talk::Hello(hello));
+        }
+    }
+
+    fn hello(&self, cx: &mut Context, peer: PersonId, tone: Tone) -> Hello {
+        let book = &self.keys.book;
+        // In a large group the pushes find their own routes.
+        let is_small = book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+        let is_sought = |&person: &PersonId| {
+            (is_small || !book.seats().stands(person) || self.mail.outbox.has_unsaved())
+                && cx.links.reach(person) == Reach::Lost
+                && !self.spread.routes.is_fresh(cx.now, person)
+        };
+        let sought: Vec<_> =
+            self.rounds.circle(book).filter(is_sought).map(PersonId::short).collect();
+        Hello {
+            tone,
+            seat: self.presence.seat_for(cx, &self.keys, peer),
+            listening: self.listening.as_ref().map(|_| cx.run),
+            echo: None,
+            you_stand: book.seats().stands(peer),
+            ledger: book.digest(),
+            head: self.keys.branch.tag(),
+            target: self.chase.target(&self.keys),
+            tally: self.mail.archive.total_for(peer),
+            seeks: sought.into_iter().sample(&mut cx.rng, tuning::MOST_SOUGHT),
         }
     }
 

@@ -24,14 +24,12 @@ pub struct Lead {
     pub digest: Option<Digest>,
     /// The join that they spoke under.
     pub seat: Option<UpdateId>,
-    /// Whether they were done listening.
-    pub is_sure: bool,
 }
 
 impl Lead {
     /// A peer who has passed on something that depends on updates which this node lacks.
     pub fn unspoken(peer: PersonId) -> Lead {
-        Lead { peer, digest: None, seat: None, is_sure: false }
+        Lead { peer, digest: None, seat: None }
     }
 }
 
@@ -63,10 +61,10 @@ impl UpdateFetch {
         self.asking.is_some() || !self.leads.is_empty()
     }
 
-    /// Notes a peer's ledger, and says whether there may be something to fetch.
-    pub fn note(&mut self, cx: &mut Context, keys: &Keys, lead: Lead) -> bool {
+    /// Notes a peer's ledger.
+    pub fn note(&mut self, cx: &mut Context, keys: &Keys, lead: Lead) {
         if self.is_exhausted(cx, keys, lead) {
-            return false;
+            return;
         }
         let earlier = self.leads.iter().position(|(known, _)| known.peer == lead.peer);
         let earlier = earlier.map(|at| self.leads.remove(at).1);
@@ -85,7 +83,6 @@ impl UpdateFetch {
             self.leads.remove(self.leads.iter().position(is_unseated).unwrap_or(0));
         }
         self.leads.push((lead, earlier.unwrap_or(cx.now + wait)));
-        true
     }
 
     /// Notes that `lead` knows of these updates. They are probably on their way by the push, so
@@ -147,12 +144,10 @@ impl UpdateFetch {
         earliest([next, self.awaited.as_ref().map(|awaited| awaited.2)])
     }
 
-    /// Asks the next peer, if none is being waited for. Returns the peers who turn out to have
-    /// nothing more, because another has sent it.
-    pub fn poll(&mut self, cx: &mut Context, keys: &Keys) -> Vec<Lead> {
+    /// Asks the next peer, if none is being waited for.
+    pub fn poll(&mut self, cx: &mut Context, keys: &Keys) {
         let mut leads = std::mem::take(&mut self.leads);
-        let spent: Vec<_> =
-            leads.extract_if(.., |&mut (lead, _)| self.is_exhausted(cx, keys, lead)).collect();
+        leads.retain(|&(lead, _)| !self.is_exhausted(cx, keys, lead));
         self.leads = leads;
         self.awaited.take_if(|(_, heads, _)| keys.book.holds_all(heads));
         if let Some((lead, ..)) = self.awaited.take_if(|awaited| awaited.2 <= cx.now) {
@@ -176,7 +171,6 @@ impl UpdateFetch {
                 cx.talk(self.group, lead.peer, ask);
             }
         }
-        spent.into_iter().map(|(lead, _)| lead).collect()
     }
 
     /// The peer may only be slow, and for a joiner it may be the only one who ever says hello.
@@ -190,7 +184,8 @@ impl UpdateFetch {
         }
     }
 
-    fn is_exhausted(&self, cx: &Context, keys: &Keys, lead: Lead) -> bool {
+    /// Whether there is nothing to be had from this ledger.
+    pub fn is_exhausted(&self, cx: &Context, keys: &Keys, lead: Lead) -> bool {
         // A node that is out has to look at smaller ledgers too, to learn what was refused.
         let is_contained =
             |digest| keys.book.seats().stands(cx.me) && self.contained.contains(&digest);

@@ -1,0 +1,84 @@
+//! Hearing from the group after a start, before anything is sealed or committed.
+//!
+//! The disk may be an old backup, and lack a removal that this node once applied. Only an answer
+//! that echoes this start counts: a hello may have been queued for the node while it was down, by
+//! a member who has learned more since.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    context::Context,
+    epochs::Keys,
+    ids::PersonId,
+    link::Reach,
+    repair::updates::{Lead, UpdateFetch},
+    time::Instant,
+    tuning,
+};
+
+/// One group's listening.
+pub struct Listening {
+    since: Instant,
+    ends_at: Instant,
+    /// The ledgers that members have answered with, and whether they were done listening.
+    answers: BTreeMap<PersonId, (Lead, bool)>,
+    /// Those whose ledgers this node has all of, likewise.
+    heard: BTreeMap<PersonId, bool>,
+}
+
+impl Listening {
+    pub fn new(now: Instant) -> Listening {
+        let (answers, heard) = Default::default();
+        Listening { since: now, ends_at: now + tuning::LISTEN_LIMITS.0, answers, heard }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.ends_at
+    }
+
+    /// Someone who is named in the group has answered a hello of this start.
+    pub fn on_answer(&mut self, lead: Lead, is_sure: bool) {
+        if lead.seat.is_some() {
+            self.answers.insert(lead.peer, (lead, is_sure));
+        }
+    }
+
+    /// Whether it is over. `is_fetching` says whether a member has something that is needed first.
+    pub fn poll(
+        &mut self,
+        cx: &Context,
+        keys: &Keys,
+        updates: &UpdateFetch,
+        is_fetching: bool,
+    ) -> bool {
+        let seats = keys.book.seats();
+        let spent = self.answers.extract_if(.., |&peer, &mut (lead, _)| {
+            seats.stands(peer) && updates.is_exhausted(cx, keys, lead)
+        });
+        self.heard.extend(spent.map(|(peer, (_, is_sure))| (peer, is_sure)));
+        // Members who were restored together must not take each other's word, even if their
+        // ledgers name nobody else: those who know better may have joined since.
+        let sure = self.heard.values().filter(|&&is_sure| is_sure).count();
+        let mut unheard =
+            seats.standing().iter().filter(|&&p| p != cx.me && !self.heard.contains_key(&p));
+        let is_enough = match seats.standing().len() {
+            0..=1 => true,
+            2..=tuning::DIRECT_MEMBERS => {
+                sure > 0 && unheard.all(|&p| cx.links.reach(p) == Reach::Lost)
+            }
+            _ => sure >= tuning::LISTEN_PEERS,
+        };
+        self.ends_at = match (is_fetching, is_enough) {
+            (true, _) => self.since + tuning::LISTEN_LIMITS.1,
+            (false, true) => cx.now,
+            (false, false) => {
+                self.since + tuning::LISTEN_LIMITS.0.max(cx.trips(tuning::LISTEN_TRIPS))
+            }
+        };
+        let is_over = self.ends_at <= cx.now;
+        if is_over {
+            tracing::debug!(heard = ?self.heard, "done listening");
+        }
+        is_over
+    }
+}
