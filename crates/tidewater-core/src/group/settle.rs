@@ -127,6 +127,8 @@ impl Group {
         // With the same seat by another join, a refresh is done again in the next epoch.
         if generation != self.seen.generation {
             self.reports.close_refreshes(cx);
+            // Even if there is a new seat already: a restored disk's earlier life said so too.
+            self.mail.outbox.abandon(&mut cx.records);
         }
         self.restart_fallen(cx);
         self.reports.review(cx, &self.keys, (false, false));
@@ -175,9 +177,6 @@ impl Group {
     fn release(&mut self, cx: &mut Context) {
         if !self.mail.outbox.is_waiting() {
             return;
-        }
-        if self.seen.seat.is_none() {
-            return self.mail.outbox.abandon(&mut cx.records);
         }
         match self.sealing_epoch(cx) {
             Ok(known) => {
