@@ -1,8 +1,9 @@
 //! Giving up on a message that no disk holds any more, so that its sender's later ones are shown.
 //!
-//! A message that is skipped and then turns up is shown out of order, so the bar is high. Its
-//! sender keeps everything for as long as it keeps its disk, and has to be seen to lack it; so does
-//! everyone else in reach; and those out of reach are given a long time to come back.
+//! A message that is skipped and then turns up is shown out of order, so the bar is high. A node
+//! keeps everything for as long as it keeps its disk, so a *witness*, who is known to have held it,
+//! has to be seen to lack it: no split alone can bring that about. So does everyone else in reach;
+//! and those out of reach are given a long time to come back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,13 +62,18 @@ impl Gaps {
         let mut asked = BTreeSet::new();
         for (&sender, gap) in self.0.iter_mut().filter(|(_, gap)| gap.due_at <= now) {
             let is_unheard = |person: &PersonId| *person != cx.me && !gap.level.contains(person);
-            let unheard: Vec<_> = match is_unheard(&sender) {
-                true => vec![sender],
-                false => in_reach(cx, keys).into_iter().filter(is_unheard).collect(),
-            };
-            if unheard.is_empty() {
-                let sources = (&keys.book, &mut keys.keyring, &mail.archive);
-                mail.inbox.skip_gaps(&mut cx.records, now, sources, sender);
+            let has_lost = |witness| keys.book.complete(witness).is_some_and(|p| !is_unheard(&p));
+            let witnesses = mail.inbox.witnesses(&cx.records, sender);
+            let mut unheard: Vec<_> =
+                witnesses.iter().filter_map(|&witness| keys.book.complete(witness)).collect();
+            unheard.retain(is_unheard);
+            if witnesses.into_iter().any(has_lost) {
+                let others: Vec<_> = in_reach(cx, keys).into_iter().filter(is_unheard).collect();
+                if others.is_empty() {
+                    let sources = (&keys.book, &mut keys.keyring, &mail.archive);
+                    mail.inbox.skip_gaps(&mut cx.records, now, sources, sender, has_lost);
+                }
+                unheard.extend(others);
             }
             (gap.asks, gap.due_at) = (gap.asks + 1, now + tuning::RESTLESS_ROUND);
             if gap.asks > tuning::GAP_ASKS {

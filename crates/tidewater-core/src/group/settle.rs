@@ -10,6 +10,7 @@ use crate::{
     context::Context,
     epochs::{Keys, header::EpochTag, keyring::Known},
     ledger::update::Action,
+    link::Reach,
     time::{Instant, earliest},
     tuning,
     wire::Tone,
@@ -170,7 +171,12 @@ impl Group {
             circle.filter(|&person| self.spread.routes.reaches(cx, person)).collect()
         };
         let asked = self.gaps.poll(cx, &mut self.keys, &mut self.mail, in_reach);
-        self.greet_beyond(cx, asked.iter().copied());
+        // A go-between can't say for someone else that they lack a message.
+        for &peer in &asked {
+            if self.spread.routes.via(cx, peer).is_some() && cx.links.reach(peer) == Reach::Lost {
+                cx.tunnels.open(cx.now, self.id, peer);
+            }
+        }
         self.greet(cx, asked, Tone::Ask);
     }
 

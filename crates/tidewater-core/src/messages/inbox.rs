@@ -106,12 +106,13 @@ impl Inbox {
     ) {
         let envelope = &sealed.envelope;
         let sender = known.epoch.roster[usize::from(envelope.sender)];
-        let after = known.epoch.roster.position(self.me).and_then(|me| envelope.after_for(me));
-        if let Some(after) = after.filter(|n| !self.shown(records, sender, n.run).contains(n.count))
+        if let Some(me) = known.epoch.roster.position(self.me)
+            && let Some(after) = envelope.after_for(me)
+            && !self.shown(records, sender, after.run).contains(after.count)
         {
             let place = (envelope.epoch, envelope.sender, envelope.number);
-            records
-                .put(&self.early_key(sender, after, Some(place)), &Early { sender, after, place });
+            let early = Early { sender, after, place, witnesses: envelope.witnesses_for(me) };
+            records.put(&self.early_key(sender, after, Some(place)), &early);
             self.counts.early += 1;
             self.stalled.insert(sender);
         } else {
@@ -154,26 +155,46 @@ impl Inbox {
 
     /// Whether any message of this sender's waits for an earlier one.
     pub fn has_gap(&self, records: &Records, sender: PersonId) -> bool {
-        !records.scan::<Early>(&Key::of(Table::Early, self.group).and(sender.0), 1).is_empty()
+        !records.scan::<Early>(&self.gaps_key(sender), 1).is_empty()
     }
 
-    /// Shows all of a sender's messages that wait, in order, without those that they wait for.
+    /// Some of those who are known to have held a message that this sender's later ones wait for.
+    pub fn witnesses(&self, records: &Records, sender: PersonId) -> Vec<[u8; 4]> {
+        let rows = records.scan::<Early>(&self.gaps_key(sender), usize::MAX);
+        let witnesses = rows.into_iter().flat_map(|early| early.witnesses);
+        witnesses.take(tuning::MOST_SOUGHT).chain([sender.short()]).collect()
+    }
+
+    /// Shows a sender's messages that wait, in order, without those that they wait for. It stops
+    /// at the first gap of which no witness `has_lost` the missing message.
     pub fn skip_gaps(
         &mut self,
         records: &mut Records,
         now: Instant,
         (book, keyring, archive): (&Book, &mut Keyring, &Archive),
         sender: PersonId,
+        has_lost: impl Fn([u8; 4]) -> bool,
     ) {
-        let places = self.take_early(records, &Key::of(Table::Early, self.group).and(sender.0));
-        let mut waiting: Vec<_> = places
-            .into_iter()
-            .filter_map(|place| fetch(records, now, (keyring, archive), place))
+        let rows = records.scan::<Early>(&self.gaps_key(sender), usize::MAX).into_iter();
+        let mut waiting: Vec<_> = rows
+            .filter_map(|early| {
+                Some((fetch(records, now, (keyring, archive), early.place)?, early))
+            })
             .collect();
-        waiting.sort_by_cached_key(|(known, sealed)| {
+        waiting.sort_by_cached_key(|((known, sealed), _)| {
             known.own_key().and_then(|key| sealed.open(key)).map(|body| body.clock)
         });
-        waiting.iter().for_each(|(known, sealed)| self.show(records, book, known, sealed));
+        for (message, Early { after, place, witnesses, .. }) in waiting {
+            let key = self.early_key(sender, after, Some(place));
+            if records.get::<Early>(&key).is_none() {
+                continue;
+            }
+            if !witnesses.into_iter().chain([sender.short()]).any(&has_lost) {
+                break;
+            }
+            self.take_early(records, &key);
+            self.show_chain(records, now, (book, keyring, archive), vec![message]);
+        }
         records.put(&Key::of(Table::Inbox, self.group), &self.counts);
     }
 
@@ -239,7 +260,7 @@ impl Inbox {
         }
         let rows: Vec<Early> = records.scan(prefix, usize::MAX);
         self.counts.early = self.counts.early.saturating_sub(rows.len() as u64);
-        let take = |Early { sender, after, place }| {
+        let take = |Early { sender, after, place, .. }| {
             records.delete(&self.early_key(sender, after, Some(place)));
             place
         };
@@ -250,11 +271,12 @@ impl Inbox {
         Key::of(Table::Shown, self.group).and(sender.0)
     }
 
+    fn gaps_key(&self, sender: PersonId) -> Key {
+        Key::of(Table::Early, self.group).and(sender.0)
+    }
+
     fn early_key(&self, sender: PersonId, after: Number, place: Option<Place>) -> Key {
-        let key = Key::of(Table::Early, self.group)
-            .and(sender.0)
-            .and(after.run)
-            .and(after.count.to_be_bytes());
+        let key = self.gaps_key(sender).and(after.run).and(after.count.to_be_bytes());
         key.and(place.as_ref().map(crate::codec::encode).unwrap_or_default())
     }
 }
@@ -268,6 +290,7 @@ struct Early {
     sender: PersonId,
     after: Number,
     place: Place,
+    witnesses: Vec<[u8; 4]>,
 }
 
 fn fetch(

@@ -51,7 +51,7 @@ struct Sent {
 /// Where this node's chain of messages ends.
 #[derive(Default, Serialize, Deserialize)]
 struct Chain {
-    last: Option<(Number, RosterHash)>,
+    last: Option<(MessageId, Number, RosterHash)>,
     /// For everyone who could read an earlier message and not the last: the last that they could.
     left_behind: BTreeMap<PersonId, Number>,
 }
@@ -184,7 +184,7 @@ impl Outbox {
         else {
             return None;
         };
-        let (after, except) = self.extend_chain(records, keyring, epoch, number);
+        let (after, except) = self.extend_chain(records, keyring, epoch, (id, number));
         let envelope = Envelope {
             epoch: epoch.tag(),
             sender,
@@ -224,7 +224,7 @@ impl Outbox {
         self.told = (0, None);
         // An earlier one that does not come back is sealed again, and must not wait for this.
         if at == 0 {
-            self.extend_chain(records, keyring, epoch, number);
+            self.extend_chain(records, keyring, epoch, (id, number));
         }
         self.follow(records, (order, id, number), epoch);
     }
@@ -337,13 +337,14 @@ impl Outbox {
         records: &mut Records,
         keyring: &Keyring,
         epoch: &Epoch,
-        number: Number,
+        (id, number): (MessageId, Number),
     ) -> (After, Vec<(u16, After)>) {
         let key = Key::of(Table::Chain, self.group);
         let mut chain: Chain = records.get(&key).unwrap_or_default();
-        let mut except = Vec::new();
-        if let Some((last, roster)) =
-            chain.last.filter(|&(_, roster)| roster != epoch.header.roster)
+        let (mut after, mut except) =
+            (After::new(number, chain.last.map(|last| last.1)), Vec::new());
+        if let Some((last_id, last, roster)) =
+            chain.last.filter(|&(.., roster)| roster != epoch.header.roster)
         {
             let before = keyring.roster(records, roster).unwrap_or_default();
             chain.left_behind.extend(before.without(&epoch.roster).map(|person| (person, last)));
@@ -352,10 +353,16 @@ impl Outbox {
             {
                 except.push((position, After::new(number, chain.left_behind.remove(person))));
             }
+            let holders = self.delivery(records, last_id).map(|it| it.holders).unwrap_or_default();
+            if let Some((one, other)) = holders.first().zip(holders.last())
+                && !except.is_empty()
+            {
+                after = After::Held(last, [one.short(), other.short()]);
+            }
         }
-        let earlier = chain.last.replace((number, epoch.header.roster));
+        chain.last = Some((id, number, epoch.header.roster));
         records.put(&key, &chain);
-        (After::new(number, earlier.map(|(earlier, _)| earlier)), except)
+        (after, except)
     }
 
     fn report(

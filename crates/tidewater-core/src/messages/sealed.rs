@@ -43,6 +43,9 @@ pub enum After {
     Previous,
     /// This one.
     Message(Number),
+    /// This one, which these members had said that they held, by the starts of their IDs. It is
+    /// used when the roster has grown, since a newcomer's disk may outlast all that had both.
+    Held(Number, [[u8; 4]; 2]),
 }
 
 impl After {
@@ -59,7 +62,7 @@ impl After {
         match self {
             After::Nothing => None,
             After::Previous => Some(Number { count: number.count.checked_sub(1)?, ..number }),
-            After::Message(earlier) => Some(earlier),
+            After::Message(earlier) | After::Held(earlier, _) => Some(earlier),
         }
     }
 }
@@ -85,8 +88,20 @@ pub struct Envelope {
 impl Envelope {
     /// The message that the reader at this position has to be shown first.
     pub fn after_for(&self, reader: u16) -> Option<Number> {
+        self.entry_for(reader).resolve(self.number)
+    }
+
+    /// Those who are known to have held that message, besides its sender.
+    pub fn witnesses_for(&self, reader: u16) -> Vec<[u8; 4]> {
+        match self.entry_for(reader) {
+            After::Held(_, witnesses) => witnesses.to_vec(),
+            _ => Vec::new(),
+        }
+    }
+
+    fn entry_for(&self, reader: u16) -> After {
         let exception = self.except.iter().find(|(position, _)| *position == reader);
-        exception.map_or(self.after, |&(_, after)| after).resolve(self.number)
+        exception.map_or(self.after, |&(_, after)| after)
     }
 }
 

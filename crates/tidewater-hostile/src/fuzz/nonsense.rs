@@ -295,10 +295,11 @@ impl Nonsense {
     }
 
     fn message(&self, u: Input) -> Result<Sealed> {
-        let after = |u: Input| match u.int_in_range(0..=2)? {
+        let after = |u: Input| match u.int_in_range(0..=3)? {
             0 => Ok(After::Nothing),
             1 => Ok(After::Previous),
-            _ => self.number(u).map(After::Message),
+            2 => self.number(u).map(After::Message),
+            _ => Ok(After::Held(self.number(u)?, [self.short(u)?, self.short(u)?])),
         };
         let under = self.epoch(u)?;
         let honest = self.forger.envelope(&under, 0);
