@@ -212,6 +212,7 @@ impl Forger {
             after: After::Nothing,
             except: Vec::new(),
             urgent: false,
+            is_leftover: false,
         }
     }
 

@@ -153,7 +153,7 @@ impl Group {
             .keys
             .book
             .profile(cx.me)
-            .filter(|_| !self.listening.is_some() && self.seen.seat.is_some());
+            .filter(|_| self.listening.is_none() && self.seen.seat.is_some());
         if known.is_some_and(|known| {
             known != cx.own.profile() && cx.own.supersedes(&cx.identity, &mut cx.records, known)
         }) {

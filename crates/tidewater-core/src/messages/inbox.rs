@@ -220,8 +220,11 @@ impl Inbox {
         let (sender, number) =
             (known.epoch.roster[usize::from(sealed.envelope.sender)], sealed.envelope.number);
         let after_removal = self.is_after_removal(records, book, sender, number);
-        // A restored sender may seal one message under a second epoch.
-        if !self.mark_shown(records, sender, number) {
+        // A restored sender may seal one message under a second epoch. A reader who has been shown
+        // later ones without it was no reader of the first.
+        let is_overtaken = sealed.envelope.is_leftover
+            && self.shown(records, sender, number.run).last() > Some(number.count);
+        if !self.mark_shown(records, sender, number) || is_overtaken {
             return;
         }
         // One that its sender signed and nobody can open must not hold up the rest.

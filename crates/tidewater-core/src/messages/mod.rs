@@ -87,7 +87,7 @@ impl Mail {
         }
         self.archive.add(records, &keys.keyring, now, &known, sealed);
         if sender == self.me {
-            self.outbox.on_returned(records, &keys.keyring, &known.epoch, sealed.envelope.number);
+            self.outbox.on_returned(records, &keys.keyring, &known.epoch, &sealed.envelope);
         }
         let is_unseated = sender != self.me && !keys.book.seats().stands(sender);
         // The updates that would seat a stranger have come already, and were refused.

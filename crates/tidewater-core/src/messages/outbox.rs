@@ -29,6 +29,8 @@ struct Row {
     id: MessageId,
     number: Number,
     stage: Stage,
+    /// Whether it was still waiting here when a later one came back: see [`Outbox::on_returned`].
+    is_overtaken: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +46,7 @@ struct Sent {
     number: Number,
     epoch: EpochId,
     roster: Roster,
+    is_overtaken: bool,
     /// Who has said that they hold it, and when.
     holders: Vec<(PersonId, Instant)>,
 }
@@ -88,7 +91,7 @@ impl Outbox {
             told,
             sent,
         };
-        for Row { order, id, number, stage } in
+        for Row { order, id, number, stage, is_overtaken } in
             records.scan(&Key::of(Table::Outgoing, group), usize::MAX)
         {
             outbox.next_order = order + 1;
@@ -102,6 +105,7 @@ impl Outbox {
                         number,
                         epoch,
                         roster,
+                        is_overtaken,
                         holders: Vec::new(),
                     });
                 }
@@ -135,7 +139,8 @@ impl Outbox {
     pub fn accept(&mut self, records: &mut Records, number: Number, body: Body) -> MessageId {
         let (order, id) = (self.next_order, body.id(self.group, self.me, number));
         let Body { content, clock, sent_at_unix_s } = body.clone();
-        records.put(&self.row_key(order), &Row { order, id, number, stage: Stage::Waiting(body) });
+        let row = Row { order, id, number, stage: Stage::Waiting(body), is_overtaken: false };
+        records.put(&self.row_key(order), &row);
         let message = Message {
             id,
             sender: self.me,
@@ -180,10 +185,8 @@ impl Outbox {
     ) -> Option<Sealed> {
         let (epoch, key) = (&known.epoch, known.own_key()?);
         let sender = epoch.roster.position(self.me)?;
-        let Row { order, id, number, stage: Stage::Waiting(body) } = self.next_waiting(records)?
-        else {
-            return None;
-        };
+        let row = self.next_waiting(records)?;
+        let Row { id, number, stage: Stage::Waiting(ref body), .. } = row else { return None };
         let (after, except) = self.extend_chain(records, keyring, epoch, (id, number));
         let envelope = Envelope {
             epoch: epoch.tag(),
@@ -192,10 +195,12 @@ impl Outbox {
             after,
             except,
             urgent: body.content.urgent,
+            is_leftover: number.run != self.number.run,
         };
-        self.follow(records, (order, id, number), epoch);
+        let sealed = Sealed::new(identity, epoch, key, envelope, body);
+        self.follow(records, row, epoch);
         records.sync_before_sending();
-        Some(Sealed::new(identity, epoch, key, envelope, &body))
+        Some(sealed)
     }
 
     /// Whether the first message that waits was accepted before this start.
@@ -206,27 +211,40 @@ impl Outbox {
     }
 
     /// One of this node's own messages has come back. If it still waits here, then the disk is a
-    /// restored one, and sealing it again would show it to new readers after its successors.
+    /// restored one, and it is not sealed again.
+    ///
+    /// One that waits from before it may be on no other disk, so that is sealed again. But readers
+    /// who have been shown the later one will pass it over, so it can never be called saved.
     pub fn on_returned(
         &mut self,
         records: &mut Records,
         keyring: &Keyring,
         epoch: &Epoch,
-        number: Number,
+        envelope: &Envelope,
     ) {
         let rows = self.waiting.iter().map_while(|&order| records.get::<Row>(&self.row_key(order)));
-        let mut leftovers = rows.take_while(|row| row.number.run != self.number.run).enumerate();
-        let Some((at, Row { order, id, .. })) = leftovers.find(|(_, row)| row.number == number)
-        else {
+        let mut leftovers: Vec<_> =
+            rows.take_while(|row| row.number.run != self.number.run).collect();
+        let is_before = |row: &Row| {
+            envelope
+                .previous()
+                .is_some_and(|n| n.run == row.number.run && n.count >= row.number.count)
+        };
+        for row in leftovers.iter_mut().filter(|row| is_before(row) && !row.is_overtaken) {
+            row.is_overtaken = true;
+            records.put(&self.row_key(row.order), row);
+        }
+        let Some(at) = leftovers.iter().position(|row| row.number == envelope.number) else {
             return;
         };
+        let row = Row { is_overtaken: false, ..leftovers.swap_remove(at) };
         self.waiting.remove(at);
         self.told = (0, None);
         // An earlier one that does not come back is sealed again, and must not wait for this.
         if at == 0 {
-            self.extend_chain(records, keyring, epoch, (id, number));
+            self.extend_chain(records, keyring, epoch, (row.id, row.number));
         }
-        self.follow(records, (order, id, number), epoch);
+        self.follow(records, row, epoch);
     }
 
     /// Whether a receipt says anything new, and so is worth verifying.
@@ -286,20 +304,17 @@ impl Outbox {
     }
 
     /// Follows a sealed message until it is saved.
-    fn follow(
-        &mut self,
-        records: &mut Records,
-        (order, id, number): (u64, MessageId, Number),
-        epoch: &Epoch,
-    ) {
+    fn follow(&mut self, records: &mut Records, row: Row, epoch: &Epoch) {
+        let Row { order, id, number, is_overtaken, .. } = row;
         let stage = Stage::Sealed(epoch.id, epoch.header.roster);
-        records.put(&self.row_key(order), &Row { order, id, number, stage });
+        records.put(&self.row_key(order), &Row { stage, ..row });
         let sent = Sent {
             order,
             id,
             number,
             epoch: epoch.id,
             roster: epoch.roster.clone(),
+            is_overtaken,
             holders: Vec::new(),
         };
         self.report(records, id, DeliveryState::Sent, Some(&sent));
@@ -319,7 +334,7 @@ impl Outbox {
     fn retire(&mut self, records: &mut Records) {
         while let Some(sent) = self.sent.pop_front_if(|sent| sent.is_held_enough()) {
             records.delete(&self.row_key(sent.order));
-            if sent.holders.len() >= HOLDERS_TO_SAVE {
+            if sent.holders.len() >= HOLDERS_TO_SAVE && !sent.is_overtaken {
                 self.report(records, sent.id, DeliveryState::Saved, Some(&sent));
             }
         }

@@ -83,6 +83,9 @@ pub struct Envelope {
     pub except: Vec<(u16, After)>,
     /// Whether it goes ahead of other traffic.
     pub urgent: bool,
+    /// Whether it was found waiting at a start. The disk may be a backup, and then it may have been
+    /// sealed before, for other readers.
+    pub is_leftover: bool,
 }
 
 impl Envelope {
@@ -97,6 +100,11 @@ impl Envelope {
             After::Held(_, witnesses) => witnesses.to_vec(),
             _ => Vec::new(),
         }
+    }
+
+    /// The sender's previous message, whoever could read it.
+    pub fn previous(&self) -> Option<Number> {
+        self.after.resolve(self.number)
     }
 
     fn entry_for(&self, reader: u16) -> After {

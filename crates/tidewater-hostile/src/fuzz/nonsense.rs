@@ -310,6 +310,7 @@ impl Nonsense {
             after: after(u)?,
             except: few(u, |u| Ok((edge(u)? as u16, after(u)?)))?,
             urgent: u.arbitrary()?,
+            is_leftover: rarely(u)?,
         };
         Ok(self.forger.seal(&under, envelope, &"x".repeat(*u.choose(&[1, 0, 2_000, 17_000])?)))
     }
