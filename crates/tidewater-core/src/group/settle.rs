@@ -95,11 +95,21 @@ impl Group {
     /// Listening goes on while something is being fetched that this node should have before it
     /// seals: updates, or messages that may show that those which wait on its disk were sent.
     fn listen(&mut self, cx: &Context) {
-        self.listening.take_if(|listening| {
+        let ended = self.listening.take_if(|listening| {
             let is_fetching = self.updates.is_pending()
                 || self.backlog.is_pending() && self.mail.outbox.has_leftovers(&cx.records);
             listening.poll(cx, &self.keys, &self.updates, is_fetching)
         });
+        if ended.is_some() {
+            self.await_members_of_root(cx);
+        }
+    }
+
+    /// A new root lists nobody else, so what was sealed under it would be read by nobody.
+    fn await_members_of_root(&mut self, cx: &Context) {
+        if self.keys.branch.tag().is_some_and(|head| head.height == 0) {
+            self.post.await_guests(cx, self.keys.book.seats().standing().iter().copied());
+        }
     }
 
     fn follow_ledger(&mut self, cx: &mut Context) {
@@ -144,6 +154,7 @@ impl Group {
             self.rounds.on_change(cx);
             self.reports.review(cx, &self.keys, (false, false));
             self.presence.poll(cx, &self.keys);
+            self.await_members_of_root(cx);
         }
     }
 
