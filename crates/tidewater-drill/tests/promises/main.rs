@@ -10,6 +10,7 @@ mod forks;
 mod input;
 mod known_bugs;
 mod links;
+mod lost_disks;
 mod old_states;
 mod saved;
 mod seats;

@@ -1,0 +1,137 @@
+//! Messages around wipes, restores and destroyed disks.
+
+use std::time::Duration;
+
+use tidewater_core::{GroupId, api::DeliveryState};
+use tidewater_drill::{
+    scenario::{Between, LinkKeys, NodeFault},
+    sim::Script,
+};
+
+use crate::{secs, settled, settled_on, shown};
+
+fn link() -> LinkKeys {
+    LinkKeys { delay_ms: Some(20.0), ..LinkKeys::default() }
+}
+
+/// Node 0 of `0..3` writes, adds node 3, and writes again. Only the newcomer lacks the first.
+fn write_around_a_join(mesh: &mut Script, group: GroupId) {
+    mesh.send(0, group, "before");
+    mesh.run_for(secs(2));
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(5));
+    let after = mesh.send(0, group, "after");
+    mesh.run_for(secs(5));
+    assert_eq!(mesh.delivery(0, group, after).state, DeliveryState::Saved);
+}
+
+/// Leaves a message waiting at node 0, which has just started, and backs its disk up.
+fn back_up_a_waiting_message(mesh: &mut Script, group: GroupId) -> tidewater_core::MessageId {
+    mesh.restart(0, NodeFault::Kill);
+    let message = mesh.send(0, group, "in the backup");
+    mesh.run_for(secs(1) / 100);
+    assert!(matches!(mesh.delivery(0, group, message).state, DeliveryState::Waiting(_)));
+    mesh.inflict(0, NodeFault::Backup);
+    message
+}
+
+#[test]
+fn a_saved_message_is_shown_when_its_sender_is_destroyed_and_its_predecessor_is_wiped() {
+    let (mut mesh, group) = settled(4, 3);
+    write_around_a_join(&mut mesh, group);
+    mesh.inflict(0, NodeFault::Destroy);
+    (1..3).for_each(|node| mesh.restart(node, NodeFault::Wipe));
+    mesh.wait_for(secs(60), |mesh| (1..3).all(|node| mesh.inbox(node, group) == ["after"]));
+}
+
+#[test]
+fn a_gap_is_skipped_although_its_sender_is_behind_a_cut() {
+    let cut = Between { a: [0].into(), b: [1].into(), cut: Some(true), ..Between::default() };
+    let (mut mesh, group) = settled_on(Script::start_between(1, 4, link(), &[cut]), 3);
+    write_around_a_join(&mut mesh, group);
+    (0..3).for_each(|node| mesh.restart(node, NodeFault::Wipe));
+    mesh.wait_for(secs(60), |mesh| (1..3).all(|node| mesh.inbox(node, group) == ["after"]));
+}
+
+#[test]
+fn no_split_makes_a_reader_skip_a_message_however_long_it_lasts() {
+    let (mut mesh, group) = settled(5, 3);
+    mesh.add(0, group, 4);
+    mesh.run_for(secs(5));
+    mesh.partition([0..4, 4..5]);
+    write_around_a_join(&mut mesh, group);
+    mesh.partition([0..3, 3..5]);
+    mesh.run_for(secs(300));
+    assert_eq!(mesh.group(4, group).unwrap().to_go, 1, "the newcomer should have brought it");
+    mesh.heal();
+    mesh.wait_for(secs(30), |mesh| mesh.inbox(4, group) == ["before", "after"]);
+}
+
+#[test]
+fn a_hello_that_was_queued_before_a_start_does_not_end_the_listening() {
+    for wait_ms in (0..2000).step_by(100) {
+        let slow =
+            Between { a: [0].into(), b: [1].into(), delay_ms: Some(40.0), ..Between::default() };
+        let (mut mesh, group) = settled_on(Script::start_between(1, 3, link(), &[slow]), 3);
+        mesh.inflict(0, NodeFault::Kill);
+        mesh.send(1, group, "this makes it ask 0 for a receipt");
+        mesh.run_for(Duration::from_millis(wait_ms));
+        mesh.partition([1..2, 2..3]);
+        mesh.remove(1, group, 2);
+        mesh.inflict(0, NodeFault::Start);
+        mesh.send(0, group, "not for 2");
+        mesh.run_for(secs(15));
+        assert_eq!(mesh.inbox(1, group), ["not for 2"]);
+        assert_eq!(shown(&mesh, 2, group, "not"), [""; 0], "after {wait_ms} ms");
+    }
+}
+
+#[test]
+fn a_message_that_was_called_unsent_is_not_sent_from_a_backup_under_a_new_seat() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(5));
+    let message = back_up_a_waiting_message(&mut mesh, group);
+    mesh.wait_for(secs(10), |m| m.delivery(0, group, message).state == DeliveryState::Unsent);
+    mesh.add(1, group, 0);
+    mesh.converge(group, 0..4);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.converge(group, 0..4);
+
+    assert_eq!(mesh.delivery(0, group, message).state, DeliveryState::Unsent);
+    assert_eq!(mesh.inbox(1, group), [""; 0]);
+}
+
+#[test]
+fn a_message_that_is_sealed_again_is_not_shown_after_its_successor_nor_called_saved() {
+    let (mut mesh, group) = settled(4, 3);
+    let message = back_up_a_waiting_message(&mut mesh, group);
+    (1..3).for_each(|node| mesh.inflict(node, NodeFault::Backup));
+    mesh.run_for(secs(5));
+    mesh.add(0, group, 3);
+    mesh.converge(group, 0..4);
+    mesh.send(0, group, "later");
+    mesh.run_for(secs(5));
+    (0..3).for_each(|node| mesh.restart(node, NodeFault::Restore));
+    mesh.converge(group, 0..4);
+    mesh.send(0, group, "last");
+    mesh.run_for(secs(10));
+
+    assert_eq!(mesh.inbox(3, group), ["later", "last"]);
+    assert_eq!(mesh.inbox(1, group).len(), 3);
+    assert_eq!(mesh.delivery(0, group, message).state, DeliveryState::Sent);
+}
+
+#[test]
+fn nothing_is_sealed_under_a_new_root_before_the_others_are_added_to_it() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.wait_for(secs(10), |mesh| mesh.group(0, group).is_some());
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.send(0, group, "is anybody there?");
+    mesh.run_for(secs(20));
+    mesh.inflict(1, NodeFault::Start);
+    mesh.wait_for(secs(20), |mesh| mesh.inbox(1, group) == ["is anybody there?"]);
+}
