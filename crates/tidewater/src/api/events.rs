@@ -1,6 +1,6 @@
 //! The event log, by pages or as a stream that resumes from a cursor.
 
-use std::{sync::Arc, vec};
+use std::{sync::Arc, time::UNIX_EPOCH, vec};
 
 use axum::{
     http::HeaderMap,
@@ -78,8 +78,12 @@ async fn stream_events(
     let follower = Follower::start(api.node.clone(), resumed.unwrap_or(after)).await?;
     let stream = futures_util::stream::unfold(follower, async |mut follower| {
         let event = follower.next().await?;
-        let frame = sse::Event::default().id(event.cursor.to_string()).json_data(&*event);
-        Some((frame, follower))
+        let mut frame = sse::Event::default();
+        if let Some(at) = follower.node.durable_by(event.cursor) {
+            let unix_ms = at.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
+            frame = frame.comment(format!("durable_by {unix_ms}"));
+        }
+        Some((frame.id(event.cursor.to_string()).json_data(&*event), follower))
     });
     Ok(Sse::new(stream).keep_alive(KeepAlive::default()))
 }

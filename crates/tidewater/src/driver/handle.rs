@@ -1,14 +1,14 @@
 //! How the rest of the program reaches the node.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::SystemTime};
 
 use tidewater_core::{
     Node, Now,
     api::{self, Event},
 };
-use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
 
-use super::health::Health;
+use super::{health::Health, stamps::Stamps};
 
 /// Calls that may wait for the driver. Further callers wait their turn.
 const CALL_QUEUE: usize = 256;
@@ -52,13 +52,17 @@ pub struct NodeHandle {
     calls: mpsc::Sender<Call>,
     pub(super) feed: broadcast::Sender<Feed>,
     pub(super) health: Arc<Health>,
+    pub(super) stamps: watch::Sender<Stamps>,
 }
 
 impl NodeHandle {
     pub(super) fn new() -> (NodeHandle, mpsc::Receiver<Call>) {
         let (calls, queue) = mpsc::channel(CALL_QUEUE);
         let feed = broadcast::Sender::new(FEED_QUEUE);
-        (NodeHandle { calls, feed, health: Arc::default() }, queue)
+        (
+            NodeHandle { calls, feed, health: Arc::default(), stamps: watch::Sender::default() },
+            queue,
+        )
     }
 
     /// Looks at the node, and answers at once.
@@ -97,6 +101,11 @@ impl NodeHandle {
     /// Hears the events that become durable from now on.
     pub fn subscribe(&self) -> broadcast::Receiver<Feed> {
         self.feed.subscribe()
+    }
+
+    /// A time by which the event with this cursor was on the disk.
+    pub fn durable_by(&self, cursor: u64) -> Option<SystemTime> {
+        self.stamps.borrow().durable_by(cursor)
     }
 
     /// The driver's own counts, which are there even while the node is closed.

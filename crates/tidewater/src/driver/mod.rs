@@ -13,9 +13,14 @@ mod handle;
 mod health;
 mod opened;
 mod socket;
+mod stamps;
 mod syncer;
 
-use std::{pin::Pin, sync::Arc, time::Duration};
+use std::{
+    pin::Pin,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::Result;
 pub use clock::Clock;
@@ -136,6 +141,7 @@ impl Driver {
     fn synced(&self, node: &mut Node, sync: Begun) {
         let now = self.clock.now();
         node.synced(now, sync.mark);
+        self.handle.stamps.send_modify(|stamps| stamps.note(node.cursor(), SystemTime::now()));
         self.handle.health.sync_seconds.observe((now.instant - sync.began).as_secs_f64());
         for answer in sync.answers {
             answer(Ok(()));
