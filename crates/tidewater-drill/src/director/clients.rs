@@ -89,10 +89,11 @@ impl Clients {
     pub fn record(&mut self, log: &mut Log, observation: &Observation) -> Result<()> {
         let Observation { at, node, ref seen } = *observation;
         let entry = match seen {
-            Seen::Event(event) => match translate::happening(&self.directory, &event.what)? {
+            Seen::Event(event, lag) => match translate::happening(&self.directory, &event.what)? {
                 Some(what) => {
                     let (group, cursor) = (self.group_index(event.group)?, event.cursor);
-                    Entry::Event(history::Event { node, group, cursor, what })
+                    let lag = lag.map(|lag| lag.as_micros() as Micros);
+                    Entry::Event(history::Event { node, group, cursor, lag, what })
                 }
                 None => return Ok(()),
             },

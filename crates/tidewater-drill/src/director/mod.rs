@@ -183,7 +183,7 @@ impl Director {
     pub fn observe(&mut self, runner: &mut impl Runner, observation: Observation) -> Result<()> {
         let Observation { at, node, .. } = observation;
         let early = matches!(self.stage, Stage::Starting | Stage::Founding);
-        if early && matches!(observation.seen, Seen::Event(_)) {
+        if early && matches!(observation.seen, Seen::Event(..)) {
             self.early_events.push(observation);
             return Ok(());
         }
@@ -195,7 +195,7 @@ impl Director {
                 self.publish(runner, at, News::Card { node, person, card })
             }
             (Seen::Founded(group, id), _) => self.publish(runner, at, News::Founded { group, id }),
-            (Seen::Event(event), _) => self.follow(runner, at, node, &event)?,
+            (Seen::Event(event, _), _) => self.follow(runner, at, node, &event)?,
             (Seen::Questions(id, people), _) => {
                 let group = self.clients.group_index(id)?;
                 for other in self.clients.directory().nodes(&people)? {

@@ -77,8 +77,8 @@ pub enum Seen {
     Up { person: PersonId, card: String },
     /// This was done to the node. No event from before a stop follows it.
     Suffered(NodeFault),
-    /// The next entry of the node's event log.
-    Event(api::Event),
+    /// The next entry of the node's event log, and how long it had been durable, if that is known.
+    Event(api::Event, Option<std::time::Duration>),
     /// The node created a group.
     Founded(GroupIndex, GroupId),
     /// The client is about to make this call.

@@ -1,6 +1,9 @@
 //! A client of one node's HTTP API.
 
-use std::net::SocketAddr;
+use std::{
+    net::SocketAddr,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 use reqwest::{Method, RequestBuilder, Response};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -75,17 +78,26 @@ impl Client {
         Ok(send(request).await?.json().await?)
     }
 
-    /// Passes each event after `cursor` to `each`, until the node ends the stream.
-    pub async fn follow(&self, cursor: u64, mut each: impl FnMut(Event)) -> Result<(), CallError> {
+    /// Passes each event after `cursor` to `each`, with a time by which the node says that it was
+    /// durable, until the node ends the stream.
+    pub async fn follow(
+        &self,
+        cursor: u64,
+        mut each: impl FnMut(Event, Option<SystemTime>),
+    ) -> Result<(), CallError> {
         let path = format!("/v1/events/stream?after={cursor}");
         let mut stream = send(self.request(Method::GET, &path)).await?;
-        let mut unread = Vec::new();
+        let (mut unread, mut durable_by) = (Vec::new(), None);
         while let Some(chunk) = stream.chunk().await? {
             unread.extend_from_slice(&chunk);
             let complete = unread.iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
-            let lines = unread[..complete].split(|byte| *byte == b'\n');
-            for data in lines.filter_map(|line| line.strip_prefix(b"data:")) {
-                each(serde_json::from_slice(data)?);
+            for line in unread[..complete].split(|byte| *byte == b'\n') {
+                if let Some(unix_ms) = line.strip_prefix(b": durable_by ") {
+                    let unix_ms = serde_json::from_slice(unix_ms)?;
+                    durable_by = UNIX_EPOCH.checked_add(Duration::from_millis(unix_ms));
+                } else if let Some(data) = line.strip_prefix(b"data:") {
+                    each(serde_json::from_slice(data)?, durable_by.take());
+                }
             }
             unread.drain(..complete);
         }

@@ -21,12 +21,17 @@ use crate::director::{Errand, Request, Seen, Task, digest_inbox};
 
 /// The pause before following the events again, after a node has ended the stream.
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
+/// An event that is read sooner than this after its sync counts as read at once. Nearly all are,
+/// and the history stays shorter.
+const LEAST_LAG: Duration = Duration::from_millis(20);
 
 pub(super) struct Session {
     pub client: Client,
     pub reporter: Reporter,
     /// How far the event log has been read. It outlives the process.
     pub cursor: Arc<AtomicU64>,
+    /// Whether the node's wall clock is this machine's.
+    pub has_true_clock: bool,
 }
 
 #[derive(Deserialize)]
@@ -64,9 +69,11 @@ impl Session {
 
     async fn follow_events(&self) -> Result<()> {
         loop {
-            let followed = self.client.follow(self.cursor.load(Relaxed), |event| {
+            let followed = self.client.follow(self.cursor.load(Relaxed), |event, durable_by| {
                 self.cursor.store(event.cursor, Relaxed);
-                self.reporter.report(Seen::Event(event));
+                let lag =
+                    durable_by.filter(|_| self.has_true_clock).and_then(|at| at.elapsed().ok());
+                self.reporter.report(Seen::Event(event, lag.filter(|&lag| lag >= LEAST_LAG)));
             });
             match followed.await {
                 // That is the node's fault, and for the checker to find.

@@ -207,7 +207,9 @@ impl Host {
         let events = node.events_after(self.cursor, usize::MAX);
         // A cursor that the disk doesn't know is the node's fault, and for the checker to find.
         match events.or_else(|_| node.events_after(0, usize::MAX)) {
-            Ok(events) => events.into_iter().for_each(|event| self.report(at, Seen::Event(event))),
+            Ok(events) => {
+                events.into_iter().for_each(|event| self.report(at, Seen::Event(event, None)))
+            }
             Err(error) => self.report(at, Seen::Failed(format!("can't read its events: {error}"))),
         }
     }
@@ -295,7 +297,7 @@ impl Host {
 
     fn read_new_events(&mut self, at: Micros, node: &mut Node) {
         while let Some(event) = node.poll_event() {
-            self.report(at, Seen::Event(event));
+            self.report(at, Seen::Event(event, None));
         }
     }
 
@@ -312,7 +314,7 @@ impl Host {
     }
 
     fn report(&mut self, at: Micros, seen: Seen) {
-        if let Seen::Event(event) = &seen {
+        if let Seen::Event(event, _) = &seen {
             self.cursor = event.cursor;
         }
         self.output.observations.push(Observation { at, node: self.address.node, seen });

@@ -126,6 +126,9 @@ impl GroupFacts {
             Happening::Shown(ref shown) => {
                 let index = self.message(shown.id, shown.sender, Some(shown.text));
                 self.messages[index].show(now, node, life, shown);
+                self.messages[index]
+                    .shown_late
+                    .extend(event.lag.map(|lag| (now.at.saturating_sub(lag), node)));
                 self.logs.entry(node).or_default().inbox.push((life, index as u32));
             }
             Happening::Accepted(ref accepted) => {
@@ -137,7 +140,7 @@ impl GroupFacts {
             }
             Happening::Delivery { id, state, epoch, ref holders } => {
                 let index = self.message(id, node, None);
-                self.messages[index].deliver((now, life), state, epoch, holders);
+                self.messages[index].deliver((now, life), event.lag, state, epoch, holders);
             }
             Happening::Update { id, kind, state, epoch } => {
                 let known = self.update_index.contains_key(&id);

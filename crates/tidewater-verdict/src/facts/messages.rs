@@ -21,6 +21,8 @@ pub struct MessageFacts {
     pub saved: Option<Saved>,
     pub unsent: Option<Moment>,
     pub showings: Vec<Showing>,
+    /// For the showings that the drill read late: when each was durable, and whose it is.
+    pub shown_late: Vec<(Micros, Node)>,
     /// Readers who were given another sender or text than the call's.
     pub garbled: Vec<(Moment, Node)>,
 }
@@ -35,6 +37,8 @@ pub struct Seal {
 /// The first report that a message is saved.
 pub struct Saved {
     pub reported: Moment,
+    /// When that report was durable, which is earlier if the drill read it late.
+    pub made_at: Micros,
     pub epoch: Option<EpochId>,
     pub holders: Vec<Node>,
 }
@@ -61,6 +65,7 @@ impl MessageFacts {
             saved: None,
             unsent: None,
             showings: Vec::new(),
+            shown_late: Vec::new(),
             garbled: Vec::new(),
         }
     }
@@ -107,6 +112,7 @@ impl MessageFacts {
     pub fn deliver(
         &mut self,
         (now, life): (Moment, Life),
+        lag: Option<Micros>,
         state: DeliveryState,
         epoch: Option<EpochId>,
         holders: &[Node],
@@ -119,7 +125,9 @@ impl MessageFacts {
         self.seal(epoch, first_hand.then_some((now, life)));
         match state {
             DeliveryState::Saved if self.saved.is_none() => {
-                self.saved = Some(Saved { reported: now, epoch, holders: holders.to_vec() });
+                let made_at = now.at.saturating_sub(lag.unwrap_or(0));
+                self.saved =
+                    Some(Saved { reported: now, made_at, epoch, holders: holders.to_vec() });
             }
             DeliveryState::Unsent if sent_in_this_life => self.unsent = Some(now),
             _ => {}

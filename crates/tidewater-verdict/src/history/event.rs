@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Group, Id, Node, Text};
+use super::{Group, Id, Micros, Node, Text};
 
 /// One entry of a node's event log. Each is written once in a life of the node, set-up's too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,9 @@ pub struct Event {
     /// Its place in the log.
     #[serde(rename = "c")]
     pub cursor: u64,
+    /// How long before this record it had become durable, where the drill read it late.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lag: Option<Micros>,
     /// What happened.
     #[serde(rename = "is")]
     pub what: Happening,

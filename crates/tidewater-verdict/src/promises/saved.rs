@@ -60,15 +60,17 @@ fn check_text(case: &Case, message: &MessageFacts, findings: &mut Findings) {
 
 fn check_holders(case: &Case, message: &MessageFacts, findings: &mut Findings) {
     let Some(saved) = &message.saved else { return };
-    let by = saved.reported.at + case.run.tolerance_us();
+    let by = saved.made_at + case.run.tolerance_us();
     let seen = message.showings.iter().take_while(|showing| showing.at <= by);
+    let seen_late = message.shown_late.iter().filter(|&&(at, _)| at <= by).map(|&(_, node)| node);
+    let read_by = saved.reported.at + case.run.tolerance_us();
     let unseen =
-        saved.holders.iter().copied().filter(|&node| was_cut_short(case, message, node, by));
+        saved.holders.iter().copied().filter(|&node| was_cut_short(case, message, node, read_by));
     let roster = case.group.roster_of(message);
-    let mut holders = seen
-        .map(|showing| showing.reader)
-        .chain(unseen)
-        .filter(|&node| node != message.sender && roster.is_some_and(|roster| roster.lists(node)));
+    let mut holders =
+        seen.map(|showing| showing.reader).chain(seen_late).chain(unseen).filter(|&node| {
+            node != message.sender && roster.is_some_and(|roster| roster.lists(node))
+        });
     let first = holders.next();
     if !holders.any(|second| Some(second) != first) {
         let (id, sender, at) = (message.id, message.sender, case.place(saved.reported));

@@ -90,7 +90,7 @@ fn notes(header: &Header, run: &Facts) -> Vec<String> {
     let mode = match header.mode {
         Mode::Simulated => "The simulator charges 2 ms for a sync and nothing for CPU.".to_owned(),
         Mode::Processes => format!(
-            "A holder's event may reach the drill up to {} ms after the sender's \"saved\".",
+            "A holder's event may be dated up to {} ms after the sender's \"saved\".",
             run.tolerance_us() / 1000
         ),
     };

@@ -34,6 +34,28 @@ fn a_real_holders_event_may_be_a_little_late_and_no_more() {
     saved_early(Mode::Processes, 251).breaks(&[Clause::SavedTooEarly]);
 }
 
+/// The drill reads node 2's showing two seconds after "saved", and each this long after its sync.
+fn read_late(saved_lag_ms: u64, shown_lag_ms: u64) -> Story {
+    let mut story = Story::in_mode(Mode::Processes);
+    let message = story.send(0);
+    story.show(message, &[1]);
+    story.wait(1000);
+    story.report(message, DeliveryState::Saved, &[1, 2]);
+    story.read_late(saved_lag_ms);
+    story.wait(2000);
+    story.show(message, &[3, 2]);
+    story.read_late(shown_lag_ms);
+    story
+}
+
+#[test]
+fn an_event_that_was_read_late_counts_from_when_it_was_durable() {
+    read_late(0, 1750).holds();
+    read_late(0, 1749).breaks(&[Clause::SavedTooEarly]);
+    read_late(500, 2250).holds();
+    read_late(500, 2249).breaks(&[Clause::SavedTooEarly]);
+}
+
 #[test]
 fn one_holder_in_two_lives_is_not_two_holders() {
     let mut story = Story::new();

@@ -91,7 +91,15 @@ impl Story {
 
     pub fn tell(&mut self, node: Node, what: Happening) {
         let cursor = self.next();
-        self.write(Entry::Event(Event { node, group: 0, cursor, what }));
+        self.write(Entry::Event(Event { node, group: 0, cursor, lag: None, what }));
+    }
+
+    /// The event that was just written had been durable for this long.
+    pub fn read_late(&mut self, ms: u64) {
+        let Some(Record(_, Entry::Event(event))) = self.records.last_mut() else {
+            panic!("no event")
+        };
+        event.lag = Some(ms * 1000);
     }
 
     pub fn epoch(&self, node: Node) -> EpochId {
