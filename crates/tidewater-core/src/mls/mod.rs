@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 use crypto::{SUITE, Seeded};
 use mls_rs::{
     Client, ExtensionList, Group, GroupStateStorage, IdentityProvider, KeyPackageStorage,
-    MlsMessage,
+    MlsMessage, ProtocolVersion,
     client_builder::MlsConfig,
     external_client::ExternalClient,
     group::{CommitEffect, ExportedTree, ReceivedMessage},
@@ -158,6 +158,8 @@ impl Mls {
     /// Whose key package this claims to be, and its stamp. No signature is checked.
     pub fn peek(package: &[u8]) -> Option<(PersonId, Option<Stamp>)> {
         (package.len() <= tuning::MOST_PACKAGE_BYTES).then_some(())?;
+        // Nobody signs the version in front of a package, and a commit would not look at it.
+        package.starts_with(&ProtocolVersion::MLS_10.raw_value().to_be_bytes()).then_some(())?;
         let message = MlsMessage::from_bytes(package).ok()?;
         read_leaf(message.as_key_package()?.signing_identity())
     }
