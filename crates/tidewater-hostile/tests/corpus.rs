@@ -1,9 +1,14 @@
 //! Replays what the fuzzers have found: a small part of what the long runs kept, and every input
 //! that has ever broken something.
 
-use std::panic;
+use std::{collections::BTreeSet, panic};
 
 use data_encoding::BASE64;
+use serde::de::DeserializeOwned;
+use tidewater_core::{
+    codec,
+    wire::{Duty, Frame, Item, Talk, Way},
+};
 use tidewater_hostile::fuzz;
 
 fn replay(name: &str, target: fn(&[u8])) {
@@ -30,4 +35,39 @@ fn no_commit_welcome_or_key_package_breaks_mls() {
 #[test]
 fn no_signed_nonsense_breaks_a_node() {
     replay("member", fuzz::member);
+}
+
+/// The numbers of an enum's variants. Any other is refused before more bytes are asked for.
+fn variants<T: DeserializeOwned>() -> BTreeSet<u8> {
+    let is_known = |&number: &u8| {
+        matches!(
+            postcard::from_bytes::<T>(&[number]),
+            Ok(_) | Err(postcard::Error::DeserializeUnexpectedEnd)
+        )
+    };
+    (0..128).filter(is_known).collect()
+}
+
+/// So that a new kind of frame can't be added and go unfuzzed.
+#[test]
+fn the_nonsense_has_every_kind_of_talk_way_item_and_duty() {
+    let [mut talks, mut ways, mut items, mut duties] = [(); 4].map(|()| BTreeSet::new());
+    for frame in fuzz::sample_frames() {
+        match frame {
+            Frame::Push(_, push) | Frame::Bounce(_, push) => {
+                items.insert(codec::encode(&push.item)[0]);
+                duties.insert(codec::encode(&push.duty)[0]);
+            }
+            Frame::Talk(_, talk) => {
+                talks.insert(codec::encode(&talk)[0]);
+                ways.extend(if let Talk::Way(way) = talk {
+                    Some(codec::encode(&way)[0])
+                } else {
+                    None
+                });
+            }
+        }
+    }
+    let all = [variants::<Talk>(), variants::<Way>(), variants::<Item>(), variants::<Duty>()];
+    assert_eq!([talks, ways, items, duties], all);
 }

@@ -22,6 +22,9 @@ use super::{
 };
 use crate::{Forged, Forger};
 
+/// Enough turns of nonsense to have every kind of frame among them.
+const SAMPLES: u32 = 1000;
+
 /// A member, and a real commit and Welcome that it could be sent.
 struct Reader {
     forger: Forger,
@@ -64,9 +67,7 @@ pub fn mls(input: &[u8]) {
         // A package that came with a join is committed unchecked.
         _ if Mls::peek(bytes).is_some() => {
             let added = mls.commit(*group, &head.state, &[], &[&Bytes::from(bytes)]);
-            // The version in front of a package is not signed, and a commit does not look at it.
-            let package = [&[0, 1], &bytes[2..]].concat();
-            assert!(added.is_none() || mls.is_genuine(&package), "a false package got a leaf");
+            assert!(added.is_none() || mls.is_genuine(bytes), "a false package got a leaf");
         }
         _ => {}
     }
@@ -94,15 +95,22 @@ pub fn samples() -> Vec<(&'static str, Vec<u8>)> {
         ("decoders", tagged(1, &codec::encode(&card))),
         ("decoders", tagged(2, card.to_text().as_bytes())),
     ];
-    for seed in 0..200u32 {
-        let choices: Vec<u8> =
-            (0..8u8).flat_map(|n| codec::hash::<32, _>("sample", &(seed, n))).collect();
-        let mut nonsense = Nonsense::new(WORLD.forger(MEMBER));
-        let frames = nonsense.frames(&mut Unstructured::new(&choices)).unwrap_or_default();
-        samples.extend(frames.iter().map(|frame| ("decoders", tagged(4, &codec::encode(frame)))));
-        samples.push(("member", choices));
-    }
+    samples.extend(sample_frames().map(|frame| ("decoders", tagged(4, &codec::encode(&frame)))));
+    samples.extend(sample_choices().map(|choices| ("member", choices)).take(200));
     samples
+}
+
+/// The frames that a member's first turn of nonsense comes to.
+pub fn sample_frames() -> impl Iterator<Item = Frame> {
+    sample_choices().flat_map(|choices| {
+        let mut nonsense = Nonsense::new(WORLD.forger(MEMBER));
+        nonsense.frames(&mut Unstructured::new(&choices)).unwrap_or_default()
+    })
+}
+
+fn sample_choices() -> impl Iterator<Item = Vec<u8>> {
+    (0..SAMPLES)
+        .map(|seed| (0..8u8).flat_map(|n| codec::hash::<32, _>("sample", &(seed, n))).collect())
 }
 
 /// What decodes must encode to something that means the same, and be safe to use.
@@ -114,6 +122,10 @@ fn use_frame(frame: &Frame) {
         Frame::Push(_, push) | Frame::Bounce(_, push) => use_item(&push.item),
         Frame::Talk(_, Talk::Ledger(offer, _)) => use_offer(offer),
         Frame::Talk(_, Talk::Proof(head) | Talk::Way(Way::Rejoin { head, .. })) => use_proof(head),
+        Frame::Talk(_, Talk::Way(Way::Steps(steps))) => {
+            steps.iter().for_each(|it| use_proof(&it.0))
+        }
+        Frame::Talk(_, Talk::AskPieces(_, _, held, _)) => use_ranges(held),
         Frame::Talk(_, Talk::Backlog(backlog)) => backlog.proofs.iter().for_each(use_proof),
         Frame::Talk(_, Talk::AskBacklog(wants, _)) => {
             wants.iter().flat_map(|want| &want.held).for_each(|held| use_ranges(&held.counts));
@@ -154,4 +166,5 @@ fn use_ranges(theirs: &Ranges) {
     let mut mine = Ranges::default();
     [0, 1, 2, 9, u32::MAX].into_iter().for_each(|count| _ = mine.insert(count));
     assert!(mine.without(theirs).all(|count| mine.contains(count) && !theirs.contains(count)));
+    theirs.count();
 }

@@ -9,7 +9,7 @@ use arbitrary::{Result, Unstructured};
 use ed25519_dalek::SigningKey;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use snow::StatelessTransportState;
+use snow::{HandshakeState, StatelessTransportState};
 use tidewater_core::{
     Identity, Instant, MAX_DATAGRAM_BYTES, PersonId, WIRE_VERSION, codec,
     link::{Class, Event, Links},
@@ -43,7 +43,8 @@ fn play(input: &mut Unstructured) -> Result<()> {
     links.receive(now, address(MEMBER), opening);
     links.poll_transmit(now);
     for _ in 0..64 {
-        let kind = input.bytes(1)?[0] % 8;
+        let choice = input.bytes(1)?[0];
+        let kind = choice % 8;
         let length = input.bytes(1)?[0];
         let mut unproven_bytes = 0;
         match kind {
@@ -57,7 +58,10 @@ fn play(input: &mut Unstructured) -> Result<()> {
             ),
             2 | 3 => {
                 let mut datagram = input.bytes(length.into())?.to_vec();
-                if kind == 3 {
+                // This is the slowest choice, and so the rarest.
+                if choice == 3 {
+                    datagram = opening_with(victim, &datagram).map_or(datagram, |(_, it)| it);
+                } else if kind == 3 {
                     datagram = with_mac(victim.id(), datagram);
                 }
                 links.receive(now, address(STRANGER), &datagram);
@@ -103,9 +107,8 @@ fn with_mac(responder: PersonId, mut opening: Vec<u8>) -> Vec<u8> {
     opening
 }
 
-fn shake_hands() -> Option<Session> {
-    let (victim, peer) =
-        (Identity::from_secret(&VICTIM_SECRET), Identity::from_secret(&PEER_SECRET).id());
+/// A true opening from the peer, with any bytes for its greeting.
+fn opening_with(victim: &Identity, greeting: &[u8]) -> Option<(HandshakeState, Vec<u8>)> {
     let secret = SigningKey::from_bytes(&PEER_SECRET).to_scalar_bytes();
     let remote = SigningKey::from_bytes(&VICTIM_SECRET).verifying_key().to_montgomery().to_bytes();
     let builder = snow::Builder::new("Noise_IK_25519_ChaChaPoly_SHA256".parse().ok()?);
@@ -113,14 +116,19 @@ fn shake_hands() -> Option<Session> {
     let builder = builder.remote_public_key(&remote).ok()?;
     let mut noise =
         builder.fixed_ephemeral_key_for_testing_only(&[3; 32]).build_initiator().ok()?;
+    let mut buffer = [0; MAX_DATAGRAM_BYTES];
+    let length = noise.write_message(greeting, &mut buffer).ok()?;
+    Some((noise, with_mac(victim.id(), [&[1, WIRE_VERSION, 16, 0, 0], &buffer[..length]].concat())))
+}
 
-    let mut buffer = [0; 200];
-    let length = noise.write_message(&codec::encode(&(peer, [0u8; 4], 0u64)), &mut buffer).ok()?;
-    let opening = with_mac(victim.id(), [&[1, WIRE_VERSION, 16, 0, 0], &buffer[..length]].concat());
+fn shake_hands() -> Option<Session> {
+    let (victim, peer) =
+        (Identity::from_secret(&VICTIM_SECRET), Identity::from_secret(&PEER_SECRET).id());
+    let (mut noise, opening) = opening_with(&victim, &codec::encode(&(peer, [0u8; 4], 0u64)))?;
     let mut links = fresh(&victim);
     links.receive(Instant::default(), address(MEMBER), &opening);
     let answer = links.poll_transmit(Instant::default())?.bytes;
-    noise.read_message(&answer[7..], &mut buffer).ok()?;
+    noise.read_message(&answer[7..], &mut [0; MAX_DATAGRAM_BYTES]).ok()?;
     let keys = noise.into_stateless_transport_mode().ok()?;
     Some(Session { victim, peer, opening, index: codec::prefix(&answer[4..]), keys })
 }

@@ -22,6 +22,9 @@ use crate::Intruder;
 
 const MOST_TURNS: u8 = 32;
 const TRIP: Duration = Duration::from_millis(20);
+/// A node that asks to be woken this soon, every time for this many steps, is spinning. A timer
+/// that is never cleared looks like that, since the node always puts its deadline a little ahead.
+const SPINNING: (Duration, u32) = (Duration::from_millis(1), 100);
 /// Far more than any wait for a winner or a ledger that never comes.
 const RECOVERY: Duration = Duration::from_secs(120);
 
@@ -37,13 +40,16 @@ struct Bout {
     disk: Memory,
     victim: PersonId,
     enemies: Vec<Enemy>,
+    /// For how many steps in a row the node has wanted to be woken at once.
+    restless_steps: u32,
 }
 
 /// Plays one input to a fresh copy of the victim.
 pub fn member(input: &[u8]) {
     let (now, disk) = (Instant::default(), WORLD.disks[VICTIM].copy());
     let node = world::open(VICTIM, &disk, 1, now);
-    let mut bout = Bout { now, victim: node.id(), node, disk, enemies: Vec::new() };
+    let mut bout =
+        Bout { now, victim: node.id(), node, disk, enemies: Vec::new(), restless_steps: 0 };
     let mut input = Unstructured::new(input);
     for turn in 0..MOST_TURNS {
         if input.is_empty() || bout.turn(turn, &mut input).is_err() {
@@ -106,6 +112,9 @@ impl Bout {
         let until = self.now + span;
         while self.now < until {
             let was_quiet = self.exchange();
+            let is_restless = self.node.deadline().is_some_and(|at| at - self.now < SPINNING.0);
+            self.restless_steps = if is_restless { self.restless_steps + 1 } else { 0 };
+            assert!(self.restless_steps < SPINNING.1, "the node never rests");
             let next = self.node.deadline().filter(|_| was_quiet).unwrap_or_default();
             self.now = next.max(self.now + TRIP / 4).min(until);
         }

@@ -110,7 +110,7 @@ impl Nonsense {
     }
 
     fn talk(&mut self, u: Input) -> Result<Talk> {
-        Ok(match u.int_in_range(0..=14)? {
+        Ok(match u.int_in_range(0..=15)? {
             0..=2 => Talk::Hello(self.hello(u)?),
             3 => Talk::Reaches(few(u, |u| {
                 Ok(Reached { person: self.short(u)?, hops: u.arbitrary()?, life_s: u.arbitrary()? })
@@ -131,6 +131,10 @@ impl Nonsense {
             11 => Talk::AskShelves(maybe(u, |u| self.tag(u))?, edge(u)? as u16),
             12 => Talk::Shelves(tally(u)?, few(u, |u| Ok((self.tag(u)?, tally(u)?)))?),
             13 => Talk::AskBacklog(few(u, |u| self.want(u))?, self.basis(u)?),
+            14 => {
+                let kind = *u.choose(&[BodyKind::Commit, BodyKind::Welcome])?;
+                Talk::AskPieces(self.tag(u)?, kind, ranges(u)?, u.arbitrary()?)
+            }
             _ => Talk::Backlog(Backlog {
                 proofs: few(u, |u| self.proof(u))?,
                 messages: few(u, |u| self.message(u))?,
@@ -179,10 +183,13 @@ impl Nonsense {
     }
 
     fn way(&mut self, u: Input) -> Result<Way> {
-        Ok(match u.int_in_range(0..=3)? {
+        Ok(match u.int_in_range(0..=4)? {
             0 => Way::None(maybe(u, |u| self.tag(u))?),
             1 => Way::Steps(few(u, |u| self.step(u))?),
             2 => Way::Referral(self.person(u)?),
+            3 => {
+                Way::Likewise { serial: edge(u)?, via: self.person(u)?, committer: self.person(u)? }
+            }
             _ => Way::Rejoin {
                 head: self.proof(u)?,
                 serial: edge(u)?,
