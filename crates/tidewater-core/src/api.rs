@@ -41,8 +41,12 @@ pub enum Error {
         "a retry key has at most {MAX_RETRY_KEY_BYTES} bytes and stands for one message; use a new one"
     )]
     BadRetryKey,
-    #[error("too many of your messages are still on their way; wait a moment and send this again")]
+    #[error("too much of what you sent is still on its way; wait a moment and send this again")]
     Busy,
+    #[error("this node's disk is nearly full, so it takes no messages; free some space")]
+    DiskFull,
+    #[error("this group has had all the joins and names that it can hold; start a new group")]
+    LedgerFull,
     #[error(
         "this cursor is not from this node's disk, which may have been restored or wiped; read from cursor 0"
     )]
@@ -364,6 +368,23 @@ pub struct Group {
     pub questions: Vec<PersonId>,
     /// How many superseded key states this node holds.
     pub old_states: usize,
+    /// What this node lacks room for.
+    pub shortage: Option<Shortage>,
+    /// Those who have lately sent more than this node takes from one person.
+    pub flooding: Vec<PersonId>,
+}
+
+/// What a node can run out of. Keys and removals go on regardless.
+///
+/// Groups in which its user has never done anything run out first, and any command in one ends that.
+#[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Shortage {
+    /// No message is sent, shown or acknowledged until space is freed. Then the rest are fetched.
+    Disk,
+    /// Nobody can be added, and the name can't be changed. The cure is a new group.
+    Ledger,
 }
 
 /// An epoch in full.

@@ -84,6 +84,8 @@ pub struct Context {
     pub stats: Stats,
     /// How many groups share the node's idle traffic.
     pub group_count: u32,
+    /// The weight of the ledgers of the groups that the user has never touched.
+    pub untouched_weight: u64,
     /// Receipts that may be signed once a sync has made them true.
     pub receipts: Vec<(SyncMark, Receipt)>,
     /// Where everyone in any of the groups is, and the version of their profile that says so.
@@ -121,6 +123,7 @@ impl Context {
             rng,
             stats: Stats::default(),
             group_count: 0,
+            untouched_weight: 0,
             receipts: Vec::new(),
             addresses: moved.into_iter().collect(),
         }

@@ -28,6 +28,7 @@ pub mod mls;
 mod node;
 mod own;
 pub mod ranges;
+mod rations;
 mod rebase;
 mod records;
 mod repair;

@@ -171,6 +171,12 @@ impl Node {
         }
     }
 
+    /// Tells the node how much more of the disk messages may take. The driver keeps a reserve
+    /// beyond that, so that keys and removals go on. Until it is told, the node sees no limit.
+    pub fn set_spare_bytes(&mut self, bytes: u64) {
+        self.cx.records.spare_bytes = bytes;
+    }
+
     /// The next event that has become durable since the node was opened. It must be drained.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.cx.records.poll_event()
@@ -261,11 +267,7 @@ impl Node {
 
     /// Replaces this node's key in a group.
     pub fn refresh(&mut self, now: Now, group: GroupId) -> Result<UpdateId, Error> {
-        self.command(now, group, |group, cx| {
-            let id = group.refresh(cx)?;
-            cx.records.put(&refreshed_key(group.id()), &cx.unix_s);
-            Ok(id)
-        })
+        self.command(now, group, refresh)
     }
 
     /// Checks on a few members who have been silent. A node that only listens does not notice a
@@ -366,10 +368,15 @@ impl Node {
     ) -> Result<T, Error> {
         self.set_time(now);
         self.known(id)?;
+        let act = |group: &mut Group, cx: &mut Context| {
+            group.touch(cx);
+            act(group, cx)
+        };
         self.with_group(id, act).ok_or(Error::UnknownGroup)?
     }
 
     fn insert(&mut self, group: Group) {
+        self.cx.untouched_weight += group.untouched_weight();
         self.groups.insert(group.id(), (group, self.cx.now));
         self.cx.group_count = self.groups.len() as u32;
     }
@@ -382,9 +389,11 @@ impl Node {
     ) -> Option<T> {
         let (group, due_at) = self.groups.get_mut(&id)?;
         let _span = tracing::debug_span!("group", ?id).entered();
+        let weight = group.untouched_weight();
         let result = act(group, &mut self.cx);
         self.timers.remove(&(*due_at, id));
         *due_at = group.settle(&mut self.cx);
+        self.cx.untouched_weight = self.cx.untouched_weight - weight + group.untouched_weight();
         if group.is_abandoned(self.cx.now) {
             self.groups.remove(&id);
         } else {
@@ -440,7 +449,7 @@ impl Node {
         for id in self.groups() {
             match self.cx.records.get::<u64>(&refreshed_key(id)) {
                 Some(last) if last.abs_diff(now.unix_s) >= every.as_secs() => {
-                    _ = self.refresh(now, id)
+                    _ = self.with_group(id, refresh)
                 }
                 Some(_) => {}
                 // Members who joined together should not all refresh together.
@@ -505,7 +514,7 @@ impl Node {
             Frame::Talk(id, talk) => {
                 if matches!(talk, Talk::Hello(_))
                     && !self.groups.contains_key(&id)
-                    && self.has_room_for_prospect()
+                    && self.has_room_for_prospect(peer)
                 {
                     let prospect = Group::load(&mut self.cx, id);
                     self.insert(prospect);
@@ -522,14 +531,24 @@ impl Node {
         candidates.find(|(_, (group, _))| group.knows(peer)).map(|(&id, _)| id)
     }
 
-    fn has_room_for_prospect(&self) -> bool {
-        let prospects = self.groups.values().filter(|(group, _)| group.is_prospect()).count();
-        self.groups.len() < tuning::MOST_GROUPS && prospects < tuning::MOST_PROSPECTS
+    /// Strangers can use up only part of the room, and so can't keep out a colleague's invitation.
+    fn has_room_for_prospect(&self, peer: PersonId) -> bool {
+        let groups = || self.groups.values().map(|(group, _)| group);
+        let untouched = groups().filter(|group| !group.is_touched()).count();
+        let is_colleague = || groups().any(|group| group.is_touched() && group.seats(peer));
+        self.groups.len() < tuning::MOST_GROUPS
+            && (untouched < tuning::MOST_UNTOUCHED_GROUPS || is_colleague())
     }
 }
 
 fn checked(name: &str) -> Result<&str, Error> {
     is_name(name).then_some(name).ok_or(Error::BadName)
+}
+
+fn refresh(group: &mut Group, cx: &mut Context) -> Result<UpdateId, Error> {
+    let id = group.refresh(cx)?;
+    cx.records.put(&refreshed_key(group.id()), &cx.unix_s);
+    Ok(id)
 }
 
 fn refreshed_key(group: GroupId) -> Key {

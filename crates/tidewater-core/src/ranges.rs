@@ -26,6 +26,16 @@ impl Ranges {
         self.0.last().map(|&(_, last)| last)
     }
 
+    /// How many unbroken ranges it has.
+    pub fn pieces(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Drops all but the lowest `pieces` ranges.
+    pub fn truncate(&mut self, pieces: usize) {
+        self.0.truncate(pieces);
+    }
+
     /// Adds `n`, and says whether it was new.
     pub fn insert(&mut self, n: u32) -> bool {
         if self.contains(n) {

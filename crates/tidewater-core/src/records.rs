@@ -116,7 +116,12 @@ impl Key {
 
 /// Typed rows on a [`Disk`], and who waits for them to be synced.
 pub struct Records {
+    /// The free space that messages may take, as the driver last told it.
+    pub spare_bytes: u64,
     disk: Box<dyn Disk>,
+    /// The bytes written since the start: all, those that a sync has been begun for, and those
+    /// that are synced.
+    written: (u64, u64, u64),
     need: Option<SyncNeed>,
     next_mark: SyncMark,
     synced: SyncMark,
@@ -136,7 +141,9 @@ impl Records {
     pub fn new(disk: Box<dyn Disk>, cursor_leap: u64) -> Records {
         let cursor = disk.get(&Key::own(Table::Cursor).0).and_then(|row| codec::decode(&row));
         Records {
+            spare_bytes: u64::MAX,
             disk,
+            written: (0, 0, 0),
             need: None,
             next_mark: SyncMark(1),
             synced: SyncMark(0),
@@ -172,7 +179,9 @@ impl Records {
 
     /// Writes a row.
     pub fn put<T: Serialize + ?Sized>(&mut self, key: &Key, value: &T) {
-        self.disk.put(&key.0, &codec::encode(value));
+        let value = codec::encode(value);
+        self.disk.put(&key.0, &value);
+        self.written.0 += (key.0.len() + value.len()) as u64;
         self.want(SyncNeed::Lazy);
     }
 
@@ -222,6 +231,16 @@ impl Records {
         mark <= self.synced
     }
 
+    /// The bytes of all rows written since the start, secrets aside.
+    pub fn written_bytes(&self) -> u64 {
+        self.written.0
+    }
+
+    /// Those of them that are not yet durable.
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.written.0 - self.written.2
+    }
+
     /// About the writes since the last [`Records::begin_sync`].
     pub fn need(&self) -> Option<SyncNeed> {
         self.need
@@ -234,12 +253,14 @@ impl Records {
             self.disk.put(&Key::own(Table::Cursor).0, &codec::encode(&self.cursor));
         }
         (self.need, self.next_mark) = (None, SyncMark(mark.0 + 1));
+        self.written.1 = self.written.0;
         mark
     }
 
     /// The writes under this mark are durable.
     pub fn on_synced(&mut self, mark: SyncMark) {
         self.synced = self.synced.max(mark);
+        self.written.2 = self.written.1;
         while let Some((_, event)) = self.unsynced.pop_front_if(|(waits_for, _)| *waits_for <= mark)
         {
             self.durable_cursor = event.cursor;

@@ -17,9 +17,10 @@ const fn s(count: u64) -> Duration {
 
 /// Ten times what a busy coordinator is in.
 pub const MOST_GROUPS: usize = 1000;
-/// Groups that someone has mentioned and whose ledgers are still being fetched.
-pub const MOST_PROSPECTS: usize = 128;
-/// How long such a group is waited for.
+/// With this many groups that its user has never touched, a node hears of more only from people
+/// whom it knows from the others. Twice what a coordinator finds again after losing a disk.
+pub const MOST_UNTOUCHED_GROUPS: usize = 200;
+/// How long a group that someone has mentioned is waited for, while its ledger is fetched.
 pub const PROSPECT_LIFE: Duration = s(60);
 /// Every member can add a head at once, with room to spare.
 pub const MOST_HEADS: usize = 1024;
@@ -29,6 +30,8 @@ pub const MOST_LANDMARKS: usize = 32_000;
 pub const MOST_RUNS_SEEN: usize = 16;
 /// The runs that are compared in one epoch: every member restarting thirty times.
 pub const MOST_RUNS_LISTED: usize = 16_000;
+/// The unbroken ranges of one sender's messages among them: a restart a minute, all day.
+pub const MOST_RANGES_LISTED: usize = 1500;
 /// How far one message can move the logical clock, so that nobody can use it up.
 pub const MOST_CLOCK_LEAP: u64 = 1 << 20;
 /// Hours of talk by someone who is cut off. Past this the sender is told to wait.
@@ -47,6 +50,48 @@ pub const MOST_STRANGERS: usize = 1000;
 pub const MOST_PARKED: usize = 512;
 /// Three times our own. A larger one would stay in the tree, and so in every Welcome.
 pub const MOST_PACKAGE_BYTES: usize = 1000;
+
+// Rations and quotas. See journal/bounds.md.
+
+/// A ration, in bytes.
+pub struct Ration {
+    /// What may be used in one go.
+    pub at_once: u64,
+    /// What comes back each second.
+    pub per_s: u64,
+}
+
+/// What one member's messages may have a node write. The rate is ten short messages a second.
+pub const MESSAGE_RATION: Ration = Ration { at_once: 32 << 20, per_s: 8 << 10 };
+/// Where it is more, they get this fraction of the free disk at once, so that a bot or years of
+/// history are not slowed by a disk that has room for them.
+pub const DISK_SHARES: u64 = 16;
+/// The same for what a removal had not seen: over twice [`MOST_UNSAVED`] short messages at once,
+/// and then about as much as one talkative person writes.
+pub const MARKED_RATION: Ration = Ration { at_once: 12 << 20, per_s: 100 };
+/// The weight of one member's updates: thousands at once, and then twenty times a busy group's.
+pub const UPDATE_RATION: Ration = Ration { at_once: 4 << 20, per_s: 256 };
+/// How long someone whose ration has turned something away is shown as flooding.
+pub const FLOOD_MEMORY: Duration = s(300);
+/// How soon a ledger that was cut short for want of room or ration may be fetched again.
+pub const TRIMMED_LEDGER_WAIT: Duration = s(30);
+/// About what an update, and each person that it invites, takes in memory beyond its bytes.
+pub const ENTRY_WEIGHT: u64 = 512;
+/// From this weight on, a node adds no joins or names: some 30,000 updates, of which a joiner
+/// has to fetch 8 MB.
+pub const FULL_LEDGER: u64 = 32 << 20;
+/// And from this one on, it takes none. Between the two lies what others wrote meanwhile.
+pub const MOST_LEDGER_WEIGHT: u64 = 48 << 20;
+/// How much more it takes for the sake of removals.
+pub const ROOM_FOR_REMOVALS: u64 = 16 << 20;
+/// The ledgers of all untouched groups: [`MOST_UNTOUCHED_GROUPS`] of the largest size.
+pub const MOST_UNTOUCHED_WEIGHT: u64 = 64 << 20;
+/// The last of the disk, which their messages may not take: months of a busy group's talk.
+pub const KEPT_FROM_UNTOUCHED: u64 = 256 << 20;
+/// Writes that wait for a sync. Seconds of the fastest link, so only a hung disk gets here.
+pub const MOST_UNSYNCED_BYTES: u64 = 16 << 20;
+/// Messages that wait for the updates that would seat their senders. A few batches of backlog.
+pub const MOST_DEFERRED: usize = 2048;
 
 // Epochs.
 

@@ -23,6 +23,7 @@ use crate::{
 
 impl Group {
     pub fn add(&mut self, cx: &mut Context, cards: &[Card]) -> Result<Vec<UpdateId>, Error> {
+        self.quota.check_own_update(cx, &self.keys.book)?;
         let mut carriers = self.invite(cx, cards)?;
         self.post.await_guests(cx, carriers.keys().copied());
         // The joiners tell their neighbours, so a few are enough to begin with.
@@ -115,6 +116,7 @@ impl Group {
     }
 
     pub fn rename(&mut self, cx: &mut Context, name: &str) -> Result<(), Error> {
+        self.quota.check_own_update(cx, &self.keys.book)?;
         self.start(cx, Action::Rename(name.to_owned()), Vec::new()).map(|_| ())
     }
 
@@ -130,6 +132,9 @@ impl Group {
 
     pub fn send(&mut self, cx: &mut Context, content: Content) -> Result<MessageId, Error> {
         self.keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
+        if cx.records.spare_bytes == 0 {
+            return Err(Error::DiskFull);
+        }
         if self.mail.outbox.is_full()
             || cx.links.queued_bytes() > tuning::link::MOST_QUEUED_BYTES / 4
         {

@@ -10,6 +10,7 @@ mod listening;
 mod post;
 mod presence;
 mod pushes;
+mod quota;
 mod reports;
 mod settle;
 mod talks;
@@ -22,6 +23,7 @@ use gaps::Gaps;
 use listening::Listening;
 use post::Post;
 use presence::Presence;
+use quota::Quota;
 use rand::{RngExt, seq::IteratorRandom};
 use reports::Reports;
 
@@ -68,6 +70,7 @@ pub struct Group {
     post: Post,
     gaps: Gaps,
     courtesy: Courtesy,
+    quota: Quota,
     listening: Option<Listening>,
     presence: Presence,
     reports: Reports,
@@ -108,6 +111,7 @@ impl Group {
             post: Post::default(),
             gaps: Gaps::default(),
             courtesy: Courtesy::new(),
+            quota: Quota::load(id, &cx.records),
             listening: Some(Listening::new(cx.now)),
             presence: Presence::load(id, cx),
             reports: Reports::load(id, &cx.records),
@@ -148,6 +152,25 @@ impl Group {
     pub fn is_abandoned(&self, now: Instant) -> bool {
         self.is_prospect()
             && (!self.updates.is_pending() || now - self.opened_at > tuning::PROSPECT_LIFE)
+    }
+
+    /// The user has done something in the group.
+    pub fn touch(&mut self, cx: &mut Context) {
+        self.quota.touch(&mut cx.records);
+    }
+
+    pub fn is_touched(&self) -> bool {
+        self.quota.is_touched()
+    }
+
+    /// Its part of [`Context::untouched_weight`].
+    pub fn untouched_weight(&self) -> u64 {
+        if self.is_touched() { 0 } else { self.keys.book.weight() }
+    }
+
+    /// Whether this person has a seat.
+    pub fn seats(&self, person: PersonId) -> bool {
+        self.keys.book.seats().stands(person)
     }
 
     /// Whether this person has ever had a seat in the group, by anyone's account.

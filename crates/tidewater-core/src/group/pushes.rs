@@ -17,6 +17,7 @@ use crate::{
         update::{self, SignedUpdate},
     },
     messages::{Arrival, sealed::Receipt},
+    rations::Source,
     repair::updates::Lead,
     tunnels,
     wire::{Audience, BodyKind, Duty, Item, Push, Scope, Short, Tone},
@@ -67,6 +68,10 @@ impl Group {
             .and_then(|known| post::if_young(cx, known));
         let is_member = self.keys.book.seats().stands(from);
         let is_worth_carrying = match (&*push.item, known) {
+            // Others count on this node to pass it on, even if it can't keep it.
+            (Item::Message(sealed), Some(known)) if !self.quota.takes_messages(cx) => {
+                sealed.verify(&known.epoch).is_some()
+            }
             (Item::Message(sealed), Some(known)) => {
                 let sender = known
                     .epoch
@@ -77,8 +82,13 @@ impl Group {
                 if !self.keys.book.holds_all(&known.epoch.header.ledger) {
                     self.updates.note_later(cx, Lead::unspoken(from), &known.epoch.header.ledger);
                 }
-                let arrival =
-                    self.mail.receive(&mut cx.records, cx.now, &mut self.keys, known, sealed);
+                let arrival = self.mail.receive(
+                    &mut cx.records,
+                    cx.now,
+                    &mut self.keys,
+                    (known, sealed),
+                    Source::Unvouched,
+                );
                 if arrival == Arrival::New {
                     self.rounds.on_message(cx.now);
                     self.knows(sender).then(|| self.spoke_at.insert(sender, cx.now));
@@ -181,6 +191,10 @@ impl Group {
         if is_by_member {
             self.updates.pushed_at = Some(cx.now);
             let offer = Offer { updates: vec![update.clone()], heads: vec![id], seat: None };
+            let offer = self.quota.trim(cx, &self.keys.book, Source::Unvouched, &offer);
+            if offer.updates.is_empty() {
+                return false;
+            }
             let new = self.keys.book.take(&mut cx.records, cx.me, from, &offer);
             self.on_updates(cx, &new, packages);
         }
@@ -196,6 +210,7 @@ impl Group {
         new: &[SignedUpdate],
         packages: &[Bytes],
     ) {
+        self.quota.charge(cx.now, &self.keys, new);
         self.keys.book.keep_packages(&mut cx.records, new, packages);
         new.iter()
             .flat_map(|update| update.profiles())

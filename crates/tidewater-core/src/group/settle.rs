@@ -61,6 +61,8 @@ impl Group {
         let is_bridge = self.spread.routes.is_bridge(cx.now);
         if let Some(partners) = self.rounds.poll(cx, &self.keys.book, is_restless, is_bridge) {
             self.keys.keyring.expire(cx.now);
+            self.mail.expire(cx.now);
+            self.quota.updates.expire(cx.now);
             if self.spread.scout(cx, &self.keys.book) {
                 self.rounds.hurry(cx);
             }

@@ -13,6 +13,7 @@ use crate::{
         update::{self, SignedUpdate},
     },
     link::{Class, Reach},
+    rations::Source,
     records::{Key, Table},
     repair::{
         backlog::{self},
@@ -38,6 +39,7 @@ impl Group {
     pub fn on_talk(&mut self, cx: &mut Context, peer: PersonId, talk: Talk) {
         let is_heeded =
             self.keys.book.seats().stands(peer) || self.is_prospect() || cx.has_room_to_spare(0);
+        let source = self.source(peer);
         let (keys, mail) = (&mut self.keys, &mut self.mail);
         let answer = match talk {
             Talk::Ledger(offer, packages) => return self.on_offer(cx, peer, &offer, &packages),
@@ -90,8 +92,9 @@ impl Group {
             }
             // An epoch is only its author's word, so a stranger could bring one to write under.
             Talk::Backlog(_) if keys.book.profile(peer).is_none() => return,
+            Talk::Backlog(_) if !self.quota.takes_messages(cx) => return,
             Talk::Backlog(batch) => {
-                if self.backlog.on_backlog(cx, keys, mail, peer, &batch) {
+                if self.backlog.on_backlog(cx, keys, mail, (peer, source), &batch) {
                     self.rounds.on_change(cx);
                 }
                 return;
@@ -150,7 +153,9 @@ impl Group {
             let lacking = hello.tally.count.saturating_sub(self.mail.archive.total_for(peer).count);
             // Hellos between sites are rare when all is quiet, and the lot may fall on nobody.
             let is_starved = lacking > 0 && self.gaps.has_overdue();
-            if is_starved || self.rounds.may_fetch_from(cx, &keys.book, peer, lacking) {
+            if self.quota.takes_messages(cx)
+                && (is_starved || self.rounds.may_fetch_from(cx, &keys.book, peer, lacking))
+            {
                 self.backlog.note(
                     cx,
                     keys,
@@ -203,7 +208,11 @@ impl Group {
         if !self.updates.expects(peer) || !offer.updates.iter().all(is_sound) {
             return;
         }
-        let was_prospect = self.is_prospect();
+        let (was_prospect, offered) = (self.is_prospect(), offer.updates.len());
+        let offer = &self.quota.trim(cx, &self.keys.book, self.source(peer), offer);
+        if offer.updates.len() < offered {
+            self.updates.on_trimmed(cx.now);
+        }
         let new = self.keys.book.take(&mut cx.records, cx.me, peer, offer);
         self.on_updates(cx, &new, packages);
         let is_whole = self.keys.book.holds_all(&offer.heads);
@@ -234,6 +243,11 @@ impl Group {
         if self.presence.on_refused(cx, peer, theirs) {
             self.greet(cx, [peer], Tone::Tell);
         }
+    }
+
+    /// What an answer from this peer counts as.
+    fn source(&self, peer: PersonId) -> Source {
+        if self.seats(peer) { Source::Member(peer) } else { Source::Unvouched }
     }
 
     /// Whether this node needs answers to its hellos even when nothing differs.

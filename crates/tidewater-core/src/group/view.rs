@@ -1,5 +1,7 @@
 //! What the client reads of a group.
 
+use std::collections::BTreeSet;
+
 use rand::seq::IteratorRandom;
 
 use super::Group;
@@ -59,6 +61,12 @@ impl Group {
             to_go: self.backlog.to_go().saturating_add(self.mail.inbox.early()),
             questions: self.keys.book.questions().collect(),
             old_states: self.keys.branch.old_states(),
+            shortage: self.quota.shortage(cx, &self.keys.book),
+            flooding: (self.quota.flooding(now).chain(self.mail.flooding(now)))
+                .filter(|&person| self.knows(person))
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .collect(),
         }
     }
 

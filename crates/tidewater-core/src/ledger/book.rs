@@ -35,6 +35,8 @@ pub struct Book {
     aside: Aside,
     /// The newest profile of everyone who has ever been named.
     profiles: BTreeMap<PersonId, Signed<Profile>>,
+    /// The weight of the ledger's updates.
+    weight: u64,
 }
 
 impl std::ops::Deref for Book {
@@ -54,7 +56,8 @@ impl Book {
         let mut profiles = BTreeMap::new();
         let named = ledger.updates().flat_map(|update| update.profiles()).chain(&aside.profiles);
         named.for_each(|profile| keep_newest(&mut profiles, profile));
-        Book { group, ledger, aside, profiles }
+        let weight = ledger.updates().map(|update| update.weight()).sum();
+        Book { group, ledger, aside, profiles, weight }
     }
 
     /// Takes what it may of an offer, and returns the updates that are new.
@@ -97,6 +100,12 @@ impl Book {
             records.put(&Key::of(Table::Aside, self.group), &self.aside);
         }
         met
+    }
+
+    /// About how many bytes it takes up.
+    pub fn weight(&self) -> u64 {
+        self.weight
+            + tuning::ENTRY_WEIGHT * (self.aside.profiles.len() + self.aside.questions.len()) as u64
     }
 
     /// A person's newest profile.
@@ -192,10 +201,12 @@ impl Book {
         for entry in self.ledger.entries.iter().filter(|entry| !before.holds(entry.id)) {
             records.put(&key(entry.id), &(entry.depth, &entry.update));
             entry.update.profiles().for_each(|profile| keep_newest(&mut self.profiles, profile));
+            self.weight += entry.update.weight();
             new.push(entry.update.clone());
         }
         for entry in before.entries.iter().filter(|entry| !self.ledger.holds(entry.id)) {
             records.delete(&key(entry.id));
+            self.weight -= entry.update.weight();
             let forgotten =
                 |profile: &&Signed<Profile>| self.ledger.seats.get(profile.person).is_none();
             let fresh = entry

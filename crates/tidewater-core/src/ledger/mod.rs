@@ -112,6 +112,9 @@ impl Ledger {
 
     /// The ledger that an offer comes from, if this one and the offer together have all of it.
     pub fn theirs(&self, offer: &Offer) -> Option<Ledger> {
+        // Building a ledger is costly, and most offers that come here are one page of many.
+        let offered: BTreeSet<_> = offer.updates.iter().map(|update| update.id()).collect();
+        offer.heads.iter().all(|id| self.holds(*id) || offered.contains(id)).then_some(())?;
         let both = Ledger::of(self.group, self.updates().chain(&offer.updates));
         if offer.heads.is_empty() || !both.holds_all(&offer.heads) {
             return None;

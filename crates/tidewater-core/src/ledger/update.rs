@@ -81,6 +81,11 @@ impl Update {
         UpdateId(codec::hash("update id", self))
     }
 
+    /// About how many bytes it takes to hold.
+    pub fn weight(&self) -> u64 {
+        codec::encode(self).len() as u64 + tuning::ENTRY_WEIGHT * (1 + self.invites().len() as u64)
+    }
+
     /// The group that it founds, if it is a founding.
     pub fn founds(&self) -> Option<GroupId> {
         matches!(self.action, Action::Found { .. }).then(|| GroupId(self.id().0))

@@ -154,8 +154,29 @@ impl Archive {
     }
 
     /// What is on an epoch's shelf.
+    ///
+    /// A sender chooses its runs and numbers, and so how long their list is. One whose list is too
+    /// long has it cut short and put last, where it can hide nobody's messages but its own.
     pub fn held(&self, records: &Records, epoch: EpochTag) -> Vec<Held> {
-        records.scan(&Key::of(Table::Held, self.group).and(epoch.key()), tuning::MOST_RUNS_LISTED)
+        let shelf = Key::of(Table::Held, self.group).and(epoch.key());
+        let (mut listed, mut cut, mut first) = (Vec::new(), Vec::new(), 0u16);
+        while listed.len() + cut.len() < tuning::MOST_RUNS_LISTED {
+            let from = shelf.clone().and(first.to_be_bytes());
+            let mut page: Vec<Held> =
+                records.scan_from(&shelf, &from, tuning::MOST_RANGES_LISTED + 1);
+            let next = page
+                .get(tuning::MOST_RANGES_LISTED)
+                .map(|last| last.sender.max(page[0].sender + 1));
+            page.retain(|held| next.is_none_or(|next| held.sender < next));
+            for rows in page.chunk_by(|a, b| a.sender == b.sender) {
+                let pieces: usize = rows.iter().map(|held| held.counts.pieces()).sum();
+                let list = if pieces > tuning::MOST_RANGES_LISTED { &mut cut } else { &mut listed };
+                list.extend(lowest_ranges(rows));
+            }
+            let Some(next) = next else { break };
+            first = next;
+        }
+        [listed, cut].concat()
     }
 
     /// The messages on an epoch's shelf that a peer with `theirs` lacks.
@@ -225,4 +246,14 @@ impl Archive {
         let shelf = Key::of(Table::Message, self.group).and(epoch.key());
         shelf.and(sender.to_be_bytes()).and(number.run).and(number.count.to_be_bytes())
     }
+}
+
+/// As much of one sender's rows as is listed.
+fn lowest_ranges(rows: &[Held]) -> impl Iterator<Item = Held> + '_ {
+    let mut room = tuning::MOST_RANGES_LISTED;
+    rows.iter().cloned().map_while(move |mut held| {
+        held.counts.truncate(room);
+        room -= held.counts.pieces();
+        (held.counts.pieces() > 0).then_some(held)
+    })
 }

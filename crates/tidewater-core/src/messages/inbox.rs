@@ -128,6 +128,11 @@ impl Inbox {
         records.put(&Key::of(Table::Inbox, self.group), &self.counts);
     }
 
+    /// Whether there is room to hold back one more.
+    pub fn can_defer(&self) -> bool {
+        self.counts.deferred.len() < tuning::MOST_DEFERRED
+    }
+
     /// When [`Inbox::resume`] will stop waiting.
     pub fn deadline(&self) -> Option<Instant> {
         self.deferred_until

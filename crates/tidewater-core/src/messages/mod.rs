@@ -20,6 +20,7 @@ use sealed::Sealed;
 use crate::{
     epochs::{Keys, keyring::Known},
     ids::{GroupId, PersonId, Run},
+    rations::{Rations, Source},
     records::Records,
     time::{Allowance, Instant},
     tuning,
@@ -33,6 +34,9 @@ pub(crate) struct Mail {
     pub outbox: Outbox,
     /// A thief can go on writing under an old epoch, but not quickly.
     unseated: Allowance,
+    /// By sender: what their messages have had this node write, and the same for marked ones.
+    rations: Rations,
+    marked_rations: Rations,
 }
 
 /// What became of a message that arrived.
@@ -56,7 +60,19 @@ impl Mail {
             inbox: Inbox::load(group, me, records),
             outbox: Outbox::load(group, (me, run), records, &keys.keyring),
             unseated: Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S),
+            rations: Rations::new(tuning::MESSAGE_RATION.per_s),
+            marked_rations: Rations::new(tuning::MARKED_RATION.per_s),
         }
+    }
+
+    /// The members whose messages have lately been turned away.
+    pub fn flooding(&self, now: Instant) -> impl Iterator<Item = PersonId> + '_ {
+        self.rations.flooding(now)
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        self.rations.expire(now);
+        self.marked_rations.expire(now);
     }
 
     /// Checks a message, keeps it, and shows it when its turn comes.
@@ -65,8 +81,8 @@ impl Mail {
         records: &mut Records,
         now: Instant,
         keys: &mut Keys,
-        known: Known,
-        sealed: &Sealed,
+        (known, sealed): (Known, &Sealed),
+        source: Source,
     ) -> Arrival {
         let is_mine_to_read = known.own_key().is_some() && known.epoch.roster.lists(self.me);
         let Some(sender) = sealed.verify(&known.epoch).filter(|_| is_mine_to_read) else {
@@ -75,8 +91,18 @@ impl Mail {
         if self.archive.holds(records, &sealed.envelope) {
             return Arrival::AlreadyHeld;
         }
-        if self.inbox.is_after_removal(records, &keys.book, sender, sealed.envelope.number)
-            && !self.unseated.take(now)
+        let is_marked =
+            self.inbox.is_after_removal(records, &keys.book, sender, sealed.envelope.number);
+        let (rations, limit) = if is_marked {
+            (&mut self.marked_rations, tuning::MARKED_RATION.at_once)
+        } else {
+            let share = records.spare_bytes / tuning::DISK_SHARES;
+            (&mut self.rations, share.max(tuning::MESSAGE_RATION.at_once))
+        };
+        // Names cost nothing to make up, so all that the ledger lacks share one ration.
+        let payer = keys.book.seats().get(sender).map_or(PersonId::default(), |_| sender);
+        if source.is_rationed(sender) && !rations.allows(now, payer, limit)
+            || is_marked && !self.unseated.take(now)
         {
             return Arrival::Refused;
         }
@@ -85,20 +111,28 @@ impl Mail {
         {
             return Arrival::Refused;
         }
-        self.archive.add(records, &keys.keyring, now, &known, sealed);
-        if sender == self.me {
-            self.outbox.on_returned(records, &keys.keyring, &known.epoch, &sealed.envelope);
-        }
         let is_unseated = sender != self.me && !keys.book.seats().stands(sender);
         // The updates that would seat a stranger have come already, and were refused.
         let is_stranger =
             keys.book.seats().get(sender).is_none() && keys.book.profile(sender).is_some();
-        if is_unseated && !is_stranger && !keys.book.holds_all(&known.epoch.header.ledger) {
+        let must_wait =
+            is_unseated && !is_stranger && !keys.book.holds_all(&known.epoch.header.ledger);
+        if must_wait && !self.inbox.can_defer() {
+            return Arrival::Refused;
+        }
+        let written = records.written_bytes();
+        self.archive.add(records, &keys.keyring, now, &known, sealed);
+        if sender == self.me {
+            self.outbox.on_returned(records, &keys.keyring, &known.epoch, &sealed.envelope);
+        }
+        if must_wait {
             self.inbox.defer(records, &sealed.envelope);
         } else {
             let sources = (&keys.book, &mut keys.keyring, &self.archive);
             self.inbox.deliver(records, now, sources, (known, sealed.clone()));
         }
+        // Measured, so that a made-up epoch or a row that keeps growing costs what it takes.
+        rations.charge(now, payer, records.written_bytes() - written);
         Arrival::New
     }
 }

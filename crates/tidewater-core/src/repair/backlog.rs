@@ -16,6 +16,7 @@ use crate::{
     epochs::{Keys, header::EpochTag},
     ids::{GroupId, PersonId},
     messages::{Arrival, Mail, tally::Tally},
+    rations::Source,
     time::Instant,
     tuning,
     wire::{Backlog, Basis, Talk, Topic, Want},
@@ -212,7 +213,7 @@ impl BacklogFetch {
         cx: &mut Context,
         keys: &mut Keys,
         mail: &mut Mail,
-        peer: PersonId,
+        (peer, source): (PersonId, Source),
         backlog: &Backlog,
     ) -> bool {
         let (mut gained, mut undecodable, mut refused) = (false, false, false);
@@ -225,7 +226,7 @@ impl BacklogFetch {
                 undecodable |= keys.keyring.learn(&cx.records, cx.now, &keys.book, proof).is_none();
             }
             let Some(known) = keys.keyring.get(&cx.records, cx.now, epoch) else { continue };
-            match mail.receive(&mut cx.records, cx.now, keys, known, sealed) {
+            match mail.receive(&mut cx.records, cx.now, keys, (known, sealed), source) {
                 Arrival::New => (gained, self.to_go) = (true, self.to_go.saturating_sub(1)),
                 Arrival::Refused => refused = true,
                 Arrival::AlreadyHeld => {}

@@ -48,12 +48,24 @@ pub struct UpdateFetch {
     /// Leads that were followed, with this node's digest afterwards. While neither has changed
     /// there is nothing more to be had from them.
     followed: VecDeque<(Lead, Digest)>,
+    /// When to forget those, because there may be room by then for what was turned away.
+    forget_at: Option<Instant>,
 }
 
 impl UpdateFetch {
     pub fn new(group: GroupId) -> UpdateFetch {
         let (leads, asking, overdue, awaited, contained, followed) = Default::default();
-        UpdateFetch { group, pushed_at: None, leads, asking, overdue, awaited, contained, followed }
+        UpdateFetch {
+            group,
+            pushed_at: None,
+            forget_at: None,
+            leads,
+            asking,
+            overdue,
+            awaited,
+            contained,
+            followed,
+        }
     }
 
     /// Whether some peer may have updates that have not been fetched.
@@ -63,6 +75,9 @@ impl UpdateFetch {
 
     /// Notes a peer's ledger.
     pub fn note(&mut self, cx: &mut Context, keys: &Keys, lead: Lead) {
+        if self.forget_at.take_if(|at| *at <= cx.now).is_some() {
+            self.followed.clear();
+        }
         if self.is_exhausted(cx, keys, lead) {
             return;
         }
@@ -127,6 +142,11 @@ impl UpdateFetch {
         self.followed.truncate(32);
         let lead = Lead { digest: Some(offer.digest()), seat: offer.seat, ..lead };
         self.followed.push_front((lead, keys.book.digest()));
+    }
+
+    /// Part of an answer was turned away for want of room or ration.
+    pub fn on_trimmed(&mut self, now: Instant) {
+        self.forget_at.get_or_insert(now + tuning::TRIMMED_LEDGER_WAIT);
     }
 
     pub fn on_busy(&mut self, cx: &mut Context, peer: PersonId) {

@@ -3,6 +3,7 @@
 
 mod door;
 mod greed;
+mod hoarding;
 mod interop;
 mod limits;
 mod member;

@@ -57,16 +57,20 @@ impl Enemy {
         self.talk(to, Talk::Hello(hello));
     }
 
-    /// The requests and answers that have come since the last call. It gives its ledger to
-    /// whoever asks.
+    /// The requests and answers that have come since the last call.
+    pub fn talks(&mut self) -> Vec<(PersonId, Talk)> {
+        let talk = |(peer, frame)| match frame {
+            Frame::Talk(_, talk) => Some((peer, talk)),
+            _ => None,
+        };
+        self.intruder.take_news().into_iter().filter_map(talk).collect()
+    }
+
+    /// The same, and it gives its ledger to whoever asks.
     pub fn listen(&mut self) -> Vec<(PersonId, Talk)> {
-        let mut talks = Vec::new();
-        for (peer, frame) in self.intruder.take_news() {
-            let Frame::Talk(_, talk) = frame else { continue };
-            if matches!(talk, Talk::AskLedger(..)) {
-                self.talk(peer, Talk::Ledger(self.forger.offer(), Vec::new()));
-            }
-            talks.push((peer, talk));
+        let talks = self.talks();
+        for (peer, _) in talks.iter().filter(|(_, talk)| matches!(talk, Talk::AskLedger(..))) {
+            self.talk(*peer, Talk::Ledger(self.forger.offer(), Vec::new()));
         }
         talks
     }
