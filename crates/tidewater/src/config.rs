@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::folder::Folder;
 
+/// Room for the largest ledger, for the store to fold its journal, and for the app's index.
+const RESERVE_MB: u32 = 128;
+
 /// The settings of `tidewater node`, as flags and as keys of the config file.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
@@ -37,6 +40,9 @@ pub struct Settings {
     /// How often keys refresh by themselves; 0 is never [default: 24]
     #[arg(long, value_name = "HOURS")]
     pub refresh_hours: Option<u32>,
+    /// The free space that messages never take, so that keys and removals go on [default: 128]
+    #[arg(long, value_name = "MB")]
+    pub reserve_mb: Option<u32>,
     /// What to log: a level, or a list such as `warn,tidewater_core=debug` [default: info]
     #[arg(long, value_name = "FILTER", env = "TIDEWATER_LOG")]
     pub log: Option<String>,
@@ -73,6 +79,7 @@ impl Settings {
             api: self.api.or(file.api),
             no_discovery: self.no_discovery || file.no_discovery,
             refresh_hours: self.refresh_hours.or(file.refresh_hours),
+            reserve_mb: self.reserve_mb.or(file.reserve_mb),
             log: self.log.or(file.log),
             log_json: self.log_json || file.log_json,
         })
@@ -81,6 +88,11 @@ impl Settings {
     /// Where the identity file is.
     pub fn identity_in(&self, folder: &Folder) -> PathBuf {
         self.identity.clone().unwrap_or_else(|| folder.identity())
+    }
+
+    /// The free space that messages never take.
+    pub fn reserve_bytes(&self) -> u64 {
+        u64::from(self.reserve_mb.unwrap_or(RESERVE_MB)) * 1_000_000
     }
 
     /// The part that the core needs.

@@ -50,7 +50,7 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
 
     let config = settings.for_core(advertise);
     let recipe = Recipe { folder: folder.path().to_owned(), identity: identity.clone(), config };
-    let (driver, opened) = Driver::open(recipe, socket)?;
+    let (driver, opened) = Driver::open(recipe, socket, settings.reserve_bytes())?;
     tracing::info!(id = %identity.id(), %listen, %advertise, api = endpoint.url, "started");
 
     let node = driver.handle();

@@ -15,6 +15,11 @@ import { number } from "../words/text.js";
 /** More of my updates than this are summed up in one line. */
 const MOST_UPDATES = 2;
 
+const SHORTAGE = {
+  disk: "This device's storage is nearly full, so no messages are sent or received. Free some space, and what you missed will arrive.",
+  ledger: "This group has had all the changes that it can hold, so nobody can be added. Start a new group.",
+};
+
 export function Banners({ group }) {
   const { run, busy, error } = useCommand();
   const button = ([label, work]) =>
@@ -40,6 +45,11 @@ function* decisions(group) {
     const text =
       "This group has split in two: each side removed the other, and neither can read the other's " +
       "new messages. Check in person who is on the other side before adding them again.";
+    yield { icon: "warning", text };
+  }
+  if (group.shortage) yield { icon: "warning", text: SHORTAGE[group.shortage] };
+  for (const { id } of group.members.filter(({ id }) => group.flooding.includes(id))) {
+    const text = `${nameOf(group, id)} is sending far more than a person could, and is being held back. Ask them to stop, or remove them.`;
     yield { icon: "warning", text };
   }
   for (const person of group.questions) {

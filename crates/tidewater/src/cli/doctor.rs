@@ -15,14 +15,16 @@ use anyhow::Result;
 use serde::Serialize;
 use tidewater_core::{
     WIRE_VERSION,
-    api::{Group, Peer, Standing, Stats, WaitReason},
+    api::{Group, Peer, Shortage, Standing, Stats, WaitReason},
 };
 
 use super::{groups::why_waiting, output::Output};
-use crate::{addresses, api::node::Me, client::Client, config::Settings, folder::Folder};
+use crate::{
+    addresses, api::node::Me, client::Client, config::Settings, driver::free_bytes, folder::Folder,
+};
 
-/// Less free space than this is worth a warning.
-const LOW_SPACE_MB: u64 = 100;
+/// Less free space than this, beyond the reserve, is worth a warning.
+const LOW_SPACE_MB: u64 = 300;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -85,14 +87,14 @@ impl Findings {
                 self.add(Level::Warning, "permissions", advice);
             }
         }
-        self.examine_disk(folder.path());
+        self.examine_disk(folder.path(), settings.reserve_bytes() / 1_000_000);
     }
 
-    fn examine_disk(&mut self, path: &Path) {
-        if let Ok(disk) = rustix::fs::statvfs(path) {
-            let free_mb = disk.f_bavail.saturating_mul(disk.f_frsize) / 1_000_000;
-            if free_mb < LOW_SPACE_MB {
-                let advice = format!("only {free_mb} MB are free, and a full disk stops the node");
+    fn examine_disk(&mut self, path: &Path, reserve_mb: u64) {
+        if let Some(free_mb) = free_bytes(path).map(|bytes| bytes / 1_000_000) {
+            if free_mb < reserve_mb + LOW_SPACE_MB {
+                let advice =
+                    format!("only {free_mb} MB are free, and messages stop at {reserve_mb}");
                 self.add(Level::Warning, "space", advice);
             } else {
                 self.add(Level::Ok, "space", format!("{free_mb} MB are free"));
@@ -196,7 +198,18 @@ impl Findings {
                           your card (`tidewater card`), or create a group";
             self.add(Level::Warning, "groups", advice);
         }
-        for Group { name, standing, waiting, .. } in groups {
+        for Group { name, standing, waiting, shortage, flooding, members, .. } in groups {
+            if let Some(shortage) = shortage {
+                let message = match shortage {
+                    Shortage::Disk => "the disk is too full for messages; free some space",
+                    Shortage::Ledger => "there is no room for more joins; start a new group",
+                };
+                self.add(Level::Problem, "room", format!("in {name}, {message}"));
+            }
+            for member in members.iter().filter(|member| flooding.contains(&member.id)) {
+                let advice = "sends more than this node takes; stop their program, or remove them";
+                self.add(Level::Warning, "flood", format!("in {name}, {} {advice}", member.name));
+            }
             if *standing == Standing::Schism {
                 let advice = "agree by voice which one goes on, and have it invite the others";
                 let message = format!("{name} has split into two groups; {advice}");

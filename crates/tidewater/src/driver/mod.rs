@@ -12,6 +12,7 @@ mod clock;
 mod handle;
 mod health;
 mod opened;
+mod reserve;
 mod socket;
 mod stamps;
 mod syncer;
@@ -28,6 +29,8 @@ use handle::Call;
 pub use handle::{CallError, Feed, NodeHandle};
 pub use health::Health;
 pub use opened::{Opened, Recipe};
+use reserve::Reserve;
+pub use reserve::free_bytes;
 pub use socket::Socket;
 use syncer::{Begun, Syncer};
 use tidewater_core::Node;
@@ -43,17 +46,19 @@ pub struct Driver {
     socket: Socket,
     clock: Clock,
     syncer: Syncer,
+    reserve: Reserve,
     calls: mpsc::Receiver<Call>,
     handle: NodeHandle,
 }
 
 impl Driver {
     /// Opens the node. A disk that can't be used at the start is an error, not a wait.
-    pub fn open(recipe: Recipe, socket: Socket) -> Result<(Driver, Opened)> {
+    pub fn open(recipe: Recipe, socket: Socket, reserve_bytes: u64) -> Result<(Driver, Opened)> {
         let clock = Clock::start();
         let opened = recipe.open(clock.now())?;
         let (handle, calls) = NodeHandle::new();
-        Ok((Driver { recipe, socket, clock, syncer: Syncer::spawn()?, calls, handle }, opened))
+        let (syncer, reserve) = (Syncer::spawn()?, Reserve::new(reserve_bytes));
+        Ok((Driver { recipe, socket, clock, syncer, reserve, calls, handle }, opened))
     }
 
     /// The way to call the node while [`Driver::run`] runs.
@@ -91,6 +96,9 @@ impl Driver {
     ) -> Result<(), tidewater_store::Error> {
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
+            let spare_bytes =
+                self.reserve.spare_bytes(&self.recipe.folder, self.clock.now().instant);
+            opened.node.set_spare_bytes(spare_bytes);
             self.emit(&mut opened.node);
             self.syncer.poll(opened, self.clock.now().instant);
 

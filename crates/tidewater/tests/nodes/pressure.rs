@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tidewater::random::random_bytes;
 use tidewater_core::{
     MAX_DATAGRAM_BYTES,
-    api::{DeliveryState, Stats},
+    api::{DeliveryState, Group, Stats},
 };
 
 use crate::harness::{Node, PRIVATE, eventually, fails_saying, refusal, shown_text, tidewater};
@@ -70,6 +70,26 @@ fn a_member_with_a_full_disk_does_not_acknowledge() {
     set_disk_full(&c, false);
     a.await_saved(group, id);
     c.await_inbox(&["first", "second"]);
+}
+
+#[test]
+fn a_node_at_its_reserve_takes_no_messages_says_so_and_can_still_remove_someone() {
+    let (a, b) = (Node::start(), Node::start());
+    // No disk has this much free.
+    let c = Node::start_with(&[&PRIVATE[..], &["--reserve-mb", "4000000000"]].concat());
+    let group = a.found(&[&b, &c]);
+    let id = a.send(group, "not for a full disk");
+    eventually("the other acknowledges", || !a.delivery(group, id).holders.is_empty());
+
+    assert_eq!(refusal(c.try_send(group, json!({ "text": "no room" }))), "503 disk_full");
+    fails_saying(tidewater(&c.data).arg("doctor"), "too full for messages");
+    assert!(c.log().contains("the disk is nearly full"));
+    c.cli(&["group", "remove", &group.to_string(), &b.me().id.to_string()]);
+    eventually("the removal is carried out", || {
+        let view = a.api.get::<Group>(&format!("/v1/groups/{group}")).unwrap();
+        view.epoch.is_some_and(|epoch| epoch.roster.len() == 2)
+    });
+    assert_eq!(a.delivery(group, id).holders, [b.me().id]);
 }
 
 #[test]
