@@ -4,7 +4,7 @@ mod draw;
 
 use std::{
     any::Any,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     ops::Range,
     panic::{self, AssertUnwindSafe},
@@ -38,6 +38,8 @@ pub struct Trial {
     pub failures: Vec<Failure>,
     /// Whether a group ended as two, and said so.
     pub schism: bool,
+    /// How long the quiet phase took to settle, if it did.
+    pub settle_ms: Option<f64>,
 }
 
 /// What came of many seeds.
@@ -51,6 +53,9 @@ pub struct Summary {
     pub schisms: u64,
     /// The seeds for each kind of failure, each after the length of its scenario file.
     kinds: BTreeMap<String, Vec<(usize, u64)>>,
+    /// How many milliseconds each quiet phase took to settle, and its seed. Broken promises are
+    /// too rare to steer by, and the tail of these shows how near the rest came.
+    settled: BTreeSet<(u64, u64)>,
 }
 
 /// Simulates a scenario and judges it, without touching a file. A panic is a failure like any other.
@@ -60,10 +65,14 @@ pub fn trial(scenario: &Scenario) -> Trial {
         let words =
             first_line.split(' ').filter(|word| !word.contains(|c: char| c.is_ascii_digit()));
         let kind = format!("{what}: {}", words.take(12).collect::<Vec<_>>().join(" "));
-        Trial { failures: vec![Failure { kind, detail }], schism: false }
+        Trial { failures: vec![Failure { kind, detail }], ..Trial::default() }
     };
     match panic::catch_unwind(AssertUnwindSafe(|| simulate(scenario))) {
-        Ok(Ok(report)) => Trial { failures: broken_promises(&report), schism: report.schisms > 0 },
+        Ok(Ok(report)) => Trial {
+            failures: broken_promises(&report),
+            schism: report.schisms > 0,
+            settle_ms: report.heals.last().and_then(|quiet| quiet.settle_ms),
+        },
         Ok(Err(error)) => failed("unusable", format!("{error:#}")),
         Err(panic) => failed("panic", panic_message(&*panic)),
     }
@@ -129,6 +138,7 @@ impl Summary {
         self.seeds += 1;
         self.failed += u64::from(!trial.failures.is_empty());
         self.schisms += u64::from(trial.schism);
+        self.settled.extend(trial.settle_ms.map(|ms| (ms as u64, seed)));
         for failure in &trial.failures {
             self.kinds.entry(failure.kind.clone()).or_default().push((length, seed));
         }
@@ -139,6 +149,12 @@ impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (kind, seeds) in self.simplest() {
             writeln!(f, "{:>7}  {kind}; simplest seeds {seeds:?}", self.kinds[kind].len())?;
+        }
+        let at = |per_mille| self.settled.iter().nth(self.settled.len() * per_mille / 1000);
+        if let [Some((p50, _)), Some((p99, _)), Some((p999, _)), Some((most, seed))] =
+            [at(500), at(990), at(999), self.settled.last()]
+        {
+            writeln!(f, "settle_ms p50 {p50}, p99 {p99}, p99.9 {p999}, max {most} (seed {seed})")?;
         }
         writeln!(f, "{} seeds, of which {} ended in a schism", self.seeds, self.schisms)?;
         write!(f, "{} passed, {} failed", self.seeds - self.failed, self.failed)
