@@ -181,11 +181,11 @@ impl Context {
         self.tunnels.is_in_use(self.now, peer, self.links.heard_at(peer))
     }
 
-    /// Whether an answer of this size should be left to someone else.
-    pub fn is_too_busy_for(&self, bytes: usize) -> bool {
+    /// Whether an answer of this class and size should be left to someone else.
+    pub fn is_too_busy_for(&self, class: Class, bytes: usize) -> bool {
         // On a thin link this node's own queue lengthens the round trip, and must not excuse itself.
         let limit = self.trips(tuning::BUSY_TRIPS).min(tuning::LONGEST_BACKLOG);
-        bytes > 4 * tuning::PIECE_BYTES && self.links.backlog() > limit
+        bytes > 4 * tuning::PIECE_BYTES && self.links.wait_in(class) > limit
     }
 
     /// Whether this much can be queued for someone without a seat, and leave room for members.
@@ -222,18 +222,14 @@ impl Context {
 
     /// Sends a frame.
     pub fn send(&mut self, to: PersonId, class: Class, frame: &Frame, fallback: Option<Fallback>) {
-        if !self.links.knows(to) {
-            self.locate(to);
-        }
-        let bytes = codec::encode(frame);
-        tracing::trace!(from = ?self.me, ?to, bytes = bytes.len(), "{frame:?}");
+        let bytes = self.encode_for(to, frame);
         let insure = |fallback: Fallback| Insurance {
             is_vital: matches!(fallback.detour, Detour::Delegate(..))
                 || fallback.cargo.scope == Scope::Crossing && self.links.is_near(to),
             fallback,
         };
         let insurance = fallback.map(insure);
-        self.links.send(self.now, to, class, bytes.into(), insurance);
+        self.links.send(self.now, to, class, bytes, insurance);
     }
 
     /// Says something to one member.
@@ -251,11 +247,22 @@ impl Context {
 
     /// The same, in this class.
     pub fn talk_in(&mut self, class: Class, group: GroupId, to: PersonId, talk: Talk) {
-        let frame = Frame::Talk(group, talk);
-        if self.is_tunnelled(to) {
-            self.tunnels.links.send(self.now, to, class, codec::encode(&frame).into(), None);
-        } else {
-            self.send(to, class, &frame, None);
+        let subject = talk.subject().map(|subject| codec::hash("subject", &(group, subject)));
+        let bytes = self.encode_for(to, &Frame::Talk(group, talk));
+        let links = if self.is_tunnelled(to) { &mut self.tunnels.links } else { &mut self.links };
+        match subject {
+            Some(subject) => links.send_latest(self.now, to, class, bytes, subject),
+            None => links.send(self.now, to, class, bytes, None),
         }
+    }
+
+    /// Encodes a frame, and readies the links for its receiver.
+    fn encode_for(&mut self, to: PersonId, frame: &Frame) -> Arc<[u8]> {
+        if !self.links.knows(to) {
+            self.locate(to);
+        }
+        let bytes = codec::encode(frame);
+        tracing::trace!(from = ?self.me, ?to, bytes = bytes.len(), "{frame:?}");
+        bytes.into()
     }
 }

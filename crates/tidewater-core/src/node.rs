@@ -503,7 +503,9 @@ impl Node {
         match frame {
             Frame::Push(short, push) => match self.find(short, peer) {
                 Some(id) => _ = self.with_group(id, |group, cx| group.on_push(cx, peer, push)),
-                None if push.duty == Duty::None && matches!(*push.item, Item::Piece(_)) => {}
+                // With no duty to hand back, a bounce only asks to be told of the group.
+                None if push.duty == Duty::None
+                    && (matches!(*push.item, Item::Piece(_)) || self.is_fetching(short)) => {}
                 None if !self.cx.has_room_to_spare(codec::encode(&push).len()) => {}
                 None => self.cx.send(peer, Class::Live, &Frame::Bounce(short, push), None),
             },
@@ -529,6 +531,10 @@ impl Node {
         let first = GroupId(std::array::from_fn(|at| short.get(at).copied().unwrap_or(0)));
         let mut candidates = self.groups.range(first..).take_while(|(id, _)| id.short() == short);
         candidates.find(|(_, (group, _))| group.knows(peer)).map(|(&id, _)| id)
+    }
+
+    fn is_fetching(&self, short: Short) -> bool {
+        self.groups.iter().any(|(id, (group, _))| id.short() == short && group.is_prospect())
     }
 
     /// Strangers can use up only part of the room, and so can't keep out a colleague's invitation.

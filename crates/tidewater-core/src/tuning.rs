@@ -228,6 +228,9 @@ pub const RECEIPT_WINDOW: usize = 64;
 
 /// After a change a hello goes out this soon, and then ever less often.
 pub const FIRST_ROUND_TRIPS: u32 = 6;
+/// What each member of a small group adds to the interval between hellos to all of them. So those
+/// cost a node a kilobyte a second at most, however fast the group changes.
+pub const TELL_ALL_PER_MEMBER: Duration = ms(200);
 /// The longest interval while this node is waiting for something.
 pub const RESTLESS_ROUND: Duration = s(1);
 /// The longest that a message goes without being compared with anyone's.
@@ -315,6 +318,8 @@ pub mod link {
     pub const LONGEST_ROUND_TRIP: Duration = s(5);
     /// Long enough to hear from a near peer, and short enough to follow a network that slows.
     pub const NEAREST_PERIOD: Duration = s(5);
+    /// Slow answers from near peers, and for how long, that show that all the network has slowed.
+    pub const SLOWDOWN: (u32, Duration) = (6, s(1));
     /// How long a peer's shortest round trip is believed.
     pub const FLOOR_MEMORY: Duration = s(20);
     /// For the peer to be scheduled and answer.
@@ -355,12 +360,14 @@ pub mod link {
     /// The queueing that is put up with, as a share of the floor. Jitter has to fit in it too.
     pub const QUEUE_SHARE: f32 = 0.6;
 
-    /// The sizes of datagram that are tried.
-    pub const MTU_STEPS: [usize; 3] = [crate::MAX_DATAGRAM_BYTES, 500, 240];
-    /// Small datagrams that arrive where large ones did not, with no large one arriving between.
-    pub const MTU_RESCUES: u32 = 4;
-    /// When the next larger size is tried again.
-    pub const MTU_RETRY: Duration = s(60);
+    /// No path is taken to drop datagrams of this size.
+    pub const LEAST_DATAGRAM_BYTES: usize = 240;
+    /// Large datagrams that vanish where smaller ones arrive, with no large one arriving between.
+    pub const MTU_MISSES: usize = 4;
+    /// The first wait before a larger size is tried again, and the longest.
+    pub const MTU_PROBE_WAITS: (Duration, Duration) = (ms(250), s(60));
+    /// What has been lost this often may be too large for this one peer's path.
+    pub const LOSSES_PER_HALVING: u8 = 3;
 
     /// One timeout is chance. After two, what depended on the peer goes another way as well.
     pub const SUSPECT_STRIKES: u32 = 2;
@@ -418,6 +425,6 @@ pub mod link {
     pub const MOST_REASSEMBLY_BYTES: usize = 8 << 20;
     /// When a half-finished frame is dropped.
     pub const REASSEMBLY_TIME: Duration = s(60);
-    /// Finished frames whose late chunks are recognised.
+    /// Finished frames whose repeats are recognised.
     pub const FINISHED_FRAMES: usize = 32;
 }

@@ -188,6 +188,20 @@ pub enum Talk {
     Backlog(Backlog),
 }
 
+impl Talk {
+    /// What it is about, if it makes needless all that its sender has said on that before.
+    pub fn subject(&self) -> Option<(&'static str, Option<Tone>)> {
+        match self {
+            Talk::Hello(hello) => Some(("hello", Some(hello.tone))),
+            Talk::AskLedger(..) => Some(("ask ledger", None)),
+            Talk::Ledger(..) => Some(("ledger", None)),
+            Talk::AskWay(_) => Some(("ask way", None)),
+            Talk::Way(_) => Some(("way", None)),
+            _ => None,
+        }
+    }
+}
+
 /// A member whom the sender reaches.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Reached {

@@ -17,17 +17,19 @@ pub enum Class {
     Urgent,
     /// Messages on their first way out, and the small talk that keeps a group together.
     Live,
-    /// Commits and Welcomes on their first way out, and the pieces of long messages.
+    /// Commits and Welcomes on their first way out.
     Keys,
     /// Ledgers and keys that one peer has asked for. Many are waiting for what is pushed.
     Fetched,
+    /// The pieces of long messages. Members have ten seconds to agree, and these have no deadline.
+    Long,
     /// Messages that a peer missed.
     Backlog,
 }
 
 impl Class {
-    pub(super) const ALL: [Class; 5] =
-        [Class::Urgent, Class::Live, Class::Keys, Class::Fetched, Class::Backlog];
+    pub(super) const ALL: [Class; 6] =
+        [Class::Urgent, Class::Live, Class::Keys, Class::Fetched, Class::Long, Class::Backlog];
 
     pub(crate) fn is_live(self) -> bool {
         self <= Class::Live
@@ -57,13 +59,16 @@ impl Ack {
     }
 }
 
+/// Tells a frame from the others on its link. Little-endian, and it wraps.
+pub type FrameNumber = [u8; 2];
+
 /// A packet with any part is acknowledged at once.
 #[derive(Serialize, Deserialize)]
 pub enum Part<'a> {
     Ping,
-    Whole(#[serde(with = "serde_bytes")] &'a [u8]),
+    Whole(FrameNumber, #[serde(with = "serde_bytes")] &'a [u8]),
     Chunk {
-        frame: u16,
+        frame: FrameNumber,
         total: u32,
         offset: u32,
         #[serde(with = "serde_bytes")]
@@ -73,15 +78,34 @@ pub enum Part<'a> {
 
 /// The most that a packet's ack and count of parts take.
 pub const PACKET_HEADER_BYTES: usize = 14;
-const WHOLE_HEADER_BYTES: usize = 3;
-const CHUNK_HEADER_BYTES: usize = 12;
+const WHOLE_HEADER_BYTES: usize = 5;
+const CHUNK_HEADER_BYTES: usize = 11;
 /// A smaller chunk is not worth its header.
 const LEAST_CHUNK_BYTES: usize = 100;
 
+/// What a frame is about, when only the latest word on that is of use.
+pub type Subject = [u8; 8];
+
+/// Where in which frame a slice lies.
+pub struct Extent {
+    pub frame: FrameNumber,
+    pub is_last: bool,
+    range: Range<usize>,
+}
+
+impl Extent {
+    pub fn covers(&self, slice: &Slice) -> bool {
+        self.frame == slice.frame
+            && self.range.start <= slice.range.start
+            && slice.range.end <= self.range.end
+    }
+}
+
 /// Some or all of a frame, on its way out.
 pub struct Slice {
-    pub frame: u16,
+    pub frame: FrameNumber,
     pub class: Class,
+    pub subject: Option<Subject>,
     /// How often it has gone unacknowledged.
     pub losses: u8,
     /// Whether a second copy follows without waiting for this one to be lost.
@@ -91,8 +115,9 @@ pub struct Slice {
 }
 
 impl Slice {
-    pub fn new(frame: u16, class: Class, bytes: Arc<[u8]>) -> Slice {
-        Slice { frame, class, losses: 0, is_echoed: false, range: 0..bytes.len(), bytes }
+    pub fn new(frame: FrameNumber, class: Class, bytes: Arc<[u8]>) -> Slice {
+        let range = 0..bytes.len();
+        Slice { frame, class, subject: None, losses: 0, is_echoed: false, range, bytes }
     }
 
     /// The second copy. It counts as the first retry.
@@ -104,6 +129,10 @@ impl Slice {
             range: self.range.clone(),
             ..*self
         }
+    }
+
+    pub fn extent(&self) -> Extent {
+        Extent { frame: self.frame, is_last: self.is_last(), range: self.range.clone() }
     }
 
     pub fn is_of(&self, frame: &[u8]) -> bool {
@@ -121,7 +150,7 @@ impl Slice {
     pub fn part(&self) -> Part<'_> {
         let bytes = &self.bytes[self.range.clone()];
         if self.is_whole() {
-            return Part::Whole(bytes);
+            return Part::Whole(self.frame, bytes);
         }
         let (total, offset) = (self.bytes.len() as u32, self.range.start as u32);
         Part::Chunk { frame: self.frame, total, offset, bytes }
@@ -142,12 +171,22 @@ impl Slice {
 #[derive(Default)]
 pub struct Queue {
     classes: [VecDeque<Slice>; Class::ALL.len()],
-    bytes: usize,
+    bytes: [usize; Class::ALL.len()],
 }
 
 impl Queue {
     pub fn bytes(&self) -> usize {
+        self.bytes.iter().sum()
+    }
+
+    /// The bytes in each class.
+    pub fn bytes_by_class(&self) -> [usize; Class::ALL.len()] {
         self.bytes
+    }
+
+    /// Whether the next slice to go is part of a frame that has begun to.
+    pub fn is_mid_frame(&self) -> bool {
+        self.classes.iter().find_map(VecDeque::front).is_some_and(|slice| !slice.is_whole())
     }
 
     pub fn first_class(&self) -> Option<Class> {
@@ -165,8 +204,25 @@ impl Queue {
         newest.any(|slice| (slice.losses == 0 || !class.is_live()) && slice.is_of(frame))
     }
 
+    /// Whether the rest of a frame on this subject is waiting, whose start has gone.
+    pub fn has_begun(&self, subject: Subject) -> bool {
+        let mut slices = self.classes.iter().flatten();
+        slices.any(|slice| slice.subject == Some(subject) && slice.losses == 0 && !slice.is_whole())
+    }
+
+    /// Drops the slices that are no longer needed.
+    pub fn cancel(&mut self, is_needless: impl Fn(&Slice) -> bool) {
+        for queue in &mut self.classes {
+            queue.retain(|slice| {
+                let is_kept = !is_needless(slice);
+                self.bytes[slice.class as usize] -= if is_kept { 0 } else { slice.range.len() };
+                is_kept
+            });
+        }
+    }
+
     pub fn push(&mut self, slice: Slice) {
-        self.bytes += slice.range.len();
+        self.bytes[slice.class as usize] += slice.range.len();
         let queue = &mut self.classes[slice.class as usize];
         if slice.losses > 0 { queue.push_front(slice) } else { queue.push_back(slice) }
     }
@@ -185,7 +241,7 @@ impl Queue {
                     break;
                 };
                 room -= slice.encoded_len();
-                self.bytes -= slice.range.len();
+                self.bytes[slice.class as usize] -= slice.range.len();
                 taken.push(slice);
             }
         }
@@ -196,9 +252,9 @@ impl Queue {
 /// Frames of which one peer has sent some chunks.
 #[derive(Default)]
 pub struct Reassembly {
-    partial: BTreeMap<u16, Partial>,
-    /// So that a late copy of a chunk does not begin its frame again.
-    finished: VecDeque<u16>,
+    partial: BTreeMap<FrameNumber, Partial>,
+    /// A frame comes again when its ack is lost, and a request that did would be answered again.
+    finished: VecDeque<FrameNumber>,
     bytes: usize,
     pub progress_at: Option<Instant>,
 }
@@ -227,7 +283,7 @@ impl Reassembly {
     pub fn add(
         &mut self,
         now: Instant,
-        (frame, total): (u16, usize),
+        (frame, total): (FrameNumber, usize),
         offset: usize,
         bytes: &[u8],
     ) -> Option<Vec<u8>> {
@@ -258,9 +314,17 @@ impl Reassembly {
         }
         let whole = self.partial.remove(&frame)?;
         self.bytes -= whole.charged;
-        self.finished.truncate(tuning::FINISHED_FRAMES - 1);
-        self.finished.push_front(frame);
-        Some(whole.front)
+        self.finish(frame).then_some(whole.front)
+    }
+
+    /// Notes that a frame is whole, and says whether that is news.
+    pub fn finish(&mut self, frame: FrameNumber) -> bool {
+        let is_news = !self.finished.contains(&frame);
+        if is_news {
+            self.finished.truncate(tuning::FINISHED_FRAMES - 1);
+            self.finished.push_front(frame);
+        }
+        is_news
     }
 }
 
@@ -272,7 +336,7 @@ mod tests {
     fn a_frame_survives_being_cut_twice_and_reordered() {
         let frame: Arc<[u8]> = (0..5000u32).map(|n| n as u8).collect();
         let mut queue = Queue::default();
-        queue.push(Slice::new(7, Class::Keys, frame.clone()));
+        queue.push(Slice::new([7, 0], Class::Keys, frame.clone()));
         let mut lost = queue.take(1100, Class::Backlog).remove(0);
         lost.losses = 1;
         queue.push(lost);
@@ -296,8 +360,8 @@ mod tests {
     #[test]
     fn live_frames_overtake_backlog() {
         let mut queue = Queue::default();
-        queue.push(Slice::new(1, Class::Backlog, vec![0; 900].into()));
-        queue.push(Slice::new(2, Class::Live, vec![0; 900].into()));
-        assert_eq!(queue.take(1100, Class::Backlog)[0].frame, 2);
+        queue.push(Slice::new([1, 0], Class::Backlog, vec![0; 900].into()));
+        queue.push(Slice::new([2, 0], Class::Live, vec![0; 900].into()));
+        assert_eq!(queue.take(1100, Class::Backlog)[0].frame, [2, 0]);
     }
 }

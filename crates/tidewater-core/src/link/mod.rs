@@ -7,22 +7,26 @@
 //! |---|---|
 //! | `noise`, `handshakes` | A session's bytes, and how sessions come about. |
 //! | `frames` | Frames, in and out of datagrams. |
-//! | `peer`, `peers` | One link's acks and retries, and whose turn it is. |
-//! | `path` | What has been learned about the network. |
+//! | `flights`, `peer`, `peers` | One link's acks and retries, and whose turn it is. |
+//! | `path`, `mtu` | What has been learned about the network. |
 //! | `search`, `survey` | Pings that find lost peers, and that tell near ones from far. |
 
+mod flights;
 mod frames;
 mod handshakes;
+mod mtu;
 mod noise;
 mod path;
 mod peer;
 mod peers;
 mod search;
 mod survey;
+#[cfg(test)]
+mod tests;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-pub use frames::Class;
+pub use frames::{Class, Subject};
 use frames::{Packet, Part};
 use handshakes::Handshakes;
 use noise::{Datagram, Index};
@@ -190,12 +194,17 @@ impl<T> Links<T> {
 
     /// The bytes that wait to be sent, to anyone.
     pub fn queued_bytes(&self) -> usize {
-        self.peers.queued_bytes()
+        self.peers.queued_bytes(Class::Backlog)
     }
 
     /// About how long that will take.
     pub fn backlog(&self) -> Duration {
-        self.peers.path.airtime(self.peers.queued_bytes())
+        self.wait_in(Class::Backlog)
+    }
+
+    /// About how long a new frame of this class would wait.
+    pub fn wait_in(&self, class: Class) -> Duration {
+        self.airtime(self.peers.queued_bytes(class))
     }
 
     /// About how long it takes to send this much.
@@ -245,13 +254,40 @@ impl<T> Links<T> {
         frame: Arc<[u8]>,
         insurance: Option<Insurance<T>>,
     ) {
-        let has_room = self.peers.queued_bytes() < tuning::MOST_QUEUED_BYTES;
+        self.offer(now, to, insurance.is_none(), |peer| {
+            peer.enqueue(class, frame, None, insurance)
+        });
+    }
+
+    /// The same, for a frame that makes earlier ones on its subject needless. So however often a
+    /// node speaks or is asked, a slow link carries one.
+    pub fn send_latest(
+        &mut self,
+        now: Instant,
+        to: PersonId,
+        class: Class,
+        frame: Arc<[u8]>,
+        subject: Subject,
+    ) {
+        self.offer(now, to, true, |peer| peer.enqueue(class, frame, Some(subject), None));
+    }
+
+    /// Lets a frame be queued if there is room and hope. One that has no other way `may_wait` for
+    /// a lost peer who has just been heard.
+    fn offer(
+        &mut self,
+        now: Instant,
+        to: PersonId,
+        may_wait: bool,
+        enqueue: impl FnOnce(&mut Peer<T>),
+    ) {
+        let has_room = self.queued_bytes() < tuning::MOST_QUEUED_BYTES;
         let is_queued = self.peers.change(to, |peer, _| {
             peer.is_wanted = true;
             let fits = has_room && peer.queue.bytes() < tuning::MOST_FRAME_BYTES;
-            let is_hopeful = !peer.is_lost() || insurance.is_none() && peer.is_heard(now);
+            let is_hopeful = !peer.is_lost() || may_wait && peer.is_heard(now);
             peer.wants_ping |= is_hopeful && peer.is_lost() && peer.is_idle();
-            (fits && is_hopeful).then(|| peer.enqueue(class, frame, insurance))
+            (fits && is_hopeful).then(|| enqueue(peer))
         });
         if is_queued.flatten().is_some() {
             self.connect(now, to);
@@ -381,6 +417,13 @@ impl<T> Links<T> {
     }
 
     fn probe(&mut self, now: Instant, person: PersonId) {
+        // A lost peer's timeouts have grown to seconds, and only a pipe is a reason to sit them out.
+        self.peers.change(person, |peer, path| {
+            if !path.has_sites() {
+                peer.wants_ping |= !peer.sessions.is_empty();
+                peer.dial.iter_mut().for_each(|dial| dial.due_at = None);
+            }
+        });
         // A restarted peer's hint that it lacks our session may be lost among junk.
         if self.handshakes.rng.random_ratio(1, 16) {
             self.dial(now, person)
@@ -442,7 +485,9 @@ impl<T> Links<T> {
                 peer.owe_ack(index, number);
                 frames.extend(match part {
                     Part::Ping => None,
-                    Part::Whole(bytes) => Some(bytes.to_vec()),
+                    Part::Whole(frame, bytes) => {
+                        peer.reassembly.finish(frame).then(|| bytes.to_vec())
+                    }
                     Part::Chunk { frame, total, offset, bytes } => {
                         peer.reassembly.add(now, (frame, total as usize), offset as usize, bytes)
                     }

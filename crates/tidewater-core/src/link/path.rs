@@ -1,10 +1,11 @@
-//! What this node has learned about the network: round trips, room, and the largest datagram.
+//! What this node has learned about the network: round trips, and room.
 //!
 //! A radio mesh loses datagrams for no reason, so loss says nothing about congestion here. Delay
 //! does: the window shrinks when round trips grow past their floor.
 
 use std::time::Duration;
 
+use super::mtu::Mtu;
 use crate::{time::Instant, tuning::link as tuning};
 
 /// The round trip to one peer.
@@ -57,6 +58,8 @@ pub struct Path {
     nearest: Duration,
     /// When this period began, and the least in it.
     period: Option<(Instant, Duration)>,
+    /// Since when even near peers have seemed far, the least that they took, and how many answers.
+    slow_run: Option<(Instant, Duration, u32)>,
     typical: Duration,
     /// How far a near peer's round trip usually strays from its mean. One figure for all of them,
     /// since most are measured too rarely to have their own.
@@ -84,6 +87,7 @@ impl Path {
         Path {
             nearest: tuning::FIRST_ROUND_TRIP,
             period: None,
+            slow_run: None,
             typical: tuning::FIRST_ROUND_TRIP,
             jitter: tuning::FIRST_ROUND_TRIP / 8,
             window_bytes: tuning::FIRST_WINDOW_BYTES,
@@ -93,7 +97,7 @@ impl Path {
             sent_at: Instant::default(),
             in_flight_bytes: 0,
             bulk_in_flight: 0,
-            mtu: Mtu::default(),
+            mtu: Mtu::new(),
             strained_until: Instant::default(),
             sites_until: Instant::default(),
             least_timeout: tuning::LEAST_TIMEOUT,
@@ -114,10 +118,11 @@ impl Path {
                 (rtt.smoothed.min(self.calm(rtt)), self.jitter)
             }
             // A shared pipe's queue comes and goes with what others send.
-            Some(rtt) if self.seems_far(rtt) => (
+            Some(rtt) if self.may_be_piped(Some(rtt)) => (
                 (rtt.smoothed * 3 / 2).max(rtt.floor * if rtt.is_measured() { 3 } else { 1 }),
                 rtt.jitter.max(self.jitter),
             ),
+            Some(rtt) if self.seems_far(rtt) => (rtt.smoothed, rtt.jitter.max(self.jitter)),
             Some(rtt) => (rtt.smoothed, self.jitter),
             None => (self.typical, self.jitter),
         };
@@ -165,7 +170,7 @@ impl Path {
 
     /// Whether the measurements so far all say that it is far.
     pub fn seems_far(&self, peer: RoundTrip) -> bool {
-        peer.floor > self.nearest.mul_f32(tuning::FAR_FACTOR) + tuning::FAR_MARGIN
+        peer.floor > self.far_limit()
     }
 
     /// Whether there is room for another datagram. Live traffic may overdraw the window, so that
@@ -227,6 +232,7 @@ impl Path {
             || known.is_some_and(|rtt| !self.seems_far(rtt))
         {
             self.note_nearest(now, measured);
+            self.follow_slowdown(now, measured, departure);
         }
 
         let first = RoundTrip {
@@ -264,8 +270,8 @@ impl Path {
         }
 
         // A full pipe to another site says nothing about this node's radio or its neighbours.
-        self.typical =
-            (self.typical * 7 + sample.min(rtt.floor * 3 + tuning::LEAST_ROUND_TRIP)) / 8;
+        let most = if self.has_sites() { rtt.floor * 3 + tuning::LEAST_ROUND_TRIP } else { sample };
+        self.typical = (self.typical * 7 + sample.min(most)) / 8;
         if known.is_some()
             && !(self.seems_far(rtt) && is_close(measured, rtt.floor) || self.is_far(rtt))
         {
@@ -283,6 +289,25 @@ impl Path {
     /// False for a measurement from before the whole network became slower.
     fn is_current(&self, rtt: &RoundTrip) -> bool {
         rtt.floor * 2 + tuning::TIMEOUT_SLACK >= self.nearest
+    }
+
+    fn far_limit(&self) -> Duration {
+        self.nearest.mul_f32(tuning::FAR_FACTOR) + tuning::FAR_MARGIN
+    }
+
+    /// If those who were near all answer as far ones would, and not for this node's own queue, then
+    /// the whole network has slowed. A full pipe can't fake that, since no near peer is behind it.
+    fn follow_slowdown(&mut self, now: Instant, measured: Duration, departure: Departure) {
+        if measured <= self.far_limit() || self.has_sites() {
+            self.slow_run = None;
+        } else if departure.in_flight_bytes <= tuning::LEAST_WINDOW_BYTES / 2 {
+            let (since, least, count) = self.slow_run.get_or_insert((now, measured, 0));
+            (*least, *count) = (measured.min(*least), *count + 1);
+            if *count >= tuning::SLOWDOWN.0 && now - *since > tuning::SLOWDOWN.1 {
+                (self.nearest, self.period) = (*least, Some((now, *least)));
+                self.slow_run = None;
+            }
+        }
     }
 
     fn note_nearest(&mut self, now: Instant, measured: Duration) {
@@ -332,52 +357,4 @@ impl Path {
 /// The round trip that a full window may take on a path with this floor.
 fn longest_allowed(floor: Duration) -> Duration {
     floor + floor.max(tuning::LEAST_ROUND_TRIP).mul_f32(tuning::QUEUE_SHARE)
-}
-
-/// The largest datagram that gets through.
-///
-/// What keeps being lost is sent again in smaller datagrams, so every frame gets through whatever
-/// is believed here. When that is what it takes several times in a row, all datagrams are made
-/// smaller, and now and then the next size up is tried.
-#[derive(Default)]
-pub struct Mtu {
-    step: usize,
-    rescues: u32,
-    /// Whether a full datagram has arrived since the last rescue.
-    is_proven: bool,
-    /// Whether one ever has, at this step.
-    was_proven: bool,
-    changed_at: Instant,
-}
-
-impl Mtu {
-    /// The size for a datagram whose contents have been lost this often.
-    pub fn bytes(&mut self, now: Instant, losses: u8) -> usize {
-        if self.step > 0 && now - self.changed_at > tuning::MTU_RETRY {
-            *self = Mtu { step: self.step - 1, changed_at: now, ..Mtu::default() };
-        }
-        tuning::MTU_STEPS[self.step.max(self.step_after(losses))]
-    }
-
-    /// `losses` is 0 unless the datagram has part of a frame that had to be cut. A rescue is a whole
-    /// such frame, but any part will do while no full datagram has ever arrived: behind a long
-    /// queue, frames take seconds to end.
-    pub fn on_acked(&mut self, now: Instant, bytes: usize, losses: u8, is_last: bool) {
-        let step = self.step_after(losses);
-        // The limit may lie between two steps, so a datagram of middling size proves nothing.
-        if bytes > tuning::MTU_STEPS[self.step] * 7 / 8 {
-            (self.rescues, self.is_proven, self.was_proven) = (0, true, true);
-        } else if step > self.step && (is_last || self.step == 0 && !self.was_proven) {
-            (self.rescues, self.is_proven) = (self.rescues + 1, false);
-            if self.rescues >= tuning::MTU_RESCUES {
-                *self = Mtu { step: self.step + 1, changed_at: now, ..Mtu::default() };
-            }
-        }
-    }
-
-    /// Loss is taken for chance twice over, unless no full datagram is known to get through.
-    fn step_after(&self, losses: u8) -> usize {
-        let doubt = usize::from(losses > 0 && !self.is_proven);
-        usize::from(losses.saturating_sub(1) / 2).max(doubt).min(tuning::MTU_STEPS.len() - 1)
-    }
 }

@@ -4,21 +4,15 @@ use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 use super::{
     Insurance,
-    frames::{Ack, Class, PACKET_HEADER_BYTES, Packet, Part, Queue, Reassembly, Slice},
+    flights::{Flight, Flights},
+    frames::{
+        Ack, Class, FrameNumber, PACKET_HEADER_BYTES, Packet, Part, Queue, Reassembly, Slice,
+        Subject,
+    },
     noise::{Index, NUMBER_LIMIT, OVERHEAD_BYTES, Opening, Session},
     path::{Departure, Load, Path, RoundTrip},
 };
 use crate::{codec, time::Instant, tuning::link as tuning};
-
-/// A datagram that has not been acknowledged.
-struct Flight {
-    number: u32,
-    sent_at: Instant,
-    departure: Departure,
-    due_at: Instant,
-    load: Load,
-    slices: Vec<Slice>,
-}
 
 /// A handshake in progress.
 pub struct Dial {
@@ -63,10 +57,8 @@ pub struct Peer<T> {
     owed_ack: Option<(Index, u32)>,
     next_number: u32,
     next_frame: u16,
-    flights: VecDeque<Flight>,
-    /// Given up on, but a late ack still tells the round trip and that the peer is there.
-    overdue: VecDeque<Flight>,
-    fallbacks: Vec<(u16, Insurance<T>)>,
+    flights: Flights,
+    fallbacks: Vec<(FrameNumber, Insurance<T>)>,
 }
 
 impl<T> Peer<T> {
@@ -96,8 +88,7 @@ impl<T> Peer<T> {
             owed_ack: None,
             next_number: first_number.into(),
             next_frame: first_number,
-            flights: VecDeque::new(),
-            overdue: VecDeque::new(),
+            flights: Flights::default(),
             fallbacks: Vec::new(),
         }
     }
@@ -132,10 +123,10 @@ impl<T> Peer<T> {
     /// is sent to them must not fill the radio. So a peer gets less with each timeout: one
     /// datagram of bulk, then one of live traffic only, and then nothing but pings.
     pub fn ready_class(&self) -> Option<Class> {
-        let is_quiet = || self.flights.iter().all(|flight| flight.slices.is_empty());
+        let is_quiet = || self.flights.iter().len() == self.flights.pings();
         self.queue.first_class().filter(|class| match self.strikes {
             _ if self.sessions.is_empty() => false,
-            0 => class.is_live() || self.flights.len() < self.bulk_flights,
+            0 => class.is_live() || self.flights.iter().len() < self.bulk_flights,
             1 => class.is_live() || is_quiet(),
             2 => class.is_live() && is_quiet(),
             _ => false,
@@ -151,16 +142,23 @@ impl<T> Peer<T> {
     pub fn timeout(&self, path: &Path) -> Duration {
         let backoff =
             self.strikes.saturating_sub(tuning::SUSPECT_STRIKES).min(tuning::LOST_STRIKES);
-        // Everyone's retries share a far peer's pipe, so those slow down from the first.
-        let is_far = self.round_trip.is_some_and(|rtt| rtt.is_measured() && path.seems_far(rtt));
-        let backoff = if is_far { 3 * self.strikes.min(3) } else { backoff };
+        // Everyone's retries share the pipe to another site, so those slow down from the first.
+        let is_piped =
+            self.round_trip.is_some_and(|rtt| rtt.is_measured() && path.may_be_piped(Some(rtt)));
+        let backoff = if is_piped { 3 * self.strikes.min(3) } else { backoff };
         let timeout = path.timeout(self.round_trip) * (2 + backoff) / 2;
         let may_be_queued = self.strikes > 0 && path.may_be_piped(self.round_trip);
         if may_be_queued { timeout.max(path.pipe_timeout()) } else { timeout }
     }
 
-    pub fn enqueue(&mut self, class: Class, bytes: Arc<[u8]>, insurance: Option<Insurance<T>>) {
-        // A request arrives twice when its ack is lost, and is repeated when its answer is slow.
+    pub fn enqueue(
+        &mut self,
+        class: Class,
+        bytes: Arc<[u8]>,
+        subject: Option<Subject>,
+        insurance: Option<Insurance<T>>,
+    ) {
+        // A request is repeated when its answer is slow.
         let is_under_way = || {
             let mut flying = self.flights.iter().flat_map(|flight| &flight.slices);
             !class.is_live() && flying.any(|slice| !slice.is_whole() && slice.is_of(&bytes))
@@ -168,12 +166,22 @@ impl<T> Peer<T> {
         if insurance.is_none() && (self.queue.holds(class, &bytes) || is_under_way()) {
             return;
         }
+        if let Some(subject) = subject {
+            // If each answer cut short the last, none would ever end.
+            if self.queue.has_begun(subject) {
+                return;
+            }
+            let is_stale = |slice: &Slice| slice.subject == Some(subject) && slice.is_whole();
+            self.queue.cancel(is_stale);
+            self.flights.cancel(is_stale);
+        }
         self.next_frame = self.next_frame.wrapping_add(1);
-        let mut slice = Slice::new(self.next_frame, class, bytes);
+        let mut slice = Slice::new(self.next_frame.to_le_bytes(), class, bytes);
+        slice.subject = subject;
         slice.is_echoed =
             class.is_live() && insurance.as_ref().is_some_and(|insurance| insurance.is_vital);
+        self.fallbacks.extend(insurance.map(|insurance| (slice.frame, insurance)));
         self.queue.push(slice);
-        self.fallbacks.extend(insurance.map(|insurance| (self.next_frame, insurance)));
     }
 
     /// Builds a datagram from the ack that is owed and whatever the window has room for.
@@ -202,23 +210,18 @@ impl<T> Peer<T> {
         let (number, datagram) = self.seal(&packet)?;
         let bytes = datagram.len();
         let departure = path.on_send(now, bytes);
+        path.mtu.on_sent(now, bytes);
         if needs_ack {
             let load = Load { bytes, is_bulk: slices.iter().any(|slice| !slice.class.is_live()) };
-            path.on_take_off(load);
             // Only live frames are worth repeating into a pipe while they may still be in its queue.
             let is_patient = (load.is_bulk || slices.is_empty())
                 && self.round_trip.is_some()
                 && path.may_be_piped(self.round_trip);
             let least = if is_patient { path.pipe_timeout() } else { Duration::ZERO };
             let due_at = now + departure.queued + self.timeout(path).max(least);
-            self.flights.push_back(Flight {
-                number,
-                sent_at: now,
-                departure,
-                due_at,
-                load,
-                slices,
-            });
+            let extents = slices.iter().map(Slice::extent).collect();
+            let flight = Flight { number, sent_at: now, departure, due_at, load, slices, extents };
+            self.flights.launch(flight, path);
         }
         Some(datagram)
     }
@@ -244,38 +247,18 @@ impl<T> Peer<T> {
     }
 
     pub fn on_ack(&mut self, now: Instant, ack: Ack, path: &mut Path) {
-        let (mut any, mut newest) = (false, None);
-        let mut settle = |flight: &Flight, path: &mut Path| {
-            let Some(age) = ack.covers(flight.number) else { return false };
-            any = true;
-            newest = newest.or((age == 0).then_some((now - flight.sent_at, flight.departure)));
-            let cut = flight.slices.first().filter(|slice| !slice.is_whole());
-            let (losses, is_last) = cut.map_or((0, false), |slice| (slice.losses, slice.is_last()));
-            path.mtu.on_acked(now, flight.load.bytes, losses, is_last);
-            true
-        };
-        self.overdue.retain(|flight| !settle(flight, path));
-        let mut landed = Vec::new();
-        self.flights.retain(|flight| {
-            if !settle(flight, path) {
-                return true;
-            }
-            path.on_landing(flight.load);
-            for slice in flight.slices.iter().filter(|slice| slice.is_last()) {
-                self.fallbacks.retain(|(frame, _)| *frame != slice.frame);
-                landed.extend(slice.is_echoed.then_some(slice.frame));
-            }
-            false
-        });
-        for flight in self.flights.iter_mut().filter(|_| !landed.is_empty()) {
-            flight.slices.retain(|echo| !landed.contains(&echo.frame));
-        }
-        if let Some((measured, departure)) = newest {
-            path.on_round_trip(now, &mut self.round_trip, measured, departure);
-        }
-
-        if any {
+        for flight in self.flights.land(now, ack, path) {
             self.on_answer(now);
+            for extent in flight.extents.iter().filter(|extent| extent.is_last) {
+                self.fallbacks.retain(|(frame, _)| *frame != extent.frame);
+            }
+            let is_copy = |slice: &Slice| flight.extents.iter().any(|extent| extent.covers(slice));
+            self.queue.cancel(is_copy);
+            self.flights.cancel(is_copy);
+            if ack.covers(flight.number) == Some(0) {
+                let measured = now - flight.sent_at;
+                path.on_round_trip(now, &mut self.round_trip, measured, flight.departure);
+            }
         }
         // The node's window guards its own radio. A pipe is shared with senders that it can't see.
         self.bulk_flights = match self.round_trip.filter(|&rtt| path.seems_far(rtt)) {
@@ -294,17 +277,15 @@ impl<T> Peer<T> {
     /// fallbacks of frames that are now late go to `late`.
     pub fn on_timeout(&mut self, now: Instant, path: &mut Path, late: &mut Vec<T>) -> u64 {
         let mut repeats = 0;
-        while let Some(at) = self.flights.iter().position(|flight| flight.due_at <= now) {
-            let mut flight = self.flights.remove(at).expect("it was just found");
-            path.on_landing(flight.load);
-            if self.acked_at.is_none_or(|at| at <= flight.sent_at) {
-                self.strike(now, flight.sent_at);
+        while let Some((sent_at, slices)) = self.flights.expire(now, path) {
+            if self.acked_at.is_none_or(|at| at <= sent_at) {
+                self.strike(now, sent_at);
             }
-            repeats += u64::from(!flight.slices.is_empty());
-            for mut slice in flight.slices.drain(..).rev().filter(|slice| !slice.is_echoed) {
+            repeats += u64::from(!slices.is_empty());
+            for mut slice in slices.into_iter().rev().filter(|slice| !slice.is_echoed) {
                 slice.losses += 1;
                 if u32::from(slice.losses) >= tuning::SUSPECT_STRIKES {
-                    let is_late = |(frame, insurance): &mut (u16, Insurance<T>)| {
+                    let is_late = |(frame, insurance): &mut (FrameNumber, Insurance<T>)| {
                         *frame == slice.frame && insurance.is_vital && slice.class.is_live()
                     };
                     late.extend(
@@ -317,8 +298,6 @@ impl<T> Peer<T> {
                     self.queue.push(slice);
                 }
             }
-            self.overdue.truncate(tuning::OVERDUE_FLIGHTS - 1);
-            self.overdue.push_front(flight);
             // A ping is small enough for any path, and doubles the chance of hearing back.
             let has_no_retry =
                 self.strikes > 0 && self.queue.bytes() == 0 && self.flights.is_empty();
@@ -329,7 +308,7 @@ impl<T> Peer<T> {
                 && !self.has_pings_out();
         }
         let strikes = self.strikes;
-        let is_late = |(_, insurance): &mut (u16, Insurance<T>)| {
+        let is_late = |(_, insurance): &mut (FrameNumber, Insurance<T>)| {
             strikes
                 >= if insurance.is_vital {
                     tuning::SUSPECT_STRIKES + 1
@@ -350,7 +329,7 @@ impl<T> Peer<T> {
 
     /// If every timeout brought a ping, a window of lost datagrams would go round for ever as pings.
     fn has_pings_out(&self) -> bool {
-        self.flights.iter().filter(|flight| flight.slices.is_empty()).count() >= tuning::MOST_PINGS
+        self.flights.pings() >= tuning::MOST_PINGS
     }
 
     /// Counts a timeout, once for all that was sent before the last one.
@@ -363,11 +342,7 @@ impl<T> Peer<T> {
 
     /// Puts all that is in flight back in the queue: the session that it went by is no more.
     pub fn recall(&mut self, path: &mut Path) {
-        for flight in self.flights.drain(..) {
-            path.on_landing(flight.load);
-            flight.slices.into_iter().for_each(|slice| self.queue.push(slice));
-        }
-        self.overdue.clear();
+        self.flights.recall(path).into_iter().for_each(|slice| self.queue.push(slice));
         self.owed_ack = None;
     }
 }

@@ -23,7 +23,8 @@ pub struct Peers<T> {
     prompt: VecDeque<PersonId>,
     lines: [VecDeque<PersonId>; Class::ALL.len()],
     timers: BTreeSet<(Instant, PersonId)>,
-    queued_bytes: usize,
+    /// For each class.
+    queued_bytes: [usize; Class::ALL.len()],
     reassembly_bytes: usize,
 }
 
@@ -38,7 +39,7 @@ impl<T> Peers<T> {
             prompt: VecDeque::new(),
             lines: Default::default(),
             timers: BTreeSet::new(),
-            queued_bytes: 0,
+            queued_bytes: Default::default(),
             reassembly_bytes: 0,
         }
     }
@@ -51,8 +52,9 @@ impl<T> Peers<T> {
         self.table.iter().map(|(&person, peer)| (person, peer.as_ref()))
     }
 
-    pub fn queued_bytes(&self) -> usize {
-        self.queued_bytes
+    /// The bytes that wait in this class and those before it.
+    pub fn queued_bytes(&self, class: Class) -> usize {
+        self.queued_bytes[..=class as usize].iter().sum()
     }
 
     /// The next timeout, and whose it is.
@@ -89,10 +91,12 @@ impl<T> Peers<T> {
     ) -> Option<R> {
         let peer = self.table.get_mut(&person)?;
         let (was_lost, was_prompt) = (peer.is_lost(), peer.owes_ack_or_ping());
-        self.queued_bytes -= peer.queue.bytes();
+        let was_queued = peer.queue.bytes_by_class();
         self.reassembly_bytes -= peer.reassembly.bytes();
         let result = change(peer, &mut self.path);
-        self.queued_bytes += peer.queue.bytes();
+        for (class, bytes) in peer.queue.bytes_by_class().into_iter().enumerate() {
+            self.queued_bytes[class] = self.queued_bytes[class] + bytes - was_queued[class];
+        }
         self.reassembly_bytes += peer.reassembly.bytes();
 
         if peer.owes_ack_or_ping() && !was_prompt {
@@ -100,7 +104,14 @@ impl<T> Peers<T> {
         }
         if peer.ready_class() != peer.in_line {
             peer.in_line = peer.ready_class();
-            peer.in_line.inspect(|&class| self.lines[class as usize].push_back(person));
+            match peer.in_line {
+                // If answers took turns, all would end last. The first to have one can serve others.
+                Some(class @ Class::Fetched) if peer.queue.is_mid_frame() => {
+                    self.lines[class as usize].push_front(person)
+                }
+                Some(class) => self.lines[class as usize].push_back(person),
+                None => {}
+            }
         }
         let deadline = peer.deadline();
         if deadline != peer.timer {

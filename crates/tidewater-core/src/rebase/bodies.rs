@@ -12,7 +12,7 @@ use crate::{
         winner,
     },
     ids::PersonId,
-    link::Reach,
+    link::{Class, Reach},
     repair::proofs::Prover,
     time::Instant,
     tuning,
@@ -180,7 +180,7 @@ impl Bodies {
                 }
                 Some(_)
                     if replayed <= rejoin
-                        && cx.is_too_busy_for(sizes().map(|size| size.1).sum()) =>
+                        && cx.is_too_busy_for(Class::Fetched, sizes().map(|size| size.1).sum()) =>
                 {
                     return Talk::Busy(Topic::Way);
                 }

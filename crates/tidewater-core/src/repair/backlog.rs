@@ -15,6 +15,7 @@ use crate::{
     context::Context,
     epochs::{Keys, header::EpochTag},
     ids::{GroupId, PersonId},
+    link::Class,
     messages::{Arrival, Mail, tally::Tally},
     rations::Source,
     time::Instant,
@@ -307,7 +308,7 @@ pub fn serve_backlog(
     wants: &[Want],
     basis: Basis,
 ) -> Talk {
-    if cx.is_too_busy_for(tuning::BACKLOG_BATCH_BYTES) {
+    if cx.is_too_busy_for(Class::Backlog, tuning::BACKLOG_BATCH_BYTES) {
         return Talk::Busy(Topic::Backlog);
     }
     let mut prover = Prover::new(cx, keys, peer, basis);

@@ -19,6 +19,9 @@ pub struct Rounds {
     interval: Duration,
     due_at: Instant,
     is_ring_due: bool,
+    /// When all members may next be told at once, and whether there is something to tell them then.
+    may_tell_all_at: Instant,
+    owes_all: bool,
     /// Whether a message has come since the next member in the ring was last told.
     has_message: bool,
     /// When this node last had news that a lost member can't have had from it.
@@ -41,6 +44,8 @@ impl Rounds {
             interval: Duration::ZERO,
             due_at: cx.now,
             is_ring_due: false,
+            may_tell_all_at: cx.now,
+            owes_all: false,
             has_message: false,
             news_at: cx.now,
             neighbours: Vec::new(),
@@ -69,7 +74,7 @@ impl Rounds {
     }
 
     pub fn due_at(&self) -> Instant {
-        self.due_at
+        if self.owes_all { self.due_at.min(self.may_tell_all_at) } else { self.due_at }
     }
 
     /// The members have changed. Opens sessions with any new neighbours.
@@ -158,6 +163,9 @@ impl Rounds {
         if is_restless {
             self.due_at = self.due_at.min(cx.now + restless);
         }
+        if self.owes_all && self.may_tell_all_at <= cx.now {
+            (self.due_at, self.is_ring_due) = (cx.now, true);
+        }
         if cx.now < self.due_at {
             return None;
         }
@@ -231,16 +239,22 @@ impl Rounds {
     ///
     /// The ring does not get past a cut that only some members span. So in a small group a node
     /// that has lost someone tells all whom it has not, and so does one that bridges for others.
+    /// One dead member has everyone do that, so it is paced.
     fn successors(
-        &self,
+        &mut self,
         cx: &mut Context,
         book: &Book,
         has_sites: bool,
         is_bridge: bool,
     ) -> Vec<PersonId> {
         let standing = book.seats().standing();
-        let tells_all = standing.len() <= tuning::DIRECT_MEMBERS
+        let is_cut = standing.len() <= tuning::DIRECT_MEMBERS
             && (is_bridge || standing.iter().any(|&person| cx.links.reach(person) == Reach::Lost));
+        let tells_all = is_cut && self.may_tell_all_at <= cx.now;
+        self.owes_all = is_cut && !tells_all;
+        if tells_all {
+            self.may_tell_all_at = cx.now + tuning::TELL_ALL_PER_MEMBER * standing.len() as u32;
+        }
         let ring: BTreeSet<_> =
             standing.iter().chain(&self.unaware).copied().filter(|&p| p != cx.me).collect();
         let (mut chosen, mut members, mut doubtful) = (Vec::new(), 0, 0);

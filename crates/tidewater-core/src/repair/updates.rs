@@ -9,6 +9,7 @@ use crate::{
     epochs::{Keys, header::EpochTag, winner},
     ids::{GroupId, PersonId, UpdateId},
     ledger::Offer,
+    link::Class,
     time::{Instant, earliest},
     tuning,
     wire::{Talk, Topic},
@@ -250,7 +251,7 @@ pub fn serve(
         bytes += codec::encode(update).len();
         updates.push(update.clone());
     }
-    if cx.is_too_busy_for(bytes) {
+    if cx.is_too_busy_for(Class::Fetched, bytes) {
         return Talk::Busy(Topic::Ledger);
     }
     Talk::Ledger(Offer { updates, heads: keys.book.heads(), seat }, packages)

@@ -32,6 +32,7 @@ impl Cargo {
     pub fn new(item: Arc<Item>, crowd: Roster, keyed: Option<Known>) -> Cargo {
         let class = match &*item {
             Item::Message(sealed) if sealed.envelope.urgent => Class::Urgent,
+            Item::Piece(piece) if matches!(piece.audience, Audience::Readers(_)) => Class::Long,
             Item::Body(..) | Item::Piece(_) => Class::Keys,
             Item::Tunnel(..) => Class::Backlog,
             _ => Class::Live,
@@ -140,8 +141,10 @@ impl Spread {
                     let detour = Some(Detour::Delegate(Duty::Everyone, spares));
                     plan.legs.push(Leg { to: helpers[at], duty: Duty::Everyone, detour });
                 }
-                let class = if cargo.class == Class::Urgent { cargo.class } else { Class::Keys };
-                pushes.push((turn, Cargo { item: Arc::new(piece), class, ..cargo.clone() }, plan));
+                let mut piece =
+                    Cargo::new(Arc::new(piece), cargo.crowd.clone(), cargo.keyed.clone());
+                piece.class = if cargo.class == Class::Urgent { cargo.class } else { piece.class };
+                pushes.push((turn, Cargo { scope: cargo.scope, ..piece }, plan));
             }
         }
         // The items take turns, so that nobody thinks that theirs is not coming.
@@ -260,7 +263,7 @@ impl Spread {
             .into_iter()
             .filter(is_lacking)
             .sample(&mut cx.rng, needed.min(tuning::PIECES_RESENT));
-        if !cx.is_too_busy_for(lacking.len() * tuning::PIECE_BYTES) {
+        if !cx.is_too_busy_for(Class::Fetched, lacking.len() * tuning::PIECE_BYTES) {
             for item in lacking {
                 let push = Push {
                     duty: Duty::None,

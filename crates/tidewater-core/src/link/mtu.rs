@@ -1,0 +1,106 @@
+//! The largest datagram that gets through.
+//!
+//! On a lossy link no evidence is conclusive, so both mistakes are made cheap. The limit halves as
+//! soon as a few large datagrams have vanished where smaller ones arrived, and larger ones are
+//! tried again at once, and then ever more rarely. What keeps being lost goes in smaller datagrams
+//! still, so every frame gets through whatever is believed here.
+
+use std::time::Duration;
+
+use crate::{MAX_DATAGRAM_BYTES, time::Instant, tuning::link as tuning};
+
+/// One belief for all peers.
+pub struct Mtu {
+    limit: usize,
+    /// The sizes of those that have vanished since one as large last arrived.
+    misses: Vec<usize>,
+    /// When a datagram may next exceed the limit, and how long the one after that has to wait.
+    probe_at: Instant,
+    probe_wait: Duration,
+}
+
+impl Mtu {
+    pub fn new() -> Mtu {
+        Mtu {
+            limit: MAX_DATAGRAM_BYTES,
+            misses: Vec::new(),
+            probe_at: Instant::default(),
+            probe_wait: tuning::MTU_PROBE_WAITS.0,
+        }
+    }
+
+    /// The size for a datagram whose contents have been lost this often.
+    pub fn bytes(&self, now: Instant, losses: u8) -> usize {
+        let bytes = match losses {
+            0 if now >= self.probe_at => self.limit * 2,
+            _ => self.limit >> (losses / tuning::LOSSES_PER_HALVING).min(8),
+        };
+        bytes.clamp(tuning::LEAST_DATAGRAM_BYTES, MAX_DATAGRAM_BYTES)
+    }
+
+    pub fn on_sent(&mut self, now: Instant, bytes: usize) {
+        if bytes > self.limit {
+            self.probe_at = now + self.probe_wait;
+            self.probe_wait = (self.probe_wait * 2).min(tuning::MTU_PROBE_WAITS.1);
+        }
+    }
+
+    pub fn on_acked(&mut self, now: Instant, bytes: usize) {
+        self.misses.retain(|&miss| is_larger(miss, bytes));
+        if is_larger(bytes, self.limit) {
+            (self.probe_at, self.probe_wait) = (now, tuning::MTU_PROBE_WAITS.0);
+        }
+        self.limit = self.limit.max(bytes);
+    }
+
+    /// A datagram has vanished, and its peer has since acknowledged one of `arrived` bytes.
+    pub fn on_missed(&mut self, now: Instant, bytes: usize, arrived: usize) {
+        // Halving would not have saved a smaller one, and a larger one was only a probe.
+        if (self.limit / 2..=self.limit).contains(&bytes) && is_larger(bytes, arrived) {
+            self.misses.push(bytes);
+        }
+        if self.misses.len() >= tuning::MTU_MISSES {
+            let limit = (self.limit / 2).max(tuning::LEAST_DATAGRAM_BYTES);
+            *self = Mtu { limit, probe_at: now + tuning::MTU_PROBE_WAITS.0, ..Mtu::new() };
+        }
+    }
+}
+
+/// By more than headers vary.
+fn is_larger(bytes: usize, than: usize) -> bool {
+    bytes > than + than / 16
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn halved() -> Mtu {
+        let mut mtu = Mtu::new();
+        (0..tuning::MTU_MISSES).for_each(|_| mtu.on_missed(Instant(0), 1190, 30));
+        mtu
+    }
+
+    #[test]
+    fn a_wrong_halving_is_undone_by_one_probe() {
+        let (mut mtu, later) = (halved(), Instant(0) + tuning::MTU_PROBE_WAITS.0);
+        assert_eq!(mtu.bytes(Instant(0), 0), 600);
+        assert_eq!(mtu.bytes(later, 0), 1200);
+        mtu.on_sent(later, 1200);
+        assert_eq!(mtu.bytes(later, 0), 600);
+        mtu.on_acked(later, 1200);
+        assert_eq!(mtu.bytes(later, 1), 1200);
+    }
+
+    #[test]
+    fn only_a_datagram_as_large_clears_the_misses() {
+        for (arrived, limit) in [(700, 600), (1180, 1200)] {
+            let mut mtu = Mtu::new();
+            for _ in 0..tuning::MTU_MISSES {
+                mtu.on_acked(Instant(0), arrived);
+                mtu.on_missed(Instant(0), 1190, 30);
+            }
+            assert_eq!(mtu.bytes(Instant(0), 1), limit);
+        }
+    }
+}

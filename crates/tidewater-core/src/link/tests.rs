@@ -1,0 +1,160 @@
+//! Two nodes' links, in virtual time.
+
+use rand::SeedableRng;
+
+use super::*;
+
+const TICK: Duration = Duration::from_millis(1);
+
+struct Pair {
+    now: Instant,
+    links: [Links<()>; 2],
+    ids: [PersonId; 2],
+    delay: Duration,
+    /// For each node, the largest datagram of its own that gets through.
+    mtu: [usize; 2],
+    /// When each datagram arrives, and at whom.
+    in_air: Vec<(Instant, usize, Vec<u8>)>,
+    /// The frames that the second has had.
+    frames: Vec<Vec<u8>>,
+}
+
+fn address(node: usize) -> SocketAddr {
+    SocketAddr::from(([10, 0, 0, node as u8], 1))
+}
+
+impl Pair {
+    /// Two who have a session, and have measured a round trip of 20 ms.
+    fn new() -> Pair {
+        let identities = [1, 2].map(|byte| Identity::from_secret(&[byte; 32]));
+        let mut pair = Pair {
+            now: Instant(0),
+            ids: identities.each_ref().map(Identity::id),
+            links: identities
+                .map(|me| Links::new(me.clone(), 0, ChaCha20Rng::from_seed(me.id().0))),
+            delay: 10 * TICK,
+            mtu: [MAX_DATAGRAM_BYTES; 2],
+            in_air: Vec::new(),
+            frames: Vec::new(),
+        };
+        pair.links[0].locate(pair.now, pair.ids[1], address(1), 0);
+        pair.ping_for(1000);
+        pair
+    }
+
+    fn send(&mut self, class: Class, frame: Vec<u8>) {
+        self.links[0].send(self.now, self.ids[1], class, frame.into(), None);
+    }
+
+    fn send_latest(&mut self, frame: Vec<u8>) {
+        self.links[0].send_latest(self.now, self.ids[1], Class::Fetched, frame.into(), [0; 8]);
+    }
+
+    fn ping_for(&mut self, ms: u32) {
+        for _ in 0..ms / 100 {
+            self.links[0].ping(self.now, self.ids[1]);
+            self.run(100);
+        }
+    }
+
+    fn run(&mut self, ms: u32) {
+        for _ in 0..ms {
+            let now = self.now;
+            for (_, to, bytes) in self.in_air.extract_if(.., |(at, ..)| *at <= now) {
+                self.links[to].receive(now, address(1 - to), &bytes);
+            }
+            for (node, links) in self.links.iter_mut().enumerate() {
+                links.tick(now);
+                while let Some(Transmit { bytes, .. }) = links.poll_transmit(now) {
+                    let fits = bytes.len() <= self.mtu[node];
+                    self.in_air.extend(fits.then_some((now + self.delay, 1 - node, bytes)));
+                }
+                while let Some(event) = links.poll_event() {
+                    if let Event::Frame(_, frame) = event {
+                        self.frames.push(frame);
+                    }
+                }
+            }
+            self.now = now + TICK;
+        }
+    }
+}
+
+#[test]
+fn a_frame_whose_ack_is_lost_is_delivered_once() {
+    let mut pair = Pair::new();
+    pair.mtu[1] = 0;
+    pair.send(Class::Live, vec![1]);
+    pair.run(200);
+    assert!(pair.links[0].stats.retransmissions > 1);
+    assert_eq!(pair.frames, [[1]]);
+}
+
+#[test]
+fn a_later_frame_on_a_subject_replaces_one_that_was_lost() {
+    let mut pair = Pair::new();
+    pair.mtu[0] = 0;
+    pair.send_latest(vec![1]);
+    pair.run(5);
+    pair.mtu[0] = MAX_DATAGRAM_BYTES;
+    pair.send_latest(vec![2]);
+    pair.run(500);
+    assert_eq!(pair.frames, [[2]]);
+}
+
+#[test]
+fn a_long_answer_ends_however_often_it_is_given_anew() {
+    let mut pair = Pair::new();
+    for round in 0..20 {
+        pair.send_latest(vec![round; 200_000]);
+        pair.run(20);
+    }
+    assert_eq!(pair.frames.first().map(|frame| frame[0]), Some(0));
+    assert!(pair.links[0].queued_bytes() <= 200_000);
+}
+
+#[test]
+fn backlog_is_no_reason_to_turn_a_ledger_away() {
+    let mut pair = Pair::new();
+    pair.send(Class::Backlog, vec![0; 500_000]);
+    assert!(pair.links[0].backlog() > 100 * TICK);
+    assert_eq!(pair.links[0].wait_in(Class::Fetched), Duration::ZERO);
+}
+
+#[test]
+fn a_smaller_mtu_costs_few_retries_once_it_is_found() {
+    let mut pair = Pair::new();
+    pair.mtu[0] = 700;
+    pair.send(Class::Keys, vec![1; 5000]);
+    pair.run(1000);
+    let retries = pair.links[0].stats.retransmissions;
+    pair.send(Class::Keys, vec![2; 100_000]);
+    pair.run(1000);
+    assert_eq!(pair.frames.len(), 2);
+    assert!(pair.links[0].stats.retransmissions - retries <= 2);
+}
+
+#[test]
+fn when_the_whole_network_slows_nobody_is_far() {
+    let mut pair = Pair::new();
+    pair.delay = 80 * TICK;
+    pair.ping_for(3000);
+    assert!(pair.links[0].round_trip() > 120 * TICK);
+    assert!(pair.links[0].peers.path.timeout(None) > 160 * TICK);
+    assert!(pair.links[0].airtime(tuning::MOST_WINDOW_BYTES) > 160 * TICK);
+    assert!(pair.links[0].is_near(pair.ids[1]));
+}
+
+#[test]
+fn a_lost_peer_who_lacks_news_is_probed_at_a_steady_pace() {
+    let mut pair = Pair::new();
+    pair.delay = 200 * TICK;
+    pair.ping_for(10_000);
+    pair.mtu[0] = 0;
+    pair.ping_for(20_000);
+    assert_eq!(pair.links[0].reach(pair.ids[1]), Reach::Lost);
+    pair.links[0].miss(pair.now, pair.ids[1]);
+    let before = pair.links[0].stats.datagrams_sent;
+    pair.run(10 * tuning::PROBE_INTERVAL.as_millis() as u32);
+    assert!(pair.links[0].stats.datagrams_sent - before >= 9);
+}
