@@ -37,8 +37,8 @@ impl Group {
     }
 
     pub fn on_talk(&mut self, cx: &mut Context, peer: PersonId, talk: Talk) {
-        let is_heeded =
-            self.keys.book.seats().stands(peer) || self.is_prospect() || cx.has_room_to_spare(0);
+        let has_room = self.has_room_for(cx, peer);
+        let is_heeded = has_room || self.knows(peer) || self.is_prospect();
         let source = self.source(peer);
         let (keys, mail) = (&mut self.keys, &mut self.mail);
         let answer = match talk {
@@ -49,6 +49,9 @@ impl Group {
             _ if keys.book.updates().next().is_none() => return,
             Talk::Busy(Topic::Way) => return self.chase.on_busy(cx, peer),
             Talk::Busy(Topic::Backlog) => return self.backlog.on_busy(cx, peer),
+            Talk::AskLedger(..) if !has_room => Talk::Busy(Topic::Ledger),
+            Talk::AskShelves(..) | Talk::AskBacklog(..) if !has_room => Talk::Busy(Topic::Backlog),
+            Talk::AskProof(..) | Talk::AskWay(_) if !has_room => return,
             Talk::AskLedger(landmarks, head) => {
                 updates::serve(cx, keys, self.presence.seat_for(cx, keys, peer), &landmarks, head)
             }
@@ -128,11 +131,16 @@ impl Group {
             }
             Talk::Way(_) | Talk::Reaches(_) | Talk::AskPieces(..) => return,
         };
-        if self.keys.book.seats().stands(peer) {
+        if self.keys.book.seats().stands(peer) || matches!(answer, Talk::Busy(_)) {
             cx.talk(self.id, peer, answer);
         } else {
             cx.talk_in(Class::Backlog, self.id, peer, answer);
         }
+    }
+
+    /// Someone without a seat can't be removed for asking too much, so they get what room is left.
+    fn has_room_for(&self, cx: &Context, peer: PersonId) -> bool {
+        self.keys.book.seats().stands(peer) || cx.has_room_to_spare(0)
     }
 
     fn on_hello(&mut self, cx: &mut Context, peer: PersonId, hello: &Hello) {
@@ -178,7 +186,8 @@ impl Group {
             !keys.book.holds(seat) || keys.book.seats().stands_under(peer, Some(seat))
         });
         self.chase.on_claim(cx, keys, peer, hello.head.filter(|_| is_current));
-        if self.knows(peer) {
+        let has_room = self.has_room_for(cx, peer);
+        if self.knows(peer) && has_room {
             self.spread.routes.inquire(cx, &keys.book, peer, &hello.seeks);
         }
         if is_member {
@@ -195,7 +204,9 @@ impl Group {
         }
         let is_further = is_member
             && keys.branch.tag().is_some_and(|head| crate::epochs::winner::beats(head, hello.head));
-        if hello.tone == Tone::Ask || hello.tone == Tone::Tell && (is_further || !has_my_ledger) {
+        let is_due =
+            hello.tone == Tone::Ask || hello.tone == Tone::Tell && (is_further || !has_my_ledger);
+        if is_due && has_room {
             let answer = Hello { echo: hello.listening, ..self.hello(cx, peer, Tone::Answer) };
             cx.talk(self.id, peer, Talk::Hello(answer));
         }
