@@ -46,6 +46,8 @@ pub const UNSEATED_ITEM_BYTES: usize = 1300;
 pub const MOST_UNNAMED_READERS: usize = 1000;
 /// People known only from ledgers that were refused: the other side of a schism, and its past.
 pub const MOST_STRANGERS: usize = 1000;
+/// Strangers whose fallen joins are checked each second. Those who are put off say hello again.
+pub const STRANGERS_PER_S: u32 = 2;
 /// What waits for its epoch's proof, counted in pieces: a few Welcomes' worth.
 pub const MOST_PARKED: usize = 512;
 /// Three times our own. A larger one would stay in the tree, and so in every Welcome.

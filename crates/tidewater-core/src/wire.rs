@@ -186,6 +186,10 @@ pub enum Talk {
     AskBacklog(Vec<Want>, Basis),
     /// The answer.
     Backlog(Backlog),
+    /// "My ledger does not name you. Who invited you?"
+    AskFallen,
+    /// The updates that did, which the group never took.
+    Fallen(Offer),
 }
 
 impl Talk {
@@ -376,6 +380,8 @@ impl fmt::Debug for Frame {
                 Talk::Shelves(..) => "shelves",
                 Talk::AskBacklog(..) => "ask-backlog",
                 Talk::Backlog(_) => "backlog",
+                Talk::AskFallen => "ask-fallen",
+                Talk::Fallen(_) => "fallen",
             },
         };
         f.write_str(kind)

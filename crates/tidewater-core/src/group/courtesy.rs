@@ -13,11 +13,20 @@ use crate::{
 /// One group's courtesy.
 pub struct Courtesy {
     duties: Allowance,
+    strangers: Allowance,
 }
 
 impl Courtesy {
     pub fn new() -> Courtesy {
-        Courtesy { duties: Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S) }
+        Courtesy {
+            duties: Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S),
+            strangers: Allowance::per_second(tuning::STRANGERS_PER_S),
+        }
+    }
+
+    /// Whether to check a stranger's account of how it was invited, which may be a whole ledger.
+    pub fn hears_out(&mut self, now: Instant) -> bool {
+        self.strangers.take(now)
     }
 
     /// Whether to pass an item on for them, which may cost a copy for every member.

@@ -102,6 +102,12 @@ impl Group {
                 }
                 return;
             }
+            Talk::AskFallen => {
+                let fallen = keys.book.fallen(&cx.records, cx.me).filter(|_| self.knows(peer));
+                let Some(fallen) = fallen else { return };
+                Talk::Fallen(fallen)
+            }
+            Talk::Fallen(offer) => return self.on_fallen(cx, peer, &offer),
             Talk::Proof(proof) => {
                 let epoch = proof.header.id().into();
                 if self.parking.expects(epoch)
@@ -181,6 +187,9 @@ impl Group {
                 cx.tunnels.on_level(cx.now, (self.id, peer), hello.tally);
             }
         }
+        if !self.knows(peer) && hello.seat.is_none() {
+            cx.talk_in(Class::Backlog, self.id, peer, Talk::AskFallen);
+        }
         // Someone who was invited again and has yet to hear of it is still in an epoch of old.
         let is_current = hello.seat.is_none_or(|seat| {
             !keys.book.holds(seat) || keys.book.seats().stands_under(peer, Some(seat))
@@ -259,6 +268,20 @@ impl Group {
     /// What an answer from this peer counts as.
     fn source(&self, peer: PersonId) -> Source {
         if self.seats(peer) { Source::Member(peer) } else { Source::Unvouched }
+    }
+
+    /// Someone whose inviter turned out to have been removed may have written or read meanwhile.
+    /// Their updates are never taken from here: they only say who that is.
+    fn on_fallen(&mut self, cx: &mut Context, peer: PersonId, offer: &Offer) {
+        if !self.knows(peer)
+            && self.courtesy.hears_out(cx.now)
+            && offer.updates.iter().all(|update| update::is_well_formed(update))
+            && let Some(theirs) = self.keys.book.theirs(offer)
+        {
+            let met = self.keys.book.meet(&mut cx.records, &theirs);
+            met.iter().for_each(|profile| cx.learn_address(profile));
+            self.greet(cx, self.knows(peer).then_some(peer), Tone::Ask);
+        }
     }
 
     /// Whether this node needs answers to its hellos even when nothing differs.

@@ -108,6 +108,12 @@ impl Book {
             + tuning::ENTRY_WEIGHT * (self.aside.profiles.len() + self.aside.questions.len()) as u64
     }
 
+    /// The updates that gave this node a seat, if it has dropped them and is named in no other.
+    /// They are all that can show to anyone else that it was ever invited.
+    pub fn fallen(&self, records: &Records, me: PersonId) -> Option<Offer> {
+        records.get(&self.fallen_key()).filter(|_| self.seats().get(me).is_none())
+    }
+
     /// A person's newest profile.
     pub fn profile(&self, person: PersonId) -> Option<&Signed<Profile>> {
         self.profiles.get(&person)
@@ -180,6 +186,10 @@ impl Book {
         }
     }
 
+    fn fallen_key(&self) -> Key {
+        Key::of(Table::Aside, self.group).and("fallen")
+    }
+
     fn package_key(&self, person: PersonId) -> Key {
         Key::of(Table::Package, self.group).and(person.0)
     }
@@ -221,6 +231,12 @@ impl Book {
                 self.aside.questions.insert((person, generation));
             }
             records.put(&Key::of(Table::Aside, self.group), &self.aside);
+        }
+        if before.seats.get(me).is_some() && self.seats().get(me).is_none() {
+            let dropped = before.updates().filter(|update| !self.holds(update.id()));
+            let fallen =
+                Offer { updates: dropped.cloned().collect(), heads: before.heads(), seat: None };
+            records.put(&self.fallen_key(), &fallen);
         }
         self.report(records, &before, &new);
         new

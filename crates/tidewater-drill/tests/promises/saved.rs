@@ -101,6 +101,30 @@ fn a_pair_does_not_keep_a_later_message_from_being_saved() {
     assert_eq!(mesh.inbox(2, group), ["among three"]);
 }
 
+#[test]
+fn what_a_joiner_wrote_is_shown_and_saved_although_the_group_never_took_its_join() {
+    let (mut mesh, group) = settled(6, 5);
+    mesh.partition([0..4, 4..6]);
+    mesh.remove(0, group, 4);
+    mesh.add(4, group, 5);
+    mesh.run_for(secs(5));
+    let message = mesh.send(5, group, "glad to be here");
+    mesh.run_for(secs(5));
+    // The joiner learns that it is out from its inviter, who has learned it first.
+    mesh.inflict(5, NodeFault::Kill);
+    mesh.heal();
+    mesh.run_for(secs(10));
+    mesh.partition([0..4, 4..6]);
+    mesh.inflict(5, NodeFault::Start);
+    mesh.wait_for(secs(10), |mesh| mesh.standing(5, group) == Some(Standing::Out));
+    mesh.inflict(4, NodeFault::Destroy);
+    (0..3).for_each(|node| mesh.restart(node, NodeFault::Wipe));
+    mesh.heal();
+
+    mesh.wait_for(secs(60), |mesh| mesh.delivery(5, group, message).state == DeliveryState::Saved);
+    mesh.wait_for(secs(60), |m| (0..4).all(|node| m.inbox(node, group) == ["glad to be here"]));
+}
+
 /// This is where "eventually shown" stops: see docs/promises.md.
 #[test]
 fn a_message_whose_predecessor_died_with_its_sender_is_neither_saved_nor_shown() {

@@ -110,7 +110,7 @@ impl Nonsense {
     }
 
     fn talk(&mut self, u: Input) -> Result<Talk> {
-        Ok(match u.int_in_range(0..=15)? {
+        Ok(match u.int_in_range(0..=17)? {
             0..=2 => Talk::Hello(self.hello(u)?),
             3 => Talk::Reaches(few(u, |u| {
                 Ok(Reached { person: self.short(u)?, hops: u.arbitrary()?, life_s: u.arbitrary()? })
@@ -135,6 +135,8 @@ impl Nonsense {
                 let kind = *u.choose(&[BodyKind::Commit, BodyKind::Welcome])?;
                 Talk::AskPieces(self.tag(u)?, kind, ranges(u)?, u.arbitrary()?)
             }
+            16 => Talk::AskFallen,
+            17 => Talk::Fallen(self.offer(u)?),
             _ => Talk::Backlog(Backlog {
                 proofs: few(u, |u| self.proof(u))?,
                 messages: few(u, |u| self.message(u))?,
