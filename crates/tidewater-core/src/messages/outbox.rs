@@ -56,7 +56,7 @@ struct Sent {
 struct Chain {
     last: Option<(MessageId, Number, RosterHash)>,
     /// For everyone who could read an earlier message and not the last: the last that they could.
-    left_behind: BTreeMap<PersonId, Number>,
+    left_behind: BTreeMap<PersonId, After>,
 }
 
 /// One group's outbox.
@@ -362,17 +362,21 @@ impl Outbox {
             chain.last.filter(|&(.., roster)| roster != epoch.header.roster)
         {
             let before = keyring.roster(records, roster).unwrap_or_default();
-            chain.left_behind.extend(before.without(&epoch.roster).map(|person| (person, last)));
+            let holders = self.delivery(records, last_id).map(|it| it.holders).unwrap_or_default();
+            let witnessed = match holders.first().zip(holders.last()) {
+                Some((one, other)) => After::Held(last, [one.short(), other.short()]),
+                None => After::Message(last),
+            };
+            chain
+                .left_behind
+                .extend(before.without(&epoch.roster).map(|person| (person, witnessed)));
             for (position, person) in
                 (0..).zip(epoch.roster.iter()).filter(|(_, p)| !before.lists(**p))
             {
-                except.push((position, After::new(number, chain.left_behind.remove(person))));
+                except.push((position, chain.left_behind.remove(person).unwrap_or(After::Nothing)));
             }
-            let holders = self.delivery(records, last_id).map(|it| it.holders).unwrap_or_default();
-            if let Some((one, other)) = holders.first().zip(holders.last())
-                && !except.is_empty()
-            {
-                after = After::Held(last, [one.short(), other.short()]);
+            if !except.is_empty() {
+                after = witnessed;
             }
         }
         chain.last = Some((id, number, epoch.header.roster));
