@@ -47,6 +47,8 @@ pub struct SeatReport {
     pub generation: u32,
     pub state: SeatState,
     pub by: Node,
+    /// Whether a restored disk is only repeating what an earlier life wrote on it.
+    pub replayed: bool,
 }
 
 impl CallFacts {
@@ -163,7 +165,8 @@ impl GroupFacts {
                 );
             }
             Happening::Seat { person, generation, state, by } => {
-                let report = SeatReport { said: now, reporter: node, life, generation, state, by };
+                let report =
+                    SeatReport { said: now, reporter: node, life, generation, state, by, replayed };
                 self.seat_reports.entry(person).or_default().push(report);
             }
             Happening::Standing(standing) => {

@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use super::{Clause, Findings, Promise};
 use crate::{
     case::Case,
-    facts::{Life, MessageFacts, Moment, Seal},
+    facts::{Life, MessageFacts, Moment, Seal, SeatReport},
     history::{Command, Id, Micros, Node, SeatState, UpdateKind, UpdateState},
     limits::SETTLE_US,
 };
@@ -19,6 +19,8 @@ struct Applied {
     generation: u32,
     life: Life,
     moment: Moment,
+    /// When the node took it in: before `moment`, if a restored disk is repeating that.
+    taken: Moment,
 }
 
 pub fn check(case: &Case, findings: &mut Findings) {
@@ -37,6 +39,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
                 findings.checked(Promise::Removal, 1);
                 let leaks = leaks(case, message, seal, sent, removal, &opened);
                 if leaks.iter().any(Option::is_some)
+                    && !was_sealed_just_before(case, message, (sent, life), removal)
                     && answers_for(case, message.sender, (sent, life), removal)
                     && judged.insert(removal.person)
                 {
@@ -54,7 +57,16 @@ fn applied_removals(case: &Case) -> BTreeMap<Node, Vec<Applied>> {
     let taken = case.group.seat_reports.iter().flat_map(|(&person, reports)| {
         reports.iter().filter(|report| report.state == SeatState::Removed).map(move |report| {
             let (generation, life, moment) = (report.generation, report.life, report.said);
-            (report.reporter, Applied { person, generation, life, moment })
+            let is_original = |other: &&SeatReport| {
+                (other.reporter, other.generation, other.state, other.by)
+                    == (report.reporter, generation, report.state, report.by)
+                    && !other.replayed
+                    && other.said < moment
+            };
+            // Which one the backup has is not known, so the latest, which the fewest withdrawals follow.
+            let original = reports.iter().rfind(is_original).filter(|_| report.replayed);
+            let taken = original.map_or(moment, |original| original.said);
+            (report.reporter, Applied { person, generation, life, moment, taken })
         })
     });
     let removals = case.group.updates.iter().filter(|update| {
@@ -63,7 +75,8 @@ fn applied_removals(case: &Case) -> BTreeMap<Node, Vec<Applied>> {
     });
     let started = removals.filter_map(|update| {
         let (person, generation) = case.seats.named_by(update)?;
-        let applied = Applied { person, generation, life: update.life, moment: update.replied? };
+        let moment = update.replied?;
+        let applied = Applied { person, generation, life: update.life, moment, taken: moment };
         Some((update.starter, applied))
     });
     let mut applied = BTreeMap::<Node, Vec<Applied>>::new();
@@ -115,11 +128,28 @@ fn leaks(
     ]
 }
 
+/// One sync can release both the answer to a removal and the word on a message that was sealed
+/// before it. The drill may write either down first, and the sender's log has the true order.
+fn was_sealed_just_before(
+    case: &Case,
+    message: &MessageFacts,
+    (sent, life): (Moment, Life),
+    removal: &Applied,
+) -> bool {
+    let is_same_sync = |moment: Moment| moment.at <= removal.moment.at + case.run.tolerance_us();
+    let logged = case.group.reports_on(removal.person).iter().find(|report| {
+        (report.reporter, report.life, report.generation, report.state)
+            == (message.sender, life, removal.generation, SeatState::Removed)
+    });
+    message.call.is_some_and(|call| call.made < removal.moment)
+        && logged.is_some_and(|logged| sent < logged.said && is_same_sync(logged.said))
+}
+
 /// Whether the life that sent a message is held to a removal which it or an earlier life applied.
 fn answers_for(case: &Case, sender: Node, (sent, life): (Moment, Life), removal: &Applied) -> bool {
     let withdrawn = case.group.withdrawals.iter().any(|call| {
         (call.node, call.command) == (sender, Command::Withdraw(removal.person))
-            && (removal.moment..sent).contains(&call.made)
+            && (removal.taken..sent).contains(&call.made)
     });
     !withdrawn && (removal.life == life || could_have_heard(case, sender, life, sent.at, removal))
 }
@@ -129,17 +159,39 @@ fn answers_for(case: &Case, sender: Node, (sent, life): (Moment, Life), removal:
 fn could_have_heard(case: &Case, sender: Node, life: Life, by: Micros, removal: &Applied) -> bool {
     let born = case.run.node(sender).born(life);
     let first_ran = case.run.mesh.next_start(sender, born).unwrap_or(born);
-    case.group.reports_on(removal.person).iter().any(|report| {
+    let reports = case.group.reports_on(removal.person);
+    reports.iter().any(|report| {
         let witness = report.reporter;
         let knows = (report.state, report.generation) == (SeatState::Removed, removal.generation)
             && witness != sender
             && case.run.node(witness).life_at(by) == report.life
             && case.seats.is_member(witness, by);
         let since = report.said.at.max(first_ran);
-        let in_reach = case.reach.longest(since..by, |reach| reach.joins(sender, witness));
-        let throughout = case.reach.first_break(since..by, |r| r.joins(sender, witness)).is_none();
+        // A witness that has been out drops a removal which the group lacks, and says so. If it
+        // never comes back, the seat was ended by another removal, and this one does not stand.
+        let dropped = reports.iter().find(|later| {
+            (later.reporter, later.generation) == (witness, removal.generation)
+                && later.state != SeatState::Removed
+                && later.said > report.said
+        });
+        let dropped = dropped.filter(|_| !has_come_back(case, removal.person, report));
+        let until = dropped.map_or(by, |dropped| dropped.said.at.min(by));
+        let in_reach = case.reach.longest(since..until, |reach| reach.joins(sender, witness));
+        let throughout = until == by
+            && case.reach.first_break(since..by, |r| r.joins(sender, witness)).is_none();
         knows && (in_reach >= SETTLE_US || (since == first_ran && throughout))
     })
+}
+
+/// Whether some disk that is left ends with this very removal.
+fn has_come_back(case: &Case, person: Node, removal: &SeatReport) -> bool {
+    let reports = case.group.reports_on(person).iter();
+    let kept = reports.filter(|report| {
+        report.generation == removal.generation
+            && case.run.node(report.reporter).kept_disk(report.life)
+    });
+    let last: BTreeMap<_, _> = kept.map(|report| (report.reporter, report)).collect();
+    last.values().any(|report| (report.state, report.by) == (SeatState::Removed, removal.by))
 }
 
 fn report(

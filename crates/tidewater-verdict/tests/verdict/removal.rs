@@ -144,3 +144,58 @@ fn a_new_life_answers_for_a_removal_once_a_member_that_knows_has_been_in_reach()
     restored(true, heal_for(5)).holds();
     restored(true, heal_for(10_000)).breaks(LEAK);
 }
+
+#[test]
+fn a_witness_that_has_dropped_a_removal_no_longer_knows_of_it() {
+    let drop_by = |witnesses: &'static [Node]| {
+        move |story: &mut Story| {
+            story.seat(witnesses, (3, 0), SeatState::Standing, 0);
+            story.wait(100);
+        }
+    };
+    restored(false, drop_by(&[0])).breaks(LEAK);
+    restored(false, drop_by(&[0, 2])).holds();
+    let mut comes_back = restored(false, drop_by(&[0, 2]));
+    comes_back.seat(&[2], (3, 0), SeatState::Removed, 0);
+    comes_back.breaks(LEAK);
+}
+
+#[test]
+fn a_restored_log_does_not_undo_a_withdrawal_but_taking_the_removal_again_does() {
+    for takes_it_again in [false, true] {
+        let mut story = Story::new();
+        let old = story.epoch(1);
+        story.remove(0, 3, &[1, 2]);
+        let withdrawal = story.call(1, Command::Withdraw(3));
+        story.reply(withdrawal, Outcome::Done);
+        story.fault(Fault::Backup(vec![1]));
+        let is_own = |entry: &&Entry| matches!(entry, Entry::Event(event) if event.node == 1);
+        let log: Vec<_> = story.records.iter().map(|r| &r.1).filter(is_own).cloned().collect();
+        story.wait(100);
+        story.fault(Fault::Restore(vec![1]));
+        story.fault(Fault::Start(vec![1]));
+        log.into_iter().for_each(|event| story.write(event));
+        if takes_it_again {
+            story.seat(&[1], (3, 0), SeatState::Removed, 2);
+        }
+        send_under(&mut story, 1, old);
+        story.breaks(if takes_it_again { LEAK } else { &[] });
+    }
+}
+
+#[test]
+fn within_one_sync_the_senders_log_says_whether_the_seal_or_the_removal_came_first() {
+    for (delay_ms, clauses) in [(0, &[][..]), (1, LEAK)] {
+        let mut story = Story::new();
+        let message = Started { epoch: Some(story.epoch(0)), ..story.accept(0) };
+        let removal = story.start(0, Command::Remove(3));
+        story.wait(delay_ms);
+        story.report(message, DeliveryState::Sent, &[]);
+        story.seat(&[0, 1, 2], (3, 0), SeatState::Removed, 0);
+        let epoch = story.commit(0, &[0, 1, 2]);
+        story.enter(&[1, 2], epoch);
+        story.say(removal, UpdateState::Applied);
+        story.deliver(message, &[1, 2, 3]);
+        story.breaks(clauses);
+    }
+}
