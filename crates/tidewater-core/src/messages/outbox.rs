@@ -222,6 +222,7 @@ impl Outbox {
         epoch: &Epoch,
         envelope: &Envelope,
     ) {
+        self.forget_held(records, envelope.after);
         let rows = self.waiting.iter().map_while(|&order| records.get::<Row>(&self.row_key(order)));
         let mut leftovers: Vec<_> =
             rows.take_while(|row| row.number.run != self.number.run).collect();
@@ -319,6 +320,21 @@ impl Outbox {
         };
         self.report(records, id, DeliveryState::Sent, Some(&sent));
         self.sent.push_back(sent);
+        self.retire(records);
+    }
+
+    /// An earlier life of this disk had receipts for these, by its own word. Their holders may have
+    /// gone since, and waiting for others would keep every later message from being saved.
+    fn forget_held(&mut self, records: &mut Records, after: After) {
+        let After::Held(last, witnesses) = after else { return };
+        let was_held = |sent: &Sent| {
+            let holders = sent.roster.iter().filter(|person| witnesses.contains(&person.short()));
+            (sent.number.run == last.run && sent.number.count <= last.count)
+                && holders.count() >= HOLDERS_TO_SAVE
+        };
+        let (held, rest): (VecDeque<_>, _) = self.sent.drain(..).partition(was_held);
+        self.sent = rest;
+        held.iter().for_each(|sent| records.delete(&self.row_key(sent.order)));
         self.retire(records);
     }
 

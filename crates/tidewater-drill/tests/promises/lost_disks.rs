@@ -135,3 +135,16 @@ fn nothing_is_sealed_under_a_new_root_before_the_others_are_added_to_it() {
     mesh.inflict(1, NodeFault::Start);
     mesh.wait_for(secs(20), |mesh| mesh.inbox(1, group) == ["is anybody there?"]);
 }
+
+#[test]
+fn a_backup_that_lacks_a_dead_holders_receipt_does_not_keep_later_messages_from_being_saved() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.send(0, group, "saved just after the backup");
+    mesh.run_for(secs(1) / 100);
+    mesh.inflict(0, NodeFault::Backup);
+    write_around_a_join(&mut mesh, group);
+    mesh.inflict(2, NodeFault::Destroy);
+    mesh.restart(0, NodeFault::Restore);
+    let later = mesh.send(0, group, "later");
+    mesh.wait_for(secs(20), |mesh| mesh.delivery(0, group, later).state == DeliveryState::Saved);
+}
