@@ -21,7 +21,7 @@ use crate::{
     mls::Mls,
     records::{DISK_VERSION, Key, Records, Table},
     time::{Instant, Now, earliest},
-    tuning, tunnels,
+    tuning,
     wire::{Duty, Frame, Item, Short, Talk},
 };
 
@@ -133,9 +133,9 @@ impl Node {
             return None;
         }
         while let Some(Transmit { to, bytes }) = self.cx.tunnels.links.poll_transmit(self.cx.now) {
-            let (group, peer) = tunnels::destination(to);
-            let id = self.groups.keys().copied().find(|id| id.short() == group);
-            id.map(|id| self.with_group(id, |group, cx| group.send_through(cx, peer, bytes)));
+            if let Some((id, peer)) = self.cx.tunnels.destination(to) {
+                self.with_group(id, |group, cx| group.send_through(cx, peer, bytes));
+            }
         }
         self.cx.links.poll_transmit(self.cx.now)
     }

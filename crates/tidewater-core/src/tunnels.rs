@@ -6,7 +6,7 @@
 
 use std::{
     collections::BTreeMap,
-    net::{IpAddr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, SocketAddr},
 };
 
 use crate::{
@@ -23,23 +23,48 @@ pub struct Tunnels<T> {
     pub links: Links<T>,
     /// When this node last chose to talk to someone this way.
     chosen_at: BTreeMap<PersonId, Instant>,
+    /// The group whose members carry each tunnel, and since when that is known to work. The link
+    /// is not told: it would take a change for a move, and shake hands again.
+    carriers: BTreeMap<Short, (GroupId, Instant)>,
     /// What each such peer last held in common with this node, and when.
     level: BTreeMap<(GroupId, PersonId), (Tally, Instant)>,
 }
 
 impl<T> Tunnels<T> {
     pub fn new(links: Links<T>) -> Tunnels<T> {
-        Tunnels { links: links.nested(), chosen_at: BTreeMap::new(), level: BTreeMap::new() }
+        Tunnels {
+            links: links.nested(),
+            chosen_at: BTreeMap::new(),
+            carriers: BTreeMap::new(),
+            level: BTreeMap::new(),
+        }
     }
 
     /// Talks to `peer` through the members of this group, until it is heard directly again.
     pub fn open(&mut self, now: Instant, group: GroupId, peer: PersonId) {
         self.chosen_at.retain(|_, at| now - *at < tuning::ROUTE_LIFE);
         self.chosen_at.insert(peer, now);
-        self.links.locate(now, peer, address(group.short(), peer.short()), now.0);
+        self.carriers.insert(peer.short(), (group, now));
+        self.links.locate(now, peer, address(peer.short()), now.0);
         if self.links.reach(peer) == Reach::Lost {
             self.links.ping(now, peer);
         }
+    }
+
+    /// Takes in a datagram that this group has carried. Anyone in it can claim any `sender`, so
+    /// that does not take over a tunnel that another group is carrying.
+    pub fn receive(&mut self, now: Instant, (group, sender): (GroupId, PersonId), datagram: &[u8]) {
+        let carrier = self.carriers.entry(sender.short()).or_insert((group, now));
+        if carrier.0 == group || now - carrier.1 >= tuning::ROUTE_LIFE / 2 {
+            *carrier = (group, now);
+        }
+        self.links.receive(now, address(sender.short()), datagram);
+    }
+
+    /// The group and the member that a tunnel's address stands for.
+    pub fn destination(&self, address: SocketAddr) -> Option<(GroupId, Short)> {
+        let IpAddr::V4(ip) = address.ip() else { return None };
+        self.carriers.get(&ip.octets()).map(|&(group, _)| (group, ip.octets()))
     }
 
     /// Whether a tunnel to `peer` may be opened. Across a cut every pair may want one, all through
@@ -77,14 +102,7 @@ impl<T> Tunnels<T> {
     }
 }
 
-/// What stands for an address in a tunnel: a member, by way of a group.
-pub fn address(group: Short, person: Short) -> SocketAddr {
-    let bits = u128::from(u32::from_be_bytes(group)) << 32 | u128::from(u32::from_be_bytes(person));
-    SocketAddr::new(Ipv6Addr::from_bits(bits).into(), 0)
-}
-
-/// The group and the member that such an address stands for.
-pub fn destination(address: SocketAddr) -> (Short, Short) {
-    let bits = if let IpAddr::V6(ip) = address.ip() { ip.to_bits() } else { 0 };
-    (((bits >> 32) as u32).to_be_bytes(), (bits as u32).to_be_bytes())
+/// What stands for an address in a tunnel.
+fn address(person: Short) -> SocketAddr {
+    SocketAddr::new(person.into(), 0)
 }

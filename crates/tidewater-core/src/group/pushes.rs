@@ -19,7 +19,6 @@ use crate::{
     messages::{Arrival, sealed::Receipt},
     rations::Source,
     repair::updates::Lead,
-    tunnels,
     wire::{Audience, BodyKind, Duty, Item, Push, Scope, Short, Tone},
 };
 
@@ -150,12 +149,10 @@ impl Group {
             }
             (Item::Tunnel(sender, to, datagram), _) => {
                 self.spread.routes.on_relayed(cx, &self.keys.book, *sender, from);
-                if *to == cx.me.short() {
-                    cx.tunnels.links.receive(
-                        cx.now,
-                        tunnels::address(self.id.short(), *sender),
-                        datagram,
-                    );
+                if let Some(sender) = self.keys.book.complete(*sender)
+                    && *to == cx.me.short()
+                {
+                    cx.tunnels.receive(cx.now, (self.id, sender), datagram);
                 }
                 true
             }

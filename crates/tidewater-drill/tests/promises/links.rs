@@ -142,3 +142,18 @@ fn a_sender_who_is_cut_off_is_told_to_wait_in_the_end_and_loses_nothing() {
     (1..3).for_each(|node| assert!(mesh.inbox(node, group) == accepted, "node {node}"));
     mesh.send(0, group, "there is room again");
 }
+
+#[test]
+fn one_tunnel_serves_all_the_groups_of_two_readers_who_meet_only_through_later_joiners() {
+    let link = LinkKeys { loss: Some(0.15), ..reference_link() };
+    let mut mesh = Script::start_with(1, 3, link);
+    let groups: Vec<_> = (0..6).map(|_| mesh.create_group(0..2)).collect();
+    mesh.partition([0..1, 1..2]);
+    for &group in &groups {
+        (0..2).for_each(|node| _ = mesh.send(node, group, &numbered(node as usize, 16_000)));
+    }
+    mesh.run_for(secs(5));
+    groups.iter().for_each(|&group| _ = mesh.add(0, group, 2));
+    let is_shown = |mesh: &Script, group| (0..2).all(|node| mesh.inbox(node, group).len() == 1);
+    mesh.wait_for(secs(20), |mesh| groups.iter().all(|&group| is_shown(mesh, group)));
+}
