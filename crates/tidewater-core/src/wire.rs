@@ -196,6 +196,7 @@ impl Talk {
     /// What it is about, if it makes needless all that its sender has said on that before.
     pub fn subject(&self) -> Option<(&'static str, Option<Tone>)> {
         match self {
+            Talk::Hello(Hello { echo: Some(_), .. }) => Some(("echo", None)),
             Talk::Hello(hello) => Some(("hello", Some(hello.tone))),
             Talk::AskLedger(..) => Some(("ask ledger", None)),
             Talk::Ledger(..) => Some(("ledger", None)),
