@@ -59,7 +59,7 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
             word.epoch.and_then(|id| case.group.epochs.get(id)).is_some_and(lists)
         }
         UpdateKind::Join(_) => since.any(lists),
-        _ => case.seats.prevailing.lists(person),
+        _ => ends_listed(case, update.starter, person),
     };
     let by = if had_no_epoch(case, update, word) {
         case.end
@@ -79,6 +79,18 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
             let back = case.seats.generation(person, by) > generation;
             require(!listed || back, "that epoch lists the member, whom nobody had invited again")
         }
+    }
+}
+
+/// Whether the group lists a person in the end. Where it ends in pieces, by a schism or a cut that
+/// nobody spans, the starter's word is about those in its reach, and is true if it is true of one.
+fn ends_listed(case: &Case, starter: Node, person: Node) -> bool {
+    let (camps, reach) = (case.camps(case.end), case.reach.at(case.end));
+    let is_heard = |&camp: &usize| camps.members(camp).any(|member| reach.joins(member, starter));
+    let mut heard = (0..camps.camps.len()).filter(is_heard).peekable();
+    match heard.peek() {
+        Some(_) => heard.all(|camp| camps.camps[camp].roster.lists(person)),
+        None => case.seats.prevailing.lists(person),
     }
 }
 

@@ -147,3 +147,23 @@ fn a_starter_that_is_out_speaks_of_the_groups_epochs() {
         story.breaks(if carried_out { &[] } else { &[Clause::WrongRoster, Clause::UntrueWord] });
     }
 }
+
+#[test]
+fn a_starter_that_is_out_speaks_of_the_side_that_it_reaches() {
+    for carried_out in [false, true] {
+        let mut story = Story::new();
+        story.cut(&[0, 1], &[2, 3]);
+        story.commit(0, &MEMBERS);
+        let larger = story.commit(0, &MEMBERS);
+        story.enter(&[1], larger);
+        let removal = story.start(3, Command::Remove(0));
+        story.seat(&[2, 3], (0, 0), SeatState::Removed, 3);
+        let ours = story.start(2, Command::Remove(3));
+        story.seat(&[2, 3], (3, 0), SeatState::Removed, 2);
+        story.commit(2, if carried_out { &[1, 2] } else { &[0, 1, 2] });
+        story.say(ours, UpdateState::Applied);
+        story.tell(3, Happening::Standing(Standing::Out));
+        story.say(removal, UpdateState::Applied);
+        story.breaks(if carried_out { &[] } else { &[Clause::WrongRoster, Clause::UntrueWord] });
+    }
+}
