@@ -104,6 +104,8 @@ pub struct Chase {
     hearsay: Option<(EpochTag, Instant)>,
     attempt: Option<Attempt>,
     spoiled: Vec<EpochTag>,
+    /// States that a Welcome led through, of which the client has not been told.
+    passed: Vec<EpochTag>,
     /// Newest first.
     tickets: VecDeque<Ticket>,
     pub bodies: Bodies,
@@ -111,8 +113,8 @@ pub struct Chase {
 
 impl Chase {
     pub fn new(group: GroupId) -> Chase {
-        let (claims, hearsay, attempt, spoiled, tickets, bodies) = Default::default();
-        Chase { group, claims, hearsay, attempt, spoiled, tickets, bodies }
+        let (claims, hearsay, attempt, spoiled, passed, tickets, bodies) = Default::default();
+        Chase { group, claims, hearsay, attempt, spoiled, passed, tickets, bodies }
     }
 
     /// The head to move to, if this node is not in the winner.
@@ -532,7 +534,9 @@ impl Chase {
     fn walk(&mut self, cx: &mut Context, keys: &mut Keys, Path { from, steps }: Path) {
         let mut here =
             keys.branch.footholds().find(|foothold| Some(foothold.epoch.tag()) == from).cloned();
-        let mut via = Via::Processed(0);
+        self.passed.retain(|&tag| keys.branch.footholds().any(|kept| kept.epoch.tag() == tag));
+        let is_welcomed = from.is_some_and(|from| self.passed.contains(&from));
+        let mut via = if is_welcomed { Via::Welcomed } else { Via::Processed(0) };
         for (known, kind) in steps {
             let Some(next) = self.open(cx, &known.epoch, kind, here.as_ref()) else {
                 tracing::debug!(epoch = ?known.epoch.tag(), ?kind, "a body would not open");
@@ -546,7 +550,10 @@ impl Chase {
                 _ => Via::Welcomed,
             };
             let passed = here.replace(next).filter(|passed| Some(passed.epoch.tag()) != from);
-            passed.into_iter().for_each(|passed| keys.branch.keep(cx.now, passed));
+            if let Some(passed) = passed {
+                self.passed.extend((via == Via::Welcomed).then_some(passed.epoch.tag()));
+                keys.branch.keep(cx.now, passed);
+            }
         }
         if let Some(reached) = here {
             let lag = cx.up_to(tuning::STATE_LAG);
