@@ -142,7 +142,7 @@ impl Book {
             new.iter().flat_map(|u| u.invites()).map(|i| i.profile.person).collect();
         for package in packages {
             if let Some((person, None)) = Mls::peek(package)
-                && self.seats().stands(person)
+                && self.profiles.contains_key(&person)
                 && (invited.contains(&person) || self.package(records, person).is_none())
             {
                 records.put(&self.package_key(person), package);

@@ -238,7 +238,7 @@ pub fn serve(
             break;
         }
         for person in update.invites().iter().map(|invite| invite.profile.person) {
-            if keys.book.seats().stands(person)
+            if (!is_large || keys.book.seats().stands(person))
                 && winning.is_none_or(|mine| !mine.epoch.roster.lists(person))
             {
                 packages.extend(
