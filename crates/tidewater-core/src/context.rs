@@ -177,7 +177,8 @@ impl Context {
         }
     }
 
-    fn is_tunnelled(&self, peer: PersonId) -> bool {
+    /// Whether talk with this peer goes through a tunnel.
+    pub fn is_tunnelled(&self, peer: PersonId) -> bool {
         self.tunnels.is_in_use(self.now, peer, self.links.heard_at(peer))
     }
 

@@ -98,7 +98,7 @@ impl Group {
     /// seals: updates, or messages that may show that those which wait on its disk were sent.
     fn listen(&mut self, cx: &Context) {
         let ended = self.listening.take_if(|listening| {
-            let is_fetching = self.updates.is_pending()
+            let is_fetching = self.updates.is_under_way(cx)
                 || self.backlog.is_pending() && self.mail.outbox.has_leftovers(&cx.records);
             listening.poll(cx, &self.keys, &self.updates, is_fetching)
         });

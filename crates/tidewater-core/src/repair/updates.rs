@@ -9,7 +9,7 @@ use crate::{
     epochs::{Keys, header::EpochTag, winner},
     ids::{GroupId, PersonId, UpdateId},
     ledger::Offer,
-    link::Class,
+    link::{Class, Reach},
     time::{Instant, earliest},
     tuning,
     wire::{Talk, Topic},
@@ -72,6 +72,12 @@ impl UpdateFetch {
     /// Whether some peer may have updates that have not been fetched.
     pub fn is_pending(&self) -> bool {
         self.asking.is_some() || !self.leads.is_empty()
+    }
+
+    /// Whether one of those peers may still answer. The lost are asked again, but not waited for.
+    pub fn is_under_way(&self, cx: &Context) -> bool {
+        let mut peers = self.asking.iter().chain(&self.leads).map(|(lead, _)| lead.peer);
+        peers.any(|peer| cx.links.reach(peer) != Reach::Lost || cx.is_tunnelled(peer))
     }
 
     /// Notes a peer's ledger.
