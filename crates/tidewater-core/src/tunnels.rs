@@ -18,6 +18,9 @@ use crate::{
     wire::Short,
 };
 
+/// The digest of a ledger, and the tally of the messages that two people share.
+type Holdings = ([u8; 12], Tally);
+
 /// A node's tunnels.
 pub struct Tunnels<T> {
     pub links: Links<T>,
@@ -27,7 +30,7 @@ pub struct Tunnels<T> {
     /// is not told: it would take a change for a move, and shake hands again.
     carriers: BTreeMap<Short, (GroupId, Instant)>,
     /// What each such peer last held in common with this node, and when.
-    level: BTreeMap<(GroupId, PersonId), (Tally, Instant)>,
+    level: BTreeMap<(GroupId, PersonId), (Holdings, Instant)>,
 }
 
 impl<T> Tunnels<T> {
@@ -76,18 +79,18 @@ impl<T> Tunnels<T> {
         self.chosen_at.iter().filter(is_busy).count() < tuning::MOST_TUNNELS
     }
 
-    /// A peer holds the same messages of a group as this node.
-    pub fn on_level(&mut self, now: Instant, (group, peer): (GroupId, PersonId), tally: Tally) {
+    /// A peer holds the same messages of a group as this node, and this ledger.
+    pub fn on_level(&mut self, now: Instant, (group, peer): (GroupId, PersonId), held: Holdings) {
         if self.links.knows(peer) {
             self.level.retain(|_, (_, at)| now - *at < tuning::ROUTE_LIFE);
-            self.level.insert((group, peer), (tally, now));
+            self.level.insert((group, peer), (held, now));
         }
     }
 
     /// Whether it lately held just this, so that a tunnel would have nothing to carry.
-    pub fn is_level(&self, now: Instant, peer: (GroupId, PersonId), tally: Tally) -> bool {
+    pub fn is_level(&self, now: Instant, peer: (GroupId, PersonId), held: Holdings) -> bool {
         let level = self.level.get(&peer);
-        level.is_some_and(|&(theirs, at)| theirs == tally && now - at < tuning::ROUTE_LIFE)
+        level.is_some_and(|&(theirs, at)| theirs == held && now - at < tuning::ROUTE_LIFE)
     }
 
     /// Whether talk with `peer` goes this way, given when it was last heard directly.

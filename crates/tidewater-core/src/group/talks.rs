@@ -184,7 +184,7 @@ impl Group {
             }
             if hello.tally == self.mail.archive.total_for(peer) {
                 self.gaps.on_level(peer);
-                cx.tunnels.on_level(cx.now, (self.id, peer), hello.tally);
+                cx.tunnels.on_level(cx.now, (self.id, peer), (hello.ledger, hello.tally));
             }
         }
         if !self.knows(peer) && hello.seat.is_none() {
@@ -338,13 +338,17 @@ impl Group {
         for peer in peers {
             let Some(via) = self.spread.routes.lasting_via(cx, peer) else { continue };
             let is_small = keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
-            // Across a schism not even updates are passed on, and the peer may know who is right.
-            let is_needed = self.presence.rivals().any(|rival| rival == via)
+            // Someone without a seat vouches for no update, and the peer may know who is right.
+            let is_needed = !keys.book.seats().stands(via)
                 || archive
                     .shelves_for((&cx.records, &keys.keyring), peer, None)
                     .take(if is_small { tuning::SHELF_PAGES.1 } else { tuning::OPEN_SHELVES })
                     .any(|shelf| !shelf.lists(&cx.records, &keys.keyring, via));
-            let is_level = cx.tunnels.is_level(cx.now, (self.id, peer), archive.total_for(peer));
+            let is_level = cx.tunnels.is_level(
+                cx.now,
+                (self.id, peer),
+                (keys.book.digest(), archive.total_for(peer)),
+            );
             if is_needed
                 && !is_level
                 && cx.tunnels.has_room(cx.now, peer)

@@ -20,6 +20,7 @@ use rand::{
 use super::bodies::{self, Bodies, Path};
 use crate::{
     api::Via,
+    codec,
     context::{Cargo, Context},
     epochs::{
         Keys,
@@ -29,13 +30,13 @@ use crate::{
         winner,
     },
     ids::{GroupId, PersonId},
-    link::Reach,
+    link::{Class, Reach},
     mls::{OwnPackage, Stamp},
     repair::{proofs, rounds::Rounds},
     spread::Spread,
     time::{Instant, earliest},
     tuning,
-    wire::{AskWay, Audience, Basis, BodyKind, Item, Talk, Way},
+    wire::{AskWay, Audience, Basis, BodyKind, Duty, Frame, Item, Push, Scope, Talk, Way},
 };
 
 /// A head that a member said that it was in.
@@ -338,6 +339,19 @@ impl Chase {
         let everyone = crate::epochs::roster::Roster::new(keys.book.seats().standing().to_vec());
         let is_large = everyone.len() > tuning::DIRECT_MEMBERS;
         let is_early = ticket.sent_for.1 <= 2;
+        // At the far end of a tunnel there may be nobody in between who would carry a ticket.
+        if let Some((via, _)) = route.filter(|&(via, _)| cx.is_tunnelled(via)) {
+            let item = Arc::new(Item::Ticket(ticket.package.package.clone(), Some(via)));
+            let push = Push {
+                duty: Duty::None,
+                scope: Scope::Whole,
+                wants_receipt: false,
+                key: None,
+                item,
+            };
+            let frame = codec::encode(&Frame::Push(self.group.short(), push));
+            return cx.tunnels.links.send(cx.now, via, Class::Live, frame.into(), None);
+        }
         let route = route.filter(|(via, committer)| is_early && (is_large || via == committer));
         let item =
             Item::Ticket(ticket.package.package.clone(), route.map(|(_, committer)| committer));
