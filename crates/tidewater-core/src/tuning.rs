@@ -305,6 +305,9 @@ pub const GAP_PATIENCE: Duration = s(40);
 pub const GAP_ASKS: u32 = 10;
 /// Two who exclude each other for this long, though in touch, are in a schism.
 pub const SCHISM_WAIT: Duration = ms(1500);
+/// A node that is out asks this long for a member who will carry out its updates, and then calls
+/// them refused. That is several restless rounds, and a member who turns up later still counts.
+pub const WITNESS_WAIT: Duration = s(4);
 
 /// The links. See journal/links.md.
 pub mod link {

@@ -53,7 +53,7 @@ impl Group {
         cards: &[Card],
     ) -> Result<BTreeMap<PersonId, Carrier>, Error> {
         let seats = self.keys.book.seats();
-        let seat = seats.standing_seat(cx.me).ok_or(Error::NotAMember)?.generation;
+        seats.standing_seat(cx.me).ok_or(Error::NotAMember)?;
         let new = cards.iter().map(|card| (card.profile.person, card));
         let new: BTreeMap<_, _> = new.filter(|&(person, _)| !seats.stands(person)).collect();
         if seats.standing().len() + new.len() > MAX_MEMBERS {
@@ -69,23 +69,22 @@ impl Group {
         }
         let packages = new.values().filter_map(|card| card.package.clone()).collect();
         let id = self.start(cx, Action::Join(invites.clone()), packages)?;
-        let carrier = |Invite { profile, generation }| {
-            (profile.person, Carrier::Ledger { id, seat, generation })
-        };
+        let carrier =
+            |Invite { profile, generation }| (profile.person, Carrier::Ledger { id, generation });
         Ok(invites.into_iter().map(carrier).collect())
     }
 
     /// Starts the removal of this person, if they have a seat.
     fn unseat(&mut self, cx: &mut Context, person: PersonId) -> Result<Carrier, Error> {
         let seats = self.keys.book.seats();
-        let seat = seats.standing_seat(cx.me).ok_or(Error::NotAMember)?.generation;
+        seats.standing_seat(cx.me).ok_or(Error::NotAMember)?;
         let Seat { generation, state, .. } = seats.get(person).ok_or(Error::UnknownPerson)?;
         if state != SeatState::Standing {
             return Ok(Carrier::ALREADY_DONE);
         }
         let seen = self.mail.inbox.last_shown(&cx.records, person);
         let id = self.start(cx, Action::Remove { person, generation, seen }, Vec::new())?;
-        Ok(Carrier::Ledger { id, seat, generation })
+        Ok(Carrier::Ledger { id, generation })
     }
 
     /// Starts again the updates that fell through no fault of this node's seat.

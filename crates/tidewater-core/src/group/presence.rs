@@ -40,15 +40,29 @@ impl Presence {
         self.rivals.keys().copied()
     }
 
+    /// Whether this node is out, and has for some time heard this rival and none of its own side.
+    pub fn is_stranded_with(&self, cx: &Context, keys: &Keys, peer: PersonId) -> bool {
+        !keys.book.seats().stands(cx.me) && self.rivals.get(&peer).is_some_and(|rival| rival.1)
+    }
+
     /// The join to speak under to this peer.
     pub fn seat_for(&self, cx: &Context, keys: &Keys, peer: PersonId) -> Option<UpdateId> {
         let seat = keys.book.seats().standing_seat(cx.me)?;
         Some(self.aliases.get(&peer).copied().unwrap_or(seat.join))
     }
 
+    /// Whether this node speaks to this peer under a join from their ledger.
+    pub fn has_alias(&self, peer: PersonId) -> bool {
+        self.aliases.contains_key(&peer)
+    }
+
     pub fn on_hello(&mut self, cx: &Context, keys: &Keys, peer: PersonId, hello: &Hello) {
-        if hello.ledger == keys.book.digest() || keys.book.seats().stands_under(peer, hello.seat) {
+        if hello.ledger == keys.book.digest() {
             self.aliases.remove(&peer);
+        }
+        // A node that is out has no quarrel with anyone while a member of its own ledger answers.
+        if !keys.book.seats().stands(cx.me) && keys.book.seats().stands_under(peer, hello.seat) {
+            self.rivals.clear();
         }
         let is_rival = hello.seat.is_some() && !hello.you_stand && !keys.book.seats().stands(peer);
         if !is_rival {
@@ -62,29 +76,36 @@ impl Presence {
     /// Someone whose ledger this node refuses may have invited it. If it speaks under that join
     /// they will listen, and learn why they are refused. Says whether that is news.
     pub fn on_refused(&mut self, cx: &Context, peer: PersonId, theirs: &Ledger) -> bool {
-        let seat = theirs.seats().standing_seat(cx.me);
-        let has_room = self.aliases.len() < MAX_MEMBERS;
-        seat.is_some_and(|seat| has_room && self.aliases.insert(peer, seat.join) != Some(seat.join))
+        let known = self.aliases.remove(&peer);
+        let alias = theirs.seats().standing_seat(cx.me).map(|seat| seat.join);
+        let alias = alias.filter(|_| self.aliases.len() < MAX_MEMBERS);
+        self.aliases.extend(alias.map(|alias| (peer, alias)));
+        alias.is_some() && alias != known
     }
 
     pub fn standing(&self, cx: &Context, keys: &Keys) -> Standing {
         if !keys.book.seats().stands(cx.me) {
             Standing::Out
+        } else if keys.branch.head().is_none() {
+            Standing::Joining
         } else if self.rivals.values().any(|&(_, has_lasted)| has_lasted) {
             Standing::Schism
-        } else if keys.branch.head().is_some() {
-            Standing::Member
         } else {
-            Standing::Joining
+            Standing::Member
         }
     }
 
     /// Tells the client if this node's place has changed.
     pub fn poll(&mut self, cx: &mut Context, keys: &Keys) {
         let seats = keys.book.seats();
-        self.rivals.retain(|&rival, _| seats.stands(cx.me) && !seats.stands(rival));
+        self.rivals.retain(|&rival, _| !seats.stands(rival));
         let standing = self.standing(cx, keys);
-        if self.told.replace(standing) != Some(standing) {
+        let told = self.told.replace(standing);
+        if told != Some(standing) {
+            // Rivals are rivals of one ledger, and going out or coming back changes that.
+            if told == Some(Standing::Out) || standing == Standing::Out {
+                self.rivals.clear();
+            }
             cx.records.put(&Key::of(Table::Told, self.group).and("standing"), &standing);
             cx.records.emit(self.group, Happening::Standing(standing));
         }

@@ -11,12 +11,21 @@ use serde::{Deserialize, Serialize};
 use crate::{
     api::{Happening, Refusal, UpdateKind, UpdateReport, UpdateState},
     context::Context,
-    epochs::Keys,
+    epochs::{Keys, header::EpochTag},
     ids::{GroupId, PersonId, UpdateId},
     ledger::{Ledger, seats::Outcome},
     records::{Key, Records, Table},
+    time::Instant,
     tuning,
 };
+
+const LOST_SEAT: UpdateState = UpdateState::Refused(Refusal::StarterLostSeat);
+
+/// Another member, who has just been seen to have this node's ledger.
+#[derive(Clone, Copy)]
+pub struct Witness {
+    pub head: Option<EpochTag>,
+}
 
 /// What carries an update.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -24,8 +33,6 @@ pub enum Carrier {
     /// An entry of the ledger.
     Ledger {
         id: UpdateId,
-        /// The generation of this node's own seat when it started the update.
-        seat: u32,
         /// The generation of the seat that the update is about.
         generation: u32,
     },
@@ -45,6 +52,8 @@ struct Row {
     carrier: Carrier,
     /// The entries that carried it before, and fell. The group may yet take one from elsewhere.
     fallen: Vec<UpdateId>,
+    /// Whether it may never be asked for again, whatever becomes of those entries.
+    is_forfeit: bool,
     report: UpdateReport,
 }
 
@@ -55,6 +64,10 @@ pub struct Reports {
     /// How many refreshes have been asked for under the present seat.
     refreshes: u64,
     unsettled: usize,
+    /// Whether this node is out, and has yet to hear that a member will carry its updates out.
+    is_in_doubt: bool,
+    /// Until when it calls those pending.
+    hopes_until: Option<Instant>,
 }
 
 impl Reports {
@@ -64,16 +77,28 @@ impl Reports {
             .iter()
             .filter_map(|row| if let Carrier::Leaf(n) = row.carrier { Some(n) } else { None });
         let unsettled = rows.iter().filter(|row| !row.report.settled).count();
-        Reports { group, refreshes: counts.max().unwrap_or(0), rows, unsettled }
+        Reports {
+            group,
+            refreshes: counts.max().unwrap_or(0),
+            rows,
+            unsettled,
+            is_in_doubt: false,
+            hopes_until: None,
+        }
     }
 
     pub fn refreshes(&self) -> u64 {
         self.refreshes
     }
 
-    /// Whether some update is not known to be held by anyone else.
-    pub fn has_unsettled(&self) -> bool {
-        self.unsettled > 0
+    /// Whether the word on some update waits for a member's hello.
+    pub fn needs_witness(&self) -> bool {
+        self.unsettled > 0 || self.is_in_doubt
+    }
+
+    /// When a review is due though nothing has changed.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.hopes_until
     }
 
     /// Whether one of the latest updates has yet to be carried out.
@@ -108,7 +133,7 @@ impl Reports {
         let epoch = keys.branch.head().map(|head| head.epoch.id);
         let report = UpdateReport { id: UpdateId(cx.rng.random()), kind, state, epoch, settled };
         let order = self.rows.back().map_or(0, |last| last.order + 1);
-        let row = Row { order, carrier, fallen: Vec::new(), report };
+        let row = Row { order, carrier, fallen: Vec::new(), is_forfeit: false, report };
         write(&mut cx.records, self.group, &row);
         self.unsettled += usize::from(!settled);
         let id = row.report.id;
@@ -123,12 +148,23 @@ impl Reports {
         id
     }
 
-    /// An update that fell with the join that this node acted under, though it has the same seat
-    /// by another join. It was never removed, so it is entitled to ask again.
-    pub fn next_fallen(&self, cx: &Context, keys: &Keys) -> Option<(usize, UpdateKind)> {
-        let is_undone = |row: &Row| fate(cx, &keys.book, row) == Some(Fate::Undone);
-        let at = self.rows.iter().position(is_undone)?;
-        Some((at, self.rows[at].report.kind.clone()))
+    /// The first update that fell with the join that this node acted under, though it has the same
+    /// seat by another. It was never removed, so it is entitled to ask again.
+    ///
+    /// That is decided once. A fallen update that waited for its moment could undo, long after,
+    /// what others have decided since.
+    pub fn next_fallen(&mut self, cx: &mut Context, keys: &Keys) -> Option<(usize, UpdateKind)> {
+        for (at, row) in self.rows.iter_mut().enumerate() {
+            match fate(&keys.book, row) {
+                Some(Fate::Undone) => return Some((at, row.report.kind.clone())),
+                Some(Fate::Fallen) if !row.is_forfeit => {
+                    row.is_forfeit = true;
+                    cx.records.put(&key(self.group, row), row);
+                }
+                _ => {}
+            }
+        }
+        None
     }
 
     /// Gives an update that had fallen a new carrier.
@@ -140,39 +176,65 @@ impl Reports {
         records.put(&key(self.group, row), row);
     }
 
-    /// This node has lost its seat, and its keys with it.
-    pub fn close_refreshes(&mut self, cx: &mut Context) {
+    /// This node has lost its seat, and its keys with it. Being invited again revives nothing.
+    pub fn on_unseated(&mut self, cx: &mut Context) {
         self.refreshes = 0;
-        for row in self.rows.iter_mut().filter(|row| matches!(row.carrier, Carrier::Leaf(_))) {
-            let lost = UpdateState::Refused(Refusal::StarterLostSeat);
-            row.carrier = Carrier::Closed(if row.report.state == UpdateState::Pending {
-                lost
-            } else {
-                row.report.state
-            });
+        for row in self.rows.iter_mut().filter(|row| !row.is_forfeit) {
+            row.is_forfeit = true;
+            if let Carrier::Leaf(_) = row.carrier {
+                let is_pending = row.report.state == UpdateState::Pending;
+                row.carrier =
+                    Carrier::Closed(if is_pending { LOST_SEAT } else { row.report.state });
+            }
             cx.records.put(&key(self.group, row), row);
         }
     }
 
     /// Works out the word on every update, and tells the client of those that have changed.
-    /// `is_shared` says that another member has just been seen to have this ledger and this head.
-    pub fn review(&mut self, cx: &mut Context, keys: &Keys, is_shared: (bool, bool)) {
-        let is_alone = keys.book.seats().standing().iter().all(|&person| person == cx.me);
+    pub fn review(&mut self, cx: &mut Context, keys: &Keys, witness: Option<Witness>) {
+        let (seats, head) = (keys.book.seats(), keys.branch.head());
+        let is_alone = seats.standing().iter().all(|&person| person == cx.me);
+        let hopes_until = self.hopes_until.take().filter(|_| witness.is_none());
+        let hopes_until = hopes_until.unwrap_or(cx.now + tuning::WITNESS_WAIT);
+        self.is_in_doubt = false;
         for row in &mut self.rows {
             let is_held = match row.carrier {
                 _ if row.report.settled => true,
                 Carrier::Ledger { id, .. } => {
-                    is_shared.0 || !keys.book.holds(id) || keys.book.is_seen_by_another(id, cx.me)
+                    witness.is_some()
+                        || !keys.book.holds(id)
+                        || keys.book.is_seen_by_another(id, cx.me)
                 }
                 Carrier::Leaf(count) => {
-                    is_shared.1 && keys.branch.head().is_some_and(|head| head.refreshes >= count)
+                    witness.is_some_and(|witness| witness.head == keys.branch.tag())
+                        && head.is_some_and(|head| head.refreshes >= count)
                 }
                 Carrier::Closed(_) => true,
             };
-            let settled = is_held || is_alone;
-            let state = judge(cx, keys, row, settled);
-            if (state, settled) != (row.report.state, row.report.settled) {
-                let epoch = keys.branch.head().map(|head| head.epoch.id);
+            let (settled, said) = (is_held || is_alone, row.report.state);
+            let state = match judge(keys, row) {
+                Some(state) => state,
+                None if seats.stands(cx.me) && said == UpdateState::Applied => said,
+                None if seats.stands(cx.me) => UpdateState::Pending,
+                // A node that is out has no epoch to look at. What a member who has one holds, the
+                // group will carry out, and if there is no such member it has come to nothing.
+                None if is_alone
+                    || settled && said == UpdateState::Applied
+                    || witness.is_some_and(|witness| witness.head.is_some()) =>
+                {
+                    UpdateState::Applied
+                }
+                None if row.report.kind == UpdateKind::Remove(cx.me) => UpdateState::Pending,
+                None => {
+                    self.is_in_doubt = true;
+                    let has_hope = witness.is_some() || said != LOST_SEAT && cx.now < hopes_until;
+                    self.hopes_until = self.hopes_until.or(has_hope.then_some(hopes_until));
+                    if has_hope { UpdateState::Pending } else { LOST_SEAT }
+                }
+            };
+            if (state, settled) != (said, row.report.settled) {
+                let earlier = row.report.epoch.filter(|_| state == said);
+                let epoch = head.map(|head| head.epoch.id).or(earlier);
                 row.report = UpdateReport { state, settled, epoch, ..row.report.clone() };
                 write(&mut cx.records, self.group, row);
             }
@@ -181,70 +243,64 @@ impl Reports {
     }
 }
 
-fn judge(cx: &Context, keys: &Keys, row: &Row, is_settled: bool) -> UpdateState {
+/// The word on an update, unless that takes an epoch and this node is in none.
+fn judge(keys: &Keys, row: &Row) -> Option<UpdateState> {
     let (seats, head) = (keys.book.seats(), keys.branch.head());
-    // A node that is out has no epoch to look at. What a member holds, the group will carry out.
-    let applied_if = |is_in_epoch: Option<bool>| {
-        let is_applied = if seats.stands(cx.me) {
-            is_in_epoch.unwrap_or(row.report.state == UpdateState::Applied)
-        } else {
-            is_settled
-        };
-        if is_applied { UpdateState::Applied } else { UpdateState::Pending }
-    };
-    let lists = |person| head.map(|head| head.epoch.roster.lists(person));
-    match (row.carrier, fate(cx, &keys.book, row)) {
-        (Carrier::Closed(state), _) => state,
-        (Carrier::Leaf(count), _) => applied_if(head.map(|head| head.refreshes >= count)),
-        (_, Some(Fate::Seated(person))) => applied_if(lists(person)),
+    let is_applied = match (row.carrier, fate(&keys.book, row)) {
+        (Carrier::Closed(state), _) => return Some(state),
+        (Carrier::Leaf(count), _) => head?.refreshes >= count,
+        (_, Some(Fate::Seated(person))) => head?.epoch.roster.lists(person),
         (_, Some(Fate::Unseated(person))) => {
-            applied_if(lists(person).map(|is_listed| !is_listed || seats.stands(person)))
+            !head?.epoch.roster.lists(person) || seats.stands(person)
         }
-        (_, Some(Fate::Outlived)) => UpdateState::Applied,
-        (_, Some(Fate::Refused(reason))) => UpdateState::Refused(reason),
-        (_, Some(Fate::Undone) | None) => UpdateState::Pending,
-    }
+        (_, Some(Fate::Outlived)) => true,
+        (_, Some(Fate::NoRoom)) => return Some(UpdateState::Refused(Refusal::GroupFull)),
+        (_, Some(Fate::Fallen)) => return Some(LOST_SEAT),
+        (_, Some(Fate::Undone) | None) => false,
+    };
+    Some(if is_applied { UpdateState::Applied } else { UpdateState::Pending })
 }
 
 /// What a ledger makes of a join or a removal.
-#[derive(PartialEq)]
 enum Fate {
-    /// It gives this person their seat.
+    /// This person has the seat that it asked for.
     Seated(PersonId),
-    /// It ends this person's seat.
+    /// This person's seat has ended, as it asked.
     Unseated(PersonId),
     /// The seat that it asked for has been given, and has ended since.
     Outlived,
-    Refused(Refusal),
-    /// It has fallen, and this node may ask for it again.
+    /// The group is full.
+    NoRoom,
+    /// It has fallen, the seat is as it found it, and this node may ask again.
     Undone,
+    /// It has fallen with the join that this node acted under.
+    Fallen,
 }
 
-fn fate(cx: &Context, ledger: &Ledger, row: &Row) -> Option<Fate> {
-    let Carrier::Ledger { id, seat, generation } = row.carrier else { return None };
+/// An update is about one seat. While this node keeps its own, it is all one whose entry gives or
+/// ends that seat. Afterwards only its own entries count.
+fn fate(ledger: &Ledger, row: &Row) -> Option<Fate> {
+    let Carrier::Ledger { id, generation } = row.carrier else { return None };
     let (seats, mut ids) = (ledger.seats(), row.fallen.iter().copied().chain([id]));
-    let has_kept_seat = seats.standing_seat(cx.me).is_some_and(|mine| mine.generation == seat);
-    let lost_seat = Fate::Refused(Refusal::StarterLostSeat);
+    let stands = |person| seats.standing_seat(person).is_some_and(|s| s.generation == generation);
     Some(match row.report.kind {
         UpdateKind::Join(person) => {
             match ids.map(|id| seats.outcome(person, id)).find(|&found| found != Outcome::Void) {
                 Some(Outcome::Stands) => Fate::Seated(person),
                 Some(Outcome::Ended) => Fate::Outlived,
-                Some(_) => Fate::Refused(Refusal::GroupFull),
-                None if !has_kept_seat => lost_seat,
+                Some(_) => Fate::NoRoom,
+                None if row.is_forfeit => Fate::Fallen,
                 None if seats.has_ended(person, generation) => Fate::Outlived,
-                None if seats.stands(person) => Fate::Refused(Refusal::AlreadyDone),
-                None => Fate::Undone,
+                None if stands(person) => Fate::Seated(person),
+                None if seats.next_generation(person) == generation => Fate::Undone,
+                None => Fate::Fallen,
             }
         }
         UpdateKind::Remove(person) if ids.any(|id| ledger.holds(id)) => Fate::Unseated(person),
-        UpdateKind::Remove(_) if !has_kept_seat => lost_seat,
-        UpdateKind::Remove(person)
-            if seats.has_ended(person, generation) || !seats.stands(person) =>
-        {
-            Fate::Refused(Refusal::AlreadyDone)
-        }
-        UpdateKind::Remove(_) => Fate::Undone,
+        UpdateKind::Remove(_) if row.is_forfeit => Fate::Fallen,
+        UpdateKind::Remove(person) if seats.has_ended(person, generation) => Fate::Unseated(person),
+        UpdateKind::Remove(person) if stands(person) => Fate::Undone,
+        UpdateKind::Remove(_) => Fate::Fallen,
         UpdateKind::Refresh => return None,
     })
 }

@@ -44,6 +44,9 @@ impl Group {
             must_wait,
         );
         self.follow_head(cx);
+        if self.reports.deadline().is_some_and(|at| at <= cx.now) {
+            self.reports.review(cx, &self.keys, None);
+        }
         self.introduce(cx);
         self.release(cx);
         self.unblock_inbox(cx);
@@ -87,6 +90,7 @@ impl Group {
             self.gaps.deadline(),
             self.mail.inbox.deadline(),
             self.listening.as_ref().map(Listening::deadline),
+            self.reports.deadline(),
             self.keys.branch.deadline(),
         ];
         let deadline = earliest(parts.into_iter().chain(more))
@@ -139,12 +143,12 @@ impl Group {
         }
         // With the same seat by another join, a refresh is done again in the next epoch.
         if generation != self.seen.generation {
-            self.reports.close_refreshes(cx);
+            self.reports.on_unseated(cx);
             // Even if there is a new seat already: a restored disk's earlier life said so too.
             self.mail.outbox.abandon(&mut cx.records);
         }
         self.restart_fallen(cx);
-        self.reports.review(cx, &self.keys, (false, false));
+        self.reports.review(cx, &self.keys, None);
         self.follow_ledger(cx);
     }
 
@@ -154,7 +158,7 @@ impl Group {
             cx.stats.old_states_max =
                 cx.stats.old_states_max.max(self.keys.branch.old_states() as u64);
             self.rounds.on_change(cx);
-            self.reports.review(cx, &self.keys, (false, false));
+            self.reports.review(cx, &self.keys, None);
             self.presence.poll(cx, &self.keys);
             self.await_members_of_root(cx);
         }

@@ -2,7 +2,7 @@
 
 use rand::seq::IteratorRandom;
 
-use super::{Group, listening::Listening};
+use super::{Group, listening::Listening, reports::Witness};
 use crate::{
     codec::Bytes,
     context::Context,
@@ -158,7 +158,13 @@ impl Group {
         let keys = &self.keys;
         let (is_member, has_my_ledger) =
             (keys.book.seats().stands(peer), hello.ledger == keys.book.digest());
+        let had_rivals = self.presence.rivals().len() > 0;
         self.presence.on_hello(cx, keys, peer, hello);
+        if self.presence.is_stranded_with(cx, keys, peer) {
+            self.updates.note(cx, keys, Lead::unspoken(peer));
+        } else if self.seen.seat.is_none() && !had_rivals && self.presence.rivals().len() > 0 {
+            self.greet(cx, self.rounds.neighbours().to_vec(), Tone::Ask);
+        }
         if self.knows(peer) {
             if let Some(listening) = self.listening.as_mut().filter(|_| hello.echo == Some(cx.run))
             {
@@ -205,8 +211,8 @@ impl Group {
             if is_large && hello.head.is_some_and(|head| self.chase.is_beaten(keys, head)) {
                 self.proposer.on_loser(cx);
             }
-            if has_my_ledger && self.reports.has_unsettled() {
-                self.reports.review(cx, keys, (true, hello.head == keys.branch.tag()));
+            if has_my_ledger && self.reports.needs_witness() {
+                self.reports.review(cx, keys, Some(Witness { head: hello.head }));
             }
         } else if hello.seat.is_none() {
             self.rounds.on_aware(peer);
@@ -233,11 +239,16 @@ impl Group {
         if offer.updates.len() < offered {
             self.updates.on_trimmed(cx.now);
         }
-        let new = self.keys.book.take(&mut cx.records, cx.me, peer, offer);
+        let mut new = self.keys.book.take(&mut cx.records, cx.me, peer, offer);
+        if self.presence.is_stranded_with(cx, &self.keys, peer) {
+            new.extend(self.keys.book.cross_over(&mut cx.records, cx.me, peer, offer));
+        }
         self.on_updates(cx, &new, packages);
         let is_whole = self.keys.book.holds_all(&offer.heads);
         self.updates.on_offer(cx, &self.keys, (peer, offer), !is_whole && !new.is_empty());
-        if !is_whole && let Some(theirs) = self.keys.book.theirs(offer) {
+        if (!is_whole || self.presence.has_alias(peer))
+            && let Some(theirs) = self.keys.book.theirs(offer)
+        {
             self.on_refused(cx, peer, &theirs);
         }
         if was_prospect && !self.is_prospect() {
@@ -288,7 +299,7 @@ impl Group {
     pub(super) fn tone(&self) -> Tone {
         let is_joining = self.seen.seat.is_some() && self.keys.branch.head().is_none();
         let needs_answers = self.listening.is_some()
-            || self.reports.has_unsettled()
+            || self.reports.needs_witness()
             || self.presence.rivals().len() > 0;
         if is_joining || needs_answers { Tone::Ask } else { Tone::Tell }
     }

@@ -24,6 +24,8 @@ use crate::{
 struct Aside {
     /// Seats whose removal this node had applied, and the group lacks.
     questions: BTreeSet<(PersonId, u32)>,
+    /// The last join that this node stood under and lost.
+    lost: Option<UpdateId>,
     /// People whom only dropped or refused updates name.
     profiles: Vec<Signed<Profile>>,
 }
@@ -71,7 +73,19 @@ impl Book {
         if self.seats().stands(me) && offer.updates.iter().all(|update| self.holds(update.id())) {
             return Vec::new();
         }
-        self.change(records, me, |ledger| ledger.take(me, peer, offer))
+        let lost = self.aside.lost;
+        self.change(records, me, |ledger| ledger.take((me, lost), peer, offer))
+    }
+
+    /// Goes by a rival's ledger: see [`Ledger::cross_over`].
+    pub fn cross_over(
+        &mut self,
+        records: &mut Records,
+        me: PersonId,
+        peer: PersonId,
+        offer: &Offer,
+    ) -> Vec<SignedUpdate> {
+        self.change(records, me, |ledger| ledger.cross_over(me, peer, offer))
     }
 
     /// Adds an update of this node's own.
@@ -158,7 +172,7 @@ impl Book {
     /// The members whose removal this node had applied before it was invited again.
     pub fn questions(&self) -> impl Iterator<Item = PersonId> + '_ {
         let is_open = |&&(person, generation): &&(PersonId, u32)| {
-            self.seats().standing_seat(person).is_some_and(|seat| seat.generation == generation)
+            self.seats().standing_seat(person).is_some_and(|seat| seat.generation <= generation)
         };
         self.aside.questions.iter().filter(is_open).map(|&(person, _)| person)
     }
@@ -238,11 +252,16 @@ impl Book {
                 Offer { updates: dropped.cloned().collect(), heads: before.heads(), seat: None };
             records.put(&self.fallen_key(), &fallen);
         }
-        self.report(records, &before, &new);
+        let join = before.seats.standing_seat(me).map(|seat| seat.join);
+        if join.is_some() && !self.seats().stands_under(me, join) {
+            self.aside.lost = join;
+            records.put(&Key::of(Table::Aside, self.group), &self.aside);
+        }
+        self.report(records, me, &before, &new);
         new
     }
 
-    fn report(&self, records: &mut Records, before: &Ledger, new: &[SignedUpdate]) {
+    fn report(&self, records: &mut Records, me: PersonId, before: &Ledger, new: &[SignedUpdate]) {
         if self.name() != before.name() {
             records.emit(self.group, Happening::Named(self.name().to_owned()));
         }
@@ -258,6 +277,15 @@ impl Book {
             if self.seats().get(person).is_none_or(|seat| seat.generation < old.generation) {
                 tell(person, old.generation, SeatState::Overturned, old.inviter);
             }
+        }
+        // This node's keys and updates go with the join that it acted under, even if it has the
+        // same seat by another.
+        if let Some((old, new)) = before.seats.standing_seat(me).zip(self.seats().standing_seat(me))
+            && old.generation == new.generation
+            && !self.seats().stands_under(me, Some(old.join))
+        {
+            tell(me, old.generation, SeatState::Overturned, old.inviter);
+            tell(me, new.generation, SeatState::Standing, new.inviter);
         }
         let mut ended = BTreeSet::new();
         for update in new {

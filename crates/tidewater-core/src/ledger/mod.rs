@@ -92,8 +92,14 @@ impl Ledger {
     ///
     /// A node that is out has no say in what counts. It goes by the peer's ledger instead, keeping
     /// of its own only what that peer would take from it. That is how it learns which of its
-    /// updates were refused, and why being invited again revives none of them.
-    pub fn take(&mut self, me: PersonId, peer: PersonId, offer: &Offer) {
+    /// updates were refused, and why being invited again revives none of them. It does so for a
+    /// peer who stands, or who invites it. `lost` is the last join that it stood under and lost.
+    pub fn take(
+        &mut self,
+        (me, lost): (PersonId, Option<UpdateId>),
+        peer: PersonId,
+        offer: &Offer,
+    ) {
         let my_join = self.seats.standing_seat(me).map(|seat| seat.join);
         let is_trusted = self.absorb(&offer.updates, |seats| seats.stands_under(peer, offer.seat));
         if self.seats.stands_under(me, my_join) {
@@ -103,9 +109,25 @@ impl Ledger {
         // A peer who has yet to hear that this node is out would take anything from it.
         let has_heard = !theirs.seats.stands_under(me, my_join);
         theirs.absorb(&self.updates().cloned().collect::<Vec<_>>(), |_| false);
-        let is_invited = !self.seats.stands(me) && self.is_invitation(me, &theirs);
+        let is_invited = !self.seats.stands(me) && self.is_invitation((me, lost), peer, &theirs);
         let is_witness = is_trusted || my_join.is_some();
         if has_heard && (is_witness || is_invited) {
+            *self = theirs;
+        }
+    }
+
+    /// Goes by the ledger of a peer who has a seat only there, if `me` has one in neither.
+    ///
+    /// This is for a node that is out and hears no member of its own ledger. Those people may all
+    /// be gone, and then what became of its updates is for the other side to say. One that has
+    /// left of its own accord has nothing to learn.
+    pub fn cross_over(&mut self, me: PersonId, peer: PersonId, offer: &Offer) {
+        let Some(mut theirs) = self.theirs(offer) else { return };
+        theirs.absorb(&self.updates().cloned().collect::<Vec<_>>(), |_| false);
+        let was_put_out = self.seats.get(me).is_none_or(|seat| {
+            !self.seats.stands(me) && self.removals(me, seat.generation).all(|by| by.author != me)
+        });
+        if was_put_out && theirs.seats.stands(peer) && !theirs.seats.stands(me) {
             *self = theirs;
         }
     }
@@ -216,12 +238,20 @@ impl Ledger {
 
     /// Whether a stranger's ledger gives `me` a seat that is worth taking.
     ///
-    /// One that this ledger contradicts is not, while someone stands in both and can say which is
-    /// right. Otherwise two who are out could revive each other as fast as they are told the truth.
-    fn is_invitation(&self, me: PersonId, theirs: &Ledger) -> bool {
+    /// It has to come from one of its members, or those who are out would revive each other from
+    /// stale ledgers. A join that is news is then enough. One that this node knows to have fallen
+    /// is not, while someone stands in both and can say which is right.
+    fn is_invitation(
+        &self,
+        (me, lost): (PersonId, Option<UpdateId>),
+        peer: PersonId,
+        theirs: &Ledger,
+    ) -> bool {
+        let Some(seat) = theirs.seats.standing_seat(me) else { return false };
         let has_witness = self.seats.standing().iter().any(|&person| theirs.seats.stands(person));
         let together = || Ledger::of(self.group, self.updates().chain(theirs.updates()));
-        theirs.seats.stands(me) && (!has_witness || together().seats.stands(me))
+        let is_news = !self.holds(seat.join) && lost != Some(seat.join);
+        theirs.seats.stands(peer) && (is_news || !has_witness || together().seats.stands(me))
     }
 
     /// Takes the updates whose authors stand, until there are no more or the source turns out to

@@ -10,7 +10,7 @@ use tidewater_core::{UpdateId, epochs::winner::winner, ledger::seats::Outcome};
 
 use crate::{
     properties,
-    rules::{Change, EpochRef, LedgerRef, Person, Rules},
+    rules::{Change, EpochRef, Hearing, LedgerRef, Person, Rules},
 };
 
 /// How much of the world is explored.
@@ -30,6 +30,8 @@ pub struct Limits {
 pub struct Node {
     pub ledger: LedgerRef,
     pub head: Option<EpochRef>,
+    /// The last join that they stood under and lost.
+    pub lost: Option<UpdateId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -54,6 +56,8 @@ pub enum Step {
     Fetch { me: Person, peer: Person },
     /// The same from a peer who has refused that person's ledger, and found a seat in it.
     FetchUnderAlias { me: Person, peer: Person },
+    /// Someone who is out, and hears nobody of their own side, goes by a rival's ledger.
+    CrossOver { me: Person, peer: Person },
     /// A member moves to another's head.
     Follow { me: Person, peer: Person },
 }
@@ -69,7 +73,7 @@ pub struct Group {
 impl Group {
     pub fn new(limits: Limits, expected: &[&'static str]) -> Group {
         let (mut rules, ledger) = Rules::new(limits.people, limits.founders);
-        let first = Node { ledger, head: Some(rules.commit(0, None, ledger)) };
+        let first = Node { ledger, head: Some(rules.commit(0, None, ledger)), lost: None };
         Group { limits, expected: expected.to_vec(), first, rules: Mutex::new(rules) }
     }
 
@@ -112,7 +116,7 @@ impl State {
         match step {
             Step::Ask(me, change) => self.ask(rules, me, change),
             Step::Refresh(me) => {
-                let Node { ledger, head } = self.nodes[me];
+                let Node { ledger, head, .. } = self.nodes[me];
                 self.nodes[me].head = Some(rules.commit(me, Some(head?), ledger));
                 self.updates_left -= 1;
                 Some(())
@@ -125,6 +129,14 @@ impl State {
                 let has_refused =
                     self.clone().take(rules, Step::Fetch { me: peer, peer: me }).is_none();
                 has_refused.then(|| self.fetch(rules, me, peer, Some(alias)))?
+            }
+            Step::CrossOver { me, peer } => {
+                let pair = [me, peer].map(|person| (person, self.nodes[person].ledger));
+                let is_out =
+                    pair[0].1 != LedgerRef::default() && self.seat(rules, me, me).is_none();
+                (is_out && self.seat(rules, me, peer).is_none()).then_some(())?;
+                let ledger = rules.take(pair, Hearing::Stranded);
+                self.change_ledger(rules, me, ledger)
             }
             Step::Follow { me, peer } => self.follow(rules, me, peer),
         }
@@ -165,19 +177,21 @@ impl State {
         let knows =
             |a: Person, b: Person| rules.ledger(self.nodes[a].ledger).seats().get(rules.ids[b]);
         knows(me, peer).or(knows(peer, me)).filter(|_| pair[0].1 != pair[1].1)?;
-        let ledger = rules.take(pair, seat);
+        let ledger = rules.take(pair, Hearing::Usual { lost: self.nodes[me].lost, seat });
         self.change_ledger(rules, me, ledger)
     }
 
     /// Keys go with the seat that they were for.
     fn change_ledger(&mut self, rules: &Rules, me: Person, ledger: LedgerRef) -> Option<()> {
         let (seat, node) = (self.seat(rules, me, me), &mut self.nodes[me]);
-        node.head.take_if(|_| !rules.ledger(ledger).seats().stands_under(rules.ids[me], seat));
+        if !rules.ledger(ledger).seats().stands_under(rules.ids[me], seat) {
+            (node.head, node.lost) = (None, seat.or(node.lost));
+        }
         (std::mem::replace(&mut node.ledger, ledger) != ledger).then_some(())
     }
 
     fn commit(&mut self, rules: &mut Rules, me: Person) -> Option<()> {
-        let Node { ledger, head } = self.nodes[me];
+        let Node { ledger, head, .. } = self.nodes[me];
         self.seat(rules, me, me)?;
         let is_due = match head {
             Some(head) => rules.epoch(head).roster[..] != *rules.ledger(ledger).seats().standing(),
@@ -217,6 +231,8 @@ impl Model for Group {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         steps.extend(state.fetches());
+        // In a heal everyone hears their own side, so this is no step of one.
+        steps.extend(state.pairs().map(|(me, peer)| Step::CrossOver { me, peer }));
         steps.extend(state.rebases().filter(|_| self.limits.commits));
         for me in state.people().filter(|_| state.updates_left > 0) {
             let changes = state.people().flat_map(|p| [Change::Invite(p), Change::Remove(p)]);

@@ -80,7 +80,8 @@ fn converges(group: &Group, state: &State) -> bool {
     let Some(end) = healed(rules, state) else { return false };
     let agree = members(rules, &end).all(|(a, b)| {
         let is_schism = end.seat(rules, a, b).is_none() && end.seat(rules, b, a).is_none();
-        is_schism || end.nodes[a] == end.nodes[b]
+        let [a, b] = [a, b].map(|person| (end.nodes[person].ledger, end.nodes[person].head));
+        is_schism || a == b
     });
     let can_send = |me| end.seat(rules, me, me).is_none() || is_gate_open(rules, &end, me);
     let nobody_is_left_out = end.pairs().all(|(a, b)| {
@@ -93,7 +94,7 @@ fn converges(group: &Group, state: &State) -> bool {
 fn gates_keep_out_the_removed(group: &Group, state: &State) -> bool {
     let rules = group.rules();
     state.people().filter(|&me| is_gate_open(&rules, state, me)).all(|me| {
-        let Node { ledger, head } = state.nodes[me];
+        let Node { ledger, head, .. } = state.nodes[me];
         let (ledger, roster) = (rules.ledger(ledger), &rules.epoch(head.unwrap()).roster);
         removals(ledger).filter(|(_, (person, _))| roster.lists(*person)).all(|(_, ended)| {
             let mut invites = ledger.updates().flat_map(|update| update.invites());
@@ -175,7 +176,7 @@ fn members<'a>(rules: &'a Rules, state: &'a State) -> impl Iterator<Item = (Pers
 }
 
 fn is_gate_open(rules: &Rules, state: &State, me: Person) -> bool {
-    let Node { ledger, head } = state.nodes[me];
+    let Node { ledger, head, .. } = state.nodes[me];
     head.is_some_and(|head| gate::is_open(rules.ledger(ledger), rules.epoch(head), rules.ids[me]))
 }
 

@@ -29,6 +29,15 @@ pub struct EpochRef(u32);
 /// Someone who hears a ledger and someone who offers it, each with their own.
 type Pair = [(Person, LedgerRef); 2];
 
+/// How an offer is heard.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Hearing {
+    /// By someone who last lost the join `lost`, from a peer who speaks under the join `seat`.
+    Usual { lost: Option<UpdateId>, seat: Option<UpdateId> },
+    /// By someone who hears nobody of their own side.
+    Stranded,
+}
+
 /// A change of seats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Change {
@@ -46,7 +55,7 @@ pub struct Rules {
     epochs: Vec<Epoch>,
     commits: HashMap<(Person, Option<EpochRef>, LedgerRef), EpochRef>,
     drafts: HashMap<(Person, LedgerRef, Change), (LedgerRef, UpdateId)>,
-    takes: HashMap<(Pair, Option<UpdateId>), LedgerRef>,
+    takes: HashMap<(Pair, Hearing), LedgerRef>,
 }
 
 impl Rules {
@@ -109,17 +118,22 @@ impl Rules {
         *self.drafts.entry((by, from, change)).or_insert(drafted)
     }
 
-    /// My ledger once I have been offered all of a peer's, who speaks under the join `seat`.
-    pub fn take(&mut self, pair: Pair, seat: Option<UpdateId>) -> LedgerRef {
-        if let Some(&known) = self.takes.get(&(pair, seat)) {
+    /// My ledger once I have been offered all of a peer's.
+    pub fn take(&mut self, pair: Pair, hearing: Hearing) -> LedgerRef {
+        if let Some(&known) = self.takes.get(&(pair, hearing)) {
             return known;
         }
         let [(me, mine), (peer, theirs)] = pair;
         let (mut mine, theirs) = (self.ledger(mine).clone(), self.ledger(theirs));
         let updates = theirs.beyond(&mine.landmarks()).cloned().collect();
-        mine.take(self.ids[me], self.ids[peer], &Offer { updates, heads: theirs.heads(), seat });
+        let (me, peer) = (self.ids[me], self.ids[peer]);
+        let offer = Offer { updates, heads: theirs.heads(), seat: None };
+        match hearing {
+            Hearing::Usual { lost, seat } => mine.take((me, lost), peer, &Offer { seat, ..offer }),
+            Hearing::Stranded => mine.cross_over(me, peer, &offer),
+        }
         let taken = self.store(mine);
-        *self.takes.entry((pair, seat)).or_insert(taken)
+        *self.takes.entry((pair, hearing)).or_insert(taken)
     }
 
     /// The epoch that lists everyone who stands in its author's ledger. Its hash is a real one.

@@ -12,6 +12,7 @@ mod known_bugs;
 mod links;
 mod lost_disks;
 mod old_states;
+mod out;
 mod saved;
 mod seats;
 mod seeds;

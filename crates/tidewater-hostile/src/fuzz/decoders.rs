@@ -146,7 +146,7 @@ fn use_item(item: &Item) {
 
 fn use_offer(offer: &Offer) {
     let mut ledger: Ledger = READER.forger.ledger.clone();
-    ledger.take(READER.forger.id(), READER.author, offer);
+    ledger.take((READER.forger.id(), None), READER.author, offer);
 }
 
 fn use_proof(proof: &Proof) {

@@ -1,0 +1,93 @@
+//! Nodes that are out: whose ledger they go by, and what they say of their updates.
+
+use tidewater_core::api::{Refusal, Standing, UpdateState};
+use tidewater_drill::scenario::{NodeFault, NodeSet};
+
+use crate::{secs, settled};
+
+const LOST_SEAT: UpdateState = UpdateState::Refused(Refusal::StarterLostSeat);
+
+#[test]
+fn members_joined_only_by_someone_who_is_out_agree_on_whether_they_are() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([0..1, 1..4]);
+    mesh.remove(0, group, 3);
+    mesh.remove(3, group, 2);
+    mesh.run_for(secs(2));
+    // Node 0 takes no removal by node 3 from node 2, and only node 2 reaches both sides.
+    mesh.inflict(3, NodeFault::Destroy);
+    mesh.partition([0..1, 1..2]);
+    mesh.wait_for(secs(30), |mesh| mesh.roster(0, group) == NodeSet::from(0..2));
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.standing(2, group), Some(Standing::Out));
+}
+
+#[test]
+fn someone_who_is_out_of_one_side_of_a_schism_accepts_the_others_invitation() {
+    let (mut mesh, group) = settled(4, 4);
+    // Node 3 stands on both sides, and will never say which is right.
+    mesh.inflict(3, NodeFault::Destroy);
+    mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1])]);
+    for (by, whom) in [(0, 1), (0, 2), (1, 0), (1, 2)] {
+        mesh.remove(by, group, whom);
+    }
+    mesh.add(1, group, 2);
+    mesh.run_for(secs(2));
+    assert_eq!(mesh.standing(2, group), Some(Standing::Out));
+    mesh.heal();
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, 1..3));
+}
+
+#[test]
+fn someone_who_is_out_of_a_side_that_has_died_hears_from_the_other_what_was_refused() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.partition([0..2, 2..3]);
+    let removal = mesh.remove(0, group, 2);
+    mesh.run_for(secs(2));
+    for (by, whom) in [(1, 0), (2, 0), (2, 1)] {
+        mesh.remove(by, group, whom);
+    }
+    mesh.run_for(secs(2));
+    mesh.inflict(1, NodeFault::Destroy);
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
+    mesh.heal();
+    mesh.wait_for(secs(10), |mesh| mesh.update(0, group, removal) == LOST_SEAT);
+}
+
+#[test]
+fn an_overturned_seat_that_is_given_again_revives_no_update() {
+    let (mut mesh, group) = settled(5, 4);
+    mesh.partition([0..3, 3..5]);
+    mesh.remove(0, group, 3);
+    mesh.add(3, group, 4);
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, 3..5));
+    // Node 3 never takes this removal, so nothing but node 4 can bring it up again.
+    mesh.inflict(3, NodeFault::Destroy);
+    let removal = mesh.remove(4, group, 1);
+    mesh.heal();
+    mesh.wait_for(secs(30), |mesh| mesh.update(4, group, removal) == LOST_SEAT);
+
+    mesh.add(0, group, 4);
+    mesh.converge(group, [0, 1, 2, 4]);
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.update(4, group, removal), LOST_SEAT);
+    assert_eq!(mesh.standing(1, group), Some(Standing::Member));
+}
+
+#[test]
+fn an_update_ends_refused_if_its_starter_is_out_and_nobody_is_left_to_carry_it_out() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.inflict(3, NodeFault::Destroy);
+    mesh.inflict(2, NodeFault::Destroy);
+    // With their keys gone, neither of the two can commit what follows.
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.wait_for(secs(30), |mesh| mesh.standing(0, group) == Some(Standing::Joining));
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.wait_for(secs(30), |mesh| mesh.standing(1, group) == Some(Standing::Joining));
+    let join = mesh.add(0, group, 3);
+    mesh.run_for(secs(1) / 2);
+    mesh.remove(1, group, 0);
+    mesh.wait_for(secs(1), |mesh| mesh.standing(0, group) == Some(Standing::Out));
+    mesh.inflict(1, NodeFault::Destroy);
+    mesh.wait_for(secs(10), |mesh| mesh.update(0, group, join) == LOST_SEAT);
+}
