@@ -73,14 +73,31 @@ impl Presence {
         }
     }
 
-    /// Someone whose ledger this node refuses may have invited it. If it speaks under that join
-    /// they will listen, and learn why they are refused. Says whether that is news.
-    pub fn on_refused(&mut self, cx: &Context, peer: PersonId, theirs: &Ledger) -> bool {
-        let known = self.aliases.remove(&peer);
-        let alias = theirs.seats().standing_seat(cx.me).map(|seat| seat.join);
-        let alias = alias.filter(|_| self.aliases.len() < MAX_MEMBERS);
-        self.aliases.extend(alias.map(|alias| (peer, alias)));
-        alias.is_some() && alias != known
+    /// A ledger that this node refuses may give it a seat. If it speaks under that join, the
+    /// members there will listen, and learn why they are refused. Those who go out by it can't tell
+    /// the rest, so each is told. Returns some for whom that join is news.
+    pub fn on_refused(
+        &mut self,
+        cx: &Context,
+        keys: &Keys,
+        peer: PersonId,
+        theirs: &Ledger,
+    ) -> Vec<PersonId> {
+        let Some(seat) = theirs.seats().standing_seat(cx.me) else {
+            self.aliases.remove(&peer);
+            return Vec::new();
+        };
+        let rivals = theirs
+            .seats()
+            .standing()
+            .iter()
+            .copied()
+            .filter(|&person| !keys.book.seats().stands(person));
+        let is_news = |&person: &PersonId| {
+            self.aliases.len() < MAX_MEMBERS
+                && self.aliases.insert(person, seat.join) != Some(seat.join)
+        };
+        [peer].into_iter().chain(rivals).filter(is_news).take(tuning::DIRECT_MEMBERS).collect()
     }
 
     pub fn standing(&self, cx: &Context, keys: &Keys) -> Standing {

@@ -271,9 +271,8 @@ impl Group {
         self.formers
             .on_claimants(claimants.filter(|&person| self.keys.book.profile(person).is_some()));
         self.rounds.hurry(cx);
-        if self.presence.on_refused(cx, peer, theirs) {
-            self.greet(cx, [peer], Tone::Tell);
-        }
+        let untold = self.presence.on_refused(cx, &self.keys, peer, theirs);
+        self.greet(cx, untold, Tone::Tell);
     }
 
     /// What an answer from this peer counts as.
