@@ -32,7 +32,7 @@ use crate::{
 struct Ticket {
     package: Bytes,
     serial: u64,
-    /// Whether it was sent to this node alone, so that nobody else will commit it.
+    /// Whether it was first sent to this node alone, which puts this node first in line.
     is_mine: bool,
     at: Instant,
 }
@@ -128,7 +128,8 @@ impl Proposer {
             let ticket = Ticket {
                 package: package.clone(),
                 serial: stamp.serial,
-                is_mine: committer.is_some(),
+                is_mine: committer.is_some()
+                    || self.tickets.get(&person).is_some_and(|held| held.is_mine),
                 at: cx.now,
             };
             self.tickets.insert(person, ticket);
