@@ -349,7 +349,7 @@ impl Group {
             let Some(via) = self.spread.routes.lasting_via(cx, peer) else { continue };
             let is_small = keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
             // Someone without a seat vouches for no update, and the peer may know who is right.
-            let is_needed = !keys.book.seats().stands(via)
+            let is_needed = !self.presence.can_vouch(keys, via)
                 || archive
                     .shelves_for((&cx.records, &keys.keyring), peer, None)
                     .take(if is_small { tuning::SHELF_PAGES.1 } else { tuning::OPEN_SHELVES })
