@@ -163,7 +163,11 @@ impl Node {
     /// The writes under `mark` are durable. Events, receipts and sends that waited are let go.
     pub fn synced(&mut self, now: Now, mark: SyncMark) {
         self.set_time(now);
+        let was_backed_up = self.cx.records.is_backed_up();
         self.cx.records.on_synced(mark);
+        if was_backed_up {
+            self.groups().into_iter().for_each(|id| _ = self.with_group(id, |_, _| ()));
+        }
         let due: Vec<_> =
             self.cx.receipts.extract_if(.., |(waits_for, _)| *waits_for <= mark).collect();
         for (_, receipt) in due {

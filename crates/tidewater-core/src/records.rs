@@ -12,6 +12,7 @@ use crate::{
     codec,
     disk::{Disk, SyncMark, SyncNeed},
     ids::GroupId,
+    tuning,
 };
 
 /// The version of this layout and of the values in it.
@@ -102,15 +103,15 @@ impl Key {
         &self,
         disk: &dyn Disk,
     ) -> impl Iterator<Item = T> + use<T> {
-        disk.scan(&self.0, &self.end(), usize::MAX)
+        disk.scan(&self.0, &self.past().0, usize::MAX)
             .into_iter()
             .filter_map(|(_, row)| codec::decode(&row))
     }
 
     /// A key that sorts after all that start with this one.
-    fn end(&self) -> Vec<u8> {
+    pub fn past(&self) -> Key {
         let last = self.0.iter().rposition(|&byte| byte != 0xff).expect("no table is 0xff");
-        [&self.0[..last], &[self.0[last] + 1]].concat()
+        Key([&self.0[..last], &[self.0[last] + 1]].concat())
     }
 }
 
@@ -173,7 +174,7 @@ impl Records {
         first: &Key,
         limit: usize,
     ) -> Vec<T> {
-        let rows = self.disk.scan(&first.0, &prefix.end(), limit);
+        let rows = self.disk.scan(&first.0, &prefix.past().0, limit);
         rows.iter().filter_map(|(_, value)| codec::decode(value)).collect()
     }
 
@@ -236,9 +237,9 @@ impl Records {
         self.written.0
     }
 
-    /// Those of them that are not yet durable.
-    pub fn unsynced_bytes(&self) -> u64 {
-        self.written.0 - self.written.2
+    /// Whether so much waits in memory for a sync that messages must wait too.
+    pub fn is_backed_up(&self) -> bool {
+        self.written.0 - self.written.2 >= tuning::MOST_UNSYNCED_BYTES
     }
 
     /// About the writes since the last [`Records::begin_sync`].

@@ -94,6 +94,10 @@ pub const KEPT_FROM_UNTOUCHED: u64 = 256 << 20;
 pub const MOST_UNSYNCED_BYTES: u64 = 16 << 20;
 /// Messages that wait for the updates that would seat their senders. A few batches of backlog.
 pub const MOST_DEFERRED: usize = 2048;
+/// The early messages of one sender that are looked at together: several times [`MOST_UNSAVED`].
+pub const MOST_EARLY_READ: usize = 16_384;
+/// Those that follow one message: one for each restore of a backup. More are treated as gaps.
+pub const MOST_FOLLOWERS: usize = 16;
 
 // Epochs.
 

@@ -58,7 +58,7 @@ impl Quota {
 
     /// Whether others' messages are taken now. While a sync hangs they would pile up in memory.
     pub fn takes_messages(&self, cx: &Context) -> bool {
-        !self.is_short_of_disk(cx) && cx.records.unsynced_bytes() < tuning::MOST_UNSYNCED_BYTES
+        !self.is_short_of_disk(cx) && !cx.records.is_backed_up()
     }
 
     /// Whether this node may add a join or a name. It stops well before others would refuse them,

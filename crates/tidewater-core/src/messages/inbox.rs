@@ -26,7 +26,7 @@ use crate::{
 struct Counts {
     clock: u64,
     early: u64,
-    /// Messages that wait for the ledger: see [`Inbox::defer`].
+    /// Messages that wait for the ledger (see [`Inbox::defer`]), or for the disk to catch up.
     deferred: Vec<Place>,
 }
 
@@ -45,8 +45,10 @@ impl Inbox {
     /// Loads it.
     pub fn load(group: GroupId, me: PersonId, records: &Records) -> Inbox {
         let counts = records.get(&Key::of(Table::Inbox, group)).unwrap_or_default();
-        let early: Vec<Early> = records.scan(&Key::of(Table::Early, group), usize::MAX);
-        let stalled = early.iter().map(|early| early.sender).collect();
+        let all = Key::of(Table::Early, group);
+        let next = |from: &Key| Some(records.scan_from::<Early>(&all, from, 1).pop()?.sender);
+        let after = |sender: &PersonId| next(&all.clone().and(sender.0).past());
+        let stalled = std::iter::successors(next(&all), after).collect();
         Inbox { group, me, counts, deferred_until: None, stalled }
     }
 
@@ -106,17 +108,17 @@ impl Inbox {
     ) {
         let envelope = &sealed.envelope;
         let sender = known.epoch.roster[usize::from(envelope.sender)];
+        let place = (envelope.epoch, envelope.sender, envelope.number);
         if let Some(me) = known.epoch.roster.position(self.me)
             && let Some(after) = envelope.after_for(me)
             && !self.shown(records, sender, after.run).contains(after.count)
         {
-            let place = (envelope.epoch, envelope.sender, envelope.number);
             let early = Early { sender, after, place, witnesses: envelope.witnesses_for(me) };
             records.put(&self.early_key(sender, after, Some(place)), &early);
             self.counts.early += 1;
             self.stalled.insert(sender);
         } else {
-            self.show_chain(records, now, (book, keyring, archive), vec![(known, sealed)]);
+            self.show_chain(records, now, (book, keyring, archive), (known, sealed));
         }
         records.put(&Key::of(Table::Inbox, self.group), &self.counts);
     }
@@ -145,6 +147,10 @@ impl Inbox {
         now: Instant,
         (book, keyring, archive): (&Book, &mut Keyring, &Archive),
     ) {
+        if records.is_backed_up() {
+            self.deferred_until = None;
+            return;
+        }
         let until = self.deferred_until.unwrap_or(now + tuning::LEDGER_PATIENCE);
         let is_ready = |&mut (epoch, ..): &mut Place| {
             let is_vouched_for = |known: Known| book.holds_all(&known.epoch.header.ledger);
@@ -165,7 +171,7 @@ impl Inbox {
 
     /// Some of those who are known to have held a message that this sender's later ones wait for.
     pub fn witnesses(&self, records: &Records, sender: PersonId) -> Vec<[u8; 4]> {
-        let rows = records.scan::<Early>(&self.gaps_key(sender), usize::MAX);
+        let rows = records.scan::<Early>(&self.gaps_key(sender), tuning::MOST_EARLY_READ);
         let witnesses = rows.into_iter().flat_map(|early| early.witnesses);
         witnesses.take(tuning::MOST_SOUGHT).chain([sender.short()]).collect()
     }
@@ -180,44 +186,50 @@ impl Inbox {
         sender: PersonId,
         has_lost: impl Fn([u8; 4]) -> bool,
     ) {
-        let rows = records.scan::<Early>(&self.gaps_key(sender), usize::MAX).into_iter();
-        let mut waiting: Vec<_> = rows
-            .filter_map(|early| {
-                Some((fetch(records, now, (keyring, archive), early.place)?, early))
-            })
-            .collect();
-        waiting.sort_by_cached_key(|((known, sealed), _)| {
-            known.own_key().and_then(|key| sealed.open(key)).map(|body| body.clock)
+        let mut waiting = records.scan::<Early>(&self.gaps_key(sender), tuning::MOST_EARLY_READ);
+        waiting.sort_by_cached_key(|early| {
+            let (known, sealed) = fetch(records, now, (keyring, archive), early.place)?;
+            Some(sealed.open(known.own_key()?)?.clock)
         });
-        for (message, Early { after, place, witnesses, .. }) in waiting {
+        for Early { after, place, witnesses, .. } in waiting {
             let key = self.early_key(sender, after, Some(place));
             if records.get::<Early>(&key).is_none() {
                 continue;
             }
-            if !witnesses.into_iter().chain([sender.short()]).any(&has_lost) {
+            // What comes before it may only be waiting for the disk.
+            if records.is_backed_up()
+                || !witnesses.into_iter().chain([sender.short()]).any(&has_lost)
+            {
                 break;
             }
             self.take_early(records, &key);
-            self.show_chain(records, now, (book, keyring, archive), vec![message]);
+            if let Some(message) = fetch(records, now, (keyring, archive), place) {
+                self.show_chain(records, now, (book, keyring, archive), message);
+            }
         }
         records.put(&Key::of(Table::Inbox, self.group), &self.counts);
     }
 
-    /// Shows a message, and then those that waited for it.
+    /// Shows a message, and then those that waited for it. They may be any number, so it pauses
+    /// whenever the disk has to catch up.
     fn show_chain(
         &mut self,
         records: &mut Records,
         now: Instant,
         (book, keyring, archive): (&Book, &mut Keyring, &Archive),
-        mut ready: Vec<(Known, Sealed)>,
+        first: (Known, Sealed),
     ) {
-        while let Some((known, sealed)) = ready.pop() {
+        let (mut next, mut ready) = (Some(first), Vec::new());
+        while let Some((known, sealed)) = next {
             self.show(records, book, &known, &sealed);
             let sender = known.epoch.roster[usize::from(sealed.envelope.sender)];
             let waiting = self.early_key(sender, sealed.envelope.number, None);
-            for place in self.take_early(records, &waiting) {
-                ready.extend(fetch(records, now, (keyring, archive), place));
+            ready.extend(self.take_early(records, &waiting));
+            if records.is_backed_up() {
+                return self.counts.deferred.extend(ready);
             }
+            let mut places = std::iter::from_fn(|| ready.pop());
+            next = places.find_map(|place| fetch(records, now, (keyring, archive), place));
         }
     }
 
@@ -266,7 +278,7 @@ impl Inbox {
         if self.counts.early == 0 {
             return Vec::new();
         }
-        let rows: Vec<Early> = records.scan(prefix, usize::MAX);
+        let rows: Vec<Early> = records.scan(prefix, tuning::MOST_FOLLOWERS);
         self.counts.early = self.counts.early.saturating_sub(rows.len() as u64);
         let take = |Early { sender, after, place, .. }| {
             records.delete(&self.early_key(sender, after, Some(place)));

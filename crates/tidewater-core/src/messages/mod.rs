@@ -117,7 +117,7 @@ impl Mail {
             keys.book.seats().get(sender).is_none() && keys.book.profile(sender).is_some();
         let must_wait =
             is_unseated && !is_stranger && !keys.book.holds_all(&known.epoch.header.ledger);
-        if must_wait && !self.inbox.can_defer() {
+        if must_wait && !self.inbox.can_defer() || records.is_backed_up() {
             return Arrival::Refused;
         }
         let written = records.written_bytes();

@@ -11,7 +11,7 @@ use tidewater_core::{
         Offer,
         update::{Action, Invite, SignedUpdate, Update},
     },
-    messages::sealed::Envelope,
+    messages::sealed::{After, Envelope},
     wire::{Hello, Item, Talk},
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault};
@@ -165,6 +165,29 @@ fn messages_do_not_pile_up_in_memory_behind_a_sync_that_hangs() {
         }
     }
     assert!((15 * MIB..17 * MIB).contains(&disk.bytes()), "{}", disk.bytes());
+}
+
+#[test]
+fn a_hoard_of_early_messages_is_let_out_no_faster_than_the_disk_takes_it() {
+    let mut siege = Siege::start(2, 2);
+    let (mut culprit, victim) = (siege.turn(1), siege.person(0));
+    let epoch = culprit.forger.head.clone();
+    let say = |culprit: &mut Enemy, count, after| {
+        let envelope = Envelope { after, ..culprit.forger.envelope(&epoch, count) };
+        let message = culprit.forger.seal(&epoch, envelope, &"x".repeat(MAX_TEXT_BYTES));
+        culprit.push(victim, Item::Message(message));
+    };
+    for count in 2..=3000 {
+        say(&mut culprit, count, After::Previous);
+        siege.pass(MOMENT / 10, &mut [&mut culprit]);
+    }
+    assert_eq!(siege.group(0, siege.id).unwrap().to_go, 2999);
+
+    let syncs = siege.syncs(0);
+    say(&mut culprit, 1, After::Nothing);
+    siege.pass(MOMENT, &mut [&mut culprit]);
+    assert_eq!(siege.shown(0).len(), 3000);
+    assert!(siege.syncs(0) - syncs >= 3, "47 MiB were held in memory for one sync");
 }
 
 #[test]
