@@ -3,7 +3,7 @@
 //! This only saves carrying cards by hand. Chat never depends on it, and while it is on, anyone
 //! on the link can read this person's name.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 
 use data_encoding::HEXLOWER;
 use mdns_sd::{IfKind, ServiceDaemon, ServiceEvent, ServiceInfo, TxtProperties};
@@ -19,6 +19,9 @@ const SERVICE: &str = "_tidewater._udp.local.";
 const PART_CHARS: usize = 240;
 /// Anyone can announce any number of cards, so the list has a bound.
 const MAX_NEARBY: usize = 1000;
+/// The mDNS library keeps every record that anyone sends, so it is started afresh when it holds
+/// more than the list could use, counting a few timers for each. It is asked at this interval.
+const MAX_RECORDS: (i64, Duration) = (30 * MAX_NEARBY as i64, Duration::from_secs(2));
 /// The pause before trying again when the network or the node is not there.
 const RETRY: Duration = Duration::from_secs(10);
 
@@ -94,8 +97,13 @@ impl Discovery {
         let (me, card) = node.read(|node, _| Ok((node.id(), node.card()))).await?;
         let responder = Responder::announce(&card, at)?;
         let events = responder.daemon.browse(SERVICE)?;
+        let mut overflow = std::pin::pin!(responder.overflow());
         loop {
-            match events.recv_async().await? {
+            let event = tokio::select! {
+                event = events.recv_async() => event?,
+                Err(error) = &mut overflow => return Err(error),
+            };
+            match event {
                 ServiceEvent::ServiceResolved(service) => {
                     let card = join_card(service.get_properties());
                     let mut found = self.found();
@@ -138,6 +146,17 @@ impl Responder {
         daemon.register(service.enable_addr_auto())?;
         Ok(responder)
     }
+
+    /// Fails once it has been sent too much.
+    async fn overflow(&self) -> anyhow::Result<Infallible> {
+        loop {
+            tokio::time::sleep(MAX_RECORDS.1).await;
+            let counts = self.daemon.get_metrics()?.recv_async().await?;
+            let held = counts.iter().filter(|(of, _)| of.starts_with("cached") || *of == "timer");
+            let held: i64 = held.map(|(_, count)| count).sum();
+            anyhow::ensure!(held <= MAX_RECORDS.0, "someone is flooding the link with mDNS");
+        }
+    }
 }
 
 impl Drop for Responder {
@@ -164,5 +183,30 @@ mod tests {
         let card: String = ('a'..='z').cycle().take(700).collect();
         let service = ServiceInfo::new(SERVICE, "a", "a.local.", (), 1, &split_card(&card)[..]);
         assert_eq!(join_card(service.unwrap().get_properties()), card);
+    }
+
+    #[tokio::test]
+    async fn a_flood_of_records_is_noticed() {
+        let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let port = std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let responder = Responder { daemon: ServiceDaemon::new_with_port(port).unwrap() };
+        responder.daemon.disable_interface(IfKind::All).unwrap();
+        responder.daemon.enable_interface(IfKind::LoopbackV4).unwrap();
+        let flood = async {
+            for batch in 0u32.. {
+                // A response with thirty address records, each good for a day.
+                let mut packet = vec![0, 0, 0x84, 0, 0, 0, 0, 30, 0, 0, 0, 0];
+                for n in 0..30 {
+                    packet.extend(format!("\x0a{batch:08}{n:02}\x05local\0").bytes());
+                    packet.extend([0, 1, 0, 1, 0, 1, 0x51, 0x80, 0, 4, 127, 0, 0, 2]);
+                }
+                sender.send_to(&packet, ("127.0.0.1", port)).unwrap();
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::select! {
+            Err(error) = responder.overflow() => assert!(error.to_string().contains("flooding")),
+            _ = tokio::time::timeout(Duration::from_secs(120), flood) => panic!("it went unnoticed"),
+        }
     }
 }
