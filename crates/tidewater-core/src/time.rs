@@ -49,9 +49,14 @@ impl Allowance {
 
     /// Takes one, if there is one left.
     pub fn take(&mut self, now: Instant) -> bool {
+        self.take_many(now, 1)
+    }
+
+    /// Takes this many if there is one left, and owes the rest.
+    pub fn take_many(&mut self, now: Instant, count: u32) -> bool {
         let is_left = self.paid_until - now < Duration::from_secs(1);
         if is_left {
-            self.paid_until = self.paid_until.max(now) + self.cost;
+            self.paid_until = self.paid_until.max(now) + self.cost * count;
         }
         is_left
     }

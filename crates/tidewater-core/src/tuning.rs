@@ -38,7 +38,8 @@ pub const MOST_CLOCK_LEAP: u64 = 1 << 20;
 pub const MOST_UNSAVED: usize = 4096;
 /// The node's own updates that are still followed. Older ones keep their last word.
 pub const MOST_REPORTS: usize = 2048;
-/// Messages a second from senders without a seat: enough for a backlog, too few to drown a group.
+/// Messages a second from senders without a seat, and copies passed on for them: enough for a
+/// backlog, too few to drown a group.
 pub const UNSEATED_MESSAGES_PER_S: u32 = 50;
 /// The largest item that is passed on for them: a tunnel's datagram fits.
 pub const UNSEATED_ITEM_BYTES: usize = 1300;

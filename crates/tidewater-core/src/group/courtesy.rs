@@ -4,22 +4,23 @@
 //! time, so it is done sparingly, and the rest is left to repair.
 
 use crate::{
+    api::MAX_MEMBERS,
     codec,
     time::{Allowance, Instant},
     tuning,
-    wire::Item,
+    wire::{Duty, Push, Scope},
 };
 
 /// One group's courtesy.
 pub struct Courtesy {
-    duties: Allowance,
+    copies: Allowance,
     strangers: Allowance,
 }
 
 impl Courtesy {
     pub fn new() -> Courtesy {
         Courtesy {
-            duties: Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S),
+            copies: Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S),
             strangers: Allowance::per_second(tuning::STRANGERS_PER_S),
         }
     }
@@ -29,8 +30,17 @@ impl Courtesy {
         self.strangers.take(now)
     }
 
-    /// Whether to pass an item on for them, which may cost a copy for every member.
-    pub fn carries(&mut self, now: Instant, item: &Item) -> bool {
-        codec::encode(item).len() <= tuning::UNSEATED_ITEM_BYTES && self.duties.take(now)
+    /// Whether to pass an item on for them, to some of a `crowd` of this size. Each copy counts, so
+    /// the whole group sends no more for them than one link could carry.
+    pub fn carries(&mut self, now: Instant, push: &Push, crowd: usize) -> bool {
+        let copies = match &push.duty {
+            _ if push.scope == Scope::Crossed => crowd,
+            Duty::None => 0,
+            Duty::Row(bits) => crowd >> (*bits).min(8),
+            Duty::Everyone => crowd,
+            Duty::These { reachable, lost, .. } => (reachable.len() + lost.len()).min(MAX_MEMBERS),
+        };
+        codec::encode(&push.item).len() <= tuning::UNSEATED_ITEM_BYTES
+            && self.copies.take_many(now, copies.max(1) as u32)
     }
 }

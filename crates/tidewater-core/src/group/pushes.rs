@@ -126,7 +126,9 @@ impl Group {
             }
             (Item::Query(sender, run), _) => {
                 self.spread.routes.on_relayed(cx, &self.keys.book, sender.short(), from);
-                post::promise_receipt(cx, self.id, &self.mail, *sender, *run);
+                if is_member || cx.has_room_to_spare(0) {
+                    post::promise_receipt(cx, self.id, &self.mail, *sender, *run);
+                }
                 true
             }
             (Item::Receipt(receipt), _) => self.on_receipt(cx, receipt),
@@ -161,7 +163,7 @@ impl Group {
         if is_worth_carrying
             && (push.duty != Duty::None || push.scope != Scope::Whole)
             && let Some(crowd) = self.audience(push.item.audience())
-            && (is_member || self.courtesy.carries(cx.now, &push.item))
+            && (is_member || self.courtesy.carries(cx.now, &push, crowd.len()))
         {
             self.spread.carry(
                 cx,

@@ -84,7 +84,7 @@ impl Rounds {
         book: &Book,
         unseated: impl Iterator<Item = PersonId>,
     ) {
-        self.unaware.extend(unseated.filter(|&person| person != cx.me));
+        self.unaware.extend(unseated.filter(|&p| p != cx.me && book.profile(p).is_some()));
         self.unaware.retain(|&person| !book.seats().stands(person));
         self.neighbours = tree::neighbours(book.seats().standing(), cx.me);
         for &person in &self.neighbours {

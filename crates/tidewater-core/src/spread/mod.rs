@@ -471,7 +471,12 @@ impl Spread {
     fn dispatch(&self, cx: &mut Context, cargo: Arc<Cargo>, plan: Plan, mut receipts: usize) {
         let is_short_of_answers =
             plan.legs.iter().filter(|leg| cx.links.reach(leg.to) <= Reach::Far).count() < receipts;
-        for Leg { to, duty, detour } in plan.legs {
+        // A route may lead through a former member, who can't carry a later message and should not
+        // learn who wrote it and when.
+        let is_message = matches!(cargo.item.audience(), Audience::Readers(_));
+        let can_carry =
+            |leg: &Leg| !is_message || leg.duty == Duty::None || cargo.crowd.lists(leg.to);
+        for Leg { to, duty, detour } in plan.legs.into_iter().filter(can_carry) {
             let wants_receipt =
                 receipts > 0 && (is_short_of_answers || cx.links.reach(to) <= Reach::Far);
             receipts -= usize::from(wants_receipt);

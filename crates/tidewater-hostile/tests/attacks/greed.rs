@@ -124,6 +124,25 @@ fn a_removed_member_cannot_have_the_group_flood_itself() {
     assert!(sent < pushed / 10, "{sent} for {pushed}");
 }
 
+#[test]
+fn small_items_from_a_removed_member_are_not_multiplied_either() {
+    let mut siege = Siege::start(12, 12);
+    let (mut thief, victim) = (siege.expel(11), siege.person(0));
+    let bytes_sent = |siege: &Siege| -> u64 {
+        (0..11).map(|node| siege.node(node).unwrap().0.stats().bytes_sent).sum()
+    };
+    let (before, mut count, mut pushed) = (bytes_sent(&siege), 0u32, 0);
+    siege.suffer(SETTLE, &mut thief, |thief| {
+        count += 1;
+        let item = Item::Tunnel(count.to_be_bytes(), [0; 4], vec![0; 1000].into());
+        let push = thief.forger.push(item, Duty::Everyone, None);
+        pushed += codec::encode(&push).len() as u64;
+        thief.intruder.say(victim, &push);
+    });
+    let sent = bytes_sent(&siege) - before;
+    assert!(sent < pushed, "{sent} for {pushed}");
+}
+
 /// Node 2 has missed a message and an update, and can only get them by repair.
 fn with_one_behind() -> (Siege, Enemy) {
     let mut siege = Siege::start(4, 4);
@@ -223,4 +242,72 @@ fn replies_to_replayed_openings_do_not_pile_up_while_nothing_can_be_sent() {
     (0..20_000).for_each(|_| callee.receive(now, address, &opening));
 
     assert!((1..5_000).contains(&std::iter::from_fn(|| callee.poll_transmit(now)).count()));
+}
+
+#[test]
+fn callers_without_number_leave_a_bounded_table_and_chat_goes_on() {
+    let mut siege = Siege::start(3, 3);
+    let (victim, address) = (siege.person(0), siege.address(0));
+    for batch in 0..25u16 {
+        let mut callers: Vec<_> = (200 * batch..200 * (batch + 1))
+            .map(|port| (port, Intruder::new(Identity::from_secret(&codec::hash("caller", &port)))))
+            .collect();
+        for (_, caller) in &mut callers {
+            caller.locate(victim, address);
+            caller.say_bytes(victim, b"");
+        }
+        for _ in 0..2 {
+            let (now, replies) = (Instant(siege.now()), siege.take_tapped());
+            for (port, caller) in &mut callers {
+                let from = ([127, 0, 1, 1], *port).into();
+                let mine = replies.iter().filter(|reply| reply.to == from);
+                mine.for_each(|reply| caller.receive(now, address, &reply.bytes));
+                while let Some(datagram) = caller.poll_transmit(now) {
+                    siege.inject(from, 0, datagram.bytes);
+                }
+            }
+            siege.run_for(MOMENT / 4);
+        }
+    }
+    let (node, now) = siege.node(0).unwrap();
+    assert_eq!(node.peers(now).len(), 4096);
+    let mut stranger = siege.stranger(1, 2);
+    siege.outlast(0..3, &mut stranger, |_| ());
+}
+
+#[test]
+fn frames_that_many_peers_begin_and_never_finish_are_bounded() {
+    let (callee, here) = (Identity::from_secret(&[0; 32]), ([127, 0, 0, 1], 9).into());
+    let (person, mut callee) = (callee.id(), Intruder::new(callee));
+    let held = allocation_counter::measure(|| {
+        for number in 1..=40 {
+            let mut caller = Intruder::new(Identity::from_secret(&[number; 32]));
+            let there = ([127, 0, 1, number], 9).into();
+            caller.locate(person, here);
+            caller.say_bytes(person, &vec![0; 1_000_000]);
+            let (now, mut sent) = (Instant::default(), 0);
+            while sent < 500_000 {
+                let datagram = caller.poll_transmit(now).expect("all was acknowledged");
+                sent += datagram.bytes.len();
+                callee.receive(now, there, &datagram.bytes);
+                while let Some(reply) = callee.poll_transmit(now) {
+                    caller.receive(now, here, &reply.bytes);
+                }
+            }
+        }
+    });
+    assert!((4 * MB..12 * MB).contains(&held.bytes_current), "{}", held.bytes_current);
+}
+
+#[test]
+fn answers_that_are_never_collected_are_bounded() {
+    let mut server = Intruder::new(Identity::from_secret(&[0; 32]));
+    let held = allocation_counter::measure(|| {
+        for number in 1..=40 {
+            let person = Identity::from_secret(&[number; 32]).id();
+            server.locate(person, ([127, 0, 1, number], 9).into());
+            (0..20).for_each(|frame| server.say_bytes(person, &vec![frame; 100_000]));
+        }
+    });
+    assert!((4 * MB..10 * MB).contains(&held.bytes_current), "{}", held.bytes_current);
 }

@@ -1,10 +1,12 @@
 //! A removed member, or a thief whose victim has been removed, trying to get back in or be heard.
 
 use tidewater_core::{
-    Identity, codec, forensics,
+    Identity,
+    api::DeliveryState,
+    codec, forensics,
     identity::Card,
     mls::Stamp,
-    wire::{Item, Talk},
+    wire::{Item, Reached, Talk},
 };
 use tidewater_drill::scenario::NodeFault;
 
@@ -189,4 +191,47 @@ fn a_removed_member_cannot_hold_up_the_rekeying_with_false_key_packages() {
 
     siege.outlast(0..3, &mut thief, &mut poison);
     assert!(siege.is_seated(0, absent));
+}
+
+#[test]
+fn a_removed_member_who_offers_to_carry_for_someone_is_handed_no_later_message() {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, id) = (siege.expel(3), siege.id);
+    let (victim, absent) = (siege.person(0), codec::prefix(&siege.person(2).0));
+    siege.inflict(2, NodeFault::Kill);
+    let mut offer = |thief: &mut Enemy| {
+        thief.talk(victim, Talk::Reaches(vec![Reached { person: absent, hops: 0, life_s: 20 }]));
+    };
+    for count in 0..20 {
+        siege.send(0, id, &format!("secret {count}"));
+        siege.suffer(MOMENT, &mut thief, &mut offer);
+    }
+    siege.command(0, |node, now| node.rename(now, id, "renamed"));
+    siege.suffer(MOMENT, &mut thief, &mut offer);
+
+    let overheard = thief.overheard();
+    assert!(overheard.iter().any(|item| matches!(item, Item::Update(..))), "its word went unused");
+    assert!(!overheard.iter().any(|item| matches!(item, Item::Message(_))));
+}
+
+#[test]
+fn a_removed_member_who_offers_a_route_and_drops_all_does_not_cut_two_members_off() {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, people) = (siege.expel(3), siege.people(0..3));
+    siege.partition([0..1, 2..3]);
+    let mut offer = |thief: &mut Enemy| {
+        for (to, other) in [(people[0], people[2]), (people[2], people[0])] {
+            let person = codec::prefix(&other.0);
+            thief.talk(to, Talk::Reaches(vec![Reached { person, hops: 0, life_s: 20 }]));
+            thief.push(to, Item::Query(other, [0; 5]));
+        }
+    };
+    let id = siege.id;
+    siege.suffer(MOMENT, &mut thief, &mut offer);
+    let message = siege.send(0, id, "by way of node 1");
+    siege.endure(SETTLE, &mut thief, &mut offer, |siege| {
+        siege.delivery(0, id, message).state == DeliveryState::Saved
+    });
+    siege.refresh(2, id);
+    siege.outlast(0..3, &mut thief, offer);
 }
