@@ -29,14 +29,26 @@ struct Row {
     id: MessageId,
     number: Number,
     stage: Stage,
-    /// Whether it was still waiting here when a later one came back: see [`Outbox::on_returned`].
-    is_overtaken: bool,
+    lag: Lag,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Stage {
     Waiting(Body),
     Sealed(EpochId, RosterHash),
+}
+
+/// Whether a row is behind the times, because the disk is a backup.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Lag {
+    /// Not as far as is known.
+    None,
+    /// A later message has come back from others. So an earlier life sealed this one, and may have
+    /// had receipts from holders who have gone since.
+    Overtaken,
+    /// It was overtaken while it waited, and may be on no other disk, so it was sealed again. Those
+    /// who have been shown the later one pass it over, so it is never called saved.
+    SealedAgain,
 }
 
 /// A message that is sealed and not yet saved.
@@ -46,7 +58,7 @@ struct Sent {
     number: Number,
     epoch: EpochId,
     roster: Roster,
-    is_overtaken: bool,
+    lag: Lag,
     /// Who has said that they hold it, and when.
     holders: Vec<(PersonId, Instant)>,
 }
@@ -91,7 +103,7 @@ impl Outbox {
             told,
             sent,
         };
-        for Row { order, id, number, stage, is_overtaken } in
+        for Row { order, id, number, stage, lag } in
             records.scan(&Key::of(Table::Outgoing, group), usize::MAX)
         {
             outbox.next_order = order + 1;
@@ -105,7 +117,7 @@ impl Outbox {
                         number,
                         epoch,
                         roster,
-                        is_overtaken,
+                        lag,
                         holders: Vec::new(),
                     });
                 }
@@ -139,7 +151,7 @@ impl Outbox {
     pub fn accept(&mut self, records: &mut Records, number: Number, body: Body) -> MessageId {
         let (order, id) = (self.next_order, body.id(self.group, self.me, number));
         let Body { content, clock, sent_at_unix_s } = body.clone();
-        let row = Row { order, id, number, stage: Stage::Waiting(body), is_overtaken: false };
+        let row = Row { order, id, number, stage: Stage::Waiting(body), lag: Lag::None };
         records.put(&self.row_key(order), &row);
         let message = Message {
             id,
@@ -198,7 +210,8 @@ impl Outbox {
             is_leftover: number.run != self.number.run,
         };
         let sealed = Sealed::new(identity, epoch, key, envelope, body);
-        self.follow(records, row, epoch);
+        let lag = if row.lag == Lag::None { Lag::None } else { Lag::SealedAgain };
+        self.follow(records, Row { lag, ..row }, epoch);
         records.sync_before_sending();
         Some(sealed)
     }
@@ -210,11 +223,8 @@ impl Outbox {
         first.is_some_and(|row| row.number.run != self.number.run)
     }
 
-    /// One of this node's own messages has come back. If it still waits here, then the disk is a
-    /// restored one, and it is not sealed again.
-    ///
-    /// One that waits from before it may be on no other disk, so that is sealed again. But readers
-    /// who have been shown the later one will pass it over, so it can never be called saved.
+    /// One of this node's own messages has come back, so this disk may be a restored one. If the
+    /// message still waits here, it is not sealed again.
     pub fn on_returned(
         &mut self,
         records: &mut Records,
@@ -222,23 +232,17 @@ impl Outbox {
         epoch: &Epoch,
         envelope: &Envelope,
     ) {
-        self.forget_held(records, envelope.after);
-        let rows = self.waiting.iter().map_while(|&order| records.get::<Row>(&self.row_key(order)));
-        let mut leftovers: Vec<_> =
-            rows.take_while(|row| row.number.run != self.number.run).collect();
-        let is_before = |row: &Row| {
-            envelope
-                .previous()
-                .is_some_and(|n| n.run == row.number.run && n.count >= row.number.count)
-        };
-        for row in leftovers.iter_mut().filter(|row| is_before(row) && !row.is_overtaken) {
-            row.is_overtaken = true;
-            records.put(&self.row_key(row.order), row);
+        let is_inherited = self.sent.front().is_some_and(|sent| sent.number.run != self.number.run);
+        if let Some(last) = envelope.previous()
+            && (is_inherited || self.has_leftovers(records))
+        {
+            self.overtake(records, last);
         }
-        let Some(at) = leftovers.iter().position(|row| row.number == envelope.number) else {
+        let rows = self.waiting.iter().map_while(|&order| records.get::<Row>(&self.row_key(order)));
+        let mut leftovers = rows.take_while(|row| row.number.run != self.number.run).enumerate();
+        let Some((at, row)) = leftovers.find(|(_, row)| row.number == envelope.number) else {
             return;
         };
-        let row = Row { is_overtaken: false, ..leftovers.swap_remove(at) };
         self.waiting.remove(at);
         self.told = (0, None);
         // An earlier one that does not come back is sealed again, and must not wait for this.
@@ -306,7 +310,7 @@ impl Outbox {
 
     /// Follows a sealed message until it is saved.
     fn follow(&mut self, records: &mut Records, row: Row, epoch: &Epoch) {
-        let Row { order, id, number, is_overtaken, .. } = row;
+        let Row { order, id, number, lag, .. } = row;
         let stage = Stage::Sealed(epoch.id, epoch.header.roster);
         records.put(&self.row_key(order), &Row { stage, ..row });
         let sent = Sent {
@@ -315,26 +319,11 @@ impl Outbox {
             number,
             epoch: epoch.id,
             roster: epoch.roster.clone(),
-            is_overtaken,
+            lag,
             holders: Vec::new(),
         };
         self.report(records, id, DeliveryState::Sent, Some(&sent));
         self.sent.push_back(sent);
-        self.retire(records);
-    }
-
-    /// An earlier life of this disk had receipts for these, by its own word. Their holders may have
-    /// gone since, and waiting for others would keep every later message from being saved.
-    fn forget_held(&mut self, records: &mut Records, after: After) {
-        let After::Held(last, witnesses) = after else { return };
-        let was_held = |sent: &Sent| {
-            let holders = sent.roster.iter().filter(|person| witnesses.contains(&person.short()));
-            (sent.number.run == last.run && sent.number.count <= last.count)
-                && holders.count() >= HOLDERS_TO_SAVE
-        };
-        let (held, rest): (VecDeque<_>, _) = self.sent.drain(..).partition(was_held);
-        self.sent = rest;
-        held.iter().for_each(|sent| records.delete(&self.row_key(sent.order)));
         self.retire(records);
     }
 
@@ -348,12 +337,32 @@ impl Outbox {
     /// A message is reported saved only after all before it. Otherwise one that died with its
     /// sender could keep a saved one from ever being shown.
     fn retire(&mut self, records: &mut Records) {
-        while let Some(sent) = self.sent.pop_front_if(|sent| sent.is_held_enough()) {
-            records.delete(&self.row_key(sent.order));
-            if sent.holders.len() >= HOLDERS_TO_SAVE && !sent.is_overtaken {
-                self.report(records, sent.id, DeliveryState::Saved, Some(&sent));
+        let mut at = 0;
+        while let Some(sent) = self.sent.get(at).filter(|sent| !sent.holds_up_the_rest()) {
+            if !sent.is_held_enough() {
+                at += 1;
+            } else if let Some(sent) = self.sent.remove(at) {
+                records.delete(&self.row_key(sent.order));
+                if sent.holders.len() >= HOLDERS_TO_SAVE && sent.lag != Lag::SealedAgain {
+                    self.report(records, sent.id, DeliveryState::Saved, Some(&sent));
+                }
             }
         }
+    }
+
+    /// An earlier life of this disk sealed `last` and all before it, and went on from there.
+    fn overtake(&mut self, records: &mut Records, last: Number) {
+        let is_news = |number: Number, lag| {
+            lag == Lag::None && number.run == last.run && number.count <= last.count
+        };
+        for row in records.scan::<Row>(&Key::of(Table::Outgoing, self.group), usize::MAX) {
+            if is_news(row.number, row.lag) {
+                records.put(&self.row_key(row.order), &Row { lag: Lag::Overtaken, ..row });
+            }
+        }
+        let sent = self.sent.iter_mut().filter(|sent| is_news(sent.number, sent.lag));
+        sent.for_each(|sent| sent.lag = Lag::Overtaken);
+        self.retire(records);
     }
 
     fn next_waiting(&mut self, records: &Records) -> Option<Row> {
@@ -427,6 +436,12 @@ impl Sent {
     /// Held by two others, or in a smaller group by everyone.
     fn is_held_enough(&self) -> bool {
         self.holders.len() >= HOLDERS_TO_SAVE.min(self.roster.len().saturating_sub(1))
+    }
+
+    /// One holder will do for a message that was overtaken: a second may never be found again, and
+    /// it has already outlived one disk.
+    fn holds_up_the_rest(&self) -> bool {
+        !self.is_held_enough() && (self.lag == Lag::None || self.holders.is_empty())
     }
 
     fn is_news(&self, receipt: &Receipt) -> bool {
