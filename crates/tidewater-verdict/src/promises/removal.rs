@@ -174,7 +174,9 @@ fn could_have_heard(case: &Case, sender: Node, life: Life, by: Micros, removal: 
                 && later.state != SeatState::Removed
                 && later.said > report.said
         });
-        let dropped = dropped.filter(|_| !has_come_back(case, removal.person, report));
+        let dropped = dropped.filter(|dropped| {
+            dropped.said.at < since || !has_come_back(case, removal.person, report)
+        });
         let until = dropped.map_or(by, |dropped| dropped.said.at.min(by));
         let in_reach = case.reach.longest(since..until, |reach| reach.joins(sender, witness));
         let throughout = until == by

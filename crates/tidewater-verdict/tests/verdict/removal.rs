@@ -199,3 +199,21 @@ fn within_one_sync_the_senders_log_says_whether_the_seal_or_the_removal_came_fir
         story.breaks(clauses);
     }
 }
+
+#[test]
+fn a_removal_that_every_witness_dropped_before_the_restore_does_not_bind_the_new_life() {
+    let mut story = Story::new();
+    let old = story.epoch(1);
+    story.fault(Fault::Backup(vec![1]));
+    story.remove(0, 3, &[1, 2]);
+    story.seat(&[0, 2], (3, 0), SeatState::Standing, 0);
+    story.wait(100);
+    story.fault(Fault::Restore(vec![1]));
+    story.fault(Fault::Start(vec![1]));
+    story.enter(&[1], old);
+    send_under(&mut story, 1, old);
+    story.wait(100);
+    story.seat(&[0, 2], (3, 0), SeatState::Removed, 0);
+    story.enter(&[1], story.epoch(0));
+    story.holds();
+}
