@@ -240,7 +240,13 @@ impl Inbox {
         // A restored sender may seal one message under a second epoch. A reader who has been shown
         // later ones without it was no reader of the first.
         let is_overtaken = sealed.envelope.is_leftover
-            && self.shown(records, sender, number.run).last() > Some(number.count);
+            && (self.shown(records, sender, number.run).last() > Some(number.count)
+                || records.get(&self.passed_key(sender, number.run)) >= Some(number.count));
+        if let Some(last) = sealed.envelope.previous().filter(|last| last.run != number.run)
+            && !self.shown(records, sender, last.run).contains(last.count)
+        {
+            records.put(&self.passed_key(sender, last.run), &last.count);
+        }
         if !self.mark_shown(records, sender, number) || is_overtaken {
             return;
         }
@@ -289,6 +295,11 @@ impl Inbox {
 
     fn shown_key(&self, sender: PersonId) -> Key {
         Key::of(Table::Shown, self.group).and(sender.0)
+    }
+
+    /// How far a run had gone when its sender's next began, if this node was not shown its end.
+    fn passed_key(&self, sender: PersonId, run: Run) -> Key {
+        Key::of(Table::Inbox, self.group).and(sender.0).and(run)
     }
 
     fn gaps_key(&self, sender: PersonId) -> Key {

@@ -43,7 +43,7 @@ enum Stage {
 enum Lag {
     /// Not as far as is known.
     None,
-    /// A later message has come back from others. So an earlier life sealed this one, and may have
+    /// It or a later one has come back from others. So an earlier life sealed this one, and may have
     /// had receipts from holders who have gone since.
     Overtaken,
     /// It was overtaken while it waited, and may be on no other disk, so it was sealed again. Those
@@ -233,10 +233,9 @@ impl Outbox {
         envelope: &Envelope,
     ) {
         let is_inherited = self.sent.front().is_some_and(|sent| sent.number.run != self.number.run);
-        if let Some(last) = envelope.previous()
-            && (is_inherited || self.has_leftovers(records))
-        {
-            self.overtake(records, last);
+        if is_inherited || self.has_leftovers(records) {
+            let sealed = envelope.previous().into_iter().chain([envelope.number]);
+            sealed.for_each(|last| self.overtake(records, last));
         }
         let rows = self.waiting.iter().map_while(|&order| records.get::<Row>(&self.row_key(order)));
         let mut leftovers = rows.take_while(|row| row.number.run != self.number.run).enumerate();
@@ -350,7 +349,7 @@ impl Outbox {
         }
     }
 
-    /// An earlier life of this disk sealed `last` and all before it, and went on from there.
+    /// An earlier life of this disk sealed `last` and all before it.
     fn overtake(&mut self, records: &mut Records, last: Number) {
         let is_news = |number: Number, lag| {
             lag == Lag::None && number.run == last.run && number.count <= last.count

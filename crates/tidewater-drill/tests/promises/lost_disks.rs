@@ -105,22 +105,27 @@ fn a_message_that_was_called_unsent_is_not_sent_from_a_backup_under_a_new_seat()
 
 #[test]
 fn a_message_that_is_sealed_again_is_not_shown_after_its_successor_nor_called_saved() {
-    let (mut mesh, group) = settled(4, 3);
-    let message = back_up_a_waiting_message(&mut mesh, group);
-    (1..3).for_each(|node| mesh.inflict(node, NodeFault::Backup));
-    mesh.run_for(secs(5));
-    mesh.add(0, group, 3);
-    mesh.converge(group, 0..4);
-    mesh.send(0, group, "later");
-    mesh.run_for(secs(5));
-    (0..3).for_each(|node| mesh.restart(node, NodeFault::Restore));
-    mesh.converge(group, 0..4);
-    mesh.send(0, group, "last");
-    mesh.run_for(secs(10));
+    for restarts_between in [false, true] {
+        let (mut mesh, group) = settled(4, 3);
+        let message = back_up_a_waiting_message(&mut mesh, group);
+        (1..3).for_each(|node| mesh.inflict(node, NodeFault::Backup));
+        mesh.run_for(secs(5));
+        mesh.add(0, group, 3);
+        mesh.converge(group, 0..4);
+        if restarts_between {
+            mesh.restart(0, NodeFault::Kill);
+        }
+        mesh.send(0, group, "later");
+        mesh.run_for(secs(5));
+        (0..3).for_each(|node| mesh.restart(node, NodeFault::Restore));
+        mesh.converge(group, 0..4);
+        mesh.send(0, group, "last");
+        mesh.run_for(secs(10));
 
-    assert_eq!(mesh.inbox(3, group), ["later", "last"]);
-    assert_eq!(mesh.inbox(1, group).len(), 3);
-    assert_eq!(mesh.delivery(0, group, message).state, DeliveryState::Sent);
+        assert_eq!(mesh.inbox(3, group), ["later", "last"]);
+        assert_eq!(mesh.inbox(1, group).len(), 3);
+        assert_eq!(mesh.delivery(0, group, message).state, DeliveryState::Sent);
+    }
 }
 
 #[test]
