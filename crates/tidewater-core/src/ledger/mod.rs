@@ -101,6 +101,7 @@ impl Ledger {
         offer: &Offer,
     ) {
         let my_join = self.seats.standing_seat(me).map(|seat| seat.join);
+        let had = self.weight();
         let is_trusted = self.absorb(&offer.updates, |seats| seats.stands_under(peer, offer.seat));
         if self.seats.stands_under(me, my_join) {
             return;
@@ -108,7 +109,20 @@ impl Ledger {
         let Some(mut theirs) = self.theirs(offer) else { return };
         // A peer who has yet to hear that this node is out would take anything from it.
         let has_heard = !theirs.seats.stands_under(me, my_join);
+        let is_lighter = theirs.weight() < had;
         theirs.absorb(&self.updates().cloned().collect::<Vec<_>>(), |_| false);
+        // This node has a seat in each of two ledgers, and none in both together. Those who are
+        // like it would draw each other to and fro for ever, so only the longer ledger draws.
+        let is_torn =
+            my_join.is_some() && has_heard && theirs.seats.stands(me) && !self.seats.stands(me);
+        if is_torn && is_lighter {
+            let mut mine = Ledger::of(self.group, self.updates().take(had.0));
+            mine.absorb(&offer.updates, |_| false);
+            if mine.seats.stands_under(me, my_join) {
+                *self = mine;
+                return;
+            }
+        }
         let is_invited = !self.seats.stands(me) && self.is_invitation((me, lost), peer, &theirs);
         let is_witness = is_trusted || my_join.is_some();
         if has_heard && (is_witness || is_invited) {
@@ -234,6 +248,11 @@ impl Ledger {
     pub fn beyond(&self, landmarks: &[UpdateId]) -> impl Iterator<Item = &SignedUpdate> {
         let is_known = self.ancestry(landmarks.iter().copied());
         self.updates().zip(is_known).filter_map(|(update, is)| (!is).then_some(update))
+    }
+
+    /// Its length, and something that breaks a tie alike for everyone.
+    fn weight(&self) -> (usize, [u8; 12]) {
+        (self.entries.len(), self.digest)
     }
 
     /// Whether a stranger's ledger gives `me` a seat that is worth taking.

@@ -39,3 +39,24 @@ fn both_sides_report_a_schism_when_everyone_who_knew_both_is_out() {
     mesh.run_for(secs(10));
     (4..6).for_each(|heir| assert_eq!(mesh.standing(heir, group), Some(Standing::Schism)));
 }
+
+#[test]
+fn people_with_a_seat_on_each_side_of_a_schism_all_go_with_the_longer_ledger() {
+    for (longer, shorter) in [(0, 1), (1, 0)] {
+        let (mut mesh, group) = settled(10, 2);
+        mesh.partition([NodeSet::from([0, 2, 4, 6, 8]), NodeSet::from([1, 3, 5, 7, 9])]);
+        for (founder, other) in [(0, 1), (1, 0)] {
+            mesh.remove(founder, group, other);
+            (2..10).for_each(|guest| _ = mesh.add(founder, group, guest));
+        }
+        mesh.command(longer, |node, now| node.rename(now, group, "one update more"));
+        mesh.run_for(secs(20));
+        (0..2).for_each(|founder| mesh.inflict(founder, NodeFault::Destroy));
+
+        mesh.heal();
+        mesh.run_for(secs(10));
+        assert!(mesh.agree(group, 2..10));
+        let roster = mesh.roster(2, group);
+        assert!(roster.contains(longer) && !roster.contains(shorter), "{roster}");
+    }
+}
