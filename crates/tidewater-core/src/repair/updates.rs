@@ -121,6 +121,8 @@ impl UpdateFetch {
     pub fn on_change(&mut self, digest: Digest, grown: bool) {
         self.contained.truncate(if grown { 32 } else { 0 });
         self.contained.push_front(digest);
+        // A ledger that shrinks can come back to an earlier digest, with another seat for this node.
+        self.followed.retain(|_| grown);
     }
 
     /// Whether `peer` was asked. Nobody else's ledger is looked at.

@@ -91,3 +91,17 @@ fn an_update_ends_refused_if_its_starter_is_out_and_nobody_is_left_to_carry_it_o
     mesh.inflict(1, NodeFault::Destroy);
     mesh.wait_for(secs(10), |mesh| mesh.update(0, group, join) == LOST_SEAT);
 }
+
+#[test]
+fn two_rivals_who_invite_each_other_at_once_end_in_one_group() {
+    let (mut mesh, group) = settled(2, 2);
+    mesh.partition([0..1, 1..2]);
+    for (by, whom) in [(0, 1), (1, 0)] {
+        mesh.remove(by, group, whom);
+    }
+    mesh.heal();
+    mesh.wait_for(secs(10), |mesh| mesh.standing(0, group) == Some(Standing::Schism));
+    mesh.add(0, group, 1);
+    mesh.add(1, group, 0);
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, 0..2));
+}
