@@ -326,6 +326,8 @@ pub mod link {
     pub const LEAST_ROUND_TRIP: Duration = ms(25);
     /// Anything longer was held up somewhere, and says nothing of the link.
     pub const LONGEST_ROUND_TRIP: Duration = s(5);
+    /// So was an ack that took this many timeouts, unless the next ones are as slow.
+    pub const STALL_TIMEOUTS: u32 = 3;
     /// Long enough to hear from a near peer, and short enough to follow a network that slows.
     pub const NEAREST_PERIOD: Duration = s(5);
     /// Slow answers from near peers, and for how long, that show that all the network has slowed.

@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{time::Instant, tuning::link as tuning};
+use crate::{MAX_DATAGRAM_BYTES, time::Instant, tuning::link as tuning};
 
 /// Who goes first. Earlier classes always do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -256,6 +256,8 @@ pub struct Reassembly {
     /// A frame comes again when its ack is lost, and a request that did would be answered again.
     finished: VecDeque<FrameNumber>,
     bytes: usize,
+    added_at: Option<Instant>,
+    /// When a chunk last came of a frame that no datagram could hold.
     pub progress_at: Option<Instant>,
 }
 
@@ -274,7 +276,7 @@ impl Reassembly {
 
     /// Forgets frames that their sender has given up on.
     pub fn expire(&mut self, now: Instant) {
-        if self.progress_at.is_some_and(|at| now - at > tuning::REASSEMBLY_TIME) {
+        if self.added_at.is_some_and(|at| now - at > tuning::REASSEMBLY_TIME) {
             *self = Reassembly::default();
         }
     }
@@ -294,7 +296,10 @@ impl Reassembly {
         if self.bytes > 2 * tuning::MOST_FRAME_BYTES {
             *self = Reassembly::default();
         }
-        self.progress_at = Some(now);
+        self.added_at = Some(now);
+        if total > MAX_DATAGRAM_BYTES {
+            self.progress_at = Some(now);
+        }
         let partial = self.partial.entry(frame).or_default();
         let charge = bytes.len().max(LEAST_CHUNK_BYTES);
         partial.charged += charge;

@@ -87,7 +87,7 @@ impl Handshakes {
             }
             let timeout = peer.timeout(path);
             let dial = peer.dial.as_mut()?;
-            dial.departure = path.on_send(now, dial.opening.datagram.len());
+            dial.departure = path.on_send(now, dial.opening.datagram.len(), peer.round_trip);
             dial.tries += 1;
             dial.due_at = Some(now + dial.departure.queued + timeout);
             Some(Transmit { to: peer.address, bytes: dial.opening.datagram.clone() })

@@ -50,6 +50,8 @@ pub struct Departure {
     /// How long it was expected to queue at this node's radio.
     pub queued: Duration,
     in_flight_bytes: usize,
+    /// An ack that takes longer than this has been held up, or the path has changed.
+    limit: Duration,
 }
 
 /// What is shared by all of a node's links, since they all leave by one radio.
@@ -186,7 +188,7 @@ impl Path {
     }
 
     /// Notes a datagram leaving, and guesses how long it will queue behind this node's others.
-    pub fn on_send(&mut self, now: Instant, bytes: usize) -> Departure {
+    pub fn on_send(&mut self, now: Instant, bytes: usize, peer: Option<RoundTrip>) -> Departure {
         self.sent_at = now;
         if self.period.is_some()
             && self.in_flight_bytes == 0
@@ -196,7 +198,14 @@ impl Path {
             self.jitter = self.jitter.min(self.nearest / 5);
         }
         self.busy_until = self.busy_until.max(now) + self.airtime(bytes + tuning::IP_HEADER_BYTES);
-        Departure { queued: self.busy_until - now, in_flight_bytes: self.in_flight_bytes + bytes }
+        let queued = self.busy_until - now;
+        let limit = match peer {
+            Some(_) if !self.may_be_piped(peer) => {
+                (queued + self.timeout(peer)) * tuning::STALL_TIMEOUTS
+            }
+            _ => tuning::LONGEST_ROUND_TRIP,
+        };
+        Departure { queued, in_flight_bytes: self.in_flight_bytes + bytes, limit }
     }
 
     /// A datagram now waits for its ack.
@@ -271,7 +280,10 @@ impl Path {
 
         // A full pipe to another site says nothing about this node's radio or its neighbours.
         let most = if self.has_sites() { rtt.floor * 3 + tuning::LEAST_ROUND_TRIP } else { sample };
-        self.typical = (self.typical * 7 + sample.min(most)) / 8;
+        // A stall ends in a burst of very late acks, which must not stretch every wait of this node.
+        if measured <= departure.limit {
+            self.typical = (self.typical * 7 + sample.min(most)) / 8;
+        }
         if known.is_some()
             && !(self.seems_far(rtt) && is_close(measured, rtt.floor) || self.is_far(rtt))
         {

@@ -209,7 +209,7 @@ impl<T> Peer<T> {
         let packet = Packet { ack: self.take_ack(), parts };
         let (number, datagram) = self.seal(&packet)?;
         let bytes = datagram.len();
-        let departure = path.on_send(now, bytes);
+        let departure = path.on_send(now, bytes, self.round_trip);
         path.mtu.on_sent(now, bytes);
         if needs_ack {
             let load = Load { bytes, is_bulk: slices.iter().any(|slice| !slice.class.is_live()) };

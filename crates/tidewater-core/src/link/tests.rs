@@ -158,3 +158,15 @@ fn a_lost_peer_who_lacks_news_is_probed_at_a_steady_pace() {
     pair.run(10 * tuning::PROBE_INTERVAL.as_millis() as u32);
     assert!(pair.links[0].stats.datagrams_sent - before >= 9);
 }
+
+#[test]
+fn acks_that_were_held_up_do_not_stretch_the_usual_round_trip() {
+    let mut pair = Pair::new();
+    let usual = pair.links[0].round_trip();
+    pair.delay = 1500 * TICK;
+    pair.ping_for(1000);
+    pair.mtu[0] = 0;
+    pair.run(3100);
+    assert!(pair.links[0].answered_at(pair.ids[1]) > Some(Instant(4_000_000)));
+    assert!(pair.links[0].round_trip() <= 2 * usual);
+}
