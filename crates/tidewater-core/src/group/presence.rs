@@ -8,7 +8,7 @@ use crate::{
     context::Context,
     epochs::Keys,
     ids::{GroupId, PersonId, UpdateId},
-    ledger::{Ledger, Offer},
+    ledger::Ledger,
     records::{Key, Table},
     time::Instant,
     tuning,
@@ -62,18 +62,6 @@ impl Presence {
     /// Whether this node speaks to this peer under a join from their ledger.
     pub fn has_alias(&self, peer: PersonId) -> bool {
         self.aliases.contains_key(&peer)
-    }
-
-    /// Whether this node and the peer each speak under a join from the other's ledger, and it is
-    /// the peer who should listen. If both did they would swap ledgers, again and again.
-    pub fn goes_first(&self, cx: &Context, keys: &Keys, peer: PersonId, offer: &Offer) -> bool {
-        let is_alias = |theirs: Ledger| {
-            theirs.seats().stands(cx.me) && !theirs.seats().stands_under(peer, offer.seat)
-        };
-        cx.me < peer
-            && self.has_alias(peer)
-            && keys.book.seats().stands(cx.me)
-            && keys.book.theirs(offer).is_some_and(is_alias)
     }
 
     pub fn on_hello(&mut self, cx: &Context, keys: &Keys, peer: PersonId, hello: &Hello) {

@@ -235,14 +235,10 @@ impl Group {
             return;
         }
         let (was_prospect, offered) = (self.is_prospect(), offer.updates.len());
-        let mut offer = self.quota.trim(cx, &self.keys.book, self.source(peer), offer);
+        let offer = &self.quota.trim(cx, &self.keys.book, self.source(peer), offer);
         if offer.updates.len() < offered {
             self.updates.on_trimmed(cx.now);
         }
-        if self.presence.goes_first(cx, &self.keys, peer, &offer) {
-            offer.seat = None;
-        }
-        let offer = &offer;
         let mut new = self.keys.book.take(&mut cx.records, cx.me, peer, offer);
         if self.presence.is_stranded_with(cx, &self.keys, peer) {
             new.extend(self.keys.book.cross_over(&mut cx.records, cx.me, peer, offer));
