@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{FileExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -24,6 +24,20 @@ fn ask(node: &Node, request: &str, headers: &[&str]) -> String {
 fn files_under(path: &Path) -> Vec<PathBuf> {
     let inside = path.read_dir().into_iter().flatten();
     inside.flat_map(|entry| files_under(&entry.unwrap().path())).chain([path.to_owned()]).collect()
+}
+
+/// Whether some text is anywhere in the memory that a node can write to.
+fn is_in_memory(node: &Node, text: &str) -> bool {
+    let process = PathBuf::from(format!("/proc/{}", node.process.0.id()));
+    let memory = fs::File::open(process.join("mem")).unwrap();
+    let maps = fs::read_to_string(process.join("maps")).unwrap();
+    let mut regions = maps.lines().filter_map(|line| line.split_once(" rw-p")?.0.split_once('-'));
+    regions.any(|(start, end)| {
+        let [start, end] = [start, end].map(|at| u64::from_str_radix(at, 16).unwrap());
+        let mut bytes = vec![0; (end - start) as usize];
+        memory.read_exact_at(&mut bytes, start).is_ok()
+            && bytes.windows(text.len()).any(|found| found == text.as_bytes())
+    })
 }
 
 #[test]
@@ -105,4 +119,17 @@ fn a_locked_identity_starts_only_with_its_passphrase() {
     let unlocked = Node::start_in(&node.data, &with(&right));
     assert_eq!(unlocked.me().id, id);
     assert!(unlocked.group(group).is_some());
+    assert!(!is_in_memory(&unlocked, "the right words"));
+}
+
+#[test]
+fn what_a_node_has_let_go_of_is_gone_from_its_memory() {
+    let node = Node::start();
+    let token = &node.api.endpoint().token;
+    assert!(is_in_memory(&node, token), "what it holds on to can't be seen either");
+
+    // No code of ours ever sees this one, so nothing wipes it by hand.
+    let secret = "under the third pier ".repeat(2_000);
+    ask(&node, "GET /v1/me", &["Host: localhost", &format!("Cookie: {secret}")]);
+    eventually("it is wiped", || !is_in_memory(&node, &secret[..84]));
 }
