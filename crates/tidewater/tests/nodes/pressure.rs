@@ -7,12 +7,14 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rand::SeedableRng;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use serde_json::{Value, json};
 use tidewater::random::random_bytes;
 use tidewater_core::{
-    MAX_DATAGRAM_BYTES,
+    Identity, MAX_DATAGRAM_BYTES, PersonId,
     api::{DeliveryState, Group, Stats},
+    link::Links,
 };
 
 use crate::harness::{Node, PRIVATE, eventually, fails_saying, refusal, shown_text, tidewater};
@@ -106,13 +108,12 @@ fn a_damaged_store_is_set_aside_and_refilled_by_peers() {
     assert!(c.cli(&["doctor"]).contains("set aside"));
 }
 
-/// Random datagrams of every length, from many ports, at an even rate.
-fn flood(target: SocketAddr) {
+/// Sends numbered datagrams from many ports, at an even rate.
+fn flood(target: SocketAddr, mut junk: impl FnMut(u32) -> Vec<u8>) {
     let sockets = [(); 64].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
     let start = Instant::now();
     for (n, socket) in (0..JUNK_IN_ALL).zip(sockets.iter().cycle()) {
-        let junk = random_bytes::<{ MAX_DATAGRAM_BYTES + 100 }>();
-        socket.send_to(&junk[..n as usize * 7 % junk.len()], target).unwrap();
+        socket.send_to(&junk(n), target).unwrap();
         let due = Duration::from_secs(n.into()) / JUNK_PER_SECOND;
         if let Some(early) = due.checked_sub(start.elapsed()) {
             thread::sleep(early);
@@ -122,6 +123,35 @@ fn flood(target: SocketAddr) {
 
 #[test]
 fn chat_goes_on_under_a_flood_of_junk_and_memory_stays_bounded() {
+    chat_under_flood(|_| {
+        |n| {
+            let junk = random_bytes::<{ MAX_DATAGRAM_BYTES + 100 }>();
+            junk[..n as usize * 7 % junk.len()].to_vec()
+        }
+    });
+}
+
+/// The costliest junk there is. Each has to be answered as if it were new, up to the node's limit.
+#[test]
+fn chat_goes_on_under_a_flood_of_replayed_openings() {
+    chat_under_flood(|victim| {
+        let (now, nowhere) = (Default::default(), ([127, 0, 0, 1], 9).into());
+        let opening = |seed| {
+            let mut links = Links::<()>::new(
+                Identity::from_secret(&[1; 32]),
+                0,
+                SeedableRng::seed_from_u64(seed),
+            );
+            links.locate(now, victim, nowhere, 0);
+            links.ping(now, victim);
+            links.poll_transmit(now).unwrap().bytes
+        };
+        let openings: Vec<_> = (0..101).map(opening).collect();
+        move |n| openings[n as usize % openings.len()].clone()
+    });
+}
+
+fn chat_under_flood<J: FnMut(u32) -> Vec<u8> + Send + 'static>(junk_for: impl Fn(PersonId) -> J) {
     // The log is kept at its usual level, or this would measure the logging.
     let flags = [&PRIVATE[..], &["--log", "info"]].concat();
     let (a, b) = (Node::start(), Node::start_with(&flags));
@@ -136,8 +166,9 @@ fn chat_goes_on_under_a_flood_of_junk_and_memory_stays_bounded() {
     time_one("warming up".to_owned());
     let memory_before = peak_memory_kib(&b);
 
+    let junk = junk_for(b.me().id);
     let (target, start) = (b.api.endpoint().listen, Instant::now());
-    let flooder = thread::spawn(move || flood(target));
+    let flooder = thread::spawn(move || flood(target, junk));
     let mut waits = Vec::new();
     while !flooder.is_finished() {
         waits.push(time_one(format!("message {}", waits.len())));
@@ -150,7 +181,8 @@ fn chat_goes_on_under_a_flood_of_junk_and_memory_stays_bounded() {
     let growth_kib = peak_memory_kib(&b) - memory_before;
     println!(
         "{rejected} of {JUNK_IN_ALL} junk datagrams reached the node in {:.1?}; {} messages waited \
-         {:.1?} at the median and {:.1?} at worst; peak memory grew by {growth_kib} KiB",
+         {:.1?} at the median and {:.1?} at worst; peak memory grew by {growth_kib} KiB \
+         from {memory_before}",
         start.elapsed(),
         waits.len(),
         waits[waits.len() / 2],
