@@ -53,6 +53,8 @@ pub const STRANGERS_PER_S: u32 = 2;
 pub const MOST_PARKED: usize = 512;
 /// Three times our own. A larger one would stay in the tree, and so in every Welcome.
 pub const MOST_PACKAGE_BYTES: usize = 1000;
+/// An MLS state. The largest group's is a third of this, and fits even with the largest packages.
+pub const MOST_STATE_BYTES: usize = 800_000;
 
 // Rations and quotas. See journal/bounds.md.
 

@@ -4,6 +4,8 @@
 //! commits to the same value, and forgetting an epoch is dropping it.
 
 mod crypto;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
@@ -305,7 +307,10 @@ fn freeze(
             .filter_map(|(&person, stamp)| Some((person, (*stamp)?.serial)))
             .collect(),
     };
-    Some((state, leaves.into_keys().collect()))
+    // A bloated leaf goes when its owner is removed, but an extension of the group's would stay.
+    let is_lean =
+        group.context().extensions.is_empty() && state.snapshot.0.len() <= tuning::MOST_STATE_BYTES;
+    is_lean.then(|| (state, leaves.into_keys().collect()))
 }
 
 fn read_leaf(leaf: &SigningIdentity) -> Option<(PersonId, Option<Stamp>)> {

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tidewater_core::{
     Identity, Instant, PersonId, codec,
-    epochs::header::EpochTag,
+    epochs::header::{EpochTag, body_hash},
     identity::Signed,
     ledger::update::{Action, Update},
     messages::sealed::Receipt,
+    mls::Stamp,
     wire::{Audience, BodyKind, Duty, Item, Piece, Talk},
 };
 use tidewater_drill::scenario::NodeFault;
@@ -310,4 +311,29 @@ fn answers_that_are_never_collected_are_bounded() {
         }
     });
     assert!((4 * MB..10 * MB).contains(&held.bytes_current), "{}", held.bytes_current);
+}
+
+#[test]
+fn bodies_and_tickets_without_end_are_bounded() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, victim, absent) = (siege.turn(3), siege.person(0), siege.person(1));
+    let (group, head) = (codec::prefix(&siege.id.0), culprit.forger.head.clone());
+    let author = culprit.forger.id();
+    let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
+        let stamp = Stamp { group, serial: count.into() };
+        let ticket = culprit.forger.mls.package(Some(stamp)).package;
+        culprit.push(victim, Item::Ticket(ticket, Some(absent)));
+        if count % 5 == 0 {
+            let body = codec::Bytes::from(count.to_be_bytes().repeat(12_500));
+            culprit.forger.head = head.clone();
+            let mut epoch = culprit.forger.falsify(|header| {
+                (header.author, header.height) = (author, header.height + 1);
+                header.commit = Some(body_hash(&body));
+            });
+            epoch.bodies = vec![(BodyKind::Commit, body)];
+            epoch.items().into_iter().for_each(|item| culprit.push(victim, item));
+        }
+    });
+    assert!(grown < 6 * MB, "{grown}");
+    siege.outlast(0..3, &mut culprit, |_| ());
 }

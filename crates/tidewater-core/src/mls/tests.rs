@@ -1,0 +1,44 @@
+//! Commits that MLS allows and that would make everyone's state as large as their author likes.
+
+use mls_rs::{Extension, extension::ExtensionType};
+use rand::SeedableRng;
+
+use super::*;
+
+const GROUP: GroupId = GroupId([0; 16]);
+/// From the range for private use.
+const PADDING: ExtensionType = ExtensionType::new(0xf000);
+
+/// Whether a member follows another's commit that sets the group's extensions, and adds a leaf with
+/// others.
+fn is_followed(of_group: Vec<Extension>, of_leaf: Vec<Extension>) -> bool {
+    let mut rng = ChaCha20Rng::from_seed([0; 32]);
+    let [author, reader, puppet] =
+        [1, 2, 3].map(|n| Mls::new(Identity::from_secret(&[n; 32]), &mut rng));
+    let card = reader.package(None);
+    let added = author.commit(GROUP, &author.root(GROUP).0, &[], &[&card.package]).unwrap();
+    let (state, _) = reader.join(GROUP, &added.welcome.unwrap(), &card).unwrap();
+
+    let puppet = puppet.client(None).0.to_builder(None).extension_type(PADDING).build();
+    let package =
+        puppet.generate_key_package_message(ExtensionList::new(), of_leaf.into(), Some(0.into()));
+    let (mut group, _) = author.thaw(GROUP, &added.entered.0).unwrap();
+    let builder = group.commit_builder().commit_time(ANY_TIME.into());
+    let builder = builder.add_member(package.unwrap()).unwrap();
+    let commit = builder.set_group_context_ext(of_group.into()).unwrap().build().unwrap();
+    let commit = commit.commit_message.to_bytes().unwrap();
+    reader.process(GROUP, &state, author.identity.id(), &commit).is_some()
+}
+
+#[test]
+fn a_commit_that_bloats_the_state_is_not_followed() {
+    let padding = |bytes| vec![Extension::new(PADDING, vec![0; bytes])];
+    assert!(is_followed(Vec::new(), padding(100)));
+    assert!(!is_followed(Vec::new(), padding(tuning::MOST_STATE_BYTES)));
+}
+
+#[test]
+fn a_commit_that_gives_the_group_an_extension_is_not_followed() {
+    let requires_nothing = Extension::new(ExtensionType::REQUIRED_CAPABILITIES, vec![0; 3]);
+    assert!(!is_followed(vec![requires_nothing], Vec::new()));
+}
