@@ -17,7 +17,8 @@ const MOST_UPDATES = 2;
 
 const SHORTAGE = {
   disk: "This device's storage is nearly full, so no messages are sent or received. Free some space, and what you missed will arrive.",
-  ledger: "This group has had all the changes that it can hold, so nobody can be added. Start a new group.",
+  ledger:
+    "This group has had all the changes that it can hold, so nobody can be added. Start a new group.",
 };
 
 export function Banners({ group }) {
