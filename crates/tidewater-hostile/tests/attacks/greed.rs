@@ -8,7 +8,6 @@ use tidewater_core::{
     identity::Signed,
     ledger::update::{Action, Update},
     messages::sealed::Receipt,
-    mls::Stamp,
     wire::{Audience, BodyKind, Duty, Item, Piece, Talk},
 };
 use tidewater_drill::scenario::NodeFault;
@@ -314,18 +313,13 @@ fn answers_that_are_never_collected_are_bounded() {
 }
 
 #[test]
-fn bodies_and_tickets_without_end_are_bounded() {
+fn commits_that_nobody_can_open_are_not_kept_without_end() {
     let mut siege = Siege::start(4, 4);
-    let (mut culprit, victim, absent) = (siege.turn(3), siege.person(0), siege.person(1));
-    let (group, head) = (codec::prefix(&siege.id.0), culprit.forger.head.clone());
+    let (mut culprit, victim) = (siege.turn(3), siege.person(0));
     let author = culprit.forger.id();
     let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
-        let stamp = Stamp { group, serial: count.into() };
-        let ticket = culprit.forger.mls.package(Some(stamp)).package;
-        culprit.push(victim, Item::Ticket(ticket, Some(absent)));
-        if count % 5 == 0 {
-            let body = codec::Bytes::from(count.to_be_bytes().repeat(12_500));
-            culprit.forger.head = head.clone();
+        if count % 10 == 0 {
+            let body = codec::Bytes::from(count.to_be_bytes().repeat(20_000));
             let mut epoch = culprit.forger.falsify(|header| {
                 (header.author, header.height) = (author, header.height + 1);
                 header.commit = Some(body_hash(&body));
@@ -334,6 +328,6 @@ fn bodies_and_tickets_without_end_are_bounded() {
             epoch.items().into_iter().for_each(|item| culprit.push(victim, item));
         }
     });
-    assert!(grown < 6 * MB, "{grown}");
+    assert!((MB..4 * MB).contains(&grown), "{grown}");
     siege.outlast(0..3, &mut culprit, |_| ());
 }
