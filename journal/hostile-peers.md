@@ -71,5 +71,7 @@ No input made the core panic. Two stopped a fuzzer, and both were faults of its 
 - A key package with a wrong version in front of it is committed, though it is not "genuine". That version is not
   signed and is not in the commit. The check now verifies the package with the version put right.
 
+A second reader went over both later, and tightened them: see [bounds](bounds.md#the-fuzzers-two-relaxed-checks).
+
 So reading found eleven holes and fuzzing none. Most of the eleven need a lie to be kept up for seconds, or have no
 symptom that the fuzzer looks for.

@@ -1,0 +1,99 @@
+# Bounding what is kept for good
+
+Queues had bounds, and what a node keeps had none. In the tests of `hoarding.rs`, with the bounds switched off, a removed
+member put 67 MB on every disk in 40 s, a member 102 MB, and a hung sync let 99 MB pile up in memory in 3 s. All were still
+growing. [The threat model](../docs/threat-model.md#bounds) has the limits; this is why they have that shape.
+
+Two things may not bend. A saved message is never lost, so nothing is deleted. And honest members must come to hold the
+same, or a removal that comes after a flood in the ledger can't be taken by those who lack part of the flood.
+
+## Options
+
+These were weighed, not measured.
+
+| option | why not |
+|---|---|
+| A cap for each author, applied to everything | The flooder gives each node a different part. They then differ for good, and refuse each other's removals. Repair also fills each answer with the same refused messages, and never gets to the honest ones behind them. |
+| A validity limit that all compute alike, such as a sequence number | An author can sign any number of first updates, and a restored backup does so honestly. |
+| Keeping the first so many updates by `(depth, ID)` | It converges, but junk of low depth would push out real removals. |
+| A budget for each peer who brings things | An honest member who passes on a flood looks just like its source, and would be slowed when it matters. |
+| One rate for every member's messages | The growth benchmark writes a million messages from three senders as fast as it can, and a bot may too. |
+| Deleting a removed member's messages | They may be saved, and owed. |
+
+**Chosen: everything is charged to its author, and turned away only at the door.** The door is the push, the author
+itself, and people without a seat. What another member answers with is always taken. So honest nodes converge, and since
+they are charged for it, every door soon shuts. A message is charged what it really made the node write, so a made-up
+epoch costs its header and roster with no rule of its own. A member's ration grows with the free disk.
+
+That leaves a member with a second key, who passes things on for itself. No rule that we found tells it from an honest
+carrier until someone removes it. It meets the hard bounds: the disk's reserve, and the ledger's three steps. A node stops
+adding at 32 MB, taking at 48, and taking the pasts of removals at 64. With one step, two honest joins at the limit would
+refuse each other for ever. That member could as well have removed everyone, so it gains nothing new, and the node's other
+groups go on.
+
+Strangers can make any number of groups and keys, so no ration for each helps. What they can't make is the user's
+attention. Groups that the user has never touched share one pool, and looking at a group takes it out.
+
+## Figures
+
+| test | without the bound | with it |
+|---|--:|--:|
+| a removed member, a different message to each of three nodes | 67 MB and growing | 21 MB |
+| the same under made-up names and epochs | 35 MB and growing | 22 MB |
+| a member, on disks with 400 MB to spare | 102 MB and growing | 52 MB |
+| 25 groups from a stranger | 87 MB | under 68 MB |
+
+The rations are 12.6 and 33.6 MB. The rest is what the other two nodes had taken before repair had passed it on.
+
+Honest runs stay far below them. The most that any ration was ever drawn on, simulated with seed 1:
+
+| | a member's messages | a removed member's | updates |
+|---|--:|--:|--:|
+| long-split.toml | 0.32 MB | 0.65 MB | 0.06 MB |
+| the ration | 33.6 MB or more | 12.6 MB | 4.2 MB |
+
+## What else the reading found
+
+- **17,000 runs from one sender hid every later sender's messages on that shelf from repair**, for good, since only the
+  first 16,000 rows were listed. A long list is now cut short and put last.
+- Early messages were all read into memory at a start, at a skipped gap, and when their gap closed. Showing them now pauses
+  for the disk. Capping them was no cure: a backlog whose later run sorts first would never get to the earlier one.
+- A commit could give the group an MLS extension of any size, which would outlast its author and be in every Welcome.
+- The mDNS library keeps every record that anyone sends.
+- Each page of a long ledger had the whole ledger built again. The test of a full ledger took over 60 s, and now 13 or less.
+- Keys in frames, in rows and inside the Noise library were freed without being wiped. An allocator that wipes cost
+  nothing that we could see: 7.3, 7.3 and 7.3 ms/s before and 7.3, 7.0 and 8.0 after, for 30 busy processes.
+
+## Routes and tunnels through former members
+
+- A duty cost a removed member one of its 50 a second, whatever it asked for. With small items for everyone, 1.0 MB from it
+  made a group of eleven send 6.0 MB. Now each copy counts.
+- One that claimed to reach an absent member was handed every new message for that member. It could not open them, but saw
+  who wrote, when, and how much; and an honest one could not have carried them, having no key. That has stopped.
+- It could have receipts signed and sent to others without limit. They now need room to spare, like its other requests.
+- A route that it offers and then drops cuts nobody off: it is never taken as fresh, so the search goes on, and any
+  member's word replaces it.
+- Tunnels gave it nothing more. They are Noise links from end to end, with the same bounds as any.
+
+Of 3,000 swarm seeds, 4 failed before these changes, and 3 of the same after.
+
+## The fuzzer's two relaxed checks
+
+- *Eight polls at one instant* is sound, since any finite number catches a loop. But neither it nor the stricter check
+  before it could see the likeliest spin. A group always puts its deadline 100 µs ahead, so a timer that is never cleared
+  wakes the node ten thousand times a second and passes both. A node that wants waking within a millisecond, a hundred
+  steps in a row, now fails.
+- *Putting a key package's version right before checking it* hid no forgery: the version is neither signed nor in the
+  commit. But it was one line to refuse such a package, so the check is strict again.
+
+The nonsense had also never contained `AskPieces` or `Likewise`, nor the links a malformed greeting. A test now fails if a
+kind of frame is missing from it.
+
+## Wrong guesses
+
+- *A node's disk stops growing once its ration is spent.* Two of three went on for seconds, as repair brought them what the
+  third had taken. The test now asks that all end level with the fullest, and that this one has not grown.
+- *The victim's bytes show how much a removed member multiplies.* It handed the whole duty to one other member, and sent
+  less than it got. The test counts the group's.
+- *Never send a message to someone whom its epoch does not list.* The test of the read-key door needs that to happen, when a
+  thief has a message that it already holds passed to an accomplice. The rule is now only about carrying.
