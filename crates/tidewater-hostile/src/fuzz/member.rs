@@ -79,6 +79,7 @@ impl Bout {
                 _ = self.node.add(now, group, card.as_slice());
             }
             5 => self.node = world::open(VICTIM, &self.disk, 2 + turn, self.now),
+            23 => self.node.set_spare_bytes(*input.choose(&[0, 1 << 20, u64::MAX])?),
             kind => {
                 let enemy = self.enemy(*input.choose(&[MEMBER, MEMBER, REMOVED, STRANGER])?);
                 for frame in enemy.nonsense.frames(input)? {
@@ -168,6 +169,7 @@ impl Bout {
     fn recover(&mut self) {
         let (group, deadline) = (WORLD.group, self.now + RECOVERY);
         let mut message = None;
+        self.node.set_spare_bytes(u64::MAX);
         loop {
             let view = self.node.group(at(self.now), group).expect("a group is never forgotten");
             let sent = message.and_then(|id| self.node.delivery(group, id).ok());

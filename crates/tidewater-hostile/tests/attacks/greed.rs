@@ -331,3 +331,36 @@ fn commits_that_nobody_can_open_are_not_kept_without_end() {
     assert!((MB..4 * MB).contains(&grown), "{grown}");
     siege.outlast(0..3, &mut culprit, |_| ());
 }
+
+#[test]
+fn handshakes_that_are_never_finished_are_bounded() {
+    let [caller, callee] = [1, 2].map(|secret| Identity::from_secret(&[secret; 32]));
+    let (person, mut callee) = (callee.id(), Intruder::new(callee));
+    let mut caller = Intruder::new(caller);
+    caller.locate(person, ([127, 0, 0, 1], 9).into());
+    caller.say_bytes(person, b"");
+    let opening = caller.poll_transmit(Instant::default()).unwrap().bytes;
+    let held = allocation_counter::measure(|| {
+        for port in 0..5000u16 {
+            let now = Instant(u64::from(port) * 2000);
+            callee.receive(now, ([127, 0, 1, 1], port).into(), &opening);
+            assert!(callee.poll_transmit(now).is_some());
+        }
+    });
+    assert!((MB / 20..MB / 2).contains(&held.bytes_current), "{}", held.bytes_current);
+}
+
+#[test]
+fn the_people_of_a_removed_members_own_ledger_are_bounded() {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, victim) = (siege.expel(3), siege.person(0));
+    let puppet = |number: u32| Identity::from_secret(&codec::hash("puppet", &number));
+    for round in 0..15 {
+        (100 * round..100 * (round + 1)).for_each(|n| _ = thief.forger.invite(&puppet(n), 0));
+        thief.talk(victim, Talk::Hello(thief.forger.hello()));
+        siege.suffer(2 * MOMENT, &mut thief, |thief| _ = thief.listen());
+    }
+    let node = siege.node(0).unwrap().0;
+    assert_eq!((0..1500).filter(|&n| node.card_of(puppet(n).id()).is_some()).count(), 1000);
+    siege.outlast(0..3, &mut thief, |_| ());
+}
