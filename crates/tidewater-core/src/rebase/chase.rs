@@ -536,7 +536,9 @@ impl Chase {
         let is_member = keys.book.seats().stands(cx.me);
         self.claims.retain(|&person, claim| {
             let is_live = cx.now - claim.at < life
-                && (claim.asks == 0 || cx.links.reach(person) != Reach::Lost);
+                && (claim.asks == 0
+                    || cx.links.reach(person) != Reach::Lost
+                    || cx.is_tunnelled(person));
             is_member
                 && is_live
                 && keys.book.seats().stands(person)
