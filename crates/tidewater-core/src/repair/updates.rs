@@ -1,6 +1,6 @@
 //! Fetching the updates that a ledger lacks, and serving them to others.
 
-use std::collections::VecDeque;
+use std::{cmp::Reverse, collections::VecDeque};
 
 use super::reluctance;
 use crate::{
@@ -27,7 +27,29 @@ pub struct Lead {
     pub seat: Option<UpdateId>,
 }
 
+/// Whose ledger a lead is, the most promising first. After a long split there are dozens, nearly
+/// all of them the stale ones of people who are out.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Worth {
+    Member,
+    /// Someone who has a seat by their own account.
+    Claimant,
+    Former,
+}
+
 impl Lead {
+    fn worth(&self, me: PersonId, keys: &Keys) -> Worth {
+        let (seats, has_seat) = (keys.book.seats(), self.seat.is_some());
+        // A ledger that has this node out is likely to be stale about who else is.
+        if seats.stands(self.peer) && (has_seat || seats.stands(me)) {
+            Worth::Member
+        } else if has_seat {
+            Worth::Claimant
+        } else {
+            Worth::Former
+        }
+    }
+
     /// A peer who has passed on something that depends on updates which this node lacks.
     pub fn unspoken(peer: PersonId) -> Lead {
         Lead { peer, digest: None, seat: None }
@@ -101,8 +123,8 @@ impl UpdateFetch {
         };
         let wait = grace + reluctance(cx, lead.peer, members);
         while self.leads.len() >= 4 * tuning::MOST_DOUBTS {
-            let is_unseated = |(lead, _): &(Lead, _)| !keys.book.seats().stands(lead.peer);
-            self.leads.remove(self.leads.iter().position(is_unseated).unwrap_or(0));
+            let least = |&at: &usize| Reverse(self.leads[at].0.worth(cx.me, keys));
+            self.leads.remove((0..self.leads.len()).min_by_key(least).unwrap_or(0));
         }
         self.leads.push((lead, earlier.unwrap_or(cx.now + wait)));
     }
@@ -183,7 +205,8 @@ impl UpdateFetch {
             self.note(cx, keys, lead);
         }
         // Someone without a seat could drag an answer out for ever, so members go before them.
-        let stands = |lead: &Lead| keys.book.seats().stands(lead.peer);
+        let me = cx.me;
+        let stands = |lead: &Lead| lead.worth(me, keys) == Worth::Member;
         if self.leads.iter().any(|(lead, at)| stands(lead) && *at <= cx.now) {
             self.leads.extend(self.asking.take_if(|(lead, _)| !stands(lead)));
         }
@@ -191,7 +214,7 @@ impl UpdateFetch {
             if let Some((lead, _)) = self.asking.take() {
                 self.on_timeout(cx, lead);
             }
-            let rank = |lead: &Lead| (!stands(lead), cx.links.reach(lead.peer));
+            let rank = |lead: &Lead| (lead.worth(me, keys), cx.links.reach(lead.peer));
             let due = (0..self.leads.len()).filter(|&at| self.leads[at].1 <= cx.now);
             if let Some(at) = due.min_by_key(|&at| rank(&self.leads[at].0)) {
                 let (lead, _) = self.leads.remove(at);
@@ -218,10 +241,16 @@ impl UpdateFetch {
         // A node that is out has to look at smaller ledgers too, to learn what was refused.
         let is_contained =
             |digest| keys.book.seats().stands(cx.me) && self.contained.contains(&digest);
+        // From those who are out by both accounts, a ledger is the same whoever gives it.
+        let is_anyone = lead.seat.is_none() && !keys.book.seats().stands(lead.peer);
+        let is_same = |&(followed, mine): &(Lead, Digest)| {
+            let peer = if is_anyone { lead.peer } else { followed.peer };
+            (Lead { peer, ..followed }, mine) == (lead, keys.book.digest())
+        };
         lead.digest.is_some_and(|digest| {
             digest == keys.book.digest()
                 || is_contained(digest)
-                || self.followed.contains(&(lead, keys.book.digest()))
+                || self.followed.iter().any(is_same)
         })
     }
 }
