@@ -32,6 +32,7 @@ The last row is the one to believe. None of its failures broke `removal`.
 | 156 | A peer's spoken digest was remembered as fetched, though it had offered another ledger. | Remember the offered one. |
 | 66 | Updates fell with one of their starter's two joins; later, a refresh was refused for it. | They are asked for again. |
 | 478, 298, 1573, 59, 4301, 2541 | Words and seats at a node whose ledger shrinks. | See [ledger.md](ledger.md). |
+| 118887, 106962, 114312, 633 | Ledgers that never met, updates that came back, and invitations across a schism. | See [ledger.md](ledger.md#tracing-the-wrong-rosters-and-words). |
 | 356 | A message waited for ever for one that every disk had lost. | After 40 s it is shown, if the sender and all in reach are seen to lack the other. |
 | 989 | A restored sender sealed a waiting message again, for a reader who had its successor. | It fetches its backlog first, and follows what comes back. |
 | 33, 212 | Two readers were joined only by someone who could not read. | Tunnels. |
@@ -86,7 +87,7 @@ The last row is the one to believe. None of its failures broke `removal`.
 - *A backup of a waiting message* (9016, 21321, 1336). One life called it unsent, or sealed it for readers
   who then lost it too. The next life can't know, and sends it.
 - *The only bridge is both wiped and moved* (502, 21861), so nobody can find it.
-- *An invitation across a schism* (633): see [ledger.md](ledger.md).
+- *Out on one side of a schism, and still listed on the other*: see [ledger.md](ledger.md#what-is-left).
 
 ## Changes to the checker
 
@@ -94,3 +95,5 @@ Each follows the text of `FORMAT.md`, and each made one seed pass, so each wants
 
 - 2511: "it and all before it" includes the unsaved messages that a restored sender finds on its disk.
 - 1966: a starter that is out of both groups of a schism binds neither. Its word can't be true of both.
+- 114166: a removal by a starter that is out is judged by the sides in its reach. Across a cut that nobody spans, neither word
+  could pass both this check and that of rosters.
