@@ -119,6 +119,8 @@ impl Group {
     }
 
     fn follow_ledger(&mut self, cx: &mut Context) {
+        // The author of an update is owed the last word on it, even long after going out.
+        self.formers.add_errands(std::mem::take(&mut self.keys.book.overruled));
         let (digest, seats) = (self.keys.book.digest(), self.keys.book.seats());
         if self.seen.ledger.replace(digest) == Some(digest) {
             return;

@@ -267,9 +267,10 @@ impl Group {
     fn on_refused(&mut self, cx: &mut Context, peer: PersonId, theirs: &Ledger) {
         let met = self.keys.book.meet(&mut cx.records, theirs);
         met.iter().for_each(|profile| cx.learn_address(profile));
+        // These are the other side of a schism, or have a later ledger that says who is.
         let claimants = theirs.seats().standing().iter().copied();
         self.formers
-            .on_claimants(claimants.filter(|&person| self.keys.book.profile(person).is_some()));
+            .add_errands(claimants.filter(|&person| self.keys.book.profile(person).is_some()));
         self.rounds.hurry(cx);
         let untold = self.presence.on_refused(cx, &self.keys, peer, theirs);
         self.greet(cx, untold, Tone::Tell);

@@ -39,6 +39,8 @@ pub struct Book {
     profiles: BTreeMap<PersonId, Signed<Profile>>,
     /// The weight of the ledger's updates.
     weight: u64,
+    /// The authors of the updates that have fallen since this was last taken.
+    pub overruled: BTreeSet<PersonId>,
 }
 
 impl std::ops::Deref for Book {
@@ -59,7 +61,7 @@ impl Book {
         let named = ledger.updates().flat_map(|update| update.profiles()).chain(&aside.profiles);
         named.for_each(|profile| keep_newest(&mut profiles, profile));
         let weight = ledger.updates().map(|update| update.weight()).sum();
-        Book { group, ledger, aside, profiles, weight }
+        Book { group, ledger, aside, profiles, weight, overruled: BTreeSet::new() }
     }
 
     /// Takes what it may of an offer, and returns the updates that are new.
@@ -252,6 +254,11 @@ impl Book {
                 Offer { updates: dropped.cloned().collect(), heads: before.heads(), seat: None };
             records.put(&self.fallen_key(), &fallen);
         }
+        let fallen = before
+            .entries
+            .iter()
+            .filter(|entry| before.counts(entry) && !self.ledger.counts(entry));
+        self.overruled.extend(fallen.map(|entry| entry.update.author));
         let join = before.seats.standing_seat(me).map(|seat| seat.join);
         if join.is_some() && !self.seats().stands_under(me, join) {
             self.aside.lost = join;

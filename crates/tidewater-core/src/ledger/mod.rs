@@ -13,7 +13,7 @@ pub mod update;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seats::Seats;
+use seats::{Outcome, Seats};
 use serde::{Deserialize, Serialize};
 use update::{Action, SignedUpdate, Update};
 
@@ -101,7 +101,7 @@ impl Ledger {
         offer: &Offer,
     ) {
         let my_join = self.seats.standing_seat(me).map(|seat| seat.join);
-        let had = self.weight();
+        let had = self.length();
         let is_trusted = self.absorb(&offer.updates, |seats| seats.stands_under(peer, offer.seat));
         if self.seats.stands_under(me, my_join) {
             return;
@@ -109,13 +109,13 @@ impl Ledger {
         let Some(mut theirs) = self.theirs(offer) else { return };
         // A peer who has yet to hear that this node is out would take anything from it.
         let has_heard = !theirs.seats.stands_under(me, my_join);
-        let is_lighter = theirs.weight() < had;
+        let is_shorter = theirs.length() < had;
         theirs.absorb(&self.updates().cloned().collect::<Vec<_>>(), |_| false);
         // This node has a seat in each of two ledgers, and none in both together. Those who are
         // like it would draw each other to and fro for ever, so only the longer ledger draws.
         let is_torn =
             my_join.is_some() && has_heard && theirs.seats.stands(me) && !self.seats.stands(me);
-        if is_torn && is_lighter {
+        if is_torn && is_shorter {
             let mut mine = Ledger::of(self.group, self.updates().take(had.0));
             mine.absorb(&offer.updates, |_| false);
             if mine.seats.stands_under(me, my_join) {
@@ -250,8 +250,15 @@ impl Ledger {
         self.updates().zip(is_known).filter_map(|(update, is)| (!is).then_some(update))
     }
 
+    /// Whether it holds this entry and, if that is a join, its author had the right to it.
+    fn counts(&self, entry: &Entry) -> bool {
+        let is_void = |guest| self.seats.outcome(guest, entry.id) == Outcome::Void;
+        let first_guest = entry.update.invites().first().map(|invite| invite.profile.person);
+        self.holds(entry.id) && !first_guest.is_some_and(is_void)
+    }
+
     /// Its length, and something that breaks a tie alike for everyone.
-    fn weight(&self) -> (usize, [u8; 12]) {
+    fn length(&self) -> (usize, [u8; 12]) {
         (self.entries.len(), self.digest)
     }
 

@@ -25,20 +25,19 @@ pub struct Formers {
     group: GroupId,
     /// What each last held in common with this node.
     level: BTreeMap<PersonId, Tally>,
-    /// Those who stand in a ledger that this node has refused, and have not spoken since. Either
-    /// they are the other side of a schism, or they have a later ledger that says who is.
-    claimants: BTreeSet<PersonId>,
+    /// Those to compare ledgers with, whatever they hold.
+    errands: BTreeSet<PersonId>,
 }
 
 impl Formers {
     pub fn load(group: GroupId, records: &Records) -> Formers {
         let level: Vec<_> = records.scan(&Key::of(Table::Level, group), usize::MAX);
-        Formers { group, level: level.into_iter().collect(), claimants: BTreeSet::new() }
+        Formers { group, level: level.into_iter().collect(), errands: BTreeSet::new() }
     }
 
-    /// These people have seats by someone else's account.
-    pub fn on_claimants(&mut self, people: impl Iterator<Item = PersonId>) {
-        self.claimants.extend(people);
+    /// Has these people greeted until they have spoken.
+    pub fn add_errands(&mut self, people: impl IntoIterator<Item = PersonId>) {
+        self.errands.extend(people);
     }
 
     /// Notes the tally in a hello, and says whether that leaves one fewer to greet.
@@ -51,7 +50,7 @@ impl Formers {
     ) -> bool {
         let was_open = self.is_open(cx, (book, archive), peer);
         let key = Key::of(Table::Level, self.group).and(peer.0);
-        self.claimants.remove(&peer);
+        self.errands.remove(&peer);
         if theirs != archive.total_for(peer) {
             self.level.remove(&peer).inspect(|_| cx.records.delete(&key));
         } else if was_open && self.level.insert(peer, theirs) != Some(theirs) {
@@ -84,6 +83,6 @@ impl Formers {
         let is_in_ring = book.seats().stands(person) && book.seats().stands(cx.me);
         let is_owed =
             || archive.total_for(person) != self.level.get(&person).copied().unwrap_or_default();
-        person != cx.me && !is_in_ring && (self.claimants.contains(&person) || is_owed())
+        person != cx.me && !is_in_ring && (self.errands.contains(&person) || is_owed())
     }
 }
