@@ -182,6 +182,11 @@ impl Context {
         self.tunnels.is_in_use(self.now, peer, self.links.heard_at(peer))
     }
 
+    /// How well a member can be talked to, if need be through a tunnel.
+    pub fn reach(&self, peer: PersonId) -> Reach {
+        if self.is_tunnelled(peer) { Reach::Far } else { self.links.reach(peer) }
+    }
+
     /// Whether an answer of this class and size should be left to someone else.
     pub fn is_too_busy_for(&self, class: Class, bytes: usize) -> bool {
         // On a thin link this node's own queue lengthens the round trip, and must not excuse itself.
@@ -240,6 +245,7 @@ impl Context {
             // Whoever lacks a ledger can use nothing that is pushed, so a short one goes first.
             Talk::Ledger(..) if is_longer_than(4) => Class::Fetched,
             Talk::Way(crate::wire::Way::Steps(_)) if is_longer_than(1) => Class::Fetched,
+            Talk::Pieces(_, ref parts) if !parts.is_empty() => Class::Fetched,
             Talk::AskBacklog(..) | Talk::Backlog(_) | Talk::Shelves(..) => Class::Backlog,
             _ => Class::Live,
         };

@@ -48,7 +48,7 @@ pub use node::{Config, Node, OpenError};
 pub use time::{Instant, Now};
 
 /// The version of the wire format.
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 /// The largest datagram.
 pub const MAX_DATAGRAM_BYTES: usize = 1200;
 

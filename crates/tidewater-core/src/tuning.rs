@@ -108,16 +108,22 @@ pub const MOST_FOLLOWERS: usize = 16;
 pub const MOST_OLD_STATES: usize = 8;
 /// Just under the fifteen minutes that are promised.
 pub const OLD_STATE_LIFE: Duration = s(14 * 60);
-/// A longer way to the winner is never replayed.
-pub const MOST_REPLAYED: usize = 12;
-/// What a rejoin moves for each member of the group. A replay that moves more is not offered.
+/// A longer way to the winner is never replayed: in a small group, where a rejoin is cheap, and in
+/// a large one. See journal/healing.md.
+pub const MOST_REPLAYED: (usize, usize) = (12, 64);
+/// What a rejoin moves for each member of the group.
 pub const REJOIN_BYTES_PER_MEMBER: usize = 400;
-/// A rejoin also costs everyone a commit, so a replay of this much is always worth it.
-pub const REJOIN_BASE_BYTES: usize = 24_000;
+/// A rejoin also costs everyone a commit, and makes the next ones longer. So a replay is worth it
+/// up to this much,
+pub const REPLAY_BASE_BYTES: usize = 24_000;
+/// and this much more for each member.
+pub const REPLAY_BYTES_PER_MEMBER: usize = 1_200;
+/// In a large group, bodies that go with the way to them. It saves a round trip.
+pub const ENCLOSED_BYTES: usize = 4_000;
 /// Epochs in memory: a storm's rivals and the way to the winner.
-pub const RECENT_EPOCHS: usize = 96;
+pub const RECENT_EPOCHS: usize = 160;
 /// Commits and Welcomes that are kept for others to fetch.
-pub const KEPT_BODIES: usize = 48;
+pub const KEPT_BODIES: usize = 256;
 /// And their bytes: a few Welcomes of the largest group.
 pub const KEPT_BODY_BYTES: usize = 1 << 20;
 /// A state of about thirty members. Larger ones are written after a lag.
@@ -131,6 +137,9 @@ pub const LEAST_REFRESH_WAIT: Duration = s(600);
 
 // Getting onto the winner.
 
+/// How many neighbours are told at once of news that came by repair. Each tells as many, which
+/// reaches all but one in twenty; the ring has those.
+pub const RUMOURS: usize = 3;
 /// How long a member's word on its head counts without being repeated.
 pub const CLAIM_LIFE: Duration = s(8);
 /// How long word of a higher head, at second hand, keeps a node from committing.
@@ -139,14 +148,30 @@ pub const HEARSAY_TRIPS: u32 = 20;
 pub const BODY_TRIPS: u32 = 7;
 /// How long its pieces may pause before the rest are asked for.
 pub const PIECE_TRIPS: u32 = 3;
-/// How many bodies are asked for at once, each of a different member.
-pub const BODIES_ASKED: usize = 4;
-/// How many members are asked for them in vain before the way is asked instead.
-pub const PIECE_ASKS: u32 = 3;
+/// How many bodies one request names.
+pub const BODIES_ASKED: usize = 24;
+/// How many members are asked at once, so that the radio stays busy while one answer is lost.
+pub const LANES: usize = 3;
+/// All lanes together ask for what the radio takes in this long,
+pub const BATCH_TRIPS: u32 = 4;
+/// but each for at least and at most this many pieces.
+pub const PIECES_ASKED: (usize, usize) = (2, 32);
+/// A few members of a site may be asking another at once, and their answers have to fit a pipe.
+pub const FAR_PIECES: u8 = 4;
+/// How many holders in other sites an envoy tries to be in touch with.
+pub const FAR_PINGS: usize = 4;
+/// After this long another member is asked for pieces, whether or not the first may yet answer.
+pub const LANE_TRIPS: u32 = 12;
+/// How many members are asked in vain before a lane slows down.
+pub const DRY_ASKS: u32 = 3;
+/// How long a large group is searched for a body in vain before the way is asked again.
+pub const FETCH_TRIPS: u32 = 40;
+/// How much longer each next member waits before it is an envoy: within one site, and between sites.
+pub const ENVOY_TRIPS: (u32, u32) = (6, 20);
 /// How long an answer may take, or pause.
 pub const ANSWER_TRIPS: u32 = 8;
-/// How often a node is sent on to a body's author in vain before it is told to rejoin.
-pub const MOST_REFERRALS: u32 = 3;
+/// How long a joiner in a large group waits to be added by its card before it sends a ticket.
+pub const CARD_TRIPS: u32 = 60;
 /// How long a ticket is given before it is sent to everyone.
 pub const TICKET_TRIPS: u32 = 30;
 /// The longest that a ticket or an answer is waited for, unless one answer takes longer.
@@ -200,8 +225,6 @@ pub const PIECE_BYTES: usize = 1090;
 pub const PIECES_PER_SPARE: usize = 5;
 /// Decoding more takes longer than fetching what is lacking.
 pub const MOST_CODED_PIECES: usize = 96;
-/// The most pieces that one request is answered with.
-pub const PIECES_RESENT: usize = 32;
 /// The bytes of half-finished items for one group.
 pub const MOST_PIECE_BYTES: usize = 2 << 20;
 /// How many members a detour may pass through.
@@ -251,12 +274,8 @@ pub const IDLE_ROUND: Duration = s(10);
 pub const WATCHED_SILENCE_PER_MEMBER: Duration = ms(500);
 /// The most silent members that one look at a group pings.
 pub const WATCH_PINGS: usize = 4;
-/// While a site is behind, another of its members begins to ask in other sites about this often.
-pub const ENVOY_INTERVAL: Duration = ms(1200);
 /// How many times longer an answer from another site is waited for.
 pub const FAR_PATIENCE: u32 = 6;
-/// With several sites, the longest way that is replayed. It has to fit in [`KEPT_BODIES`].
-pub const MOST_REPLAYED_ACROSS_SITES: usize = 32;
 /// With several sites, how many times longer a claim or a ticket is given: hellos and Welcomes
 /// cross seldom and slowly.
 pub const SITES_PATIENCE: u32 = 3;

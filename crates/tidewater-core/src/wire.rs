@@ -7,17 +7,20 @@ use serde::{Deserialize, Serialize};
 use crate::{
     codec::Bytes,
     epochs::{
-        header::{EpochTag, Header, Proof},
+        header::{Epoch, EpochTag, Header, Proof},
         roster::{RosterCode, RosterHash},
     },
-    identity::Signed,
+    identity::{Signed, Statement},
     ids::{GroupId, PersonId, Run, UpdateId},
     ledger::{Offer, update::SignedUpdate},
     messages::{
         sealed::{Receipt, Sealed},
         tally::{Held, Tally},
     },
-    mls::ReadKey,
+    mls::{
+        ReadKey,
+        shares::{self, PathSecret},
+    },
     ranges::Ranges,
 };
 
@@ -93,7 +96,7 @@ pub enum Item {
     Update(SignedUpdate, Vec<Bytes>),
     /// A new epoch. It travels ahead of its bodies, so that a loser's never have to.
     Notice(Signed<Header>, RosterCode),
-    /// An epoch's MLS commit, or its Welcome.
+    /// An epoch's MLS commit, a share of that, or its Welcome.
     Body(EpochTag, BodyKind, Bytes),
     /// A member's request for a new leaf, for one committer or for whoever is first.
     Ticket(Bytes, Option<PersonId>),
@@ -107,13 +110,57 @@ pub enum Item {
     Tunnel(Short, Short, Bytes),
 }
 
-/// The two ways into an epoch.
+/// What it takes to enter an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum BodyKind {
     /// For those who keep their leaves.
     Commit,
     /// For those who get new ones.
     Welcome,
+    /// What this section of the first needs besides, if the commit is split: a signed [`Share`].
+    Share(u8),
+}
+
+impl BodyKind {
+    /// The bodies that a member of an epoch needs to enter it.
+    pub fn needed(epoch: &Epoch, person: PersonId) -> impl Iterator<Item = BodyKind> + use<> {
+        let (first, section) = match epoch.welcomes(person) {
+            true => (BodyKind::Welcome, None),
+            false => (BodyKind::Commit, shares::section(person, epoch.roster.len())),
+        };
+        [first].into_iter().chain(section.map(BodyKind::Share))
+    }
+
+    /// Those who need this body, in order of ID.
+    pub fn entrants(self, epoch: &Epoch) -> impl Iterator<Item = PersonId> {
+        epoch.members(self == BodyKind::Welcome).filter(move |&person| match self {
+            BodyKind::Share(section) => {
+                shares::section(person, epoch.roster.len()) == Some(section)
+            }
+            _ => true,
+        })
+    }
+}
+
+/// The path secrets of a split commit that one section of the roster can open.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Share {
+    /// The commit's author.
+    pub author: PersonId,
+    /// The epoch that it begins.
+    pub epoch: EpochTag,
+    /// The section.
+    pub section: u8,
+    /// The secrets.
+    pub secrets: Vec<PathSecret>,
+}
+
+impl Statement for Share {
+    const PURPOSE: &'static str = "share";
+
+    fn signer(&self) -> PersonId {
+        self.author
+    }
 }
 
 /// Whom an item is for. Each member works out the list for itself.
@@ -172,8 +219,8 @@ pub enum Talk {
     AskProof(EpochTag, Basis),
     /// An epoch's proof.
     Proof(Proof),
-    /// "Push me the pieces of this body, other than these", and whether they are for a whole site.
-    AskPieces(EpochTag, BodyKind, Ranges, bool),
+    /// "Send me some pieces of these bodies."
+    AskPieces(AskPieces),
     /// "How do I get to your head?"
     AskWay(AskWay),
     /// The answer.
@@ -190,6 +237,8 @@ pub enum Talk {
     AskFallen,
     /// The updates that did, which the group never took.
     Fallen(Offer),
+    /// The answer to a request for pieces in this lane: pieces, and whole bodies that are too small to cut.
+    Pieces(u8, Vec<Item>),
 }
 
 impl Talk {
@@ -259,11 +308,33 @@ pub struct Hello {
     /// The epoch that the sender is in.
     pub head: Option<EpochTag>,
     /// A better one that it is on its way to.
-    pub target: Option<EpochTag>,
+    pub target: Option<Target>,
     /// The messages that it holds and the receiver is owed.
     pub tally: Tally,
     /// Members whom it can't reach.
     pub seeks: Vec<Short>,
+}
+
+/// A head that a member is on its way to.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Target {
+    /// The head.
+    pub head: EpochTag,
+    /// For how much longer the member believes in it.
+    pub life_ms: u16,
+}
+
+/// A request for pieces.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AskPieces {
+    /// Bodies, and the pieces that the asker has of each.
+    pub wants: Vec<(EpochTag, BodyKind, Ranges)>,
+    /// Only the pieces of this lane,
+    pub lane: u8,
+    /// out of so many,
+    pub lanes: u8,
+    /// and no more than this.
+    pub most: u8,
 }
 
 /// Whether a hello is answered with another.
@@ -286,9 +357,8 @@ pub struct AskWay {
     pub spoiled: Vec<EpochTag>,
     /// No Welcome below this height can be for a key package that it still has.
     pub lowest_welcome: u64,
-    /// Whether it has already been sent to someone else.
-    pub was_referred: bool,
-
+    /// Whether it knows the steps, and has looked for their bodies in vain.
+    pub is_stuck: bool,
     /// For the rosters.
     pub basis: Basis,
 }
@@ -299,10 +369,10 @@ pub struct AskWay {
 pub enum Way {
     /// "I am no further than you."
     None(Option<EpochTag>),
-    /// Open these bodies in turn. The last is the head's.
+    /// Open these bodies in turn, and fetch those that are left empty. The last is the head's.
     Steps(Vec<(Proof, BodyKind, Bytes)>),
-    /// "This member has a Welcome for you."
-    Referral(PersonId),
+    /// "These are your steps to where I am going myself."
+    Onward(Vec<Proof>),
     /// "I am where you are, and was told to rejoin. Do as I did."
     Likewise {
         /// The serial of the asker's leaf in the epoch that both are in.
@@ -371,10 +441,11 @@ impl fmt::Debug for Frame {
                 Talk::AskProof(..) => "ask-proof",
                 Talk::Proof(_) => "proof",
                 Talk::AskPieces(..) => "ask-pieces",
+                Talk::Pieces(..) => "pieces",
                 Talk::AskWay(_) => "ask-way",
                 Talk::Way(Way::None(_)) => "no-way",
                 Talk::Way(Way::Steps(_)) => "steps",
-                Talk::Way(Way::Referral(_)) => "referral",
+                Talk::Way(Way::Onward(_)) => "onward",
                 Talk::Way(Way::Rejoin { .. }) => "rejoin",
                 Talk::Way(Way::Likewise { .. }) => "likewise",
                 Talk::AskShelves(..) => "ask-shelves",

@@ -23,7 +23,7 @@ use tidewater_core::{
         tally::Tally,
     },
     mls::{Committed, Mls, ReadKey, State},
-    wire::{Backlog, BodyKind, Duty, Frame, Hello, Item, Push, Tone},
+    wire::{Backlog, BodyKind, Duty, Frame, Hello, Item, Push, Share, Tone},
 };
 
 /// An epoch in a forger's hands.
@@ -162,7 +162,7 @@ impl Forger {
     /// The same, if MLS will have it.
     pub fn try_commit(&mut self, remove: &[PersonId], add: &[Bytes]) -> Option<Forged> {
         let (parent, packages) = (&self.head.epoch, add.iter().collect::<Vec<_>>());
-        let Committed { entered: (state, members), commit, welcome } =
+        let Committed { entered: (state, members), commit, shares, welcome } =
             self.mls.commit(self.group, &self.head.state, remove, &packages)?;
         let roster = Roster::new(members);
         let added: Vec<_> = add.iter().filter_map(|package| Some(Mls::peek(package)?.0)).collect();
@@ -176,8 +176,14 @@ impl Forger {
             ..self.header(&roster, &state.read_key)
         };
         let welcome = welcome.map(|welcome| (BodyKind::Welcome, welcome));
-        let bodies = [(BodyKind::Commit, commit)].into_iter().chain(welcome).collect();
-        self.head = Forged { epoch: self.sign(header, roster), state, bodies };
+        let epoch = self.sign(header, roster);
+        let share = |(section, secrets)| {
+            let share = Share { author: self.id(), epoch: epoch.tag(), section, secrets };
+            (BodyKind::Share(section), codec::encode(&Signed::new(&self.identity, share)).into())
+        };
+        let bodies = [(BodyKind::Commit, commit)].into_iter().chain(welcome);
+        let bodies = bodies.chain(shares.into_iter().map(share)).collect();
+        self.head = Forged { epoch, state, bodies };
         Some(self.head.clone())
     }
 

@@ -65,12 +65,20 @@ impl Stored {
     }
 }
 
+/// A state that was left.
+struct Old {
+    foothold: Foothold,
+    left_at: Instant,
+    /// How many have been left since.
+    age: usize,
+}
+
 /// One group's states.
 pub struct Branch {
     group: GroupId,
     head: Option<Foothold>,
-    /// Oldest first, each with when it was left.
-    old: VecDeque<(Foothold, Instant)>,
+    /// Oldest first.
+    old: VecDeque<Old>,
     /// When to write the head's state, if the disk has an older one.
     write_at: Option<Instant>,
 }
@@ -105,7 +113,7 @@ impl Branch {
 
     /// Every state, the head's first.
     pub fn footholds(&self) -> impl Iterator<Item = &Foothold> {
-        self.head.iter().chain(self.old.iter().rev().map(|(old, _)| old))
+        self.head.iter().chain(self.old.iter().rev().map(|old| &old.foothold))
     }
 
     /// How many states it has left and still holds.
@@ -114,13 +122,20 @@ impl Branch {
     }
 
     /// Keeps a state that was left or passed through.
+    ///
+    /// Nobody knows how far back the next fork began, so the few that are kept are thinned out
+    /// with age. One of them is then never much further back than it has to be.
     pub fn keep(&mut self, now: Instant, foothold: Foothold) {
-        self.old.retain(|(old, _)| old.epoch.id != foothold.epoch.id);
+        self.old.iter_mut().for_each(|old| old.age += 1);
+        self.old.retain(|old| {
+            old.foothold.epoch.id != foothold.epoch.id && old.age < tuning::MOST_REPLAYED.1
+        });
+        self.old.push_back(Old { foothold, left_at: now, age: 0 });
         // One place is left for the state on disk, which may lag behind all of these.
-        if self.old.len() >= tuning::MOST_OLD_STATES - 1 {
-            self.old.pop_front();
+        if self.old.len() >= tuning::MOST_OLD_STATES {
+            let gap = |&at: &usize| 64 * (self.old[at - 1].age + 2) / (self.old[at + 1].age + 2);
+            (1..self.old.len() - 1).min_by_key(gap).map(|at| self.old.remove(at));
         }
-        self.old.push_back((foothold, now));
     }
 
     /// Enters an epoch.
@@ -137,7 +152,7 @@ impl Branch {
         lag: Duration,
     ) {
         let can_wait = via != Via::Committed && foothold.state.bytes() > tuning::LARGE_STATE_BYTES;
-        self.old.retain(|(old, _)| old.epoch.id != foothold.epoch.id);
+        self.old.retain(|old| old.foothold.epoch.id != foothold.epoch.id);
         if let Some(left) = self.head.replace(foothold) {
             self.keep(now, left);
         }
@@ -162,15 +177,12 @@ impl Branch {
 
     /// When [`Branch::tick`] next has work.
     pub fn deadline(&self) -> Option<Instant> {
-        earliest([
-            self.write_at,
-            self.old.front().map(|&(_, left_at)| left_at + tuning::OLD_STATE_LIFE),
-        ])
+        earliest([self.write_at, self.old.front().map(|old| old.left_at + tuning::OLD_STATE_LIFE)])
     }
 
     /// Forgets the states that have had their time, and writes the head's if that is due.
     pub fn tick(&mut self, records: &mut Records, now: Instant) {
-        self.old.retain(|&(_, left_at)| now - left_at < tuning::OLD_STATE_LIFE);
+        self.old.retain(|old| now - old.left_at < tuning::OLD_STATE_LIFE);
         if self.write_at.is_some_and(|at| at <= now) {
             self.write(records);
         }

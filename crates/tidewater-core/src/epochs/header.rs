@@ -135,13 +135,13 @@ impl Epoch {
     }
 
     /// Those who come in by the Welcome, or else those who don't.
-    pub fn members(&self, welcomed: bool) -> Vec<PersonId> {
+    pub fn members(&self, welcomed: bool) -> impl Iterator<Item = PersonId> {
         let chosen = self
             .roster
             .iter()
             .enumerate()
-            .filter(|(at, _)| self.welcomes_position(*at) == welcomed);
-        chosen.map(|(_, &person)| person).collect()
+            .filter(move |(at, _)| self.welcomes_position(*at) == welcomed);
+        chosen.map(|(_, &person)| person)
     }
 
     fn welcomes_position(&self, at: usize) -> bool {

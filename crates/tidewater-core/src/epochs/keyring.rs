@@ -201,7 +201,7 @@ impl Keyring {
                 .filter(|(other, _)| ![Some(tag), self.head].contains(&Some(**other)));
             let is_young = |other: &EpochTag| {
                 self.head.is_some_and(|head| {
-                    other.height.abs_diff(head.height) < tuning::MOST_REPLAYED as u64
+                    other.height.abs_diff(head.height) < tuning::MOST_REPLAYED.1 as u64
                 })
             };
             let stalest =

@@ -19,13 +19,13 @@ use crate::{
     messages::{Arrival, sealed::Receipt},
     rations::Source,
     repair::updates::Lead,
-    wire::{Audience, BodyKind, Duty, Item, Push, Scope, Short, Tone},
+    wire::{Audience, Duty, Item, Push, Scope, Short, Tone},
 };
 
 impl Group {
     pub fn on_late(&mut self, cx: &mut Context, fallback: Fallback) {
         let audience = fallback.cargo.item.audience();
-        if !matches!(audience, Audience::Entrants(epoch, _) if self.chase.is_beaten(&self.keys, epoch))
+        if !matches!(audience, Audience::Entrants(epoch, _) if self.chase.claims.is_beaten(&self.keys, epoch))
         {
             self.spread.on_late(cx, &self.keys.book, fallback);
         }
@@ -118,7 +118,7 @@ impl Group {
             }
             (Item::Body(epoch, kind, body), Some(known)) => {
                 (is_member || self.keys.book.seats().stands(known.epoch.header.author))
-                    && !self.chase.is_beaten(&self.keys, *epoch)
+                    && !self.chase.claims.is_beaten(&self.keys, *epoch)
                     && self.chase.bodies.add(cx.now, &known.epoch, *kind, body)
             }
             (Item::Ticket(package, committer), _) => {
@@ -133,7 +133,7 @@ impl Group {
             }
             (Item::Receipt(receipt), _) => self.on_receipt(cx, receipt),
             (Item::Piece(piece), _) => {
-                let is_beaten = matches!(piece.audience, Audience::Entrants(epoch, _) if self.chase.is_beaten(&self.keys, epoch));
+                let is_beaten = matches!(piece.audience, Audience::Entrants(epoch, _) if self.chase.claims.is_beaten(&self.keys, epoch));
                 if let Some(item) = self.spread.assembly.add(cx.now, piece) {
                     self.on_push(
                         cx,
@@ -238,7 +238,7 @@ impl Group {
         if !keys.book.holds_all(&header.ledger) {
             self.updates.note_later(cx, Lead::unspoken(from), &header.ledger);
         }
-        !self.chase.is_beaten(keys, tag)
+        !self.chase.claims.is_beaten(keys, tag)
     }
 
     fn on_receipt(&mut self, cx: &mut Context, receipt: &Signed<Receipt>) -> bool {
@@ -275,7 +275,7 @@ impl Group {
             Audience::Members => Some(self.keys.members()),
             Audience::Readers(tag) => Some(epoch(tag)?.roster.clone()),
             Audience::Entrants(tag, kind) => {
-                Some(Roster::new(epoch(tag)?.members(kind == BodyKind::Welcome)))
+                Some(Roster::new(kind.entrants(epoch(tag)?).collect()))
             }
         }
     }

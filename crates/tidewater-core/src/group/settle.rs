@@ -28,7 +28,12 @@ impl Group {
         for (from, push) in self.parking.poll(cx, &self.keys) {
             self.on_push(cx, from, push);
         }
-        self.chase.poll(cx, &mut self.keys, &self.spread, &self.rounds);
+        self.chase.poll(
+            cx,
+            &mut self.keys,
+            (&mut self.spread, &self.rounds),
+            self.reports.refreshes(),
+        );
         self.listen(cx);
         self.presence.poll(cx, &self.keys);
         let is_pressed = self.mail.outbox.is_waiting() || self.reports.has_pending();
@@ -60,7 +65,8 @@ impl Group {
         self.greet_beyond(cx, asked);
         let behind = self.backlog.poll(cx, &self.keys, &self.mail);
         self.greet(cx, behind, Tone::Answer);
-        let is_restless = self.tone() == Tone::Ask || self.chase.target(&self.keys).is_some();
+        let is_restless =
+            self.tone() == Tone::Ask || self.chase.claims.target(&self.keys).is_some();
         let is_bridge = self.spread.routes.is_bridge(cx.now);
         if let Some(partners) = self.rounds.poll(cx, &self.keys.book, is_restless, is_bridge) {
             self.keys.keyring.expire(cx.now);
@@ -213,8 +219,8 @@ impl Group {
                 let is_keyless = |&target: &EpochTag| {
                     self.keys.keyring.recent(target).is_none_or(|known| known.own_key().is_none())
                 };
-                if let Some(target) = self.chase.target(&self.keys).filter(is_keyless)
-                    && let Some(witness) = self.chase.witness(cx, target)
+                if let Some(target) = self.chase.claims.target(&self.keys).filter(is_keyless)
+                    && let Some(witness) = self.chase.claims.witness(cx, target)
                 {
                     self.parking.want(cx, target, true, witness, None);
                 }
@@ -226,7 +232,7 @@ impl Group {
         post::sealing_epoch(
             cx,
             &self.keys,
-            self.chase.target(&self.keys),
+            self.chase.claims.target(&self.keys),
             self.listening.is_some(),
             self.post.guests(cx.now),
         )

@@ -21,7 +21,7 @@ use crate::{
         updates::{self, Lead},
     },
     tuning,
-    wire::{Audience, Hello, Item, Scope, Talk, Tone, Topic},
+    wire::{Hello, Talk, Tone, Topic},
 };
 
 impl Group {
@@ -63,25 +63,11 @@ impl Group {
                 let Some(known) = known.filter(may_know) else { return };
                 Talk::Proof(Prover::new(cx, keys, peer, basis).prove(&known))
             }
-            // The asker has mistaken this node for a near one, and so may many in its site.
-            Talk::AskPieces(.., false)
-                if cx.spans_sites(keys.book.seats().standing().len()) && cx.links.is_far(peer) =>
-            {
-                return;
+            Talk::AskPieces(ask) if keys.book.seats().stands(peer) => {
+                self.chase.fetch.serve(cx, (&self.chase.bodies, &self.spread.assembly), &ask)
             }
-            Talk::AskPieces(epoch, kind, held, is_for_site) if keys.book.seats().stands(peer) => {
-                let body = self
-                    .chase
-                    .bodies
-                    .get(epoch, kind)
-                    .map(|body| Item::Body(epoch, kind, (**body).clone()));
-                return self.spread.resend(
-                    cx,
-                    (peer, if is_for_site { Scope::Crossed } else { Scope::Whole }),
-                    Audience::Entrants(epoch, kind),
-                    body,
-                    &held,
-                );
+            Talk::Pieces(lane, parts) if keys.book.seats().stands(peer) => {
+                return self.chase.on_pieces(cx, keys, &mut self.spread, peer, (lane, parts));
             }
             Talk::AskWay(ask) => self.chase.serve(cx, keys, peer, &ask),
             Talk::AskShelves(above, count) => {
@@ -118,13 +104,11 @@ impl Group {
                 return;
             }
             Talk::Way(way) if keys.book.seats().stands(peer) => {
-                return self.chase.on_way(
-                    cx,
-                    keys,
-                    &mut self.spread,
-                    (peer, &way),
-                    self.reports.refreshes(),
-                );
+                let refreshes = self.reports.refreshes();
+                if self.chase.on_way(cx, keys, &mut self.spread, (peer, &way), refreshes) {
+                    self.spread_rumour(cx);
+                }
+                return;
             }
             Talk::Reaches(reached) if keys.book.profile(peer).is_some() => {
                 if self.spread.routes.learn(cx, &keys.book, peer, &reached)
@@ -135,7 +119,7 @@ impl Group {
                 }
                 return;
             }
-            Talk::Way(_) | Talk::Reaches(_) | Talk::AskPieces(..) => return,
+            Talk::Way(_) | Talk::Reaches(_) | Talk::AskPieces(_) | Talk::Pieces(..) => return,
         };
         if self.keys.book.seats().stands(peer) || matches!(answer, Talk::Busy(_)) {
             cx.talk(self.id, peer, answer);
@@ -200,15 +184,15 @@ impl Group {
         let is_current = hello.seat.is_none_or(|seat| {
             !keys.book.holds(seat) || keys.book.seats().stands_under(peer, Some(seat))
         });
-        self.chase.on_claim(cx, keys, peer, hello.head.filter(|_| is_current));
+        self.chase.claims.on_head(cx, keys, peer, hello.head.filter(|_| is_current));
         let has_room = self.has_room_for(cx, peer);
         if self.knows(peer) && has_room {
             self.spread.routes.inquire(cx, &keys.book, peer, &hello.seeks);
         }
         if is_member {
-            hello.target.inspect(|&target| self.chase.on_hearsay(cx, target));
+            self.chase.claims.on_hearsay(cx, keys, peer, hello.target);
             let is_large = keys.book.seats().standing().len() > tuning::DIRECT_MEMBERS;
-            if is_large && hello.head.is_some_and(|head| self.chase.is_beaten(keys, head)) {
+            if is_large && hello.head.is_some_and(|head| self.chase.claims.is_beaten(keys, head)) {
                 self.proposer.on_loser(cx);
             }
             if has_my_ledger && self.reports.needs_witness() {
@@ -260,6 +244,20 @@ impl Group {
         if !new.is_empty() || self.listening.is_some() && is_whole {
             self.greet(cx, [peer], Tone::Ask);
         }
+        if new.len() > 1 && !was_prospect {
+            self.spread_rumour(cx);
+        }
+    }
+
+    /// What came by repair is probably lacking all round, and in a large group the rounds alone
+    /// would take seconds to say so.
+    fn spread_rumour(&self, cx: &mut Context) {
+        let is_near =
+            |&person: &PersonId| cx.links.reach(person) == Reach::Near && cx.links.is_near(person);
+        let near: Vec<_> = self.rounds.neighbours().iter().copied().filter(is_near).collect();
+        let told =
+            near.into_iter().filter(|_| self.keys.is_large()).sample(&mut cx.rng, tuning::RUMOURS);
+        self.greet(cx, told, Tone::Tell);
     }
 
     /// A ledger that is refused still says who else has been in the group. They may be owed
@@ -336,7 +334,7 @@ impl Group {
             you_stand: book.seats().stands(peer),
             ledger: book.digest(),
             head: self.keys.branch.tag(),
-            target: self.chase.target(&self.keys),
+            target: self.chase.claims.to_pass_on(cx.now, &self.keys),
             tally: self.mail.archive.total_for(peer),
             seeks: sought.into_iter().sample(&mut cx.rng, tuning::MOST_SOUGHT),
         }

@@ -1,7 +1,11 @@
 //! RustCrypto's MLS cipher suite, with its two sources of randomness taken from the node's seed.
+//! It is also where a [split](super::shares) commit's ciphertexts are taken out and put back.
 //! Everything else is passed straight through.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
 
 use mls_rs_core::crypto::{
     CipherSuite, CipherSuiteProvider, CryptoProvider, HpkeCiphertext, HpkePsk, HpkePublicKey,
@@ -14,21 +18,57 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
+use super::shares::PathSecret;
+
 /// X25519, AES-128-GCM, SHA-256 and Ed25519: the suite that every MLS implementation has.
 pub const SUITE: CipherSuite = CipherSuite::CURVE25519_AES128;
 
+/// How the HPKE info of a path secret begins, after its length (RFC 9420, 5.1.3 and 7.6).
+const PATH_SECRET_LABEL: &[u8] = b"MLS 1.0 UpdatePathNode";
+
+type Sealed = BTreeMap<HpkePublicKey, HpkeCiphertext>;
+
 /// The provider, and its randomness.
 #[derive(Clone)]
-pub struct Seeded(Arc<Mutex<ChaCha20Rng>>);
+pub struct Seeded {
+    rng: Arc<Mutex<ChaCha20Rng>>,
+    /// While a split commit is made, the ciphertexts that are left out of it.
+    left_out: Option<Arc<Mutex<Sealed>>>,
+    /// While one is processed, those that came with it.
+    share: Arc<[PathSecret]>,
+}
 
 impl Seeded {
     pub fn new(rng: &mut ChaCha20Rng) -> Seeded {
-        Seeded(Arc::new(Mutex::new(ChaCha20Rng::from_rng(rng))))
+        let rng = Arc::new(Mutex::new(ChaCha20Rng::from_rng(rng)));
+        Seeded { rng, left_out: None, share: Arc::default() }
+    }
+
+    /// The same, for making a commit that may be split.
+    pub fn for_commit(&self, is_split: bool) -> Seeded {
+        Seeded { left_out: is_split.then(Arc::default), ..self.clone() }
+    }
+
+    /// The ciphertexts that were left out of it, by the key that each is for.
+    pub fn take_left_out(&self) -> Sealed {
+        self.left_out
+            .as_deref()
+            .map(|sealed| std::mem::take(&mut *lock(sealed)))
+            .unwrap_or_default()
+    }
+
+    /// The same, for processing a commit with this share.
+    pub fn with_share(&self, share: &[PathSecret]) -> Seeded {
+        Seeded { share: share.into(), ..self.clone() }
     }
 
     fn fill(&self, out: &mut [u8]) {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner).fill_bytes(out);
+        lock(&self.rng).fill_bytes(out);
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl CryptoProvider for Seeded {
@@ -43,7 +83,7 @@ impl CryptoProvider for Seeded {
         let dh = Dh { inner: Ecdh::new(suite)?, rng: self.clone() };
         let kem = DhKem::new(dh, kdf, id as u16, id.n_secret());
         let inner = RustCryptoCipherSuite::new(suite, kem, kdf, Aead::new(suite)?)?;
-        Some(Suite { inner, rng: self.clone() })
+        Some(Suite { inner, provider: self.clone() })
     }
 }
 
@@ -86,7 +126,7 @@ type Secret = Zeroizing<Vec<u8>>;
 #[derive(Clone)]
 pub struct Suite {
     inner: Inner,
-    rng: Seeded,
+    provider: Seeded,
 }
 
 impl CipherSuiteProvider for Suite {
@@ -95,8 +135,38 @@ impl CipherSuiteProvider for Suite {
     type HpkeContextR = <Inner as CipherSuiteProvider>::HpkeContextR;
 
     fn random_bytes(&self, out: &mut [u8]) -> Outcome<()> {
-        self.rng.fill(out);
+        self.provider.fill(out);
         Ok(())
+    }
+
+    fn hpke_seal(
+        &self,
+        to: &HpkePublicKey,
+        info: &[u8],
+        aad: Option<&[u8]>,
+        data: &[u8],
+    ) -> Outcome<HpkeCiphertext> {
+        let sealed = self.inner.hpke_seal(to, info, aad, data)?;
+        let is_path_secret = info.get(1..).is_some_and(|info| info.starts_with(PATH_SECRET_LABEL));
+        let Some(left_out) = self.provider.left_out.as_deref().filter(|_| is_path_secret) else {
+            return Ok(sealed);
+        };
+        lock(left_out).insert(to.clone(), sealed);
+        Ok(HpkeCiphertext { kem_output: Vec::new(), ciphertext: Vec::new() })
+    }
+
+    fn hpke_open(
+        &self,
+        sealed: &HpkeCiphertext,
+        secret: &HpkeSecretKey,
+        public: &HpkePublicKey,
+        info: &[u8],
+        aad: Option<&[u8]>,
+    ) -> Outcome<Secret> {
+        let open =
+            |sealed: &HpkeCiphertext| self.inner.hpke_open(sealed, secret, public, info, aad);
+        let mut shared = self.provider.share.iter().filter_map(|each| each.ciphertext_for(public));
+        shared.find_map(|sealed| open(&sealed).ok()).map_or_else(|| open(sealed), Ok)
     }
 
     pass_through! {
@@ -110,12 +180,8 @@ impl CipherSuiteProvider for Suite {
         fn kdf_expand(prk: &[u8], info: &[u8], len: usize) -> Outcome<Secret>;
         fn kdf_extract(salt: &[u8], ikm: &[u8]) -> Outcome<Secret>;
         fn kdf_extract_size() -> usize;
-        fn hpke_seal(to: &HpkePublicKey, info: &[u8], aad: Option<&[u8]>, data: &[u8])
-            -> Outcome<HpkeCiphertext>;
         fn hpke_seal_psk(to: &HpkePublicKey, info: &[u8], aad: Option<&[u8]>, data: &[u8],
             psk: HpkePsk<'_>) -> Outcome<HpkeCiphertext>;
-        fn hpke_open(data: &HpkeCiphertext, secret: &HpkeSecretKey, public: &HpkePublicKey,
-            info: &[u8], aad: Option<&[u8]>) -> Outcome<Secret>;
         fn hpke_open_psk(data: &HpkeCiphertext, secret: &HpkeSecretKey, public: &HpkePublicKey,
             info: &[u8], aad: Option<&[u8]>, psk: HpkePsk<'_>) -> Outcome<Secret>;
         fn hpke_setup_r(enc: &[u8], secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8])

@@ -4,6 +4,7 @@
 //! commits to the same value, and forgetting an epoch is dropping it.
 
 mod crypto;
+pub mod shares;
 #[cfg(test)]
 mod tests;
 
@@ -15,7 +16,7 @@ use mls_rs::{
     MlsMessage, ProtocolVersion,
     client_builder::MlsConfig,
     external_client::ExternalClient,
-    group::{CommitEffect, ExportedTree, ReceivedMessage},
+    group::{CommitEffect, ExportedTree, Member, ReceivedMessage},
     identity::{CredentialType, SigningIdentity, basic::BasicCredential},
     mls_rs_codec::{MlsDecode, MlsEncode},
     mls_rules::{CommitOptions, DefaultMlsRules},
@@ -27,6 +28,7 @@ use mls_rs_core::{
 };
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
+use shares::PathSecret;
 use zeroize::Zeroizing;
 
 use crate::{
@@ -124,6 +126,8 @@ pub struct Committed {
     pub entered: Entered,
     /// For those who keep their leaves.
     pub commit: Bytes,
+    /// What each section of them needs besides, if the commit is split.
+    pub shares: BTreeMap<u8, Vec<PathSecret>>,
     /// An encoded [`Welcome`] for those who got new ones.
     pub welcome: Option<Bytes>,
 }
@@ -143,7 +147,7 @@ impl Mls {
     /// A new key package: a ticket if it is stamped, and otherwise for a card.
     pub fn package(&self, stamp: Option<Stamp>) -> OwnPackage {
         let make = || {
-            let client = self.client(stamp);
+            let client = self.client(stamp, &self.crypto);
             let none = ExtensionList::new;
             let message =
                 client.0.generate_key_package_message(none(), none(), Some(0.into())).ok()?;
@@ -177,7 +181,7 @@ impl Mls {
 
     /// The state of a new group of one.
     pub fn root(&self, group: GroupId) -> Entered {
-        let (client, storage, _) = self.client(None);
+        let (client, storage, _) = self.client(None, &self.crypto);
         let none = ExtensionList::new;
         let root = client.create_group_with_id(group.0.to_vec(), none(), none(), Some(0.into()));
         root.ok()
@@ -193,13 +197,17 @@ impl Mls {
         remove: &[PersonId],
         add: &[&Bytes],
     ) -> Option<Committed> {
-        let (mut group, storage) = self.thaw(group, state)?;
-        let leaves = group.roster().members();
+        let leaves = self.thaw(group, state, &self.crypto)?.0.roster().members();
+        let is_removed = |leaf: &Member| {
+            read_leaf(&leaf.signing_identity).is_some_and(|leaf| remove.contains(&leaf.0))
+        };
+        let (removed, kept): (Vec<_>, Vec<_>) = leaves.into_iter().partition(is_removed);
+        let members = kept.len() + add.len();
+        let crypto = self.crypto.for_commit(shares::is_split(members));
+        let (mut group, storage) = self.thaw(group, state, &crypto)?;
         let mut builder = group.commit_builder().commit_time(ANY_TIME.into());
-        for leaf in leaves {
-            if remove.contains(&read_leaf(&leaf.signing_identity)?.0) {
-                builder = builder.remove_member(leaf.index).ok()?;
-            }
+        for leaf in removed {
+            builder = builder.remove_member(leaf.index).ok()?;
         }
         for package in add {
             builder = builder.add_member(MlsMessage::from_bytes(package).ok()?).ok()?;
@@ -216,20 +224,22 @@ impl Mls {
         };
         Some(Committed {
             commit: output.commit_message.to_bytes().ok()?.into(),
+            shares: shares::deal(group.export_tree().nodes(), members, crypto.take_left_out()),
             welcome: welcome.map(|welcome| codec::encode(&welcome).into()),
             entered: freeze(group, &storage)?,
         })
     }
 
-    /// Processes a commit that `author` made.
+    /// Processes a commit that `author` made, with this member's `share` of it if it is split.
     pub fn process(
         &self,
         group: GroupId,
         state: &State,
         author: PersonId,
         commit: &[u8],
+        share: &[PathSecret],
     ) -> Option<Entered> {
-        let (mut group, storage) = self.thaw(group, state)?;
+        let (mut group, storage) = self.thaw(group, state, &self.crypto.with_share(share))?;
         let received = group.process_incoming_message(MlsMessage::from_bytes(commit).ok()?).ok()?;
         let ReceivedMessage::Commit(done) = received else { return None };
         let (committer, _) = read_leaf(&group.member_at_index(done.committer)?.signing_identity)?;
@@ -245,7 +255,7 @@ impl Mls {
             .welcome_key_package_references()
             .iter()
             .find(|name| name[..] == own.reference[..])?;
-        let (client, storage, mut packages) = self.client(None);
+        let (client, storage, mut packages) = self.client(None, &self.crypto);
         let secrets = KeyPackageData::mls_decode(&mut &own.secrets.0[..]).ok()?;
         let Ok(()) = KeyPackageStorage::insert(&mut packages, own.reference.to_vec(), secrets);
         let tree = ExportedTree::from_bytes(&tree).ok()?;
@@ -257,8 +267,9 @@ impl Mls {
         &self,
         group: GroupId,
         state: &State,
+        crypto: &Seeded,
     ) -> Option<(Group<impl MlsConfig + use<>>, InMemoryGroupStateStorage)> {
-        let (client, mut storage, _) = self.client(None);
+        let (client, mut storage, _) = self.client(None, crypto);
         let stored = GroupState { id: group.0.to_vec(), data: state.snapshot.0.clone().into() };
         storage.write(stored, Vec::new(), Vec::new()).ok()?;
         Some((client.load_group(&group.0).ok()?, storage))
@@ -268,6 +279,7 @@ impl Mls {
     fn client(
         &self,
         stamp: Option<Stamp>,
+        crypto: &Seeded,
     ) -> (Client<impl MlsConfig + use<>>, InMemoryGroupStateStorage, InMemoryKeyPackageStorage)
     {
         let (states, packages) =
@@ -277,7 +289,7 @@ impl Mls {
         let options =
             CommitOptions::new().with_path_required(true).with_ratchet_tree_extension(false);
         let client = Client::builder()
-            .crypto_provider(self.crypto.clone())
+            .crypto_provider(crypto.clone())
             .identity_provider(KeyIsIdentity)
             .group_state_storage(states.clone())
             .key_package_repo(packages.clone())

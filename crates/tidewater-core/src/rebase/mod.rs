@@ -1,9 +1,15 @@
 //! Rebasing: getting onto the winner, and carrying out there whatever it lacks.
 //!
-//! The [`chase`] finds out which head wins and gets this node into it, by replaying commits or
-//! by a ticket and a Welcome. The [`bodies`] are what it opens, and what others are served from.
-//! The [`proposer`] commits the difference between the ledger and the head.
+//! The [`claims`] say which head wins, and the [`chase`] gets this node into it. It learns the
+//! [`way`] there, has the [`fetch`] bring the [`bodies`] that the push has not, and opens them;
+//! or else it sends one of its [`tickets`] and opens a Welcome. The [`proposer`] commits the
+//! difference between the ledger and the head.
 
 pub mod bodies;
 pub mod chase;
+pub mod claims;
+pub mod fetch;
+mod holders;
 pub mod proposer;
+pub mod tickets;
+pub mod way;

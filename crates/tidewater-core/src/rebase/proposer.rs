@@ -7,7 +7,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use super::{bodies, chase::Chase};
+use super::{
+    bodies,
+    chase::Chase,
+    tickets::{Request, Route},
+};
 use crate::{
     api::Via,
     codec::{self, Bytes},
@@ -21,12 +25,11 @@ use crate::{
     },
     identity::Signed,
     ids::{GroupId, PersonId},
-    link::Reach,
     mls::{Committed, Entered, Mls},
     spread::Spread,
     time::{Instant, earliest},
     tuning,
-    wire::{BodyKind, Item},
+    wire::{BodyKind, Item, Share},
 };
 
 struct Ticket {
@@ -59,6 +62,7 @@ struct Wait {
     grew_at: Instant,
     size: usize,
     rank: usize,
+    has_tickets: bool,
 }
 
 /// An update of this node's own that it has not yet committed.
@@ -206,7 +210,7 @@ impl Proposer {
                 .and_then(|known| known.learned_at)
                 .filter(|_| is_large);
             // Each Welcome has to cross the pipes, so between sites tickets gather for longer.
-            let factor = if self.tickets.is_empty() { 1 } else { tuning::FAR_PATIENCE };
+            let factor = if !wait.has_tickets { 1 } else { tuning::FAR_PATIENCE };
             let least = cx.across_sites(head.epoch.roster.len(), factor);
             let spread_at = made_at.map(|at| {
                 let factor = slowdown(cx, keys, &head.epoch).max(least);
@@ -239,16 +243,17 @@ impl Proposer {
             self.wait = None;
         }
         let difference = self.difference(cx, keys, head);
-        let size = difference.len();
+        let (size, has_tickets) = (difference.len(), difference.has_tickets);
         let rank =
             if size == 0 || difference.has_my_tickets { 0 } else { rank(cx.me, keys, &head.epoch) };
         self.wait = (size > 0).then(|| match self.wait.take() {
-            Some(wait) if size <= wait.size => Wait { size, rank, ..wait },
+            Some(wait) if size <= wait.size => Wait { size, rank, has_tickets, ..wait },
             earlier => Wait {
                 since: earlier.map_or(cx.now, |wait| wait.since),
                 grew_at: cx.now,
                 size,
                 rank,
+                has_tickets,
             },
         });
     }
@@ -270,17 +275,20 @@ impl Proposer {
         let (author, patience) =
             (head.epoch.header.author, cx.patience(tuning::TICKET_TRIPS) + spreading);
         let entered_at = keys.keyring.recent(head.epoch.tag()).and_then(|known| known.learned_at);
-        let sent_at =
-            chase.ticket_sent_at().filter(|&at| Some(at) >= entered_at || cx.now - at < patience);
+        let sent_at = chase
+            .tickets
+            .last()
+            .map(|(at, _)| at)
+            .filter(|&at| Some(at) >= entered_at || cx.now - at < patience);
         let due_at = sent_at.map(|at| at + patience + turn(cx, rank(cx.me, keys, &head.epoch), 1));
         if author == cx.me || due_at.is_some_and(|at| at <= cx.now) {
             return true;
         }
         if sent_at.is_none() {
-            let is_at_hand =
-                keys.book.seats().stands(author) && cx.links.reach(author) != Reach::Lost;
-            let route = is_at_hand.then_some((author, author));
-            chase.send_ticket(cx, keys, spread, (head.state.serial(cx.me), refreshes), route);
+            let (serial, route) =
+                (head.state.serial(cx.me), Route::to(cx, keys, author).filter(|_| !is_large));
+            let request = Request { serial, refreshes, target: chase.claims.target(keys), route };
+            chase.tickets.send(cx, keys, spread, request);
         }
         let next = due_at.unwrap_or(cx.now + patience);
         self.due_at = Some(self.due_at.map_or(next, |at| at.min(next)));
@@ -291,7 +299,13 @@ impl Proposer {
     /// A root has height 0, so it overturns nothing if there was a state after all.
     fn wait_for_root(&mut self, cx: &mut Context, keys: &mut Keys, refreshes: u64) {
         let rank = keys.book.seats().standing().binary_search(&cx.me).unwrap_or(0);
-        let wait = self.wait.get_or_insert(Wait { since: cx.now, grew_at: cx.now, size: 0, rank });
+        let wait = self.wait.get_or_insert(Wait {
+            since: cx.now,
+            grew_at: cx.now,
+            size: 0,
+            rank,
+            has_tickets: false,
+        });
         // A large group is unlikely to have lost every state, and a needless root costs it dearly.
         let is_large = keys.book.seats().standing().len() > tuning::DIRECT_MEMBERS;
         let caution = if is_large { tuning::LARGE_ROOT_CAUTION } else { 1 };
@@ -306,23 +320,24 @@ impl Proposer {
     fn difference(&mut self, cx: &Context, keys: &Keys, head: &Foothold) -> Difference {
         let (roster, seats) = (&head.epoch.roster, keys.book.seats());
         self.tickets.retain(|&person, ticket| {
-            let is_spent = roster.lists(person) && ticket.serial <= head.state.serial(person);
-            seats.stands(person) && !is_spent && cx.now - ticket.at < tuning::TICKET_LIFE
+            seats.stands(person) && cx.now - ticket.at < tuning::TICKET_LIFE
         });
-        let has_to_go =
-            |person: &PersonId| !seats.stands(*person) || self.tickets.contains_key(person);
+        // One that is spent is kept, in case the commit that granted it loses.
+        let is_due = |(person, ticket): &(&PersonId, &Ticket)| {
+            !roster.lists(**person) || ticket.serial > head.state.serial(**person)
+        };
+        let tickets: BTreeMap<_, _> = self.tickets.iter().filter(is_due).collect();
+        let has_to_go = |person: &PersonId| !seats.stands(*person) || tickets.contains_key(person);
         let absent = seats.standing().iter().filter(|&&person| !roster.lists(person));
         let cards =
             absent.filter_map(|&person| Some((person, keys.book.package(&cx.records, person)?)));
         Difference {
             remove: roster.iter().copied().filter(has_to_go).collect(),
             add: cards
-                .chain(
-                    self.tickets.iter().map(|(&person, ticket)| (person, ticket.package.clone())),
-                )
+                .chain(tickets.iter().map(|(&&person, ticket)| (person, ticket.package.clone())))
                 .collect(),
-            has_tickets: !self.tickets.is_empty(),
-            has_my_tickets: self.tickets.values().any(|ticket| ticket.is_mine),
+            has_tickets: !tickets.is_empty(),
+            has_my_tickets: tickets.values().any(|ticket| ticket.is_mine),
         }
     }
 
@@ -341,7 +356,8 @@ impl Proposer {
         }
         // The second try is at once, or whoever sent a bad key package could send it again first.
         let mut attempt = || self.carry_out(cx, keys, &parent, refreshes);
-        let Some((difference, Committed { entered, commit, welcome })) = attempt().or_else(attempt)
+        let Some((difference, Committed { entered, commit, shares, welcome })) =
+            attempt().or_else(attempt)
         else {
             return;
         };
@@ -364,7 +380,7 @@ impl Proposer {
         );
         cx.records.sync_before_sending();
         cx.stats.commits_made += 1;
-        tracing::debug!(epoch = ?epoch.tag(), removed = difference.remove.len(), added = difference.add.len(), "committed");
+        tracing::debug!(epoch = ?epoch.tag(), removed = difference.remove.len(), added = difference.add.len(), bytes = commit.len(), "committed");
 
         // A removal shuts every send gate, so its notice brings the key that opens them again.
         let keyed = keys
@@ -376,12 +392,18 @@ impl Proposer {
             RosterCode::new(&epoch.roster, Some(&parent.epoch.roster)),
         );
         let mut cargoes = vec![Cargo::new(Arc::new(notice), audience, keyed.cloned())];
-        for (kind, body) in [(BodyKind::Commit, Some(commit)), (BodyKind::Welcome, welcome)] {
-            let Some(body) = body else { continue };
+        let share = |(section, secrets)| {
+            let share = Share { author: cx.me, epoch: epoch.tag(), section, secrets };
+            (BodyKind::Share(section), codec::encode(&Signed::new(&cx.identity, share)).into())
+        };
+        let mut bodies = vec![(BodyKind::Commit, commit)];
+        bodies.extend(shares.into_iter().map(share));
+        bodies.extend(welcome.map(|welcome| (BodyKind::Welcome, welcome)));
+        for (kind, body) in bodies {
             chase.bodies.add(cx.now, &epoch, kind, &body);
             // Those who are new to the group fetch their Welcome once they have the ledger.
-            if kind == BodyKind::Commit || difference.has_tickets {
-                let crowd = Roster::new(epoch.members(kind == BodyKind::Welcome));
+            if kind != BodyKind::Welcome || difference.has_tickets {
+                let crowd = Roster::new(kind.entrants(&epoch).collect());
                 cargoes.push(Cargo::new(
                     Arc::new(Item::Body(epoch.tag(), kind, body)),
                     crowd,

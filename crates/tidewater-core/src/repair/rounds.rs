@@ -294,6 +294,12 @@ impl Rounds {
         (is_sure && tree::is_split(members, near, far)).then(|| members * near / (near + far))
     }
 
+    /// Whether it seems to have several, even if that is not yet sure.
+    pub fn seems_split(&self, cx: &Context, book: &Book) -> bool {
+        let far = self.neighbours.iter().filter(|&&person| cx.links.seems_far(person)).count();
+        tree::is_split(book.seats().standing().len(), self.neighbours.len() - far, far)
+    }
+
     /// Whether to fetch messages from this peer. From another site only a few do, and the rest
     /// get them from the few. More may when little is `lacking`.
     pub fn may_fetch_from(

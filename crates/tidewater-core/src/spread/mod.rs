@@ -3,14 +3,14 @@
 //! This is what makes Tidewater fast, and no promise rests on it. Whatever it fails to deliver,
 //! [repair](crate::repair) does.
 
-mod pieces;
+pub mod pieces;
 mod routes;
 pub mod tree;
 
 use std::{collections::VecDeque, sync::Arc};
 
 use pieces::Assembly;
-use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::seq::{IndexedRandom, SliceRandom};
 use routes::Routes;
 use tree::{Leg, Plan, Terrain};
 
@@ -21,10 +21,9 @@ use crate::{
     ids::{GroupId, PersonId},
     ledger::book::Book,
     link::{Class, Reach},
-    ranges::Ranges,
     time::Instant,
     tuning,
-    wire::{Audience, Duty, Frame, Item, Push, Scope},
+    wire::{Audience, BodyKind, Duty, Frame, Item, Push, Scope},
 };
 
 impl Cargo {
@@ -38,6 +37,16 @@ impl Cargo {
             _ => Class::Live,
         };
         Cargo { item, crowd, scope: Scope::Whole, class, keyed }
+    }
+}
+
+/// The duty of a member who is handed part of a large item to spread, and how many should take
+/// turns at that, even if some are not known to be in reach.
+fn handover(item: &Item) -> (Duty, usize) {
+    match item.audience() {
+        // A share's crowd is no more than a row.
+        Audience::Entrants(_, BodyKind::Share(_)) => (Duty::Row(0), 1),
+        _ => (Duty::Everyone, tuning::DIRECT_MEMBERS / 2),
     }
 }
 
@@ -73,6 +82,10 @@ impl Terrain for Survey<'_> {
         self.cx.links.is_near(person)
     }
 
+    fn answered_at(&self, person: PersonId) -> Option<Instant> {
+        self.cx.links.answered_at(person)
+    }
+
     fn can_relay(&self, person: PersonId) -> bool {
         self.book.seats().stands(person)
     }
@@ -104,11 +117,15 @@ impl Spread {
     ) {
         let mut pushes = Vec::new();
         for cargo in cargoes {
-            let pieces = if cargo.crowd.len() > tuning::UNCUT_CROWD {
-                pieces::cut(&cargo.item)
-            } else {
-                Vec::new()
-            };
+            let (duty, least_helpers) = handover(&cargo.item);
+            let is_body = matches!(*cargo.item, Item::Body(..));
+            let is_handed_over =
+                is_body && (duty != Duty::Everyone || cargo.crowd.len() > tuning::DIRECT_MEMBERS);
+            let mut pieces = Vec::new();
+            if cargo.crowd.len() > tuning::UNCUT_CROWD {
+                pieces = pieces::cut(&cargo.item);
+                pieces.extend((is_handed_over && pieces.is_empty()).then(|| (*cargo.item).clone()));
+            }
             if pieces.is_empty() {
                 let receipts = if matches!(*cargo.item, Item::Message(_)) {
                     tuning::RECEIPTS_ASKED
@@ -128,19 +145,18 @@ impl Spread {
             helpers.sort_by_key(|&person| (cx.links.reach(person), is_stale(person)));
             let near =
                 helpers.iter().take_while(|&&person| cx.links.reach(person) == Reach::Near).count();
-            helpers.truncate(near.max(tuning::DIRECT_MEMBERS / 2));
-            helpers.rotate_right(1);
+            let takers = near.max(least_helpers).min(helpers.len());
             for (turn, piece) in pieces.into_iter().enumerate() {
-                helpers.rotate_left(1);
                 let mut plan = Plan::new(Scope::Whole);
                 let to = helpers
                     .iter()
                     .position(|&p| cx.links.reach(p) < Reach::Suspect && book.seats().stands(p));
                 if let Some(at) = to {
                     let spares = helpers.iter().skip(at + 1).take(4).copied().collect();
-                    let detour = Some(Detour::Delegate(Duty::Everyone, spares));
-                    plan.legs.push(Leg { to: helpers[at], duty: Duty::Everyone, detour });
+                    let detour = Some(Detour::Delegate(duty.clone(), spares));
+                    plan.legs.push(Leg { to: helpers[at], duty: duty.clone(), detour });
                 }
+                helpers[..takers].rotate_left(1);
                 let mut piece =
                     Cargo::new(Arc::new(piece), cargo.crowd.clone(), cargo.keyed.clone());
                 piece.class = if cargo.class == Class::Urgent { cargo.class } else { piece.class };
@@ -152,6 +168,17 @@ impl Spread {
         for (_, cargo, plan) in pushes {
             self.dispatch(cx, Arc::new(cargo), plan, 0);
         }
+    }
+
+    /// Spreads in this site an item that was fetched from another. A neighbour does the work, or
+    /// whoever fetches for a site would send everything once for every row.
+    pub fn share(&mut self, cx: &mut Context, book: &Book, cargo: Cargo) {
+        let mut helpers: Vec<_> =
+            cargo.crowd.iter().copied().filter(|&p| cx.links.is_near(p)).collect();
+        helpers.shuffle(&mut cx.rng);
+        let mut plan = Plan::new(Scope::Site);
+        plan.delegate(&self.survey(cx, book), handover(&cargo.item).0, helpers, false);
+        self.dispatch(cx, Arc::new(Cargo { scope: Scope::Site, ..cargo }), plan, 0);
     }
 
     /// Sends an item to some members, through others if need be.
@@ -235,46 +262,6 @@ impl Spread {
             self.plan_detour(cx, book, &mut plan, &cargo, stranded, hops);
         }
         self.dispatch(cx, Arc::new(cargo), plan, 0);
-    }
-
-    /// Sends a member the pieces that it lacks of an item: cut from the `whole` if this node has
-    /// that, and otherwise whichever have come.
-    pub fn resend(
-        &self,
-        cx: &mut Context,
-        (peer, scope): (PersonId, Scope),
-        audience: Audience,
-        whole: Option<Item>,
-        held: &Ranges,
-    ) {
-        let pieces = match whole {
-            Some(item) => {
-                Some(pieces::cut(&item)).filter(|pieces| !pieces.is_empty()).unwrap_or(vec![item])
-            }
-            None => self.assembly.pieces(audience),
-        };
-        let is_lacking =
-            |item: &Item| !matches!(item, Item::Piece(piece) if held.contains(piece.index.into()));
-        let needed = match pieces.first() {
-            Some(Item::Piece(piece)) => usize::from(piece.count).saturating_sub(held.count()),
-            _ => 1,
-        };
-        let lacking = pieces
-            .into_iter()
-            .filter(is_lacking)
-            .sample(&mut cx.rng, needed.min(tuning::PIECES_RESENT));
-        if !cx.is_too_busy_for(Class::Fetched, lacking.len() * tuning::PIECE_BYTES) {
-            for item in lacking {
-                let push = Push {
-                    duty: Duty::None,
-                    scope,
-                    wants_receipt: false,
-                    key: None,
-                    item: Arc::new(item),
-                };
-                cx.send(peer, Class::Fetched, &Frame::Push(self.group.short(), push), None);
-            }
-        }
     }
 
     /// A member has handed a duty back, so it goes to another.

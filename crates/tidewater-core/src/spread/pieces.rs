@@ -20,8 +20,27 @@ fn code(count: usize) -> Option<ReedSolomon> {
     (count <= tuning::MOST_CODED_PIECES).then(|| ReedSolomon::new(count, spares).ok())?
 }
 
-/// The pieces of an item, or none if it fits in one datagram.
+/// The pieces of an item and their spares, or none if it fits in one datagram.
 pub fn cut(item: &Item) -> Vec<Item> {
+    cut_with(item, code)
+}
+
+/// As few parts as make up an item: its pieces, or itself.
+pub fn without_spares(item: Item) -> Vec<Item> {
+    Some(cut_with(&item, |_| None)).filter(|pieces| !pieces.is_empty()).unwrap_or(vec![item])
+}
+
+/// Which part of its item this is.
+pub fn index(part: &Item) -> u16 {
+    if let Item::Piece(piece) = part { piece.index } else { 0 }
+}
+
+/// How many parts its item takes.
+pub fn count(part: &Item) -> usize {
+    if let Item::Piece(piece) = part { piece.count.into() } else { 1 }
+}
+
+fn cut_with(item: &Item, code: fn(usize) -> Option<ReedSolomon>) -> Vec<Item> {
     let mut bytes = codec::encode(item);
     let count = bytes.len().div_ceil(tuning::PIECE_BYTES);
     if count == 1 {
@@ -59,6 +78,7 @@ struct Partial {
     count: u16,
     parts: BTreeMap<u16, Bytes>,
     progress_at: Instant,
+    pushed_at: Option<Instant>,
 }
 
 /// Items of which some pieces have come.
@@ -70,19 +90,42 @@ pub struct Assembly {
 }
 
 impl Assembly {
-    /// Adds a piece, and returns its item if that is now whole. A false piece spoils only this
-    /// attempt: the item is then fetched by repair.
+    /// Adds a piece that was pushed, and returns its item if that is now whole. A false piece
+    /// spoils only this attempt: the item is then fetched by repair.
     pub fn add(&mut self, now: Instant, piece: &Piece) -> Option<Item> {
+        let is_spare = self.finished.contains(&piece.whole);
+        (!is_spare).then(|| self.insert(now, piece, Some(now)))?
+    }
+
+    /// The same for one that was asked for, and so is wanted even if its item has come before.
+    pub fn add_fetched(&mut self, now: Instant, piece: &Piece) -> Option<Item> {
+        self.insert(now, piece, None)
+    }
+
+    /// Whether this is a piece that has come already.
+    pub fn holds(&self, part: &Item) -> bool {
+        let Item::Piece(piece) = part else { return false };
+        let partial = self.partial.iter().find(|partial| partial.whole == piece.whole);
+        partial.is_some_and(|partial| partial.parts.contains_key(&piece.index))
+    }
+
+    fn insert(&mut self, now: Instant, piece: &Piece, pushed_at: Option<Instant>) -> Option<Item> {
         let Piece { audience, whole, index, count, ref bytes } = *piece;
-        if self.finished.contains(&whole) || index / 2 >= count || bytes.len() > tuning::PIECE_BYTES
-        {
+        if index / 2 >= count || bytes.len() > tuning::PIECE_BYTES {
             return None;
         }
         let mut partial = match self.partial.iter().position(|partial| partial.whole == whole) {
             Some(at) => self.partial.remove(at),
-            None => Partial { whole, audience, count, parts: BTreeMap::new(), progress_at: now },
+            None => Partial {
+                whole,
+                audience,
+                count,
+                parts: BTreeMap::new(),
+                progress_at: now,
+                pushed_at,
+            },
         };
-        partial.progress_at = now;
+        (partial.progress_at, partial.pushed_at) = (now, pushed_at.or(partial.pushed_at));
         partial.parts.entry(index).or_insert_with(|| bytes.clone());
         if partial.parts.len() < count.into() {
             self.partial.retain(|other| now - other.progress_at < tuning::link::REASSEMBLY_TIME);
@@ -125,8 +168,8 @@ impl Assembly {
         self.partial.iter().rfind(|partial| partial.audience == audience)
     }
 
-    /// When a piece for this audience last came.
-    pub fn progress_at(&self, audience: Audience) -> Option<Instant> {
-        self.latest(audience).map(|partial| partial.progress_at)
+    /// When a piece for this audience was last pushed.
+    pub fn pushed_at(&self, audience: Audience) -> Option<Instant> {
+        self.latest(audience)?.pushed_at
     }
 }

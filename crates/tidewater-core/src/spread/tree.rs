@@ -6,10 +6,13 @@
 //! slowest 1%. Rows depend on nothing but the IDs, so nobody has to agree on a tree, and a member
 //! keeps its neighbours when others come and go, and from one group to the next.
 
+use std::cmp::Reverse;
+
 use crate::{
     context::Detour,
     ids::PersonId,
     link::Reach,
+    time::Instant,
     tuning,
     wire::{Duty, Piece, Scope},
 };
@@ -30,6 +33,8 @@ pub trait Terrain {
     fn seems_far(&self, person: PersonId) -> bool;
     /// Whether they have been measured to be near, and not only failed to seem far.
     fn is_near(&self, person: PersonId) -> bool;
+    /// When they last answered.
+    fn answered_at(&self, person: PersonId) -> Option<Instant>;
     /// Whether they can be trusted with a duty.
     fn can_relay(&self, person: PersonId) -> bool;
     /// A member who has said that they reach this one, and whether that was lately.
@@ -228,7 +233,8 @@ impl Plan {
         self.missed.extend(&lost);
         // In one site's push, those who don't answer are most likely in another.
         let hops = if self.scope == Scope::Site { 0 } else { hops };
-        far.sort_by_key(|&person| terrain.reach(person));
+        // Little is sent to other sites, so a cut may have gone unnoticed for long.
+        far.sort_by_key(|&person| (terrain.reach(person), Reverse(terrain.answered_at(person))));
         let mut loads: Vec<Load> = Vec::new();
         if let Some((&first, rest)) = far.split_first() {
             loads.push(Load {
@@ -331,6 +337,10 @@ mod tests {
 
         fn is_near(&self, _: PersonId) -> bool {
             true
+        }
+
+        fn answered_at(&self, _: PersonId) -> Option<Instant> {
+            None
         }
 
         fn can_relay(&self, _: PersonId) -> bool {

@@ -116,3 +116,21 @@ fn storm(seed: u64) {
         assert_eq!(mesh.update(starter, group, update), UpdateState::Applied);
     }
 }
+
+#[test]
+fn the_losers_of_a_long_fork_in_a_large_group_replay_the_winner_and_keep_their_leaves() {
+    let (mut mesh, group) = settled(70, 70);
+    mesh.partition([0..20, 20..70]);
+    // More commits than there are old states, and the winners are too few to have every share.
+    (0..18).for_each(|turn| mesh.commit(turn, group, 1));
+    (0..12).for_each(|turn| mesh.commit(69 - turn % 2, group, 1));
+    let winner = head(&mesh, 0, group);
+    mesh.heal();
+    let end = mesh.converge(group, 0..70);
+
+    assert!(descends(&mesh, (group, 0..70), end, winner));
+    for loser in 20..68 {
+        let welcomes = mesh.entries(loser, group).into_iter().filter(|e| e.via == Via::Welcomed);
+        assert_eq!(welcomes.count(), 1, "node {loser} rejoined");
+    }
+}

@@ -62,7 +62,7 @@ pub fn mls(input: &[u8]) {
     let Some((kind, bytes)) = input.split_first() else { return };
     let Reader { forger: Forger { mls, group, head, .. }, author, own, .. } = &*READER;
     match kind % 3 {
-        0 => _ = mls.process(*group, &head.state, *author, bytes),
+        0 => _ = mls.process(*group, &head.state, *author, bytes, &[]),
         1 => _ = mls.join(*group, bytes, own),
         // A package that came with a join is committed unchecked.
         _ if Mls::peek(bytes).is_some() => {
@@ -125,7 +125,11 @@ fn use_frame(frame: &Frame) {
         Frame::Talk(_, Talk::Way(Way::Steps(steps))) => {
             steps.iter().for_each(|it| use_proof(&it.0))
         }
-        Frame::Talk(_, Talk::AskPieces(_, _, held, _)) => use_ranges(held),
+        Frame::Talk(_, Talk::AskPieces(ask)) => {
+            ask.wants.iter().for_each(|want| use_ranges(&want.2))
+        }
+        Frame::Talk(_, Talk::Pieces(_, parts)) => parts.iter().for_each(use_item),
+        Frame::Talk(_, Talk::Way(Way::Onward(proofs))) => proofs.iter().for_each(use_proof),
         Frame::Talk(_, Talk::Backlog(backlog)) => backlog.proofs.iter().for_each(use_proof),
         Frame::Talk(_, Talk::AskBacklog(wants, _)) => {
             wants.iter().flat_map(|want| &want.held).for_each(|held| use_ranges(&held.counts));

@@ -25,8 +25,8 @@ use tidewater_core::{
     mls::{Mls, Stamp},
     ranges::Ranges,
     wire::{
-        AskWay, Backlog, Basis, BodyKind, Duty, Frame, Hello, Item, Piece, Push, Reached, Scope,
-        Short, Talk, Tone, Topic, Want, Way,
+        AskPieces, AskWay, Backlog, Basis, BodyKind, Duty, Frame, Hello, Item, Piece, Push,
+        Reached, Scope, Short, Talk, Target, Tone, Topic, Want, Way,
     },
 };
 
@@ -110,7 +110,7 @@ impl Nonsense {
     }
 
     fn talk(&mut self, u: Input) -> Result<Talk> {
-        Ok(match u.int_in_range(0..=17)? {
+        Ok(match u.int_in_range(0..=18)? {
             0..=2 => Talk::Hello(self.hello(u)?),
             3 => Talk::Reaches(few(u, |u| {
                 Ok(Reached { person: self.short(u)?, hops: u.arbitrary()?, life_s: u.arbitrary()? })
@@ -124,17 +124,20 @@ impl Nonsense {
                 footholds: few(u, |u| self.tag(u))?,
                 spoiled: few(u, |u| self.tag(u))?,
                 lowest_welcome: u.arbitrary()?,
-                was_referred: u.arbitrary()?,
+                is_stuck: u.arbitrary()?,
                 basis: self.basis(u)?,
             }),
             10 => Talk::Way(self.way(u)?),
             11 => Talk::AskShelves(maybe(u, |u| self.tag(u))?, edge(u)? as u16),
             12 => Talk::Shelves(tally(u)?, few(u, |u| Ok((self.tag(u)?, tally(u)?)))?),
             13 => Talk::AskBacklog(few(u, |u| self.want(u))?, self.basis(u)?),
-            14 => {
-                let kind = *u.choose(&[BodyKind::Commit, BodyKind::Welcome])?;
-                Talk::AskPieces(self.tag(u)?, kind, ranges(u)?, u.arbitrary()?)
-            }
+            14 => Talk::AskPieces(AskPieces {
+                wants: few(u, |u| Ok((self.tag(u)?, body_kind(u)?, ranges(u)?)))?,
+                lane: u.arbitrary()?,
+                lanes: u.arbitrary()?,
+                most: u.arbitrary()?,
+            }),
+            18 => Talk::Pieces(u.arbitrary()?, few(u, |u| self.item(u))?),
             16 => Talk::AskFallen,
             17 => Talk::Fallen(self.offer(u)?),
             _ => Talk::Backlog(Backlog {
@@ -178,7 +181,7 @@ impl Nonsense {
             echo: self.runs.last().copied(),
             ledger: if rarely(u)? { [u.arbitrary()?; 12] } else { honest.ledger },
             head: maybe(u, |u| self.tag(u))?,
-            target: maybe(u, |u| self.tag(u))?,
+            target: maybe(u, |u| Ok(Target { head: self.tag(u)?, life_ms: u.arbitrary()? }))?,
             tally: tally(u)?,
             seeks: few(u, |u| self.short(u))?,
         })
@@ -188,7 +191,7 @@ impl Nonsense {
         Ok(match u.int_in_range(0..=4)? {
             0 => Way::None(maybe(u, |u| self.tag(u))?),
             1 => Way::Steps(few(u, |u| self.step(u))?),
-            2 => Way::Referral(self.person(u)?),
+            2 => Way::Onward(few(u, |u| self.proof(u))?),
             3 => {
                 Way::Likewise { serial: edge(u)?, via: self.person(u)?, committer: self.person(u)? }
             }
@@ -432,6 +435,11 @@ fn pieces(item: &Item, u: Input) -> Result<Vec<Item>> {
 fn edge(u: Input) -> Result<u64> {
     let limit = *u.choose(&[0, 0, 0, 0, 1 << 16, 1 << 32, 1 << 33, HEIGHT_LIMIT])?;
     Ok(limit.wrapping_add_signed(*u.choose(&[0, 1, 2, 3, 4, 5, -1, -2])?))
+}
+
+fn body_kind(u: Input) -> Result<BodyKind> {
+    let share = BodyKind::Share(u.arbitrary()?);
+    u.choose(&[BodyKind::Commit, BodyKind::Welcome, share]).copied()
 }
 
 fn ranges(u: Input) -> Result<Ranges> {

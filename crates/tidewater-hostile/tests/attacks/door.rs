@@ -18,13 +18,8 @@ fn ask_for(enemy: &mut Enemy, peer: PersonId, epoch: EpochTag) {
         enemy.talk(peer, Talk::AskProof(epoch, basis));
         enemy.talk(peer, Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], basis));
         for footholds in [Vec::new(), vec![mine.tag()]] {
-            let ask = AskWay {
-                footholds,
-                spoiled: Vec::new(),
-                lowest_welcome: 0,
-                was_referred: true,
-                basis,
-            };
+            let ask =
+                AskWay { footholds, spoiled: Vec::new(), lowest_welcome: 0, is_stuck: true, basis };
             enemy.talk(peer, Talk::AskWay(ask));
         }
     }

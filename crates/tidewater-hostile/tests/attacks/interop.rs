@@ -67,7 +67,7 @@ impl Guest {
             footholds,
             spoiled: Vec::new(),
             lowest_welcome: 0,
-            was_referred: true,
+            is_stuck: true,
             basis: Basis::Nothing,
         };
         self.peer.talk(siege.person(0), Talk::AskWay(ask));
@@ -78,6 +78,7 @@ impl Guest {
                 match kind {
                     BodyKind::Welcome => self.join(&codec::decode(&body).unwrap()),
                     BodyKind::Commit => self.process(&body),
+                    BodyKind::Share(_) => unreachable!("a share is never a step"),
                 }
                 self.head = Some(proof.header.id().into());
             }

@@ -142,7 +142,7 @@ fn a_stranger_who_knows_a_groups_id_gets_its_ledger_and_no_key_or_message() {
         footholds: Vec::new(),
         spoiled: Vec::new(),
         lowest_welcome: 0,
-        was_referred: true,
+        is_stuck: true,
         basis,
     };
     for ask in [

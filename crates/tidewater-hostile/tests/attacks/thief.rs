@@ -12,7 +12,8 @@ use crate::siege::{Enemy, MOMENT, Siege};
 fn follow(thief: &mut Forger, informer: &Enemy, authors: &[PersonId]) {
     for item in informer.overheard() {
         let Item::Body(_, BodyKind::Commit, commit) = item else { continue };
-        let process = |&author| thief.mls.process(thief.group, &thief.head.state, author, &commit);
+        let process =
+            |&author| thief.mls.process(thief.group, &thief.head.state, author, &commit, &[]);
         if let Some((state, _)) = authors.iter().find_map(process) {
             thief.head.state = state;
         }

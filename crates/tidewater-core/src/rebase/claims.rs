@@ -1,0 +1,153 @@
+//! What members have said of better heads than this node's, and so which head wins.
+//!
+//! Every claim runs out unless it is repeated, and one that is passed on keeps only the life that
+//! it has left. So a winner that nobody alive holds is forgotten.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::{
+    context::Context,
+    epochs::{Keys, header::EpochTag, winner},
+    ids::PersonId,
+    link::Reach,
+    time::Instant,
+    tuning,
+    wire::Target,
+};
+
+/// How a member's word came, from the most useful to the least.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Source {
+    /// It told this node that it is in that head.
+    Hello,
+    /// It told this node that it is on its way there.
+    Hearsay,
+    /// It told everyone that it had made that head.
+    Notice,
+}
+
+/// One member's word.
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub person: PersonId,
+    pub head: EpochTag,
+    pub source: Source,
+    /// How often the member has been asked the way since this node last moved.
+    pub asks: u32,
+    until: Instant,
+}
+
+/// One group's claims: only those of standing members, and that beat this node's head.
+#[derive(Default)]
+pub struct Claims {
+    /// By member, and whether it is hearsay.
+    all: BTreeMap<(PersonId, bool), Claim>,
+}
+
+impl Claims {
+    /// The head to move to, if this node is not in the winner.
+    pub fn target(&self, keys: &Keys) -> Option<EpochTag> {
+        winner::winner(keys.branch.tag(), self.followed(keys).map(|claim| claim.head))
+    }
+
+    /// The same, for a hello.
+    pub fn to_pass_on(&self, now: Instant, keys: &Keys) -> Option<Target> {
+        let head = self.target(keys)?;
+        let until = self.all.values().filter(|claim| claim.head == head).map(|claim| claim.until);
+        Some(Target { head, life_ms: (until.max()? - now).as_millis().try_into().ok()? })
+    }
+
+    /// The claims that are acted on. In a small group everyone soon hears from the winners
+    /// themselves, so there hearsay only keeps a node from committing.
+    pub fn followed(&self, keys: &Keys) -> impl Iterator<Item = &Claim> {
+        let is_large = keys.is_large();
+        self.all.values().filter(move |claim| is_large || claim.source != Source::Hearsay)
+    }
+
+    /// Until when there is word of a better head.
+    pub fn last_until(&self) -> Option<Instant> {
+        self.all.values().map(|claim| claim.until).max()
+    }
+
+    /// A member who has the target's header.
+    pub fn witness(&self, cx: &Context, target: EpochTag) -> Option<PersonId> {
+        let witnesses = self.all.values().filter(|claim| claim.head == target);
+        let best = witnesses.min_by_key(|claim| (cx.reach(claim.person), claim.source));
+        best.map(|claim| claim.person)
+    }
+
+    /// Whether an epoch is beaten by one that does not descend from it, so that spreading its
+    /// bodies would be a waste.
+    pub fn is_beaten(&self, keys: &Keys, epoch: EpochTag) -> bool {
+        let Some(best) = self.target(keys).or(keys.branch.tag()) else { return false };
+        winner::beats(best, Some(epoch))
+            && keys.keyring.ancestry(best).all(|known| known.epoch.tag() != epoch)
+    }
+
+    /// A member says that it is in this head, or in none.
+    pub fn on_head(&mut self, cx: &Context, keys: &Keys, person: PersonId, head: Option<EpochTag>) {
+        self.note(cx, keys, (person, Source::Hello), head.map(|head| (head, life(cx, keys))));
+    }
+
+    /// A member has made this epoch. Notices overtake each other, so it undoes no later claim.
+    pub fn on_notice(&mut self, cx: &Context, keys: &Keys, author: PersonId, head: EpochTag) {
+        if self.all.get(&(author, false)).is_none_or(|claim| claim.head < head) {
+            self.note(cx, keys, (author, Source::Notice), Some((head, life(cx, keys))));
+        }
+    }
+
+    /// A member says where it is on its way to, if anywhere.
+    pub fn on_hearsay(&mut self, cx: &Context, keys: &Keys, person: PersonId, to: Option<Target>) {
+        let longest =
+            if keys.is_large() { life(cx, keys) } else { cx.patience(tuning::HEARSAY_TRIPS) };
+        // Or two who tell each other would keep it alive by the time that hellos take.
+        let left = |to: Target| Duration::from_millis(to.life_ms.into()).checked_sub(cx.trips(2));
+        let claim = to.and_then(|to| Some((to.head, left(to)?.min(longest))));
+        self.note(cx, keys, (person, Source::Hearsay), claim);
+    }
+
+    /// Counts a question to the member who made this claim.
+    pub fn on_asked(&mut self, claim: &Claim) {
+        let key = (claim.person, claim.source == Source::Hearsay);
+        self.all.entry(key).and_modify(|claim| claim.asks += 1);
+    }
+
+    /// This node has entered another epoch.
+    pub fn on_moved(&mut self) {
+        self.all.values_mut().for_each(|claim| claim.asks = 0);
+    }
+
+    /// Forgets the claims that no longer count.
+    pub fn prune(&mut self, cx: &Context, keys: &Keys) {
+        let seats = keys.book.seats();
+        self.all.retain(|_, claim| {
+            cx.now < claim.until
+                && (claim.asks == 0 || cx.reach(claim.person) != Reach::Lost)
+                && seats.stands(cx.me)
+                && seats.stands(claim.person)
+                && winner::beats(claim.head, keys.branch.tag())
+        });
+    }
+
+    fn note(
+        &mut self,
+        cx: &Context,
+        keys: &Keys,
+        (person, source): (PersonId, Source),
+        word: Option<(EpochTag, Duration)>,
+    ) {
+        let key = (person, source == Source::Hearsay);
+        let asks = self.all.remove(&key).map_or(0, |claim| claim.asks);
+        if let Some((head, life)) = word.filter(|_| person != cx.me) {
+            self.all.insert(key, Claim { person, head, source, asks, until: cx.now + life });
+            self.prune(cx, keys);
+        }
+    }
+}
+
+/// How long a member's own word counts.
+fn life(cx: &Context, keys: &Keys) -> Duration {
+    let factor = cx.across_sites(keys.book.seats().standing().len(), tuning::SITES_PATIENCE);
+    let life = tuning::CLAIM_LIFE.max(cx.trips(2 * tuning::TICKET_TRIPS)) * factor;
+    life.min(Duration::from_millis(u16::MAX.into()))
+}

@@ -1,0 +1,289 @@
+//! Fetching commits and Welcomes that the push has not brought, from several members at once.
+//!
+//! Anyone serves whatever pieces they have, also of a body that they are still fetching. So a
+//! side that lost a fork shares the winner's commits among itself, however few the winners are.
+//! Each piece belongs to one *lane*, and each lane asks one member at a time, so no piece comes
+//! twice.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
+
+use super::{bodies::Bodies, claims::Claims, holders::Holders, way};
+use crate::{
+    context::Context,
+    epochs::{Keys, header::EpochTag, keyring::Known},
+    ids::{GroupId, PersonId},
+    link::{Class, Reach},
+    ranges::Ranges,
+    repair::rounds::Rounds,
+    spread::pieces::{self, Assembly},
+    time::{Instant, earliest},
+    tuning,
+    wire::{AskPieces, Audience, BodyKind, Item, Talk},
+};
+
+/// A body that is lacking.
+pub struct Lack<'a> {
+    pub known: &'a Known,
+    pub kind: BodyKind,
+    /// When to stop waiting for the push, if none of it comes.
+    pub due_at: Instant,
+}
+
+impl Lack<'_> {
+    fn holders<'a>(&'a self, Sources { keys, claims, .. }: Sources<'a>, has_sites: bool) -> Holders<'a> {
+        Holders { keys, claims, has_sites, epoch: &self.known.epoch, kind: self.kind }
+    }
+
+    fn audience(&self) -> Audience {
+        Audience::Entrants(self.known.epoch.tag(), self.kind)
+    }
+}
+
+/// What the fetch looks at to choose whom to ask, and for what.
+#[derive(Clone, Copy)]
+pub struct Sources<'a> {
+    pub keys: &'a Keys,
+    pub claims: &'a Claims,
+    pub rounds: &'a Rounds,
+    pub assembly: &'a Assembly,
+}
+
+#[derive(Default)]
+struct Lane {
+    asking: Option<(PersonId, Instant)>,
+    /// Who gave plenty last time.
+    source: Option<PersonId>,
+    /// How many in a row have given nothing.
+    dry: u32,
+    not_before: Instant,
+}
+
+/// One group's fetch.
+pub struct Fetch {
+    group: GroupId,
+    lanes: [Lane; tuning::LANES],
+    /// Whether all of those are in use. One does for a body or two, until there is plenty to be had.
+    is_wide: bool,
+    /// The lanes that it asks in as an [envoy](super::holders), each for other epochs.
+    errands: [Lane; tuning::LANES],
+    /// The first body that is lacking, and since when it has been overdue.
+    first: Option<(Audience, Instant)>,
+    /// When any piece that was lacking last came.
+    progress_at: Instant,
+    due_at: Option<Instant>,
+    is_stuck: bool,
+    /// How often each piece has been served. The rarest go first, so that a sole holder gives out
+    /// every piece once before it gives any twice.
+    served: BTreeMap<(EpochTag, BodyKind, u16), u32>,
+}
+
+impl Fetch {
+    pub fn new(group: GroupId) -> Fetch {
+        let (lanes, is_wide, errands, first, progress_at, due_at, is_stuck, served) = Default::default();
+        Fetch { group, lanes, is_wide, errands, first, progress_at, due_at, is_stuck, served }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.due_at
+    }
+
+    /// Whether nobody who can be found seems to have what is lacking.
+    pub fn is_stuck(&self) -> bool {
+        self.is_stuck
+    }
+
+    /// Starts afresh, from a member who has just shown the way.
+    pub fn begin_with(&mut self, cx: &Context, keys: &Keys, peer: PersonId) {
+        (self.first, self.is_stuck) = (None, false);
+        let source = Some(peer).filter(|&peer| cx.links.is_near(peer) || !keys.is_large());
+        self.lanes[0] = Lane { asking: self.lanes[0].asking, source, ..Lane::default() };
+    }
+
+    /// A member has answered with this many pieces that were lacking. Says whether it was asked
+    /// by this node as an envoy.
+    pub fn on_answer(&mut self, cx: &mut Context, peer: PersonId, lane: u8, gained: usize) -> bool {
+        if gained > 0 {
+            self.progress_at = cx.now;
+        }
+        self.is_wide |= gained >= batch(cx);
+        let asked = self.lanes.iter_mut().chain(&mut self.errands).nth(lane.into());
+        if let Some(asked) = asked.filter(|lane| lane.asking.is_some_and(|(asked, _)| asked == peer)) {
+            asked.finish(cx, gained);
+        }
+        usize::from(lane) >= tuning::LANES
+    }
+
+    /// Asks for what is overdue, in every lane that is free.
+    pub fn poll(&mut self, cx: &mut Context, sources: Sources, lacks: &[Lack]) {
+        let Sources { keys, assembly, .. } = sources;
+        let now = cx.now;
+        let pushed_at = |lack: &Lack| assembly.pushed_at(lack.audience());
+        let due_at = |lack: &Lack| {
+            pushed_at(lack).map_or(lack.due_at, |at| at + cx.trips(tuning::PIECE_TRIPS))
+        };
+        let overdue: Vec<_> = lacks.iter().filter(|lack| due_at(lack) <= now).collect();
+        self.due_at = lacks.iter().map(due_at).filter(|&at| at > now).min();
+        let Some(first) = overdue.first().map(|lack| lack.audience()) else {
+            (self.first, self.is_stuck, self.is_wide) = (None, false, false);
+            return;
+        };
+        if self.first.is_none_or(|(known, _)| known != first) {
+            (self.first, self.progress_at) = (Some((first, now)), now);
+            let all = self.lanes.iter_mut().chain(&mut self.errands);
+            all.for_each(|lane| (lane.dry, lane.not_before) = (0, now));
+            self.is_wide |= keys.is_large() && overdue.len() > 2;
+        }
+        self.progress_at = lacks.iter().filter_map(pushed_at).fold(self.progress_at, Instant::max);
+
+        self.is_wide &= self.lanes.iter().any(|lane| lane.dry < tuning::DRY_ASKS);
+        let lanes = if self.is_wide { tuning::LANES } else { 1 };
+        let mut has_sites = None;
+        let mut has_sites = |cx: &Context| *has_sites.get_or_insert_with(|| sources.rounds.seems_split(cx, &keys.book));
+        for at in 0..lanes {
+            if self.lanes[at].is_free(cx) {
+                let has_sites = has_sites(cx);
+                self.ask_around(cx, (sources, has_sites), &overdue, (at, lanes));
+            }
+        }
+        // Those around may only have been slow, but another site is slower still to ask.
+        let dry = self.lanes[..lanes].iter().map(|lane| lane.dry).sum::<u32>();
+        let errands = match keys.is_large() && dry > 0 && has_sites(cx) {
+            true => 1,
+            false => if keys.is_large() && dry >= tuning::DRY_ASKS { tuning::LANES } else { 0 },
+        };
+        for at in 0..errands {
+            if self.errands[at].is_free(cx) {
+                let has_sites = has_sites(cx);
+                self.ask_as_envoy(cx, (sources, has_sites), &overdue, (at, errands));
+            }
+        }
+
+        let in_use = self.lanes[..lanes].iter().chain(&self.errands[..errands]);
+        self.due_at = earliest([self.due_at, in_use.map(|lane| lane.due_at(cx)).min()]);
+        let members = keys.book.seats().standing().len();
+        let patience = cx.trips(tuning::FETCH_TRIPS)
+            * cx.across_sites(members, tuning::SITES_PATIENCE)
+            * u32::from(keys.is_large());
+        let is_dry = self.lanes[..lanes].iter().all(|lane| lane.dry >= tuning::DRY_ASKS);
+        // Or a liar could keep this node waiting with one false piece after another.
+        let longest = patience + cx.patience(tuning::FETCH_TRIPS);
+        let longest = longest + 2 * cx.links.airtime(way::most_bytes(keys));
+        self.is_stuck = is_dry && now - self.progress_at >= patience
+            || self.first.is_some_and(|(_, since)| now - since > longest);
+    }
+
+    /// The answer to a member's request.
+    pub fn serve(
+        &mut self,
+        cx: &Context,
+        (bodies, assembly): (&Bodies, &Assembly),
+        ask: &AskPieces,
+    ) -> Talk {
+        let most = usize::from(ask.most).min(tuning::PIECES_ASKED.1);
+        let mut offered = Vec::new();
+        for (epoch, kind, held) in ask.wants.iter().take(tuning::BODIES_ASKED) {
+            let mut parts = match bodies.get(*epoch, *kind) {
+                Some(body) => pieces::without_spares(Item::Body(*epoch, *kind, body.clone())),
+                None => assembly.pieces(Audience::Entrants(*epoch, *kind)),
+            };
+            let needed = parts.first().map_or(0, pieces::count).saturating_sub(held.count());
+            let lane_of = |index| {
+                (usize::from(index) + usize::from(epoch.hash[0])) % usize::from(ask.lanes.max(1))
+            };
+            parts.retain(|part| {
+                let index = pieces::index(part);
+                lane_of(index) == usize::from(ask.lane % ask.lanes.max(1)) && !held.contains(index.into())
+            });
+            let rarity = |part: Item| {
+                let name = (*epoch, *kind, pieces::index(&part));
+                (self.served.get(&name).copied().unwrap_or(0), name, part)
+            };
+            let mut parts: Vec<_> = parts.into_iter().map(rarity).collect();
+            parts.sort_by_key(|(served, ..)| *served);
+            offered.extend(parts.into_iter().take(needed));
+        }
+        offered.sort_by_key(|(served, ..)| *served);
+        offered.truncate(most);
+        if cx.is_too_busy_for(Class::Fetched, offered.len() * tuning::PIECE_BYTES) {
+            offered.clear();
+        }
+        if self.served.len() > tuning::KEPT_BODY_BYTES / tuning::PIECE_BYTES {
+            self.served.clear();
+        }
+        self.served.extend(offered.iter().map(|&(served, name, _)| (name, served + 1)));
+        Talk::Pieces(ask.lane, offered.into_iter().map(|(.., part)| part).collect())
+    }
+
+    fn ask_around(&mut self, cx: &mut Context, (sources, has_sites): (Sources, bool), overdue: &[&Lack], (at, lanes): (usize, usize)) {
+        let lane = &mut self.lanes[at];
+        let lacks = overdue.iter().copied().sample(&mut cx.rng, tuning::BODIES_ASKED);
+        let peer = lane.source.filter(|&source| cx.reach(source) <= Reach::Far).or_else(|| {
+            // Whoever has a share has the rest of its commit too.
+            let shares = lacks.iter().filter(|lack| matches!(lack.kind, BodyKind::Share(_)));
+            let share = shares.choose(&mut cx.rng).filter(|_| cx.rng.random_ratio(2, 3));
+            share.or(lacks.choose(&mut cx.rng))?.holders(sources, has_sites).local(cx, lane.dry)
+        });
+        let ask = AskPieces { wants: wants(sources, &lacks), lane: at as u8, lanes: lanes as u8, most: batch(cx) as u8 };
+        lane.ask(cx, self.group, peer, ask);
+    }
+
+    fn ask_as_envoy(&mut self, cx: &mut Context, (sources, has_sites): (Sources, bool), overdue: &[&Lack], (at, lanes): (usize, usize)) {
+        let (lane, stalled_for) = (&mut self.errands[at], cx.now - self.progress_at);
+        let mut lacks = overdue.iter().copied().sample(&mut cx.rng, tuning::BODIES_ASKED);
+        lacks.retain(|lack| {
+            lack.known.epoch.id.height % lanes as u64 == at as u64 && lack.holders(sources, has_sites).is_envoy(cx, stalled_for)
+        });
+        let source = lane.source.filter(|&source| has_sites && cx.reach(source) <= Reach::Far);
+        let peer = lacks.choose(&mut cx.rng).and_then(|lack| source.or_else(|| lack.holders(sources, has_sites).remote(cx)));
+        let most = if has_sites { tuning::FAR_PIECES } else { batch(cx) as u8 };
+        let ask = AskPieces { wants: wants(sources, &lacks), lane: (tuning::LANES + at) as u8, lanes: 1, most };
+        lane.ask(cx, self.group, peer, ask);
+    }
+}
+
+fn wants(sources: Sources, lacks: &[&Lack]) -> Vec<(EpochTag, BodyKind, Ranges)> {
+    let want = |lack: &&Lack| (lack.known.epoch.tag(), lack.kind, sources.assembly.held(lack.audience()));
+    lacks.iter().map(want).collect()
+}
+
+impl Lane {
+    /// When it next asks, or gives up on an answer. There are others to ask, so that is soon.
+    fn due_at(&self, cx: &Context) -> Instant {
+        let Some((peer, asked_at)) = self.asking else { return self.not_before };
+        let since = cx.links.progress_at(peer).map_or(asked_at, |at| at.max(asked_at));
+        cx.answer_due(peer, asked_at).min(since + cx.patience(tuning::LANE_TRIPS))
+    }
+
+    fn is_free(&mut self, cx: &mut Context) -> bool {
+        if self.asking.is_some() && self.due_at(cx) <= cx.now {
+            self.finish(cx, 0);
+        }
+        self.due_at(cx) <= cx.now
+    }
+
+    fn ask(&mut self, cx: &mut Context, group: GroupId, peer: Option<PersonId>, ask: AskPieces) {
+        let Some(peer) = peer else { return self.finish(cx, 0) };
+        self.asking = Some((peer, cx.now));
+        cx.talk(group, peer, Talk::AskPieces(ask));
+    }
+
+    fn finish(&mut self, cx: &mut Context, gained: usize) {
+        let asked = self.asking.take().map(|(peer, _)| peer);
+        self.source = asked.filter(|_| gained > 1);
+        self.dry = if gained > 0 { 0 } else { self.dry + 1 };
+        let trips = self.dry.saturating_sub(tuning::DRY_ASKS - 1).min(tuning::ANSWER_TRIPS);
+        self.not_before = cx.now + cx.trips(trips) / 2 + cx.up_to(cx.trips(trips) / 2);
+    }
+}
+
+/// How many pieces to ask for at a time: all lanes together fill the radio for a few round trips.
+fn batch(cx: &Context) -> usize {
+    let each = cx.links.airtime(tuning::PIECE_BYTES * tuning::LANES).max(Duration::from_micros(1));
+    let fitting = cx.trips(tuning::BATCH_TRIPS).min(tuning::LONGEST_BACKLOG).div_duration_f32(each);
+    (fitting as usize).clamp(tuning::PIECES_ASKED.0, tuning::PIECES_ASKED.1)
+}

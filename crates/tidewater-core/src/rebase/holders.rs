@@ -1,0 +1,111 @@
+//! Whom to ask for a body.
+//!
+//! Anyone who needed it may have it, and those are asked at random. Its author has it for certain,
+//! and another site may, but neither can serve a crowd. So only an *envoy* asks there, and pushes
+//! what it gets to the others. The lowest ID in a site is one at once, and each of the rest after a
+//! longer stall, in case that one is dead. It only avoids waste: any number may be envoys.
+
+use std::time::Duration;
+
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
+
+use super::claims::{Claims, Source};
+use crate::{
+    context::Context,
+    epochs::{Keys, header::Epoch},
+    ids::PersonId,
+    link::Reach,
+    tuning,
+    wire::BodyKind,
+};
+
+/// Those who may have one body.
+pub struct Holders<'a> {
+    pub keys: &'a Keys,
+    pub claims: &'a Claims,
+    pub has_sites: bool,
+    pub epoch: &'a Epoch,
+    pub kind: BodyKind,
+}
+
+impl Holders<'_> {
+    /// Whether this node is an envoy, when nothing has come for this long.
+    pub fn is_envoy(&self, cx: &Context, stalled_for: Duration) -> bool {
+        let turn =
+            cx.trips(if self.has_sites { tuning::ENVOY_TRIPS.1 } else { tuning::ENVOY_TRIPS.0 });
+        let lower = self.entrants().take_while(|&person| person < cx.me);
+        let mut lower = lower.filter(|&person| self.is_local(cx, person, Reach::Far));
+        lower.nth(stalled_for.div_duration_f32(turn) as usize).is_none()
+    }
+
+    /// One for an envoy to ask. Little is sent to other sites, so what is believed of their members
+    /// is old: only one who was heard lately is asked, and a few others are tried meanwhile.
+    pub fn remote(&self, cx: &mut Context) -> Option<PersonId> {
+        let author = self.author(cx);
+        if !self.has_sites || author.is_some_and(|author| cx.links.is_near(author)) {
+            return author;
+        }
+        let is_heard = |&person: &PersonId| {
+            cx.links.reach(person) <= Reach::Far
+                && cx.links.heard_at(person).is_some_and(|at| cx.now - at < tuning::FRESH_NEWS)
+        };
+        let beyond = self.entrants().filter(|&person| cx.links.seems_far(person));
+        let (heard, silent): (Vec<_>, Vec<_>) = beyond.chain(author).partition(is_heard);
+        for &person in silent.sample(&mut cx.rng, tuning::FAR_PINGS.saturating_sub(heard.len())) {
+            cx.locate(person);
+            cx.links.ping(cx.now, person);
+        }
+        let further = self.further().chain(author).filter(|person| heard.contains(person));
+        let further = further.choose(&mut cx.rng).filter(|_| cx.rng.random());
+        further.or(heard.choose(&mut cx.rng).copied())
+    }
+
+    /// One for anyone to ask, after `dry` have had nothing.
+    pub fn local(&self, cx: &mut Context, dry: u32) -> Option<PersonId> {
+        let within = |worst| -> Vec<_> {
+            self.entrants()
+                .filter(|&person| person != cx.me && self.is_local(cx, person, worst))
+                .collect()
+        };
+        let known = Some(within(Reach::Far)).filter(|known| known.len() > tuning::LANES);
+        let others = known.unwrap_or_else(|| within(Reach::Untried));
+        // Those who are further on are the likeliest, but may be few and busy.
+        let further = self.further().filter(|&person| self.is_local(cx, person, Reach::Untried));
+        let further: Vec<_> = further.collect();
+        let further = further.choose(&mut cx.rng).filter(|_| cx.rng.random());
+        let other = further.or(others.choose(&mut cx.rng)).copied();
+        let is_for_few = !matches!(self.kind, BodyKind::Share(_))
+            && self.entrants().nth(2 * tuning::DIRECT_MEMBERS).is_none();
+        let author =
+            self.author(cx).filter(|&a| is_for_few && (!self.has_sites || cx.links.is_near(a)));
+        author.filter(|_| dry.is_multiple_of(2)).or(other).or(author)
+    }
+
+    fn is_local(&self, cx: &Context, person: PersonId, worst: Reach) -> bool {
+        cx.reach(person) <= worst
+            && (!self.has_sites || cx.links.is_near(person))
+            && self.keys.book.seats().stands(person)
+    }
+
+    fn author(&self, cx: &Context) -> Option<PersonId> {
+        let author = self.epoch.header.author;
+        (cx.reach(author) != Reach::Lost && self.keys.book.seats().stands(author)).then_some(author)
+    }
+
+    fn entrants(&self) -> impl Iterator<Item = PersonId> {
+        self.kind.entrants(self.epoch)
+    }
+
+    /// Those who have said that they are further on.
+    fn further(&self) -> impl Iterator<Item = PersonId> {
+        let claims = self.claims.followed(self.keys).filter(|claim| claim.source == Source::Hello);
+        claims.map(|claim| claim.person).filter(|&person| {
+            person == self.epoch.header.author && !self.keys.is_large()
+                || self.epoch.roster.lists(person)
+                    && BodyKind::needed(self.epoch, person).any(|kind| kind == self.kind)
+        })
+    }
+}
