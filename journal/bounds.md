@@ -50,6 +50,7 @@ Honest runs stay far below them. The most that any ration was ever drawn on, sim
 | | a member's messages | a removed member's | updates |
 |---|--:|--:|--:|
 | long-split.toml | 0.32 MB | 0.65 MB | 0.06 MB |
+| catch-up.toml | 0.48 MB | 0.003 MB | 0.28 MB |
 | the ration | 33.6 MB or more | 12.6 MB | 4.2 MB |
 
 ## What else the reading found
@@ -87,7 +88,20 @@ Of 3,000 swarm seeds, 4 failed before these changes, and 3 of the same after.
   commit. But it was one line to refuse such a package, so the check is strict again.
 
 The nonsense had also never contained `AskPieces` or `Likewise`, nor the links a malformed greeting. A test now fails if a
-kind of frame is missing from it.
+kind of frame is missing from it. With those changes, and over three builds, 51 million inputs broke nothing: 36.4 million for
+the decoders, 14.0 million for MLS, 473,000 for the links and 320,000 for the whole node, which was still finding new paths.
+
+## Under a flood
+
+Two real nodes on loopback, one of them sent 50,000 datagrams a second for five seconds, three runs each, on a machine that was
+overloaded by other work. The wait is from the send to the reader's event.
+
+| junk | median | worst | peak memory |
+|---|--:|--:|--:|
+| random bytes | 6.9, 7.4, 7.0 ms | 15, 25, 25 ms | 18 MB, 36 KB more than before |
+| replayed openings | 7.4, 9.5, 7.4 ms | 265, 238, 413 ms | 18 MB, 32 to 36 KB more |
+
+The long waits are probably the flood's first second, when a whole second's allowance of handshakes is answered at once.
 
 ## Wrong guesses
 
