@@ -8,7 +8,7 @@ use tidewater_core::{
     identity::Signed,
     ledger::update::{Action, Update},
     messages::sealed::Receipt,
-    wire::{Audience, BodyKind, Duty, Item, Piece, Talk},
+    wire::{Audience, Basis, BodyKind, Duty, Item, Piece, Talk, Topic, Want},
 };
 use tidewater_drill::scenario::NodeFault;
 use tidewater_hostile::Intruder;
@@ -189,6 +189,24 @@ fn a_removed_member_who_asks_without_end_does_not_keep_a_node_busy() {
     siege.heal();
     siege.endure(SETTLE, &mut thief, nag, has_caught_up);
     siege.send(0, id, "not refused");
+}
+
+#[test]
+fn a_removed_member_is_told_to_wait_when_there_is_no_room_for_its_answer() {
+    let mut siege = Siege::start(4, 4);
+    let (victim, id, epoch) = (siege.person(0), siege.id, siege.head(0).tag());
+    (0..4).for_each(|_| _ = siege.send(0, id, &"long".repeat(4000)));
+    siege.pass(SETTLE, &mut []);
+    let mut former = siege.expel(3);
+    former.talk(victim, Talk::AskShelves(None, 1));
+    siege.pass(SETTLE, &mut [&mut former]);
+
+    for basis in [Basis::Ledger, Basis::Nothing] {
+        former.talk(victim, Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], basis));
+    }
+    former.talk(victim, Talk::AskLedger(Vec::new(), None));
+    siege.pass(SETTLE, &mut [&mut former]);
+    assert!(former.was_told(|talk| matches!(talk, Talk::Busy(Topic::Ledger))));
 }
 
 #[test]
