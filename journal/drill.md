@@ -80,3 +80,23 @@ again only after `Busy` did not help, so the request is dropped, probably becaus
 those without a seat send. The thief now asks every 2 s, within the same deadline, and still needs an answer for
 every epoch. A review found that a second answer could then be taken for the next epoch's, so after asking twice it
 listens for a whole deadline more, and tries every key that comes.
+
+The guess was right. On catch-up.toml, simulated, the thief asked again five times, and four came 2 s after its request
+had been dropped with 100 to 102 KB in the witness's queue. The fifth was not traced. The same rule dropped 3,600 frames
+from former members in one small heal, so it has changed: see [long-splits.md](long-splits.md).
+
+## Events that are read late
+
+In a run of 12,000 processes five messages were judged saved too early, by 0.26 to 1.0 s, just after a heal. The code
+allows no such thing: a receipt waits for the mark that covers the message, its key, its proof and its `Shown` event,
+and `Node::synced` makes those events readable before it signs. But the event then queues on a stream behind a heal's
+thousands, and the receipt does not. That run's lag itself was not measured.
+
+| option | |
+|---|---|
+| a longer tolerance | hides as much as it forgives |
+| the holder's cursor in each receipt | exact, but tells every sender how busy the holder's other groups are |
+| polling each node's cursor | as late as the stream on a busy machine, and it costs CPU that the run measures |
+| **the stream says when each sync ended** | the drill subtracts, for the sender's word too, and the 250 ms stay |
+
+Only the last was built. It takes the node's word for the time, and can't be used on a node whose clock is set wrong.

@@ -55,7 +55,7 @@ impl Witness {
         let mut keys = Vec::new();
         for &epoch in epochs {
             // A request for a proof may rightly go unanswered, but one for backlog never does,
-            // unless the peer is busy or sheds what those without a seat send. So the thief keeps asking.
+            // unless the peer is busy. So the thief keeps asking.
             let mut asks = 0;
             let is_answered = (0..MOST_TURNS).any(|turn| {
                 if turn.is_multiple_of(TURNS_BETWEEN_ASKS) {
