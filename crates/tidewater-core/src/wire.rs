@@ -233,9 +233,9 @@ pub enum Talk {
     AskBacklog(Vec<Want>, Basis),
     /// The answer.
     Backlog(Backlog),
-    /// "My ledger does not name you. Who invited you?"
+    /// "My ledger does not name you, or a reader of a message. What did you drop?"
     AskFallen,
-    /// The updates that did, which the group never took.
+    /// Joins that the group never took, with their past.
     Fallen(Offer),
     /// The answer to a request for pieces in this lane: pieces, and whole bodies that are too small to cut.
     Pieces(u8, Vec<Item>),

@@ -89,7 +89,7 @@ impl Group {
                 return;
             }
             Talk::AskFallen => {
-                let fallen = keys.book.fallen(&cx.records, cx.me).filter(|_| self.knows(peer));
+                let fallen = keys.book.fallen(&cx.records).filter(|_| self.knows(peer));
                 let Some(fallen) = fallen else { return };
                 Talk::Fallen(fallen)
             }
@@ -177,7 +177,7 @@ impl Group {
                 cx.tunnels.on_level(cx.now, (self.id, peer), (hello.ledger, hello.tally));
             }
         }
-        if !self.knows(peer) && hello.seat.is_none() {
+        if hello.seat.is_none() && self.lacks_a_name(peer) {
             cx.talk_in(Class::Backlog, self.id, peer, Talk::AskFallen);
         }
         // Someone who was invited again and has yet to hear of it is still in an epoch of old.
@@ -282,15 +282,25 @@ impl Group {
     /// Someone whose inviter turned out to have been removed may have written or read meanwhile.
     /// Their updates are never taken from here: they only say who that is.
     fn on_fallen(&mut self, cx: &mut Context, peer: PersonId, offer: &Offer) {
-        if !self.knows(peer)
+        if self.lacks_a_name(peer)
             && self.courtesy.hears_out(cx.now)
             && offer.updates.iter().all(|update| update::is_well_formed(update))
             && let Some(theirs) = self.keys.book.theirs(offer)
         {
             let met = self.keys.book.meet(&mut cx.records, &theirs);
             met.iter().for_each(|profile| cx.learn_address(profile));
-            self.greet(cx, self.knows(peer).then_some(peer), Tone::Ask);
+            self.rounds.hurry(cx);
+            self.greet(
+                cx,
+                met.iter().any(|profile| profile.person == peer).then_some(peer),
+                Tone::Ask,
+            );
         }
+    }
+
+    /// Whether this peer is unknown, or anyone is for whom a message is held.
+    fn lacks_a_name(&self, peer: PersonId) -> bool {
+        !self.knows(peer) || self.mail.archive.has_reader(|reader| !self.knows(reader))
     }
 
     /// Whether this node needs answers to its hellos even when nothing differs.

@@ -124,10 +124,10 @@ impl Book {
             + tuning::ENTRY_WEIGHT * (self.aside.profiles.len() + self.aside.questions.len()) as u64
     }
 
-    /// The updates that gave this node a seat, if it has dropped them and is named in no other.
-    /// They are all that can show to anyone else that it was ever invited.
-    pub fn fallen(&self, records: &Records, me: PersonId) -> Option<Offer> {
-        records.get(&self.fallen_key()).filter(|_| self.seats().get(me).is_none())
+    /// The updates that this node last dropped with all word of someone, who may be itself. They
+    /// are all that can show to anyone else that this person was ever invited.
+    pub fn fallen(&self, records: &Records) -> Option<Offer> {
+        records.get(&self.fallen_key())
     }
 
     /// A person's newest profile.
@@ -248,7 +248,9 @@ impl Book {
             }
             records.put(&Key::of(Table::Aside, self.group), &self.aside);
         }
-        if before.seats.get(me).is_some() && self.seats().get(me).is_none() {
+        // While this node is not named, its own invitation matters more than anyone's.
+        let is_gone = |person| self.seats().get(person).is_none();
+        if before.seats.get(me).is_some() && before.seats.all().any(|(person, _)| is_gone(person)) {
             let dropped = before.updates().filter(|update| !self.holds(update.id()));
             let fallen =
                 Offer { updates: dropped.cloned().collect(), heads: before.heads(), seat: None };

@@ -126,6 +126,12 @@ impl Archive {
         self.totals.len()
     }
 
+    /// Whether it holds a message for anyone of this kind.
+    pub fn has_reader(&self, is_such: impl Fn(PersonId) -> bool) -> bool {
+        let open = self.open.iter().flat_map(|(_, roster)| roster.iter());
+        self.totals.keys().chain(open).any(|&person| is_such(person))
+    }
+
     /// The latest messages that came at `since` or later.
     pub fn arrivals(&self, since: Instant) -> impl Iterator<Item = Tally> + '_ {
         self.recent.iter().take_while(move |(at, _)| *at >= since).map(|&(_, tally)| tally)

@@ -125,6 +125,27 @@ fn what_a_joiner_wrote_is_shown_and_saved_although_the_group_never_took_its_join
     mesh.wait_for(secs(60), |m| (0..4).all(|node| m.inbox(node, group) == ["glad to be here"]));
 }
 
+#[test]
+fn a_joiner_whom_only_a_removed_inviter_knew_of_is_found_by_those_who_hold_its_messages() {
+    let (mut mesh, group) = settled(5, 4);
+    mesh.inflict(4, NodeFault::Kill);
+    mesh.partition([0..3, 3..4]);
+    mesh.remove(0, group, 3);
+    mesh.add(3, group, 4);
+    mesh.send(3, group, "welcome");
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.wait_for(secs(30), |mesh| mesh.standing(3, group) == Some(Standing::Out));
+    // Any member that fetched the inviter's ledger in time has noted the joiner.
+    (0..3).for_each(|node| {
+        mesh.restart(node, NodeFault::Wipe);
+        mesh.run_for(secs(30));
+    });
+    mesh.inflict(3, NodeFault::Destroy);
+    mesh.inflict(4, NodeFault::Start);
+    mesh.wait_for(secs(60), |mesh| mesh.inbox(4, group) == ["welcome"]);
+}
+
 /// This is where "eventually shown" stops: see docs/promises.md.
 #[test]
 fn a_message_whose_predecessor_died_with_its_sender_is_neither_saved_nor_shown() {

@@ -11,7 +11,7 @@ use tidewater_core::{
     GroupId,
     api::Error,
     codec,
-    identity::Card,
+    identity::{Card, Signed},
     wire::{AskWay, Basis, Item, Talk, Want},
 };
 use tidewater_drill::{
@@ -174,6 +174,26 @@ fn a_stranger_who_knows_a_groups_id_cannot_write_in_it() {
 
     assert!((0..3).all(|node| siege.shown(node).is_empty()));
     siege.outlast(0..3, &mut stranger, |_| ());
+}
+
+#[test]
+fn a_stranger_cannot_pass_for_a_joiner_whose_join_fell() {
+    let mut siege = Siege::start(3, 3);
+    let (mut stranger, victim) = (siege.stranger(1, 2), siege.person(0));
+    let identity = stranger.forger.identity.clone();
+    let mut offer = siege.turn(2).forger.offer();
+    let mut join = (**stranger.forger.invite(&identity, 0)).clone();
+    (join.under, join.after) = (offer.seat, offer.heads.clone());
+    offer.heads = vec![join.id()];
+    offer.updates.push(Signed::new(&identity, join).into());
+    stranger.talk(victim, Talk::Fallen(offer));
+    siege.pass(SETTLE, &mut [&mut stranger]);
+    let epoch = stranger.forger.invent(1, siege.people(0..3));
+    let message = stranger.forger.message(&epoch, 1, "evacuate now");
+    stranger.talk(victim, Talk::Backlog(epoch.backlog(vec![message])));
+    siege.pass(SETTLE, &mut [&mut stranger]);
+
+    assert!(siege.shown(0).is_empty());
 }
 
 #[test]
