@@ -76,17 +76,12 @@ The last row is the one to believe. None of its failures broke `removal`.
   several groups, or a quarter of all datagrams lost, and one node that everyone needs (967, 1843, 663).
   A few are on links that became slower during the run, as above (21668,
   22281, 23996).
-- *A sender whom the reader's ledger never named* (22328, 9869): it was invited by someone already removed.
-  Backlog is taken only from people whom the ledger names, or any stranger could write.
-- *A message that is never shown after several wipes or restores* (21544, 22571, 22965). Not traced.
 
 **Not to be had.**
 
-- *A gap whose sender is destroyed* (9111). From the reader, that looks like a sender who is away and has the
-  missing message. Showing the later one would break `order` after any long split.
-- *A backup of a waiting message* (9016, 21321, 1336). One life called it unsent, or sealed it for readers
-  who then lost it too. The next life can't know, and sends it.
-- *The only bridge is both wiped and moved* (502, 21861), so nobody can find it.
+- *A gap with no witness in reach* (305449), and *a backup of a waiting message* when all else is forgotten too (9016).
+  We once put every destroyed sender and every such backup here, wrongly: see [lost-messages.md](lost-messages.md).
+- *The only bridge is both wiped and moved* (21861), so nobody can find it.
 - *Out on one side of a schism, and still listed on the other*: see [ledger.md](ledger.md#what-is-left).
 
 ## Changes to the checker

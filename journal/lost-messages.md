@@ -1,0 +1,97 @@
+# Messages that were lost, leaked or shown out of order
+
+The swarm broke `saved`, `removal` or the order of messages in fewer than one seed in a thousand. That is slow to learn
+from, so we also drew small scenarios with little but wipes, restores, destroyed nodes, splits and joins (a scratch
+script, not kept): 24 of 6,000 failed. Printed as one line of faults, seats and showings each, they fell into a few
+classes. Unless said otherwise, each fix has a test in `tests/promises/lost_disks.rs` that fails without it.
+
+## Leaks
+
+**A stale hello ended the listening** (124793, 125213, 126145). We had blamed the limits of four peers and 4 s. Neither
+was reached in any of these. A peer had queued a hello while the node was down, then learned of the removal, and the new
+session delivered the old hello first. So the node had "heard" someone who knew. Now a listener puts its run in its
+hellos, and only an answer that echoes it counts. That is one byte a hello. Dropping a peer's queue when it restarts
+would do too, but would lose the pushes that make a return quick, so we did not try it.
+
+The other four seeds were the checker's mistakes: see below.
+
+## Gaps
+
+The largest class. A sender writes M1, someone joins, and it writes M2, which is saved. Then all who held M1 lose their
+disks. The newcomer still has M2, and everyone else waits for M1.
+
+The rule was to skip M1 once *its sender* and all in reach are seen to lack it. That failed in two ways.
+
+- Nobody behind a cut was ever asked, since a tunnel was opened only to carry messages (21544). Now a gap opens one.
+- A destroyed sender can't be asked (9111, 208916). We had called this impossible, since it looks like a sender who is away.
+
+| rule that was considered | why not |
+|---|---|
+| Skip after a long wait alone. | Any long split that parts M1 from M2 breaks `order`. |
+| Skip if most members lack it. | So does a sender who is cut off with the only copy, and no disk need be lost. |
+| Whoever holds M2 also holds M1. | The newcomer may not have M1's key, and a wiped reader needs the key as much as the message. |
+| **M2 names two who gave receipts for M1.** | Chosen. |
+
+A *witness* that lacks M1 must have lost a disk. So no split alone makes anyone skip
+(`no_split_makes_a_reader_skip_a_message_however_long_it_lasts`, which passed before too, and guards the new rule). Only
+the first message after a roster grows needs witnesses, so the usual one is no longer.
+
+## A backup with a waiting message
+
+A message waits for up to 4 s after a start, so backups catch them more often than one would think.
+
+| seeds | what the restored node did | fix |
+|---|---|---|
+| 117062, 128788, 146069, 200867 | It learned of its removal and of a new invitation at once, and sent what its earlier life had called unsent. | A waiting message goes with the seat that it was written in. |
+| 100378, 115241, 149569 | It sealed the message again, for a newcomer who had been shown later ones. | That reader passes it over. A sender who knows this does not call it saved. |
+| 22965 | It began a new root, and sealed under that before it had added anyone. | Messages wait for the members as they do for guests. |
+| 300549, 322651, 326504 | It waited for ever for a receipt that its earlier life had had from a node since destroyed, and so never saved anything again. | Once a later message has come back, one holder will do. |
+
+Two later refinements have no test that was seen to fail: witnesses for a reader who comes back, and the one holder.
+The root was a silent loss that needs no backup, and the checker can't see it, since such a message is owed to nobody.
+For the last row we first believed the witnesses that a later message names. That cured one seed of the three: in the
+others the receipts had not come when the later one was sealed. The first row has a price. If the text in the backup is
+the last trace of a message that was saved, it is now called unsent where it would have been sent (100378, after the fix).
+
+## Joiners whom the group never heard of
+
+Someone invited by a member who had already been removed writes to an epoch that lists real members (22328, 106354,
+200752, 202660). On learning that it is out it drops its own join, and then nobody takes anything from it. Now it keeps
+those updates and shows them when asked. They are never taken; they only give it a name, as a refused ledger does.
+The same goes for a joiner who never heard of the group, and whom only its removed inviter knew (132725).
+The tests are in `saved.rs`.
+
+## One tunnel for many groups
+
+A tunnel's address named the group that carried it. Two readers who shared several groups took each change of carrier for
+a move, and shook hands again (100113). The address now names only the person. The test in `links.rs` does not fail
+without this: its six groups took 4.0 s in place of 5.5 (one run each).
+
+## Changes to the checker
+
+Each is in `promises/removal.rs`, with tests on both sides of the line.
+
+- 111571, 151371: a restored disk repeats its log, and that made a removal bind again which the drill had withdrawn.
+- 154545: the only member that "knew" of a removal had dropped it, and another removal ended the seat later. Our first
+  version excused every dropped removal, and so let the real leak of 125213 pass. Judging the old histories again showed that.
+- 163140: the message was sealed before the call to remove, in the same sync, and the drill wrote the answer down first.
+
+## What is left
+
+| the swarm | seeds | never shown | never saved | never sent | out of order | removal |
+|---|---|---|---|---|---|---|
+| before | 100000..160000 | 29 | 11 | 3 | 3 | 6 |
+| after most of the fixes | 300000..330000 | 8 | 3 | 0 | 0 | 1 (the checker's) |
+| after all but the last, and not looked at before | 700000..730000 | 2 | 1 | 0 | 0 | 0 |
+
+Those three are a draft (712944), a gap with no witness in reach (729070) and a node that was wiped and moved (729675).
+Of the first two rows' seeds, those that still fail and that we traced are of the same kinds, most often the draft, or
+have a node that moved and whose address nobody can have. In three (142628, 152603, 301970) a node is invited within
+10 ms of moving, and we suspect that the drill hands over its old card. 130254 was not traced.
+
+The scenarios that are dense in lost disks went from 24 of 6,000 to 13 of 12,000 others, three of which have been fixed
+since. With 27 to 40 nodes, none of 600 failed. The swarm spells out only the first three seeds of each kind, which we
+at first took for all of them.
+
+Other work on links, ledgers and former members went in between those rows. The cases that no node can get right are in
+[promises.md](../docs/promises.md#what-no-protocol-can-do), and the checker still counts them as broken.
