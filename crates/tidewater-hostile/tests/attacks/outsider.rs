@@ -11,7 +11,11 @@ use tidewater_core::{
     GroupId,
     api::Error,
     codec,
-    identity::{Card, Signed},
+    identity::{Card, Profile, Signed},
+    ledger::{
+        Offer,
+        update::{Action, Invite, Update},
+    },
     wire::{AskWay, Basis, Item, Talk, Want},
 };
 use tidewater_drill::{
@@ -178,22 +182,31 @@ fn a_stranger_who_knows_a_groups_id_cannot_write_in_it() {
 
 #[test]
 fn a_stranger_cannot_pass_for_a_joiner_whose_join_fell() {
-    let mut siege = Siege::start(3, 3);
-    let (mut stranger, victim) = (siege.stranger(1, 2), siege.person(0));
-    let identity = stranger.forger.identity.clone();
-    let mut offer = siege.turn(2).forger.offer();
-    let mut join = (**stranger.forger.invite(&identity, 0)).clone();
-    (join.under, join.after) = (offer.seat, offer.heads.clone());
-    offer.heads = vec![join.id()];
-    offer.updates.push(Signed::new(&identity, join).into());
-    stranger.talk(victim, Talk::Fallen(offer));
-    siege.pass(SETTLE, &mut [&mut stranger]);
-    let epoch = stranger.forger.invent(1, siege.people(0..3));
-    let message = stranger.forger.message(&epoch, 1, "evacuate now");
-    stranger.talk(victim, Talk::Backlog(epoch.backlog(vec![message])));
-    siege.pass(SETTLE, &mut [&mut stranger]);
+    for is_signed_by_a_former_member in [true, false] {
+        let mut siege = Siege::start(3, 3);
+        let (mut stranger, victim) = (siege.stranger(1, 2), siege.person(0));
+        let (mut former, identity) = (siege.turn(2), stranger.forger.identity.clone());
+        let id = siege.id;
+        siege.remove(0, id, 2);
+        let address = ([127, 0, 1, 1], 9).into();
+        let profile = Profile { person: identity.id(), name: "new".into(), address, version: 1 };
+        let invite = Invite { profile: Signed::new(&identity, profile), generation: 0 };
+        let mut join = former.forger.update(Action::Join(vec![invite]));
+        if !is_signed_by_a_former_member {
+            let own = Update { author: identity.id(), ..(**join).clone() };
+            join = Signed::new(&identity, own).into();
+        }
+        let offer = Offer { heads: vec![join.id()], updates: vec![join], seat: None };
+        stranger.talk(victim, Talk::Fallen(offer));
+        siege.pass(SETTLE, &mut [&mut stranger]);
+        let epoch = stranger.forger.invent(1, siege.people(0..2));
+        let message = stranger.forger.message(&epoch, 1, "evacuate now");
+        stranger.talk(victim, Talk::Backlog(epoch.backlog(vec![message])));
+        siege.pass(2 * SETTLE, &mut [&mut stranger]);
 
-    assert!(siege.shown(0).is_empty());
+        assert_eq!(siege.shown(0).len(), usize::from(is_signed_by_a_former_member));
+        assert!(siege.shown(0).iter().all(|message| message.after_removal));
+    }
 }
 
 #[test]
