@@ -47,7 +47,8 @@ A message waits for up to 4 s after a start, so backups catch them more often th
 | 22965 | It began a new root, and sealed under that before it had added anyone. | Messages wait for the members as they do for guests. |
 | 300549, 322651, 326504 | It waited for ever for a receipt that its earlier life had had from a node since destroyed, and so never saved anything again. | Once a later message has come back, one holder will do. |
 
-Two later refinements have no test that was seen to fail: witnesses for a reader who comes back, and the one holder.
+Three later refinements were not seen to fail a test: witnesses for a reader who comes back, a second sealing across a
+restart, and the one holder. Their seeds did fail without them.
 The root was a silent loss that needs no backup, and the checker can't see it, since such a message is owed to nobody.
 For the last row we first believed the witnesses that a later message names. That cured one seed of the three: in the
 others the receipts had not come when the later one was sealed. The first row has a price. If the text in the backup is
@@ -87,7 +88,7 @@ Each is in `promises/removal.rs`, with tests on both sides of the line.
 Those three are a draft (712944), a gap with no witness in reach (729070) and a node that was wiped and moved (729675).
 Of the first two rows' seeds, those that still fail and that we traced are of the same kinds, most often the draft, or
 have a node that moved and whose address nobody can have. In three (142628, 152603, 301970) a node is invited within
-10 ms of moving, and we suspect that the drill hands over its old card. 130254 was not traced.
+10 ms of moving, and we suspect that the drill hands over its old card.
 
 The scenarios that are dense in lost disks went from 24 of 6,000 to 13 of 12,000 others, three of which have been fixed
 since. With 27 to 40 nodes, none of 600 failed. The swarm spells out only the first three seeds of each kind, which we
