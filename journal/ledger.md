@@ -112,6 +112,11 @@ of the node's ledger, and someone who has left must not cross at all.
 - **A move before anyone has the new address**, by a joiner or the only bridge. Nothing can find it.
 - **Slow heals**, which end with a refresh still pending or a roster one commit short.
 
+Seeds 400000..424000, which we had not seen, gave 3 wrong rosters, 6 updates unaccounted for and no untrue word. That is 12, 25
+and 0 in 100,000, against 55, 62 and 20 before. The work on links came in between, and has a share in it. The six are refreshes in
+heals that took more than ten seconds, as is one of the rosters. In the other two, sides that a cut kept apart got each other's
+ledger under half a second before the end (416216, 416251). With a longer drain none of the nine remains.
+
 ## Not built
 
 The summary for joiners. They fetch the whole ledger, which grows with joins and removals.
