@@ -166,6 +166,8 @@ pub const LANE_TRIPS: u32 = 12;
 pub const DRY_ASKS: u32 = 3;
 /// How long a large group is searched for a body in vain before the way is asked again.
 pub const FETCH_TRIPS: u32 = 40;
+/// But on a slow link no longer than this, which leaves time to rejoin.
+pub const LONGEST_FETCH: Duration = s(4);
 /// How much longer each next member waits before it is an envoy: within one site, and between sites.
 pub const ENVOY_TRIPS: (u32, u32) = (6, 20);
 /// How long an answer may take, or pause.
@@ -202,7 +204,7 @@ pub const RANK_TRIPS: f32 = 4.0;
 /// How long messages wait for a commit to let in those whom their sender has just added.
 pub const GUEST_TRIPS: u32 = 40;
 /// How long the tickets of a losing side take to gather.
-pub const LOSERS_TRIPS: u32 = 16;
+pub const LOSERS_TRIPS: u32 = 8;
 
 /// A new update that had to wait is still committed by its starter for this long.
 pub const EAGER_TRIPS: u32 = 40;

@@ -19,7 +19,8 @@ fn is_followed(of_group: Vec<Extension>, of_leaf: Vec<Extension>) -> bool {
     let added = author.commit(GROUP, &author.root(GROUP).0, &[], &[&card.package]).unwrap();
     let (state, _) = reader.join(GROUP, &added.welcome.unwrap(), &card).unwrap();
 
-    let puppet = puppet.client(None, &puppet.crypto).0.to_builder(None).extension_type(PADDING).build();
+    let puppet =
+        puppet.client(None, &puppet.crypto).0.to_builder(None).extension_type(PADDING).build();
     let package =
         puppet.generate_key_package_message(ExtensionList::new(), of_leaf.into(), Some(0.into()));
     let (mut group, _) = author.thaw(GROUP, &added.entered.0, &author.crypto).unwrap();

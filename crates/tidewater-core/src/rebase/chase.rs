@@ -156,7 +156,8 @@ impl Chase {
                 // would only make for another.
                 let has_card = self.tickets.lowest_welcome(cx, keys) == 0;
                 let card_wait = cx.trips(tuning::CARD_TRIPS);
-                if is_left_out && has_card && keys.is_large() && cx.now - attempt.since < card_wait {
+                if is_left_out && has_card && keys.is_large() && cx.now - attempt.since < card_wait
+                {
                     attempt.not_before = cx.now + cx.trips(tuning::ANSWER_TRIPS);
                     return false;
                 }

@@ -12,7 +12,7 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 
-use super::{bodies::Bodies, claims::Claims, holders::Holders, way};
+use super::{bodies::Bodies, claims::Claims, holders::Holders, tickets::Route, way};
 use crate::{
     context::Context,
     epochs::{Keys, header::EpochTag, keyring::Known},
@@ -35,7 +35,11 @@ pub struct Lack<'a> {
 }
 
 impl Lack<'_> {
-    fn holders<'a>(&'a self, Sources { keys, claims, .. }: Sources<'a>, has_sites: bool) -> Holders<'a> {
+    fn holders<'a>(
+        &'a self,
+        Sources { keys, claims, .. }: Sources<'a>,
+        has_sites: bool,
+    ) -> Holders<'a> {
         Holders { keys, claims, has_sites, epoch: &self.known.epoch, kind: self.kind }
     }
 
@@ -84,7 +88,8 @@ pub struct Fetch {
 
 impl Fetch {
     pub fn new(group: GroupId) -> Fetch {
-        let (lanes, is_wide, errands, first, progress_at, due_at, is_stuck, served) = Default::default();
+        let (lanes, is_wide, errands, first, progress_at, due_at, is_stuck, served) =
+            Default::default();
         Fetch { group, lanes, is_wide, errands, first, progress_at, due_at, is_stuck, served }
     }
 
@@ -112,7 +117,9 @@ impl Fetch {
         }
         self.is_wide |= gained >= batch(cx);
         let asked = self.lanes.iter_mut().chain(&mut self.errands).nth(lane.into());
-        if let Some(asked) = asked.filter(|lane| lane.asking.is_some_and(|(asked, _)| asked == peer)) {
+        if let Some(asked) =
+            asked.filter(|lane| lane.asking.is_some_and(|(asked, _)| asked == peer))
+        {
             asked.finish(cx, gained);
         }
         usize::from(lane) >= tuning::LANES
@@ -138,12 +145,18 @@ impl Fetch {
             all.for_each(|lane| (lane.dry, lane.not_before) = (0, now));
             self.is_wide |= keys.is_large() && overdue.len() > 2;
         }
-        self.progress_at = lacks.iter().filter_map(pushed_at).fold(self.progress_at, Instant::max);
+        self.progress_at = lacks
+            .iter()
+            .take(tuning::LANES)
+            .filter_map(pushed_at)
+            .fold(self.progress_at, Instant::max);
 
         self.is_wide &= self.lanes.iter().any(|lane| lane.dry < tuning::DRY_ASKS);
         let lanes = if self.is_wide { tuning::LANES } else { 1 };
         let mut has_sites = None;
-        let mut has_sites = |cx: &Context| *has_sites.get_or_insert_with(|| sources.rounds.seems_split(cx, &keys.book));
+        let mut has_sites = |cx: &Context| {
+            *has_sites.get_or_insert_with(|| sources.rounds.seems_split(cx, &keys.book))
+        };
         for at in 0..lanes {
             if self.lanes[at].is_free(cx) {
                 let has_sites = has_sites(cx);
@@ -154,7 +167,13 @@ impl Fetch {
         let dry = self.lanes[..lanes].iter().map(|lane| lane.dry).sum::<u32>();
         let errands = match keys.is_large() && dry > 0 && has_sites(cx) {
             true => 1,
-            false => if keys.is_large() && dry >= tuning::DRY_ASKS { tuning::LANES } else { 0 },
+            false => {
+                if keys.is_large() && dry >= tuning::DRY_ASKS {
+                    tuning::LANES
+                } else {
+                    0
+                }
+            }
         };
         for at in 0..errands {
             if self.errands[at].is_free(cx) {
@@ -166,9 +185,12 @@ impl Fetch {
         let in_use = self.lanes[..lanes].iter().chain(&self.errands[..errands]);
         self.due_at = earliest([self.due_at, in_use.map(|lane| lane.due_at(cx)).min()]);
         let members = keys.book.seats().standing().len();
-        let patience = cx.trips(tuning::FETCH_TRIPS)
-            * cx.across_sites(members, tuning::SITES_PATIENCE)
-            * u32::from(keys.is_large());
+        // Only its author is sure to have a share.
+        let is_orphan = Route::to(cx, keys, overdue[0].known.epoch.header.author).is_none();
+        let wait = cx.trips(tuning::FETCH_TRIPS).min(tuning::LONGEST_FETCH)
+            / if is_orphan { 2 } else { 1 };
+        let patience =
+            wait * cx.across_sites(members, tuning::SITES_PATIENCE) * u32::from(keys.is_large());
         let is_dry = self.lanes[..lanes].iter().all(|lane| lane.dry >= tuning::DRY_ASKS);
         // Or a liar could keep this node waiting with one false piece after another.
         let longest = patience + cx.patience(tuning::FETCH_TRIPS);
@@ -197,7 +219,8 @@ impl Fetch {
             };
             parts.retain(|part| {
                 let index = pieces::index(part);
-                lane_of(index) == usize::from(ask.lane % ask.lanes.max(1)) && !held.contains(index.into())
+                lane_of(index) == usize::from(ask.lane % ask.lanes.max(1))
+                    && !held.contains(index.into())
             });
             let rarity = |part: Item| {
                 let name = (*epoch, *kind, pieces::index(&part));
@@ -219,7 +242,13 @@ impl Fetch {
         Talk::Pieces(ask.lane, offered.into_iter().map(|(.., part)| part).collect())
     }
 
-    fn ask_around(&mut self, cx: &mut Context, (sources, has_sites): (Sources, bool), overdue: &[&Lack], (at, lanes): (usize, usize)) {
+    fn ask_around(
+        &mut self,
+        cx: &mut Context,
+        (sources, has_sites): (Sources, bool),
+        overdue: &[&Lack],
+        (at, lanes): (usize, usize),
+    ) {
         let lane = &mut self.lanes[at];
         let lacks = overdue.iter().copied().sample(&mut cx.rng, tuning::BODIES_ASKED);
         let peer = lane.source.filter(|&source| cx.reach(source) <= Reach::Far).or_else(|| {
@@ -228,26 +257,46 @@ impl Fetch {
             let share = shares.choose(&mut cx.rng).filter(|_| cx.rng.random_ratio(2, 3));
             share.or(lacks.choose(&mut cx.rng))?.holders(sources, has_sites).local(cx, lane.dry)
         });
-        let ask = AskPieces { wants: wants(sources, &lacks), lane: at as u8, lanes: lanes as u8, most: batch(cx) as u8 };
+        let ask = AskPieces {
+            wants: wants(sources, &lacks),
+            lane: at as u8,
+            lanes: lanes as u8,
+            most: batch(cx) as u8,
+        };
         lane.ask(cx, self.group, peer, ask);
     }
 
-    fn ask_as_envoy(&mut self, cx: &mut Context, (sources, has_sites): (Sources, bool), overdue: &[&Lack], (at, lanes): (usize, usize)) {
+    fn ask_as_envoy(
+        &mut self,
+        cx: &mut Context,
+        (sources, has_sites): (Sources, bool),
+        overdue: &[&Lack],
+        (at, lanes): (usize, usize),
+    ) {
         let (lane, stalled_for) = (&mut self.errands[at], cx.now - self.progress_at);
         let mut lacks = overdue.iter().copied().sample(&mut cx.rng, tuning::BODIES_ASKED);
         lacks.retain(|lack| {
-            lack.known.epoch.id.height % lanes as u64 == at as u64 && lack.holders(sources, has_sites).is_envoy(cx, stalled_for)
+            lack.known.epoch.id.height % lanes as u64 == at as u64
+                && lack.holders(sources, has_sites).is_envoy(cx, stalled_for)
         });
         let source = lane.source.filter(|&source| has_sites && cx.reach(source) <= Reach::Far);
-        let peer = lacks.choose(&mut cx.rng).and_then(|lack| source.or_else(|| lack.holders(sources, has_sites).remote(cx)));
+        let peer = lacks
+            .choose(&mut cx.rng)
+            .and_then(|lack| source.or_else(|| lack.holders(sources, has_sites).remote(cx)));
         let most = if has_sites { tuning::FAR_PIECES } else { batch(cx) as u8 };
-        let ask = AskPieces { wants: wants(sources, &lacks), lane: (tuning::LANES + at) as u8, lanes: 1, most };
+        let ask = AskPieces {
+            wants: wants(sources, &lacks),
+            lane: (tuning::LANES + at) as u8,
+            lanes: 1,
+            most,
+        };
         lane.ask(cx, self.group, peer, ask);
     }
 }
 
 fn wants(sources: Sources, lacks: &[&Lack]) -> Vec<(EpochTag, BodyKind, Ranges)> {
-    let want = |lack: &&Lack| (lack.known.epoch.tag(), lack.kind, sources.assembly.held(lack.audience()));
+    let want =
+        |lack: &&Lack| (lack.known.epoch.tag(), lack.kind, sources.assembly.held(lack.audience()));
     lacks.iter().map(want).collect()
 }
 

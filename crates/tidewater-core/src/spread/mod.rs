@@ -122,7 +122,8 @@ impl Spread {
             let is_handed_over =
                 is_body && (duty != Duty::Everyone || cargo.crowd.len() > tuning::DIRECT_MEMBERS);
             let mut pieces = Vec::new();
-            if cargo.crowd.len() > tuning::UNCUT_CROWD {
+            // A notice is what stops rival commits, so it must not take the slow way of pieces.
+            if cargo.crowd.len() > tuning::UNCUT_CROWD && !matches!(*cargo.item, Item::Notice(..)) {
                 pieces = pieces::cut(&cargo.item);
                 pieces.extend((is_handed_over && pieces.is_empty()).then(|| (*cargo.item).clone()));
             }
