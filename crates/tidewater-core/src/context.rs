@@ -243,7 +243,7 @@ impl Context {
         let is_longer_than = |pieces| codec::encode(&talk).len() > pieces * tuning::PIECE_BYTES;
         let class = match talk {
             // Whoever lacks a ledger can use nothing that is pushed, so a short one goes first.
-            Talk::Ledger(..) if is_longer_than(4) => Class::Fetched,
+            Talk::Ledger(..) if is_longer_than(tuning::SHORT_LEDGER_PIECES) => Class::Fetched,
             Talk::Way(crate::wire::Way::Steps(_)) if is_longer_than(1) => Class::Fetched,
             Talk::Pieces(_, ref parts) if !parts.is_empty() => Class::Fetched,
             Talk::AskBacklog(..) | Talk::Backlog(_) | Talk::Shelves(..) => Class::Backlog,

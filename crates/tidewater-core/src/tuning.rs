@@ -195,8 +195,10 @@ pub const MOST_SLOWDOWNS: usize = 3;
 
 /// The member who is first in line commits once the difference has stopped growing for this long.
 pub const GATHER_TRIPS: u32 = 2;
-/// But a difference that keeps growing delays it by no more than this.
-pub const MOST_GATHER_TRIPS: u32 = 24;
+/// But a difference that keeps growing delays it by no more than this, in a small group and a large.
+pub const MOST_GATHER_TRIPS: (u32, u32) = (12, 24);
+/// In a small group these round trips count for no more than this. At 60 ms, commits collided.
+pub const LONGEST_SMALL_BEAT: Duration = ms(100);
 /// The others wait this long, for the first one's notice to arrive,
 pub const STANDBY_TRIPS: u32 = 8;
 /// and this much more each time that their rank doubles.
@@ -309,6 +311,8 @@ pub const MOST_WANTED: (usize, usize) = (4096, 128);
 pub const BACKLOG_BATCH_BYTES: usize = 64_000;
 /// How often a ledger is asked for again when there is nobody else to ask.
 pub const LEDGER_RETRIES: u32 = 4;
+/// A ledger of up to this many pieces goes ahead of commits: all of a small group's, usually.
+pub const SHORT_LEDGER_PIECES: usize = 10;
 /// One page of a ledger. The largest update fits.
 pub const LEDGER_PAGE_BYTES: usize = 500_000;
 /// Up to this many members, key packages always go with their joins.
@@ -414,6 +418,8 @@ pub mod link {
     pub const PEER_FLIGHTS: usize = 64;
     /// The same for a far one, and fewer when its answers slow down.
     pub const FAR_FLIGHTS: usize = 8;
+    /// And for one who has missed an ack. At 30% loss that is every other moment.
+    pub const DOUBTFUL_FLIGHTS: usize = 4;
     /// How long frames are kept for a lost peer after something has come from it.
     pub const HEARD_GRACE: Duration = s(2);
     /// The pings that one silent peer may have in flight.

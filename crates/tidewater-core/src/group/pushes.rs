@@ -33,6 +33,9 @@ impl Group {
 
     /// A member does not know the group yet. It is told, and its duty falls back to this node.
     pub fn on_bounce(&mut self, cx: &mut Context, peer: PersonId, push: Push) {
+        if push.scope != Scope::Site && self.keys.book.seats().stands(peer) {
+            self.spread.stateless.insert(peer);
+        }
         if !matches!(*push.item, Item::Piece(_)) && push.scope != Scope::Site {
             self.greet(cx, [peer], Tone::Tell);
         }
@@ -235,6 +238,9 @@ impl Group {
             return false;
         }
         self.chase.on_notice(cx, keys, header.author, tag);
+        if let Some(known) = keys.keyring.recent(tag) {
+            self.spread.stateless.retain(|&person| !known.epoch.welcomes(person));
+        }
         if !keys.book.holds_all(&header.ledger) {
             self.updates.note_later(cx, Lead::unspoken(from), &header.ledger);
         }

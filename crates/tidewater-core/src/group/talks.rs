@@ -189,6 +189,11 @@ impl Group {
         if self.knows(peer) && has_room {
             self.spread.routes.inquire(cx, &keys.book, peer, &hello.seeks);
         }
+        if is_member && hello.head.is_none() {
+            self.spread.stateless.insert(peer);
+        } else {
+            self.spread.stateless.remove(&peer);
+        }
         if is_member {
             self.chase.claims.on_hearsay(cx, keys, peer, hello.target);
             let is_large = keys.book.seats().standing().len() > tuning::DIRECT_MEMBERS;

@@ -120,15 +120,20 @@ impl<T> Peer<T> {
     }
 
     /// The class of what it could send now. After a split half of all peers are silent, and what
-    /// is sent to them must not fill the radio. So a peer gets less with each timeout: one
-    /// datagram of bulk, then one of live traffic only, and then nothing but pings.
+    /// is sent to them must not fill the radio. So a peer gets less with each timeout: a few
+    /// datagrams of bulk, then one of any kind, and then nothing but pings. One who is still heard
+    /// has more likely met a run of losses, and gets that one for longer.
     pub fn ready_class(&self) -> Option<Class> {
         let is_quiet = || self.flights.iter().len() == self.flights.pings();
         self.queue.first_class().filter(|class| match self.strikes {
             _ if self.sessions.is_empty() => false,
             0 => class.is_live() || self.flights.iter().len() < self.bulk_flights,
-            1 => class.is_live() || is_quiet(),
-            2 => class.is_live() && is_quiet(),
+            1 => {
+                class.is_live()
+                    || self.flights.iter().len() < self.bulk_flights.min(tuning::DOUBTFUL_FLIGHTS)
+            }
+            2 => is_quiet(),
+            3..=tuning::SILENT_STRIKES => is_quiet() && self.heard_at > self.acked_at,
             _ => false,
         })
     }

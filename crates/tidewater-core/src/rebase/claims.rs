@@ -34,6 +34,7 @@ pub struct Claim {
     pub source: Source,
     /// How often the member has been asked the way since this node last moved.
     pub asks: u32,
+    made_at: Instant,
     until: Instant,
 }
 
@@ -120,8 +121,17 @@ impl Claims {
     /// Forgets the claims that no longer count.
     pub fn prune(&mut self, cx: &Context, keys: &Keys) {
         let seats = keys.book.seats();
+        // A head whose only holder has died keeps all who know of it from committing. In a small
+        // group its holders are asked at once, so there a short silence is evidence enough.
+        let is_silent = |claim: &Claim| {
+            let heard_at =
+                cx.links.heard_at(claim.person).max(cx.tunnels.links.heard_at(claim.person));
+            let since = heard_at.map_or(claim.made_at, |at| at.max(claim.made_at));
+            !keys.is_large() && cx.now - since >= cx.patience(tuning::HEARSAY_TRIPS)
+        };
         self.all.retain(|_, claim| {
             cx.now < claim.until
+                && !is_silent(claim)
                 && (claim.asks == 0 || cx.reach(claim.person) != Reach::Lost)
                 && seats.stands(cx.me)
                 && seats.stands(claim.person)
@@ -139,7 +149,8 @@ impl Claims {
         let key = (person, source == Source::Hearsay);
         let asks = self.all.remove(&key).map_or(0, |claim| claim.asks);
         if let Some((head, life)) = word.filter(|_| person != cx.me) {
-            self.all.insert(key, Claim { person, head, source, asks, until: cx.now + life });
+            let (made_at, until) = (cx.now, cx.now + life);
+            self.all.insert(key, Claim { person, head, source, asks, made_at, until });
             self.prune(cx, keys);
         }
     }

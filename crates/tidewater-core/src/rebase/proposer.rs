@@ -25,6 +25,7 @@ use crate::{
     },
     identity::Signed,
     ids::{GroupId, PersonId},
+    link::{Class, Reach},
     mls::{Committed, Entered, Mls},
     spread::Spread,
     time::{Instant, earliest},
@@ -196,9 +197,10 @@ impl Proposer {
         let mut is_due = eager_at.is_some_and(|at| at <= cx.now);
         self.due_at = eager_at;
         if let Some(wait) = &self.wait {
-            let turn = turn(cx, wait.rank, wait.size);
-            let due_at =
-                (wait.grew_at + turn).min(wait.since + turn + cx.trips(tuning::MOST_GATHER_TRIPS));
+            let turn = turn(cx, keys, wait.rank, wait.size);
+            let (small, large) = tuning::MOST_GATHER_TRIPS;
+            let most = beat(cx, keys) * if keys.is_large() { large } else { small };
+            let due_at = (wait.grew_at + turn).min(wait.since + turn + most);
             let due_at = if wait.rank > 0 { due_at.max(self.standby_until + turn) } else { due_at };
 
             // Commits that come faster than they spread leave everyone behind, so the last has to
@@ -216,7 +218,12 @@ impl Proposer {
                 let factor = slowdown(cx, keys, &head.epoch).max(least);
                 at + bodies::spreading_time(cx, &head.epoch) * factor + turn
             });
-            let due_at = due_at.max(spread_at.unwrap_or_default());
+            let mut due_at = due_at.max(spread_at.unwrap_or_default());
+            // A small group is quick, unless the last commit is still in this node's own queue.
+            let is_queued = !cx.links.wait_in(Class::Fetched).is_zero();
+            if !is_large && is_queued && cx.now - wait.since < tuning::LONGEST_PATIENCE {
+                due_at = due_at.max(cx.now + beat(cx, keys) / 2);
+            }
             is_due |= due_at <= cx.now;
             self.due_at = earliest([self.due_at, Some(due_at)]);
         }
@@ -245,7 +252,7 @@ impl Proposer {
         let difference = self.difference(cx, keys, head);
         let (size, has_tickets) = (difference.len(), difference.has_tickets);
         let rank =
-            if size == 0 || difference.has_my_tickets { 0 } else { rank(cx.me, keys, &head.epoch) };
+            if size == 0 || difference.has_my_tickets { 0 } else { self.rank(cx, keys, head) };
         self.wait = (size > 0).then(|| match self.wait.take() {
             Some(wait) if size <= wait.size => Wait { size, rank, has_tickets, ..wait },
             earlier => Wait {
@@ -256,6 +263,25 @@ impl Proposer {
                 has_tickets,
             },
         });
+    }
+
+    /// This node's place in line at a head, in an order that each epoch draws anew. Place 0 is for
+    /// whoever holds tickets that nobody else does. In a small group, where most may be lost or
+    /// waiting to be let in, those take no place.
+    fn rank(&self, cx: &Context, keys: &Keys, head: &Foothold) -> usize {
+        let place = |person: PersonId| codec::hash::<8, _>("rank", &(head.epoch.id, person));
+        let is_able = |person: PersonId| {
+            let ticket = self.tickets.get(&person);
+            cx.links.reach(person) != Reach::Lost
+                && ticket.is_none_or(|ticket| ticket.serial <= head.state.serial(person))
+        };
+        let mine = place(cx.me);
+        let is_ahead = |&&other: &&PersonId| {
+            keys.book.seats().stands(other)
+                && place(other) < mine
+                && (keys.is_large() || is_able(other))
+        };
+        1 + head.epoch.roster.iter().filter(is_ahead).count()
     }
 
     /// A refresh counts only on the winning branch. One that lost is done again by a ticket, so
@@ -280,7 +306,7 @@ impl Proposer {
             .last()
             .map(|(at, _)| at)
             .filter(|&at| Some(at) >= entered_at || cx.now - at < patience);
-        let due_at = sent_at.map(|at| at + patience + turn(cx, rank(cx.me, keys, &head.epoch), 1));
+        let due_at = sent_at.map(|at| at + patience + turn(cx, keys, self.rank(cx, keys, head), 1));
         if author == cx.me || due_at.is_some_and(|at| at <= cx.now) {
             return true;
         }
@@ -309,7 +335,7 @@ impl Proposer {
         // A large group is unlikely to have lost every state, and a needless root costs it dearly.
         let is_large = keys.book.seats().standing().len() > tuning::DIRECT_MEMBERS;
         let caution = if is_large { tuning::LARGE_ROOT_CAUTION } else { 1 };
-        let due_at = wait.since + tuning::ROOT_WAIT * caution + turn(cx, rank, 1);
+        let due_at = wait.since + tuning::ROOT_WAIT * caution + turn(cx, keys, rank, 1);
         self.due_at = Some(due_at.max(cx.now));
         if due_at <= cx.now {
             self.wait = None;
@@ -412,6 +438,7 @@ impl Proposer {
             }
         }
 
+        spread.stateless.retain(|&person| !epoch.welcomes(person));
         spread.broadcast(cx, &keys.book, cargoes);
     }
 
@@ -487,29 +514,21 @@ impl Proposer {
     }
 }
 
-/// A member's place in line at an epoch, in an order that each epoch draws anew. Place 0 is for
-/// whoever holds tickets that nobody else does.
-fn rank(me: PersonId, keys: &Keys, epoch: &Epoch) -> usize {
-    let place = |person: PersonId| codec::hash::<8, _>("rank", &(epoch.id, person));
-    let mine = place(me);
-    1 + epoch
-        .roster
-        .iter()
-        .filter(|&&other| keys.book.seats().stands(other) && place(other) < mine)
-        .count()
-}
-
 /// How long the member at this place in line waits with a difference of this size: a large one is
 /// likelier to grow. The number whose waits have ended doubles at
 /// each step, so a few dead members cost little and a live one's notice stops nearly everyone.
-fn turn(cx: &Context, rank: usize, size: usize) -> Duration {
+fn turn(cx: &Context, keys: &Keys, rank: usize, size: usize) -> Duration {
+    let beat = beat(cx, keys);
     match rank {
-        0 => cx.trips(tuning::GATHER_TRIPS + (size.max(1).ilog2()).min(4)),
-        _ => {
-            cx.trips(tuning::STANDBY_TRIPS)
-                + cx.trips(1).mul_f32(tuning::RANK_TRIPS * (rank as f32).log2())
-        }
+        0 => beat * (tuning::GATHER_TRIPS + (size.max(1).ilog2()).min(4)),
+        _ => beat * tuning::STANDBY_TRIPS + beat.mul_f32(tuning::RANK_TRIPS * (rank as f32).log2()),
     }
+}
+
+/// The round trip that turns are counted in. A collision costs a small group little, and its
+/// ten seconds do not grow with its round trips.
+fn beat(cx: &Context, keys: &Keys) -> Duration {
+    if keys.is_large() { cx.trips(1) } else { cx.trips(1).min(tuning::LONGEST_SMALL_BEAT) }
 }
 
 /// A member who commits again and again is being sent tickets by those whom its last Welcomes have

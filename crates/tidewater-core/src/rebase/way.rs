@@ -115,8 +115,11 @@ impl Guide<'_> {
             {
                 // What is large is better fetched from many, and passed on as it comes.
                 let bytes: usize = held().flatten().map(|body| body.len()).sum();
-                let is_enclosed =
-                    ask.is_stuck || !keys.is_large() || bytes <= tuning::ENCLOSED_BYTES;
+                // And without the first body, the rest would only hold up the search for it.
+                let has_first = held().next().flatten().is_some();
+                let is_enclosed = ask.is_stuck
+                    || !keys.is_large() && has_first
+                    || bytes <= tuning::ENCLOSED_BYTES;
                 let step = |((known, kind), body): (&(Known, _), Option<&Bytes>)| {
                     let body = body.filter(|_| is_enclosed).cloned().unwrap_or_default();
                     (prover.prove(known), *kind, body)

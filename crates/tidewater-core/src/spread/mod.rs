@@ -7,7 +7,10 @@ pub mod pieces;
 mod routes;
 pub mod tree;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use pieces::Assembly;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -54,6 +57,8 @@ fn handover(item: &Item) -> (Duty, usize) {
 pub struct Spread {
     group: GroupId,
     pub routes: Routes,
+    /// Members who were last known to be in no epoch.
+    pub stateless: BTreeSet<PersonId>,
     /// The duties that were done lately, and when.
     done: VecDeque<([u8; 8], Instant)>,
     pub assembly: Assembly,
@@ -100,6 +105,7 @@ impl Spread {
         Spread {
             group,
             routes: Routes::new(group),
+            stateless: BTreeSet::new(),
             done: VecDeque::new(),
             assembly: Assembly::default(),
         }
@@ -117,6 +123,7 @@ impl Spread {
     ) {
         let mut pushes = Vec::new();
         for cargo in cargoes {
+            let cargo = self.narrow(cargo);
             let (duty, least_helpers) = handover(&cargo.item);
             let is_body = matches!(*cargo.item, Item::Body(..));
             let is_handed_over =
@@ -209,6 +216,7 @@ impl Spread {
         from: PersonId,
         duty: &Duty,
     ) {
+        let cargo = self.narrow(cargo);
         let has_crossed = cargo.scope == Scope::Crossed;
         let cargo = if has_crossed { Cargo { scope: Scope::Crossing, ..cargo } } else { cargo };
         if cargo.scope == Scope::Site && cx.links.is_far(from) && *duty != Duty::None {
@@ -399,6 +407,17 @@ impl Spread {
             }
         }
         self.dispatch(cx, cargo, plan, 0);
+    }
+
+    /// Leaves out of a small group's commit those who could neither use it nor pass it on. One who
+    /// has got in meanwhile fetches it.
+    fn narrow(&self, cargo: Cargo) -> Cargo {
+        let is_commit = matches!(cargo.item.audience(), Audience::Entrants(_, BodyKind::Commit));
+        if !is_commit || cargo.crowd.len() > tuning::DIRECT_MEMBERS {
+            return cargo;
+        }
+        let users = cargo.crowd.iter().copied().filter(|person| !self.stateless.contains(person));
+        Cargo { crowd: Roster::new(users.collect()), ..cargo }
     }
 
     fn survey<'a>(&'a self, cx: &'a Context, book: &'a Book) -> Survey<'a> {

@@ -6,7 +6,7 @@ use tidewater_core::{
 };
 use tidewater_drill::{
     NodeIndex,
-    scenario::{Between, LinkKeys},
+    scenario::{Between, LinkKeys, NodeFault},
     sim::Script,
 };
 
@@ -156,4 +156,16 @@ fn one_tunnel_serves_all_the_groups_of_two_readers_who_meet_only_through_later_j
     groups.iter().for_each(|&group| _ = mesh.add(0, group, 2));
     let is_shown = |mesh: &Script, group| (0..2).all(|node| mesh.inbox(node, group).len() == 1);
     mesh.wait_for(secs(20), |mesh| groups.iter().all(|&group| is_shown(mesh, group)));
+}
+
+#[test]
+fn on_a_slow_link_one_survivor_lets_the_wiped_back_in_within_ten_seconds() {
+    for seed in 0..4 {
+        let link = LinkKeys { delay_ms: Some(150.0), ..reference_link() };
+        let (mut mesh, group) = settled_on(Script::start_with(seed, 16, link), 16);
+        // The head's author is first in line for tickets, and the rest of the line is wiped.
+        mesh.inflict(0, NodeFault::Destroy);
+        (2..16).for_each(|node| mesh.restart(node, NodeFault::Wipe));
+        mesh.wait_for(secs(10), |mesh| mesh.agree(group, 1..16));
+    }
 }
