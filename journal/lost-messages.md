@@ -84,8 +84,10 @@ Each is in `promises/removal.rs`, with tests on both sides of the line.
 | before | 100000..160000 | 29 | 11 | 3 | 3 | 6 |
 | after most of the fixes | 300000..330000 | 8 | 3 | 0 | 0 | 1 (the checker's) |
 | after all but the last, and not looked at before | 700000..730000 | 2 | 1 | 0 | 0 | 0 |
+| after all, and not looked at before | 800000..820000 | 4 | 1 | 0 | 0 | 0 |
 
-Those three are a draft (712944), a gap with no witness in reach (729070) and a node that was wiped and moved (729675).
+The last two rows are seven seeds: four drafts (712944, 804066, 812026, 819557), a gap with no witness in reach (729070)
+and two nodes that were wiped and moved (729675, and 811686, which is in both columns).
 Of the first two rows' seeds, those that still fail and that we traced are of the same kinds, most often the draft, or
 have a node that moved and whose address nobody can have. In three (142628, 152603, 301970) a node is invited within
 10 ms of moving, and we suspect that the drill hands over its old card.
