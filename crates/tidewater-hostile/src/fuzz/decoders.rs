@@ -3,17 +3,22 @@
 use std::sync::LazyLock;
 
 use arbitrary::Unstructured;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 use tidewater_core::{
     EpochHash, GroupId, PersonId,
     codec::{self, Bytes},
     epochs::{header::Proof, roster::RosterCode},
-    identity::Card,
+    identity::{Card, Signed},
     ledger::{Ledger, Offer},
     messages::sealed::Body,
-    mls::{Mls, OwnPackage, Stamp},
+    mls::{
+        Mls, OwnPackage, Stamp, State,
+        shares::{self, PathSecret},
+    },
     ranges::Ranges,
     read_card,
-    wire::{BodyKind, Frame, Item, Talk, Way},
+    wire::{BodyKind, Frame, Item, Share, Talk, Way},
 };
 
 use super::{
@@ -42,7 +47,34 @@ static READER: LazyLock<Reader> = LazyLock::new(|| {
     Reader { forger, author: identity(MEMBER).id(), own, commit, welcome }
 });
 
-/// Frames, items, message bodies, cards and IDs. The first byte says which.
+/// A member of a group so large that commits are split, and a real commit with its share of it.
+struct Split {
+    reader: Mls,
+    state: State,
+    author: PersonId,
+    commit: Bytes,
+    share: Vec<PathSecret>,
+}
+
+static SPLIT: LazyLock<Split> = LazyLock::new(|| split().expect("all of it is honest"));
+/// The first byte of an input that is a share of that commit.
+const SHARE: u8 = 0xff;
+
+fn split() -> Option<Split> {
+    let (group, mut rng) = (WORLD.group, ChaCha20Rng::from_seed([0; 32]));
+    let size = (1..).find(|&size| shares::section(PersonId::default(), size).is_some())?;
+    let mut clients: Vec<_> = (0..size).map(|n| Mls::new(identity(n), &mut rng)).collect();
+    let cards: Vec<_> = clients.iter().map(|client| client.package(None)).collect();
+    let packages: Vec<_> = cards[1..].iter().map(|card| &card.package).collect();
+    let founding = clients[0].commit(group, &clients[0].root(group).0, &[], &packages)?;
+    let mut made = clients[0].commit(group, &founding.entered.0, &[], &[])?;
+    let reader = clients.swap_remove(1);
+    let (state, _) = reader.join(group, founding.welcome.as_ref()?, &cards[1])?;
+    let share = made.shares.remove(&shares::section(identity(1).id(), size)?)?;
+    Some(Split { reader, state, author: identity(0).id(), commit: made.commit, share })
+}
+
+/// Frames, items, message bodies, shares, cards and IDs. The first byte says which.
 pub fn decoders(input: &[u8]) {
     let Some((kind, bytes)) = input.split_first() else { return };
     match kind % 8 {
@@ -53,15 +85,21 @@ pub fn decoders(input: &[u8]) {
             _ = (read_card(&text), text.parse::<GroupId>(), text.parse::<EpochHash>());
         }
         3 => codec::decode::<Item>(bytes).iter().for_each(use_item),
+        7 => _ = codec::decode::<Signed<Share>>(bytes),
         _ => codec::decode::<Frame>(bytes).iter().for_each(use_frame),
     }
 }
 
-/// Key packages, commits and Welcomes, handed to MLS as a node would.
+/// Key packages, commits, shares and Welcomes, handed to MLS as a node would.
 pub fn mls(input: &[u8]) {
     let Some((kind, bytes)) = input.split_first() else { return };
     let Reader { forger: Forger { mls, group, head, .. }, author, own, .. } = &*READER;
     match kind % 3 {
+        _ if *kind == SHARE => {
+            let Split { reader, state, author, commit, .. } = &*SPLIT;
+            let share = codec::decode::<Vec<PathSecret>>(bytes);
+            share.map(|share| reader.process(*group, state, *author, commit, &share));
+        }
         0 => _ = mls.process(*group, &head.state, *author, bytes, &[]),
         1 => _ = mls.join(*group, bytes, own),
         // A package that came with a join is committed unchecked.
@@ -92,6 +130,7 @@ pub fn samples() -> Vec<(&'static str, Vec<u8>)> {
         ("mls", tagged(0, &body(commit, BodyKind::Commit))),
         ("mls", tagged(1, &body(welcome, BodyKind::Welcome))),
         ("mls", tagged(2, &WORLD.packages[STRANGER])),
+        ("mls", tagged(SHARE, &codec::encode(&SPLIT.share))),
         ("decoders", tagged(1, &codec::encode(&card))),
         ("decoders", tagged(2, card.to_text().as_bytes())),
     ];

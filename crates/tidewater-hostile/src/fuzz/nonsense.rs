@@ -26,7 +26,7 @@ use tidewater_core::{
     ranges::Ranges,
     wire::{
         AskPieces, AskWay, Backlog, Basis, BodyKind, Duty, Frame, Hello, Item, Piece, Push,
-        Reached, Scope, Short, Talk, Target, Tone, Topic, Want, Way,
+        Reached, Scope, Share, Short, Talk, Target, Tone, Topic, Want, Way,
     },
 };
 
@@ -342,6 +342,14 @@ impl Nonsense {
 
     fn step(&self, u: Input) -> Result<(Proof, BodyKind, Bytes)> {
         let forged = self.epoch(u)?;
+        if rarely(u)? {
+            let secrets = few(u, |u| Ok(([u.arbitrary::<u8>()?; 2], junk(u)?, junk(u)?)))?;
+            let secrets = codec::decode(&codec::encode(&secrets)).expect("those are their fields");
+            let (author, epoch, section) = (self.author(u)?, forged.tag(), u.arbitrary()?);
+            let share =
+                Signed::new(&self.forger.identity, Share { author, epoch, section, secrets });
+            return Ok((forged.proof(), BodyKind::Share(section), codec::encode(&share).into()));
+        }
         let (kind, body) = latest(u, &forged.bodies).unwrap_or((BodyKind::Commit, Bytes::new()));
         Ok((forged.proof(), kind, body))
     }
