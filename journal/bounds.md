@@ -88,8 +88,8 @@ Of 3,000 swarm seeds, 4 failed before these changes, and 3 of the same after.
   commit. But it was one line to refuse such a package, so the check is strict again.
 
 The nonsense had also never contained `AskPieces` or `Likewise`, nor the links a malformed greeting. A test now fails if a
-kind of frame is missing from it. With those changes, and over three builds, 51 million inputs broke nothing: 36.4 million for
-the decoders, 14.0 million for MLS, 473,000 for the links and 320,000 for the whole node, which was still finding new paths.
+kind of frame is missing from it. With those changes, and over five builds, 83 million inputs broke nothing: 55.1 million for
+the decoders, 27.3 million for MLS, 473,000 for the links and 422,000 for the whole node, which was still finding new paths.
 
 ## Under a flood
 
