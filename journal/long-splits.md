@@ -40,6 +40,11 @@ the model showed that it lets a removed member act alone. A length can be padded
 not heard of its removal now wins such a contest if it wants to; before, it was chance. The removal then becomes a
 question, and shuts the send gate.
 
+## Afterwards
+
+Just after 98d704e, seeds 1, 2 and 3 of long-split.toml break nothing, and heal in 8.6, 9.6 and 8.9 s. At d91f182, 48 new
+seeds of the copy break nothing, and heal in 3.7 s at the median and 9.8 s at worst.
+
 ## What is still slow
 
 The shorter side's people can put the longer side's out before they go over themselves. Those come back 3 to 5 s later, and
