@@ -312,7 +312,8 @@ pub const BACKLOG_BATCH_BYTES: usize = 64_000;
 /// How often a ledger is asked for again when there is nobody else to ask.
 pub const LEDGER_RETRIES: u32 = 4;
 /// A ledger of up to this many pieces goes ahead of commits: all of a small group's, usually.
-pub const SHORT_LEDGER_PIECES: usize = 10;
+/// With several sites it is fewer, since nothing holds live frames back from a pipe.
+pub const SHORT_LEDGER_PIECES: (usize, usize) = (10, 4);
 /// One page of a ledger. The largest update fits.
 pub const LEDGER_PAGE_BYTES: usize = 500_000;
 /// Up to this many members, key packages always go with their joins.
