@@ -26,8 +26,12 @@ A shared pipe is invisible to this window, so bulk to a far peer has a small one
 ## Silent peers
 
 After a split, half of a node's peers are silent. Retrying 1 KB pieces seven times to each filled the
-radio. A peer now gets less with each timeout, and only pings after three. Two timeouts make it a
+radio. A peer now gets less with each timeout, and in the end only pings. Two timeouts make it a
 suspect, and its duties go to someone else. Seven make it lost.
+
+At 30% loss that was too strict: 8 KB took 8 s on an idle radio (swarm seed 120694). So the steps are gentler,
+above all for a peer who is still heard. The first try made them gentler for every peer, and in the same commit let
+longer ledgers go as live frames. `sites.toml` (seed 1) then never converged. Neither now applies behind a pipe.
 
 ## Near and far
 
@@ -41,7 +45,50 @@ suspect, and its duties go to someone else. Seven make it lost.
 
 ## The MTU
 
-First a node stepped down after sixteen large datagrams in a row had vanished, through four sizes.
-With an MTU of 600 a quiet group needed more than ten seconds for that (swarm seeds 76 and 282). Now
-whatever is lost three times goes again in smaller datagrams, so every frame gets through whatever the
-node believes. The belief only saves those three losses next time.
+1. *Step down after sixteen large datagrams in a row have vanished.* With an MTU of 600 a quiet group needed more
+   than ten seconds for that (swarm seeds 76 and 282).
+2. *Send again in smaller datagrams what is lost three times, and step down when that keeps helping.* Every frame
+   then gets through, and the first half stays. But a wrong step lasted a minute: in seed 200056, with no loss and an
+   MTU of 1,200, the busiest node ended up sending datagrams of 240 bytes.
+3. *Kept:* make both mistakes cheap. Halve after four misses, try double at once, and then ever more rarely.
+   At 30% loss the limit does flap, for a fraction of a second each time.
+
+## Thin links
+
+Three swarm seeds in a thousand had not agreed after ten seconds, nearly all at 256 kbit/s. Failures are too rare to
+steer by, so we steered by `settle_ms` over a few hundred slow seeds, and by the bytes of each kind of frame. Those sets
+were chosen for being slow, and a change of timing alone moves their mean by about 3% and their failures by a quarter.
+Read the small differences below with that in mind.
+
+What the traces showed, and what was done:
+
+| waste | fix |
+|---|---|
+| A request whose ack was lost was answered twice (seed 202912: 187 ledgers for 127 requests). | Frames are numbered, and delivered once. It costs two bytes. |
+| Old hellos and answers queued behind each other. | A later frame on a *subject* replaces an earlier one. |
+| A late ack did not stop the retry that was waiting. | It does. |
+| Backlog made a node "busy" for ledgers, which go ahead of it. Long messages went ahead of ledgers. | Only what is ahead counts, and long messages have their own class. |
+| Fourteen ledgers took turns, and all ended after five seconds. | One at a time: the first to have it can serve others. |
+| When the whole network slowed, all peers seemed far and got the retries meant for a pipe. A lost one was probed every 3.5 s (109314). | Those retries need known sites. Six slow answers from *near* peers raise the floor, which a full pipe can't fake. Probes keep their pace. |
+| After a hold, a burst of late acks made the usual round trip 3.6 s, and every wait with it. | An ack that took three timeouts does not count towards it. |
+| Under a small MTU any pushed piece looked like progress of an awaited ledger, for 8 s (158544). | Only frames that no datagram could hold count. |
+
+The first three, with the new search for the MTU, were not measured apart. The next three, with paced hellos
+([repair.md](repair.md)), took 300 slow seeds from 46 failures to 15, but 13 seeds that never settled were dropped from
+the set on the way. With all six, the heal of `harsh.toml` (seed 1) went from 45 s to 25 s, and the air from 254 to 203 MB.
+A 30 s cut of `main.toml` stayed at a p99 of 179 ms, and went from 2.10 to 2.05 times the floor.
+
+What was tried and not kept:
+
+| idea | result |
+|---|---|
+| Pace by rate, in place of a window. To see the most that it could gain, nodes were *told* the true rate. | 12 failures in place of 20. Told 80% of it: 35. The busiest node is simply full, and an estimate that errs low would lose more than a perfect one gains. |
+| Free a lost datagram's room as soon as a later one lands. | The swarm: 12 for 15. `harsh.toml`, four seeds: 5% more air, and heals of 19 to 47 s for 24 to 37. |
+| Shrink the window three times as fast. | No change on `harsh.toml`, where windows were already about right. |
+| Let the estimate of the rate fall below the least window. | 20 for 17. |
+| Two acks for a large datagram when loss is high. | 13 to 17 for 15. |
+| Longer timeouts, a smaller first window, a larger least one. | All within the noise. |
+| Hide very late acks from the timeouts too. | 8% more air: behind bursty queues they are the truth. |
+| Ledgers of over one piece behind commits. | 27 for 20. They are what everything else waits for, so the limit went up instead. |
+
+After that the tail was mostly waits, not bytes: see [swarm.md](swarm.md#small-groups-on-thin-links).

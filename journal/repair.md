@@ -33,8 +33,18 @@ message, the last one that they could.
 - **Wrong guess: a member who has a route can say so.** Routes from stale knowledge kept each other alive,
   and tunnels were dug along them: idle.toml cost 1,800 bytes a second a node. A route now needs a fresh
   answer, and is passed on with only the life that it has left.
+- **Wrong guess: telling everyone is cheap in a small group.** It is how news gets past a cut, but one dead member
+  has all of them do it at every change: that was over half of the thousands of hellos in a slow heal. It is now paced, to five a
+  second, and the last change is always told. Pacing those who are not bridges three times harder gained nothing.
 - **A wiped node knows nobody,** so it can only be found. That is what the knocks are for, and they are
   half of the idle budget. At 30% loss they can take longer than ten seconds.
+
+## What idling costs
+
+`idle.toml` costs 304 bytes a second a node (simulated, seed 1; it was 422), against a target of 150. Its heal takes 0.7 s.
+With nothing amiss a node sends 96: 67 of knocks, and the rest hellos. The split adds about 70 for as long as it lasts,
+nearly all probes for those who lack news, and the two refreshes and the heal add the rest in bursts. Slower knocks would
+break the ten seconds for a wiped node more often, and slower probes would save about 25. Neither was done.
 
 ## Tunnels
 
