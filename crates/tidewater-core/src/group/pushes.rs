@@ -168,10 +168,17 @@ impl Group {
             && let Some(crowd) = self.audience(push.item.audience())
             && (is_member || self.courtesy.carries(cx.now, &push, crowd.len()))
         {
+            // A busy spell can make one member see sites where there are none. It takes two to leave
+            // anyone to a crossing.
+            let is_whole = push.scope == Scope::Whole || !self.rounds.seems_split(cx, &self.keys.book);
+            let scope = if is_whole { Scope::Whole } else { push.scope };
+            if is_whole && push.duty == Duty::None {
+                return;
+            }
             self.spread.carry(
                 cx,
                 &self.keys.book,
-                Cargo { scope: push.scope, ..Cargo::new(push.item, crowd, keyed) },
+                Cargo { scope, ..Cargo::new(push.item, crowd, keyed) },
                 from,
                 &push.duty,
             );

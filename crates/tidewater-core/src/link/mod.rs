@@ -496,6 +496,7 @@ impl<T> Links<T> {
             was_lost && !peer.is_lost()
         })?;
         self.peers.events.extend(frames.into_iter().map(|frame| Event::Frame(person, frame)));
+        self.survey.review(now, &mut self.peers);
         if is_back {
             self.sweep(now);
         }

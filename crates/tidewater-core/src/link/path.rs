@@ -28,6 +28,11 @@ impl RoundTrip {
         self.clean > 1
     }
 
+    /// Has it measured afresh before it counts as far.
+    pub fn doubt(&mut self) {
+        self.clean = 0;
+    }
+
     /// 1 for a path without a queue, and steeply more for one with.
     pub fn strain(self) -> u32 {
         self.smoothed
@@ -81,6 +86,8 @@ pub struct Path {
     pub strained_until: Instant,
     /// Until when some group is taken to span several sites.
     pub sites_until: Instant,
+    /// Whether a peer who was surely far has just answered as a near one.
+    pub is_refuted: bool,
     pub least_timeout: Duration,
 }
 
@@ -102,6 +109,7 @@ impl Path {
             mtu: Mtu::new(),
             strained_until: Instant::default(),
             sites_until: Instant::default(),
+            is_refuted: false,
             least_timeout: tuning::LEAST_TIMEOUT,
         }
     }
@@ -253,6 +261,9 @@ impl Path {
             clean: 0,
         };
         let mut rtt = known.unwrap_or(first);
+        if self.is_far(rtt) && measured <= self.far_limit().min(rtt.floor * 3 / 4) {
+            (self.is_refuted, self.sites_until) = (true, now);
+        }
         if now - rtt.measured_at > tuning::QUEUE_MEMORY {
             rtt.smoothed = rtt.smoothed.min(self.calm(rtt).max(sample));
         }

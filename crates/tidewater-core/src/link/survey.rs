@@ -25,6 +25,19 @@ impl Survey {
         }
     }
 
+    /// Distance does not shrink. So if one far peer turns out to be near, it was a busy spell that
+    /// was measured, and the others are measured again.
+    pub fn review<T>(&mut self, now: Instant, peers: &mut Peers<T>) {
+        if !std::mem::take(&mut peers.path.is_refuted) {
+            return;
+        }
+        let far = peers.iter().filter(|(_, peer)| peer.round_trip.is_some_and(|rtt| peers.path.is_far(rtt)));
+        for person in far.map(|(person, _)| person).collect::<Vec<_>>() {
+            peers.change(person, |peer, _| peer.round_trip.as_mut().map(RoundTrip::doubt));
+            self.due.insert((now, person));
+        }
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         self.due.first().map(|&(at, _)| at)
     }
