@@ -170,7 +170,8 @@ impl Group {
         {
             // A busy spell can make one member see sites where there are none. It takes two to leave
             // anyone to a crossing.
-            let is_whole = push.scope == Scope::Whole || !self.rounds.seems_split(cx, &self.keys.book);
+            let is_whole =
+                push.scope == Scope::Whole || !self.rounds.seems_split(cx, &self.keys.book);
             let scope = if is_whole { Scope::Whole } else { push.scope };
             if is_whole && push.duty == Duty::None {
                 return;

@@ -31,7 +31,9 @@ impl Survey {
         if !std::mem::take(&mut peers.path.is_refuted) {
             return;
         }
-        let far = peers.iter().filter(|(_, peer)| peer.round_trip.is_some_and(|rtt| peers.path.is_far(rtt)));
+        let far = peers
+            .iter()
+            .filter(|(_, peer)| peer.round_trip.is_some_and(|rtt| peers.path.is_far(rtt)));
         for person in far.map(|(person, _)| person).collect::<Vec<_>>() {
             peers.change(person, |peer, _| peer.round_trip.as_mut().map(RoundTrip::doubt));
             self.due.insert((now, person));

@@ -111,9 +111,10 @@ impl Driver {
 
             tokio::select! {
                 () = self.socket.readable() => {
-                    let now = self.clock.now();
-                    let node = &mut opened.node;
-                    if self.socket.receive_batch(|from, bytes| node.receive(now, from, bytes)) {
+                    // The clock is read for each datagram. An ack that came while an earlier one
+                    // was being dealt with would otherwise seem faster than the link can be.
+                    let (node, clock) = (&mut opened.node, &self.clock);
+                    if self.socket.receive_batch(|from, bytes| node.receive(clock.now(), from, bytes)) {
                         // A flood never runs dry, and the API needs its turn too.
                         self.emit(node);
                         tokio::task::yield_now().await;
