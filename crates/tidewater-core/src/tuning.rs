@@ -400,8 +400,8 @@ pub mod link {
     /// The queueing that is put up with, as a share of the floor. Jitter has to fit in it too.
     pub const QUEUE_SHARE: f32 = 0.6;
 
-    /// No path is taken to drop datagrams of this size.
-    pub const LEAST_DATAGRAM_BYTES: usize = 240;
+    /// About an opening, which can't be cut. A path that drops less carries no link at all.
+    pub const LEAST_DATAGRAM_BYTES: usize = 160;
     /// Large datagrams that vanish where smaller ones arrive, with no large one arriving between.
     pub const MTU_MISSES: usize = 4;
     /// The first wait before a larger size is tried again, and the longest.

@@ -30,7 +30,7 @@ fn the_longest_message_arrives_whole_in_datagrams_of_at_most_1200_bytes() {
 
 #[test]
 fn messages_and_keys_get_through_a_path_that_starts_dropping_large_datagrams() {
-    for mtu in [1000, 576, 300] {
+    for mtu in [1000, 576, 300, 200] {
         let (mut mesh, group) = settled_on(Script::start_with(1, 5, reference_link()), 4);
         mesh.set_link(LinkKeys { mtu: Some(mtu), ..LinkKeys::default() });
         let text = numbered(mtu, 5000);
