@@ -29,9 +29,10 @@ After a split, half of a node's peers are silent. Retrying 1 KB pieces seven tim
 radio. A peer now gets less with each timeout, and in the end only pings. Two timeouts make it a
 suspect, and its duties go to someone else. Seven make it lost.
 
-At 30% loss that was too strict: 8 KB took 8 s on an idle radio (swarm seed 120694). So the steps are gentler,
-above all for a peer who is still heard. The first try made them gentler for every peer, and in the same commit let
-longer ledgers go as live frames. `sites.toml` (seed 1) then never converged. Neither now applies behind a pipe.
+At 30% loss that is strict: 8 KB once took 8 s on a radio that was idle for much of it (swarm seed 120694). Gentler
+steps, together with ledgers of up to ten pieces as live frames, made slow swarm seeds about 5% faster. But with them four of five
+seeds of `sites.toml` broke convergence, even with both switched off behind pipes, and without them two of four, each with less
+air. We did not find out why, or which of the two did it. Both are out.
 
 ## Near and far
 
@@ -89,6 +90,6 @@ What was tried and not kept:
 | Two acks for a large datagram when loss is high. | 13 to 17 for 15. |
 | Longer timeouts, a smaller first window, a larger least one. | All within the noise. |
 | Hide very late acks from the timeouts too. | 8% more air: behind bursty queues they are the truth. |
-| Ledgers of over one piece behind commits. | 27 for 20. They are what everything else waits for, so the limit went up instead. |
+| Ledgers of over one piece behind commits. | 27 for 20. They are what everything else waits for. |
 
 After that the tail was mostly waits, not bytes: see [swarm.md](swarm.md#small-groups-on-thin-links).

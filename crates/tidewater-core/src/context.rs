@@ -241,11 +241,9 @@ impl Context {
     /// Says something to one member.
     pub fn talk(&mut self, group: GroupId, to: PersonId, talk: Talk) {
         let is_longer_than = |pieces| codec::encode(&talk).len() > pieces * tuning::PIECE_BYTES;
-        let (alone, with_sites) = tuning::SHORT_LEDGER_PIECES;
-        let short = if self.links.has_sites() { with_sites } else { alone };
         let class = match talk {
             // Whoever lacks a ledger can use nothing that is pushed, so a short one goes first.
-            Talk::Ledger(..) if is_longer_than(short) => Class::Fetched,
+            Talk::Ledger(..) if is_longer_than(tuning::SHORT_LEDGER_PIECES) => Class::Fetched,
             Talk::Way(crate::wire::Way::Steps(_)) if is_longer_than(1) => Class::Fetched,
             Talk::Pieces(_, ref parts) if !parts.is_empty() => Class::Fetched,
             Talk::AskBacklog(..) | Talk::Backlog(_) | Talk::Shelves(..) => Class::Backlog,

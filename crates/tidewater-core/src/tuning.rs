@@ -311,9 +311,8 @@ pub const MOST_WANTED: (usize, usize) = (4096, 128);
 pub const BACKLOG_BATCH_BYTES: usize = 64_000;
 /// How often a ledger is asked for again when there is nobody else to ask.
 pub const LEDGER_RETRIES: u32 = 4;
-/// A ledger of up to this many pieces goes ahead of commits: all of a small group's, usually.
-/// With several sites it is fewer, since nothing holds live frames back from a pipe.
-pub const SHORT_LEDGER_PIECES: (usize, usize) = (10, 4);
+/// A ledger of up to this many pieces goes ahead of commits. Nothing holds that back from a pipe.
+pub const SHORT_LEDGER_PIECES: usize = 4;
 /// One page of a ledger. The largest update fits.
 pub const LEDGER_PAGE_BYTES: usize = 500_000;
 /// Up to this many members, key packages always go with their joins.
@@ -419,8 +418,6 @@ pub mod link {
     pub const PEER_FLIGHTS: usize = 64;
     /// The same for a far one, and fewer when its answers slow down.
     pub const FAR_FLIGHTS: usize = 8;
-    /// And for one who has missed an ack. At 30% loss that is every other moment.
-    pub const DOUBTFUL_FLIGHTS: usize = 4;
     /// How long frames are kept for a lost peer after something has come from it.
     pub const HEARD_GRACE: Duration = s(2);
     /// The pings that one silent peer may have in flight.

@@ -51,8 +51,6 @@ pub struct Peer<T> {
     /// Rounds of timeouts since the peer last acknowledged anything.
     strikes: u32,
     struck_at: Instant,
-    /// Whether it may have been in another site at its last timeout.
-    is_piped: bool,
     /// How many datagrams may be in flight before bulk has to wait.
     bulk_flights: usize,
     /// The session and the oldest number that an ack is owed for.
@@ -87,7 +85,6 @@ impl<T> Peer<T> {
             strikes: 0,
             bulk_flights: tuning::FAR_FLIGHTS,
             struck_at: Instant::default(),
-            is_piped: false,
             owed_ack: None,
             next_number: first_number.into(),
             next_frame: first_number,
@@ -123,21 +120,15 @@ impl<T> Peer<T> {
     }
 
     /// The class of what it could send now. After a split half of all peers are silent, and what
-    /// is sent to them must not fill the radio. So a peer gets less with each timeout: a few
-    /// datagrams of bulk, then one of any kind, and then nothing but pings. One who is still heard
-    /// has more likely met a run of losses, and gets that one for longer. Through a pipe a timeout
-    /// more likely means that it is full, so there the steps are steeper.
+    /// is sent to them must not fill the radio. So a peer gets less with each timeout: one
+    /// datagram of bulk, then one of live traffic only, and then nothing but pings.
     pub fn ready_class(&self) -> Option<Class> {
         let is_quiet = || self.flights.iter().len() == self.flights.pings();
         self.queue.first_class().filter(|class| match self.strikes {
             _ if self.sessions.is_empty() => false,
             0 => class.is_live() || self.flights.iter().len() < self.bulk_flights,
-            1 if self.is_piped => class.is_live() || is_quiet(),
-            2 if self.is_piped => class.is_live() && is_quiet(),
-            _ if self.is_piped => false,
-            1 => class.is_live() || self.flights.iter().len() < tuning::DOUBTFUL_FLIGHTS,
-            2 => is_quiet(),
-            3..=tuning::SILENT_STRIKES => is_quiet() && self.heard_at > self.acked_at,
+            1 => class.is_live() || is_quiet(),
+            2 => class.is_live() && is_quiet(),
             _ => false,
         })
     }
@@ -286,7 +277,6 @@ impl<T> Peer<T> {
     /// fallbacks of frames that are now late go to `late`.
     pub fn on_timeout(&mut self, now: Instant, path: &mut Path, late: &mut Vec<T>) -> u64 {
         let mut repeats = 0;
-        self.is_piped = path.may_be_piped(self.round_trip);
         while let Some((sent_at, slices)) = self.flights.expire(now, path) {
             if self.acked_at.is_none_or(|at| at <= sent_at) {
                 self.strike(now, sent_at);
