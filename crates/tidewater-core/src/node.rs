@@ -436,10 +436,11 @@ impl Node {
         };
         if let Some(peer) = peer.filter(is_silent) {
             cx.locate(peer);
-            cx.links.knock(cx.now, peer);
             // Nothing else is sent to a far peer, so nothing else would show that it is not.
             if cx.links.seems_far(peer) && !cx.links.is_strained(cx.now) {
                 cx.links.ping(cx.now, peer);
+            } else {
+                cx.links.knock(cx.now, peer);
             }
         }
     }

@@ -156,8 +156,8 @@ pub const LANES: usize = 3;
 pub const BATCH_TRIPS: u32 = 4;
 /// but each for at least and at most this many pieces.
 pub const PIECES_ASKED: (usize, usize) = (2, 32);
-/// A few members of a site may be asking another at once, and their answers have to fit a pipe.
-pub const FAR_PIECES: u8 = 4;
+/// The most that are asked of another site at a time, after a run of prompt answers.
+pub const FAR_PIECES: u8 = 8;
 /// How many holders in other sites an envoy tries to be in touch with.
 pub const FAR_PINGS: usize = 4;
 /// After this long another member is asked for pieces, whether or not the first may yet answer.
@@ -221,6 +221,8 @@ pub const CROSSINGS: usize = 2;
 pub const CROSSING_HOPS: u8 = 3;
 /// The near members that a node tries to know in each row, when there are several sites.
 pub const NEAR_RELAYS: usize = 3;
+/// How long it makes do with one after members were lost: well past the end of a heal.
+pub const TROUBLE_MEMORY: Duration = s(30);
 /// For this many or fewer, an item is not cut into pieces.
 pub const UNCUT_CROWD: usize = 3;
 /// A piece and its headers fill one datagram.
@@ -285,6 +287,10 @@ pub const FAR_PATIENCE: u32 = 6;
 pub const SITES_PATIENCE: u32 = 3;
 /// Of a site's members, about this many follow up a hello from another site.
 pub const FAR_FETCHERS: usize = 4;
+/// They leave it to the site's envoy until nothing has changed for this long.
+pub const REST_TRIPS: u32 = 80;
+/// How often that envoy asks another site what it has, while the group is busy.
+pub const ERRAND_TRIPS: u32 = 6;
 /// How often one site, all its members together, says hello to others.
 pub const CROSSING_HELLO: Duration = ms(150);
 /// A member who falls silent this soon after some news may not have had it.
@@ -414,6 +420,8 @@ pub mod link {
     pub const SILENT_STRIKES: u32 = 4;
     /// With a ping beside each retry, a live peer at 30% loss gets here once in a thousand times.
     pub const LOST_STRIKES: u32 = 7;
+    /// The same for a peer who may be behind a pipe. Its timeouts are long, so this takes as long.
+    pub const PIPED_STRIKES: u32 = 3;
     /// The datagrams of bulk that one peer may have in flight.
     pub const PEER_FLIGHTS: usize = 64;
     /// The same for a far one, and fewer when its answers slow down.
@@ -437,6 +445,8 @@ pub mod link {
     pub const EAGER_PROBING: Duration = s(600);
     /// How often one peer's return has all the lost ones tried, and how many of them.
     pub const SWEEP_INTERVAL: Duration = s(2);
+    /// How often one near peer's loss has the others tried, where there are several sites.
+    pub const ROLL_CALL_INTERVAL: Duration = s(5);
     /// See [`SWEEP_INTERVAL`].
     pub const MOST_SWEPT: usize = 128;
 

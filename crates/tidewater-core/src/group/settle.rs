@@ -65,6 +65,8 @@ impl Group {
         self.greet_beyond(cx, asked);
         let behind = self.backlog.poll(cx, &self.keys, &self.mail);
         self.greet(cx, behind, Tone::Answer);
+        let far = self.rounds.errand(cx, &self.keys.book);
+        self.greet(cx, far, Tone::Ask);
         let is_restless =
             self.tone() == Tone::Ask || self.chase.claims.target(&self.keys).is_some();
         let is_bridge = self.spread.routes.is_bridge(cx.now);

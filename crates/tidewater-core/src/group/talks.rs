@@ -85,6 +85,9 @@ impl Group {
             Talk::Backlog(batch) => {
                 if self.backlog.on_backlog(cx, keys, mail, (peer, source), &batch) {
                     self.rounds.on_change(cx);
+                    if self.spread.has_sites(cx, &self.keys.book) {
+                        self.spread_rumour(cx);
+                    }
                 }
                 return;
             }
@@ -155,10 +158,12 @@ impl Group {
                 listening.on_answer(lead, hello.listening.is_none());
             }
             let lacking = hello.tally.count.saturating_sub(self.mail.archive.total_for(peer).count);
+            let is_level = has_my_ledger && hello.head == keys.branch.tag();
             // Hellos between sites are rare when all is quiet, and the lot may fall on nobody.
             let is_starved = lacking > 0 && self.gaps.has_overdue();
             if self.quota.takes_messages(cx)
-                && (is_starved || self.rounds.may_fetch_from(cx, &keys.book, peer, lacking))
+                && (is_starved
+                    || self.rounds.may_fetch_from(cx, &keys.book, peer, (lacking, is_level)))
             {
                 self.backlog.note(
                     cx,

@@ -9,6 +9,7 @@
 //! | `frames` | Frames, in and out of datagrams. |
 //! | `flights`, `peer`, `peers` | One link's acks and retries, and whose turn it is. |
 //! | `path`, `mtu` | What has been learned about the network. |
+//! | `sites` | What one peer's loss or return says about the rest of its site. |
 //! | `search`, `survey` | Pings that find lost peers, and that tell near ones from far. |
 
 mod flights;
@@ -20,6 +21,7 @@ mod path;
 mod peer;
 mod peers;
 mod search;
+mod sites;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -98,6 +100,7 @@ pub struct Links<T> {
     peers: Peers<T>,
     handshakes: Handshakes,
     survey: Survey,
+    roll_call_at: Instant,
     /// The counts that concern datagrams.
     pub stats: Stats,
 }
@@ -109,6 +112,7 @@ impl<T> Links<T> {
             peers: Peers::new(),
             handshakes: Handshakes::new(identity, profile_version, rng),
             survey: Survey::default(),
+            roll_call_at: Instant::default(),
             stats: Stats::default(),
         }
     }
@@ -126,7 +130,7 @@ impl<T> Links<T> {
             Some(peer) if peer.is_lost() => Reach::Lost,
             Some(peer) if peer.is_suspect() => Reach::Suspect,
             Some(peer) if !peer.sessions.is_empty() => {
-                if peer.round_trip.is_some_and(|rtt| self.peers.path.is_far(rtt)) {
+                if self.is_far(person) {
                     Reach::Far
                 } else {
                     Reach::Near
@@ -138,6 +142,11 @@ impl<T> Links<T> {
 
     /// Whether a peer was far when it last answered.
     pub fn is_far(&self, person: PersonId) -> bool {
+        if self.has_sites() { self.seems_far(person) } else { self.is_surely_far(person) }
+    }
+
+    /// Whether several measurements agree on that. It takes this to believe that there are sites.
+    pub fn is_surely_far(&self, person: PersonId) -> bool {
         self.round_trip_to(person).is_some_and(|rtt| self.peers.path.is_far(rtt))
     }
 
@@ -297,7 +306,10 @@ impl<T> Links<T> {
     /// Makes sure of a session with a peer, so that a later frame need not wait for a handshake.
     /// Also finds out whether it is far.
     pub fn befriend(&mut self, now: Instant, to: PersonId) {
-        self.connect(now, to);
+        // A far peer's session is renewed when it is used: all at once would fill a pipe.
+        if !(self.has_sites() && self.seems_far(to)) {
+            self.connect(now, to);
+        }
         self.survey.add(now, to, &mut self.peers);
     }
 
@@ -441,13 +453,13 @@ impl<T> Links<T> {
     }
 
     fn on_timeout(&mut self, now: Instant, person: PersonId) {
-        let mut late = Vec::new();
+        let (mut late, was_lost) = (Vec::new(), self.reach(person) == Reach::Lost);
         let outcome = self.peers.change(person, |peer, path| {
             let is_due = |dial: &&mut Dial| dial.due_at.is_some_and(|at| at <= now);
             let unanswered =
                 peer.dial.as_mut().filter(is_due).map(|dial| dial.due_at = None).is_some();
             if unanswered && peer.sessions.is_empty() {
-                peer.strike(now, now);
+                peer.strike(now, now, path);
             }
             let repeats = peer.on_timeout(now, path, &mut late);
             let is_needed = peer.sessions.is_empty()
@@ -455,6 +467,9 @@ impl<T> Links<T> {
             (repeats, unanswered && is_needed && !peer.is_lost())
         });
         self.peers.events.extend(late.into_iter().map(Event::Late));
+        if !was_lost && self.reach(person) == Reach::Lost {
+            self.call_roll(now, person);
+        }
         if let Some((repeats, dial_again)) = outcome {
             self.stats.retransmissions += repeats;
             if dial_again {
@@ -497,7 +512,9 @@ impl<T> Links<T> {
         })?;
         self.peers.events.extend(frames.into_iter().map(|frame| Event::Frame(person, frame)));
         self.survey.review(now, &mut self.peers);
-        if is_back {
+        if is_back && self.has_sites() {
+            self.pardon(now, person);
+        } else if is_back {
             self.sweep(now);
         }
         Some(())
@@ -505,8 +522,7 @@ impl<T> Links<T> {
 
     /// One lost peer is back, so the others may be too.
     fn sweep(&mut self, now: Instant) {
-        // A whole site's sweeps would fill its pipe, and lose the peers that they had found.
-        if !self.has_sites() && self.peers.search.take_sweep(now) {
+        if self.peers.search.take_sweep(now) {
             let lost =
                 self.peers.iter().filter(|(_, peer)| peer.is_lost()).map(|(person, _)| person);
             for person in lost.take(tuning::MOST_SWEPT).collect::<Vec<_>>() {

@@ -287,6 +287,8 @@ impl Path {
         *peer = Some(rtt);
         if self.seems_far(rtt) && measured > rtt.floor.min(self.nearest * 3) * 5 / 2 {
             self.strained_until = now + tuning::STRAIN_MEMORY;
+        } else if known.is_some() && self.seems_far(rtt) && measured < rtt.floor * 3 / 2 {
+            self.strained_until = now;
         }
 
         // A full pipe to another site says nothing about this node's radio or its neighbours.

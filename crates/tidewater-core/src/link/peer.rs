@@ -279,14 +279,20 @@ impl<T> Peer<T> {
         let mut repeats = 0;
         while let Some((sent_at, slices)) = self.flights.expire(now, path) {
             if self.acked_at.is_none_or(|at| at <= sent_at) {
-                self.strike(now, sent_at);
+                self.strike(now, sent_at, path);
             }
             repeats += u64::from(!slices.is_empty());
             for mut slice in slices.into_iter().rev().filter(|slice| !slice.is_echoed) {
                 slice.losses += 1;
-                if u32::from(slice.losses) >= tuning::SUSPECT_STRIKES {
+                // A far peer's timeout is long, so one is enough, unless the pipe is known to be full.
+                let is_overdue = self.round_trip.is_some()
+                    && path.may_be_piped(self.round_trip)
+                    && now >= path.strained_until;
+                if is_overdue || u32::from(slice.losses) >= tuning::SUSPECT_STRIKES {
                     let is_late = |(frame, insurance): &mut (FrameNumber, Insurance<T>)| {
-                        *frame == slice.frame && insurance.is_vital && slice.class.is_live()
+                        *frame == slice.frame
+                            && (is_overdue || insurance.is_vital)
+                            && slice.class.is_live()
                     };
                     late.extend(
                         self.fallbacks
@@ -333,11 +339,22 @@ impl<T> Peer<T> {
     }
 
     /// Counts a timeout, once for all that was sent before the last one.
-    pub fn strike(&mut self, now: Instant, sent_at: Instant) {
+    ///
+    /// A silent pipe is either full or cut. Persisting would fill it further, or at the moment of
+    /// the heal, and whatever is behind it has others to try. So there a peer is lost sooner.
+    pub fn strike(&mut self, now: Instant, sent_at: Instant, path: &Path) {
         if sent_at >= self.struck_at {
             self.strikes = self.strikes.saturating_add(1);
             self.struck_at = now;
         }
+        if self.strikes >= tuning::PIPED_STRIKES && path.may_be_piped(self.round_trip) {
+            self.strikes = self.strikes.max(tuning::LOST_STRIKES);
+        }
+    }
+
+    /// Gives a lost peer another chance.
+    pub fn pardon(&mut self) {
+        self.strikes = tuning::SUSPECT_STRIKES - 1;
     }
 
     /// Puts all that is in flight back in the queue: the session that it went by is no more.

@@ -75,6 +75,8 @@ pub struct Fetch {
     is_wide: bool,
     /// The lanes that it asks in as an [envoy](super::holders), each for other epochs.
     errands: [Lane; tuning::LANES],
+    /// How many pieces it last asked of another site.
+    far_pieces: u8,
     /// The first body that is lacking, and since when it has been overdue.
     first: Option<(Audience, Instant)>,
     /// When any piece that was lacking last came.
@@ -88,9 +90,20 @@ pub struct Fetch {
 
 impl Fetch {
     pub fn new(group: GroupId) -> Fetch {
-        let (lanes, is_wide, errands, first, progress_at, due_at, is_stuck, served) =
+        let (lanes, is_wide, errands, far_pieces, first, progress_at, due_at, is_stuck, served) =
             Default::default();
-        Fetch { group, lanes, is_wide, errands, first, progress_at, due_at, is_stuck, served }
+        Fetch {
+            group,
+            lanes,
+            is_wide,
+            errands,
+            far_pieces,
+            first,
+            progress_at,
+            due_at,
+            is_stuck,
+            served,
+        }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -231,7 +244,13 @@ impl Fetch {
             offered.extend(parts.into_iter().take(needed));
         }
         offered.sort_by_key(|(served, ..)| *served);
-        offered.truncate(most);
+        // Most shares are far smaller than a piece.
+        let mut bytes = 0;
+        let fitting = offered.iter().take(tuning::PIECES_ASKED.1).take_while(|(.., part)| {
+            bytes += pieces::bytes(part);
+            bytes <= most * tuning::PIECE_BYTES
+        });
+        offered.truncate(fitting.count());
         if cx.is_too_busy_for(Class::Fetched, offered.len() * tuning::PIECE_BYTES) {
             offered.clear();
         }
@@ -280,10 +299,13 @@ impl Fetch {
                 && lack.holders(sources, has_sites).is_envoy(cx, stalled_for)
         });
         let source = lane.source.filter(|&source| has_sites && cx.reach(source) <= Reach::Far);
-        let peer = lacks
-            .choose(&mut cx.rng)
-            .and_then(|lack| source.or_else(|| lack.holders(sources, has_sites).remote(cx)));
-        let most = if has_sites { tuning::FAR_PIECES } else { batch(cx) as u8 };
+        let peer = lacks.choose(&mut cx.rng).and_then(|lack| {
+            source.or_else(|| lack.holders(sources, has_sites).remote(cx, lane.dry))
+        });
+        // Every row has an envoy, and all their answers have to fit the pipe's queue.
+        let is_roomy = source.is_some() && !cx.links.is_strained(cx.now);
+        self.far_pieces = if is_roomy { (self.far_pieces + 1).min(tuning::FAR_PIECES) } else { 1 };
+        let most = if has_sites { self.far_pieces } else { batch(cx) as u8 };
         let ask = AskPieces {
             wants: wants(sources, &lacks),
             lane: (tuning::LANES + at) as u8,
@@ -305,7 +327,8 @@ impl Lane {
     fn due_at(&self, cx: &Context) -> Instant {
         let Some((peer, asked_at)) = self.asking else { return self.not_before };
         let since = cx.links.progress_at(peer).map_or(asked_at, |at| at.max(asked_at));
-        cx.answer_due(peer, asked_at).min(since + cx.patience(tuning::LANE_TRIPS))
+        let factor = if cx.links.is_far(peer) { tuning::FAR_PATIENCE } else { 1 };
+        cx.answer_due(peer, asked_at).min(since + cx.patience(tuning::LANE_TRIPS * factor))
     }
 
     fn is_free(&mut self, cx: &mut Context) -> bool {
@@ -323,7 +346,7 @@ impl Lane {
 
     fn finish(&mut self, cx: &mut Context, gained: usize) {
         let asked = self.asking.take().map(|(peer, _)| peer);
-        self.source = asked.filter(|_| gained > 1);
+        self.source = asked.filter(|&peer| gained > usize::from(!cx.links.is_far(peer)));
         self.dry = if gained > 0 { 0 } else { self.dry + 1 };
         let trips = self.dry.saturating_sub(tuning::DRY_ASKS - 1).min(tuning::ANSWER_TRIPS);
         self.not_before = cx.now + cx.trips(trips) / 2 + cx.up_to(cx.trips(trips) / 2);

@@ -36,14 +36,18 @@ impl Holders<'_> {
     pub fn is_envoy(&self, cx: &Context, stalled_for: Duration) -> bool {
         let turn =
             cx.trips(if self.has_sites { tuning::ENVOY_TRIPS.1 } else { tuning::ENVOY_TRIPS.0 });
-        let lower = self.entrants().take_while(|&person| person < cx.me);
+        // Between sites the count begins at another row for each epoch, or one would fetch them all.
+        let is_shared = self.has_sites && self.kind == BodyKind::Commit;
+        let first = if is_shared { self.epoch.tag().hash[0] & 0xf0 } else { 0 };
+        let place = |person: PersonId| (person.short()[0].wrapping_sub(first), person);
+        let lower = self.entrants().filter(|&person| place(person) < place(cx.me));
         let mut lower = lower.filter(|&person| self.is_local(cx, person, Reach::Far));
         lower.nth(stalled_for.div_duration_f32(turn) as usize).is_none()
     }
 
-    /// One for an envoy to ask. Little is sent to other sites, so what is believed of their members
+    /// One for an envoy to ask, after `dry` tries in vain. Little is sent to other sites, so what is believed of their members
     /// is old: only one who was heard lately is asked, and a few others are tried meanwhile.
-    pub fn remote(&self, cx: &mut Context) -> Option<PersonId> {
+    pub fn remote(&self, cx: &mut Context, dry: u32) -> Option<PersonId> {
         let author = self.author(cx);
         if !self.has_sites || author.is_some_and(|author| cx.links.is_near(author)) {
             return author;
@@ -52,6 +56,8 @@ impl Holders<'_> {
             cx.links.reach(person) <= Reach::Far
                 && cx.links.heard_at(person).is_some_and(|at| cx.now - at < tuning::FRESH_NEWS)
         };
+        // A handshake costs the pipe as much as a small share, so a stranger is the last resort.
+        let author = author.filter(|&author| dry > tuning::DRY_ASKS || cx.links.seems_far(author));
         let beyond = self.entrants().filter(|&person| cx.links.seems_far(person));
         let (heard, silent): (Vec<_>, Vec<_>) = beyond.chain(author).partition(is_heard);
         for &person in silent.sample(&mut cx.rng, tuning::FAR_PINGS.saturating_sub(heard.len())) {

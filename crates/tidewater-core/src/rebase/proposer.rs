@@ -211,8 +211,7 @@ impl Proposer {
                 .recent(head.epoch.tag())
                 .and_then(|known| known.learned_at)
                 .filter(|_| is_large);
-            // Each Welcome has to cross the pipes, so between sites tickets gather for longer.
-            let factor = if !wait.has_tickets { 1 } else { tuning::FAR_PATIENCE };
+            let factor = if wait.has_tickets { tuning::SITES_PATIENCE } else { 1 };
             let least = cx.across_sites(head.epoch.roster.len(), factor);
             let spread_at = made_at.map(|at| {
                 let factor = slowdown(cx, keys, &head.epoch).max(least);

@@ -133,7 +133,13 @@ impl Tickets {
         let everyone = Roster::new(keys.book.seats().standing().to_vec());
         let cargo = Cargo::new(Arc::new(item), everyone, None);
         match route {
-            Some(Route { via, committer }) => spread.send_via(cx, cargo, via, committer),
+            Some(Route { via, committer }) => {
+                spread.send_via(cx, &keys.book, cargo, via, committer)
+            }
+            // A Welcome is large, so it should come from this site, if anyone here can make one.
+            None if is_early && spread.has_sites(cx, &keys.book) => {
+                spread.broadcast(cx, &keys.book, [Cargo { scope: Scope::Site, ..cargo }])
+            }
             None => spread.broadcast(cx, &keys.book, [cargo]),
         }
     }

@@ -4,7 +4,12 @@ use super::{bodies::Bodies, tickets::Route};
 use crate::{
     codec::Bytes,
     context::Context,
-    epochs::{Keys, header::EpochTag, keyring::Known, winner},
+    epochs::{
+        Keys,
+        header::{Epoch, EpochTag},
+        keyring::Known,
+        winner,
+    },
     ids::PersonId,
     link::Class,
     repair::proofs::Prover,
@@ -135,15 +140,26 @@ impl Guide<'_> {
         if keys.is_large() && !ask.is_stuck && ask.footholds.iter().any(is_further_back) {
             return None;
         }
-        // A Welcome from beyond this node's reach may never come, so then it offers its own. In a
-        // large group too many would offer at once.
-        let author = Route::to(cx, keys, head.epoch.header.author).map(|route| route.committer);
-        let is_small = head.epoch.roster.len() <= tuning::DIRECT_MEMBERS;
         Some(Way::Rejoin {
             head: prover.prove(keys.keyring.recent(head.epoch.tag())?),
             serial: head.state.serial(peer),
-            committer: author.filter(|&author| author != peer).or(is_small.then_some(cx.me)),
+            committer: self.committer(cx, &head.epoch, peer),
         })
+    }
+
+    /// Who should commit the ticket of a member who has to rejoin.
+    fn committer(&self, cx: &Context, head: &Epoch, peer: PersonId) -> Option<PersonId> {
+        let author = Route::to(cx, self.keys, head.header.author).map(|route| route.committer);
+        let author = author.filter(|&author| author != peer);
+        if cx.spans_sites(head.roster.len()) {
+            // A Welcome is large, so it comes from this site: the asker's own, or one that it
+            // reaches. Few ask from afar, so this node can offer those its own.
+            let author = author.filter(|&author| author == cx.me || cx.links.is_near(author));
+            return author.or(cx.links.is_far(peer).then_some(cx.me));
+        }
+        // A Welcome from beyond this node's reach may never come, so then it offers its own. In a
+        // large group too many would offer at once.
+        author.or((head.roster.len() <= tuning::DIRECT_MEMBERS).then_some(cx.me))
     }
 
     /// The steps to `head`, if replaying them is better than rejoining.

@@ -19,7 +19,7 @@ use crate::{context::Context, ids::PersonId, tuning};
 /// How long to put off fetching from `peer`. If it is far, then most of those on this side wait
 /// long enough to get it from the few who didn't, and the pipe between is spared.
 pub fn reluctance(cx: &mut Context, peer: PersonId, members: usize) -> Duration {
-    if cx.links.is_far(peer) && members > tuning::DIRECT_MEMBERS {
+    if cx.links.is_far(peer) && !cx.links.has_sites() && members > tuning::DIRECT_MEMBERS {
         cx.up_to(tuning::FAR_WAIT_PER_MEMBER * members as u32)
     } else {
         Duration::ZERO

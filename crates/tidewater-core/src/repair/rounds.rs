@@ -33,6 +33,10 @@ pub struct Rounds {
     welcomed: (Instant, usize),
     /// When this node may next say hello to another site.
     may_cross_at: Option<Instant>,
+    /// When the ledger, the head or repair last brought a change.
+    changed_at: Instant,
+    /// When this node next asks another site where it stands, while it is its own site's envoy.
+    errand_at: Option<Instant>,
     /// How many rounds and knocks there have been, from a random start.
     round: usize,
     knock: usize,
@@ -52,6 +56,8 @@ impl Rounds {
             unaware: BTreeSet::new(),
             welcomed: (cx.now, 0),
             may_cross_at: None,
+            changed_at: cx.now,
+            errand_at: None,
             round: cx.rng.random::<u16>().into(),
             knock: cx.rng.random::<u16>().into(),
         }
@@ -74,7 +80,8 @@ impl Rounds {
     }
 
     pub fn due_at(&self) -> Instant {
-        if self.owes_all { self.due_at.min(self.may_tell_all_at) } else { self.due_at }
+        let due_at = self.errand_at.map_or(self.due_at, |at| at.min(self.due_at));
+        if self.owes_all { due_at.min(self.may_tell_all_at) } else { due_at }
     }
 
     /// The members have changed. Opens sessions with any new neighbours.
@@ -100,7 +107,7 @@ impl Rounds {
 
     /// The ledger or the head has changed, or repair has found something: others may lack it too.
     pub fn on_change(&mut self, cx: &mut Context) {
-        self.news_at = cx.now;
+        (self.news_at, self.changed_at) = (cx.now, cx.now);
         self.is_ring_due = true;
         self.quicken(cx);
     }
@@ -145,7 +152,10 @@ impl Rounds {
     /// A peer has stopped answering. If it lacks news it is looked for, and the ring closes over it.
     pub fn on_lost(&mut self, cx: &mut Context, book: &Book, peer: PersonId) {
         let is_owed = book.seats().stands(peer) || self.unaware.contains(&peer);
-        if is_owed && self.miss_if_behind(cx, peer) {
+        let is_remote = book.seats().stands(peer)
+            && !cx.links.is_near(peer)
+            && self.home_size(cx, book).is_some();
+        if is_owed && !is_remote && self.miss_if_behind(cx, peer) {
             self.is_ring_due = true;
             self.hurry(cx);
         }
@@ -220,6 +230,36 @@ impl Rounds {
         Some(anyone.into_iter().chain(neighbour.filter(|_| has_few || anyone.is_none())).collect())
     }
 
+    /// Whom in another site to ask now what it has. The envoy does that while the group is busy.
+    pub fn errand(&mut self, cx: &mut Context, book: &Book) -> Option<PersonId> {
+        if self.errand_at.is_some_and(|at| cx.now < at) {
+            return None;
+        }
+        let is_busy = cx.now - self.news_at < tuning::FRESH_NEWS;
+        let factor = if cx.links.is_strained(cx.now) { tuning::SITES_PATIENCE } else { 1 };
+        let next_at = cx.now + cx.trips(tuning::ERRAND_TRIPS * factor);
+        self.errand_at = (is_busy && self.is_envoy(cx, book)).then_some(next_at);
+        self.errand_at?;
+        let far = self.neighbours.iter().copied().filter(|&person| cx.links.is_far(person));
+        let peer = far.choose(&mut cx.rng)?;
+        if cx.links.reach(peer) == Reach::Lost {
+            cx.links.ping(cx.now, peer);
+            return None;
+        }
+        Some(peer)
+    }
+
+    /// Whether there are several sites, and this node has the lowest ID that it knows in its own.
+    fn is_envoy(&self, cx: &Context, book: &Book) -> bool {
+        let members = book.seats().standing();
+        let is_at_hand = |&person: &PersonId| {
+            person == cx.me || cx.links.is_near(person) && cx.links.reach(person) == Reach::Near
+        };
+        cx.spans_sites(members.len())
+            && members.iter().copied().find(is_at_hand) == Some(cx.me)
+            && self.home_size(cx, book).is_some()
+    }
+
     /// Whom to knock on next: mostly neighbours, and sometimes a former member.
     pub fn next_knock(&mut self, book: &Book) -> Option<PersonId> {
         self.knock += 1;
@@ -265,6 +305,7 @@ impl Rounds {
                 continue;
             }
             match cx.links.reach(person) {
+                Reach::Lost if has_sites && is_member && !cx.links.is_near(person) => {}
                 Reach::Lost => _ = self.miss_if_behind(cx, person),
                 _ if has_sites && is_member && cx.links.is_far(person) => {}
                 // Where most members are absent, finding that out two at a time takes too long.
@@ -290,7 +331,8 @@ impl Rounds {
             .iter()
             .filter(|&&person| cx.links.reach(person) == Reach::Near && cx.links.is_near(person))
             .count();
-        let is_sure = self.neighbours.iter().filter(|&&person| cx.links.is_far(person)).count() > 2;
+        let is_sure =
+            self.neighbours.iter().filter(|&&person| cx.links.is_surely_far(person)).count() > 2;
         (is_sure && tree::is_split(members, near, far)).then(|| members * near / (near + far))
     }
 
@@ -300,21 +342,25 @@ impl Rounds {
         tree::is_split(book.seats().standing().len(), self.neighbours.len() - far, far)
     }
 
-    /// Whether to fetch messages from this peer. From another site only a few do, and the rest
-    /// get them from the few. More may when little is `lacking`.
+    /// Whether to fetch messages from this peer. From another site the envoy does, and the rest
+    /// get them from it. It may not be owed them all, so when repair has come to rest and the peer
+    /// `is_level` in all else, a few others do too: more when little is `lacking`.
     pub fn may_fetch_from(
         &self,
         cx: &mut Context,
         book: &Book,
         peer: PersonId,
-        lacking: u64,
+        (lacking, is_level): (u64, bool),
     ) -> bool {
-        let few =
-            tuning::FAR_FETCHERS * if lacking < tuning::RECENT_MESSAGES as u64 / 4 { 8 } else { 1 };
-        let home = (!cx.links.is_near(peer) && book.seats().stands(peer))
-            .then(|| self.home_size(cx, book))
-            .flatten();
-        home.is_none_or(|home| cx.is_far_turn(home, few))
+        let Some(home) = self.home_size(cx, book).filter(|_| !cx.links.is_near(peer)) else {
+            return true;
+        };
+        let is_little = (1..tuning::RECENT_MESSAGES as u64 / 4).contains(&lacking);
+        let few = tuning::FAR_FETCHERS * if is_little { 8 } else { 1 };
+        let is_at_rest = cx.now - self.changed_at > cx.trips(tuning::REST_TRIPS);
+        // Former members are greeted too seldom to draw lots.
+        self.is_envoy(cx, book)
+            || is_at_rest && (!book.seats().stands(peer) || is_level && cx.is_far_turn(home, few))
     }
 
     /// A whole site shares one pipe, so its members take turns at hellos across it.

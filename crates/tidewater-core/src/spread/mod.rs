@@ -13,7 +13,7 @@ use std::{
 };
 
 use pieces::Assembly;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use routes::Routes;
 use tree::{Leg, Plan, Terrain};
 
@@ -62,6 +62,7 @@ pub struct Spread {
     /// The duties that were done lately, and when.
     done: VecDeque<([u8; 8], Instant)>,
     pub assembly: Assembly,
+    troubled_until: Instant,
 }
 
 struct Survey<'a> {
@@ -108,6 +109,7 @@ impl Spread {
             stateless: BTreeSet::new(),
             done: VecDeque::new(),
             assembly: Assembly::default(),
+            troubled_until: Instant::default(),
         }
     }
 
@@ -174,7 +176,7 @@ impl Spread {
         // The items take turns, so that nobody thinks that theirs is not coming.
         pushes.sort_by_key(|(turn, ..)| *turn);
         for (_, cargo, plan) in pushes {
-            self.dispatch(cx, Arc::new(cargo), plan, 0);
+            self.dispatch(cx, book, Arc::new(cargo), plan, 0);
         }
     }
 
@@ -186,7 +188,7 @@ impl Spread {
         helpers.shuffle(&mut cx.rng);
         let mut plan = Plan::new(Scope::Site);
         plan.delegate(&self.survey(cx, book), handover(&cargo.item).0, helpers, false);
-        self.dispatch(cx, Arc::new(Cargo { scope: Scope::Site, ..cargo }), plan, 0);
+        self.dispatch(cx, book, Arc::new(Cargo { scope: Scope::Site, ..cargo }), plan, 0);
     }
 
     /// Sends an item to some members, through others if need be.
@@ -196,15 +198,28 @@ impl Spread {
         if plan.legs.is_empty() && cargo.class.is_live() {
             self.plan_detour(cx, book, &mut plan, &cargo, targets.to_vec(), tuning::MOST_HOPS);
         }
-        self.dispatch(cx, Arc::new(cargo), plan, 0);
+        self.dispatch(cx, book, Arc::new(cargo), plan, 0);
     }
 
     /// Sends an item to one member by way of another.
-    pub fn send_via(&mut self, cx: &mut Context, cargo: Cargo, via: PersonId, target: PersonId) {
+    pub fn send_via(
+        &mut self,
+        cx: &mut Context,
+        book: &Book,
+        cargo: Cargo,
+        via: PersonId,
+        target: PersonId,
+    ) {
         let duty = Duty::These { reachable: vec![target.short()], lost: Vec::new(), hops: 2 };
         let leg =
             Leg { to: via, duty: if via == target { Duty::None } else { duty }, detour: None };
-        self.dispatch(cx, Arc::new(cargo), Plan { legs: vec![leg], ..Plan::new(Scope::Whole) }, 0);
+        self.dispatch(
+            cx,
+            book,
+            Arc::new(cargo),
+            Plan { legs: vec![leg], ..Plan::new(Scope::Whole) },
+            0,
+        );
     }
 
     /// Does the duty that came with an item from `from`.
@@ -270,7 +285,7 @@ impl Spread {
         if !stranded.is_empty() && self.is_new_duty(cx, &cargo.item, &Duty::Row(0)) {
             self.plan_detour(cx, book, &mut plan, &cargo, stranded, hops);
         }
-        self.dispatch(cx, Arc::new(cargo), plan, 0);
+        self.dispatch(cx, book, Arc::new(cargo), plan, 0);
     }
 
     /// A member has handed a duty back, so it goes to another.
@@ -298,7 +313,7 @@ impl Spread {
             &cargo.item,
             &Duty::These { reachable: vec![peer.short()], lost: Vec::new(), hops: 0 },
         ) {
-            self.dispatch(cx, Arc::new(cargo), plan, 0);
+            self.dispatch(cx, book, Arc::new(cargo), plan, 0);
         }
     }
 
@@ -332,13 +347,17 @@ impl Spread {
             ),
             bits => {
                 let mut rows: Vec<_> = tree::rows(&audience, me, bits).collect();
-                if is_split {
-                    let turn = codec::hash::<1, _>("crossing", &cargo.item)[0];
-                    let first = usize::from(turn) % rows.len();
-                    rows.rotate_left(first);
+                // The first row always crosses, so its members know which far ones answer. The others
+                // take turns, since a small site may have nobody in it.
+                if is_split && rows.len() > 1 {
+                    let turn = usize::from(codec::hash::<1, _>("crossing", &cargo.item)[0]);
+                    let second = 1 + turn % (rows.len() - 1);
+                    rows.swap(1, second);
                 }
-                let crossings = if cargo.class.is_live() { tuning::CROSSINGS } else { 1 };
                 let is_piece = matches!(*cargo.item, Item::Piece(_));
+                // Pieces have their spares.
+                let is_spared = is_piece && !cargo.class.is_live();
+                let crossings = if is_spared { 1 } else { tuning::CROSSINGS };
                 let is_calm = is_piece && tree::is_calm(&survey, &audience, me);
                 for (at, mut row) in rows.into_iter().enumerate() {
                     let plan = if is_split && at < crossings { &mut crossing } else { &mut plan };
@@ -352,6 +371,7 @@ impl Spread {
         for (plan, receipts) in [(crossing, 0), (plan, receipts)] {
             self.dispatch(
                 cx,
+                book,
                 Arc::new(Cargo { scope: plan.scope, ..cargo.clone() }),
                 plan,
                 receipts,
@@ -361,10 +381,19 @@ impl Spread {
 
     /// Where there are several sites, opens sessions until every row has near relays. Says
     /// whether there is more to do.
-    pub fn scout(&self, cx: &mut Context, book: &Book) -> bool {
+    pub fn scout(&mut self, cx: &mut Context, book: &Book) -> bool {
+        if !cx.spans_sites(book.seats().standing().len()) {
+            return false;
+        }
+        // Most who are tried will be far. So while members are lost, and until their return has
+        // been dealt with, one for each row has to do.
+        if book.seats().standing().iter().any(|&person| cx.links.reach(person) == Reach::Lost) {
+            self.troubled_until = cx.now + tuning::TROUBLE_MEMORY;
+        }
+        let wanted = if cx.now < self.troubled_until { 1 } else { tuning::NEAR_RELAYS };
         let (survey, members) = (self.survey(cx, book), book.seats().standing());
         let next = if cx.links.is_steady() && tree::has_sites(&survey, members, cx.me) {
-            tree::unscouted(&survey, members, cx.me)
+            tree::unscouted(&survey, members, cx.me, wanted)
         } else {
             Vec::new()
         };
@@ -387,6 +416,12 @@ impl Spread {
             Detour::Delegate(duty, candidates) => {
                 plan.delegate(&self.survey(cx, book), duty, candidates, false)
             }
+            // Another site's envoys fetch the bulk that they lack, once the pipe lets them.
+            Detour::Around(targets, _)
+                if cargo.class == Class::Keys
+                    && cargo.scope == Scope::Whole
+                    && targets.first().is_some_and(|&silent| cx.links.is_far(silent))
+                    && self.has_sites(cx, book) => {}
             Detour::Around(targets, hops) => {
                 let (silent, others): (Vec<_>, _) =
                     (0..).zip(targets).partition(|&(at, _)| at == 0);
@@ -400,13 +435,14 @@ impl Spread {
                 // for a crossing one detour is enough, since whoever gets it covers their site.
                 if cargo.class.is_live() && cargo.scope == Scope::Whole
                     || cargo.scope == Scope::Crossing
+                        && plan.legs.is_empty()
                         && self.is_new_duty(cx, &cargo.item, &Duty::Row(0))
                 {
                     self.plan_detour(cx, book, &mut plan, &cargo, silent, hops.min(2));
                 }
             }
         }
-        self.dispatch(cx, cargo, plan, 0);
+        self.dispatch(cx, book, cargo, plan, 0);
     }
 
     /// Leaves out of a small group's commit those who could neither use it nor pass it on. One who
@@ -456,6 +492,27 @@ impl Spread {
         }
     }
 
+    /// Has the lost members looked for who have missed an item.
+    ///
+    /// If everyone looked for those in other sites, the probes alone would fill the pipe when it
+    /// comes back. So only a crossing does, for one of them.
+    fn look_for(&self, cx: &mut Context, book: &Book, mut missed: Vec<PersonId>, scope: Scope) {
+        if !missed.is_empty() && self.has_sites(cx, book) {
+            let far = missed.iter().copied().filter(|&person| cx.links.seems_far(person));
+            if let Some(person) = far.choose(&mut cx.rng).filter(|_| scope != Scope::Site) {
+                cx.links.ping(cx.now, person);
+            }
+            missed.retain(|&person| cx.links.is_near(person));
+        }
+        missed.into_iter().for_each(|person| cx.links.miss(cx.now, person));
+    }
+
+    /// Whether the group is served site by site.
+    pub fn has_sites(&self, cx: &Context, book: &Book) -> bool {
+        let members = book.seats().standing();
+        cx.spans_sites(members.len()) && tree::has_sites(&self.survey(cx, book), members, cx.me)
+    }
+
     fn is_new_duty(&mut self, cx: &Context, item: &Item, duty: &Duty) -> bool {
         let hash = codec::hash("duty", &(item, duty));
         let memory = cx.trips(tuning::DUTY_TRIPS);
@@ -475,7 +532,14 @@ impl Spread {
         is_new
     }
 
-    fn dispatch(&self, cx: &mut Context, cargo: Arc<Cargo>, plan: Plan, mut receipts: usize) {
+    fn dispatch(
+        &self,
+        cx: &mut Context,
+        book: &Book,
+        cargo: Arc<Cargo>,
+        plan: Plan,
+        mut receipts: usize,
+    ) {
         let is_short_of_answers =
             plan.legs.iter().filter(|leg| cx.links.reach(leg.to) <= Reach::Far).count() < receipts;
         // A route may lead through a former member, who can't carry a later message and should not
@@ -495,7 +559,7 @@ impl Spread {
                 detour.map(|detour| Fallback { group: self.group, cargo: cargo.clone(), detour });
             cx.send(to, cargo.class, &Frame::Push(self.group.short(), push), fallback);
         }
-        plan.missed.into_iter().for_each(|person| cx.links.miss(cx.now, person));
+        self.look_for(cx, book, plan.missed, cargo.scope);
         for person in plan.scout {
             cx.locate(person);
             cx.links.befriend(cx.now, person);

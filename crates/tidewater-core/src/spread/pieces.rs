@@ -40,6 +40,14 @@ pub fn count(part: &Item) -> usize {
     if let Item::Piece(piece) = part { piece.count.into() } else { 1 }
 }
 
+/// How much of its body a part holds.
+pub fn bytes(part: &Item) -> usize {
+    match part {
+        Item::Piece(Piece { bytes, .. }) | Item::Body(.., bytes) => bytes.len(),
+        _ => tuning::PIECE_BYTES,
+    }
+}
+
 fn cut_with(item: &Item, code: fn(usize) -> Option<ReedSolomon>) -> Vec<Item> {
     let mut bytes = codec::encode(item);
     let count = bytes.len().div_ceil(tuning::PIECE_BYTES);

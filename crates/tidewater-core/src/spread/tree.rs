@@ -131,11 +131,13 @@ pub fn take_turn(terrain: &impl Terrain, row: &mut [PersonId], piece: &Piece, is
         .rotate_left((usize::from(piece.whole[0]) + usize::from(piece.index)) % takers.max(1));
 }
 
-/// For each row with too few near members known, the next one to try. Most of those will be far,
-/// so while members are being lost, and the pipes may be full, one for each row has to do.
-pub fn unscouted(terrain: &impl Terrain, audience: &[PersonId], me: PersonId) -> Vec<PersonId> {
-    let is_troubled = audience.iter().any(|&person| terrain.reach(person) == Reach::Lost);
-    let wanted = if is_troubled { 1 } else { tuning::NEAR_RELAYS };
+/// For each row with fewer near members known than are `wanted`, the next one to try.
+pub fn unscouted(
+    terrain: &impl Terrain,
+    audience: &[PersonId],
+    me: PersonId,
+    wanted: usize,
+) -> Vec<PersonId> {
     let next = |row: Vec<PersonId>| {
         let near = row
             .iter()
@@ -265,11 +267,7 @@ impl Plan {
             });
             if is_known { loads[at].reachable.push(target) } else { loads[at].lost.push(target) }
         }
-        for mut leg in loads.into_iter().map(|load| load.into_leg(hops)) {
-            // A crossing that is late is in a full pipe, and another row has one too.
-            leg.detour.take_if(|_| self.scope == Scope::Crossing && far.first() == Some(&leg.to));
-            self.legs.push(leg);
-        }
+        self.legs.extend(loads.into_iter().map(|load| load.into_leg(hops)));
     }
 
     /// Has `via` pass an item to members who are not answering this node.
