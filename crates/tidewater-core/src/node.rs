@@ -437,7 +437,9 @@ impl Node {
         if let Some(peer) = peer.filter(is_silent) {
             cx.locate(peer);
             // Nothing else is sent to a far peer, so nothing else would show that it is not.
-            if cx.links.seems_far(peer) && !cx.links.is_strained(cx.now) {
+            let is_doubted =
+                !cx.links.is_surely_far(peer) || cx.rng.random_ratio(1, tuning::FAR_KNOCKS);
+            if cx.links.seems_far(peer) && is_doubted && !cx.links.is_strained(cx.now) {
                 cx.links.ping(cx.now, peer);
             } else {
                 cx.links.knock(cx.now, peer);

@@ -158,6 +158,8 @@ pub const BATCH_TRIPS: u32 = 4;
 pub const PIECES_ASKED: (usize, usize) = (2, 32);
 /// The most that are asked of another site at a time, after a run of prompt answers.
 pub const FAR_PIECES: u8 = 8;
+/// An envoy pauses for up to this many times what a pipe's queue is too long by.
+pub const FAR_PAUSES: u32 = 4;
 /// How many holders in other sites an envoy tries to be in touch with.
 pub const FAR_PINGS: usize = 4;
 /// After this long another member is asked for pieces, whether or not the first may yet answer.
@@ -169,7 +171,7 @@ pub const FETCH_TRIPS: u32 = 40;
 /// But on a slow link no longer than this, which leaves time to rejoin.
 pub const LONGEST_FETCH: Duration = s(4);
 /// How much longer each next member waits before it is an envoy: within one site, and between sites.
-pub const ENVOY_TRIPS: (u32, u32) = (6, 20);
+pub const ENVOY_TRIPS: (u32, u32) = (6, 30);
 /// How long an answer may take, or pause.
 pub const ANSWER_TRIPS: u32 = 8;
 /// How long a joiner in a large group waits to be added by its card before it sends a ticket.
@@ -297,6 +299,8 @@ pub const CROSSING_HELLO: Duration = ms(150);
 pub const FRESH_NEWS: Duration = s(8);
 /// One knock this often is half of what an idle node may send.
 pub const KNOCK_INTERVAL: Duration = ms(700);
+/// One in this many of the knocks on a far peer measures it again.
+pub const FAR_KNOCKS: u32 = 4;
 /// How long a message that a peer has may still be on its way here.
 pub const IN_FLIGHT_TRIPS: u32 = 6;
 /// For each member of the group, how long to leave fetching from far away to someone else.
@@ -379,6 +383,8 @@ pub mod link {
     pub const FAR_SAMPLES: u8 = 3;
     /// After this long without news, a queue or a busy spell is taken to be over.
     pub const QUEUE_MEMORY: Duration = s(2);
+    /// An answer from a far peer is slow if it takes this many times the least.
+    pub const STRAIN_FACTOR: f32 = 2.5;
     /// How long a slow answer from a far peer keeps a node from asking other sites for much.
     pub const STRAIN_MEMORY: Duration = s(3);
     /// How long a group's word that it spans several sites is believed.

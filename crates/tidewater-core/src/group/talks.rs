@@ -64,7 +64,7 @@ impl Group {
                 Talk::Proof(Prover::new(cx, keys, peer, basis).prove(&known))
             }
             Talk::AskPieces(ask) if keys.book.seats().stands(peer) => {
-                self.chase.fetch.serve(cx, (&self.chase.bodies, &self.spread.assembly), &ask)
+                self.chase.serve_pieces(cx, keys, (&self.spread, &self.rounds), peer, &ask)
             }
             Talk::Pieces(lane, parts) if keys.book.seats().stands(peer) => {
                 return self.chase.on_pieces(cx, keys, &mut self.spread, peer, (lane, parts));

@@ -33,6 +33,11 @@ impl RoundTrip {
         self.clean = 0;
     }
 
+    /// By how much it exceeds what a busy but healthy pipe would take.
+    pub fn excess(self) -> Duration {
+        self.smoothed.saturating_sub(self.floor.mul_f32(tuning::STRAIN_FACTOR))
+    }
+
     /// 1 for a path without a queue, and steeply more for one with.
     pub fn strain(self) -> u32 {
         self.smoothed
@@ -129,7 +134,7 @@ impl Path {
             }
             // A shared pipe's queue comes and goes with what others send.
             Some(rtt) if self.may_be_piped(Some(rtt)) => (
-                (rtt.smoothed * 3 / 2).max(rtt.floor * if rtt.is_measured() { 3 } else { 1 }),
+                (rtt.smoothed * 3 / 2).max(rtt.floor * if rtt.is_measured() { 4 } else { 1 }),
                 rtt.jitter.max(self.jitter),
             ),
             Some(rtt) if self.seems_far(rtt) => (rtt.smoothed, rtt.jitter.max(self.jitter)),
@@ -147,6 +152,11 @@ impl Path {
     /// Whether there are several sites, and this peer is not known to be in this one.
     pub fn may_be_piped(&self, peer: Option<RoundTrip>) -> bool {
         self.has_sites() && peer.is_none_or(|rtt| self.seems_far(rtt))
+    }
+
+    /// Whether the way to other sites counted as full when the last datagram left.
+    pub fn was_strained(&self) -> bool {
+        self.sent_at < self.strained_until
     }
 
     /// How long an ack may take through a pipe that is full.
@@ -285,7 +295,9 @@ impl Path {
                 ((rtt.floor * 3 + measured.min(rtt.floor * 2)) / 4, now);
         }
         *peer = Some(rtt);
-        if self.seems_far(rtt) && measured > rtt.floor.min(self.nearest * 3) * 5 / 2 {
+        if self.seems_far(rtt)
+            && measured > rtt.floor.min(self.nearest * 3).mul_f32(tuning::STRAIN_FACTOR)
+        {
             self.strained_until = now + tuning::STRAIN_MEMORY;
         } else if known.is_some() && self.seems_far(rtt) && measured < rtt.floor * 3 / 2 {
             self.strained_until = now;

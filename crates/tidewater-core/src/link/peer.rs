@@ -147,7 +147,8 @@ impl<T> Peer<T> {
             self.round_trip.is_some_and(|rtt| rtt.is_measured() && path.may_be_piped(Some(rtt)));
         let backoff = if is_piped { 3 * self.strikes.min(3) } else { backoff };
         let timeout = path.timeout(self.round_trip) * (2 + backoff) / 2;
-        let may_be_queued = self.strikes > 0 && path.may_be_piped(self.round_trip);
+        let may_be_queued =
+            (self.strikes > 0 || path.was_strained()) && path.may_be_piped(self.round_trip);
         if may_be_queued { timeout.max(path.pipe_timeout()) } else { timeout }
     }
 

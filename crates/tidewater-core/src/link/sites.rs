@@ -3,10 +3,18 @@
 //! Sites come and go as a whole, while a node speaks to most of their members only now and then.
 //! Finding out about each in turn would take minutes.
 
-use super::{Links, peer::Peer};
+use std::time::Duration;
+
+use super::{Links, path::RoundTrip, peer::Peer};
 use crate::{ids::PersonId, time::Instant, tuning::link as tuning};
 
 impl<T> Links<T> {
+    /// How much too long the queue on the way to a far peer is.
+    pub fn excess(&self, person: PersonId) -> Duration {
+        let far = self.round_trip_to(person).filter(|_| self.has_sites() && self.seems_far(person));
+        far.map_or(Duration::ZERO, RoundTrip::excess)
+    }
+
     /// Between sites much depends on who is near, and most of them are seldom spoken to. So when one
     /// is lost, those who may have gone with it are tried.
     pub(super) fn call_roll(&mut self, now: Instant, lost: PersonId) {

@@ -35,7 +35,7 @@ use crate::{
     spread::Spread,
     time::{Instant, earliest},
     tuning,
-    wire::{AskWay, Audience, Basis, BodyKind, Item, Share, Talk, Way},
+    wire::{AskPieces, AskWay, Audience, Basis, BodyKind, Item, Share, Talk, Way},
 };
 
 /// How the present attempt to get in is going.
@@ -225,6 +225,23 @@ impl Chase {
             let crowd = Roster::new(kind.entrants(epoch).collect());
             spread.share(cx, &keys.book, Cargo::new(Arc::new(part), crowd, None));
         }
+    }
+
+    /// The answer to a member who asks for pieces.
+    pub fn serve_pieces(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        (spread, rounds): (&Spread, &Rounds),
+        peer: PersonId,
+        ask: &AskPieces,
+    ) -> Talk {
+        let assembly = &spread.assembly;
+        if cx.links.has_sites() && keys.is_large() && !cx.links.is_near(peer) {
+            let sources = Sources { keys, claims: &self.claims, rounds, assembly };
+            self.fetch.ask_on_behalf(cx, sources, &self.bodies, (peer, ask));
+        }
+        self.fetch.serve(cx, (&self.bodies, assembly), ask)
     }
 
     /// The answer to a member who asks the way.

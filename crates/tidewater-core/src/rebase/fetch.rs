@@ -261,6 +261,35 @@ impl Fetch {
         Talk::Pieces(ask.lane, offered.into_iter().map(|(.., part)| part).collect())
     }
 
+    /// Fetches some of what an envoy has asked for in vain, to have it when the envoy asks again.
+    pub fn ask_on_behalf(
+        &self,
+        cx: &mut Context,
+        sources: Sources,
+        bodies: &Bodies,
+        (asker, ask): (PersonId, &AskPieces),
+    ) {
+        if usize::from(ask.lane) != tuning::LANES {
+            return;
+        }
+        let lack = |&(epoch, kind, _): &(EpochTag, BodyKind, Ranges)| {
+            let known = sources.keys.keyring.recent(epoch)?;
+            let is_owed = kind.entrants(&known.epoch).any(|person| person == asker);
+            (is_owed && bodies.get(epoch, kind).is_none()).then_some(Lack {
+                known,
+                kind,
+                due_at: cx.now,
+            })
+        };
+        let lacks: Vec<_> = ask.wants.iter().take(tuning::BODIES_ASKED).filter_map(lack).collect();
+        let Some(lack) = lacks.choose(&mut cx.rng) else { return };
+        for peer in lack.holders(sources, true).for_another(cx, asker) {
+            let wants = wants(sources, &lacks.iter().collect::<Vec<_>>());
+            let ask = AskPieces { wants, lane: u8::MAX, lanes: 1, most: tuning::FAR_PIECES };
+            cx.talk(self.group, peer, Talk::AskPieces(ask));
+        }
+    }
+
     fn ask_around(
         &mut self,
         cx: &mut Context,
@@ -300,7 +329,7 @@ impl Fetch {
         });
         let source = lane.source.filter(|&source| has_sites && cx.reach(source) <= Reach::Far);
         let peer = lacks.choose(&mut cx.rng).and_then(|lack| {
-            source.or_else(|| lack.holders(sources, has_sites).remote(cx, lane.dry))
+            source.or_else(|| lack.holders(sources, has_sites).remote(cx, stalled_for))
         });
         // Every row has an envoy, and all their answers have to fit the pipe's queue.
         let is_roomy = source.is_some() && !cx.links.is_strained(cx.now);
@@ -349,7 +378,10 @@ impl Lane {
         self.source = asked.filter(|&peer| gained > usize::from(!cx.links.is_far(peer)));
         self.dry = if gained > 0 { 0 } else { self.dry + 1 };
         let trips = self.dry.saturating_sub(tuning::DRY_ASKS - 1).min(tuning::ANSWER_TRIPS);
-        self.not_before = cx.now + cx.trips(trips) / 2 + cx.up_to(cx.trips(trips) / 2);
+        // Even one piece for each row is too much for a pipe that is thin enough.
+        let excess = asked.map_or(Duration::ZERO, |peer| cx.links.excess(peer));
+        let spread = cx.trips(trips) / 2 + excess * tuning::FAR_PAUSES;
+        self.not_before = cx.now + cx.trips(trips) / 2 + cx.up_to(spread);
     }
 }
 

@@ -40,14 +40,25 @@ impl Holders<'_> {
         let is_shared = self.has_sites && self.kind == BodyKind::Commit;
         let first = if is_shared { self.epoch.tag().hash[0] & 0xf0 } else { 0 };
         let place = |person: PersonId| (person.short()[0].wrapping_sub(first), person);
-        let lower = self.entrants().filter(|&person| place(person) < place(cx.me));
+        // Whoever is welcomed further on has stopped fetching this.
+        let way = self
+            .claims
+            .target(self.keys)
+            .into_iter()
+            .flat_map(|target| self.keys.keyring.ancestry(target));
+        let later: Vec<_> =
+            way.take_while(|known| known.epoch.id.height > self.epoch.id.height).collect();
+        let lower = self.entrants().filter(|&person| {
+            place(person) < place(cx.me) && !later.iter().any(|known| known.epoch.welcomes(person))
+        });
         let mut lower = lower.filter(|&person| self.is_local(cx, person, Reach::Far));
         lower.nth(stalled_for.div_duration_f32(turn) as usize).is_none()
     }
 
-    /// One for an envoy to ask, after `dry` tries in vain. Little is sent to other sites, so what is believed of their members
-    /// is old: only one who was heard lately is asked, and a few others are tried meanwhile.
-    pub fn remote(&self, cx: &mut Context, dry: u32) -> Option<PersonId> {
+    /// One for an envoy to ask, when nothing has come for this long. Little is sent to other sites,
+    /// so what is believed of their members is old: only one who was heard lately is asked, and a
+    /// few others are tried meanwhile.
+    pub fn remote(&self, cx: &mut Context, stalled_for: Duration) -> Option<PersonId> {
         let author = self.author(cx);
         if !self.has_sites || author.is_some_and(|author| cx.links.is_near(author)) {
             return author;
@@ -56,17 +67,36 @@ impl Holders<'_> {
             cx.links.reach(person) <= Reach::Far
                 && cx.links.heard_at(person).is_some_and(|at| cx.now - at < tuning::FRESH_NEWS)
         };
-        // A handshake costs the pipe as much as a small share, so a stranger is the last resort.
-        let author = author.filter(|&author| dry > tuning::DRY_ASKS || cx.links.seems_far(author));
-        let beyond = self.entrants().filter(|&person| cx.links.seems_far(person));
-        let (heard, silent): (Vec<_>, Vec<_>) = beyond.chain(author).partition(is_heard);
+        let beyond: Vec<_> = self.entrants().filter(|&person| cx.links.seems_far(person)).collect();
+        let is_at_a_loss = beyond.is_empty() || stalled_for > cx.trips(tuning::ENVOY_TRIPS.1);
+        // A handshake costs the pipe as much as a small share, so a stranger is a last resort.
+        let author = author.filter(|&author| is_at_a_loss || cx.links.seems_far(author));
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            beyond.into_iter().chain(author).partition(is_heard);
         for &person in silent.sample(&mut cx.rng, tuning::FAR_PINGS.saturating_sub(heard.len())) {
             cx.locate(person);
             cx.links.ping(cx.now, person);
         }
         let further = self.further().chain(author).filter(|person| heard.contains(person));
         let further = further.choose(&mut cx.rng).filter(|_| cx.rng.random());
-        further.or(heard.choose(&mut cx.rng).copied())
+        // The next site may have nobody who needs this body. Then one of it is asked all the same,
+        // and always the same one, who [fetches](Self::for_another) it from the site after.
+        let mut members = self.keys.book.seats().standing().iter().copied();
+        let go_between =
+            members.find(|&person| is_at_a_loss && cx.links.reach(person) == Reach::Far);
+        further.or(heard.choose(&mut cx.rng).copied()).or(go_between)
+    }
+
+    /// Those to ask on behalf of a member of another site. Nobody, if this node needs the body
+    /// itself: then it is on its way anyhow, and a request is never passed on twice.
+    pub fn for_another(&self, cx: &mut Context, asker: PersonId) -> Vec<PersonId> {
+        if self.epoch.header.author == cx.me || self.entrants().any(|person| person == cx.me) {
+            return Vec::new();
+        }
+        let entrants =
+            self.entrants().filter(|&person| person != asker && cx.reach(person) < Reach::Suspect);
+        let entrant = entrants.collect::<Vec<_>>().choose(&mut cx.rng).copied();
+        self.author(cx).into_iter().chain(entrant).collect()
     }
 
     /// One for anyone to ask, after `dry` have had nothing.

@@ -63,7 +63,6 @@ struct Wait {
     grew_at: Instant,
     size: usize,
     rank: usize,
-    has_tickets: bool,
 }
 
 /// An update of this node's own that it has not yet committed.
@@ -211,10 +210,8 @@ impl Proposer {
                 .recent(head.epoch.tag())
                 .and_then(|known| known.learned_at)
                 .filter(|_| is_large);
-            let factor = if wait.has_tickets { tuning::SITES_PATIENCE } else { 1 };
-            let least = cx.across_sites(head.epoch.roster.len(), factor);
             let spread_at = made_at.map(|at| {
-                let factor = slowdown(cx, keys, &head.epoch).max(least);
+                let factor = slowdown(cx, keys, &head.epoch);
                 at + bodies::spreading_time(cx, &head.epoch) * factor + turn
             });
             let mut due_at = due_at.max(spread_at.unwrap_or_default());
@@ -249,17 +246,16 @@ impl Proposer {
             self.wait = None;
         }
         let difference = self.difference(cx, keys, head);
-        let (size, has_tickets) = (difference.len(), difference.has_tickets);
+        let size = difference.len();
         let rank =
             if size == 0 || difference.has_my_tickets { 0 } else { self.rank(cx, keys, head) };
         self.wait = (size > 0).then(|| match self.wait.take() {
-            Some(wait) if size <= wait.size => Wait { size, rank, has_tickets, ..wait },
+            Some(wait) if size <= wait.size => Wait { size, rank, ..wait },
             earlier => Wait {
                 since: earlier.map_or(cx.now, |wait| wait.since),
                 grew_at: cx.now,
                 size,
                 rank,
-                has_tickets,
             },
         });
     }
@@ -324,13 +320,7 @@ impl Proposer {
     /// A root has height 0, so it overturns nothing if there was a state after all.
     fn wait_for_root(&mut self, cx: &mut Context, keys: &mut Keys, refreshes: u64) {
         let rank = keys.book.seats().standing().binary_search(&cx.me).unwrap_or(0);
-        let wait = self.wait.get_or_insert(Wait {
-            since: cx.now,
-            grew_at: cx.now,
-            size: 0,
-            rank,
-            has_tickets: false,
-        });
+        let wait = self.wait.get_or_insert(Wait { since: cx.now, grew_at: cx.now, size: 0, rank });
         // A large group is unlikely to have lost every state, and a needless root costs it dearly.
         let is_large = keys.book.seats().standing().len() > tuning::DIRECT_MEMBERS;
         let caution = if is_large { tuning::LARGE_ROOT_CAUTION } else { 1 };

@@ -339,7 +339,11 @@ impl Rounds {
     /// Whether it seems to have several, even if that is not yet sure.
     pub fn seems_split(&self, cx: &Context, book: &Book) -> bool {
         let far = self.neighbours.iter().filter(|&&person| cx.links.seems_far(person)).count();
-        tree::is_split(book.seats().standing().len(), self.neighbours.len() - far, far)
+        let is_at_hand = |&&person: &&PersonId| {
+            !cx.links.seems_far(person) && cx.links.reach(person) != Reach::Lost
+        };
+        let near = self.neighbours.iter().filter(is_at_hand).count();
+        tree::is_split(book.seats().standing().len(), near, far)
     }
 
     /// Whether to fetch messages from this peer. From another site the envoy does, and the rest
