@@ -152,9 +152,8 @@ impl Rounds {
     /// A peer has stopped answering. If it lacks news it is looked for, and the ring closes over it.
     pub fn on_lost(&mut self, cx: &mut Context, book: &Book, peer: PersonId) {
         let is_owed = book.seats().stands(peer) || self.unaware.contains(&peer);
-        let is_remote = book.seats().stands(peer)
-            && !cx.links.is_near(peer)
-            && self.home_size(cx, book).is_some();
+        // A whole site must not look for the same member of another.
+        let is_remote = !cx.links.is_near(peer) && self.home_size(cx, book).is_some();
         if is_owed && !is_remote && self.miss_if_behind(cx, peer) {
             self.is_ring_due = true;
             self.hurry(cx);
@@ -362,9 +361,13 @@ impl Rounds {
         let is_little = (1..tuning::RECENT_MESSAGES as u64 / 4).contains(&lacking);
         let few = tuning::FAR_FETCHERS * if is_little { 8 } else { 1 };
         let is_at_rest = cx.now - self.changed_at > cx.trips(tuning::REST_TRIPS);
-        // Former members are greeted too seldom to draw lots.
-        self.is_envoy(cx, book)
-            || is_at_rest && (!book.seats().stands(peer) || is_level && cx.is_far_turn(home, few))
+        let is_chosen = match (book.seats().stands(cx.me), book.seats().stands(peer)) {
+            (true, true) => is_level && cx.is_far_turn(home, few),
+            // Former members are greeted too seldom to draw lots for a little.
+            (true, false) => is_little || lacking == 0 || cx.is_far_turn(home, few),
+            (false, _) => true,
+        };
+        self.is_envoy(cx, book) || is_at_rest && is_chosen
     }
 
     /// A whole site shares one pipe, so its members take turns at hellos across it.
