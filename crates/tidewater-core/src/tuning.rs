@@ -219,8 +219,8 @@ pub const EAGER_TRIPS: u32 = 40;
 pub const DIRECT_MEMBERS: usize = 24;
 /// The rows that carry an item to other sites. The second is for when the first has a loss.
 pub const CROSSINGS: usize = 2;
-/// How many pipes a crossing may pass: to a site, back if that was the wrong way, and on.
-pub const CROSSING_HOPS: u8 = 3;
+/// How many pipes a crossing may pass: along a row of sites, back if that was the wrong way, and on.
+pub const CROSSING_HOPS: u8 = 5;
 /// The near members that a node tries to know in each row, when there are several sites.
 pub const NEAR_RELAYS: usize = 3;
 /// How long it makes do with one after members were lost: well past the end of a heal.

@@ -299,7 +299,7 @@ impl Path {
             && measured > rtt.floor.min(self.nearest * 3).mul_f32(tuning::STRAIN_FACTOR)
         {
             self.strained_until = now + tuning::STRAIN_MEMORY;
-        } else if known.is_some() && self.seems_far(rtt) && measured < rtt.floor * 3 / 2 {
+        } else if known.is_some() && self.seems_far(rtt) && measured < rtt.floor * 2 {
             self.strained_until = now;
         }
 

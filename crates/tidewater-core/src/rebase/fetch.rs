@@ -327,6 +327,10 @@ impl Fetch {
             lack.known.epoch.id.height % lanes as u64 == at as u64
                 && lack.holders(sources, has_sites).is_envoy(cx, stalled_for)
         });
+        // The whole site waits for a commit, and only this row for its share.
+        if has_sites && lacks.iter().any(|lack| lack.kind == BodyKind::Commit) {
+            lacks.retain(|lack| lack.kind == BodyKind::Commit);
+        }
         let source = lane.source.filter(|&source| has_sites && cx.reach(source) <= Reach::Far);
         let peer = lacks.choose(&mut cx.rng).and_then(|lack| {
             source.or_else(|| lack.holders(sources, has_sites).remote(cx, stalled_for))
@@ -379,6 +383,7 @@ impl Lane {
         self.dry = if gained > 0 { 0 } else { self.dry + 1 };
         let trips = self.dry.saturating_sub(tuning::DRY_ASKS - 1).min(tuning::ANSWER_TRIPS);
         // Even one piece for each row is too much for a pipe that is thin enough.
+        let asked = asked.filter(|_| cx.links.is_strained(cx.now));
         let excess = asked.map_or(Duration::ZERO, |peer| cx.links.excess(peer));
         let spread = cx.trips(trips) / 2 + excess * tuning::FAR_PAUSES;
         self.not_before = cx.now + cx.trips(trips) / 2 + cx.up_to(spread);
