@@ -54,6 +54,30 @@ The last row is the one to believe. None of its failures broke `removal`.
 | 1585, 1973 | A ticket or a question went to someone known to be out of reach. | It goes elsewhere. |
 | 2251 | The wait for a new root began only after listening. | They overlap. |
 
+## Small groups on thin links
+
+The links' own waste is in [links.md](links.md#thin-links). With that gone, the traces showed waits:
+
+| seed | cause | fix |
+|---|---|---|
+| 200271, 200441 | A head's only holder was destroyed or wiped. Word of it kept everyone from committing for 7 s. | In a small group a claim ends when its maker has been silent for 2 s at most. |
+| 151374, 148950 | Turns and gathering were counted in round trips that queues had stretched: 5 to 6 s. | They count for 100 ms at most, and the lost and the waiting take no place in line. |
+| 155023 | A commit followed each ticket, faster than the radio could send them: 18 commits in 33 s. | The next waits, up to 2 s, for its author's queue to empty. |
+| 109261 | Commits were pushed to, and handed back by, members who had been wiped. | Those who say that they are in no epoch are left out. |
+| 200867 | 11 KB of steps took 4 s, and were useless without the first. | Then only the headers go. |
+
+Only turns have a test that fails without the fix. On 222 slow seeds, all five (with two changes to the links that were later
+taken out) moved the mean of `settle_ms` from 6.45 to 5.97 s, which is little more than twice the noise. These gained nothing:
+whoever is asked the way commits the ticket itself; tickets to two members and not to all; a beat of 60 ms; no spare
+pieces; a longer wait for the push; giving up on a body sooner, or later.
+
+| | seeds | not agreed in 10 s | `settle_ms` p99 | p99.9 |
+|---|---|---|---|---|
+| before | 200000..204000 | 12 (0.3%) | 6,211 | over 10,000 |
+| after, with all else that changed meanwhile | 800000..820000, unseen | 6 (0.03%) | 4,765 | 7,955 |
+
+The second row's figures are the swarm's own, which leave out the runs that ended before they had settled.
+
 ## What did not help
 
 - Turning away requests of more than one datagram when busy: 23 failures in place of 25 among 41 hard seeds,
@@ -62,7 +86,7 @@ The last row is the one to believe. None of its failures broke `removal`.
 - Retrying at the usual pace once 16 answers in a row have come from far peers. When the whole network slows
   down, everyone seems far and gets the slow retries meant for a shared pipe (23996). This cured four such seeds,
   and 20000..24000 went from 24 failures to 18. But `sites.toml` then sent 361 MB in place of 263 and did not
-  converge (one run each), so it is not in. A test for "no site is near" that a full pipe can't fool is wanted.
+  converge (one run each), so it is not in. What is in now looks only at peers who were near: see [links.md](links.md#thin-links).
 - The third round on thin links (answers kept for a lost peer who is heard, tunnels taking turns, short answers
   first) came with a change of the links under it, and the count went from 21 to 25. Each cures a stall that
   a trace showed, so they stay, but no figure speaks for them. Keeping answers also made the ping flood endless,
@@ -72,10 +96,11 @@ The last row is the one to believe. None of its failures broke `removal`.
 
 **Ours to fix.**
 
-- *Ten seconds on a bad link*, about two thirds of all failures. Mostly 256 kbit/s with a dozen or more nodes,
-  several groups, or a quarter of all datagrams lost, and one node that everyone needs (967, 1843, 663).
-  A few are on links that became slower during the run, as above (21668,
-  22281, 23996).
+- *Ten seconds*: 6 of the 20,000 unseen seeds from 800000, where it was 177 of 60,000. None of the six has been traced.
+  Two are on thin, lossy links (819892, 807056). In two a group had settled in under 5 s, and someone committed again
+  just before the tenth (808919, 804628). One is across a cut (814508), and in one a node knows no such group (811686).
+- *Most of a dozen or more nodes wiped at once, at 256 kbit/s*, fails under every variant that we tried (109261), or
+  nearly (148950). The few survivors' radios are full for most of the ten seconds.
 
 **Not to be had.**
 
