@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use super::{Clause, Findings, Promise};
 use crate::{
-    case::Case,
+    case::{Camp, Case},
     facts::{EpochFacts, UpdateFacts, Word},
     history::{Node, Refusal, SeatState, UpdateKind, UpdateState, Via},
     limits::MAX_MEMBERS,
@@ -83,14 +83,25 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
 }
 
 /// Whether the group lists a person in the end. Where it ends in pieces, by a schism or a cut that
-/// nobody spans, the starter's word is about those in its reach, and is true if it is true of one.
+/// nobody spans, the starter's word is about those in its reach.
+///
+/// Rivals lack each other's members whatever the starter did. So where those in its reach differ,
+/// a smaller side's roster makes the word true only if the starter's removal came to that side.
 fn ends_listed(case: &Case, starter: Node, person: Node) -> bool {
     let (camps, reach) = (case.camps(case.end), case.reach.at(case.end));
     let is_heard = |&camp: &usize| camps.members(camp).any(|member| reach.joins(member, starter));
-    let mut heard = (0..camps.camps.len()).filter(is_heard).peekable();
-    match heard.peek() {
-        Some(_) => heard.all(|camp| camps.camps[camp].roster.lists(person)),
-        None => case.seats.prevailing.lists(person),
+    let heard = (0..camps.camps.len()).filter(is_heard).map(|camp| &camps.camps[camp]);
+    let (listing, lacking): (Vec<_>, Vec<_>) = heard.partition(|camp| camp.roster.lists(person));
+    let has_taken_it = |camp: &&Camp| {
+        case.group.reports_on(person).iter().any(|report| {
+            (report.state, report.by) == (SeatState::Removed, starter)
+                && camp.nodes.contains(&report.reporter)
+        })
+    };
+    match (&listing[..], &lacking[..]) {
+        ([_, ..], []) => true,
+        ([], [_, ..]) => false,
+        _ => case.seats.prevailing.lists(person) && !lacking.iter().any(has_taken_it),
     }
 }
 

@@ -167,3 +167,27 @@ fn a_starter_that_is_out_speaks_of_the_side_that_it_reaches() {
         story.breaks(if carried_out { &[] } else { &[Clause::WrongRoster, Clause::UntrueWord] });
     }
 }
+
+#[test]
+fn a_schism_does_not_make_true_a_removal_that_came_to_neither_side() {
+    for has_come in [false, true] {
+        let mut story = Story::new();
+        story.split(&[0, 1], &[2, 3]);
+        story.remove(0, 2, &[1]);
+        story.remove(0, 3, &[1]);
+        let removal = story.start(3, Command::Remove(0));
+        story.seat(if has_come { &[2, 3] } else { &[3] }, (0, 0), SeatState::Removed, 3);
+        story.remove(2, 1, &[]);
+        story.remove(2, 3, &[]);
+        if has_come {
+            story.commit(2, &[2]);
+        } else {
+            story.remove(2, 0, &[]);
+        }
+        story.fault(Fault::Heal);
+        (0..3).for_each(|node| story.tell(node, Happening::Standing(Standing::Schism)));
+        story.tell(3, Happening::Standing(Standing::Out));
+        story.say(removal, UpdateState::Applied);
+        story.breaks(if has_come { &[] } else { &[Clause::UntrueWord] });
+    }
+}
