@@ -62,7 +62,11 @@ fn check_holders(case: &Case, message: &MessageFacts, findings: &mut Findings) {
     let Some(saved) = &message.saved else { return };
     let by = saved.made_at + case.run.tolerance_us();
     let seen = message.showings.iter().take_while(|showing| showing.at <= by);
-    let seen_late = message.shown_late.iter().filter(|&&(at, _)| at <= by).map(|&(_, node)| node);
+    // The date is the holder's own word, and one from before the message existed is no excuse.
+    let called =
+        message.call.map_or(0, |call| call.made.at.saturating_sub(case.run.tolerance_us()));
+    let seen_late = message.shown_late.iter().filter(|(at, _)| (called..=by).contains(at));
+    let seen_late = seen_late.map(|&(_, node)| node);
     let read_by = saved.reported.at + case.run.tolerance_us();
     let unseen =
         saved.holders.iter().copied().filter(|&node| was_cut_short(case, message, node, read_by));

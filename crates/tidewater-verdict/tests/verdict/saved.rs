@@ -57,6 +57,12 @@ fn an_event_that_was_read_late_counts_from_when_it_was_durable() {
 }
 
 #[test]
+fn a_holder_that_dates_its_showing_before_the_send_is_not_believed() {
+    read_late(0, 3000).holds();
+    read_late(0, 3500).breaks(&[Clause::SavedTooEarly]);
+}
+
+#[test]
 fn one_holder_in_two_lives_is_not_two_holders() {
     let mut story = Story::new();
     let message = story.send(0);
