@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The version of this layout and of the values in it.
-pub const DISK_VERSION: u32 = 1;
+pub const DISK_VERSION: u32 = 2;
 
 /// Every kind of row. The order is part of the layout.
 #[derive(Clone, Copy, Debug)]

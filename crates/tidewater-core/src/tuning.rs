@@ -123,7 +123,7 @@ pub const ENCLOSED_BYTES: usize = 4_000;
 /// Epochs in memory: a storm's rivals and the way to the winner.
 pub const RECENT_EPOCHS: usize = 160;
 /// Commits and Welcomes that are kept for others to fetch.
-pub const KEPT_BODIES: usize = 256;
+pub const KEPT_BODIES: usize = 1024;
 /// And their bytes: a few Welcomes of the largest group.
 pub const KEPT_BODY_BYTES: usize = 1 << 20;
 /// A state of about thirty members. Larger ones are written after a lag.
@@ -164,6 +164,8 @@ pub const FAR_PAUSES: u32 = 4;
 pub const FAR_PINGS: usize = 4;
 /// After this long another member is asked for pieces, whether or not the first may yet answer.
 pub const LANE_TRIPS: u32 = 12;
+/// A node with this much to send gives out no piece a second time.
+pub const THRIFTY_TRIPS: u32 = 2;
 /// How many members are asked in vain before a lane slows down.
 pub const DRY_ASKS: u32 = 3;
 /// How long a large group is searched for a body in vain before the way is asked again.

@@ -45,6 +45,12 @@ impl Bodies {
         BodyKind::needed(epoch, person).filter(|&kind| self.get(epoch.tag(), kind).is_none())
     }
 
+    /// The size of an epoch's commit, and of those of its shares that are here.
+    pub fn commit_bytes(&self, epoch: EpochTag) -> usize {
+        let all = self.kept.range((epoch, BodyKind::Commit)..=(epoch, BodyKind::Share(u8::MAX)));
+        all.filter(|((_, kind), _)| *kind != BodyKind::Welcome).map(|(_, body)| body.len()).sum()
+    }
+
     /// Keeps a body, and says whether it is the one that the epoch's author made.
     pub fn add(&mut self, now: Instant, epoch: &Epoch, kind: BodyKind, body: &Bytes) -> bool {
         let name = (epoch.tag(), kind);

@@ -191,7 +191,7 @@ impl Chase {
         attempt.tickets == 1
     }
 
-    /// Takes in pieces that were asked for. An envoy's go on to the others who need them.
+    /// Takes in pieces that were asked for. What is scarce goes on to the others who need it.
     pub fn on_pieces(
         &mut self,
         cx: &mut Context,
@@ -220,7 +220,10 @@ impl Chase {
         }
         let was_errand = self.fetch.on_answer(cx, peer, lane, gained.len());
         let is_far = !cx.links.is_near(peer);
-        gained.retain(|(.., kind)| was_errand && (is_far || matches!(kind, BodyKind::Share(_))));
+        gained.retain(|(_, epoch, kind)| {
+            was_errand && is_far
+                || peer == epoch.header.author && matches!(kind, BodyKind::Share(_))
+        });
         for (part, epoch, kind) in gained {
             let crowd = Roster::new(kind.entrants(epoch).collect());
             spread.share(cx, &keys.book, Cargo::new(Arc::new(part), crowd, None));

@@ -251,6 +251,10 @@ impl Fetch {
             bytes <= most * tuning::PIECE_BYTES
         });
         offered.truncate(fitting.count());
+        // What has been given out once can be had from others, and the rest perhaps only here.
+        if cx.links.wait_in(Class::Fetched) > cx.trips(tuning::THRIFTY_TRIPS) {
+            offered.retain(|(served, ..)| *served == 0);
+        }
         if cx.is_too_busy_for(Class::Fetched, offered.len() * tuning::PIECE_BYTES) {
             offered.clear();
         }

@@ -2,8 +2,8 @@
 //!
 //! Anyone who needed it may have it, and those are asked at random. Its author has it for certain,
 //! and another site may, but neither can serve a crowd. So only an *envoy* asks there, and pushes
-//! what it gets to the others. The lowest ID in a site is one at once, and each of the rest after a
-//! longer stall, in case that one is dead. It only avoids waste: any number may be envoys.
+//! what it gets to the others. The lowest ID in a site is one at once, and each of the rest after
+//! twice as long a stall, in case that one is dead. It only avoids waste: any number may be envoys.
 
 use std::time::Duration;
 
@@ -52,7 +52,7 @@ impl Holders<'_> {
             place(person) < place(cx.me) && !later.iter().any(|known| known.epoch.welcomes(person))
         });
         let mut lower = lower.filter(|&person| self.is_local(cx, person, Reach::Far));
-        lower.nth(stalled_for.div_duration_f32(turn) as usize).is_none()
+        lower.nth((1.0 + stalled_for.div_duration_f32(turn)).log2() as usize).is_none()
     }
 
     /// One for an envoy to ask, when nothing has come for this long. Little is sent to other sites,
@@ -111,7 +111,8 @@ impl Holders<'_> {
         // Those who are further on are the likeliest, but may be few and busy.
         let further = self.further().filter(|&person| self.is_local(cx, person, Reach::Untried));
         let further: Vec<_> = further.collect();
-        let further = further.choose(&mut cx.rng).filter(|_| cx.rng.random());
+        let odds = if self.keys.is_large() { (further.len() as f64 / 8.0).min(0.5) } else { 0.5 };
+        let further = further.choose(&mut cx.rng).filter(|_| cx.rng.random_bool(odds));
         let other = further.or(others.choose(&mut cx.rng)).copied();
         let is_for_few = !matches!(self.kind, BodyKind::Share(_))
             && self.entrants().nth(2 * tuning::DIRECT_MEMBERS).is_none();

@@ -171,7 +171,9 @@ impl Guide<'_> {
     ) -> Option<Vec<(Known, BodyKind)>> {
         let steps = path(self.keys, head, peer, ask)?.steps;
         let commits = steps.iter().filter(|(_, kind)| *kind == BodyKind::Commit);
-        let held = commits.filter_map(|(known, kind)| self.bodies.get(known.epoch.tag(), *kind));
-        (held.map(|body| body.len()).sum::<usize>() <= most_bytes(self.keys)).then_some(steps)
+        // With all its shares, if this node made it: it may have to serve those to everyone.
+        (commits.map(|(known, _)| self.bodies.commit_bytes(known.epoch.tag())).sum::<usize>()
+            <= most_bytes(self.keys))
+        .then_some(steps)
     }
 }
