@@ -209,6 +209,8 @@ pub const STANDBY_TRIPS: u32 = 8;
 pub const RANK_TRIPS: f32 = 4.0;
 /// How long messages wait for a commit to let in those whom their sender has just added.
 pub const GUEST_TRIPS: u32 = 40;
+/// The least time between the commits of a member who is cut off. It doubles, up to ten seconds.
+pub const UNHEARD_WAIT: Duration = ms(1250);
 /// How long the tickets of a losing side take to gather.
 pub const LOSERS_TRIPS: u32 = 8;
 

@@ -226,7 +226,9 @@ impl Proposer {
         if is_stale && !is_due && self.eager.is_none() {
             is_due = self.redo_refresh(cx, keys, chase, spread, refreshes);
         }
-        if is_due {
+        if is_due && let Some(until) = unheard_until(cx, keys).filter(|&until| cx.now < until) {
+            self.due_at = Some(until);
+        } else if is_due {
             self.eager = None;
             self.commit(cx, keys, chase, spread, refreshes);
             // Looks again at once: part of the difference may have been left out.
@@ -518,6 +520,20 @@ fn turn(cx: &Context, keys: &Keys, rank: usize, size: usize) -> Duration {
 /// ten seconds do not grow with its round trips.
 fn beat(cx: &Context, keys: &Keys) -> Duration {
     if keys.is_large() { cx.trips(1) } else { cx.trips(1).min(tuning::LONGEST_SMALL_BEAT) }
+}
+
+/// A member of a large group whose last commit nobody has answered is cut off. Each further one
+/// would be of no use to anyone now, and might outgrow all the others, who would then have to get
+/// it from this node alone. So its updates gather for longer each time.
+fn unheard_until(cx: &Context, keys: &Keys) -> Option<Instant> {
+    let head = keys.keyring.recent(keys.branch.tag()?).filter(|_| keys.is_large())?;
+    let ancestry = keys.keyring.ancestry(head.epoch.tag()).take(tuning::MOST_SLOWDOWNS + 1);
+    let run = ancestry.take_while(|known| known.epoch.header.author == cx.me).count();
+    let others = || head.epoch.roster.iter().filter(|&&person| person != cx.me);
+    let is_unheard = others().next().is_some()
+        && others().all(|&person| cx.links.heard_at(person) <= head.learned_at);
+    let wait = tuning::UNHEARD_WAIT * (1 << run.checked_sub(1)?);
+    is_unheard.then_some(head.learned_at? + wait)
 }
 
 /// A member who commits again and again is being sent tickets by those whom its last Welcomes have
