@@ -35,7 +35,7 @@ pub struct Seeded {
     /// While a split commit is made, the ciphertexts that are left out of it.
     left_out: Option<Arc<Mutex<Sealed>>>,
     /// While one is processed, those that came with it.
-    share: Arc<[PathSecret]>,
+    share: Arc<Mutex<Vec<PathSecret>>>,
 }
 
 impl Seeded {
@@ -57,9 +57,14 @@ impl Seeded {
             .unwrap_or_default()
     }
 
-    /// The same, for processing a commit with this share.
-    pub fn with_share(&self, share: &[PathSecret]) -> Seeded {
-        Seeded { share: share.into(), ..self.clone() }
+    /// The same, for processing commits.
+    pub fn for_processing(&self) -> Seeded {
+        Seeded { share: Arc::default(), ..self.clone() }
+    }
+
+    /// Gives it the share of the next.
+    pub fn set_share(&self, share: &[PathSecret]) {
+        *lock(&self.share) = share.to_vec();
     }
 
     fn fill(&self, out: &mut [u8]) {
@@ -165,7 +170,8 @@ impl CipherSuiteProvider for Suite {
     ) -> Outcome<Secret> {
         let open =
             |sealed: &HpkeCiphertext| self.inner.hpke_open(sealed, secret, public, info, aad);
-        let mut shared = self.provider.share.iter().filter_map(|each| each.ciphertext_for(public));
+        let share = lock(&self.provider.share);
+        let mut shared = share.iter().filter_map(|each| each.ciphertext_for(public));
         shared.find_map(|sealed| open(&sealed).ok()).map_or_else(|| open(sealed), Ok)
     }
 

@@ -239,12 +239,30 @@ impl Mls {
         commit: &[u8],
         share: &[PathSecret],
     ) -> Option<Entered> {
-        let (mut group, storage) = self.thaw(group, state, &self.crypto.with_share(share))?;
-        let received = group.process_incoming_message(MlsMessage::from_bytes(commit).ok()?).ok()?;
-        let ReceivedMessage::Commit(done) = received else { return None };
-        let (committer, _) = read_leaf(&group.member_at_index(done.committer)?.signing_identity)?;
-        let is_plain = matches!(done.effect, CommitEffect::NewEpoch(_)) && !done.is_external;
-        (is_plain && committer == author).then(|| freeze(group, &storage))?
+        self.replay(group, state, [(author, commit, share)])
+    }
+
+    /// Processes several in turn. Most of the cost of one is in thawing and freezing the state.
+    pub fn replay<'a>(
+        &self,
+        group: GroupId,
+        state: &State,
+        commits: impl IntoIterator<Item = (PersonId, &'a [u8], &'a [PathSecret])>,
+    ) -> Option<Entered> {
+        let crypto = self.crypto.for_processing();
+        let (mut group, storage) = self.thaw(group, state, &crypto)?;
+        for (author, commit, share) in commits {
+            crypto.set_share(share);
+            let commit = MlsMessage::from_bytes(commit).ok()?;
+            let ReceivedMessage::Commit(done) = group.process_incoming_message(commit).ok()? else {
+                return None;
+            };
+            let (committer, _) =
+                read_leaf(&group.member_at_index(done.committer)?.signing_identity)?;
+            let is_plain = matches!(done.effect, CommitEffect::NewEpoch(_)) && !done.is_external;
+            (is_plain && committer == author).then_some(())?;
+        }
+        freeze(group, &storage)
     }
 
     /// Opens an encoded [`Welcome`] with one of this member's key packages.

@@ -12,6 +12,7 @@ use crate::{
     epochs::header::{Epoch, EpochTag, body_hash},
     identity::Signed,
     ids::PersonId,
+    mls::shares::{self, PathSecret},
     time::Instant,
     tuning,
     wire::{BodyKind, Share},
@@ -43,6 +44,14 @@ impl Bodies {
     /// The bodies that a member needs to enter an epoch, and that are not here.
     pub fn lacking(&self, epoch: &Epoch, person: PersonId) -> impl Iterator<Item = BodyKind> {
         BodyKind::needed(epoch, person).filter(|&kind| self.get(epoch.tag(), kind).is_none())
+    }
+
+    /// The path secrets in a member's share of an epoch's commit, if it is split.
+    pub fn secrets(&self, epoch: &Epoch, person: PersonId) -> Vec<PathSecret> {
+        let section = shares::section(person, epoch.roster.len());
+        let body = section.and_then(|section| self.get(epoch.tag(), BodyKind::Share(section)));
+        let share: Option<Signed<Share>> = body.and_then(|body| codec::decode(body));
+        share.map(|share| share.secrets.clone()).unwrap_or_default()
     }
 
     /// The size of an epoch's commit, and of those of its shares that are here.

@@ -17,7 +17,6 @@ use super::{
 };
 use crate::{
     api::Via,
-    codec,
     context::{Cargo, Context},
     epochs::{
         Keys,
@@ -27,15 +26,13 @@ use crate::{
         roster::Roster,
         winner,
     },
-    identity::Signed,
     ids::{GroupId, PersonId},
     link::Reach,
-    mls::shares,
     repair::{proofs, rounds::Rounds},
     spread::Spread,
     time::{Instant, earliest},
     tuning,
-    wire::{AskPieces, AskWay, Audience, Basis, BodyKind, Item, Share, Talk, Way},
+    wire::{AskPieces, AskWay, Audience, Basis, BodyKind, Item, Talk, Way},
 };
 
 /// How the present attempt to get in is going.
@@ -357,16 +354,29 @@ impl Chase {
         self.passed.retain(|&tag| keys.branch.footholds().any(|kept| kept.epoch.tag() == tag));
         let is_welcomed = from.is_some_and(|from| self.passed.contains(&from));
         let mut via = if is_welcomed { Via::Welcomed } else { Via::Processed(0) };
-        for (known, kind) in steps {
-            let Some(next) = self.open(cx, &known.epoch, kind, here.as_ref()) else {
+        let (mut rest, mut may_leap) = (&steps[..], keys.is_large());
+        while let Some(&(ref known, kind)) = rest.first() {
+            // Half of what is left at a time, which leaves as many states as would be kept.
+            let stride =
+                if may_leap && kind == BodyKind::Commit { rest.len().div_ceil(2) } else { 1 };
+            let opened = match (kind, &here) {
+                (BodyKind::Commit, Some(parent)) => self.replay(cx, parent, &rest[..stride]),
+                _ => self.join(cx, &known.epoch),
+            };
+            if opened.is_none() && stride > 1 {
+                may_leap = false;
+                continue;
+            }
+            rest = &rest[stride..];
+            let Some(next) = opened else {
                 tracing::debug!(epoch = ?known.epoch.tag(), ?kind, "a body would not open");
                 self.spoiled.truncate(tuning::MOST_REPLAYED.0);
                 self.spoiled.insert(0, known.epoch.tag());
                 return;
             };
-            cx.stats.commits_processed += u64::from(kind == BodyKind::Commit);
+            cx.stats.commits_processed += u64::from(kind == BodyKind::Commit) * stride as u64;
             via = match (kind, via) {
-                (BodyKind::Commit, Via::Processed(count)) => Via::Processed(count + 1),
+                (BodyKind::Commit, Via::Processed(count)) => Via::Processed(count + stride as u32),
                 _ => Via::Welcomed,
             };
             let passed = here.replace(next).filter(|passed| Some(passed.epoch.tag()) != from);
@@ -383,24 +393,25 @@ impl Chase {
         }
     }
 
-    fn open(
+    fn replay(
         &self,
         cx: &Context,
-        epoch: &Arc<Epoch>,
-        kind: BodyKind,
-        parent: Option<&Foothold>,
+        parent: &Foothold,
+        steps: &[(Known, BodyKind)],
     ) -> Option<Foothold> {
-        let body = self.bodies.get(epoch.tag(), kind)?;
-        if kind == BodyKind::Commit {
-            let section = shares::section(cx.me, epoch.roster.len());
-            let share =
-                section.and_then(|section| self.bodies.get(epoch.tag(), BodyKind::Share(section)));
-            let share: Option<Signed<Share>> = share.and_then(|share| codec::decode(share));
-            let secrets = share.as_ref().map_or(&[][..], |share| &share.secrets);
-            let entered =
-                cx.mls.process(self.group, &parent?.state, epoch.header.author, body, secrets)?;
-            return Foothold::checked(epoch, entered, parent?.refreshes);
-        }
+        let gather = |(Known { epoch, .. }, _): &(Known, _)| {
+            let commit = self.bodies.get(epoch.tag(), BodyKind::Commit)?;
+            Some((epoch.header.author, commit, self.bodies.secrets(epoch, cx.me)))
+        };
+        let commits: Vec<_> = steps.iter().map(gather).collect::<Option<_>>()?;
+        let commits =
+            commits.iter().map(|(author, commit, share)| (*author, &commit[..], &share[..]));
+        let entered = cx.mls.replay(self.group, &parent.state, commits)?;
+        Foothold::checked(&steps.last()?.0.epoch, entered, parent.refreshes)
+    }
+
+    fn join(&self, cx: &Context, epoch: &Arc<Epoch>) -> Option<Foothold> {
+        let body = self.bodies.get(epoch.tag(), BodyKind::Welcome)?;
         self.tickets.packages(cx).find_map(|(package, refreshes)| {
             Foothold::checked(epoch, cx.mls.join(self.group, body, package)?, refreshes)
         })

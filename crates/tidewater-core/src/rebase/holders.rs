@@ -51,7 +51,14 @@ impl Holders<'_> {
         let lower = self.entrants().filter(|&person| {
             place(person) < place(cx.me) && !later.iter().any(|known| known.epoch.welcomes(person))
         });
-        let mut lower = lower.filter(|&person| self.is_local(cx, person, Reach::Far));
+        // Those who want the same share ask each other, so a silent one is probably behind a split.
+        let is_heard = |person| {
+            cx.links.heard_at(person).is_some_and(|at| cx.now - at < tuning::FRESH_NEWS / 2)
+        };
+        let is_sure = self.has_sites || !matches!(self.kind, BodyKind::Share(_));
+        let mut lower = lower.filter(|&person| {
+            self.is_local(cx, person, Reach::Far) && (is_sure || is_heard(person))
+        });
         lower.nth((1.0 + stalled_for.div_duration_f32(turn)).log2() as usize).is_none()
     }
 
