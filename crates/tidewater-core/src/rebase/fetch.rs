@@ -64,6 +64,8 @@ struct Lane {
     source: Option<PersonId>,
     /// How many in a row have given nothing.
     dry: u32,
+    /// How long nothing had come when it turned to its source, if it is an envoy's.
+    stalled_for: Duration,
     not_before: Instant,
 }
 
@@ -150,6 +152,7 @@ impl Fetch {
         self.due_at = lacks.iter().map(due_at).filter(|&at| at > now).min();
         let Some(first) = overdue.first().map(|lack| lack.audience()) else {
             (self.first, self.is_stuck, self.is_wide) = (None, false, false);
+            self.errands.iter_mut().for_each(|lane| lane.stalled_for = Duration::ZERO);
             return;
         };
         if self.first.is_none_or(|(known, _)| known != first) {
@@ -325,7 +328,12 @@ impl Fetch {
         overdue: &[&Lack],
         (at, lanes): (usize, usize),
     ) {
-        let (lane, stalled_for) = (&mut self.errands[at], cx.now - self.progress_at);
+        let lane = &mut self.errands[at];
+        let source = lane.source.filter(|&source| has_sites && cx.reach(source) <= Reach::Far);
+        // Whoever has stepped in after a stall stays on for as long as that bears fruit.
+        let earlier = source.map_or(Duration::ZERO, |_| lane.stalled_for);
+        let stalled_for = earlier.max(cx.now - self.progress_at);
+        lane.stalled_for = stalled_for;
         let mut lacks = overdue.iter().copied().sample(&mut cx.rng, tuning::BODIES_ASKED);
         lacks.retain(|lack| {
             lack.known.epoch.id.height % lanes as u64 == at as u64
@@ -335,7 +343,6 @@ impl Fetch {
         if has_sites && lacks.iter().any(|lack| lack.kind == BodyKind::Commit) {
             lacks.retain(|lack| lack.kind == BodyKind::Commit);
         }
-        let source = lane.source.filter(|&source| has_sites && cx.reach(source) <= Reach::Far);
         let peer = lacks.choose(&mut cx.rng).and_then(|lack| {
             source.or_else(|| lack.holders(sources, has_sites).remote(cx, stalled_for))
         });

@@ -80,7 +80,9 @@ impl Holders<'_> {
         let author = author.filter(|&author| is_at_a_loss || cx.links.seems_far(author));
         let (heard, silent): (Vec<_>, Vec<_>) =
             beyond.into_iter().chain(author).partition(is_heard);
-        for &person in silent.sample(&mut cx.rng, tuning::FAR_PINGS.saturating_sub(heard.len())) {
+        // Those who are heard may all be in a site that lacks it too.
+        let tries = tuning::FAR_PINGS.saturating_sub(heard.len()).max(1);
+        for &person in silent.sample(&mut cx.rng, tries) {
             cx.locate(person);
             cx.links.ping(cx.now, person);
         }
