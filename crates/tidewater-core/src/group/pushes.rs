@@ -125,9 +125,7 @@ impl Group {
                     && self.chase.bodies.add(cx.now, &known.epoch, *kind, body)
             }
             (Item::Ticket(package, committer), _) => {
-                // One that has strayed from its site is left to that site.
-                let has_strayed = push.scope == Scope::Site && cx.links.is_far(from);
-                !has_strayed && self.proposer.on_ticket(cx, &self.keys, package, *committer)
+                self.proposer.on_ticket(cx, &self.keys, package, *committer, push.scope)
             }
             (Item::Query(sender, run), _) => {
                 self.spread.routes.on_relayed(cx, &self.keys.book, sender.short(), from);

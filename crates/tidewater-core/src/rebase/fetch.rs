@@ -66,6 +66,8 @@ struct Lane {
     dry: u32,
     /// How long nothing had come when it turned to its source, if it is an envoy's.
     stalled_for: Duration,
+    /// The last few in other sites who had nothing.
+    tried: Vec<PersonId>,
     not_before: Instant,
 }
 
@@ -152,7 +154,9 @@ impl Fetch {
         self.due_at = lacks.iter().map(due_at).filter(|&at| at > now).min();
         let Some(first) = overdue.first().map(|lack| lack.audience()) else {
             (self.first, self.is_stuck, self.is_wide) = (None, false, false);
-            self.errands.iter_mut().for_each(|lane| lane.stalled_for = Duration::ZERO);
+            self.errands
+                .iter_mut()
+                .for_each(|lane| (lane.stalled_for, lane.tried) = Default::default());
             return;
         };
         if self.first.is_none_or(|(known, _)| known != first) {
@@ -344,7 +348,7 @@ impl Fetch {
             lacks.retain(|lack| lack.kind == BodyKind::Commit);
         }
         let peer = lacks.choose(&mut cx.rng).and_then(|lack| {
-            source.or_else(|| lack.holders(sources, has_sites).remote(cx, stalled_for))
+            source.or_else(|| lack.holders(sources, has_sites).remote(cx, stalled_for, &lane.tried))
         });
         // Every row has an envoy, and all their answers have to fit the pipe's queue.
         let is_roomy = source.is_some() && !cx.links.is_strained(cx.now);
@@ -391,6 +395,11 @@ impl Lane {
     fn finish(&mut self, cx: &mut Context, gained: usize) {
         let asked = self.asking.take().map(|(peer, _)| peer);
         self.source = asked.filter(|&peer| gained > usize::from(!cx.links.is_far(peer)));
+        if let Some(peer) = asked.filter(|&peer| cx.links.is_far(peer)) {
+            self.tried.retain(|&other| other != peer);
+            self.tried.truncate(tuning::DIRECT_MEMBERS);
+            self.tried.splice(..0, (gained == 0).then_some(peer));
+        }
         self.dry = if gained > 0 { 0 } else { self.dry + 1 };
         let trips = self.dry.saturating_sub(tuning::DRY_ASKS - 1).min(tuning::ANSWER_TRIPS);
         // Even one piece for each row is too much for a pipe that is thin enough.

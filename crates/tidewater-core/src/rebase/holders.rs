@@ -64,8 +64,13 @@ impl Holders<'_> {
 
     /// One for an envoy to ask, when nothing has come for this long. Little is sent to other sites,
     /// so what is believed of their members is old: only one who was heard lately is asked, and a
-    /// few others are tried meanwhile.
-    pub fn remote(&self, cx: &mut Context, stalled_for: Duration) -> Option<PersonId> {
+    /// few others are pinged meanwhile. Those `tried` in vain may be a site that lacks it too.
+    pub fn remote(
+        &self,
+        cx: &mut Context,
+        stalled_for: Duration,
+        tried: &[PersonId],
+    ) -> Option<PersonId> {
         let author = self.author(cx);
         if !self.has_sites || author.is_some_and(|author| cx.links.is_near(author)) {
             return author;
@@ -75,14 +80,15 @@ impl Holders<'_> {
                 && cx.links.heard_at(person).is_some_and(|at| cx.now - at < tuning::FRESH_NEWS)
         };
         let beyond: Vec<_> = self.entrants().filter(|&person| cx.links.seems_far(person)).collect();
-        let is_at_a_loss = beyond.is_empty() || stalled_for > cx.trips(tuning::ENVOY_TRIPS.1);
+        let is_at_a_loss = beyond.iter().all(|person| tried.contains(person))
+            || stalled_for > cx.trips(tuning::ENVOY_TRIPS.1);
         // A handshake costs the pipe as much as a small share, so a stranger is a last resort.
         let author = author.filter(|&author| is_at_a_loss || cx.links.seems_far(author));
         let (heard, silent): (Vec<_>, Vec<_>) =
             beyond.into_iter().chain(author).partition(is_heard);
-        // Those who are heard may all be in a site that lacks it too.
-        let tries = tuning::FAR_PINGS.saturating_sub(heard.len()).max(1);
-        for &person in silent.sample(&mut cx.rng, tries) {
+        let (spent, heard): (Vec<_>, Vec<_>) =
+            heard.into_iter().partition(|person| tried.contains(person));
+        for &person in silent.sample(&mut cx.rng, tuning::FAR_PINGS.saturating_sub(heard.len())) {
             cx.locate(person);
             cx.links.ping(cx.now, person);
         }
@@ -93,7 +99,7 @@ impl Holders<'_> {
         let mut members = self.keys.book.seats().standing().iter().copied();
         let go_between =
             members.find(|&person| is_at_a_loss && cx.links.reach(person) == Reach::Far);
-        further.or(heard.choose(&mut cx.rng).copied()).or(go_between)
+        further.or(heard.choose(&mut cx.rng).or(spent.choose(&mut cx.rng)).copied()).or(go_between)
     }
 
     /// Those to ask on behalf of a member of another site. Nobody, if this node needs the body

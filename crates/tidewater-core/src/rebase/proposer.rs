@@ -30,7 +30,7 @@ use crate::{
     spread::Spread,
     time::{Instant, earliest},
     tuning,
-    wire::{BodyKind, Item, Share},
+    wire::{BodyKind, Item, Scope, Share},
 };
 
 struct Ticket {
@@ -119,13 +119,20 @@ impl Proposer {
         keys: &Keys,
         package: &Bytes,
         committer: Option<PersonId>,
+        scope: Scope,
     ) -> bool {
         let Some((person, Some(stamp))) = Mls::peek(package) else { return false };
         if stamp.group != self.group.short() || !keys.book.seats().stands(person) {
             return false;
         }
         let is_newer = self.tickets.get(&person).is_none_or(|held| held.serial <= stamp.serial);
-        if is_newer && person != cx.me && committer.is_none_or(|committer| committer == cx.me) {
+        // One that is meant for its own site may have strayed, and its Welcome would fill a pipe.
+        let is_at_home = scope != Scope::Site || !cx.links.has_sites() || cx.links.is_near(person);
+        if is_newer
+            && is_at_home
+            && person != cx.me
+            && committer.is_none_or(|committer| committer == cx.me)
+        {
             if !cx.mls.is_genuine(package) {
                 return false;
             }
