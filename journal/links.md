@@ -93,3 +93,21 @@ What was tried and not kept:
 | Ledgers of over one piece behind commits. | 27 for 20. They are what everything else waits for. |
 
 After that the tail was mostly waits, not bytes: see [swarm.md](swarm.md#small-groups-on-thin-links).
+
+## The worst wait on real processes
+
+On 1,000 real processes the very worst wait was 12 to 59 s, and in the simulator half a second. Whole rows missed
+messages from a few senders, which had come to believe in sites on a flat network.
+
+- **Wrong guess: a busy set-up had made some peers look far.** So a far peer who answers as a near one now has all
+  the others measured again, and a relay leaves nobody to a crossing unless it sees sites too. Both are kept, and the
+  worst wait was still 59 s.
+- **The same senders failed in both runs,** which noise would not do. The driver read the clock once for a batch of
+  datagrams. An ack that arrived while an earlier datagram was being dealt with seemed faster than the link can be.
+  One such answer set `nearest`, and from then on *everyone* was far, steadily. The clock is now read for each.
+
+| main.toml cut to 60 s, 4 × 8 cores, one run each | `shown_ms` p99 | max |
+|---|---|---|
+| before | 340 | 35,339 |
+| with the first two changes | 267 | 59,186, and 2 pairs unshown after a 15 s drain |
+| with the clock | 247 | 788 |

@@ -98,3 +98,10 @@ at first took for all of them.
 
 Other work on links, ledgers and former members went in between those rows. The cases that no node can get right are in
 [promises.md](../docs/promises.md#what-no-protocol-can-do), and the checker still counts them as broken.
+
+## One more leak
+
+Swarm seed 901526: five of seven were wiped, and the first to answer one of them was a member who had been removed
+while cut off. Its old ledger named three people, so after 160 ms the wiped node had heard "everyone". A node now
+listens for at least 1.5 s if half of those who answer have just started too. That gives those who know better time
+to find it, and is no proof: a wiped node that only a removed member reaches can't know.

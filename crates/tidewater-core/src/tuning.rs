@@ -343,6 +343,8 @@ pub const LISTEN_PEERS: usize = 4;
 pub const LISTEN_TRIPS: u32 = 16;
 /// or this on a fast one; and this long for a ledger that it has heard of.
 pub const LISTEN_LIMITS: (Duration, Duration) = (s(4), s(20));
+/// The shortest wait when half of those who answer have just started too: two knocks.
+pub const LEAST_DOUBTFUL_LISTEN: Duration = ms(1500);
 /// How long a message from an unknown sender waits for the updates that would seat them.
 pub const LEDGER_PATIENCE: Duration = s(10);
 /// How long a missing message is waited for, in case a holder is away, before any is asked about.

@@ -68,8 +68,12 @@ impl Listening {
             }
             _ => sure >= tuning::LISTEN_PEERS,
         };
+        // Where as many have lost their disks, the few who answer may be the ones who were cut off,
+        // even removed. Those who know better need a moment to find this node.
+        let is_outnumbered = self.heard.len() >= 2 * sure && sure > 0;
         self.ends_at = match (is_fetching, is_enough) {
             (true, _) => self.since + tuning::LISTEN_LIMITS.1,
+            (false, true) if is_outnumbered => self.since + tuning::LEAST_DOUBTFUL_LISTEN,
             (false, true) => cx.now,
             (false, false) => {
                 self.since + tuning::LISTEN_LIMITS.0.max(cx.trips(tuning::LISTEN_TRIPS))
