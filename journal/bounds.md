@@ -34,6 +34,13 @@ groups go on.
 Strangers can make any number of groups and keys, so no ration for each helps. What they can't make is the user's
 attention. Groups that the user has never touched share one pool, and looking at a group takes it out.
 
+## No compaction
+
+A ledger is never compacted. Every join, removal and rename stays in it for as long as the group lasts, and every joiner
+fetches them all. Who stands follows from the whole past of each update, and no epoch is ever final, so there is no point
+that all members know to be settled. Compaction was not built or measured. A group that reaches 32 MB, some 30,000
+updates, takes no more joins and says so; its members start a new one. Refreshes are not entries, so they don't count.
+
 ## Figures
 
 | test | without the bound | with it |

@@ -1,6 +1,7 @@
 # Who commits, and when
 
-Simulator figures, one run each, on cut-down versions of the scenarios.
+Simulator figures, one run each, on cut-down versions of the scenarios. They are from before split commits, when
+the losers of a large group all rejoined. [healing.md](healing.md) has what replaced that, and later figures.
 
 ## The problem
 
@@ -42,23 +43,24 @@ comparison. It had also made one member a leader in all but name.
 | a split with 29 updates | did not settle in 14 s, 11 commits | 5.5 to 7 s, 2 or 3 commits |
 | 60 updates in one instant | did not settle in 14 s, 14 commits | 4.7 s, 3 commits |
 
-The target of 3 s is missed. The time goes to bytes: 280 rejoins are a commit of about 90 KB and a Welcome
-with its tree of about 130 KB, which leave one radio in a second and take another to spread, after a
-second or two of gathering tickets. Sending rejoiners only the part of the tree that they lack was not
-built.
+That missed the target of 3 s. The time went to bytes: 280 rejoins were a commit of about 90 KB and a Welcome
+with its tree of about 130 KB, which left one radio in a second and took another to spread, after a
+second or two of gathering tickets. Most of those members now replay instead.
 
 ## Replay against rejoin
 
-Both are built, and the member who is asked picks: replay for up to twelve commits if that moves fewer
-bytes than a rejoin, and otherwise rejoin. Wrong guess: a member who merely lacks one body may as well say
+Both are built, and the member who is asked picks. At first it chose replay for up to twelve commits, if that moved
+fewer bytes than a rejoin. A large group now replays up to 64, and at some more bytes, since a rejoin costs everyone a commit.
+
+Wrong guess: a member who merely lacks one body may as well say
 "rejoin". Each rejoin makes another member who lacks that commit, and storms never ended in 17 seeds of
-25. It now refers the asker to someone who has it. `docs/peers.md` has replay of 400 commits beside a
-rejoin.
+25. The first cure was to refer the asker to someone who had it. Now the asker is given the headers, and fetches
+the bodies from anyone. [docs/peers.md](../docs/peers.md) has replay of 400 commits beside a rejoin.
 
 ## The winner rule
 
-Only (height, hash) was built. Its cost shows in late.toml: 50 members who made twelve commits overturn 430
-who made eight, and the 430 move. A rule that counts authors would spare that, and has not been measured.
+The cost of (height, hash) shows in late.toml: 50 members who made twelve commits overturn 430 who made eight, and
+the 430 move. We guessed that a rule that counts authors would spare that. It did not: see [winner-rule.md](winner-rule.md).
 
 ## A founder who could not keep up
 

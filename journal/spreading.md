@@ -37,7 +37,7 @@ whose length would then say something about it.
 
 ## Large items
 
-A commit on a young tree is 10 to 37 KB. It is cut into pieces, and each goes to a different member
+A whole commit on a young tree is 10 to 37 KB; [healing.md](healing.md) has how those came to be split. It is cut into pieces, and each goes to a different member
 to spread, so its author sends it once.
 
 - **Wrong guess: any neighbour will do as a relay.** A node's neighbours in other rows share its place
@@ -51,7 +51,7 @@ to spread, so its author sends it once.
 
 ## Several sites
 
-sites.toml has pipes of 64 KB/s. This took the most tries and is still the weakest part. Steady state,
+sites.toml has pipes of 64 KB/s. This took the most tries. Steady state,
 25 s, no faults:
 
 | version | p50 | p99 |
@@ -68,7 +68,7 @@ Later versions gave p99 from 565 to 18,859 on the same 25 s, so the last row was
 then both crossings of a message fail, and a whole site waits for repair. Every failure had the same
 form. The pipe fills, everyone's retries and probes keep it full, and no single node sends enough to
 see that it is the cause. What helped each time was making a *site* behave as one sender, by lots and
-turns. A heal still takes tens of seconds: see `docs/performance.md`.
+turns. A heal still took tens of seconds: [sites.md](sites.md) goes on from there.
 
-What to try next: let a site elect nothing but *name* itself (the lowest ID that is near), and spread
+The next idea was to let a site elect nothing but *name* itself (the lowest ID that is near), and spread
 the names. Then an item needs exactly one crossing to each site, and a heal one fetch.

@@ -1,0 +1,31 @@
+# The journal
+
+One file for each key decision: the problem and how we knew, the options with their numbers, what failed, and why we
+chose. Its figures are those of the code at the time. [docs/performance.md](../docs/performance.md) has the present
+ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
+
+| on | read | which asks |
+|---|---|---|
+| members | [ledger](ledger.md) | Who is in the group, whatever the order of arrival? |
+| | [long splits](long-splits.md) | What if nobody is left who knew both sides? |
+| epochs | [winner rule](winner-rule.md) | Which branch wins? |
+| | [re-proposal](re-proposal.md) | Who commits what the winner lacks, and when? |
+| | [healing](healing.md) | How do hundreds of losers get onto the winner? |
+| | [keys ahead of commits](keys-ahead-of-commits.md) | Must messages wait for a commit? |
+| messages | [spreading](spreading.md) | How does one message reach 500? |
+| | [repair](repair.md) | How do two members find what one lacks, for a few bytes? |
+| | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
+| the network | [links](links.md) | When to send again, and how much at once? |
+| | [sites](sites.md) | How does a group share a thin pipe? |
+| the program | [store](store.md) | How to sync often to an encrypted database? |
+| | [driver](driver.md) | How many threads? |
+| | [local secrets](local-secrets.md) | How are the identity and the API's token kept? |
+| | [app](app.md) | What is the app made of? |
+| attacks | [hostile peers](hostile-peers.md) | What does a lying peer get away with? |
+| | [bounds](bounds.md) | What can a peer make a node keep? |
+| evidence | [drill](drill.md) | How does one scenario run both for real and in virtual time? |
+| | [verdict](verdict.md) | How is a run judged? |
+| | [swarm](swarm.md) | What did random disasters find? |
+| | [testing the promises](testing-the-promises.md) | Can the tests fail? |
+| | [outside check](outside-check.md) | What does a checker find that knows only the documents? |
+| | [peers](peers.md) | How to compare fairly with other systems? |
