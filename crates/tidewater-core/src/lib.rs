@@ -45,6 +45,7 @@ pub use ids::{
 };
 pub use link::Transmit;
 pub use node::{Config, Node, OpenError};
+pub use records::DISK_VERSION;
 pub use time::{Instant, Now};
 
 /// The version of the wire format.

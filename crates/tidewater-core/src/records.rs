@@ -15,7 +15,7 @@ use crate::{
     tuning,
 };
 
-/// The version of this layout and of the values in it.
+/// The version of the disk format: this layout, the values in it, and the files that hold them.
 pub const DISK_VERSION: u32 = 2;
 
 /// Every kind of row. The order is part of the layout.

@@ -10,8 +10,9 @@ use crate::error::{At, Error};
 use crate::folder::{open_private, require};
 use crate::keys::Keys;
 
-/// The version of the layout of the store's files.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of the disk format. The files and the rows in them share one number, so that the
+/// one that the program names is the one that decides whether a folder opens.
+pub const FORMAT_VERSION: u32 = tidewater_core::DISK_VERSION;
 
 const FILE_NAME: &str = "header";
 const MAGIC: &[u8] = b"Tidewater store\n";
