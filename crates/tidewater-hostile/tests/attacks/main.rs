@@ -8,6 +8,8 @@ mod interop;
 mod limits;
 mod member;
 mod outsider;
+mod provider;
 mod removed;
+mod shares;
 mod siege;
 mod thief;
