@@ -104,8 +104,6 @@ pub struct Position {
 )]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 pub struct EpochId {
-    /// What the commits that led here weigh together.
-    pub weight: u64,
     /// How many commits lie between the group's founding and this epoch.
     pub height: u64,
     /// Tells apart the epochs of one height.

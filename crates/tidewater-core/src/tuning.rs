@@ -489,8 +489,3 @@ pub mod link {
     /// Finished frames whose repeats are recognised.
     pub const FINISHED_FRAMES: usize = 32;
 }
-
-/// What the winner rule weighs commits by.
-pub const SCALE: crate::epochs::winner::Scale = crate::epochs::winner::Scale::Reach;
-/// The most that one commit weighs: about as many steps as a member has neighbours.
-pub const FULL_GAIN: u8 = 32;

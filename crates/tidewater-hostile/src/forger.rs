@@ -26,9 +26,6 @@ use tidewater_core::{
     wire::{Backlog, BodyKind, Duty, Frame, Hello, Item, Push, Share, Tone},
 };
 
-/// A forger claims the most that a commit may weigh.
-const FULL_GAIN: u8 = 32;
-
 /// An epoch in a forger's hands.
 #[derive(Clone)]
 pub struct Forged {
@@ -171,8 +168,6 @@ impl Forger {
         let added: Vec<_> = add.iter().filter_map(|package| Some(Mls::peek(package)?.0)).collect();
         let header = Header {
             height: parent.id.height.wrapping_add(1),
-            weight: parent.id.weight.wrapping_add(FULL_GAIN.into()),
-            gain: FULL_GAIN,
             parent: Some(parent.id.hash),
             context: state.context,
             commit: Some(body_hash(&commit)),
@@ -205,11 +200,7 @@ impl Forger {
         let roster = Roster::new(people.into_iter().chain([self.id()]).collect());
         let mut state = self.head.state.clone();
         state.read_key = codec::decode(&self.rng.random::<[u8; 32]>()).expect("any 32 bytes");
-        let header = Header {
-            height,
-            weight: height.saturating_mul(FULL_GAIN.into()),
-            ..self.header(&roster, &state.read_key)
-        };
+        let header = Header { height, ..self.header(&roster, &state.read_key) };
         Forged { epoch: self.sign(header, roster), state, bodies: Vec::new() }
     }
 
@@ -259,8 +250,6 @@ impl Forger {
         Header {
             group: self.group,
             height: 0,
-            weight: 0,
-            gain: 0,
             parent: None,
             author: self.id(),
             ledger: self.ledger.heads(),

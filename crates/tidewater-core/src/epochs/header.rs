@@ -12,14 +12,12 @@ use crate::{
     tuning,
 };
 
-/// Heights and weights stay below this, so that JSON can carry them.
+/// Heights stay below this, so that JSON can carry them.
 pub const HEIGHT_LIMIT: u64 = 1 << 53;
 
-/// An epoch's weight, height and the start of its hash: its name on the wire. It sorts as [`EpochId`].
+/// An epoch's height and the start of its hash: its name on the wire. It sorts as [`EpochId`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EpochTag {
-    /// The weight.
-    pub weight: u64,
     /// The height.
     pub height: u64,
     /// The start of the hash.
@@ -28,15 +26,14 @@ pub struct EpochTag {
 
 impl From<EpochId> for EpochTag {
     fn from(id: EpochId) -> EpochTag {
-        EpochTag { weight: id.weight, height: id.height, hash: codec::prefix(&id.hash.0) }
+        EpochTag { height: id.height, hash: codec::prefix(&id.hash.0) }
     }
 }
 
 impl EpochTag {
     /// Its name on disk, which sorts the highest first.
     pub(crate) fn key(self) -> Vec<u8> {
-        let place = [self.weight, self.height].map(u64::to_be_bytes);
-        place.iter().flatten().chain(&self.hash).map(|byte| !byte).collect()
+        self.height.to_be_bytes().iter().chain(&self.hash).map(|byte| !byte).collect()
     }
 }
 
@@ -55,10 +52,6 @@ pub struct Header {
     pub group: GroupId,
     /// One more than its parent's, and 0 for a root.
     pub height: u64,
-    /// Its parent's weight and its gain, and 0 for a root.
-    pub weight: u64,
-    /// What its own commit [weighs](super::winner::gain).
-    pub gain: u8,
     /// The epoch that the commit was made on.
     pub parent: Option<EpochHash>,
     /// Who made it.
@@ -91,17 +84,12 @@ impl Statement for Header {
 impl Header {
     /// The ID of its epoch.
     pub fn id(&self) -> EpochId {
-        EpochId {
-            weight: self.weight,
-            height: self.height,
-            hash: EpochHash(codec::hash("epoch", self)),
-        }
+        EpochId { height: self.height, hash: EpochHash(codec::hash("epoch", self)) }
     }
 
     /// The epoch that it was made on.
     pub fn parent_tag(&self) -> Option<EpochTag> {
-        let weight = self.weight.checked_sub(self.gain.into())?;
-        Some(EpochId { weight, height: self.height.checked_sub(1)?, hash: self.parent? }.into())
+        Some(EpochId { height: self.height.checked_sub(1)?, hash: self.parent? }.into())
     }
 
     /// The bits for those of a roster who pass a test.
@@ -118,8 +106,7 @@ impl Header {
 /// Whether a header is of this group, within bounds, and signed by its author.
 pub fn is_well_formed(header: &Signed<Header>, group: GroupId) -> bool {
     header.group == group
-        && header.height.max(header.weight) < HEIGHT_LIMIT
-        && header.gain <= tuning::FULL_GAIN
+        && header.height < HEIGHT_LIMIT
         && header.ledger.len() <= tuning::MOST_HEADS
         && header.welcomed.len() <= 64
         && header.is_genuine()

@@ -22,13 +22,12 @@ use crate::{
         header::{Epoch, EpochTag, HEIGHT_LIMIT, Header, body_hash},
         keyring::Known,
         roster::{Roster, RosterCode},
-        winner,
     },
     identity::Signed,
     ids::{GroupId, PersonId},
     link::{Class, Reach},
     mls::{Committed, Entered, Mls},
-    spread::{Spread, tree},
+    spread::Spread,
     time::{Instant, earliest},
     tuning,
     wire::{BodyKind, Item, Scope, Share},
@@ -376,8 +375,7 @@ impl Proposer {
     ) {
         let Some(parent) = keys.branch.head().cloned() else { return };
         // Only a lie leads this high. A root beats such a height, as it does any absurd one.
-        let id = parent.epoch.id;
-        if (id.height + 1).max(id.weight + u64::from(tuning::FULL_GAIN)) >= HEIGHT_LIMIT {
+        if parent.epoch.id.height + 1 >= HEIGHT_LIMIT {
             return self.begin_root(cx, keys, refreshes);
         }
         // The second try is at once, or whoever sent a bad key package could send it again first.
@@ -496,10 +494,7 @@ impl Proposer {
         refreshes: u64,
     ) -> Foothold {
         let roster = Roster::new(members);
-        let gain = parent.map_or(0, |parent| gain(cx, keys, parent));
         let header = Header {
-            weight: parent.map_or(0, |parent| parent.id.weight + u64::from(gain)),
-            gain,
             group: self.group,
             height: parent.map_or(0, |parent| parent.id.height + 1),
             parent: parent.map(|parent| parent.id.hash),
@@ -515,13 +510,6 @@ impl Proposer {
         let epoch = Epoch { id: header.id(), header: Signed::new(&cx.identity, header), roster };
         Foothold { epoch: Arc::new(epoch), state, refreshes }
     }
-}
-
-/// What a commit of this node's on `parent` weighs.
-fn gain(cx: &Context, keys: &Keys, parent: &Epoch) -> u8 {
-    let neighbours = tree::neighbours(keys.book.seats().standing(), cx.me);
-    let reached = neighbours.iter().filter(|&&person| cx.reach(person) <= Reach::Far).count();
-    winner::gain(tuning::SCALE, parent.header.author != cx.me, reached, neighbours.len())
 }
 
 /// How long the member at this place in line waits with a difference of this size: a large one is

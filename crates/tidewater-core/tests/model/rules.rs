@@ -144,8 +144,6 @@ impl Rules {
         let roster = Roster::new(self.ledger(ledger).seats().standing().to_vec());
         let header = Header {
             group: self.group,
-            weight: 0,
-            gain: 0,
             height: parent.map_or(0, |parent| self.epoch(parent).id.height + 1),
             parent: parent.map(|parent| self.epoch(parent).id.hash),
             author: self.ids[by],

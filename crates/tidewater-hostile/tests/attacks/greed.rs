@@ -35,7 +35,7 @@ fn growth(
 }
 
 fn made_up(count: u32) -> EpochTag {
-    EpochTag { weight: 500, height: 5, hash: codec::hash("made up", &count) }
+    EpochTag { height: 5, hash: codec::hash("made up", &count) }
 }
 
 #[test]
