@@ -58,7 +58,8 @@ failure under each rule, and the p99 of their last heal was 5.0 s by height, 5.1
   and a commit that is made before its author has noticed the cut weighs in full.
 - **They cure the lone member only if the others have committed too.** Otherwise its head descends from theirs, and any rule
   that lets a group move forward must follow it. So the fault there was never the rule: 479 members were fetching twelve commits
-  from their only holder. That had to be mended in any case, in `rebase/`, and then the one gain of weights is small.
+  from their only holder. That had to be mended in any case, and was by "Let a sole holder serve a whole group" and "Space out the
+  commits of a member whom nobody answers". *Lone* then healed in 6.5 to 9 s, so weights would still be four times as quick there.
 - Elsewhere the rules differ by less than two seeds of one rule do.
 
 ## What a liar gains
