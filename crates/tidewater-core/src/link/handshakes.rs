@@ -39,6 +39,8 @@ pub struct Handshakes {
     answered: VecDeque<Answered>,
     answers: Allowance,
     hints: Allowance,
+    /// Those who were dialled before any round trip was known, in that order.
+    blind: VecDeque<PersonId>,
     /// Datagrams that are ready, wait for no window and get no ack.
     pub outgoing: VecDeque<Transmit>,
 }
@@ -52,6 +54,7 @@ impl Handshakes {
             answered: VecDeque::new(),
             answers: Allowance::per_second(tuning::HANDSHAKES_PER_S),
             hints: Allowance::per_second(tuning::HINTS_PER_S),
+            blind: VecDeque::new(),
             outgoing: VecDeque::new(),
         }
     }
@@ -74,6 +77,9 @@ impl Handshakes {
                 fresh = Opening::new(&self.identity, self.greeting, person, index, &mut self.rng);
                 fresh.as_ref().map(|_| peers.indexes.insert(index, person));
             }
+        }
+        if fresh.is_some() && !peers.path.is_measured() && self.blind.len() < tuning::MOST_PEERS {
+            self.blind.push_back(person);
         }
         let transmit = peers.change(person, |peer, path| {
             if let Some(opening) = fresh {
@@ -148,8 +154,22 @@ impl Handshakes {
             Some((greeting, dial.opening.into_session(remote)?, peer.address))
         })??;
         self.establish(now, Greeting { person, ..greeting }, session, (address, from), peers);
+        self.hurry_overtaken(now, person, peers);
         // The responder may not use the session until something has come through it.
         peers.change(person, |peer, _| peer.wants_ping |= peer.queue.bytes() == 0)
+    }
+
+    /// An opening that left before anything was measured has a timeout for the slowest of links.
+    /// Once a later one has been answered, it has left the radio too, and its own answer is due.
+    fn hurry_overtaken<T>(&mut self, now: Instant, answerer: PersonId, peers: &mut Peers<T>) {
+        let Some(at) = self.blind.iter().position(|&person| person == answerer) else { return };
+        for person in self.blind.drain(..=at) {
+            peers.change(person, |peer, path| {
+                let dial = peer.dial.as_mut().filter(|dial| dial.tries == 1)?;
+                dial.due_at = dial.due_at.map(|at| at.min(now + path.typical() / 2));
+                Some(())
+            });
+        }
     }
 
     /// Dials a peer who says that it lacks our session.

@@ -26,7 +26,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 pub use frames::{Class, Subject};
 use frames::{Packet, Part};
@@ -44,7 +44,7 @@ use crate::{
     api::{self, Stats},
     identity::Identity,
     ids::PersonId,
-    time::Instant,
+    time::{Instant, earliest},
     tuning::link as tuning,
 };
 
@@ -101,6 +101,8 @@ pub struct Links<T> {
     handshakes: Handshakes,
     survey: Survey,
     roll_call_at: Instant,
+    /// Those to befriend when the radio has nothing else to do.
+    strangers: VecDeque<PersonId>,
     /// The counts that concern datagrams.
     pub stats: Stats,
 }
@@ -113,6 +115,7 @@ impl<T> Links<T> {
             handshakes: Handshakes::new(identity, profile_version, rng),
             survey: Survey::default(),
             roll_call_at: Instant::default(),
+            strangers: VecDeque::new(),
             stats: Stats::default(),
         }
     }
@@ -313,6 +316,16 @@ impl<T> Links<T> {
         self.survey.add(now, to, &mut self.peers);
     }
 
+    /// The same, once the radio is idle. At a start there are hundreds to befriend, and the few
+    /// who are needed first must not queue behind them.
+    pub fn befriend_at_leisure(&mut self, now: Instant, to: PersonId) {
+        if self.reach(to) != Reach::Untried {
+            self.befriend(now, to);
+        } else if !self.strangers.contains(&to) {
+            self.strangers.push_back(to);
+        }
+    }
+
     fn connect(&mut self, now: Instant, to: PersonId) {
         let is_due = |peer: &Peer<T>| peer.sessions.is_empty() || now >= peer.renew_at;
         if self.peers.get(to).is_some_and(|peer| !peer.is_lost() && is_due(peer)) {
@@ -361,7 +374,8 @@ impl<T> Links<T> {
     /// When [`Links::tick`] next has work.
     pub fn deadline(&self) -> Option<Instant> {
         let timer = self.peers.first_timer().map(|(at, _)| at);
-        [timer, self.survey.deadline(), self.peers.search.deadline()].into_iter().flatten().min()
+        let leisure = (!self.strangers.is_empty()).then(|| self.peers.path.idle_at());
+        earliest([timer, leisure, self.survey.deadline(), self.peers.search.deadline()])
     }
 
     /// Runs the timers that are due.
@@ -374,6 +388,9 @@ impl<T> Links<T> {
         }
         if let Some(person) = self.peers.search.next(now) {
             self.probe(now, person);
+        }
+        while let Some(person) = self.strangers.pop_front_if(|_| self.peers.path.is_idle(now)) {
+            self.befriend(now, person);
         }
     }
 

@@ -144,6 +144,11 @@ impl Path {
         (expected + jitter * 5 / 2 + tuning::TIMEOUT_SLACK).max(self.least_timeout)
     }
 
+    /// Whether any round trip is known.
+    pub fn is_measured(&self) -> bool {
+        self.period.is_some()
+    }
+
     /// Whether some group has lately spanned several sites.
     pub fn has_sites(&self) -> bool {
         self.sent_at < self.sites_until
@@ -186,6 +191,11 @@ impl Path {
     /// Whether a datagram that left now would not queue.
     pub fn is_idle(&self, now: Instant) -> bool {
         self.busy_until <= now
+    }
+
+    /// From when that is so.
+    pub fn idle_at(&self) -> Instant {
+        self.busy_until
     }
 
     /// Whether the measurements so far all say that it is far.
@@ -362,6 +372,9 @@ impl Path {
                 self.period = Some((now, measured));
             }
             None => {
+                // The radio's queue was reckoned by a guess at the round trip.
+                let error = measured.div_duration_f32(self.nearest).min(1.0);
+                self.busy_until = now + (self.busy_until - now).mul_f32(error);
                 (self.nearest, self.typical, self.jitter) = (measured, measured, measured / 8);
                 self.period = Some((now, measured));
             }

@@ -26,6 +26,13 @@ fn address(node: usize) -> SocketAddr {
 impl Pair {
     /// Two who have a session, and have measured a round trip of 20 ms.
     fn new() -> Pair {
+        let mut pair = Pair::unmet();
+        pair.ping_for(1000);
+        pair
+    }
+
+    /// Two who have just started. The first knows where the second is.
+    fn unmet() -> Pair {
         let identities = [1, 2].map(|byte| Identity::from_secret(&[byte; 32]));
         let mut pair = Pair {
             now: Instant(0),
@@ -38,7 +45,6 @@ impl Pair {
             frames: Vec::new(),
         };
         pair.links[0].locate(pair.now, pair.ids[1], address(1), 0);
-        pair.ping_for(1000);
         pair
     }
 
@@ -169,4 +175,14 @@ fn acks_that_were_held_up_do_not_stretch_the_usual_round_trip() {
     pair.run(3100);
     assert!(pair.links[0].answered_at(pair.ids[1]) > Some(Instant(4_000_000)));
     assert!(pair.links[0].round_trip() <= 2 * usual);
+}
+
+#[test]
+fn the_first_answer_after_a_start_has_an_earlier_opening_repeated() {
+    let (mut pair, absent) = (Pair::unmet(), Identity::from_secret(&[3; 32]).id());
+    pair.links[0].locate(pair.now, absent, address(1), 0);
+    pair.links[0].ping(pair.now, absent);
+    pair.links[0].ping(pair.now, pair.ids[1]);
+    pair.run(50);
+    assert_eq!(pair.links[1].stats.datagrams_rejected, 2);
 }

@@ -94,9 +94,15 @@ impl Rounds {
         self.unaware.extend(unseated.filter(|&p| p != cx.me && book.profile(p).is_some()));
         self.unaware.retain(|&person| !book.seats().stands(person));
         self.neighbours = tree::neighbours(book.seats().standing(), cx.me);
-        for &person in &self.neighbours {
+        // Listening waits for all of a small group, and for a few of a large one.
+        let is_small = book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+        for (at, &person) in self.neighbours.iter().enumerate() {
             cx.locate(person);
-            cx.links.befriend(cx.now, person);
+            if is_small || at < tuning::LISTEN_PEERS {
+                cx.links.befriend(cx.now, person);
+            } else {
+                cx.links.befriend_at_leisure(cx.now, person);
+            }
         }
     }
 
