@@ -520,6 +520,19 @@ impl Node {
                 self.find(short, peer)
                     .map(|id| self.with_group(id, |group, cx| group.on_bounce(cx, peer, push)));
             }
+            Frame::Brief(short, brief) => {
+                let is_read = match self.find(short, peer) {
+                    Some(id) => self.with_group(id, |group, cx| group.on_brief(cx, peer, &brief)),
+                    None => self.is_fetching(short).then_some(true),
+                };
+                if is_read != Some(true) && self.cx.has_room_to_spare(0) {
+                    self.cx.send(peer, Class::Live, &Frame::Puzzled(short, brief.label), None);
+                }
+            }
+            Frame::Puzzled(short, label) => {
+                self.find(short, peer)
+                    .map(|id| self.with_group(id, |group, cx| group.on_puzzled(cx, peer, label)));
+            }
             Frame::Talk(id, talk) => {
                 if matches!(talk, Talk::Hello(_))
                     && !self.groups.contains_key(&id)

@@ -14,6 +14,7 @@ use crate::{
     ids::{GroupId, PersonId, Run, UpdateId},
     ledger::{Offer, update::SignedUpdate},
     messages::{
+        brief::{Brief, Label},
         sealed::{Receipt, Sealed},
         tally::{Held, Tally},
     },
@@ -37,6 +38,33 @@ pub enum Frame {
     Bounce(Short, Push),
     /// Between two members.
     Talk(GroupId, Talk),
+    /// The short form of a [plain](Push::plain) push of a message.
+    Brief(Short, Brief),
+    /// "I can't restore that. Push it in full."
+    Puzzled(Short, Label),
+}
+
+impl Frame {
+    /// A push in its shortest form.
+    pub fn push(group: Short, push: Push) -> Frame {
+        let brief = match &push {
+            Push {
+                duty: Duty::None,
+                scope: Scope::Whole,
+                wants_receipt: false,
+                key: None,
+                item,
+            } => {
+                if let Item::Message(sealed) = &**item {
+                    Brief::of(sealed)
+                } else {
+                    None
+                }
+            }
+            _ => None,
+        };
+        brief.map_or(Frame::Push(group, push), |brief| Frame::Brief(group, brief))
+    }
 }
 
 /// An item, and what its receiver is to do for others.
@@ -52,6 +80,14 @@ pub struct Push {
     pub key: Option<ReadKey>,
     /// The news.
     pub item: Arc<Item>,
+}
+
+impl Push {
+    /// One that asks nothing of its receiver.
+    pub fn plain(item: Item) -> Push {
+        let item = Arc::new(item);
+        Push { duty: Duty::None, scope: Scope::Whole, wants_receipt: false, key: None, item }
+    }
 }
 
 /// How far a push is to go. A *site* is members who are near each other.
@@ -429,6 +465,8 @@ impl fmt::Debug for Frame {
                 Item::Tunnel(..) => "tunnel",
             },
             Frame::Bounce(..) => "bounce",
+            Frame::Brief(..) => "brief",
+            Frame::Puzzled(..) => "puzzled",
             Frame::Talk(_, talk) => match talk {
                 Talk::Hello(Hello { tone, seat, head, tally, .. }) => {
                     let (seated, height) = (seat.is_some(), head.map(|head| head.height));

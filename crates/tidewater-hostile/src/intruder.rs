@@ -48,12 +48,15 @@ impl Intruder {
         self.say(to, &Frame::Talk(group, talk));
     }
 
-    /// Takes in a datagram.
+    /// Takes in a datagram. It keeps no epochs, so it asks for every brief message in full.
     pub fn receive(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
         self.now = now;
         self.links.receive(now, from, datagram);
         while let Some(event) = self.links.poll_event() {
             if let Event::Frame(peer, bytes) = event {
+                if let Some(Frame::Brief(group, brief)) = codec::decode(&bytes) {
+                    self.say(peer, &Frame::Puzzled(group, brief.label));
+                }
                 self.heard.push((peer, bytes));
             }
         }

@@ -16,10 +16,15 @@ use crate::{
         Offer,
         update::{self, SignedUpdate},
     },
-    messages::{Arrival, sealed::Receipt},
+    link::Class,
+    messages::{
+        Arrival,
+        brief::{Brief, Label},
+        sealed::{Receipt, Sealed},
+    },
     rations::Source,
     repair::updates::Lead,
-    wire::{Audience, Duty, Item, Push, Scope, Short, Tone},
+    wire::{Audience, Duty, Frame, Item, Push, Scope, Short, Tone},
 };
 
 impl Group {
@@ -44,6 +49,27 @@ impl Group {
         {
             let cargo = Cargo { scope: push.scope, ..Cargo::new(push.item, crowd, None) };
             self.spread.on_bounce(cx, &self.keys.book, cargo, peer, push.duty);
+        }
+    }
+
+    /// Takes in a message in its short form, and says whether that could be restored.
+    pub fn on_brief(&mut self, cx: &mut Context, from: PersonId, brief: &Brief) -> bool {
+        let Some(sealed) = brief.restore(&self.keys.keyring) else { return false };
+        self.on_push(cx, from, Push::plain(Item::Message(sealed)));
+        true
+    }
+
+    /// A reader lacks a message's epoch or key. The full form tells it what to ask for.
+    pub fn on_puzzled(&mut self, cx: &mut Context, peer: PersonId, label: Label) {
+        let mut theirs =
+            label.epochs(&self.keys.keyring).filter(|known| known.epoch.roster.lists(peer));
+        let sealed = theirs.find_map(|known| {
+            self.mail.archive.get(&cx.records, known.epoch.tag(), label.sender, label.number)
+        });
+        let is_brief = |sealed: &Sealed| Brief::of(sealed).is_some();
+        if let Some(sealed) = sealed.filter(is_brief).filter(|_| self.has_room_for(cx, peer)) {
+            let push = Push::plain(Item::Message(sealed));
+            cx.send(peer, Class::Live, &Frame::Push(self.id.short(), push), None);
         }
     }
 

@@ -132,7 +132,7 @@ impl Group {
     }
 
     /// Someone without a seat can't be removed for asking too much, so they get what room is left.
-    fn has_room_for(&self, cx: &Context, peer: PersonId) -> bool {
+    pub(super) fn has_room_for(&self, cx: &Context, peer: PersonId) -> bool {
         self.keys.book.seats().stands(peer) || cx.has_room_to_spare(0)
     }
 

@@ -6,6 +6,7 @@
 //! each sender's in the order sent.
 
 pub(crate) mod archive;
+pub mod brief;
 pub mod gate;
 pub(crate) mod inbox;
 pub(crate) mod outbox;

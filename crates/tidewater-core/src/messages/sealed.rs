@@ -14,6 +14,7 @@ use crate::{
 };
 
 const PURPOSE: &str = "message";
+const TAG_BYTES: usize = 16;
 
 /// What is encrypted. It is fixed when the message is accepted, so sealing one number again after
 /// a restore encrypts the same bytes, and a key is never used for two different texts.
@@ -152,6 +153,27 @@ impl Sealed {
         let plaintext =
             cipher(key, &self.envelope).decrypt(&Nonce::default(), &self.ciphertext[..]);
         codec::decode::<Body>(&plaintext.ok()?).filter(|body| body.content.check().is_ok())
+    }
+
+    /// Its ciphertext without the tag, and its signature.
+    pub(super) fn untagged(&self) -> Option<(&[u8], Signature)> {
+        let (untagged, _) = self.ciphertext.split_last_chunk::<TAG_BYTES>()?;
+        Some((untagged, self.signature.clone()))
+    }
+
+    /// The reverse. The signature covers the tag, so [`Sealed::verify`] fails unless it comes out
+    /// as the sender's did. Until then the tag is a secret: it may be of bytes that a peer chose.
+    pub(super) fn retagged(
+        envelope: Envelope,
+        key: &ReadKey,
+        untagged: &[u8],
+        signature: Signature,
+    ) -> Option<Sealed> {
+        let cipher = cipher(key, &envelope);
+        // A stream cipher is its own inverse.
+        let plaintext = cipher.encrypt(&Nonce::default(), untagged).ok()?;
+        let ciphertext = cipher.encrypt(&Nonce::default(), &plaintext[..untagged.len()]).ok()?;
+        Some(Sealed { envelope, ciphertext: ciphertext.into(), signature })
     }
 
     /// About how long it is.

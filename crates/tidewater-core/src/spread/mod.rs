@@ -557,7 +557,9 @@ impl Spread {
             let push = Push { duty, scope, wants_receipt, key, item: cargo.item.clone() };
             let fallback =
                 detour.map(|detour| Fallback { group: self.group, cargo: cargo.clone(), detour });
-            cx.send(to, cargo.class, &Frame::Push(self.group.short(), push), fallback);
+            // Only a reader can restore a brief.
+            let frame = if cargo.crowd.lists(to) { Frame::push } else { Frame::Push };
+            cx.send(to, cargo.class, &frame(self.group.short(), push), fallback);
         }
         self.look_for(cx, book, plan.missed, cargo.scope);
         for person in plan.scout {

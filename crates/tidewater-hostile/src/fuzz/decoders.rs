@@ -173,7 +173,7 @@ fn use_frame(frame: &Frame) {
         Frame::Talk(_, Talk::AskBacklog(wants, _)) => {
             wants.iter().flat_map(|want| &want.held).for_each(|held| use_ranges(&held.counts));
         }
-        Frame::Talk(..) => {}
+        Frame::Talk(..) | Frame::Brief(..) | Frame::Puzzled(..) => {}
     }
 }
 

@@ -104,7 +104,11 @@ impl Nonsense {
                 key: key.clone(),
                 item: Arc::new(item),
             };
-            if is_bounce { Frame::Bounce(group, push) } else { Frame::Push(group, push) }
+            match (is_bounce, Frame::push(group, push.clone())) {
+                (false, frame) => frame,
+                (true, Frame::Brief(_, brief)) => Frame::Puzzled(group, brief.label),
+                (true, _) => Frame::Bounce(group, push),
+            }
         };
         Ok(items.into_iter().map(frame).collect())
     }

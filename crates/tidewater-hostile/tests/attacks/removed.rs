@@ -6,7 +6,7 @@ use tidewater_core::{
     codec, forensics,
     identity::Card,
     mls::Stamp,
-    wire::{Item, Reached, Talk},
+    wire::{Frame, Item, Reached, Talk},
 };
 use tidewater_drill::scenario::NodeFault;
 
@@ -212,6 +212,7 @@ fn a_removed_member_who_offers_to_carry_for_someone_is_handed_no_later_message()
     let overheard = thief.overheard();
     assert!(overheard.iter().any(|item| matches!(item, Item::Update(..))), "its word went unused");
     assert!(!overheard.iter().any(|item| matches!(item, Item::Message(_))));
+    assert!(!thief.intruder.heard().any(|(_, frame)| matches!(frame, Frame::Brief(..))));
 }
 
 #[test]

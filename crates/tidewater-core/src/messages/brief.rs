@@ -1,0 +1,75 @@
+//! A message without what its reader can work out: most of its epoch's name, and the cipher's tag.
+//!
+//! Nearly all of a group's airtime is the last hop of its messages, to readers who have had the
+//! epoch and its key for a long time. The reader restores the very bytes that were signed and
+//! checks them as any others, so nothing is trusted that was not before.
+
+use serde::{Deserialize, Serialize};
+
+use super::sealed::{After, Envelope, Sealed};
+use crate::{
+    MAX_DATAGRAM_BYTES,
+    codec::{self, Bytes},
+    epochs::keyring::{Keyring, Known},
+    identity::Signature,
+    ids::Number,
+};
+
+/// Which message is meant, between two members who both have its epoch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Label {
+    /// The start of its epoch's hash.
+    pub epoch: [u8; 3],
+    /// Its sender's position in that epoch's roster.
+    pub sender: u16,
+    /// Its number.
+    pub number: Number,
+}
+
+impl Label {
+    /// The epochs in memory that it may mean.
+    pub fn epochs(self, keyring: &Keyring) -> impl Iterator<Item = &Known> {
+        keyring.all_recent().filter(move |known| known.epoch.id.hash.0.starts_with(&self.epoch))
+    }
+}
+
+/// The short form of a message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Brief {
+    /// Which it is.
+    pub label: Label,
+    after: After,
+    untagged: Bytes,
+    signature: Signature,
+}
+
+impl Brief {
+    /// The short form, unless the envelope says something out of the ordinary, or the message is
+    /// so long that little would be gained and much sent twice to a reader who can't restore it.
+    pub fn of(sealed: &Sealed) -> Option<Brief> {
+        let Envelope { epoch, sender, number, after, ref except, urgent, is_leftover } =
+            sealed.envelope;
+        if !except.is_empty() || urgent || is_leftover || sealed.bytes() > MAX_DATAGRAM_BYTES {
+            return None;
+        }
+        let (untagged, signature) = sealed.untagged()?;
+        let label = Label { epoch: codec::prefix(&epoch.hash), sender, number };
+        Some(Brief { label, after, untagged: untagged.to_vec().into(), signature })
+    }
+
+    /// The message, if its epoch is beyond doubt and the key is here. It has yet to be verified.
+    pub fn restore(&self, keyring: &Keyring) -> Option<Sealed> {
+        let mut epochs = self.label.epochs(keyring);
+        let (Some(known), None) = (epochs.next(), epochs.next()) else { return None };
+        let envelope = Envelope {
+            epoch: known.epoch.tag(),
+            sender: self.label.sender,
+            number: self.label.number,
+            after: self.after,
+            except: Vec::new(),
+            urgent: false,
+            is_leftover: false,
+        };
+        Sealed::retagged(envelope, known.own_key()?, &self.untagged, self.signature.clone())
+    }
+}
