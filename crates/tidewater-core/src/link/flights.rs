@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use super::{
-    frames::{Ack, Extent, Slice},
+    frames::{Extent, Slice},
+    packet::Ack,
     path::{Departure, Load, Path},
 };
 use crate::{time::Instant, tuning::link as tuning};

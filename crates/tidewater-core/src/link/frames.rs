@@ -6,8 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use serde::{Deserialize, Serialize};
-
+use super::packet::{FrameNumber, Part};
 use crate::{MAX_DATAGRAM_BYTES, time::Instant, tuning::link as tuning};
 
 /// Who goes first. Earlier classes always do.
@@ -36,50 +35,8 @@ impl Class {
     }
 }
 
-/// The plaintext of a datagram.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Packet<'a> {
-    pub ack: Option<Ack>,
-    #[serde(borrow)]
-    pub parts: Vec<Part<'a>>,
-}
-
-/// The low bytes of the highest number received, and a bit for each number before it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Ack {
-    pub highest: [u8; 2],
-    pub earlier: u64,
-}
-
-impl Ack {
-    /// How far `number` lies before the highest, if this ack covers it.
-    pub fn covers(self, number: u32) -> Option<u16> {
-        let age = u16::from_le_bytes(self.highest).wrapping_sub(number as u16);
-        (age == 0 || age <= 64 && self.earlier >> (age - 1) & 1 == 1).then_some(age)
-    }
-}
-
-/// Tells a frame from the others on its link. Little-endian, and it wraps.
-pub type FrameNumber = [u8; 2];
-
-/// A packet with any part is acknowledged at once.
-#[derive(Serialize, Deserialize)]
-pub enum Part<'a> {
-    Ping,
-    Whole(FrameNumber, #[serde(with = "serde_bytes")] &'a [u8]),
-    Chunk {
-        frame: FrameNumber,
-        total: u32,
-        offset: u32,
-        #[serde(with = "serde_bytes")]
-        bytes: &'a [u8],
-    },
-}
-
-/// The most that a packet's ack and count of parts take.
-pub const PACKET_HEADER_BYTES: usize = 14;
-const WHOLE_HEADER_BYTES: usize = 5;
-const CHUNK_HEADER_BYTES: usize = 11;
+const WHOLE_HEADER_BYTES: usize = 6;
+const CHUNK_HEADER_BYTES: usize = 12;
 /// A smaller chunk is not worth its header.
 const LEAST_CHUNK_BYTES: usize = 100;
 

@@ -6,7 +6,7 @@
 //! | file | its one idea |
 //! |---|---|
 //! | `noise`, `handshakes` | A session's bytes, and how sessions come about. |
-//! | `frames` | Frames, in and out of datagrams. |
+//! | `frames`, `packet` | Frames, in and out of datagrams. |
 //! | `flights`, `peer`, `peers` | One link's acks and retries, and whose turn it is. |
 //! | `path`, `mtu` | What has been learned about the network. |
 //! | `sites` | What one peer's loss or return says about the rest of its site. |
@@ -17,6 +17,7 @@ mod frames;
 mod handshakes;
 mod mtu;
 mod noise;
+mod packet;
 mod path;
 mod peer;
 mod peers;
@@ -29,7 +30,7 @@ mod tests;
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 pub use frames::{Class, Subject};
-use frames::{Packet, Part};
+use packet::{Packet, Part};
 use handshakes::Handshakes;
 use noise::{Datagram, Index};
 use path::{Path, RoundTrip};
@@ -504,7 +505,7 @@ impl<T> Links<T> {
     ) -> Option<()> {
         let (person, plaintext) =
             self.handshakes.open(now, from, (index, number), ciphertext, &mut self.peers)?;
-        let packet: Packet = postcard::from_bytes(&plaintext).ok()?;
+        let packet = Packet::decode(&plaintext)?;
         self.peers.bound_reassembly();
         let mut frames = Vec::new();
         let is_back = self.peers.change(person, |peer, path| {

@@ -5,14 +5,12 @@ use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 use super::{
     Insurance,
     flights::{Flight, Flights},
-    frames::{
-        Ack, Class, FrameNumber, PACKET_HEADER_BYTES, Packet, Part, Queue, Reassembly, Slice,
-        Subject,
-    },
+    frames::{Class, Queue, Reassembly, Slice, Subject},
+    packet::{ACK_BYTES, Ack, FrameNumber, Packet, Part},
     noise::{Index, NUMBER_LIMIT, OVERHEAD_BYTES, Opening, Session},
     path::{Departure, Load, Path, RoundTrip},
 };
-use crate::{codec, time::Instant, tuning::link as tuning};
+use crate::{time::Instant, tuning::link as tuning};
 
 /// A handshake in progress.
 pub struct Dial {
@@ -193,7 +191,7 @@ impl<T> Peer<T> {
         {
             let capacity = path.mtu.bytes(now, self.queue.first_losses())
                 - OVERHEAD_BYTES
-                - PACKET_HEADER_BYTES;
+                - ACK_BYTES;
             // Bulk that rode along would make the live frame late, and its ack too.
             let is_live = self.queue.first_class().is_some_and(Class::is_live);
             slices = self.queue.take(capacity, if is_live { Class::Live } else { Class::Backlog });
@@ -232,7 +230,7 @@ impl<T> Peer<T> {
         let session = self.sessions.front().filter(|_| !self.has_used_up_its_numbers())?;
         let number = self.next_number;
         self.next_number += 1;
-        Some((number, session.seal(number, &codec::encode(packet))))
+        Some((number, session.seal(number, &packet.encode())))
     }
 
     pub fn owe_ack(&mut self, session: Index, number: u32) {
