@@ -221,6 +221,9 @@ pub const EAGER_TRIPS: u32 = 40;
 
 /// Up to this many, sending every copy oneself takes less time than a second hop would.
 pub const DIRECT_MEMBERS: usize = 24;
+/// From this length on, a relay's receipt waits longer behind its row than a direct copy does
+/// behind the relays' copies.
+pub const LONG_ROW: usize = 20;
 /// The rows that carry an item to other sites. The second is for when the first has a loss.
 pub const CROSSINGS: usize = 2;
 /// How many pipes a crossing may pass: along a row of sites, back if that was the wrong way, and on.

@@ -121,7 +121,9 @@ impl Group {
                     self.rounds.on_message(cx.now);
                     self.knows(sender).then(|| self.spoke_at.insert(sender, cx.now));
                 }
-                if push.wants_receipt && arrival == Arrival::New {
+                // The row's relay may have been quicker than the sender's direct copy.
+                let is_held = arrival == Arrival::New || is_member && arrival != Arrival::Refused;
+                if push.wants_receipt && is_held {
                     post::promise_receipt(
                         cx,
                         self.id,

@@ -30,9 +30,9 @@ mod tests;
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 pub use frames::{Class, Subject};
-use packet::{Packet, Part};
 use handshakes::Handshakes;
 use noise::{Datagram, Index};
+use packet::{Packet, Part};
 use path::{Path, RoundTrip};
 use peer::{Dial, Peer};
 use peers::Peers;

@@ -37,7 +37,9 @@ impl<'a> Packet<'a> {
             match entry {
                 Entry::Ack(ack) => packet.ack = Some(ack),
                 Entry::Part(part) => packet.parts.push(part),
-                Entry::Rest(frame) => packet.parts.push(Part::Whole(frame, std::mem::take(&mut bytes))),
+                Entry::Rest(frame) => {
+                    packet.parts.push(Part::Whole(frame, std::mem::take(&mut bytes)))
+                }
             }
         }
         Some(packet)

@@ -6,8 +6,8 @@ use super::{
     Insurance,
     flights::{Flight, Flights},
     frames::{Class, Queue, Reassembly, Slice, Subject},
-    packet::{ACK_BYTES, Ack, FrameNumber, Packet, Part},
     noise::{Index, NUMBER_LIMIT, OVERHEAD_BYTES, Opening, Session},
+    packet::{ACK_BYTES, Ack, FrameNumber, Packet, Part},
     path::{Departure, Load, Path, RoundTrip},
 };
 use crate::{time::Instant, tuning::link as tuning};
@@ -189,9 +189,8 @@ impl<T> Peer<T> {
         if !self.wants_ping
             && self.ready_class().is_some_and(|class| path.has_room(class.is_live()))
         {
-            let capacity = path.mtu.bytes(now, self.queue.first_losses())
-                - OVERHEAD_BYTES
-                - ACK_BYTES;
+            let capacity =
+                path.mtu.bytes(now, self.queue.first_losses()) - OVERHEAD_BYTES - ACK_BYTES;
             // Bulk that rode along would make the live frame late, and its ack too.
             let is_live = self.queue.first_class().is_some_and(Class::is_live);
             slices = self.queue.take(capacity, if is_live { Class::Live } else { Class::Backlog });

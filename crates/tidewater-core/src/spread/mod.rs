@@ -8,6 +8,7 @@ mod routes;
 pub mod tree;
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeSet, VecDeque},
     sync::Arc,
 };
@@ -336,7 +337,7 @@ impl Spread {
         let survey = self.survey(cx, book);
         let is_split = cargo.scope == Scope::Whole && tree::has_sites(&survey, &audience, me);
         let mut plan = Plan::new(if is_split { Scope::Site } else { cargo.scope });
-        let mut crossing = Plan::new(Scope::Crossing);
+        let (mut crossing, mut direct) = (Plan::new(Scope::Crossing), Plan::new(Scope::Whole));
         // Sites are served by the rows of the whole group, whose members have been measured.
         let members = if plan.scope == Scope::Site { book.seats().standing().len() } else { 0 };
         match tree::row_bits(audience.len().max(members)) {
@@ -353,6 +354,10 @@ impl Spread {
                     let turn = usize::from(codec::hash::<1, _>("crossing", &cargo.item)[0]);
                     let second = 1 + turn % (rows.len() - 1);
                     rows.swap(1, second);
+                } else if !is_split && cargo.scope == Scope::Whole && cargo.class.is_live() {
+                    // The longest row takes its relay longest, so it begins first.
+                    rows.sort_by_key(|row| Reverse(row.len()));
+                    direct.legs.extend(tree::witnesses(&survey, &audience, me).take(receipts));
                 }
                 let is_piece = matches!(*cargo.item, Item::Piece(_));
                 // Pieces have their spares.
@@ -368,7 +373,8 @@ impl Spread {
                 }
             }
         }
-        for (plan, receipts) in [(crossing, 0), (plan, receipts)] {
+        let of_relays = receipts - direct.legs.len();
+        for (plan, receipts) in [(crossing, 0), (plan, of_relays), (direct, receipts - of_relays)] {
             self.dispatch(
                 cx,
                 book,

@@ -98,6 +98,23 @@ pub fn neighbours(audience: &[PersonId], me: PersonId) -> Vec<PersonId> {
     rows(audience, me, bits).flat_map(of_row).collect()
 }
 
+/// Direct copies for `me`'s own row, if rows are long. These members can give a receipt at once,
+/// where a relay's would wait in its radio behind all its row's copies.
+pub fn witnesses<'a>(
+    terrain: &'a impl Terrain,
+    audience: &'a [PersonId],
+    me: PersonId,
+) -> impl Iterator<Item = Leg> + 'a {
+    let bits = row_bits(audience.len());
+    let is_long = bits > 0 && audience.len() >> bits >= tuning::LONG_ROW;
+    let mates = if is_long { row(audience, me, bits) } else { &[] };
+    // Backwards from `me`, since the row's relay is the next one on.
+    let (before, after) = mates.split_at(mates.partition_point(|&person| person < me));
+    let is_fit = move |&&person: &&PersonId| person != me && terrain.reach(person) == Reach::Near;
+    let fit = after.iter().chain(before).rev().filter(is_fit);
+    fit.map(|&to| Leg { to, duty: Duty::None, detour: None })
+}
+
 /// Whether a good part of an audience is far away.
 pub fn has_sites(terrain: &impl Terrain, audience: &[PersonId], me: PersonId) -> bool {
     let (far, others): (Vec<_>, _) =
