@@ -88,6 +88,8 @@ pub struct Context {
     pub untouched_weight: u64,
     /// Receipts that may be signed once a sync has made them true.
     pub receipts: Vec<(SyncMark, Receipt)>,
+    /// When a message first had to wait for this start's listening.
+    pub pressed_at: Option<Instant>,
     /// Where everyone in any of the groups is, and the version of their profile that says so.
     addresses: BTreeMap<PersonId, (SocketAddr, u64)>,
 }
@@ -125,6 +127,7 @@ impl Context {
             group_count: 0,
             untouched_weight: 0,
             receipts: Vec::new(),
+            pressed_at: None,
             addresses: moved.into_iter().collect(),
         }
     }
@@ -138,6 +141,13 @@ impl Context {
     /// ten seconds in which members have to agree do not grow with them.
     pub fn patience(&self, trips: u32) -> Duration {
         self.trips(trips).min(tuning::LONGEST_PATIENCE.max(self.trips(tuning::ANSWER_TRIPS)))
+    }
+
+    /// When missed messages may be asked for. Every group's come at once after a start, and the
+    /// answers and receipts that the user's own message waits for would queue behind them.
+    pub fn backlog_opens_at(&self) -> Instant {
+        let head_start = self.trips(tuning::HEAD_START.0).min(tuning::HEAD_START.1);
+        self.pressed_at.map_or(Instant::default(), |at| at + head_start)
     }
 
     /// A random part of a wait, so that members don't all act at once.

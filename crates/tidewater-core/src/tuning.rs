@@ -348,6 +348,9 @@ pub const LISTEN_TRIPS: u32 = 16;
 pub const LISTEN_LIMITS: (Duration, Duration) = (s(4), s(20));
 /// The shortest wait when half of those who answer have just started too: two knocks.
 pub const LEAST_DOUBTFUL_LISTEN: Duration = ms(1500);
+/// How long a message written just after a start goes before the backlog: enough for a handshake,
+/// a hello and a receipt with one loss each. And the most that a slow link makes of that.
+pub const HEAD_START: (u32, Duration) = (8, s(1));
 /// How long a message from an unknown sender waits for the updates that would seat them.
 pub const LEDGER_PATIENCE: Duration = s(10);
 /// How long a missing message is waited for, in case a holder is away, before any is asked about.

@@ -217,6 +217,9 @@ impl Group {
                 self.rounds.on_message(cx.now);
             }
             Err(reason) => {
+                if reason == api::WaitReason::Listening {
+                    cx.pressed_at.get_or_insert(cx.now);
+                }
                 self.mail.outbox.hold(&mut cx.records, reason);
                 let is_keyless = |&target: &EpochTag| {
                     self.keys.keyring.recent(target).is_none_or(|known| known.own_key().is_none())

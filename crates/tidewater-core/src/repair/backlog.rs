@@ -117,7 +117,7 @@ impl BacklogFetch {
     pub fn deadline(&self, cx: &Context) -> Option<Instant> {
         match &self.pull {
             Some(pull) => Some(cx.answer_due(pull.peer, pull.asked_at)),
-            None => self.doubts.iter().map(|doubt| doubt.due_at).min(),
+            None => self.doubts.iter().map(|doubt| doubt.due_at.max(cx.backlog_opens_at())).min(),
         }
     }
 
@@ -126,7 +126,9 @@ impl BacklogFetch {
     pub fn poll(&mut self, cx: &mut Context, keys: &Keys, mail: &Mail) -> Vec<PersonId> {
         let mut behind = Vec::new();
         self.pull.take_if(|pull| cx.answer_due(pull.peer, pull.asked_at) <= cx.now);
-        while let Some(at) = self.next_doubt(cx.now, keys) {
+        while let Some(at) =
+            self.next_doubt(cx.now, keys).filter(|_| cx.backlog_opens_at() <= cx.now)
+        {
             let Doubt { peer, theirs, heard_at, may_answer, .. } = self.doubts.remove(at);
             let is_explained = |since| {
                 mail.archive.total_for(peer).differs_only_by(theirs, mail.archive.arrivals(since))
