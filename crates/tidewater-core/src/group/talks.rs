@@ -27,7 +27,7 @@ use crate::{
 impl Group {
     pub fn on_found(&mut self, cx: &mut Context, peer: PersonId) {
         self.post.hurry(cx);
-        if self.rounds.may_welcome(cx, &self.keys.book, peer) {
+        if self.rounds.may_welcome(cx, &self.keys.book, peer, self.listening.is_some()) {
             self.greet(cx, [peer], self.tone());
         }
     }

@@ -127,7 +127,14 @@ impl Rounds {
 
     /// Whether to say hello to a peer who has just come into reach. At a heal dozens do at once,
     /// with the same news, so in a large group a few are enough and the rounds do the rest.
-    pub fn may_welcome(&mut self, cx: &mut Context, book: &Book, peer: PersonId) -> bool {
+    /// A node that listens needs that many answers, and asks more, since some won't count.
+    pub fn may_welcome(
+        &mut self,
+        cx: &mut Context,
+        book: &Book,
+        peer: PersonId,
+        is_listening: bool,
+    ) -> bool {
         if !cx.links.is_near(peer) && self.home_size(cx, book).is_some() {
             return self.may_cross(cx, book);
         }
@@ -135,7 +142,7 @@ impl Rounds {
             self.welcomed = (cx.now, 0);
         }
         self.welcomed.1 += 1;
-        let may = self.welcomed.1 <= tuning::LISTEN_PEERS
+        let may = self.welcomed.1 <= tuning::LISTEN_PEERS * if is_listening { 2 } else { 1 }
             || book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
         if !may {
             self.quicken(cx);
