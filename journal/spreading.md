@@ -32,7 +32,7 @@ in all its groups. No three-hop tree was built; that row is arithmetic.
 The second copy costs about 3% of the air and bought about 25 ms. The air target of 1.8 is missed.
 Of 5.2 MB a second in short main, the messages' own frames are 2.6, link headers and other first
 sendings 0.9, acks 0.7, and retries and second copies 0.6. An ack for every copy is what lets a retry
-come in 70 ms. Not tried: dropping the AEAD tag under the signature (3%), and compressing the text,
+come in 70 ms. What was cut later is [below](#where-the-air-goes). Not tried: compressing the text,
 whose length would then say something about it.
 
 ## Large items
@@ -72,3 +72,78 @@ turns. A heal still took tens of seconds: [sites.md](sites.md) goes on from ther
 
 The next idea was to let a site elect nothing but *name* itself (the lowest ID that is near), and spread
 the names. Then an item needs exactly one crossing to each site, and a heal one fetch.
+
+## Where the air goes
+
+Every datagram of short main, seed 1, by what it begins with, IP and UDP headers included. In all 147 MB,
+1.98 times the floor.
+
+| | MB | |
+|---|---|---|
+| messages, first sending | 93.7 | 308 bytes each, of which 122 are text |
+| acks | 21.3 | 55 bytes each, of which 50 are headers and the link's tag |
+| messages again | 16.8 | 5.4 are the relays' second copies. About half of the rest are for a lost *ack* |
+| hellos | 5.3 | |
+| updates, notices, commits | 4.0 | |
+| knocks and pings | 2.8 | |
+| handshakes | 1.7 | |
+| receipts | 1.5 | |
+
+So hellos, knocks and handshakes together could not give the tenth that was needed, and an ack has no fat.
+A message had. **On its last hop it now leaves out what the reader can work out**: the cipher's tag, which the
+signature covers, all but three bytes of the epoch's name, and seven bytes of flags and lengths. The reader restores
+the signed bytes, so the cryptography and the disk are as they were. Relays still get the full form, since a relay
+who had to ask for it would make a whole row late. A packet also lost its count and its last length.
+
+Fewer bytes are also less time: the slowest 1% is mostly long texts, late in a long row, lost once.
+
+One group of 480 for 12 s, seeds 1 and 2:
+
+| | `shown_ms` p99 | `saved_ms` p99 | air / floor |
+|---|---|---|---|
+| before (seed 1 only) | 202 | 159 | 1.81 |
+| the short form and packet (`00e4fc9`) | 191, 192 | 138, 144 | 1.60, 1.59 |
+| and the longest row first | 185, 189 | 160, 156 | 1.60, 1.59 |
+| and receipts from the sender's own row (kept) | 186, 187 | 122, 107 | 1.62, 1.60 |
+
+A relay's receipt leaves its radio after its whole row, so asking the relays of the longest rows was the worst choice.
+
+Shorter timeouts were tried on seed 1, with the longest row first and before the short form, and not kept.
+They buy little, since an ack often waits behind its sender's own row, and the jitter that is measured grows to match.
+
+| | `shown_ms` p99 | air / floor |
+|---|---|---|
+| 3 ms of slack for 6 | 195 | 1.85 |
+| the radio's queue reckoned a fifth shorter | 193 | 1.86 |
+| that, 4 ms of slack, and 2 jitters for 2.5 | 190 | 1.93 |
+
+In a Monte Carlo model only, 32 rows were worse than 16, and a third hop for long texts gained 2 ms.
+
+## Saving a message just after a start
+
+`saved_ms` p99 in main-failures was 777 ms. **Wrong guess: dead relays.** Of 3,126 ordinary messages two took over
+250 ms, both for want of a second live member. But each restarted node is at once given a message in each group. Those are 7% of all
+messages, and must wait for [listening](../crates/tidewater-core/src/group/listening.rs). Main-failures cut to 60 s, seed 1:
+
+| | `saved_ms` p99 | `rejoin_ms` p99 | `backlog_ms` p99 |
+|---|---|---|---|
+| before | 777 | 1,702 | 2,370 |
+| a lost opening is repeated once a later one is answered, and a large group's neighbours are dialled when the radio is idle | 528 | 959 | 2,901 |
+| the backlog waits eight round trips for such a message | 462 | 681 | 3,042 |
+| eight members are asked for the four answers that are needed | 447 | 745 | 2,652 |
+
+Other changes came between these rows, so small differences mean nothing. Seed 2 ends at 462.
+
+The target of 250 is missed. A handshake, a hello and a receipt take 180 ms with no loss, and each loss adds 70.
+A group of up to 24 waits for *all* its members, so it nearly always meets one or two. Waiting for fewer would
+weaken the promise on removals after a restore.
+
+## What these cost elsewhere
+
+| | before | after |
+|---|---|---|
+| short main, seed 1: `shown_ms` p99, `saved_ms` p99, air / floor | 179, 133, 1.97 | 171, 108, 1.80 |
+| swarm seeds 700000 to 702999: failures | 3 | 3, two of them other seeds |
+| their `settle_ms` p99 and p99.9 | 4,858 and 7,675 | 4,916 and 7,634 |
+| harsh, seeds 1 to 4: the heal, s | 15, 16, 35, 20 | 23, 21, 17, 32 |
+| its `shown_ms` p99, s | 6.1, 3.6, 4.3, 5.5 | 4.5, 7.4, 5.6, 4.1 |
