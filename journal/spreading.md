@@ -102,7 +102,7 @@ One group of 480 for 12 s, seeds 1 and 2:
 | | `shown_ms` p99 | `saved_ms` p99 | air / floor |
 |---|---|---|---|
 | before (seed 1 only) | 202 | 159 | 1.81 |
-| the short form and packet (`00e4fc9`) | 191, 192 | 138, 144 | 1.60, 1.59 |
+| the short form and packet | 191, 192 | 138, 144 | 1.60, 1.59 |
 | and the longest row first | 185, 189 | 160, 156 | 1.60, 1.59 |
 | and receipts from the sender's own row (kept) | 186, 187 | 122, 107 | 1.62, 1.60 |
 
@@ -147,3 +147,7 @@ weaken the promise on removals after a restore.
 | their `settle_ms` p99 and p99.9 | 4,858 and 7,675 | 4,916 and 7,634 |
 | harsh, seeds 1 to 4: the heal, s | 15, 16, 35, 20 | 23, 21, 17, 32 |
 | its `shown_ms` p99, s | 6.1, 3.6, 4.3, 5.5 | 4.5, 7.4, 5.6, 4.1 |
+
+The new timing also tipped a test of a long fork. Just after a split, a member who lacked a commit asked for it at
+random, mostly beyond the split, at a timeout each. After three asks in vain it now asks those whom it has heard since.
+That came after the figures above.

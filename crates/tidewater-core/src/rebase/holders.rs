@@ -122,7 +122,14 @@ impl Holders<'_> {
                 .collect()
         };
         let known = Some(within(Reach::Far)).filter(|known| known.len() > tuning::LANES);
-        let others = known.unwrap_or_else(|| within(Reach::Untried));
+        let mut others = known.unwrap_or_else(|| within(Reach::Untried));
+        // Just after a split most of them are cut off, and each of those takes a timeout.
+        let since = self.keys.keyring.recent(self.epoch.tag()).and_then(|known| known.learned_at);
+        let is_heard = |&person: &PersonId| cx.links.heard_at(person) > since;
+        let is_wary = dry >= tuning::DRY_ASKS && !self.has_sites && self.kind == BodyKind::Commit;
+        if is_wary && others.iter().any(is_heard) {
+            others.retain(is_heard);
+        }
         // Those who are further on are the likeliest, but may be few and busy.
         let further = self.further().filter(|&person| self.is_local(cx, person, Reach::Untried));
         let further: Vec<_> = further.collect();
