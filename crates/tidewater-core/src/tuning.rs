@@ -393,6 +393,8 @@ pub mod link {
     pub const SURVEY_INTERVAL: Duration = ms(40);
     /// It is far once this many measurements from an idle radio have all said so.
     pub const FAR_SAMPLES: u8 = 3;
+    /// A peer that has not been faster for this long is not just busy.
+    pub const LASTING_DISTANCE: Duration = s(3);
     /// After this long without news, a queue or a busy spell is taken to be over.
     pub const QUEUE_MEMORY: Duration = s(2);
     /// An answer from a far peer is slow if it takes this many times the least.
@@ -401,6 +403,8 @@ pub mod link {
     pub const STRAIN_MEMORY: Duration = s(3);
     /// How long a group's word that it spans several sites is believed.
     pub const SITES_MEMORY: Duration = s(60);
+    /// And another member's word. It is short, since a busy spell can mislead both.
+    pub const SITES_HEARSAY: Duration = s(5);
     /// How long an ack may take through a full pipe, in round trips to the nearest peers.
     pub const PIPE_TRIPS: u32 = 16;
     /// In a tunnel: longer than the links under it take to give up on a frame.

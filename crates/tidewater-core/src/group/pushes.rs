@@ -200,6 +200,9 @@ impl Group {
             // anyone to a crossing.
             let is_whole =
                 push.scope == Scope::Whole || !self.rounds.seems_split(cx, &self.keys.book);
+            if !is_whole && is_member {
+                cx.links.on_word_of_sites(cx.now);
+            }
             let scope = if is_whole { Scope::Whole } else { push.scope };
             if is_whole && push.duty == Duty::None {
                 return;

@@ -294,9 +294,12 @@ impl Path {
         let is_close = |a: Duration, b: Duration| a <= b * 5 / 4 + tuning::TIMEOUT_SLACK;
         let was_idle = departure.queued < self.nearest / 6 + tuning::TIMEOUT_SLACK;
         let earlier = if is_close(rtt.floor, measured) { rtt.clean } else { 0 };
-        rtt.clean = earlier.saturating_add(u8::from(
-            was_idle && self.is_steady() && is_close(measured, rtt.floor),
-        ));
+        let is_clean = self.is_steady() && is_close(measured, rtt.floor);
+        // A pipe that is full gives no clean answers, and stays full until it is known for one.
+        // So it also counts that a peer is still slow long after, while near ones are not.
+        let is_old = measured > rtt.floor && now - rtt.floor_seen_at > tuning::LASTING_DISTANCE;
+        let is_lasting = self.seems_far(rtt) && is_old && self.jitter < self.nearest / 2;
+        rtt.clean = earlier.saturating_add(u8::from(was_idle && (is_clean || is_lasting)));
         (rtt.measured_at, self.measured_at) = (now, now);
         if measured <= rtt.floor {
             (rtt.floor, rtt.floor_seen_at) = (measured, now);
@@ -319,9 +322,8 @@ impl Path {
         if measured <= departure.limit {
             self.typical = (self.typical * 7 + sample.min(most)) / 8;
         }
-        if known.is_some()
-            && !(self.seems_far(rtt) && is_close(measured, rtt.floor) || self.is_far(rtt))
-        {
+        let is_distant = self.seems_far(rtt) && (is_close(measured, rtt.floor) || is_old);
+        if known.is_some() && !is_distant && !self.is_far(rtt) {
             self.jitter = (self.jitter * 15 + stray) / 16;
         }
         self.steer_window(measured, longest_allowed(rtt.floor), departure.in_flight_bytes);

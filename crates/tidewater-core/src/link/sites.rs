@@ -9,6 +9,13 @@ use super::{Links, path::RoundTrip, peer::Peer};
 use crate::{ids::PersonId, time::Instant, tuning::link as tuning};
 
 impl<T> Links<T> {
+    /// Another member pushes site by site, in a group that seems split from here too. Being sure
+    /// takes an idle pipe, and the pipe stays full until nearly everyone spares it.
+    pub fn on_word_of_sites(&mut self, now: Instant) {
+        let until = &mut self.peers.path.sites_until;
+        *until = (*until).max(now + tuning::SITES_HEARSAY);
+    }
+
     /// How much too long the queue on the way to a far peer is.
     pub fn excess(&self, person: PersonId) -> Duration {
         let far = self.round_trip_to(person).filter(|_| self.has_sites() && self.seems_far(person));

@@ -197,7 +197,7 @@ impl Rounds {
         self.due_at = cx.now + self.interval * 3 / 4 + cx.up_to(self.interval / 2);
         self.round += 1;
         let has_sites = self.home_size(cx, book).is_some();
-        if has_sites {
+        if has_sites && self.is_sure_of_sites(cx) {
             cx.links.on_sites(cx.now);
         }
         let far = self
@@ -343,9 +343,13 @@ impl Rounds {
             .iter()
             .filter(|&&person| cx.links.reach(person) == Reach::Near && cx.links.is_near(person))
             .count();
-        let is_sure =
-            self.neighbours.iter().filter(|&&person| cx.links.is_surely_far(person)).count() > 2;
-        (is_sure && tree::is_split(members, near, far)).then(|| members * near / (near + far))
+        let is_sure = self.is_sure_of_sites(cx);
+        ((is_sure || cx.links.has_sites()) && tree::is_split(members, near, far))
+            .then(|| members * near / (near + far))
+    }
+
+    fn is_sure_of_sites(&self, cx: &Context) -> bool {
+        self.neighbours.iter().filter(|&&person| cx.links.is_surely_far(person)).count() > 2
     }
 
     /// Whether it seems to have several, even if that is not yet sure.
