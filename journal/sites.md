@@ -59,11 +59,14 @@ member, who fetches on its behalf. No test aims at this alone.
 | pipes of 1,024 kbit/s | 6.7, 3.6 | 521, 451 |
 | pipes of 256 kbit/s | 32, never: **convergence broken** | 13,517, 20,027 |
 
-**On real processes it is much worse**, at least with more work than cores. The whole file, on one seed, kept its
+**On real processes it was at first much worse**, with more work than cores. The whole file, on one seed, kept its
 promises, but settled in 24 s, with a p99 of 2,967. A copy that splits at 12 s and ends at 34 s broke four of them.
 There only 33 members of 280 had found that there are sites, so none of the above applied. That takes three answers
 close to a peer's least round trip. Set-up was too busy to give any, and then everyone's pushes kept the pipe
-full. Counting a peer who stays slow for 3 s brought 203 members there in 35 s, which is too late, and was not kept.
+full. Counting a peer who stays slow for 3 s brought 203 members there in 35 s, which is too late. So now a
+member to whom the group seems split also takes the word of any who pushes site by site: 269 knew within 3 s, and
+the copy kept its promises (13 s). The whole file then settled in 11.9 s on another seed, with a p99 of 725. Those
+are single runs, under a load that varied. On one flat network of 300 processes nobody saw sites.
 
 **What is left.** The target of 4 s is missed. The shares take 3 to 5 s beside the other traffic, and then each
 site with a lost refresh makes a commit of its own. An idea, not tried: let one row replay, and welcome the rest
