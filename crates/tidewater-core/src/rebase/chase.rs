@@ -158,6 +158,13 @@ impl Chase {
                     attempt.not_before = cx.now + cx.trips(tuning::ANSWER_TRIPS);
                     return false;
                 }
+                // A Welcome finds no way to someone whom hardly anyone reaches, unless one of those
+                // few makes it.
+                let in_reach =
+                    keys.book.seats().standing().iter().filter(|&&p| cx.reach(p) <= Reach::Far);
+                let is_remote = cx.reach(head.header.author) >= Reach::Suspect
+                    && in_reach.count() <= tuning::LISTEN_PEERS;
+                let committer = if is_remote && keys.is_large() { Some(peer) } else { *committer };
                 (*serial, committer.map(|committer| Route { via: peer, committer }))
             }
             // Only once: if that ticket comes to nothing, it takes a member of the winner to say why.

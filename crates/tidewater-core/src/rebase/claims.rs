@@ -1,7 +1,7 @@
 //! What members have said of better heads than this node's, and so which head wins.
 //!
-//! Every claim runs out unless it is repeated, and one that is passed on keeps only the life that
-//! it has left. So a winner that nobody alive holds is forgotten.
+//! Every claim runs out unless it is repeated, and one that is passed on keeps only part of the
+//! life that it has left. So a winner that nobody alive holds is forgotten.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -101,8 +101,10 @@ impl Claims {
     pub fn on_hearsay(&mut self, cx: &Context, keys: &Keys, person: PersonId, to: Option<Target>) {
         let longest =
             if keys.is_large() { life(cx, keys) } else { cx.patience(tuning::HEARSAY_TRIPS) };
-        // Or two who tell each other would keep it alive by the time that hellos take.
-        let left = |to: Target| Duration::from_millis(to.life_ms.into()).checked_sub(cx.trips(2));
+        // Hellos take time, so those who tell each other would keep it alive unless it shrank fast.
+        let left = |to: Target| {
+            (Duration::from_millis(to.life_ms.into()) * 3 / 4).checked_sub(cx.trips(2))
+        };
         let claim = to.and_then(|to| Some((to.head, left(to)?.min(longest))));
         self.note(cx, keys, (person, Source::Hearsay), claim);
     }
