@@ -304,6 +304,8 @@ pub const ERRAND_TRIPS: u32 = 6;
 pub const CROSSING_HELLO: Duration = ms(150);
 /// A member who falls silent this soon after some news may not have had it.
 pub const FRESH_NEWS: Duration = s(8);
+/// The members that a node whose neighbours are all silent tries in one round.
+pub const TRIED_AT_ONCE: usize = 32;
 /// One knock this often is half of what an idle node may send.
 pub const KNOCK_INTERVAL: Duration = ms(700);
 /// One in this many of the knocks on a far peer measures it again.

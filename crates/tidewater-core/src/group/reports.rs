@@ -224,7 +224,11 @@ impl Reports {
                 {
                     UpdateState::Applied
                 }
-                None if row.report.kind == UpdateKind::Remove(cx.me) => UpdateState::Pending,
+                // A member who holds it may be in no epoch, so it goes on asking even once it is settled.
+                None if row.report.kind == UpdateKind::Remove(cx.me) => {
+                    self.is_in_doubt = true;
+                    UpdateState::Pending
+                }
                 None => {
                     self.is_in_doubt = true;
                     let has_hope = witness.is_some() || said != LOST_SEAT && cx.now < hopes_until;

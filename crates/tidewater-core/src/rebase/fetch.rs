@@ -119,9 +119,10 @@ impl Fetch {
         self.is_stuck
     }
 
-    /// Starts afresh, from a member who has just shown the way.
+    /// Goes on from a member who has just shown the way. The wait starts afresh only if this node
+    /// said that it was stuck, since only then does that member vouch for having the bodies.
     pub fn begin_with(&mut self, cx: &Context, keys: &Keys, peer: PersonId) {
-        (self.first, self.is_stuck) = (None, false);
+        self.first.take_if(|_| std::mem::take(&mut self.is_stuck));
         let source = Some(peer).filter(|&peer| cx.links.is_near(peer) || !keys.is_large());
         self.lanes[0] = Lane { asking: self.lanes[0].asking, source, ..Lane::default() };
     }
@@ -153,7 +154,9 @@ impl Fetch {
         let overdue: Vec<_> = lacks.iter().filter(|lack| due_at(lack) <= now).collect();
         self.due_at = lacks.iter().map(due_at).filter(|&at| at > now).min();
         let Some(first) = overdue.first().map(|lack| lack.audience()) else {
-            (self.first, self.is_stuck, self.is_wide) = (None, false, false);
+            // The wait for the first body goes on, or each new head whose way is not yet known
+            // would put off the rejoin.
+            (self.is_stuck, self.is_wide) = (false, false);
             self.errands
                 .iter_mut()
                 .for_each(|lane| (lane.stalled_for, lane.tried) = Default::default());

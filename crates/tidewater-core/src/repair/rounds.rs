@@ -196,6 +196,7 @@ impl Rounds {
         self.interval = (self.interval * 2).max(cx.trips(tuning::FIRST_ROUND_TRIPS)).min(longest);
         self.due_at = cx.now + self.interval * 3 / 4 + cx.up_to(self.interval / 2);
         self.round += 1;
+        self.look_further(cx, book);
         let has_sites = self.home_size(cx, book).is_some();
         if has_sites && self.is_sure_of_sites(cx) {
             cx.links.on_sites(cx.now);
@@ -270,6 +271,28 @@ impl Rounds {
         cx.spans_sites(members.len())
             && members.iter().copied().find(is_at_hand) == Some(cx.me)
             && self.home_size(cx, book).is_some()
+    }
+
+    /// When no neighbour has been heard since the last news, some other member may still be in
+    /// reach. In a large group the rounds would take minutes to come to them.
+    fn look_further(&mut self, cx: &mut Context, book: &Book) {
+        let is_silent =
+            |&person: &PersonId| cx.links.heard_at(person).is_none_or(|at| at < self.news_at);
+        let is_deserted = book.seats().standing().len() > tuning::DIRECT_MEMBERS
+            && cx.now - self.news_at > cx.trips(2 * tuning::ANSWER_TRIPS)
+            && self.neighbours.iter().all(is_silent);
+        if !is_deserted {
+            return;
+        }
+        let others = book.seats().standing().iter().copied().filter(|&person| person != cx.me);
+        let untried =
+            others.filter(|person| is_silent(person) && cx.links.reach(*person) != Reach::Lost);
+        let untried: Vec<_> = untried.collect();
+        for person in untried.into_iter().sample(&mut cx.rng, tuning::TRIED_AT_ONCE) {
+            cx.locate(person);
+            cx.links.ping(cx.now, person);
+            self.hurry(cx);
+        }
     }
 
     /// Whom to knock on next: mostly neighbours, and sometimes a former member.
