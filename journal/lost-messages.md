@@ -102,6 +102,6 @@ Other work on links, ledgers and former members went in between those rows. The 
 ## One more leak
 
 Swarm seed 901526: five of seven were wiped, and the first to answer one of them was a member who had been removed
-while cut off. Its old ledger named three people, so after 160 ms the wiped node had heard "everyone". A node now
-listens for at least 1.5 s if half of those who answer have just started too. That gives those who know better time
+while cut off. Its old ledger named three people, so after 160 ms the wiped node had heard "everyone". A node with an
+empty disk now listens for at least 1.5 s if half of those who answer have just started too. That gives those who know better time
 to find it, and is no proof: a wiped node that only a removed member reaches can't know.

@@ -20,6 +20,8 @@ use crate::{
 pub struct Listening {
     since: Instant,
     ends_at: Instant,
+    /// Whether the group was not on the disk, so that this node knew none of its members.
+    is_blank: bool,
     /// The ledgers that members have answered with, and whether they were done listening.
     answers: BTreeMap<PersonId, (Lead, bool)>,
     /// Those whose ledgers this node has all of, likewise.
@@ -27,9 +29,9 @@ pub struct Listening {
 }
 
 impl Listening {
-    pub fn new(now: Instant) -> Listening {
+    pub fn new(now: Instant, is_blank: bool) -> Listening {
         let (answers, heard) = Default::default();
-        Listening { since: now, ends_at: now + tuning::LISTEN_LIMITS.0, answers, heard }
+        Listening { since: now, ends_at: now + tuning::LISTEN_LIMITS.0, is_blank, answers, heard }
     }
 
     pub fn deadline(&self) -> Instant {
@@ -70,7 +72,7 @@ impl Listening {
         };
         // Where as many have lost their disks, the few who answer may be the ones who were cut off,
         // even removed. Those who know better need a moment to find this node.
-        let is_outnumbered = self.heard.len() >= 2 * sure && sure > 0;
+        let is_outnumbered = self.is_blank && self.heard.len() >= 2 * sure && sure > 0;
         self.ends_at = match (is_fetching, is_enough) {
             (true, _) => self.since + tuning::LISTEN_LIMITS.1,
             (false, true) if is_outnumbered => self.since + tuning::LEAST_DOUBTFUL_LISTEN,

@@ -112,7 +112,7 @@ impl Group {
             gaps: Gaps::default(),
             courtesy: Courtesy::new(),
             quota: Quota::load(id, &cx.records),
-            listening: Some(Listening::new(cx.now)),
+            listening: Some(Listening::new(cx.now, false)),
             presence: Presence::load(id, cx),
             reports: Reports::load(id, &cx.records),
             seen: Seen { seat, generation, ..Seen::default() },

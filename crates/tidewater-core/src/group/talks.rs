@@ -247,7 +247,7 @@ impl Group {
         }
         if was_prospect && !self.is_prospect() {
             cx.records.put(&Key::own(Table::Group).and(self.id.0), &self.id);
-            self.listening = Some(Listening::new(cx.now));
+            self.listening = Some(Listening::new(cx.now, true));
             self.settle(cx);
             self.greet(cx, self.rounds.neighbours().to_vec(), Tone::Ask);
         }

@@ -196,7 +196,10 @@ impl Rounds {
         self.interval = (self.interval * 2).max(cx.trips(tuning::FIRST_ROUND_TRIPS)).min(longest);
         self.due_at = cx.now + self.interval * 3 / 4 + cx.up_to(self.interval / 2);
         self.round += 1;
-        self.look_further(cx, book);
+        if let Some(contact) = self.look_further(cx, book) {
+            self.due_at = self.due_at.min(cx.now + restless);
+            return Some(vec![contact]);
+        }
         let has_sites = self.home_size(cx, book).is_some();
         if has_sites && self.is_sure_of_sites(cx) {
             cx.links.on_sites(cx.now);
@@ -274,16 +277,15 @@ impl Rounds {
     }
 
     /// When no neighbour has been heard since the last news, some other member may still be in
-    /// reach. In a large group the rounds would take minutes to come to them.
-    fn look_further(&mut self, cx: &mut Context, book: &Book) {
+    /// reach. In a large group the rounds would take minutes to come to them. Returns one who
+    /// is: nobody else will tell this node anything.
+    fn look_further(&mut self, cx: &mut Context, book: &Book) -> Option<PersonId> {
         let is_silent =
             |&person: &PersonId| cx.links.heard_at(person).is_none_or(|at| at < self.news_at);
         let is_deserted = book.seats().standing().len() > tuning::DIRECT_MEMBERS
             && cx.now - self.news_at > cx.trips(2 * tuning::ANSWER_TRIPS)
             && self.neighbours.iter().all(is_silent);
-        if !is_deserted {
-            return;
-        }
+        is_deserted.then_some(())?;
         let others = book.seats().standing().iter().copied().filter(|&person| person != cx.me);
         let untried =
             others.filter(|person| is_silent(person) && cx.links.reach(*person) != Reach::Lost);
@@ -293,6 +295,11 @@ impl Rounds {
             cx.links.ping(cx.now, person);
             self.hurry(cx);
         }
+        let contacts = book.seats().standing().iter().copied().filter(|&person| {
+            cx.links.reach(person) <= Reach::Far
+                && cx.links.answered_at(person) > Some(self.news_at)
+        });
+        contacts.collect::<Vec<_>>().into_iter().choose(&mut cx.rng)
     }
 
     /// Whom to knock on next: mostly neighbours, and sometimes a former member.
