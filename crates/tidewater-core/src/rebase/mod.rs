@@ -2,9 +2,10 @@
 //!
 //! The [`claims`] say which head wins, and the [`chase`] gets this node into it. It learns the
 //! [`way`] there, has the [`fetch`] bring the [`bodies`] that the push has not, and opens them;
-//! or else it sends one of its [`tickets`] and opens a Welcome. The [`proposer`] commits the
-//! difference between the ledger and the head.
+//! or else it sends one of its [`tickets`] and opens a Welcome. The [`proposer`] decides when to
+//! commit the difference between the ledger and the head, and [`authoring`] makes that epoch.
 
+mod authoring;
 pub mod bodies;
 pub mod chase;
 pub mod claims;

@@ -5,32 +5,30 @@
 //! difference is committed by whoever's wait ends first, and the rest stand down when its notice
 //! comes. The waits only avoid waste: any number of members may be dead, or collide.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use super::{
+    authoring::{self, Difference},
     bodies,
     chase::Chase,
     tickets::{Request, Route},
 };
 use crate::{
-    api::Via,
     codec::{self, Bytes},
-    context::{Cargo, Context},
+    context::Context,
     epochs::{
         Keys,
         branch::Foothold,
-        header::{Epoch, EpochTag, HEIGHT_LIMIT, Header, body_hash},
+        header::{Epoch, EpochTag, HEIGHT_LIMIT},
         keyring::Known,
-        roster::{Roster, RosterCode},
     },
-    identity::Signed,
     ids::{GroupId, PersonId},
     link::{Class, Reach},
-    mls::{Committed, Entered, Mls},
+    mls::{Committed, Mls},
     spread::Spread,
     time::{Instant, earliest},
     tuning,
-    wire::{BodyKind, Item, Scope, Share},
+    wire::Scope,
 };
 
 struct Ticket {
@@ -39,22 +37,6 @@ struct Ticket {
     /// Whether it was first sent to this node alone, which puts this node first in line.
     is_mine: bool,
     at: Instant,
-}
-
-/// What a head lacks.
-#[derive(Default)]
-struct Difference {
-    /// Leaves to take out, of those who have lost their seats or are to get new ones.
-    remove: Vec<PersonId>,
-    add: BTreeMap<PersonId, Bytes>,
-    has_tickets: bool,
-    has_my_tickets: bool,
-}
-
-impl Difference {
-    fn len(&self) -> usize {
-        self.remove.len() + self.add.len()
-    }
 }
 
 /// The wait for a difference.
@@ -151,23 +133,7 @@ impl Proposer {
 
     /// Begins a branch of one, from which everyone with a seat is then added.
     pub fn begin_root(&mut self, cx: &mut Context, keys: &mut Keys, refreshes: u64) {
-        let root = self.sign(
-            cx,
-            keys,
-            None,
-            cx.mls.root(self.group),
-            (None, None),
-            &Difference::default(),
-            refreshes,
-        );
-        keys.branch.enter(
-            &mut cx.records,
-            &mut keys.keyring,
-            cx.now,
-            (root, Via::Committed),
-            Duration::ZERO,
-        );
-        cx.records.sync_before_sending();
+        authoring::root(cx, keys, self.group, refreshes);
         self.on_own_update(cx);
     }
 
@@ -380,64 +346,9 @@ impl Proposer {
         }
         // The second try is at once, or whoever sent a bad key package could send it again first.
         let mut attempt = || self.carry_out(cx, keys, &parent, refreshes);
-        let Some((difference, Committed { entered, commit, shares, welcome })) =
-            attempt().or_else(attempt)
-        else {
-            return;
-        };
-        let child = self.sign(
-            cx,
-            keys,
-            Some(&parent.epoch),
-            entered,
-            (Some(&commit), welcome.as_ref()),
-            &difference,
-            refreshes,
-        );
-        let (epoch, audience) = (child.epoch.clone(), keys.members());
-        keys.branch.enter(
-            &mut cx.records,
-            &mut keys.keyring,
-            cx.now,
-            (child, Via::Committed),
-            Duration::ZERO,
-        );
-        cx.records.sync_before_sending();
-        cx.stats.commits_made += 1;
-        tracing::debug!(epoch = ?epoch.tag(), removed = difference.remove.len(), added = difference.add.len(), bytes = commit.len(), "committed");
-
-        // A removal shuts every send gate, so its notice brings the key that opens them again.
-        let keyed = keys
-            .keyring
-            .recent(epoch.tag())
-            .filter(|_| parent.epoch.roster.without(&epoch.roster).next().is_some());
-        let notice = Item::Notice(
-            epoch.header.clone(),
-            RosterCode::new(&epoch.roster, Some(&parent.epoch.roster)),
-        );
-        let mut cargoes = vec![Cargo::new(Arc::new(notice), audience, keyed.cloned())];
-        let share = |(section, secrets)| {
-            let share = Share { author: cx.me, epoch: epoch.tag(), section, secrets };
-            (BodyKind::Share(section), codec::encode(&Signed::new(&cx.identity, share)).into())
-        };
-        let mut bodies = vec![(BodyKind::Commit, commit)];
-        bodies.extend(shares.into_iter().map(share));
-        bodies.extend(welcome.map(|welcome| (BodyKind::Welcome, welcome)));
-        for (kind, body) in bodies {
-            chase.bodies.add(cx.now, &epoch, kind, &body);
-            // Those who are new to the group fetch their Welcome once they have the ledger.
-            if kind != BodyKind::Welcome || difference.has_tickets {
-                let crowd = Roster::new(kind.entrants(&epoch).collect());
-                cargoes.push(Cargo::new(
-                    Arc::new(Item::Body(epoch.tag(), kind, body)),
-                    crowd,
-                    None,
-                ));
-            }
-        }
-
-        spread.stateless.retain(|&person| !epoch.welcomes(person));
-        spread.broadcast(cx, &keys.book, cargoes);
+        let Some((difference, committed)) = attempt().or_else(attempt) else { return };
+        let (outlets, made) = ((&mut chase.bodies, spread), (&difference, committed));
+        authoring::child(cx, keys, outlets, &parent.epoch, made, refreshes);
     }
 
     /// The difference and its MLS commit, unless there is nothing to do or a key package is bad.
@@ -480,35 +391,6 @@ impl Proposer {
                 keys.book.discard_package(&mut cx.records, person);
             }
         }
-    }
-
-    #[allow(clippy::too_many_arguments)]
-    fn sign(
-        &self,
-        cx: &Context,
-        keys: &Keys,
-        parent: Option<&Epoch>,
-        (state, members): Entered,
-        (commit, welcome): (Option<&Bytes>, Option<&Bytes>),
-        difference: &Difference,
-        refreshes: u64,
-    ) -> Foothold {
-        let roster = Roster::new(members);
-        let header = Header {
-            group: self.group,
-            height: parent.map_or(0, |parent| parent.id.height + 1),
-            parent: parent.map(|parent| parent.id.hash),
-            author: cx.me,
-            ledger: keys.book.heads(),
-            context: state.context,
-            roster: roster.hash(),
-            key: state.read_key.fingerprint(),
-            commit: commit.map(body_hash),
-            welcome: welcome.map(body_hash),
-            welcomed: Header::bits(&roster, |person| difference.add.contains_key(&person)),
-        };
-        let epoch = Epoch { id: header.id(), header: Signed::new(&cx.identity, header), roster };
-        Foothold { epoch: Arc::new(epoch), state, refreshes }
     }
 }
 
