@@ -15,7 +15,7 @@ use branch::Branch;
 use keyring::Keyring;
 use roster::Roster;
 
-use crate::{ids::GroupId, ledger::book::Book, records::Records, time::Instant, tuning};
+use crate::{ids::GroupId, ledger::book::Book, records::Records, time::Instant};
 
 /// What a node knows of who belongs to a group and of its keys. Everything else reads these three.
 pub(crate) struct Keys {
@@ -33,7 +33,7 @@ impl Keys {
 
     /// Whether the group is too large for everyone to talk to everyone.
     pub fn is_large(&self) -> bool {
-        self.book.seats().standing().len() > tuning::DIRECT_MEMBERS
+        self.book.seats().is_large()
     }
 
     /// Those whom the group's news is pushed to: who has a seat, and has been let in.

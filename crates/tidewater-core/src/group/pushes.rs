@@ -29,9 +29,7 @@ use crate::{
 
 impl Group {
     pub fn on_late(&mut self, cx: &mut Context, fallback: Fallback) {
-        let audience = fallback.cargo.item.audience();
-        if !matches!(audience, Audience::Entrants(epoch, _) if self.chase.claims.is_beaten(&self.keys, epoch))
-        {
+        if !self.is_for_a_loser(fallback.cargo.item.audience()) {
             self.spread.on_late(cx, &self.keys.book, fallback);
         }
     }
@@ -164,7 +162,7 @@ impl Group {
             }
             (Item::Receipt(receipt), _) => self.on_receipt(cx, receipt),
             (Item::Piece(piece), _) => {
-                let is_beaten = matches!(piece.audience, Audience::Entrants(epoch, _) if self.chase.claims.is_beaten(&self.keys, epoch));
+                let is_beaten = self.is_for_a_loser(piece.audience);
                 if let Some(item) = self.spread.assembly.add(cx.now, piece) {
                     self.on_push(
                         cx,
@@ -312,6 +310,12 @@ impl Group {
         let item = Item::Tunnel(cx.me.short(), peer, datagram.into());
         let cargo = Cargo::new(Arc::new(item), self.keys.members(), None);
         self.spread.send(cx, &self.keys.book, cargo, self.keys.book.complete(peer).as_slice());
+    }
+
+    /// Whether these are the entrants of an epoch that another branch has beaten.
+    fn is_for_a_loser(&self, audience: Audience) -> bool {
+        let Audience::Entrants(epoch, _) = audience else { return false };
+        self.chase.claims.is_beaten(&self.keys, epoch)
     }
 
     fn audience(&self, audience: Audience) -> Option<Roster> {

@@ -56,8 +56,7 @@ impl Group {
         self.release(cx);
         self.unblock_inbox(cx);
 
-        let is_small = self.keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
-        if self.spread.routes.poll(cx) && is_small {
+        if self.spread.routes.poll(cx) && !self.keys.is_large() {
             self.rounds.on_change(cx);
         }
         let asked = self.post.poll(cx, &self.keys, &mut self.mail, &mut self.spread);

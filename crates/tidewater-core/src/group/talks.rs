@@ -6,7 +6,7 @@ use super::{Group, listening::Listening, reports::Witness};
 use crate::{
     codec::Bytes,
     context::Context,
-    epochs::keyring::Known,
+    epochs::{keyring::Known, winner},
     ids::PersonId,
     ledger::{
         Ledger, Offer,
@@ -114,9 +114,7 @@ impl Group {
                 return;
             }
             Talk::Reaches(reached) if keys.book.profile(peer).is_some() => {
-                if self.spread.routes.learn(cx, &keys.book, peer, &reached)
-                    && keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS
-                {
+                if self.spread.routes.learn(cx, &keys.book, peer, &reached) && !keys.is_large() {
                     self.post.hurry(cx);
                     self.rounds.quicken(cx);
                 }
@@ -201,8 +199,9 @@ impl Group {
         }
         if is_member {
             self.chase.claims.on_hearsay(cx, keys, peer, hello.target);
-            let is_large = keys.book.seats().standing().len() > tuning::DIRECT_MEMBERS;
-            if is_large && hello.head.is_some_and(|head| self.chase.claims.is_beaten(keys, head)) {
+            if keys.is_large()
+                && hello.head.is_some_and(|head| self.chase.claims.is_beaten(keys, head))
+            {
                 self.proposer.on_loser(cx);
             }
             if has_my_ledger && self.reports.needs_witness() {
@@ -211,8 +210,8 @@ impl Group {
         } else if hello.seat.is_none() {
             self.rounds.on_aware(peer);
         }
-        let is_further = is_member
-            && keys.branch.tag().is_some_and(|head| crate::epochs::winner::beats(head, hello.head));
+        let is_further =
+            is_member && keys.branch.tag().is_some_and(|head| winner::beats(head, hello.head));
         let is_due =
             hello.tone == Tone::Ask || hello.tone == Tone::Tell && (is_further || !has_my_ledger);
         if is_due && has_room {
@@ -338,7 +337,7 @@ impl Group {
     fn hello(&self, cx: &mut Context, peer: PersonId, tone: Tone) -> Hello {
         let book = &self.keys.book;
         // In a large group the pushes find their own routes.
-        let is_small = book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+        let is_small = !book.seats().is_large();
         let is_sought = |&person: &PersonId| {
             (is_small || !book.seats().stands(person) || self.mail.outbox.has_unsaved())
                 && cx.links.reach(person) == Reach::Lost
@@ -366,7 +365,7 @@ impl Group {
         let (keys, archive) = (&self.keys, &self.mail.archive);
         for peer in peers {
             let Some(via) = self.spread.routes.lasting_via(cx, peer) else { continue };
-            let is_small = keys.book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+            let is_small = !keys.is_large();
             // Someone without a seat vouches for no update, and the peer may know who is right.
             let is_needed = !self.presence.can_vouch(keys, via)
                 || archive

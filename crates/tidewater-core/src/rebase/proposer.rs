@@ -297,8 +297,7 @@ impl Proposer {
         let rank = keys.book.seats().standing().binary_search(&cx.me).unwrap_or(0);
         let wait = self.wait.get_or_insert(Wait { since: cx.now, grew_at: cx.now, size: 0, rank });
         // A large group is unlikely to have lost every state, and a needless root costs it dearly.
-        let is_large = keys.book.seats().standing().len() > tuning::DIRECT_MEMBERS;
-        let caution = if is_large { tuning::LARGE_ROOT_CAUTION } else { 1 };
+        let caution = if keys.is_large() { tuning::LARGE_ROOT_CAUTION } else { 1 };
         let due_at = wait.since + tuning::ROOT_WAIT * caution + turn(cx, keys, rank, 1);
         self.due_at = Some(due_at.max(cx.now));
         if due_at <= cx.now {

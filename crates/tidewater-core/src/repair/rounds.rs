@@ -71,7 +71,7 @@ impl Rounds {
     /// Those whom this node should be in touch with: its neighbours, and in a small group all
     /// who have ever been in it.
     pub fn circle<'a>(&'a self, book: &'a Book) -> impl Iterator<Item = PersonId> + 'a {
-        let is_small = book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+        let is_small = !book.seats().is_large();
         let people = book
             .profiles()
             .take(if is_small { usize::MAX } else { 0 })
@@ -95,7 +95,7 @@ impl Rounds {
         self.unaware.retain(|&person| !book.seats().stands(person));
         self.neighbours = tree::neighbours(book.seats().standing(), cx.me);
         // Listening waits for all of a small group, and for a few of a large one.
-        let is_small = book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+        let is_small = !book.seats().is_large();
         for (at, &person) in self.neighbours.iter().enumerate() {
             cx.locate(person);
             if is_small || at < tuning::LISTEN_PEERS {
@@ -143,7 +143,7 @@ impl Rounds {
         }
         self.welcomed.1 += 1;
         let may = self.welcomed.1 <= tuning::LISTEN_PEERS * if is_listening { 2 } else { 1 }
-            || book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+            || !book.seats().is_large();
         if !may {
             self.quicken(cx);
         }
@@ -282,7 +282,7 @@ impl Rounds {
     fn look_further(&mut self, cx: &mut Context, book: &Book) -> Option<PersonId> {
         let is_silent =
             |&person: &PersonId| cx.links.heard_at(person).is_none_or(|at| at < self.news_at);
-        let is_deserted = book.seats().standing().len() > tuning::DIRECT_MEMBERS
+        let is_deserted = book.seats().is_large()
             && cx.now - self.news_at > cx.trips(2 * tuning::ANSWER_TRIPS)
             && self.neighbours.iter().all(is_silent);
         is_deserted.then_some(())?;

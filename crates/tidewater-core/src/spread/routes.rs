@@ -129,7 +129,7 @@ impl Routes {
 
     /// A member seeks these others. It is told of those who answer this node from now on.
     pub fn inquire(&mut self, cx: &mut Context, book: &Book, asker: PersonId, sought: &[Short]) {
-        let is_small = book.seats().standing().len() <= tuning::DIRECT_MEMBERS;
+        let is_small = !book.seats().is_large();
         for person in
             sought.iter().take(tuning::DIRECT_MEMBERS).filter_map(|&short| book.complete(short))
         {
