@@ -249,11 +249,7 @@ impl Node {
         cards: &[String],
     ) -> Result<Vec<UpdateId>, Error> {
         self.command(now, group, |group, cx| {
-            let is_sound = |card: &Card| {
-                let is_theirs = |package: &codec::Bytes| matches!(Mls::peek(package), Some((owner, None)) if owner == card.profile.person);
-                card.package.as_ref().is_none_or(|package| is_theirs(package) && cx.mls.is_genuine(package))
-            };
-            let cards = cards.iter().map(|text| Card::from_text(text).ok().filter(is_sound).ok_or(Error::BadCard));
+            let cards = cards.iter().map(|text| sound_card(&cx.mls, text).ok_or(Error::BadCard));
             let cards: Vec<Card> = cards.collect::<Result<_, _>>()?;
             group.add(cx, &cards)
         })
@@ -569,6 +565,16 @@ impl Node {
 
 fn checked(name: &str) -> Result<&str, Error> {
     is_name(name).then_some(name).ok_or(Error::BadName)
+}
+
+/// A card whose key package, if it has one, is its owner's and is no ticket.
+fn sound_card(mls: &Mls, text: &str) -> Option<Card> {
+    let card = Card::from_text(text).ok()?;
+    let is_sound = |package: &codec::Bytes| {
+        matches!(Mls::peek(package), Some((owner, None)) if owner == card.profile.person)
+            && mls.is_genuine(package)
+    };
+    card.package.as_ref().is_none_or(is_sound).then_some(card)
 }
 
 fn refresh(group: &mut Group, cx: &mut Context) -> Result<UpdateId, Error> {

@@ -230,7 +230,7 @@ impl Chase {
         });
         for (part, epoch, kind) in gained {
             let crowd = Roster::new(kind.entrants(epoch).collect());
-            spread.share(cx, &keys.book, Cargo::new(Arc::new(part), crowd, None));
+            spread.hand_round(cx, &keys.book, Cargo::new(Arc::new(part), crowd, None));
         }
     }
 

@@ -72,6 +72,7 @@ struct Lane {
 }
 
 /// One group's fetch.
+#[derive(Default)]
 pub struct Fetch {
     group: GroupId,
     lanes: [Lane; tuning::LANES],
@@ -94,20 +95,7 @@ pub struct Fetch {
 
 impl Fetch {
     pub fn new(group: GroupId) -> Fetch {
-        let (lanes, is_wide, errands, far_pieces, first, progress_at, due_at, is_stuck, served) =
-            Default::default();
-        Fetch {
-            group,
-            lanes,
-            is_wide,
-            errands,
-            far_pieces,
-            first,
-            progress_at,
-            due_at,
-            is_stuck,
-            served,
-        }
+        Fetch { group, ..Fetch::default() }
     }
 
     pub fn deadline(&self) -> Option<Instant> {

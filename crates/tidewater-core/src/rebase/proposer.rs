@@ -54,6 +54,7 @@ struct Eager {
 }
 
 /// One group's commits.
+#[derive(Default)]
 pub struct Proposer {
     group: GroupId,
     tickets: BTreeMap<PersonId, Ticket>,
@@ -69,9 +70,7 @@ pub struct Proposer {
 
 impl Proposer {
     pub fn new(group: GroupId) -> Proposer {
-        let (tickets, eager, looked_at, head, wait, due_at) = Default::default();
-        let standby_until = Instant::default();
-        Proposer { group, tickets, eager, looked_at, head, wait, due_at, standby_until }
+        Proposer { group, ..Proposer::default() }
     }
 
     pub fn deadline(&self) -> Option<Instant> {

@@ -183,7 +183,7 @@ impl Spread {
 
     /// Spreads in this site an item that was fetched from another. A neighbour does the work, or
     /// whoever fetches for a site would send everything once for every row.
-    pub fn share(&mut self, cx: &mut Context, book: &Book, cargo: Cargo) {
+    pub fn hand_round(&mut self, cx: &mut Context, book: &Book, cargo: Cargo) {
         let mut helpers: Vec<_> =
             cargo.crowd.iter().copied().filter(|&p| cx.links.is_near(p)).collect();
         helpers.shuffle(&mut cx.rng);
