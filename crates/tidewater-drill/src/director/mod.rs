@@ -15,6 +15,7 @@ mod directory;
 mod forming;
 mod log;
 mod runner;
+mod share;
 mod task;
 mod translate;
 
@@ -33,6 +34,7 @@ use forming::Forming;
 pub use log::{HISTORY_FILE, Log};
 pub(crate) use runner::digest_inbox;
 pub use runner::{Errand, News, Observation, Runner, Seen};
+pub use share::Share;
 use task::Intent;
 pub use task::{Request, Task};
 use tidewater_core::api::{self, DeliveryState, Happening, Standing, Via, WaitReason};
@@ -54,26 +56,6 @@ const PAUSE_BEFORE_LOAD: Micros = 2 * SECOND;
 const QUIET: Micros = 10 * SECOND;
 /// How often air is written down, and the checker asked whether the drain may end.
 const TICK: Micros = SECOND;
-
-/// One machine's part in a run.
-#[derive(Clone, Debug)]
-pub struct Share {
-    /// The nodes that it runs.
-    pub nodes: NodeSet,
-    /// Its position among the machines. The first keeps the time, and records what all do alike.
-    pub machine: usize,
-    /// How many machines there are.
-    pub machines: usize,
-    /// How far its clock may be from the first machine's.
-    pub clock_error: Micros,
-}
-
-impl Share {
-    /// All of a run.
-    pub fn whole(scenario: &Scenario) -> Share {
-        Share { nodes: scenario.all_nodes(), machine: 0, machines: 1, clock_error: 0 }
-    }
-}
 
 /// Where a run is. Times are on the drill's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
