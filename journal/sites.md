@@ -74,6 +74,8 @@ of its site.
 
 ## The first attempt
 
+This was before [split commits](healing.md). Its limits on replay, its lots and its figures have all been replaced.
+
 **The problem.** In `sites.toml` the sites share thin pipes. After the heal the pipes filled, answers came
 late, everyone asked again, and the pipes stayed full: seeds 2 and 4 of six never converged in time. Far peers
 were retried at the pace of near ones, and up to 64 KB/s of pieces crossed for single members, probably because
@@ -92,7 +94,7 @@ Simulated, one run for each seed, on 2464079, where seeds 4 and 5 broke converge
 | and a longer wait for a Welcome (**kept**) | none broken; settled in 22 to 32 s |
 | and envoys who ignore a strained pipe | 21 to 42 s, with a higher p99 |
 
-All of it applies only once a large group has found that it spans sites.
+All of it applied only once a large group has found that it spans sites.
 
 ### Before and after a50bc30
 
@@ -107,13 +109,13 @@ All of it applies only once a large group has found that it spans sites.
 
 ### Doubts
 
-It was tuned on those six seeds; see below for others. The constants are first
-guesses, and the changes were not measured one by one. The target of 4 s is far off: in seed 1 the losing site
-goes on committing on its own branch for 40 s after the heal.
+It was tuned on those six seeds; see below for others. The constants were first
+guesses, and the changes were not measured one by one. The target of 4 s was far off: in seed 1 the losing site
+went on committing on its own branch for 40 s after the heal.
 
 ### Seeds that it was not tuned on
 
 On seeds 7 to 30, ten broke a promise before the change and four after. But one of the four was of a new kind.
 In seed 10 a whole site was never shown 68 messages. Of those who get a hello from another site, only 4 in 100
-follow it up. Once all was quiet, such hellos were rare (about 50 in a minute), and the lot fell on nobody. Now a
+followed it up. Once all was quiet, such hellos were rare (about 50 in a minute), and the lot fell on nobody. Now a
 node whose gap is 40 s old draws no lots. Seed 10 then passes, and no other seed's verdict changes.
