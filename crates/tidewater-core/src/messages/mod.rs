@@ -3,7 +3,7 @@
 //! A message passes the [gate] and is [sealed] under one epoch, and from then on it is owed to
 //! that epoch's roster, whatever becomes of the branch. The [outbox] follows this node's own until
 //! they are saved. The [archive] holds everyone's for those who missed them, and the [inbox] shows
-//! each sender's in the order sent.
+//! each sender's in the order sent. On its last hop a message may go in [brief].
 
 pub(crate) mod archive;
 pub mod brief;
