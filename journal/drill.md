@@ -100,3 +100,11 @@ thousands, and the receipt does not. That run's lag itself was not measured.
 | **the stream says when each sync ended** | the drill subtracts, for the sender's word too, and the 250 ms stay |
 
 Only the last was built. It takes the node's word for the time, and can't be used on a node whose clock is set wrong.
+
+## A holder that was written down late
+
+late.toml on real processes (seed 2) had one `saved_too_early`: the holder's event was half a second after the
+sender's "saved", and had no lag. But it and five others had the very same microsecond, which only the log gives: it
+moves a record forward to keep the history in order, and a busy machine can hold up an observation between its
+stamp and the log. That shift is now added to the event's lag, for the sender's events as for the holder's. When this
+event really came is lost, so that run counts as broken.

@@ -46,8 +46,14 @@ impl Log {
     }
 
     /// Observations of different nodes may come slightly out of order; the history never does.
-    pub fn write(&mut self, at: Micros, entry: Entry) -> Result<()> {
+    /// An event that is moved to a later time for that has it added to its lag.
+    pub fn write(&mut self, at: Micros, mut entry: Entry) -> Result<()> {
         self.latest = self.latest.max(at);
+        if let Entry::Event(event) = &mut entry
+            && at < self.latest
+        {
+            event.lag = Some(event.lag.unwrap_or(0) + self.latest - at);
+        }
         let record = Record(self.latest, entry);
         if let Some(checker) = &mut self.checker {
             checker.observe(&record);
