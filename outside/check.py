@@ -15,9 +15,11 @@ from pathlib import Path
 import judge
 from mesh.node import Unusable
 from mesh.record import Record
-from mesh.run import Run
+from mesh.run import LARGE_GROUP, LARGE_NODES, USUAL_NODES, Run
 
 EXAMPLES = 5
+# From this many members on, docs/protocol.md has commits split.
+SPLIT_FROM = 64
 
 
 def parse_options():
@@ -26,12 +28,18 @@ def parse_options():
     add("--binary", type=Path, default=Path(__file__).parent.parent / "target/release/tidewater")
     add("--seed", type=int, default=1, help="draws the groups, the load, the loss and the faults")
     add("--duration", type=float, default=45, help="seconds of load and faults (default 45)")
-    add("--nodes", type=int, default=14, choices=range(8, 65), metavar="N", help="default 14")
+    size = parser.add_mutually_exclusive_group().add_argument
+    size("--nodes", type=int, default=USUAL_NODES, choices=range(8, 65), metavar="N",
+         help=f"default {USUAL_NODES}")
+    size("--large", action="store_true", help=f"{LARGE_NODES} nodes, with one group of {LARGE_GROUP}")
     add("--absence", type=int, default=400, help="epochs that one node misses (default 400)")
-    add("--ci", action="store_true", help="report the time to converge, but do not judge it")
+    add("--ci", action="store_true", help="report the times to converge, but do not judge them")
     add("--out", type=Path, help="a new folder to keep the run in (default: kept if it fails)")
     add("--judge", type=Path, metavar="RECORD", help="run nothing, and judge this record.jsonl")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.large:
+        options.nodes = LARGE_NODES
+    return options
 
 
 def describe(history):
@@ -47,6 +55,13 @@ def describe(history):
     faults += [entry["kind"] for entry in history.entries if entry.get("sides") or entry["kind"] == "hold"]
     print(f"seed {load['seed']}: {len(history.person)} nodes, {load['loss']:.0%} loss; {tally(faults)}")
     print("requests:", tally(call["op"] for call in history.of("call")))
+    entered = {event.body["id"]["hash"] for _, _, event in history.events("epoch")
+               if event.t > history.of("full_disk")[0]["t"]}
+    sizes = [len(roster) for (*_, hash_), roster in history.rosters.items() if hash_ in entered]
+    print(f"{len(history.by_id)} messages, shown {sum(1 for _ in history.events('shown'))} times; "
+          f"{len(sizes)} epochs under load, {sum(size >= SPLIT_FROM for size in sizes)} of them with "
+          f"{SPLIT_FROM} or more; the relay was at worst {history.of('wire')[0]['worst_lag_s']:.2f} s late")
+    print(*(f"{trial['trouble']}: {trial['seconds']:.1f} s;" for trial in history.of("exchange")), end=" ")
     print(f"{sum(count > 1 for parent, count in children.items() if parent)} forks; "
           f"{absence['behind']} epochs caught up in {absence['seconds']:.1f} s; "
           f"converged within {judge.epochs.seconds_to_converge(history)} s\n")
@@ -59,7 +74,7 @@ def report(entries, timed):
     words = []
     for number, result in enumerate(judge.judge(history), 1):
         word = "BROKEN" if result.broken else "held" if result.cases else "no case"
-        if result.check is judge.TIMED and not timed:
+        if result.check in judge.TIMED and not timed:
             word = "unjudged"
         words.append(word)
         print(f"{number:2} {word:8} {len(result.broken):4}/{result.cases:<6} {result.check.__doc__}")

@@ -52,11 +52,11 @@ class Story:
 
     def call(self, label, op, reply, **fields):
         self.add("call", label, node=0, life=0, op=op, group=GROUP, began=len(self.entries) - 0.1,
-                 status=200, reply=reply, **fields)
+                 wall_ms=1000, status=200, reply=reply, **fields)
 
     def event(self, node, kind, body, label=None):
         event = {"cursor": len(self.entries), "group": GROUP, "what": {kind: copy.deepcopy(body)}}
-        self.add("event", label, node=node, life=0, event=event)
+        self.add("event", label, node=node, life=0, event=event, durable_by=1500, wall_ms=2000)
 
     def epoch(self, node, height, added=(), removed=()):
         body = {"id": epoch(height), "added": added, "removed": removed, "key_fingerprint": height}
@@ -91,6 +91,14 @@ class Story:
                  reply={"error": "bad_token", "message": "Give the token"})
         self.add("file", "file", node=1, name="api-token", found=["token"])
         self.add("wire", "wire", largest=1200, found=[])
+        self.add("exchange", "chain", node=1, trouble="chain", agreed=True, seconds=2, read=True)
+        self.add("full_disk", "full disk", node=1, status=503, reply={"error": "disk_full"},
+                 shortage="disk", agreed=True, holders=[C], caught_up=True)
+        for node, other in ((0, B), (1, A)):
+            self.add("answers", f"answers {node}", node=node, life=0, safety_numbers={other: "12"},
+                     deliveries={} if node else {"m1": {"state": "saved"}},
+                     updates=[] if node else [{"id": "r", "state": "applied"}],
+                     conversations={GROUP: ["m1", "m2", "m3"]})
 
     def body(self, name):
         """What the named event says."""
@@ -121,6 +129,7 @@ def epoch(height):
 
 def view(standing, height, roster):
     return {"id": GROUP, "name": "River", "standing": standing,
+            "to_go": 0, "waiting": None, "flooding": [], "shortage": None,
             "members": [{"id": person} for person in roster],
             "epoch": {"id": epoch(height), "roster": roster, "key_fingerprint": height}}
 
@@ -131,6 +140,12 @@ def restore_and_write_to_the_removed(story):
                  reply={"id": "m4"})
     story.repeat("saved m1", life=1, t=103)
     story.entries[-1]["event"]["what"]["delivery"]["id"] = "m4"
+
+
+def report_lost_in_another_group_only(story):
+    story.event(0, "standing", "member")
+    story.call("lost", "lost", {"updates": [{"group": "lake", "update": "l"}]}, people=[C])
+    story.update("l", {"remove": C}, 2)
 
 
 # For each check, by its number in PROMISES.md, the lies that it must catch.
@@ -211,6 +226,7 @@ TAMPERINGS = {
         "other text": lambda s: s.body("m1 at 1").update(content={"text": "forged"}),
         "another sender": lambda s: s.body("m1 at 1").update(sender=C),
         "another ID": lambda s: s.body("m1 at 1").update(id="m9"),
+        "made a reply": lambda s: s.body("m2 at 1")["content"].update(reply_to="m1"),
         "made urgent": lambda s: s.body("m1 at 1")["content"].update(urgent=True),
     },
     20: {
@@ -244,6 +260,46 @@ TAMPERINGS = {
         "a long datagram": lambda s: s["wire"].update(largest=1201),
         "text on the air": lambda s: s["wire"].update(found=["text or name"]),
         "the token in the log": lambda s: s["file"].update(name="log"),
+    },
+    28: {
+        "a higher epoch loses": lambda s: s.epoch(1, 3),
+        "a greater hash loses": lambda s: s.body("epoch 2 at 1")["id"].update(hash="hash 9"),
+    },
+    29: {"a wiped sender gets nothing back": lambda s: s.repeat("start 0", life=1)},
+    30: {"a shared group is missed": report_lost_in_another_group_only},
+    31: {
+        "never agreed": lambda s: s["chain"].update(agreed=False),
+        "never read": lambda s: s["chain"].update(read=False),
+    },
+    32: {"agreement comes late": lambda s: s["chain"].update(seconds=10.1)},
+    33: {
+        "a send is taken": lambda s: s["full disk"].update(status=200, reply={"id": "m9"}),
+        "it does not say so": lambda s: s["full disk"].update(shortage=None),
+        "it gives a receipt": lambda s: s["full disk"].update(holders=[B, C]),
+        "its keys stop too": lambda s: s["full disk"].update(agreed=False),
+        "it never catches up": lambda s: s["full disk"].update(caught_up=False),
+    },
+    34: {
+        "another state": lambda s: s["answers 0"].update(deliveries={"m1": {"state": "sent"}}),
+        "a forgotten message": lambda s: s["answers 0"].update(deliveries={"m1": None}),
+        "a change with no event": lambda s: s["answers 0"]["updates"][0].update(state="pending"),
+    },
+    35: {
+        "more to go": lambda s: s.see(1, {**view("member", 2, [A, B, C]), "to_go": 1}),
+        "a shut gate": lambda s: s.see(1, {**view("member", 2, [A, B, C]), "waiting": "rekeying"}),
+        "an honest flooder": lambda s: s.see(1, {**view("member", 2, [A, B, C]), "flooding": [A]}),
+    },
+    36: {
+        "another order": lambda s: s["answers 1"]["conversations"][GROUP].reverse(),
+        "an index that stays empty": lambda s: s["answers 1"].update(conversations={}),
+    },
+    37: {
+        "two numbers": lambda s: s["answers 1"].update(safety_numbers={A: "13"}),
+        "one number for all": lambda s: s["answers 1"].update(safety_numbers={A: "12", C: "12"}),
+    },
+    38: {
+        "in the future": lambda s: s["m1 at 1"].update(durable_by=2002),
+        "before the send": lambda s: s["m1 at 1"].update(durable_by=998),
     },
 }
 

@@ -5,7 +5,7 @@ A check takes a `History` and yields (held, what to say if not) for each case th
 
 from dataclasses import dataclass
 
-from . import epochs, node, order, removal, saved, updates
+from . import epochs, node, order, removal, saved, trials, updates, views
 from .history import History
 
 # In the order of PROMISES.md: the first is number 1.
@@ -37,13 +37,26 @@ CHECKS = [
     node.errors_are_as_documented,
     node.nodes_never_crash,
     node.nothing_is_in_the_clear,
+    epochs.the_highest_epoch_wins,
+    saved.own_messages_come_back,
+    updates.lost_devices_leave_every_shared_group,
+    trials.troubled_members_take_part,
+    trials.troubled_members_converge_in_time,
+    trials.a_full_disk_stops_only_messages,
+    views.answers_match_events,
+    views.nothing_is_left_waiting,
+    views.conversations_have_one_order,
+    views.safety_numbers_match,
+    views.events_are_dated_truly,
 ]
-TIMED = epochs.members_converge_in_time
+TIMED = [epochs.members_converge_in_time, trials.troubled_members_converge_in_time]
 EVENTUAL = [
     saved.owed_messages_are_shown,
     saved.accepted_messages_end_well,
     epochs.members_converge,
     updates.updates_are_accounted_for,
+    saved.own_messages_come_back,
+    views.nothing_is_left_waiting,
 ]
 
 

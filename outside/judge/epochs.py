@@ -1,5 +1,7 @@
 """The second and third promises, and the brief's failures: agreement, convergence, catch-up."""
 
+from .history import epoch_key
+
 CONVERGENCE_S = 10
 MAX_COMMITS_TO_REJOIN = 16
 MAX_OLD_STATES = 8
@@ -75,3 +77,17 @@ def old_keys_do_not_pile_up(history):
     for entry in history.of("stats"):
         most = entry["stats"]["old_states_max"]
         yield most <= MAX_OLD_STATES, f"node {entry['node']} held {most}"
+
+
+def the_highest_epoch_wins(history):
+    """A group ends at or above every (height, hash) that a lasting member entered"""
+    views, members = history.views(), history.members()
+    # Whoever lost a seat or saw a schism may have been on a branch that the others rightly ignore.
+    strayed = {(node, event.group) for node, _, event in history.events("standing")
+               if event.body in ("out", "schism")}
+    for node, life, event in history.events("epoch"):
+        group, entered = event.group, event.body["id"]
+        if node in members[group] and history.kept_disk(node, life) and (node, group) not in strayed:
+            last = views[group][node]["epoch"]["id"]
+            yield (epoch_key(group, entered) <= epoch_key(group, last),
+                   f"node {node} went from {entered} down to {last} in group {group[:8]}")

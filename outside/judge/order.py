@@ -4,6 +4,8 @@ from collections import defaultdict
 
 from .history import epoch_key
 
+EXTRAS = ("urgent", "position", "reply_to")
+
 
 def shown_in_send_order(history):
     """Each sender's messages are shown in send order, and once"""
@@ -29,7 +31,7 @@ def shown_as_sent(history):
             (shown["sender"], event.group) == (history.person[message.node], message.group)
             and message.id in (shown["id"], None)
             and message.epoch in (epoch, None)
-            and all(shown["content"].get(key) == sent.get(key) for key in ("urgent", "position"))
+            and all(shown["content"].get(key) == sent.get(key) for key in EXTRAS)
         )
         yield same, f"node {node} was shown {message} altered, as {shown['id'][:8]}"
 

@@ -62,3 +62,12 @@ def saved_covers_earlier_messages(history):
             yield not earlier, f"{message} is saved, but not the earlier {earlier and earlier[0]}"
         elif message.state == "sent" and len(history.rosters.get(message.epoch, ())) >= 3:
             earlier.append(message)
+
+
+def own_messages_come_back(history):
+    """A wiped or restored node gets its own saved messages back"""
+    back = {(node, event.body["id"]) for node, life, event in history.events("accepted")
+            if history.kept_disk(node, life)}
+    for message in history.by_id.values():
+        if message.saved and not history.kept_disk(message.node, message.life):
+            yield (message.node, message.id) in back, f"node {message.node} never got back its {message}"

@@ -67,6 +67,30 @@ def settled_removals_stand(history):
                    f"{name} was settled, then {state}; its target ends {seated=}")
 
 
+def lost_devices_leave_every_shared_group(history):
+    """Reporting a device lost starts a removal in every group that the two share"""
+    for call in history.calls("lost"):
+        if call["status"] == 200 and call["reply"]["updates"]:
+            node, [person], started = call["node"], call["people"], call["reply"]["updates"]
+            shared = _shared_at(history.logs[node, call["life"]], person, started[0]["update"])
+            missed = sorted(group[:8] for group in shared - {each["group"] for each in started})
+            yield not missed, f"node {node} left node {history.node[person]} in groups {missed}"
+
+
+def _shared_at(log, person, update):
+    """The groups in which this node and that person both had seats when the log first has this update."""
+    seats, standings = {}, {}
+    for event in log:
+        if event.kind == "seat" and event.body["person"] == person:
+            seats[event.group, event.body["generation"]] = event.body["state"]
+        elif event.kind == "standing":
+            standings[event.group] = event.body
+        elif event.kind == "update" and event.body["id"] == update:
+            return {group for (group, _), state in seats.items()
+                    if state == "standing" and standings.get(group) == "member"}
+    return set()
+
+
 def _started(history):
     """Yields (call, group, update ID) for the updates whose starters kept their disks."""
     for call in history.calls("join", "remove", "leave", "refresh", "lost"):

@@ -34,12 +34,16 @@ class Client:
         return body if status == 200 else None
 
     def stream(self, after):
-        """Yields events until the node goes away."""
+        """Yields each event with its `durable_by`, if it has one, until the node goes away."""
+        durable_by = None
         try:
             with self._request("GET", f"/v1/events/stream?after={after}", None, {}) as response:
                 for line in response:
-                    if line.startswith(b"data:") and line.endswith(b"\n"):
-                        yield json.loads(line[5:])
+                    if line.startswith(b": durable_by ") and line.endswith(b"\n"):
+                        durable_by = int(line.split()[-1])
+                    elif line.startswith(b"data:") and line.endswith(b"\n"):
+                        yield json.loads(line[5:]), durable_by
+                        durable_by = None
         except (OSError, http.client.HTTPException):
             return
 

@@ -8,6 +8,7 @@ import subprocess
 import threading
 
 from .client import Client
+from .record import wall_ms
 
 
 class Unusable(Exception):
@@ -34,6 +35,7 @@ class Node:
         self.data = folder / "data"
         self.client = self.person = self.card = None
         self.paused = False
+        self.shown = set()
         self._binary, self._relay, self._record = binary, relay, record
         self._process_group = process_group
         self._process = self._follower = None
@@ -45,11 +47,11 @@ class Node:
         """Records something about this node's present life."""
         self._record.add(kind, node=self.index, life=self._life, **fields)
 
-    def start(self):
+    def start(self, *flags):
         """Starts a process on whatever disk there is, and waits until it serves."""
         self.note("up", how="start")
         command = [self._binary, "node", "--data", self.data, "--no-discovery", "--log", "debug"]
-        command += ["--identity", self.folder / "identity", "--api", "127.0.0.1:0"]
+        command += ["--identity", self.folder / "identity", "--api", "127.0.0.1:0", *flags]
         command += ["--listen", "127.0.0.1:0", "--advertise", self._relay.address(self.index)]
         with open(self.folder / "log", "ab") as log:
             self._process = subprocess.Popen(
@@ -100,6 +102,20 @@ class Node:
         self._process.send_signal(signal.SIGCONT)
         self.paused = False
 
+    def move(self):
+        """Restarts on a new address. Nothing that is sent to the old one arrives."""
+        self.kill()
+        self._relay.move(self.index)
+        self.start()
+        self.card = self.client.get("/v1/me")["card"]
+
+    def lose_index(self):
+        """Restarts without the app's index, which the node is to rebuild."""
+        self.kill()
+        for file in self.data.glob("conversations.db*"):
+            file.unlink()
+        self.start()
+
     def back_up(self):
         """Copies the disk aside. The node is killed first, so that the copy is of one moment."""
         self.kill()
@@ -121,6 +137,8 @@ class Node:
         self.note("new_life", how="restore" if restore else "wipe")
 
     def _follow(self, client):
-        for event in client.stream(self._cursor):
+        for event, durable_by in client.stream(self._cursor):
             self._cursor = event["cursor"]
-            self.note("event", event=event)
+            self.note("event", event=event, durable_by=durable_by, wall_ms=wall_ms())
+            if shown := event["what"].get("shown"):
+                self.shown.add(shown["id"])

@@ -5,6 +5,11 @@ import threading
 import time
 
 
+def wall_ms():
+    """The wall clock, which the nodes share."""
+    return int(time.time() * 1000)
+
+
 class Record:
     """Entries in order of time, kept in memory and written through to a file."""
 

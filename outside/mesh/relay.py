@@ -23,6 +23,8 @@ class Relay:
     def __init__(self, count, rng, secrets):
         self.loss = 0.0
         self.sides = []
+        # For a node that has a link to only one other: which.
+        self.narrows = {}
         self.secrets = secrets
         self.overheard = set()
         self.datagrams = 0
@@ -30,8 +32,10 @@ class Relay:
         self._rng = rng
         self._homes = {}
         self._queue = []
+        self._abandoned = []
         self._tiebreak = itertools.count()
         self.largest = 0
+        self.worst_lag_s = 0.0
         self._selector = selectors.DefaultSelector()
         self._sockets = [self._open(node) for node in range(count)]
         threading.Thread(target=self._run, daemon=True).start()
@@ -48,6 +52,12 @@ class Relay:
     def detach(self, node):
         """Forgets a node's port, which another program may be given next."""
         self._homes = {n: home for n, home in self._homes.items() if n != node}
+
+    def move(self, node):
+        """Gives a node a new address. The old port stays taken, so that no other program gets it."""
+        self._abandoned.append(self._sockets[node])
+        self._selector.unregister(self._sockets[node])
+        self._sockets[node] = self._open(node)
 
     def hold(self, nodes, seconds):
         """Keeps back what these nodes send to the others, and delivers it all late."""
@@ -74,7 +84,9 @@ class Relay:
                         self._listen_in(data)
                         self._carry(source, key.data, data)
             while self._queue and self._queue[0][0] <= time.monotonic():
-                self._deliver(*heapq.heappop(self._queue)[2:])
+                due, _, *datagram = heapq.heappop(self._queue)
+                self.worst_lag_s = max(self.worst_lag_s, time.monotonic() - due)
+                self._deliver(*datagram)
 
     def _listen_in(self, data):
         self.datagrams += 1
@@ -84,6 +96,8 @@ class Relay:
     def _carry(self, source, target, data):
         rng, due = self._rng, time.monotonic()
         if any((source in side) != (target in side) for side in self.sides):
+            return
+        if self.narrows.get(source, target) != target or self.narrows.get(target, source) != source:
             return
         held, until = self._held
         if due < until and (source in held) != (target in held):

@@ -4,6 +4,8 @@ import queue
 import threading
 import time
 
+from .record import wall_ms
+
 # Every text and name holds this, so that one search finds any of them where it must not be.
 MARK = "flotsam"
 MESSAGES_PER_S = 0.8
@@ -13,12 +15,18 @@ WORDS = "bridge boat north water 橋 köprü мост <b> \"out\" \\ 🚤 \n".sp
 
 
 class Responder:
-    """Requests never overlap, so their order in the record is the send order."""
+    """Requests never overlap, so their order in the record is the send order.
 
-    def __init__(self, node, everyone, record, rng):
+    `pace` scales how often this person acts.
+    """
+
+    def __init__(self, node, everyone, record, rng, pace):
         self.node = node
         self._everyone, self._record, self._rng = everyone, record, rng
+        self._pace = pace
         self._sent = []
+        # (life, group, ID) of each message that the node took.
+        self.accepted = []
         self._orders = queue.SimpleQueue()
         self._stopping = threading.Event()
         self._thread = threading.Thread(target=self._work, daemon=True)
@@ -45,10 +53,10 @@ class Responder:
         client = client or self.node.client
         if not client:
             return None, None
-        began = self._record.now()
+        began, wall = self._record.now(), wall_ms()
         status, reply = client.call(method, f"/v1/groups/{group}{path}" if group else path, body)
         self._record.add("call", node=self.node.index, life=client.life, op=op, group=group,
-                         began=began, body=body, status=status, reply=reply, **about)
+                         began=began, wall_ms=wall, body=body, status=status, reply=reply, **about)
         return status, reply
 
     def add(self, group, nodes):
@@ -63,32 +71,39 @@ class Responder:
                 self.call("withdraw", group["id"], "DELETE", f"/questions/{person}", people=[person])
 
     def send(self, group):
-        """Sends a fresh message, and repeats it until it is answered or the disk is gone."""
+        """Sends a fresh message, and repeats it until it is answered or the disk is gone.
+
+        Returns its ID, if it was taken.
+        """
         rng, client = self._rng, self.node.client
         if not client:
-            return
+            return None
         key = f"{self.node.index}.{len(self._sent)}"
         words = rng.choices(WORDS, k=2500 if rng.random() < 0.02 else rng.randint(1, 40))
         body = {"text": f"{MARK} {key} {' '.join(words)}", "retry_key": key}
         body["urgent"] = rng.random() < 0.1
         if rng.random() < 0.1:
             body["position"] = {"lat_e7": rng.randint(-9 * 10**8, 9 * 10**8), "lon_e7": 7}
+        if self.accepted and self.accepted[-1][1] == group and len(self._sent) % 3 == 0:
+            body["reply_to"] = self.accepted[-1][2]
         life = client.life
         self._sent.append((life, group, body))
         while not client or client.life == life:
-            if client and self._post(client, group, body) not in (None, 503):
-                return
+            if client:
+                status, reply = self.call("send", group, "POST", "/messages", body, client)
+                if status == 200:
+                    self.accepted.append((life, group, reply["id"]))
+                if status not in (None, 503):
+                    return reply.get("id")
             time.sleep(0.2)
             client = self.node.client
-
-    def _post(self, client, group, body):
-        return self.call("send", group, "POST", "/messages", body, client)[0]
+        return None
 
     def _work(self):
         rate = MESSAGES_PER_S + UPDATES_PER_S
         while not self._stopping.is_set():
             try:
-                act = self._orders.get(timeout=self._rng.expovariate(rate))
+                act = self._orders.get(timeout=self._rng.expovariate(rate * self._pace))
             except queue.Empty:
                 act = self._message if self._rng.random() * rate > UPDATES_PER_S else self._update
             act()

@@ -1,18 +1,23 @@
-"""A whole run: set-up, a long absence, load with faults, quiet, and a last look at everything."""
+"""A whole run: set-up, a long absence, trials, load with faults, quiet, and a last look."""
 
 import random
 import time
 
-from . import faults
+from . import answers, faults
 from .node import Node, Unusable, doomed_process_group
 from .probes import probe
 from .relay import Relay
 from .responder import MARK, Responder
+from .trials import Trials
+from .waiting import PATIENCE_S, height, in_one_epoch, wait
 
 # Two seconds more than the ten that the brief allows, to see that agreement lasts.
 QUIET_S = 12
-# How long to wait for what is promised "eventually". It only ends a run that would hang.
-PATIENCE_S = 90
+# Groups of 64 or more commit and heal in another way. This one leaves some people to invite, and
+# storms of removals can take it below that size, so the change between the two ways is tried too.
+LARGE_NODES, LARGE_GROUP = 80, 72
+# Such a run has the other groups, and the requests a second, of a run with this many nodes.
+USUAL_NODES = 14
 
 
 class Run:
@@ -26,16 +31,19 @@ class Run:
     def play(self):
         """Runs to the end. No process outlives this call."""
         options = self._options
+        pace = USUAL_NODES / options.nodes if options.large else 1
         with doomed_process_group() as process_group:
             for index in range(options.nodes):
                 folder = options.out / "nodes" / str(index)
                 node = Node(index, options.binary, folder, self._relay, self._record, process_group)
                 self._nodes.append(node)
-                self._responders.append(Responder(node, self._nodes, self._record, self._rng(index)))
-            everyone = self._set_up()
+                responder = Responder(node, self._nodes, self._record, self._rng(index), pace)
+                self._responders.append(responder)
+            group, members = self._set_up()
             self._relay.loss = self._rng("loss").choice([0.02, 0.05, 0.1])
             self._record.add("load", seed=options.seed, loss=self._relay.loss)
-            self._absence(everyone)
+            self._absence(group, members)
+            Trials(group, members, self._relay, self._record).run(self._rng("trials"))
             self._load()
             self._quiet()
             self._last_look()
@@ -44,44 +52,46 @@ class Run:
         return random.Random(f"{self._options.seed}/{purpose}")
 
     def _set_up(self):
+        """Forms the groups, and returns the largest with its members."""
         rng, count = self._rng("groups"), len(self._nodes)
+        largest, count = (LARGE_GROUP, USUAL_NODES) if self._options.large else (count, count)
         for node in self._nodes:
             node.start()
             _, me = node.client.call("PUT", "/v1/me", {"name": f"{MARK} {node.index}"})
             node.person, node.card = me["id"], me["card"]
             self._overhear(f"ID of node {node.index}", node.person)
         groups = []
-        for size in (count, count * 2 // 3, count // 2, 5, 3, 2):
+        for size in (largest, count * 2 // 3, count // 2, 5, 3, 2):
             founder, *others = rng.sample(self._responders, size)
             _, created = founder.call("found", None, "POST", "/v1/groups", {"name": MARK})
             group, nodes = created["id"], [other.node for other in others]
             self._overhear(f"ID of group {group[:8]}", group)
-            if size == count:
+            if size == largest:
                 probe(founder.node, group, nodes[0])
             founder.add(group, nodes)
-            if not _wait(lambda: _in_one_epoch([founder.node, *nodes], group)):
+            if not wait(lambda: in_one_epoch([founder.node, *nodes], group)):
                 raise Unusable(f"a group of {size} did not form on clean links")
-            groups.append(group)
+            groups.append((group, [r for r in self._responders if r is founder or r in others]))
         return groups[0]
 
     def _overhear(self, name, hexadecimal):
         self._relay.secrets = {**self._relay.secrets, name: bytes.fromhex(hexadecimal)}
 
-    def _absence(self, group):
+    def _absence(self, group, members):
         """One node misses hundreds of epochs, and the messages sent in them."""
-        absent, busy = self._rng("absence").sample(self._responders, 2)
+        absent, busy = self._rng("absence").sample(members, 2)
         absent.node.kill()
-        first = _height(busy.node, group)
+        first = height(busy.node, group)
         for epoch in range(self._options.absence):
-            height = _height(busy.node, group)
+            before = height(busy.node, group)
             busy.call("refresh", group, "POST", "/refresh")
-            if not _wait(lambda: _height(busy.node, group) > height):
+            if not wait(lambda: height(busy.node, group) > before):
                 break
             if epoch % 20 == 0:
                 busy.send(group)
-        behind, began = _height(busy.node, group) - first, self._record.now()
+        behind, began = height(busy.node, group) - first, self._record.now()
         absent.node.start()
-        back = _wait(lambda: _in_one_epoch([absent.node, busy.node], group))
+        back = wait(lambda: in_one_epoch([absent.node, busy.node], group))
         absent.node.note("absence", wanted=self._options.absence, behind=behind, back=back,
                          seconds=self._record.now() - began,
                          stats=absent.node.client.get("/v1/stats"))
@@ -124,6 +134,9 @@ class Run:
         for node in self._nodes:
             node.note("log", events=node.client.log())
             node.note("stats", stats=node.client.get("/v1/stats"))
+        self._rng("index").choice(self._nodes).lose_index()
+        for responder in self._responders:
+            answers.ask(responder)
         for node in self._nodes:
             secrets = {"text or name": MARK, "token": node.client.token}
             node.kill()
@@ -133,27 +146,4 @@ class Run:
                 node.note("file", name=file.name, found=found)
         relay = self._relay
         self._record.add("wire", datagrams=relay.datagrams, largest=relay.largest,
-                         found=sorted(relay.overheard))
-
-
-def _epoch(node, group):
-    view = node.client.get(f"/v1/groups/{group}")
-    return view and view["epoch"] and view["epoch"]["id"]
-
-
-def _height(node, group):
-    return (_epoch(node, group) or {"height": 0})["height"]
-
-
-def _in_one_epoch(nodes, group):
-    epochs = [_epoch(node, group) for node in nodes]
-    return all(epoch and epoch == epochs[0] for epoch in epochs)
-
-
-def _wait(condition):
-    deadline = time.monotonic() + PATIENCE_S
-    while not condition():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.005)
-    return True
+                         found=sorted(relay.overheard), worst_lag_s=relay.worst_lag_s)

@@ -1,0 +1,29 @@
+"""What docs/ promise to a member who is behind another, has moved, or has a full disk."""
+
+from .epochs import CONVERGENCE_S
+
+
+def troubled_members_take_part(history):
+    """A member who reaches only one other, or has a new address, changes keys and chats with all"""
+    for trial in history.of("exchange"):
+        name = f"node {trial['node']}'s {trial['trouble']}"
+        yield trial["agreed"], f"the group never agreed after {name}"
+        yield trial["read"], f"not everyone read what was sent after {name}"
+
+
+def troubled_members_converge_in_time(history):
+    """Their group is in one epoch within ten seconds of their updates"""
+    for trial in history.of("exchange"):
+        yield (trial["seconds"] <= CONVERGENCE_S,
+               f"it took {trial['seconds']:.1f} s after node {trial['node']}'s {trial['trouble']}")
+
+
+def a_full_disk_stops_only_messages(history):
+    """A node at its reserve says so, acknowledges nothing, changes keys, and catches up later"""
+    for trial in history.of("full_disk"):
+        node, answer = trial["node"], (trial["status"], (trial["reply"] or {}).get("error"))
+        yield answer == (503, "disk_full"), f"node {node} answered a send with {answer}"
+        yield trial["shortage"] == "disk", f"node {node} reported a shortage of {trial['shortage']}"
+        yield history.person[node] not in trial["holders"], f"node {node} acknowledged a message"
+        yield trial["agreed"], f"node {node}'s refresh was not carried out everywhere"
+        yield trial["caught_up"], f"node {node} never got what it had missed"

@@ -1,0 +1,66 @@
+"""What a node answers when asked, held against its events and against other nodes."""
+
+from collections import defaultdict
+
+# `durable_by` is in whole milliseconds, and may be rounded either way.
+ROUNDING_MS = 1
+
+
+def answers_match_events(history):
+    """Asked about a message or an update, a node says what its last event said"""
+    words = {event.body["id"]: event.body for node, life, event in history.events("update")
+             if history.kept_disk(node, life)}
+    for entry in history.of("answers"):
+        for id_, delivery in entry["deliveries"].items():
+            message, state = history.by_id[id_], delivery and delivery["state"]
+            yield state == message.state, f"{message} is {state}, but {message.state} in the log"
+        for update in entry["updates"]:
+            logged = words.get(update["id"], {}).get("state")
+            yield (update["state"] == logged, f"node {entry['node']}'s update {update['id'][:8]} "
+                   f"is {update['state']}, but {logged} in the log")
+
+
+def nothing_is_left_waiting(history):
+    """In the end no member has messages to fetch, holds its own back, or calls anyone a flooder"""
+    views = history.views()
+    for group, members in history.members().items():
+        for node in members:
+            view = views[group][node]
+            left = {key: view[key] for key in ("to_go", "waiting", "flooding", "shortage") if view[key]}
+            yield not left, f"node {node} ends with {left} in group {group[:8]}"
+
+
+def conversations_have_one_order(history):
+    """A conversation has the log's messages by clock, sender and ID, also after its index is lost"""
+    for entry in history.of("answers"):
+        node, logged = entry["node"], defaultdict(set)
+        for event in history.logs[node, entry["life"]]:
+            if event.kind in ("shown", "accepted"):
+                logged[event.group].add(tuple(event.body[key] for key in ("clock", "sender", "id")))
+        for group, messages in logged.items():
+            listed = entry["conversations"].get(group, [])
+            yield (listed == [id_ for *_, id_ in sorted(messages)],
+                   f"node {node} lists {len(listed)} messages of group {group[:8]}, which are not "
+                   f"the {len(messages)} of its log in their order")
+
+
+def safety_numbers_match(history):
+    """Two people see the same safety number, which no other pair has"""
+    numbers, pairs = {}, {}
+    for entry in history.of("answers"):
+        for person, number in entry["safety_numbers"].items():
+            pair = sorted((entry["node"], history.node[person]))
+            yield numbers.setdefault(tuple(pair), number) == number, f"nodes {pair} differ"
+            yield pairs.setdefault(number, pair) == pair, f"nodes {pair} and {pairs[number]} share one"
+
+
+def events_are_dated_truly(history):
+    """`durable_by` is not after the client got the event, nor before the request that caused it"""
+    for entry in history.of("event"):
+        if (durable := entry.get("durable_by")) is not None:
+            name = f"node {entry['node']}'s event {entry['event']['cursor']}"
+            yield durable <= entry["wall_ms"] + ROUNDING_MS, f"{name} is dated in the future"
+            if shown := entry["event"]["what"].get("shown"):
+                message = history.by_text.get(shown["content"]["text"])
+                yield (not message or durable + ROUNDING_MS >= message.call["wall_ms"],
+                       f"{name} is dated before {message}")
