@@ -42,6 +42,12 @@ def parse_options():
     return options
 
 
+def lag(entries):
+    """The median and the 99th percentile of how late the relay was."""
+    late = sorted(ms for entry in entries for ms, count in entry.get("lag", ()) for _ in range(count))
+    return f"p50 {late[len(late) // 2]}, p99 {late[len(late) * 99 // 100]} ms" if late else "unknown"
+
+
 def describe(history):
     """Says how much happened, so that a run in which little did is seen as such."""
     def tally(names):
@@ -60,7 +66,9 @@ def describe(history):
     sizes = [len(roster) for (*_, hash_), roster in history.rosters.items() if hash_ in entered]
     print(f"{len(history.by_id)} messages, shown {sum(1 for _ in history.events('shown'))} times; "
           f"{len(sizes)} epochs under load, {sum(size >= SPLIT_FROM for size in sizes)} of them with "
-          f"{SPLIT_FROM} or more; the relay was at worst {history.of('wire')[0]['worst_lag_s']:.2f} s late")
+          f"{SPLIT_FROM} or more")
+    surveys = [survey for survey in history.of("survey") if survey["began"] - quiet < judge.epochs.CONVERGENCE_S]
+    print(f"the relay's own delay: {lag(history.of('quiet'))} until the quiet; {lag(surveys)} in its first ten seconds")
     print(*(f"{trial['trouble']}: {trial['seconds']:.1f} s;" for trial in history.of("exchange")), end=" ")
     print(f"{sum(count > 1 for parent, count in children.items() if parent)} forks; "
           f"{absence['behind']} epochs caught up in {absence['seconds']:.1f} s; "

@@ -8,13 +8,18 @@ import heapq
 import itertools
 import selectors
 import socket
+import struct
 import threading
 import time
+from collections import Counter
 
 DELAY_S = 0.015
 JITTER_S = 0.025
 DUPLICATE = 0.01
 CORRUPT = 0.005
+# Linux's option for the time at which a datagram reached a socket. Python has no name for it.
+SO_TIMESTAMP = 29
+TIMEVAL = struct.Struct("ll")
 
 
 class Relay:
@@ -35,7 +40,7 @@ class Relay:
         self._abandoned = []
         self._tiebreak = itertools.count()
         self.largest = 0
-        self.worst_lag_s = 0.0
+        self._lag = Counter()
         self._selector = selectors.DefaultSelector()
         self._sockets = [self._open(node) for node in range(count)]
         threading.Thread(target=self._run, daemon=True).start()
@@ -63,9 +68,15 @@ class Relay:
         """Keeps back what these nodes send to the others, and delivers it all late."""
         self._held = (set(nodes), time.monotonic() + seconds)
 
+    def take_lag(self):
+        """How many datagrams were how many milliseconds later than meant, since this was last asked."""
+        lag, self._lag = self._lag, Counter()
+        return sorted(dict(lag).items())
+
     def _open(self, node):
         sock = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+        sock.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMP, 1)
         sock.bind(("127.0.0.1", 0))
         sock.setblocking(False)
         self._selector.register(sock, selectors.EVENT_READ, node)
@@ -76,16 +87,18 @@ class Relay:
             wait = self._queue[0][0] - time.monotonic() if self._queue else 1.0
             for key, _ in self._selector.select(max(wait, 0)):
                 try:
-                    data, origin = key.fileobj.recvfrom(65536)
+                    data, [(*_, stamp)], _, origin = key.fileobj.recvmsg(65536, 64)
                 except OSError:
                     continue
+                seconds, micros = TIMEVAL.unpack(stamp)
+                waited = time.time() - seconds - micros / 1e6
                 for source, home in self._homes.items():
                     if home == origin:
                         self._listen_in(data)
-                        self._carry(source, key.data, data)
+                        self._carry(source, key.data, data, waited)
             while self._queue and self._queue[0][0] <= time.monotonic():
-                due, _, *datagram = heapq.heappop(self._queue)
-                self.worst_lag_s = max(self.worst_lag_s, time.monotonic() - due)
+                due, _, waited, *datagram = heapq.heappop(self._queue)
+                self._lag[round(1000 * (waited + time.monotonic() - due))] += 1
                 self._deliver(*datagram)
 
     def _listen_in(self, data):
@@ -93,7 +106,7 @@ class Relay:
         self.largest = max(self.largest, len(data))
         self.overheard.update(name for name, secret in self.secrets.items() if secret in data)
 
-    def _carry(self, source, target, data):
+    def _carry(self, source, target, data, waited):
         rng, due = self._rng, time.monotonic()
         if any((source in side) != (target in side) for side in self.sides):
             return
@@ -111,7 +124,7 @@ class Relay:
             data[rng.randrange(len(data))] ^= 1 << rng.randrange(8)
         for _ in range(1 + (rng.random() < DUPLICATE)):
             at = due + DELAY_S + rng.random() * JITTER_S
-            heapq.heappush(self._queue, (at, next(self._tiebreak), source, target, data))
+            heapq.heappush(self._queue, (at, next(self._tiebreak), waited, source, target, data))
 
     def _deliver(self, source, target, data):
         home = self._homes.get(target)

@@ -114,7 +114,7 @@ class Run:
                 node.start()
         for responder in self._responders:
             responder.join()
-        self._record.add("quiet")
+        self._record.add("quiet", lag=self._relay.take_lag())
         began = time.monotonic()
         while (waited := time.monotonic() - began) < PATIENCE_S:
             self._survey()
@@ -125,7 +125,7 @@ class Run:
     def _survey(self):
         began = self._record.now()
         views = [node.client.get("/v1/groups") or [] for node in self._nodes]
-        self._record.add("survey", began=began, views=views)
+        self._record.add("survey", began=began, views=views, lag=self._relay.take_lag())
         for responder, groups in zip(self._responders, views):
             responder.withdraw_questions(groups)
 
@@ -146,4 +146,4 @@ class Run:
                 node.note("file", name=file.name, found=found)
         relay = self._relay
         self._record.add("wire", datagrams=relay.datagrams, largest=relay.largest,
-                         found=sorted(relay.overheard), worst_lag_s=relay.worst_lag_s)
+                         found=sorted(relay.overheard))
