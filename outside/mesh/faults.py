@@ -56,7 +56,7 @@ def inflict(steps, duration, responders, relay, record):
         time.sleep(max(0, began + when - time.monotonic()))
         match action, arguments:
             case "partition", [sides]:
-                relay.sides = [set(side) for side in sides]
+                relay.change(sides=[set(side) for side in sides])
                 record.add("partition", sides=sides)
             case "heal", []:
                 heal(relay, record)
@@ -74,4 +74,4 @@ def inflict(steps, duration, responders, relay, record):
 def heal(relay, record):
     """Ends any partition."""
     record.add("partition", sides=[])
-    relay.sides = []
+    relay.change(sides=[])

@@ -40,8 +40,8 @@ class Run:
                 responder = Responder(node, self._nodes, self._record, self._rng(index), pace)
                 self._responders.append(responder)
             group, members = self._set_up()
-            self._relay.loss = self._rng("loss").choice([0.02, 0.05, 0.1])
-            self._record.add("load", seed=options.seed, loss=self._relay.loss)
+            self._relay.change(loss=self._rng("loss").choice([0.02, 0.05, 0.1]))
+            self._record.add("load", seed=options.seed, loss=self._relay.conditions.loss)
             self._absence(group, members)
             Trials(group, members, self._relay, self._record).run(self._rng("trials"))
             self._load()
@@ -75,7 +75,7 @@ class Run:
         return groups[0]
 
     def _overhear(self, name, hexadecimal):
-        self._relay.secrets = {**self._relay.secrets, name: bytes.fromhex(hexadecimal)}
+        self._relay.change(secrets={**self._relay.conditions.secrets, name: bytes.fromhex(hexadecimal)})
 
     def _absence(self, group, members):
         """One node misses hundreds of epochs, and the messages sent in them."""
@@ -144,6 +144,4 @@ class Run:
                 content = file.read_bytes()
                 found = [name for name, secret in secrets.items() if secret.encode() in content]
                 node.note("file", name=file.name, found=found)
-        relay = self._relay
-        self._record.add("wire", datagrams=relay.datagrams, largest=relay.largest,
-                         found=sorted(relay.overheard))
+        self._record.add("wire", **self._relay.wire())

@@ -24,9 +24,9 @@ class Trials:
         self._full_disk(full, other)
 
     def _chain(self, stray, bridge, other):
-        self._relay.narrows = {stray.node.index: bridge.node.index}
+        self._relay.change(narrows={stray.node.index: bridge.node.index})
         self._exchange("chain", stray, other)
-        self._relay.narrows = {}
+        self._relay.change(narrows={})
 
     def _move(self, mover, other):
         mover.node.move()
