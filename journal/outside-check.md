@@ -61,3 +61,36 @@ record: it will show whether the cause is the documented case.
 
 After the last change to the node, seeds 51, 52 and 53 ran once each with the strict check. Nothing broke; check 16
 had no case in two of them.
+
+## A group of 72, and eleven more checks
+
+Groups of 64 or more had come to commit and heal by other code, which no run here reached. `--large` does. Checks 28 to 38
+are for what the documents had promised meanwhile.
+
+**My mistake: the relay jammed.** The first seven large runs all missed the ten seconds, by 18 s to never. I had measured the
+relay's lateness only after it read a datagram, and got under 0.8 s. From the kernel's time of arrival it was 1.1 s at the
+median and 12 s at p99: one thread carries about 8,000 datagrams a second. Those runs say nothing about time. The relay is
+now a process for every eight nodes, with the same faults, and each run prints its delay. No check or limit changed.
+
+| what the jammed runs showed all the same | since |
+|---|---|
+| The only member in the best head left, and all others sent tickets for that head for 60 s | 0c42e5c is meant to cure it |
+| The same for 40 s, where that member had been removed and invited again (seed 611, 8948b0b) | **open**: not seen again, and not fixed |
+| Three leaves stayed `pending` long after the group had carried them out | 4acae01; not seen again |
+| Once (seed 633) the mesh stayed jammed, and the group had not settled after 90 s, which failed eleven checks | **open**: traffic did not fall when it was delayed by seconds |
+
+**On 563cd7d.** Six runs of 14 nodes (seeds 621 to 626, the first four with the old relay) broke nothing, and converged within 1.7 s.
+Nor had six (601 to 606) on 8948b0b. The large ones are seeds that had failed with the jammed relay, each run once more:
+
+| seed | loss | epochs of 64 or more | 400 epochs caught up in | converged within | with a member that has one link (check 32) |
+|---|---|---|---|---|---|
+| 611 | 2% | 232 | 7.9 s | 2.6 s | **11.2 s** |
+| 612 | 10% | 139 | 10.0 s | 0.9 s | **45.7 s** |
+| 631 | 2% | 199 | 9.3 s | 1.4 s | **15.1 s** |
+| 632 | 2% | 190 | 10.8 s | 3.9 s | 9.5 s |
+| 633 | 5% | 227 | 1.1 s | 2.6 s | **57.3 s** |
+
+**Check 32 fails in four of the five, and that is open.** No other check fails. In 612 and 633 all others were level within 8 s.
+The member with one link then sent ticket after ticket, the group made a commit for each, and no Welcome reached it until
+another member committed. The trial follows the 400 epochs at once, when half the group or more is still behind, so 611 and 631
+measure that catch-up too. In a group of 14 the trial took at most 2 s in these twelve runs.
