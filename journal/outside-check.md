@@ -68,7 +68,7 @@ Groups of 64 or more had come to commit and heal by other code, which no run her
 are for what the documents had promised meanwhile.
 
 **My mistake: the relay jammed.** The first seven large runs all missed the ten seconds, by 18 s to never. I had measured the
-relay's lateness only after it read a datagram, and got under 0.8 s. From the kernel's time of arrival it was 1.1 s at the
+relay's lateness only after it read a datagram, and got under 0.8 s. From the kernel's time of arrival it was, in the seventh, 1.1 s at the
 median and 12 s at p99: one thread carries about 8,000 datagrams a second. Those runs say nothing about time. The relay is
 now a process for every eight nodes, with the same faults, and each run prints its delay. No check or limit changed.
 
@@ -92,5 +92,6 @@ Nor had six (601 to 606) on 8948b0b. The large ones are seeds that had failed wi
 
 **Check 32 fails in four of the five, and that is open.** No other check fails. In 612 and 633 all others were level within 8 s.
 The member with one link then sent ticket after ticket, the group made a commit for each, and no Welcome reached it until
-another member committed. The trial follows the 400 epochs at once, when half the group or more is still behind, so 611 and 631
+its one neighbour made the commit. In all four, only a Welcome of that neighbour's ever arrived.
+The trial follows the 400 epochs at once, when half the group or more is still behind, so 611 and 631
 measure that catch-up too. In a group of 14 the trial took at most 2 s in these twelve runs.
