@@ -242,3 +242,21 @@ fn a_joiner_whose_join_the_group_never_took_may_report_a_message_unsent() {
     story.report(message, DeliveryState::Unsent, &[]);
     story.holds();
 }
+
+#[test]
+fn a_message_whose_whole_story_was_written_down_late_is_judged_by_its_dates() {
+    let story = |second_lag_ms| {
+        let mut story = Story::in_mode(Mode::Processes);
+        story.wait(1000);
+        let message = story.send(0);
+        story.show(message, &[3, 1]);
+        story.read_late(600);
+        story.show(message, &[2]);
+        story.read_late(second_lag_ms);
+        story.report(message, DeliveryState::Saved, &[1, 2]);
+        story.read_late(590);
+        story
+    };
+    story(600).holds();
+    story(0).breaks(&[Clause::SavedTooEarly]);
+}
