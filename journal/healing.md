@@ -78,3 +78,19 @@ With the bytes gone, most of a heal was a chain of commits, each for one or two 
 
 On harsh.toml's links one commit takes 4 to 6 s to reach 200 members, and a heal is still two to five of them.
 The Welcome still carries the whole tree. The empty ciphertexts are two bytes each, half of what is left of a commit.
+
+On real processes storm.toml heals in 5.8 to 8.7 s and late.toml in 6.5 to 16.8 s, about twice the simulator's times.
+Replaying a run of commits on one thawed state was meant to help there; it was not measured by itself.
+
+## What the outside check found in a group of 72
+
+The swarm's groups are too small to split a commit, so none of this had been seen.
+
+- **A head that nobody held stayed everyone's target for a minute.** Word of it was passed on with its remaining life
+  less two round trips, and a hello that is sent again takes longer than that. Each hop now keeps three quarters. That
+  cause is inferred from the code, and has no test of its own.
+- **A member with a single link was granted ticket after ticket,** and no Welcome found it. It now has the member whom it
+  reaches commit, and looks beyond its neighbours when all are silent. `one-link-into-a-large-group.toml` failed on
+  6 seeds of 6 before, and holds on 16 of 16.
+- **A leave stayed pending for good** if the first member seen to hold it was in no epoch. That has no test of its own
+  either.

@@ -75,3 +75,6 @@ A second reader went over both later, and tightened them: see [bounds](bounds.md
 
 So reading found eleven holes and fuzzing none. Most of the eleven need a lie to be kept up for seconds, or have no
 symptom that the fuzzer looks for.
+
+`fuzz/all 3` on all but 30 lines of 563cd7d ran 100.6 million more in 106 core-minutes and found nothing:
+90 million for the decoders, 9 million for MLS, 1.5 million for the links and 100,000 for the whole node.

@@ -20,8 +20,10 @@ The ranges differ, and the links were being reworked meanwhile, so only the tren
 | three rounds of work on thin links | 3000..7000 | 24, 21, then 25 (0.6%) |
 | all of the below | 0..2000, which we had been looking at | 6 (0.3%) |
 | the same | 20000..24000, which we had not | 24 (0.6%) |
+| the same, nearly | 100000..200800 | 395 (0.39%) |
+| after [lost messages](lost-messages.md), [the ledger](ledger.md) and [thin links](links.md) were traced | 2000000..2100800 | 80 (0.08%) |
 
-The last row is the one to believe. None of its failures broke `removal`.
+The last row is the one to believe. [Performance](../docs/performance.md#where-promises-broke) sorts its failures.
 
 ## Leaks, lost messages and untrue words
 
