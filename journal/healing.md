@@ -88,9 +88,9 @@ The swarm's groups are too small to split a commit, so none of this had been see
 
 - **A head that nobody held stayed everyone's target for a minute.** Word of it was passed on with its remaining life
   less two round trips, and a hello that is sent again takes longer than that. Each hop now keeps three quarters. That
-  cause is inferred from the code, and has no test of its own.
+  cause is inferred from the code, has no test of its own, and on a jammed mesh such a head still lasted 40 s.
 - **A member with a single link was granted ticket after ticket,** and no Welcome found it. It now has the member whom it
   reaches commit, and looks beyond its neighbours when all are silent. `one-link-into-a-large-group.toml` failed on
-  6 seeds of 6 before, and holds on 16 of 16.
+  6 seeds of 6 before, and holds on 16 of 16. That is only part of a cure: the outside check still sees 11 to 57 s.
 - **A leave stayed pending for good** if the first member seen to hold it was in no epoch. That has no test of its own
   either.
