@@ -106,5 +106,5 @@ Only the last was built. It takes the node's word for the time, and can't be use
 late.toml on real processes (seed 2) had one `saved_too_early`: the holder's event was half a second after the
 sender's "saved", and had no lag. But it and five others had the very same microsecond, which only the log gives: it
 moves a record forward to keep the history in order, and a busy machine can hold up an observation between its
-stamp and the log. That shift is now added to the event's lag, for the sender's events as for the holder's. When this
+stamp and the log. That shift is now added to the event's lag, for the sender's events as for the holder's, and to a call's. When this
 event really came is lost, so that run counts as broken.

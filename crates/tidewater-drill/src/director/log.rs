@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use tidewater_verdict::{
     Checker,
-    history::{Entry, Record, Writer},
+    history::{Call, Entry, Event, Record, Writer},
 };
 
 use crate::time::Micros;
@@ -46,13 +46,13 @@ impl Log {
     }
 
     /// Observations of different nodes may come slightly out of order; the history never does.
-    /// An event that is moved to a later time for that has it added to its lag.
+    /// An event or a call that is moved to a later time for that has it added to its lag.
     pub fn write(&mut self, at: Micros, mut entry: Entry) -> Result<()> {
         self.latest = self.latest.max(at);
-        if let Entry::Event(event) = &mut entry
+        if let Entry::Event(Event { lag, .. }) | Entry::Call(Call { lag, .. }) = &mut entry
             && at < self.latest
         {
-            event.lag = Some(event.lag.unwrap_or(0) + self.latest - at);
+            *lag = Some(lag.unwrap_or(0) + self.latest - at);
         }
         let record = Record(self.latest, entry);
         if let Some(checker) = &mut self.checker {

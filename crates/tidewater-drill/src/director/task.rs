@@ -80,7 +80,7 @@ impl Task {
             }
         };
         let Task { number: call, node, group, due, .. } = self;
-        Some((Call { call, node, group, due, command }, request))
+        Some((Call { call, node, group, due, lag: None, command }, request))
     }
 
     fn update(

@@ -32,6 +32,8 @@ pub struct GroupFacts {
 #[derive(Clone, Copy)]
 pub struct CallFacts {
     pub made: Moment,
+    /// The same, without the time by which the drill wrote it down late.
+    pub made_at: Micros,
     pub due: Micros,
     pub node: Node,
     pub life: Life,
@@ -53,7 +55,8 @@ pub struct SeatReport {
 
 impl CallFacts {
     pub fn new(call: &Call, made: Moment, life: Life) -> CallFacts {
-        CallFacts { made, due: call.due, node: call.node, life, command: call.command }
+        let made_at = made.at.saturating_sub(call.lag.unwrap_or(0));
+        CallFacts { made, made_at, due: call.due, node: call.node, life, command: call.command }
     }
 
     pub fn update_kind(&self) -> Option<UpdateKind> {

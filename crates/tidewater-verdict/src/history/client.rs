@@ -15,6 +15,9 @@ pub struct Call {
     pub group: Group,
     /// When the load wanted it made. Waits count from here.
     pub due: Micros,
+    /// How long before this record it was made, where the drill wrote it down late.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lag: Option<Micros>,
     /// What it asks for.
     pub command: Command,
 }

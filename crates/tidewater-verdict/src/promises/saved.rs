@@ -63,9 +63,8 @@ fn check_holders(case: &Case, message: &MessageFacts, findings: &mut Findings) {
     let by = saved.made_at + case.run.tolerance_us();
     let seen = message.showings.iter().take_while(|showing| showing.at <= by);
     // The date is the holder's own word, and one from before the message existed is no excuse.
-    // A call may have been written down late too, but was not made after its message was saved.
-    let called = message.call.map_or(0, |call| call.made.at.min(saved.made_at));
-    let called = called.saturating_sub(case.run.tolerance_us());
+    let called =
+        message.call.map_or(0, |call| call.made_at.saturating_sub(case.run.tolerance_us()));
     let seen_late = message.shown_late.iter().filter(|(at, _)| (called..=by).contains(at));
     let seen_late = seen_late.map(|&(_, node)| node);
     let read_by = saved.reported.at + case.run.tolerance_us();

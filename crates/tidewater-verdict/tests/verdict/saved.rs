@@ -245,10 +245,11 @@ fn a_joiner_whose_join_the_group_never_took_may_report_a_message_unsent() {
 
 #[test]
 fn a_message_whose_whole_story_was_written_down_late_is_judged_by_its_dates() {
-    let story = |second_lag_ms| {
+    let story = |call_lag_ms, second_lag_ms| {
         let mut story = Story::in_mode(Mode::Processes);
         story.wait(1000);
         let message = story.send(0);
+        story.called_earlier(call_lag_ms);
         story.show(message, &[3, 1]);
         story.read_late(600);
         story.show(message, &[2]);
@@ -257,6 +258,8 @@ fn a_message_whose_whole_story_was_written_down_late_is_judged_by_its_dates() {
         story.read_late(590);
         story
     };
-    story(600).holds();
-    story(0).breaks(&[Clause::SavedTooEarly]);
+    story(610, 600).holds();
+    story(610, 0).breaks(&[Clause::SavedTooEarly]);
+    // Three nodes who agree on a date from before the call are not believed.
+    story(0, 600).breaks(&[Clause::SavedTooEarly]);
 }

@@ -102,6 +102,15 @@ impl Story {
         event.lag = Some(ms * 1000);
     }
 
+    /// Says that the last call was made this long before its record.
+    pub fn called_earlier(&mut self, ms: u64) {
+        let mut calls = self.records.iter_mut().rev().filter_map(|Record(_, entry)| match entry {
+            Entry::Call(call) => Some(call),
+            _ => None,
+        });
+        calls.next().expect("a call").lag = Some(ms * 1000);
+    }
+
     pub fn epoch(&self, node: Node) -> EpochId {
         self.current[&node]
     }
@@ -134,7 +143,7 @@ impl Story {
     /// Calls, without an answer yet.
     pub fn call(&mut self, node: Node, command: Command) -> Started {
         let call = self.next();
-        self.write(Entry::Call(Call { call, node, group: 0, due: self.now, command }));
+        self.write(Entry::Call(Call { call, node, group: 0, due: self.now, lag: None, command }));
         Started { id: Id(call), node, command, epoch: self.current.get(&node).copied() }
     }
 
