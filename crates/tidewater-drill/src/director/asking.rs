@@ -56,7 +56,7 @@ impl Witness {
         for &epoch in epochs {
             // A request for a proof may rightly go unanswered, but one for backlog never does,
             // unless the peer is busy. So the thief keeps asking.
-            let mut asks = 0;
+            let (mut asks, mut busy) = (0, 0);
             let is_answered = (0..MOST_TURNS).any(|turn| {
                 if turn.is_multiple_of(TURNS_BETWEEN_ASKS) {
                     asks += 1;
@@ -69,9 +69,17 @@ impl Witness {
                 }
                 let frames = self.turn(&mut links);
                 keys.extend(frames.iter().flat_map(keys_in).cloned());
+                busy += frames
+                    .iter()
+                    .filter(|frame| matches!(frame, Frame::Talk(_, Talk::Busy(_))))
+                    .count();
                 frames.iter().any(|frame| matches!(frame, Frame::Talk(_, Talk::Backlog(_))))
             });
-            ensure!(is_answered, "a removed node's request for keys never reached its peer");
+            ensure!(
+                is_answered,
+                "a removed node asked for keys {asks} times in vain: its peer is {:?}, and said {busy} times that it was busy",
+                links.reach(self.node.id())
+            );
             // A second answer must not be taken for the next epoch's.
             for _ in (0..MOST_TURNS).filter(|_| asks > 1) {
                 keys.extend(self.turn(&mut links).iter().flat_map(keys_in).cloned());
