@@ -6,7 +6,7 @@ use tidewater_drill::{
     director::Log,
     scenario::{NodeFault, Scenario},
     sim::{self, Script},
-    swarm,
+    swarm::{self, Scale},
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -44,7 +44,7 @@ fn the_promises_hold_through_every_kind_of_event() {
 
 #[test]
 fn the_promises_hold_for_three_hundred_seeds_of_the_swarm() {
-    let summary = swarm::run(0..300, |_, _, _| ());
+    let summary = swarm::run(Scale::Small, 0..300, |_, _, _| ());
     assert!(summary.seeds == 300 && summary.failed == 0, "{summary}");
 }
 

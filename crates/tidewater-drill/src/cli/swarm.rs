@@ -4,7 +4,7 @@ use std::{fs, panic, path::PathBuf};
 
 use anyhow::Result;
 use clap::Args;
-use tidewater_drill::swarm;
+use tidewater_drill::swarm::{self, Scale};
 
 use super::{create_folder, progress::Progress};
 
@@ -19,6 +19,9 @@ pub struct Swarm {
     /// The first seed.
     #[arg(long, value_name = "N", default_value_t = 0)]
     from: u64,
+    /// Draw groups of 60 to 140, on meshes with outposts, chains, bridges, stars and sites.
+    #[arg(long)]
+    large: bool,
     /// The folder for the scenario files of seeds that fail.
     #[arg(long, value_name = "DIR", default_value = "target/swarm")]
     out: PathBuf,
@@ -30,7 +33,8 @@ impl Swarm {
         // A panic is reported as a failure, and its replay shows where it was.
         panic::set_hook(Box::new(|_| ()));
         let (mut progress, mut failed_seeds) = (Progress::new(), Vec::new());
-        let summary = swarm::run(self.from..self.from + self.seeds, |seed, trial, summary| {
+        let seeds = self.from..self.from + self.seeds;
+        let summary = swarm::run(self.scale(), seeds, |seed, trial, summary| {
             let (done, failed) = (summary.seeds, summary.failed);
             progress.show(&format_args!("{done} of {} seeds, {failed} failed", self.seeds));
             for failure in trial.failures.iter().filter(|f| summary.count(f) <= SHOWN_OF_A_KIND) {
@@ -48,11 +52,15 @@ impl Swarm {
         Ok(summary.failed == 0)
     }
 
+    fn scale(&self) -> Scale {
+        if self.large { Scale::Large } else { Scale::Small }
+    }
+
     /// Writes a seed's scenario file, and returns the command that replays it.
     fn keep(&self, seed: u64) -> Result<String> {
-        let run = self.out.join(format!("swarm-{seed}"));
+        let run = self.out.join(self.scale().name(seed));
         let file = run.with_extension("toml");
-        fs::write(&file, swarm::scenario(seed))?;
+        fs::write(&file, self.scale().scenario(seed))?;
         Ok(format!("tidewater-drill {} --out {} --simulated", file.display(), run.display()))
     }
 }

@@ -1,4 +1,4 @@
-//! Draws a small scenario from a seed, as the text of a file.
+//! Draws a short scenario from a seed, as the text of a file.
 //!
 //! Each seed first draws which kinds of fault it has at all, and then has many of those. A run with
 //! a little of everything rarely piles up enough of any one thing to find its bugs.
@@ -7,6 +7,7 @@ use std::fmt::Write;
 
 use fastrand::Rng;
 
+use super::shapes;
 use crate::{NodeIndex, chance, scenario::NodeSet};
 
 /// Adds one kind of trouble, starting at the given time.
@@ -28,22 +29,37 @@ const TROUBLES: [Trouble; 13] = [
     Draft::messages,
 ];
 
-/// The scenario file of one seed of the swarm.
-pub fn scenario(seed: u64) -> String {
-    let mut rng = chance::stream(seed, "swarm", 0);
-    let nodes = if rng.u32(..20) == 0 { rng.u32(13..=24) } else { rng.u32(3..=12) };
-    let duration_s = f64::from(rng.u32(5..=40));
-    let mut draft = Draft { rng, nodes, duration_s, has_moved: false, text: String::new() };
-    draft.line(format!("name = \"swarm-{seed}\"\nseed = {seed}\nnodes = {nodes}"));
-    draft.line(format!("duration_s = {duration_s}"));
-    draft.links();
-    draft.groups();
-    draft.load();
-    draft.troubles();
-    draft.text
+/// The two kinds of seed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Scale {
+    /// Up to 24 nodes.
+    Small,
+    /// A group of 60 to 140, which relays by rows, splits its commits and sends envoys.
+    Large,
+}
+
+impl Scale {
+    /// What a seed's scenario is called.
+    pub fn name(self, seed: u64) -> String {
+        match self {
+            Scale::Small => format!("swarm-{seed}"),
+            Scale::Large => format!("large-{seed}"),
+        }
+    }
+
+    /// The scenario file of one seed.
+    pub fn scenario(self, seed: u64) -> String {
+        let mut draft = match self {
+            Scale::Small => Draft::small(seed),
+            Scale::Large => Draft::large(seed),
+        };
+        draft.troubles();
+        draft.text
+    }
 }
 
 struct Draft {
+    scale: Scale,
     rng: Rng,
     nodes: NodeIndex,
     duration_s: f64,
@@ -52,7 +68,43 @@ struct Draft {
 }
 
 impl Draft {
-    fn links(&mut self) {
+    fn small(seed: u64) -> Draft {
+        let mut rng = chance::stream(seed, "swarm", 0);
+        let nodes = if rng.u32(..20) == 0 { rng.u32(13..=24) } else { rng.u32(3..=12) };
+        let duration_s = rng.u32(5..=40);
+        let mut draft = Draft::new(Scale::Small, (seed, rng), nodes, duration_s);
+        draft.link(Some([256.0, 2000.0]));
+        draft.exception();
+        draft.groups();
+        draft.load([0.0, 2.0, 6.0, 6.0, 20.0]);
+        draft
+    }
+
+    /// Half of the groups are within a few updates of 64 or 128, where commits are split anew.
+    fn large(seed: u64) -> Draft {
+        let mut rng = chance::stream(seed, "large swarm", 0);
+        let sizes = [62..=66, 62..=66, 126..=130, 60..=90, 60..=90, 60..=140];
+        let size = rng.choice(sizes).map_or(0, |sizes| rng.u32(sizes));
+        let (nodes, duration_s) = (size + rng.u32(0..=6), rng.u32(3..=15));
+        let shape = shapes::draw(&mut rng, nodes);
+        let mut draft = Draft::new(Scale::Large, (seed, rng), nodes, duration_s);
+        draft.link((!shape.has_hubs).then_some([512.0, 2000.0]));
+        draft.text += &shape.text;
+        draft.line(format!("\n[[groups]]\nname = \"main\"\nsize = {size}"));
+        draft.load([0.0, 0.0, 0.5, 2.0, 2.0]);
+        draft
+    }
+
+    fn new(scale: Scale, (seed, rng): (u64, Rng), nodes: NodeIndex, duration_s: u32) -> Draft {
+        let name = scale.name(seed);
+        let text = format!(
+            "name = \"{name}\"\nseed = {seed}\nnodes = {nodes}\nduration_s = {duration_s}\n"
+        );
+        Draft { scale, rng, nodes, duration_s: duration_s.into(), has_moved: false, text }
+    }
+
+    /// Half of all seeds have one of the `caps` on their radios, if any are given.
+    fn link(&mut self, caps: Option<[f64; 2]>) {
         self.line("\n[link]");
         self.key("delay_ms", [0.0, 1.0, 5.0, 20.0, 20.0, 60.0]);
         self.key("jitter_ms", [0.0, 2.0, 10.0, 50.0]);
@@ -60,10 +112,13 @@ impl Draft {
         self.key("loss_burst", [1.0, 1.0, 2.0, 3.0]);
         self.key("duplicate", [0.0, 0.01, 0.2]);
         self.key("corrupt", [0.0, 0.0, 0.02]);
-        if self.rng.bool() {
-            self.key("node_kbit_s", [256.0, 2000.0]);
+        if let Some(caps) = caps.filter(|_| self.rng.bool()) {
+            self.key("node_kbit_s", caps);
         }
         self.key("mtu", [1200.0, 1200.0, 1200.0, 1200.0, 1000.0, 600.0]);
+    }
+
+    fn exception(&mut self) {
         if self.rng.u32(..4) == 0 {
             let [a, b] = self.sides(true);
             self.line(format!("\n[[between]]\na = \"{a}\"\nb = \"{b}\""));
@@ -82,9 +137,9 @@ impl Draft {
         }
     }
 
-    fn load(&mut self) {
+    fn load(&mut self, messages_per_min: [f64; 5]) {
         self.line("\n[load]");
-        self.key("messages_per_node_per_min", [0.0, 2.0, 6.0, 6.0, 20.0]);
+        self.key("messages_per_node_per_min", messages_per_min);
         self.key("sender_skew", [0.0, 1.0]);
         self.key("updates_per_group_per_hour", [0.0, 120.0, 600.0, 1800.0]);
         let mix = self.mix();
@@ -177,12 +232,13 @@ impl Draft {
     }
 
     fn updates(&mut self, at_s: f64) {
-        let (batch, mix) = (self.batch(), self.mix());
+        let most = if self.scale == Scale::Large { self.pick([6, 6, 24]) } else { 6 };
+        let (batch, mix) = (self.batch(most), self.mix());
         self.event(at_s, "updates", format!("{batch}\nmix = {mix}"));
     }
 
     fn messages(&mut self, at_s: f64) {
-        let (batch, bytes) = (self.batch(), self.pick(["[1, 100]", "[1, 100]", "[500, 16384]"]));
+        let (batch, bytes) = (self.batch(6), self.pick(["[1, 100]", "[1, 100]", "[500, 16384]"]));
         self.event(at_s, "messages", format!("{batch}\nbytes = {bytes}"));
     }
 
@@ -209,8 +265,8 @@ impl Draft {
         at_s + self.rng.f64() * self.pick([0.1, 2.0, 10.0, 30.0])
     }
 
-    fn batch(&mut self) -> String {
-        let (count, over_s) = (self.rng.u32(1..=6), self.pick([0.0, 0.0, 0.2, 3.0]));
+    fn batch(&mut self, most: u32) -> String {
+        let (count, over_s) = (self.rng.u32(1..=most), self.pick([0.0, 0.0, 0.2, 3.0]));
         format!("group = \"main\"\ncount = {count}\nover_s = {over_s}")
     }
 
@@ -239,7 +295,16 @@ impl Draft {
     fn sides<const N: usize>(&mut self, strays: bool) -> [NodeSet; N] {
         let mut side_of: Vec<usize> = (0..N).collect();
         side_of.resize_with(self.nodes as usize, || self.rng.usize(..N + usize::from(strays)));
-        self.rng.shuffle(&mut side_of);
+        // Chance alone would only ever halve a large group, and never along its shape.
+        let cleft = if self.scale == Scale::Large { self.rng.u32(..3) } else { 0 };
+        if cleft == 1 {
+            side_of[self.rng.usize(N..N + 12)..].fill(self.rng.usize(..N));
+        }
+        if cleft == 2 {
+            side_of.sort_unstable()
+        } else {
+            self.rng.shuffle(&mut side_of)
+        }
         let side = |side| (0..self.nodes).filter(|node| side_of[*node as usize] == side).collect();
         std::array::from_fn(side)
     }
@@ -260,11 +325,16 @@ impl Draft {
 
 #[cfg(test)]
 mod tests {
+    use super::Scale;
     use crate::scenario::Scenario;
 
     #[test]
     fn every_draw_is_a_usable_scenario_and_together_they_have_every_event() {
-        let texts: Vec<String> = (0..500).map(super::scenario).collect();
+        [Scale::Small, Scale::Large].into_iter().for_each(has_every_event);
+    }
+
+    fn has_every_event(scale: Scale) {
+        let texts: Vec<String> = (0..500).map(|seed| scale.scenario(seed)).collect();
         texts.iter().for_each(|text| drop(text.parse::<Scenario>().expect(text)));
         let events = "partition heal hold set_link kill power_loss pause resume start backup \
             restore wipe destroy move clock updates messages";

@@ -1,6 +1,7 @@
-//! Many small simulated runs, each with its own groups, load, links and faults.
+//! Many short simulated runs, each with its own groups, load, links and faults.
 
 mod draw;
+mod shapes;
 
 use std::{
     any::Any,
@@ -13,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-pub use draw::scenario;
+pub use draw::Scale;
 use rayon::prelude::*;
 use tidewater_verdict::Report;
 
@@ -79,13 +80,17 @@ pub fn trial(scenario: &Scenario) -> Trial {
 }
 
 /// Tries the seeds on all cores, and tells `each` of every one as it ends.
-pub fn run(seeds: Range<u64>, mut each: impl FnMut(u64, &Trial, &Summary)) -> Summary {
+pub fn run(
+    scale: Scale,
+    seeds: Range<u64>,
+    mut each: impl FnMut(u64, &Trial, &Summary),
+) -> Summary {
     let (done, trials) = mpsc::channel();
     let mut summary = Summary::default();
     thread::scope(|scope| {
         scope.spawn(move || {
             seeds.par_bridge().try_for_each(|seed| {
-                let text = scenario(seed);
+                let text = scale.scenario(seed);
                 let scenario = text.parse().expect("the swarm draws only usable scenarios");
                 done.send((seed, text.len(), trial(&scenario)))
             })
