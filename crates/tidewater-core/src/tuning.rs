@@ -26,7 +26,8 @@ pub const PROSPECT_LIFE: Duration = s(60);
 pub const MOST_HEADS: usize = 1024;
 /// Half a frame. Heads beyond these are sent again with every page, and could fill it.
 pub const MOST_LANDMARKS: usize = 32_000;
-/// The runs of a sender that a removal speaks for. Messages of others are marked.
+/// The runs of a sender that a removal speaks for, so that messages of others are marked; and
+/// those whose ends a message names, so that a backup may be this many starts old.
 pub const MOST_RUNS_SEEN: usize = 16;
 /// The runs that are compared in one epoch: every member restarting thirty times.
 pub const MOST_RUNS_LISTED: usize = 16_000;

@@ -217,6 +217,7 @@ impl Forger {
             number: Number { run: [7; 5], count },
             after: After::Nothing,
             except: Vec::new(),
+            run_ends: Vec::new(),
             urgent: false,
             is_leftover: false,
         }

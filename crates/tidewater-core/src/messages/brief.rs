@@ -47,9 +47,18 @@ impl Brief {
     /// The short form, unless the envelope says something out of the ordinary, or the message is
     /// so long that little would be gained and much sent twice to a reader who can't restore it.
     pub fn of(sealed: &Sealed) -> Option<Brief> {
-        let Envelope { epoch, sender, number, after, ref except, urgent, is_leftover } =
-            sealed.envelope;
-        if !except.is_empty() || urgent || is_leftover || sealed.bytes() > MAX_DATAGRAM_BYTES {
+        let Envelope {
+            epoch,
+            sender,
+            number,
+            after,
+            ref except,
+            ref run_ends,
+            urgent,
+            is_leftover,
+        } = sealed.envelope;
+        let is_ordinary = except.is_empty() && run_ends.is_empty() && !urgent && !is_leftover;
+        if !is_ordinary || sealed.bytes() > MAX_DATAGRAM_BYTES {
             return None;
         }
         let (untagged, signature) = sealed.untagged()?;
@@ -67,6 +76,7 @@ impl Brief {
             number: self.label.number,
             after: self.after,
             except: Vec::new(),
+            run_ends: Vec::new(),
             urgent: false,
             is_leftover: false,
         };

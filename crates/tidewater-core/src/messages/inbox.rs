@@ -242,10 +242,11 @@ impl Inbox {
         let is_overtaken = sealed.envelope.is_leftover
             && (self.shown(records, sender, number.run).last() > Some(number.count)
                 || records.get(&self.passed_key(sender, number.run)) >= Some(number.count));
-        if let Some(last) = sealed.envelope.previous().filter(|last| last.run != number.run)
-            && !self.shown(records, sender, last.run).contains(last.count)
-        {
-            records.put(&self.passed_key(sender, last.run), &last.count);
+        for end in sealed.envelope.earlier().filter(|end| end.run != number.run) {
+            if !self.shown(records, sender, end.run).contains(end.count) {
+                let key = self.passed_key(sender, end.run);
+                records.put(&key, &end.count.max(records.get(&key).unwrap_or(0)));
+            }
         }
         if !self.mark_shown(records, sender, number) || is_overtaken {
             return;

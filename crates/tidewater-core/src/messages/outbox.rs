@@ -69,6 +69,8 @@ struct Chain {
     last: Option<(MessageId, Number, RosterHash)>,
     /// For everyone who could read an earlier message and not the last: the last that they could.
     left_behind: BTreeMap<PersonId, After>,
+    /// The last message of each of the latest runs, oldest first.
+    run_ends: Vec<Number>,
 }
 
 /// One group's outbox.
@@ -199,13 +201,14 @@ impl Outbox {
         let sender = epoch.roster.position(self.me)?;
         let row = self.next_waiting(records)?;
         let Row { id, number, stage: Stage::Waiting(ref body), .. } = row else { return None };
-        let (after, except) = self.extend_chain(records, keyring, epoch, (id, number));
+        let (after, except, run_ends) = self.extend_chain(records, keyring, epoch, (id, number));
         let envelope = Envelope {
             epoch: epoch.tag(),
             sender,
             number,
             after,
             except,
+            run_ends,
             urgent: body.content.urgent,
             is_leftover: number.run != self.number.run,
         };
@@ -234,7 +237,7 @@ impl Outbox {
     ) {
         let is_inherited = self.sent.front().is_some_and(|sent| sent.number.run != self.number.run);
         if is_inherited || self.has_leftovers(records) {
-            let sealed = envelope.previous().into_iter().chain([envelope.number]);
+            let sealed = envelope.earlier().chain([envelope.number]);
             sealed.for_each(|last| self.overtake(records, last));
         }
         let rows = self.waiting.iter().map_while(|&order| records.get::<Row>(&self.row_key(order)));
@@ -370,14 +373,14 @@ impl Outbox {
         records.get(&self.row_key(order))
     }
 
-    /// Makes `number` the end of the chain, and says what each reader has to be shown before it.
+    /// Makes `number` the end of the chain, and says what comes before it, in an envelope's terms.
     fn extend_chain(
         &self,
         records: &mut Records,
         keyring: &Keyring,
         epoch: &Epoch,
         (id, number): (MessageId, Number),
-    ) -> (After, Vec<(u16, After)>) {
+    ) -> (After, Vec<(u16, After)>, Vec<Number>) {
         let key = Key::of(Table::Chain, self.group);
         let mut chain: Chain = records.get(&key).unwrap_or_default();
         let (mut after, mut except) =
@@ -403,9 +406,13 @@ impl Outbox {
                 after = witnessed;
             }
         }
+        chain.run_ends.retain(|end| end.run != number.run);
+        chain.run_ends.drain(..chain.run_ends.len().saturating_sub(tuning::MOST_RUNS_SEEN));
+        let run_ends = if except.is_empty() { Vec::new() } else { chain.run_ends.clone() };
+        chain.run_ends.push(number);
         chain.last = Some((id, number, epoch.header.roster));
         records.put(&key, &chain);
-        (after, except)
+        (after, except, run_ends)
     }
 
     fn report(

@@ -11,6 +11,7 @@ use crate::{
     ids::{GroupId, MessageId, Number, PersonId, Run},
     mls::ReadKey,
     ranges::Ranges,
+    tuning,
 };
 
 const PURPOSE: &str = "message";
@@ -82,6 +83,9 @@ pub struct Envelope {
     /// For each reader who could not read that one, the last that they could. So nobody waits for
     /// a message that is not theirs, and nobody has to take a peer's word for that.
     pub except: Vec<(u16, After)>,
+    /// Where the sender's earlier runs ended, if some reader has missed messages. Runs have no
+    /// order of their own, and a leftover from any of them may yet be sealed again for that reader.
+    pub run_ends: Vec<Number>,
     /// Whether it goes ahead of other traffic.
     pub urgent: bool,
     /// Whether it was found waiting at a start. The disk may be a backup, and then it may have been
@@ -103,9 +107,9 @@ impl Envelope {
         }
     }
 
-    /// The sender's previous message, whoever could read it.
-    pub fn previous(&self) -> Option<Number> {
-        self.after.resolve(self.number)
+    /// Messages that were sealed before this one, as was all before them in their runs.
+    pub fn earlier(&self) -> impl Iterator<Item = Number> {
+        self.after.resolve(self.number).into_iter().chain(self.run_ends.iter().copied())
     }
 
     fn entry_for(&self, reader: u16) -> After {
@@ -142,8 +146,9 @@ impl Sealed {
     /// Its sender, if they are in this epoch and signed it.
     pub fn verify(&self, epoch: &Epoch) -> Option<PersonId> {
         let sender = *epoch.roster.get(usize::from(self.envelope.sender))?;
-        let is_bounded =
-            self.envelope.except.len() <= epoch.roster.len() && self.bytes() < 2 * MAX_TEXT_BYTES;
+        let is_bounded = self.envelope.except.len() <= epoch.roster.len()
+            && self.envelope.run_ends.len() <= tuning::MOST_RUNS_SEEN
+            && self.bytes() < 2 * MAX_TEXT_BYTES;
         let signed = (epoch.id, &self.envelope, &self.ciphertext);
         (is_bounded && self.signature.verifies(sender, PURPOSE, &signed)).then_some(sender)
     }
@@ -178,7 +183,10 @@ impl Sealed {
 
     /// About how long it is.
     pub fn bytes(&self) -> usize {
-        self.ciphertext.len() + 4 * self.envelope.except.len() + 96
+        self.ciphertext.len()
+            + 4 * self.envelope.except.len()
+            + 8 * self.envelope.run_ends.len()
+            + 96
     }
 }
 

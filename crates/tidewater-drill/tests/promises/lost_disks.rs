@@ -105,11 +105,17 @@ fn a_message_that_was_called_unsent_is_not_sent_from_a_backup_under_a_new_seat()
 
 #[test]
 fn a_message_that_is_sealed_again_is_not_shown_after_its_successor_nor_called_saved() {
-    for restarts_between in [false, true] {
+    // How many more runs the sender writes in before the join, and whether it restarts after that.
+    for (runs_between, restarts_between) in [(0, false), (0, true), (1, false), (3, true)] {
         let (mut mesh, group) = settled(4, 3);
         let message = back_up_a_waiting_message(&mut mesh, group);
         (1..3).for_each(|node| mesh.inflict(node, NodeFault::Backup));
         mesh.run_for(secs(5));
+        for _ in 0..runs_between {
+            mesh.restart(0, NodeFault::Kill);
+            mesh.send(0, group, "lost with every disk");
+            mesh.run_for(secs(5));
+        }
         mesh.add(0, group, 3);
         mesh.converge(group, 0..4);
         if restarts_between {
@@ -120,7 +126,7 @@ fn a_message_that_is_sealed_again_is_not_shown_after_its_successor_nor_called_sa
         (0..3).for_each(|node| mesh.restart(node, NodeFault::Restore));
         mesh.converge(group, 0..4);
         mesh.send(0, group, "last");
-        mesh.run_for(secs(10));
+        mesh.run_for(secs(if runs_between == 0 { 10 } else { 60 }));
 
         assert_eq!(mesh.inbox(3, group), ["later", "last"]);
         assert_eq!(mesh.inbox(1, group).len(), 3);

@@ -325,6 +325,7 @@ impl Nonsense {
             number: self.number(u)?,
             after: after(u)?,
             except: few(u, |u| Ok((edge(u)? as u16, after(u)?)))?,
+            run_ends: few(u, |u| self.number(u))?,
             urgent: u.arbitrary()?,
             is_leftover: rarely(u)?,
         };
