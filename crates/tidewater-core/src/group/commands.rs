@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use super::reports::Carrier;
 use rand::seq::IteratorRandom;
 
-use super::Group;
+use super::{Group, listening::Listening};
 use crate::{
     api::{Content, Error, MAX_MEMBERS, Refusal, SeatState, UpdateKind, UpdateState},
     codec::Bytes,
@@ -82,9 +82,40 @@ impl Group {
         if state != SeatState::Standing {
             return Ok(Carrier::ALREADY_DONE);
         }
+        // A removal overturns the joins that it has not seen, and with them the right of those
+        // joiners to remove anyone. From an old disk it could so hide what that disk has forgotten.
+        if !self.is_abreast() {
+            return Ok(Carrier::Unsigned(generation));
+        }
+        self.sign_removal(cx, person, generation)
+    }
+
+    fn sign_removal(
+        &mut self,
+        cx: &mut Context,
+        person: PersonId,
+        generation: u32,
+    ) -> Result<Carrier, Error> {
         let seen = self.mail.inbox.last_shown(&cx.records, person);
         let id = self.start(cx, Action::Remove { person, generation, seen }, Vec::new())?;
         Ok(Carrier::Ledger { id, generation })
+    }
+
+    fn is_abreast(&self) -> bool {
+        self.listening.as_ref().is_none_or(Listening::is_abreast)
+    }
+
+    /// Starts the removals that were asked for before this node had heard from the group.
+    pub(super) fn sign_waiting_removals(&mut self, cx: &mut Context) {
+        while self.is_abreast()
+            && let Some((at, person, generation)) = self.reports.next_unsigned()
+        {
+            let refused = Carrier::Closed(UpdateState::Refused(Refusal::StarterLostSeat));
+            let carrier = self.sign_removal(cx, person, generation).unwrap_or(refused);
+            self.reports.carry_again(&mut cx.records, at, carrier);
+            self.follow_ledger(cx);
+            self.greet(cx, [person], Tone::Tell);
+        }
     }
 
     /// Starts again the updates that fell through no fault of this node's seat.

@@ -26,16 +26,29 @@ pub struct Listening {
     answers: BTreeMap<PersonId, (Lead, bool)>,
     /// Those whose ledgers this node has all of, likewise.
     heard: BTreeMap<PersonId, bool>,
+    is_abreast: bool,
 }
 
 impl Listening {
     pub fn new(now: Instant, is_blank: bool) -> Listening {
-        let (answers, heard) = Default::default();
-        Listening { since: now, ends_at: now + tuning::LISTEN_LIMITS.0, is_blank, answers, heard }
+        let (answers, heard, is_abreast) = Default::default();
+        Listening {
+            since: now,
+            ends_at: now + tuning::LISTEN_LIMITS.0,
+            is_blank,
+            answers,
+            heard,
+            is_abreast,
+        }
     }
 
     pub fn deadline(&self) -> Instant {
         self.ends_at
+    }
+
+    /// Whether it has the ledgers of the members in reach, though theirs may be old too.
+    pub fn is_abreast(&self) -> bool {
+        self.is_abreast
     }
 
     /// Someone who is named in the group has answered a hello of this start.
@@ -63,13 +76,13 @@ impl Listening {
         let sure = self.heard.values().filter(|&&is_sure| is_sure).count();
         let mut unheard =
             seats.standing().iter().filter(|&&p| p != cx.me && !self.heard.contains_key(&p));
-        let is_enough = match seats.standing().len() {
-            0..=1 => true,
-            2..=tuning::DIRECT_MEMBERS => {
-                sure > 0 && unheard.all(|&p| cx.links.reach(p) == Reach::Lost)
-            }
-            _ => sure >= tuning::LISTEN_PEERS,
+        let (has_heard, sure_needed) = match seats.standing().len() {
+            0..=1 => (true, 0),
+            2..=tuning::DIRECT_MEMBERS => (unheard.all(|&p| cx.links.reach(p) == Reach::Lost), 1),
+            _ => (self.heard.len() >= tuning::LISTEN_PEERS, tuning::LISTEN_PEERS),
         };
+        let is_enough = has_heard && sure >= sure_needed;
+        self.is_abreast |= has_heard && !is_fetching;
         // Where as many have lost their disks, the few who answer may be the ones who were cut off,
         // even removed. Those who know better need a moment to find this node.
         let is_outnumbered = self.is_blank && self.heard.len() >= 2 * sure && sure > 0;

@@ -36,6 +36,8 @@ pub enum Carrier {
         /// The generation of the seat that the update is about.
         generation: u32,
     },
+    /// Nothing yet: a removal of the seat of this generation, which waits for the members' ledgers.
+    Unsigned(u32),
     /// A leaf key made after this many refreshes had been asked for.
     Leaf(u64),
     /// Nothing any more: the word on it is final.
@@ -167,7 +169,17 @@ impl Reports {
         None
     }
 
-    /// Gives an update that had fallen a new carrier.
+    /// The first removal that has yet to be signed, and the seat that it is about.
+    pub fn next_unsigned(&self) -> Option<(usize, PersonId, u32)> {
+        self.rows.iter().enumerate().find_map(|(at, row)| match (&row.report.kind, row.carrier) {
+            (&UpdateKind::Remove(person), Carrier::Unsigned(generation)) => {
+                Some((at, person, generation))
+            }
+            _ => None,
+        })
+    }
+
+    /// Gives an update that had fallen, or was not signed, a new carrier.
     pub fn carry_again(&mut self, records: &mut Records, at: usize, carrier: Carrier) {
         let row = &mut self.rows[at];
         if let Carrier::Ledger { id, .. } = std::mem::replace(&mut row.carrier, carrier) {
@@ -181,7 +193,7 @@ impl Reports {
         self.refreshes = 0;
         for row in self.rows.iter_mut().filter(|row| !row.is_forfeit) {
             row.is_forfeit = true;
-            if let Carrier::Leaf(_) = row.carrier {
+            if let Carrier::Leaf(_) | Carrier::Unsigned(_) = row.carrier {
                 let is_pending = row.report.state == UpdateState::Pending;
                 row.carrier =
                     Carrier::Closed(if is_pending { LOST_SEAT } else { row.report.state });
@@ -209,6 +221,7 @@ impl Reports {
                     witness.is_some_and(|witness| witness.head == keys.branch.tag())
                         && head.is_some_and(|head| head.refreshes >= count)
                 }
+                Carrier::Unsigned(_) => false,
                 Carrier::Closed(_) => true,
             };
             let (settled, said) = (is_held || is_alone, row.report.state);

@@ -107,12 +107,16 @@ impl Group {
 
     /// Listening goes on while something is being fetched that this node should have before it
     /// seals: updates, or messages that may show that those which wait on its disk were sent.
-    fn listen(&mut self, cx: &Context) {
+    fn listen(&mut self, cx: &mut Context) {
+        let was_listening = self.listening.is_some();
         let ended = self.listening.take_if(|listening| {
             let is_fetching = self.updates.is_under_way(cx)
                 || self.backlog.is_pending() && self.mail.outbox.has_leftovers(&cx.records);
             listening.poll(cx, &self.keys, &self.updates, is_fetching)
         });
+        if was_listening {
+            self.sign_waiting_removals(cx);
+        }
         if ended.is_some() {
             self.await_members_of_root(cx);
         }
@@ -125,7 +129,7 @@ impl Group {
         }
     }
 
-    fn follow_ledger(&mut self, cx: &mut Context) {
+    pub(super) fn follow_ledger(&mut self, cx: &mut Context) {
         // The author of an update is owed the last word on it, even long after going out.
         self.formers.add_errands(std::mem::take(&mut self.keys.book.overruled));
         let (digest, seats) = (self.keys.book.digest(), self.keys.book.seats());

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use tidewater_core::{GroupId, api::DeliveryState};
+use tidewater_core::{
+    GroupId,
+    api::{DeliveryState, UpdateState},
+};
 use tidewater_drill::{
-    scenario::{Between, LinkKeys, NodeFault},
+    scenario::{Between, LinkKeys, NodeFault, NodeSet},
     sim::Script,
 };
 
@@ -158,4 +161,45 @@ fn a_backup_that_lacks_a_dead_holders_receipt_does_not_keep_later_messages_from_
     mesh.restart(0, NodeFault::Restore);
     let later = mesh.send(0, group, "later");
     mesh.wait_for(secs(20), |mesh| mesh.delivery(0, group, later).state == DeliveryState::Saved);
+}
+
+#[test]
+fn a_removal_from_a_backup_does_not_hide_the_removals_that_the_backup_lacks() {
+    let (mut mesh, group) = settled(6, 5);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.add(2, group, 5);
+    mesh.converge(group, 0..6);
+    [1, 4].into_iter().for_each(|node| _ = mesh.remove(5, group, node));
+    mesh.converge(group, [0, 2, 3, 5]);
+    // Nothing is taken on the word of 4, so those removals count only while 5 has its seat.
+    mesh.partition([vec![0, 4], vec![1, 2, 3, 5]].map(NodeSet::from_iter));
+    mesh.restart(0, NodeFault::Restore);
+    let removal = mesh.remove(0, group, 2);
+    mesh.send(0, group, "not for 1");
+    mesh.run_for(secs(10));
+    mesh.heal();
+    mesh.run_for(secs(10));
+
+    assert_eq!(mesh.inbox(1, group), [""; 0]);
+    assert_eq!(mesh.inbox(3, group), ["not for 1"]);
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
+    mesh.converge(group, [0, 3, 5]);
+}
+
+#[test]
+fn a_removal_that_waits_for_the_listening_outlasts_a_power_cut_and_shuts_the_gate() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([0..1, 1..4]);
+    mesh.restart(0, NodeFault::Kill);
+    let removal = mesh.remove(0, group, 1);
+    mesh.send(0, group, "not for 1");
+    mesh.run_for(secs(1));
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Pending);
+    mesh.restart(0, NodeFault::PowerLoss);
+    mesh.heal();
+    mesh.converge(group, [0, 2, 3]);
+
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
+    assert_eq!(mesh.inbox(1, group), [""; 0]);
+    assert_eq!(mesh.inbox(2, group), ["not for 1"]);
 }
