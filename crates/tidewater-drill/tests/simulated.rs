@@ -59,6 +59,26 @@ fn scenarios_that_once_broke_a_promise_no_longer_do() {
 }
 
 #[test]
+fn a_join_that_follows_a_move_at_once_is_by_the_new_card() {
+    let text = r#"
+        name = "moved, then invited"
+        seed = 1
+        nodes = 4
+        duration_s = 2
+        groups = [{ name = "ops", size = 3, from = "0..3" }]
+        event = [
+            { at_s = 1, do = "move", nodes = "3" },
+            { at_s = 1, do = "updates", group = "ops", count = 1, over_s = 0, mix = { join = 1 } },
+        ]
+    "#;
+    let scenario = text.parse().unwrap();
+    let failures = swarm::trial(&scenario).failures;
+    assert!(failures.is_empty(), "{failures:#?}");
+    let history = String::from_utf8(history(&scenario, 1)).unwrap();
+    assert!(history.contains(r#"{"snapshot":{"node":3,"group":0,"standing":"member""#));
+}
+
+#[test]
 fn a_crash_in_mid_sync_loses_the_writes_only_if_the_power_goes() {
     for (fault, groups_left) in [(NodeFault::Kill, 1), (NodeFault::PowerLoss, 0)] {
         let mut mesh = Script::start(1);

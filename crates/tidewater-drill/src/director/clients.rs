@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     sync::Arc,
 };
 
@@ -14,7 +15,11 @@ use super::{
     Errand, Log, Observation, Runner, Seen, Share, Task, directory::Directory, task::Intent,
     translate,
 };
-use crate::{GroupIndex, NodeIndex, chance, scenario::NodeFault, time::Micros};
+use crate::{
+    GroupIndex, NodeIndex, chance,
+    scenario::{NodeFault, NodeSet},
+    time::Micros,
+};
 
 pub(super) struct Clients {
     seed: u64,
@@ -25,6 +30,10 @@ pub(super) struct Clients {
     next_call: u64,
     machines: u64,
     unanswered: BTreeSet<(NodeIndex, u64)>,
+    /// The nodes that have moved, and have yet to show the card with their new address.
+    movers: BTreeSet<NodeIndex>,
+    /// The joins that could be of one of those.
+    held_back: Vec<Task>,
 }
 
 impl Clients {
@@ -37,6 +46,8 @@ impl Clients {
             next_call: share.machine as u64,
             machines: share.machines as u64,
             unanswered: BTreeSet::new(),
+            movers: BTreeSet::new(),
+            held_back: Vec::new(),
         }
     }
 
@@ -50,6 +61,24 @@ impl Clients {
 
     pub fn note_card(&mut self, node: NodeIndex, person: PersonId, card: &str) {
         Arc::make_mut(&mut self.directory).note(node, person, card);
+        self.movers.remove(&node);
+    }
+
+    /// Has joins wait until these nodes have shown their new cards.
+    pub fn note_move(&mut self, nodes: &NodeSet) {
+        self.movers.extend(nodes.iter());
+    }
+
+    /// Makes the joins that no longer wait for a card. None comes from a node that is not running.
+    pub fn release(&mut self, runner: &mut impl Runner, is_running: impl Fn(NodeIndex) -> bool) {
+        for mut task in mem::take(&mut self.held_back) {
+            if self.movers.iter().any(|&mover| is_running(mover) && task.may_invite(mover)) {
+                self.held_back.push(task);
+            } else {
+                task.directory = self.directory.clone();
+                runner.assign(task.node, task.due, Errand::Call(Box::new(task)));
+            }
+        }
     }
 
     pub fn note_group(&mut self, group: GroupIndex, id: GroupId) {
@@ -82,7 +111,11 @@ impl Clients {
         let (group_id, directory) = (self.group_id(group), self.directory.clone());
         let rng = chance::stream(self.seed, "call", number);
         let task = Task { group_id, number, node, group, due, intent, rng, directory };
-        runner.assign(node, due, Errand::Call(Box::new(task)));
+        if self.movers.iter().any(|&mover| task.may_invite(mover)) {
+            self.held_back.push(task);
+        } else {
+            runner.assign(node, due, Errand::Call(Box::new(task)));
+        }
     }
 
     /// Writes whatever the history keeps of an observation.

@@ -158,6 +158,7 @@ impl Director {
             Stage::Ready { until } | Stage::Quiet { until } | Stage::Drain { until } => until,
             Stage::End { .. } => Micros::MAX,
         };
+        self.clients.release(runner, |node| self.cast.state(node) == State::Running);
         Ok(next.min(self.next_tick))
     }
 
@@ -485,6 +486,7 @@ impl Director {
             }
         }
         if fault == NodeFault::Move {
+            self.clients.note_move(&victims);
             self.inflict(runner, now, NodeFault::Start, &victims);
         }
         victims.len()

@@ -65,6 +65,14 @@ impl Task {
         matches!(self.intent, Intent::Update { kind, .. } if kind != UpdateChoice::Refresh)
     }
 
+    /// Whether it may turn out to be a join of this node.
+    pub(super) fn may_invite(&self, node: NodeIndex) -> bool {
+        let Intent::Update { kind: UpdateChoice::Join, target } = &self.intent else {
+            return false;
+        };
+        node != self.node && target.as_ref().is_none_or(|target| target.contains(node))
+    }
+
     /// The call for the history and for the node, or none if nobody is eligible for a removal.
     pub fn settle(mut self, members: &[Member]) -> Option<(Call, Request)> {
         let (command, request) = match &self.intent {
