@@ -118,13 +118,14 @@ impl Group {
             self.sign_waiting_removals(cx);
         }
         if ended.is_some() {
-            self.await_members_of_root(cx);
+            self.await_members(cx, self.mail.outbox.has_leftovers(&cx.records));
         }
     }
 
-    /// A new root lists nobody else, so what was sealed under it would be read by nobody.
-    fn await_members_of_root(&mut self, cx: &Context) {
-        if self.keys.branch.tag().is_some_and(|head| head.height == 0) {
+    /// Has messages wait for an epoch that lists every member. A new root lists nobody else, and a
+    /// leftover may be the last trace of a message that was saved for a joiner.
+    fn await_members(&mut self, cx: &Context, has_leftovers: bool) {
+        if has_leftovers || self.keys.branch.tag().is_some_and(|head| head.height == 0) {
             self.post.await_guests(cx, self.keys.book.seats().standing().iter().copied());
         }
     }
@@ -173,7 +174,7 @@ impl Group {
             self.rounds.on_change(cx);
             self.reports.review(cx, &self.keys, None);
             self.presence.poll(cx, &self.keys);
-            self.await_members_of_root(cx);
+            self.await_members(cx, false);
         }
     }
 

@@ -203,3 +203,20 @@ fn a_removal_that_waits_for_the_listening_outlasts_a_power_cut_and_shuts_the_gat
     assert_eq!(mesh.inbox(1, group), [""; 0]);
     assert_eq!(mesh.inbox(2, group), ["not for 1"]);
 }
+
+#[test]
+fn a_message_from_a_backup_waits_for_a_joiner_whom_it_may_have_been_sealed_for() {
+    let (mut mesh, group) = settled(4, 3);
+    (1..3).for_each(|node| mesh.restart(node, NodeFault::Kill));
+    mesh.restart(0, NodeFault::Kill);
+    mesh.add(0, group, 3);
+    let message = mesh.send(0, group, "in the backup");
+    mesh.run_for(secs(1));
+    (0..3).for_each(|node| mesh.inflict(node, NodeFault::Backup));
+    mesh.wait_for(secs(10), |m| m.delivery(0, group, message).state == DeliveryState::Saved);
+    mesh.wait_for(secs(10), |mesh| mesh.inbox(3, group) == ["in the backup"]);
+    mesh.inflict(3, NodeFault::Wipe);
+    (0..3).for_each(|node| mesh.restart(node, NodeFault::Restore));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.wait_for(secs(20), |mesh| mesh.inbox(3, group) == ["in the backup"]);
+}
