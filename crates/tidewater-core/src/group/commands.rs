@@ -1,198 +1,170 @@
-//! What the client asks of a group.
+//! The updates that this node starts: each is checked, signed, taken and pushed.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use super::reports::Carrier;
-use rand::seq::IteratorRandom;
+use rand::RngExt;
 
-use super::{Group, listening::Listening};
+use super::{
+    common::Common,
+    reports::{Carrier, Reports},
+};
 use crate::{
-    api::{Content, Error, MAX_MEMBERS, Refusal, SeatState, UpdateKind, UpdateState},
+    api::{Error, MAX_MEMBERS, Refusal, SeatState, UpdateKind, UpdateState},
     codec::Bytes,
     context::{Cargo, Context},
     identity::{Card, Signed},
-    ids::{MessageId, PersonId, UpdateId},
+    ids::{GroupId, PersonId, UpdateId},
     ledger::{
         seats::Seat,
-        update::{Action, Invite},
+        update::{Action, Invite, Update},
     },
-    messages::sealed::Body,
-    tuning,
-    wire::{Item, Tone},
+    records::{Key, Table},
+    wire::Item,
 };
 
-impl Group {
-    pub fn add(&mut self, cx: &mut Context, cards: &[Card]) -> Result<Vec<UpdateId>, Error> {
-        self.quota.check_own_update(cx, &self.keys.book)?;
-        let mut carriers = self.invite(cx, cards)?;
-        self.post.await_guests(cx, carriers.keys().copied());
-        // The joiners tell their neighbours, so a few are enough to begin with.
-        let first: Vec<_> = carriers.keys().copied().sample(&mut cx.rng, tuning::MOST_SOUGHT);
-        let report = |card: &Card| {
-            let carrier = carriers.remove(&card.profile.person).unwrap_or(Carrier::ALREADY_DONE);
-            self.reports.start(cx, &self.keys, UpdateKind::Join(card.profile.person), carrier)
+/// Founds a group of one.
+pub fn found(cx: &mut Context, name: &str) -> Common {
+    let founder = Invite { profile: cx.own.profile().clone(), generation: 0 };
+    let action = Action::Found { name: name.to_owned(), nonce: cx.rng.random(), founder };
+    let founding = Update { author: cx.me, under: None, after: Vec::new(), action };
+    let mut common = Common::load(cx, GroupId(founding.id().0));
+    let founding = Arc::new(Signed::new(&cx.identity, founding));
+    common.keys.book.add(&mut cx.records, &founding);
+    let package = cx.own.package().package.clone();
+    common.keys.book.keep_packages(&mut cx.records, &[founding], &[package]);
+    cx.records.put(&Key::own(Table::Group).and(common.id.0), &common.id);
+    common.proposer.begin_root(cx, &mut common.keys, 0);
+    common
+}
+
+/// Starts one join for all of these people who have no seat.
+pub fn invite(
+    cx: &mut Context,
+    common: &mut Common,
+    cards: &[Card],
+) -> Result<BTreeMap<PersonId, Carrier>, Error> {
+    let seats = common.keys.book.seats();
+    seats.standing_seat(cx.me).ok_or(Error::NotAMember)?;
+    let new = cards.iter().map(|card| (card.profile.person, card));
+    let new: BTreeMap<_, _> = new.filter(|&(person, _)| !seats.stands(person)).collect();
+    if seats.standing().len() + new.len() > MAX_MEMBERS {
+        return Err(Error::GroupFull);
+    }
+    let invite = |(&person, card): (_, &&Card)| Invite {
+        profile: card.profile.clone(),
+        generation: seats.next_generation(person),
+    };
+    let invites: Vec<Invite> = new.iter().map(invite).collect();
+    if invites.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    let packages = new.values().filter_map(|card| card.package.clone()).collect();
+    let id = start(cx, common, Action::Join(invites.clone()), packages)?;
+    let carrier =
+        |Invite { profile, generation }| (profile.person, Carrier::Ledger { id, generation });
+    Ok(invites.into_iter().map(carrier).collect())
+}
+
+/// Starts the removal of this person, if they have a seat. It stays unsigned until this node
+/// `is_abreast` of the ledgers in reach.
+pub fn unseat(
+    cx: &mut Context,
+    common: &mut Common,
+    person: PersonId,
+    is_abreast: bool,
+) -> Result<Carrier, Error> {
+    let seats = common.keys.book.seats();
+    seats.standing_seat(cx.me).ok_or(Error::NotAMember)?;
+    let Seat { generation, state, .. } = seats.get(person).ok_or(Error::UnknownPerson)?;
+    if state != SeatState::Standing {
+        return Ok(Carrier::ALREADY_DONE);
+    }
+    // A removal overturns the joins that it has not seen, and with them the right of those
+    // joiners to remove anyone. From an old disk it could so hide what that disk has forgotten.
+    if !is_abreast {
+        return Ok(Carrier::Unsigned(generation));
+    }
+    sign_removal(cx, common, person, generation)
+}
+
+/// Starts a removal that was asked for before this node had heard from the group, and says whose.
+pub fn sign_waiting_removal(
+    cx: &mut Context,
+    common: &mut Common,
+    reports: &mut Reports,
+) -> Option<PersonId> {
+    let (at, person, generation) = reports.next_unsigned()?;
+    let refused = Carrier::Closed(UpdateState::Refused(Refusal::StarterLostSeat));
+    let carrier = sign_removal(cx, common, person, generation).unwrap_or(refused);
+    reports.carry_again(&mut cx.records, at, carrier);
+    Some(person)
+}
+
+fn sign_removal(
+    cx: &mut Context,
+    common: &mut Common,
+    person: PersonId,
+    generation: u32,
+) -> Result<Carrier, Error> {
+    let seen = common.mail.inbox.last_shown(&cx.records, person);
+    let id = start(cx, common, Action::Remove { person, generation, seen }, Vec::new())?;
+    Ok(Carrier::Ledger { id, generation })
+}
+
+/// Starts again the updates that fell through no fault of this node's seat.
+pub fn restart_fallen(
+    cx: &mut Context,
+    common: &mut Common,
+    reports: &mut Reports,
+    is_abreast: bool,
+) {
+    while let Some((at, kind)) = reports.next_fallen(cx, &common.keys) {
+        let carrier = match kind {
+            UpdateKind::Join(person) => {
+                let card = common.keys.book.card(&cx.records, person);
+                invite(cx, common, card.as_slice()).map(|mut carriers| carriers.remove(&person))
+            }
+            UpdateKind::Remove(person) => unseat(cx, common, person, is_abreast).map(Some),
+            UpdateKind::Refresh => Ok(None),
         };
-        let ids = cards.iter().map(report).collect();
-        self.settle(cx);
-        self.greet(cx, first, Tone::Tell);
-        Ok(ids)
-    }
-
-    pub fn remove(&mut self, cx: &mut Context, person: PersonId) -> Result<UpdateId, Error> {
-        let carrier = self.unseat(cx, person)?;
-        let id = self.reports.start(cx, &self.keys, UpdateKind::Remove(person), carrier);
-        self.settle(cx);
-        self.greet(cx, [person], Tone::Tell);
-        Ok(id)
-    }
-
-    /// Starts one join for all of these people who have no seat.
-    fn invite(
-        &mut self,
-        cx: &mut Context,
-        cards: &[Card],
-    ) -> Result<BTreeMap<PersonId, Carrier>, Error> {
-        let seats = self.keys.book.seats();
-        seats.standing_seat(cx.me).ok_or(Error::NotAMember)?;
-        let new = cards.iter().map(|card| (card.profile.person, card));
-        let new: BTreeMap<_, _> = new.filter(|&(person, _)| !seats.stands(person)).collect();
-        if seats.standing().len() + new.len() > MAX_MEMBERS {
-            return Err(Error::GroupFull);
-        }
-        let invite = |(&person, card): (_, &&Card)| Invite {
-            profile: card.profile.clone(),
-            generation: seats.next_generation(person),
+        let carrier = match carrier {
+            Err(Error::GroupFull) => Carrier::Closed(UpdateState::Refused(Refusal::GroupFull)),
+            other => other.ok().flatten().unwrap_or(Carrier::ALREADY_DONE),
         };
-        let invites: Vec<Invite> = new.iter().map(invite).collect();
-        if invites.is_empty() {
-            return Ok(BTreeMap::new());
-        }
-        let packages = new.values().filter_map(|card| card.package.clone()).collect();
-        let id = self.start(cx, Action::Join(invites.clone()), packages)?;
-        let carrier =
-            |Invite { profile, generation }| (profile.person, Carrier::Ledger { id, generation });
-        Ok(invites.into_iter().map(carrier).collect())
+        reports.carry_again(&mut cx.records, at, carrier);
     }
+}
 
-    /// Starts the removal of this person, if they have a seat.
-    fn unseat(&mut self, cx: &mut Context, person: PersonId) -> Result<Carrier, Error> {
-        let seats = self.keys.book.seats();
-        seats.standing_seat(cx.me).ok_or(Error::NotAMember)?;
-        let Seat { generation, state, .. } = seats.get(person).ok_or(Error::UnknownPerson)?;
-        if state != SeatState::Standing {
-            return Ok(Carrier::ALREADY_DONE);
-        }
-        // A removal overturns the joins that it has not seen, and with them the right of those
-        // joiners to remove anyone. From an old disk it could so hide what that disk has forgotten.
-        if !self.is_abreast() {
-            return Ok(Carrier::Unsigned(generation));
-        }
-        self.sign_removal(cx, person, generation)
-    }
+pub fn rename(cx: &mut Context, common: &mut Common, name: &str) -> Result<(), Error> {
+    common.quota.check_own_update(cx, &common.keys.book)?;
+    start(cx, common, Action::Rename(name.to_owned()), Vec::new()).map(|_| ())
+}
 
-    fn sign_removal(
-        &mut self,
-        cx: &mut Context,
-        person: PersonId,
-        generation: u32,
-    ) -> Result<Carrier, Error> {
-        let seen = self.mail.inbox.last_shown(&cx.records, person);
-        let id = self.start(cx, Action::Remove { person, generation, seen }, Vec::new())?;
-        Ok(Carrier::Ledger { id, generation })
+/// Tells the group this node's name and address if it has old ones, and says whether it did.
+pub fn introduce(cx: &mut Context, common: &mut Common) -> bool {
+    let known = common.keys.book.profile(cx.me).filter(|_| common.seats(cx.me));
+    let is_outdated = known.is_some_and(|known| {
+        known != cx.own.profile() && cx.own.supersedes(&cx.identity, &mut cx.records, known)
+    });
+    if is_outdated {
+        _ = start(cx, common, Action::Introduce(cx.own.profile().clone()), Vec::new());
     }
+    is_outdated
+}
 
-    fn is_abreast(&self) -> bool {
-        self.listening.as_ref().is_none_or(Listening::is_abreast)
-    }
-
-    /// Starts the removals that were asked for before this node had heard from the group.
-    pub(super) fn sign_waiting_removals(&mut self, cx: &mut Context) {
-        while self.is_abreast()
-            && let Some((at, person, generation)) = self.reports.next_unsigned()
-        {
-            let refused = Carrier::Closed(UpdateState::Refused(Refusal::StarterLostSeat));
-            let carrier = self.sign_removal(cx, person, generation).unwrap_or(refused);
-            self.reports.carry_again(&mut cx.records, at, carrier);
-            self.follow_ledger(cx);
-            self.greet(cx, [person], Tone::Tell);
-        }
-    }
-
-    /// Starts again the updates that fell through no fault of this node's seat.
-    pub(super) fn restart_fallen(&mut self, cx: &mut Context) {
-        while let Some((at, kind)) = self.reports.next_fallen(cx, &self.keys) {
-            let carrier = match kind {
-                UpdateKind::Join(person) => {
-                    let card = self.card_of(cx, person);
-                    self.invite(cx, card.as_slice()).map(|mut carriers| carriers.remove(&person))
-                }
-                UpdateKind::Remove(person) => self.unseat(cx, person).map(Some),
-                UpdateKind::Refresh => Ok(None),
-            };
-            let carrier = match carrier {
-                Err(Error::GroupFull) => Carrier::Closed(UpdateState::Refused(Refusal::GroupFull)),
-                other => other.ok().flatten().unwrap_or(Carrier::ALREADY_DONE),
-            };
-            self.reports.carry_again(&mut cx.records, at, carrier);
-        }
-    }
-
-    pub fn refresh(&mut self, cx: &mut Context) -> Result<UpdateId, Error> {
-        self.keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
-        self.proposer.on_own_update(cx);
-        cx.links.renew_sessions();
-        let carrier = self.reports.next_refresh(&self.keys);
-        Ok(self.reports.start(cx, &self.keys, UpdateKind::Refresh, carrier))
-    }
-
-    pub fn rename(&mut self, cx: &mut Context, name: &str) -> Result<(), Error> {
-        self.quota.check_own_update(cx, &self.keys.book)?;
-        self.start(cx, Action::Rename(name.to_owned()), Vec::new()).map(|_| ())
-    }
-
-    pub fn withdraw(&mut self, cx: &mut Context, person: PersonId) -> Result<(), Error> {
-        self.keys
-            .book
-            .questions()
-            .find(|&asked_about| asked_about == person)
-            .ok_or(Error::NoQuestion)?;
-        self.keys.book.withdraw(&mut cx.records, person);
-        Ok(())
-    }
-
-    pub fn send(&mut self, cx: &mut Context, content: Content) -> Result<MessageId, Error> {
-        self.keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
-        if cx.records.spare_bytes == 0 {
-            return Err(Error::DiskFull);
-        }
-        if self.mail.outbox.is_full()
-            || cx.links.queued_bytes() > tuning::link::MOST_QUEUED_BYTES / 4
-        {
-            return Err(Error::Busy);
-        }
-        let number = self.mail.outbox.next_number();
-        let clock = self.mail.inbox.note_own(&mut cx.records, number);
-        Ok(self.mail.outbox.accept(
-            &mut cx.records,
-            number,
-            Body { content, clock, sent_at_unix_s: cx.unix_s },
-        ))
-    }
-
-    /// Signs an update, takes it and pushes it.
-    pub(super) fn start(
-        &mut self,
-        cx: &mut Context,
-        action: Action,
-        packages: Vec<Bytes>,
-    ) -> Result<UpdateId, Error> {
-        let update = self.keys.book.draft(cx.me, action).ok_or(Error::NotAMember)?;
-        let (id, update) = (update.id(), Arc::new(Signed::new(&cx.identity, update)));
-        self.keys.book.add(&mut cx.records, &update);
-        self.on_updates(cx, std::slice::from_ref(&update), &packages);
-        self.proposer.on_own_update(cx);
-        let cargo = Cargo::new(Arc::new(Item::Update(update, packages)), self.keys.members(), None);
-        self.spread.broadcast(cx, &self.keys.book, [cargo]);
-        Ok(id)
-    }
+/// Signs an update, takes it and pushes it.
+fn start(
+    cx: &mut Context,
+    common: &mut Common,
+    action: Action,
+    packages: Vec<Bytes>,
+) -> Result<UpdateId, Error> {
+    let update = common.keys.book.draft(cx.me, action).ok_or(Error::NotAMember)?;
+    let (id, update) = (update.id(), Arc::new(Signed::new(&cx.identity, update)));
+    common.keys.book.add(&mut cx.records, &update);
+    common.on_updates(cx, std::slice::from_ref(&update), &packages);
+    common.proposer.on_own_update(cx);
+    let cargo = Cargo::new(Arc::new(Item::Update(update, packages)), common.keys.members(), None);
+    common.spread.broadcast(cx, &common.keys.book, [cargo]);
+    Ok(id)
 }

@@ -14,20 +14,11 @@ use crate::{
 /// One group's courtesy.
 pub struct Courtesy {
     copies: Allowance,
-    strangers: Allowance,
 }
 
 impl Courtesy {
     pub fn new() -> Courtesy {
-        Courtesy {
-            copies: Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S),
-            strangers: Allowance::per_second(tuning::STRANGERS_PER_S),
-        }
-    }
-
-    /// Whether to check a stranger's account of how it was invited, which may be a whole ledger.
-    pub fn hears_out(&mut self, now: Instant) -> bool {
-        self.strangers.take(now)
+        Courtesy { copies: Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S) }
     }
 
     /// Whether to pass an item on for them, to some of a `crowd` of this size. Each copy counts, so

@@ -2,179 +2,431 @@
 //!
 //! Inputs only record what has happened. [`Group::settle`] then lets each part act on it, in the
 //! order in which they depend on each other, so no input has to know all that follows from it.
+//!
+//! | from | comes | and goes to |
+//! |---|---|---|
+//! | the client | a message | [`post`] |
+//! | | an update | [`commands`], and then [`reports`] follows it |
+//! | | a look at the group | [`view`] |
+//! | a peer | a push | [`pushes`] |
+//! | | a hello | [`hellos`], which keeps the [`listening`], the [`presence`] and the [`gaps`] |
+//! | | a question | [`questions`] |
+//! | | updates | [`offers`] |
+//! | | any other answer | whichever part of repair or rebase asked for it |
+//!
+//! Each part keeps its own state, and is lent the [`common`] state while it works.
 
 mod commands;
+mod common;
 mod courtesy;
 mod gaps;
+mod hellos;
 mod listening;
+mod offers;
 mod post;
 mod presence;
 mod pushes;
+mod questions;
 mod quota;
 mod reports;
-mod settle;
-mod talks;
+mod seen;
 mod view;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::time::Duration;
 
-use courtesy::Courtesy;
-use gaps::Gaps;
-use listening::Listening;
+use common::Common;
+use hellos::Hellos;
+use offers::{Strangers, Taken};
 use post::Post;
-use presence::Presence;
-use quota::Quota;
-use rand::{RngExt, seq::IteratorRandom};
-use reports::Reports;
+use pushes::Pushes;
+use rand::seq::IteratorRandom;
+use reports::{Carrier, Reports};
+use seen::Seen;
 
 use crate::{
-    context::Context,
-    epochs::{Keys, header::EpochTag},
-    identity::Signed,
-    ids::{GroupId, PersonId, UpdateId},
-    ledger::update::{Action, Invite, Update},
-    messages::Mail,
-    rebase::{chase::Chase, proposer::Proposer},
-    records::{Key, Table},
-    repair::{
-        backlog::BacklogFetch, formers::Formers, proofs::Parking, rounds::Rounds,
-        updates::UpdateFetch,
+    api::{self, Content, Delivery, Error, UpdateKind},
+    codec::Bytes,
+    context::{Context, Fallback},
+    identity::Card,
+    ids::{GroupId, MessageId, PersonId, UpdateId},
+    ledger::Offer,
+    messages::{
+        brief::{Brief, Label},
+        sealed::Receipt,
     },
-    spread::Spread,
-    time::Instant,
+    records::{Key, Table},
+    time::{Instant, earliest},
     tuning,
+    wire::{Backlog, Item, Push, Scope, Short, Talk, Tone, Topic},
 };
-
-/// The ledger, seat and head that [`Group::settle`] last acted on.
-#[derive(Clone, Copy, Default, PartialEq)]
-struct Seen {
-    ledger: Option<[u8; 12]>,
-    seat: Option<UpdateId>,
-    generation: Option<u32>,
-    head: Option<EpochTag>,
-}
 
 /// One group.
 pub struct Group {
-    id: GroupId,
-    keys: Keys,
-    mail: Mail,
-    spread: Spread,
-    rounds: Rounds,
-    formers: Formers,
-    updates: UpdateFetch,
-    backlog: BacklogFetch,
-    parking: Parking,
-    chase: Chase,
-    proposer: Proposer,
+    common: Common,
     post: Post,
-    gaps: Gaps,
-    courtesy: Courtesy,
-    quota: Quota,
-    listening: Option<Listening>,
-    presence: Presence,
     reports: Reports,
+    pushes: Pushes,
+    hellos: Hellos,
+    strangers: Strangers,
     seen: Seen,
     opened_at: Instant,
-    /// When each member's last new message came.
-    spoke_at: BTreeMap<PersonId, Instant>,
 }
 
+/// Its life, and what the node needs to know of it.
 impl Group {
     /// Loads a group. One that is not on the disk is a *prospect* until its ledger has come.
     pub fn load(cx: &mut Context, id: GroupId) -> Group {
-        let keys = Keys::load(id, &mut cx.records, cx.now);
-        keys.book.profiles().for_each(|profile| cx.learn_address(profile));
-        let (seat, generation) =
-            keys.book.seats().standing_seat(cx.me).map(|seat| (seat.join, seat.generation)).unzip();
-        let mut rounds = Rounds::new(cx);
-        // Whether those who were removed have heard is not kept on disk, so a few are told again.
-        let formers = keys
-            .book
-            .profiles()
-            .map(|profile| profile.person)
-            .filter(|&p| !keys.book.seats().stands(p));
-        let formers = formers.sample(&mut cx.rng, tuning::MOST_SOUGHT);
-        rounds.on_members(cx, &keys.book, formers.into_iter());
-        Group {
-            id,
-            mail: Mail::load(id, (cx.me, cx.run), &cx.records, &keys),
-            keys,
-            spread: Spread::new(id),
-            rounds,
-            formers: Formers::load(id, &cx.records),
-            updates: UpdateFetch::new(id),
-            backlog: BacklogFetch::new(id),
-            parking: Parking::new(id),
-            chase: Chase::new(id),
-            proposer: Proposer::new(id),
-            post: Post::default(),
-            gaps: Gaps::default(),
-            courtesy: Courtesy::new(),
-            quota: Quota::load(id, &cx.records),
-            listening: Some(Listening::new(cx.now, false)),
-            presence: Presence::load(id, cx),
-            reports: Reports::load(id, &cx.records),
-            seen: Seen { seat, generation, ..Seen::default() },
-            opened_at: cx.now,
-            spoke_at: BTreeMap::new(),
-        }
+        let common = Common::load(cx, id);
+        let mut group = Group::around(cx, common);
+        group.hellos.listen(cx.now, false);
+        group
     }
 
     /// Founds a group of one.
     pub fn found(cx: &mut Context, name: &str) -> Group {
-        let founder = Invite { profile: cx.own.profile().clone(), generation: 0 };
-        let action = Action::Found { name: name.to_owned(), nonce: cx.rng.random(), founder };
-        let founding = Update { author: cx.me, under: None, after: Vec::new(), action };
-        let mut group = Group::load(cx, GroupId(founding.id().0));
-        group.listening = None;
-        let founding = Arc::new(Signed::new(&cx.identity, founding));
-        group.keys.book.add(&mut cx.records, &founding);
-        group.keys.book.keep_packages(
-            &mut cx.records,
-            &[founding],
-            &[cx.own.package().package.clone()],
-        );
-        cx.records.put(&Key::own(Table::Group).and(group.id.0), &group.id);
-        group.proposer.begin_root(cx, &mut group.keys, 0);
-        group
+        let common = commands::found(cx, name);
+        Group { seen: Seen::default(), ..Group::around(cx, common) }
+    }
+
+    fn around(cx: &Context, common: Common) -> Group {
+        Group {
+            post: Post::default(),
+            reports: Reports::load(common.id, &cx.records),
+            pushes: Pushes::new(),
+            hellos: Hellos::load(common.id, cx),
+            strangers: Strangers::new(),
+            seen: Seen::new(&common.keys, cx.me),
+            opened_at: cx.now,
+            common,
+        }
     }
 
     pub fn id(&self) -> GroupId {
-        self.id
+        self.common.id
     }
 
     pub fn is_prospect(&self) -> bool {
-        self.keys.book.updates().next().is_none()
+        self.common.is_prospect()
     }
 
     /// Whether this is a prospect that has come to nothing.
     pub fn is_abandoned(&self, now: Instant) -> bool {
-        self.is_prospect()
-            && (!self.updates.is_pending() || now - self.opened_at > tuning::PROSPECT_LIFE)
+        let is_fetching = self.common.repair.updates.is_pending();
+        self.is_prospect() && (!is_fetching || now - self.opened_at > tuning::PROSPECT_LIFE)
     }
 
     /// The user has done something in the group.
     pub fn touch(&mut self, cx: &mut Context) {
-        self.quota.touch(&mut cx.records);
+        self.common.quota.touch(&mut cx.records);
     }
 
     pub fn is_touched(&self) -> bool {
-        self.quota.is_touched()
+        self.common.quota.is_touched()
     }
 
     /// Its part of [`Context::untouched_weight`].
     pub fn untouched_weight(&self) -> u64 {
-        if self.is_touched() { 0 } else { self.keys.book.weight() }
+        if self.is_touched() { 0 } else { self.common.keys.book.weight() }
     }
 
-    /// Whether this person has a seat.
     pub fn seats(&self, person: PersonId) -> bool {
-        self.keys.book.seats().stands(person)
+        self.common.seats(person)
     }
 
-    /// Whether this person has ever had a seat in the group, by anyone's account.
     pub fn knows(&self, person: PersonId) -> bool {
-        self.keys.book.profile(person).is_some()
+        self.common.knows(person)
+    }
+
+    pub fn next_knock(&mut self) -> Option<PersonId> {
+        self.common.repair.rounds.next_knock(&self.common.keys.book)
+    }
+
+    /// Lets every part act on what has happened, and says when that is next needed.
+    pub fn settle(&mut self, cx: &mut Context) -> Instant {
+        let Group { common, reports, pushes, hellos, seen, .. } = self;
+        common.repair.updates.poll(cx, &common.keys);
+        if common.is_prospect() {
+            return common.repair.updates.deadline(cx).unwrap_or(cx.now + tuning::PROSPECT_LIFE);
+        }
+        seen.follow_ledger(cx, common, reports, hellos.is_abreast());
+        common.keys.branch.tick(&mut cx.records, cx.now);
+        for (from, push) in common.repair.parking.poll(cx, &common.keys) {
+            pushes.on_push(cx, common, from, push);
+        }
+        let Common { keys, spread, repair, chase, .. } = common;
+        chase.poll(cx, keys, (spread, &repair.rounds), reports.refreshes());
+        if hellos.is_listening() {
+            self.settle_listening(cx);
+        }
+        self.settle_epoch(cx);
+        self.settle_messages(cx);
+        self.hellos.poll(cx, &mut self.common, &self.reports);
+
+        let round_at = self.common.repair.rounds.due_at();
+        let Group { common, post, reports, hellos, .. } = &*self;
+        let parts = [common.deadline(cx), post.deadline(), reports.deadline(), hellos.deadline()];
+        let deadline = earliest(parts).map_or(round_at, |at| at.min(round_at));
+        deadline.max(cx.now + Duration::from_micros(100))
+    }
+
+    /// Does what has waited for word from the group since this node's start.
+    fn settle_listening(&mut self, cx: &mut Context) {
+        let Group { common, post, reports, hellos, seen, .. } = self;
+        let has_ended = hellos.end_listening(cx, common);
+        while hellos.is_abreast()
+            && let Some(person) = commands::sign_waiting_removal(cx, common, reports)
+        {
+            seen.follow_ledger(cx, common, reports, true);
+            hellos.greet(cx, common, [person], Tone::Tell);
+        }
+        if has_ended {
+            post.await_members(cx, &common.keys, common.mail.outbox.has_leftovers(&cx.records));
+        }
+    }
+
+    /// Commits what the head lacks, and tells the client what has come of that.
+    fn settle_epoch(&mut self, cx: &mut Context) {
+        let Group { common, post, reports, hellos, seen, .. } = self;
+        let Common { keys, mail, spread, chase, proposer, .. } = common;
+        hellos.presence.poll(cx, keys);
+        let is_pressed = mail.outbox.is_waiting() || reports.has_pending();
+        // A root lists nobody else, so the wait for one can run while this node listens.
+        let must_wait = hellos.is_listening() && keys.branch.head().is_some()
+            || chase.must_wait(cx, keys, is_pressed);
+        proposer.poll(cx, keys, chase, spread, reports.refreshes(), must_wait);
+        if seen.follow_head(cx, common, reports) {
+            hellos.presence.poll(cx, &common.keys);
+            post.await_members(cx, &common.keys, false);
+        }
+        if reports.deadline().is_some_and(|at| at <= cx.now) {
+            reports.review(cx, &common.keys, None);
+        }
+        if !hellos.is_listening() && commands::introduce(cx, common) {
+            seen.follow_ledger(cx, common, reports, hellos.is_abreast());
+        }
+    }
+
+    /// Sends what may be sent, shows what may be shown, and asks for what either waits for.
+    fn settle_messages(&mut self, cx: &mut Context) {
+        let Group { common, post, hellos, .. } = self;
+        post.release_or_hold(cx, common, hellos.is_listening());
+        let Common { keys, mail, .. } = common;
+        mail.inbox.resume(&mut cx.records, cx.now, (&keys.book, &mut keys.keyring, &mail.archive));
+        hellos.ask_about_gaps(cx, common);
+        if common.spread.routes.poll(cx) && !common.keys.is_large() {
+            common.repair.rounds.on_change(cx);
+        }
+        let asked = post.poll(cx, &common.keys, &mut common.mail, &mut common.spread);
+        hellos.greet(cx, common, asked.iter().copied(), Tone::Tell);
+        hellos.greet_beyond(cx, common, asked);
+    }
+}
+
+/// What the client asks.
+impl Group {
+    pub fn send(&mut self, cx: &mut Context, content: Content) -> Result<MessageId, Error> {
+        post::accept(cx, &mut self.common, content)
+    }
+
+    pub fn add(&mut self, cx: &mut Context, cards: &[Card]) -> Result<Vec<UpdateId>, Error> {
+        let Group { common, post, reports, .. } = self;
+        common.quota.check_own_update(cx, &common.keys.book)?;
+        let mut carriers = commands::invite(cx, common, cards)?;
+        post.await_guests(cx, carriers.keys().copied());
+        // The joiners tell their neighbours, so a few are enough to begin with.
+        let first: Vec<_> = carriers.keys().copied().sample(&mut cx.rng, tuning::MOST_SOUGHT);
+        let report = |card: &Card| {
+            let carrier = carriers.remove(&card.profile.person).unwrap_or(Carrier::ALREADY_DONE);
+            reports.start(cx, &common.keys, UpdateKind::Join(card.profile.person), carrier)
+        };
+        let ids = cards.iter().map(report).collect();
+        self.settle(cx);
+        self.hellos.greet(cx, &self.common, first, Tone::Tell);
+        Ok(ids)
+    }
+
+    pub fn remove(&mut self, cx: &mut Context, person: PersonId) -> Result<UpdateId, Error> {
+        let carrier = commands::unseat(cx, &mut self.common, person, self.hellos.is_abreast())?;
+        let id = self.reports.start(cx, &self.common.keys, UpdateKind::Remove(person), carrier);
+        self.settle(cx);
+        self.hellos.greet(cx, &self.common, [person], Tone::Tell);
+        Ok(id)
+    }
+
+    pub fn refresh(&mut self, cx: &mut Context) -> Result<UpdateId, Error> {
+        let Common { keys, proposer, .. } = &mut self.common;
+        keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
+        proposer.on_own_update(cx);
+        cx.links.renew_sessions();
+        let carrier = self.reports.next_refresh(keys);
+        Ok(self.reports.start(cx, keys, UpdateKind::Refresh, carrier))
+    }
+
+    pub fn rename(&mut self, cx: &mut Context, name: &str) -> Result<(), Error> {
+        commands::rename(cx, &mut self.common, name)
+    }
+
+    pub fn withdraw(&mut self, cx: &mut Context, person: PersonId) -> Result<(), Error> {
+        let book = &mut self.common.keys.book;
+        book.questions().find(|&asked_about| asked_about == person).ok_or(Error::NoQuestion)?;
+        book.withdraw(&mut cx.records, person);
+        Ok(())
+    }
+
+    pub fn view(&self, cx: &Context, now: Instant) -> api::Group {
+        let standing = self.hellos.presence.standing(cx, &self.common.keys);
+        let waiting = self.post.sealing_epoch(cx, &self.common, self.hellos.is_listening()).err();
+        view::group(cx, &self.common, &self.pushes, now, standing, waiting)
+    }
+
+    pub fn watch(&self, cx: &mut Context) {
+        view::watch(cx, self.common.keys.book.seats());
+    }
+
+    pub fn epoch_tree(&self) -> Vec<api::TreeEpoch> {
+        view::epoch_tree(&self.common.keys)
+    }
+
+    pub fn delivery(&self, cx: &Context, id: MessageId) -> Option<Delivery> {
+        self.common.mail.outbox.delivery(&cx.records, id)
+    }
+
+    pub fn reports(&self) -> Vec<api::UpdateReport> {
+        self.reports.all()
+    }
+
+    pub fn card_of(&self, cx: &Context, person: PersonId) -> Option<Card> {
+        self.common.keys.book.card(&cx.records, person)
+    }
+}
+
+/// What comes from the links, and from the disk.
+impl Group {
+    pub fn on_found(&mut self, cx: &mut Context, peer: PersonId) {
+        let Group { common, post, reports, hellos, .. } = self;
+        post.hurry(cx);
+        if common.repair.rounds.may_welcome(cx, &common.keys.book, peer, hellos.is_listening()) {
+            hellos.greet(cx, common, [peer], hellos.tone(cx, common, reports));
+        }
+    }
+
+    pub fn on_lost(&mut self, cx: &mut Context, peer: PersonId) {
+        self.common.repair.rounds.on_lost(cx, &self.common.keys.book, peer);
+    }
+
+    pub fn on_push(&mut self, cx: &mut Context, from: PersonId, push: Push) {
+        self.pushes.on_push(cx, &mut self.common, from, push);
+    }
+
+    /// Takes in a message in its short form, and says whether that could be restored.
+    pub fn on_brief(&mut self, cx: &mut Context, from: PersonId, brief: &Brief) -> bool {
+        let Some(sealed) = brief.restore(&self.common.keys.keyring) else { return false };
+        self.on_push(cx, from, Push::plain(Item::Message(sealed)));
+        true
+    }
+
+    pub fn on_puzzled(&mut self, cx: &mut Context, peer: PersonId, label: Label) {
+        pushes::on_puzzled(cx, &self.common, peer, label);
+    }
+
+    pub fn on_late(&mut self, cx: &mut Context, fallback: Fallback) {
+        pushes::on_late(cx, &mut self.common, fallback);
+    }
+
+    /// A member does not know the group yet, and is told of it.
+    pub fn on_bounce(&mut self, cx: &mut Context, peer: PersonId, push: Push) {
+        if !matches!(*push.item, Item::Piece(_)) && push.scope != Scope::Site {
+            self.hellos.greet(cx, &self.common, [peer], Tone::Tell);
+        }
+        pushes::on_bounce(cx, &mut self.common, peer, push);
+    }
+
+    pub fn send_receipt(&mut self, cx: &mut Context, receipt: Receipt) {
+        pushes::send_receipt(cx, &mut self.common, receipt);
+    }
+
+    pub fn send_through(&mut self, cx: &mut Context, peer: Short, datagram: Vec<u8>) {
+        pushes::send_through(cx, &mut self.common, peer, datagram);
+    }
+
+    pub fn on_talk(&mut self, cx: &mut Context, peer: PersonId, talk: Talk) {
+        let Group { common, post, reports, hellos, strangers, .. } = self;
+        let (is_member, is_known) = (common.seats(peer), common.knows(peer));
+        let is_prospect = common.is_prospect();
+        let is_heeded = common.has_room_for(cx, peer) || is_known || is_prospect;
+        let Common { keys, mail, spread, repair, chase, .. } = common;
+        match talk {
+            Talk::Ledger(offer, packages) => self.on_offer(cx, peer, &offer, &packages),
+            Talk::Busy(Topic::Ledger) => repair.updates.on_busy(cx, peer),
+            _ if !is_heeded => {}
+            Talk::Hello(hello) => hellos.on_hello(cx, common, reports, peer, &hello),
+            _ if is_prospect => {}
+            Talk::AskLedger(..)
+            | Talk::AskFallen
+            | Talk::AskProof(..)
+            | Talk::AskWay(_)
+            | Talk::AskPieces(_)
+            | Talk::AskShelves(..)
+            | Talk::AskBacklog(..) => questions::answer(cx, common, &hellos.presence, peer, talk),
+            Talk::Busy(Topic::Way) => chase.on_busy(cx, peer),
+            Talk::Busy(Topic::Backlog) => repair.backlog.on_busy(cx, peer),
+            Talk::Proof(proof) => repair.parking.on_proof(cx, keys, &proof),
+            Talk::Shelves(total, page) => {
+                repair.backlog.on_shelves(cx, keys, mail, peer, (total, &page));
+            }
+            // An epoch is only its author's word, so a stranger could bring one to write under.
+            Talk::Backlog(batch) if is_known => self.on_backlog(cx, peer, &batch),
+            Talk::Fallen(offer) => {
+                let is_met = strangers.hear_out(cx, common, peer, &offer);
+                hellos.greet(cx, common, is_met.then_some(peer), Tone::Ask);
+            }
+            Talk::Way(way) if is_member => {
+                if chase.on_way(cx, keys, spread, (peer, &way), reports.refreshes()) {
+                    hellos.spread_rumour(cx, common);
+                }
+            }
+            Talk::Pieces(lane, parts) if is_member => {
+                chase.on_pieces(cx, keys, spread, peer, (lane, parts));
+            }
+            Talk::Reaches(reached) if is_known => {
+                if spread.routes.learn(cx, &keys.book, peer, &reached) && !keys.is_large() {
+                    post.hurry(cx);
+                    repair.rounds.quicken(cx);
+                }
+            }
+            Talk::Backlog(_) | Talk::Way(_) | Talk::Pieces(..) | Talk::Reaches(_) => {}
+        }
+    }
+
+    fn on_offer(&mut self, cx: &mut Context, peer: PersonId, offer: &Offer, packages: &[Bytes]) {
+        let was_prospect = self.is_prospect();
+        let taken =
+            offers::on_fetched(cx, &mut self.common, &mut self.hellos, peer, offer, packages);
+        let Some(Taken { new, is_whole }) = taken else { return };
+        if was_prospect && !self.is_prospect() {
+            cx.records.put(&Key::own(Table::Group).and(self.id().0), &self.id());
+            self.hellos.listen(cx.now, true);
+            self.settle(cx);
+            self.hellos.ask_neighbours(cx, &self.common);
+        }
+        if new > 0 || self.hellos.is_listening() && is_whole {
+            self.hellos.greet(cx, &self.common, [peer], Tone::Ask);
+        }
+        if new > 1 && !was_prospect {
+            self.hellos.spread_rumour(cx, &self.common);
+        }
+    }
+
+    fn on_backlog(&mut self, cx: &mut Context, peer: PersonId, batch: &Backlog) {
+        let source = self.common.source(peer);
+        let Common { keys, mail, spread, repair, quota, .. } = &mut self.common;
+        if quota.takes_messages(cx)
+            && repair.backlog.on_backlog(cx, keys, mail, (peer, source), batch)
+        {
+            repair.rounds.on_change(cx);
+            if spread.has_sites(cx, &keys.book) {
+                self.hellos.spread_rumour(cx, &self.common);
+            }
+        }
     }
 }

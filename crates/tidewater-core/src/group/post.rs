@@ -4,24 +4,44 @@ use std::{sync::Arc, time::Duration};
 
 use rand::seq::SliceRandom;
 
+use super::common::Common;
 use crate::{
-    api::WaitReason,
+    api::{Content, Error, WaitReason},
     context::{Cargo, Context},
     epochs::{Keys, header::EpochTag, keyring::Known},
-    ids::{GroupId, PersonId, Run},
-    messages::{Mail, gate, sealed::Receipt},
+    ids::{GroupId, MessageId, PersonId, Run},
+    messages::{
+        Mail, gate,
+        sealed::{Body, Receipt},
+    },
     spread::Spread,
     time::{Instant, earliest},
     tuning,
     wire::Item,
 };
 
+/// Puts a message in the outbox, if there is room for it.
+pub fn accept(cx: &mut Context, common: &mut Common, content: Content) -> Result<MessageId, Error> {
+    let Common { keys, mail, .. } = common;
+    keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
+    if cx.records.spare_bytes == 0 {
+        return Err(Error::DiskFull);
+    }
+    if mail.outbox.is_full() || cx.links.queued_bytes() > tuning::link::MOST_QUEUED_BYTES / 4 {
+        return Err(Error::Busy);
+    }
+    let number = mail.outbox.next_number();
+    let clock = mail.inbox.note_own(&mut cx.records, number);
+    let body = Body { content, clock, sent_at_unix_s: cx.unix_s };
+    Ok(mail.outbox.accept(&mut cx.records, number, body))
+}
+
 /// The epoch to seal under: the best whose key this node has, which passes the gate, and which
 /// lists the `guests`.
 ///
 /// That may be a `target` that it has not entered yet, whose key came ahead of its commit. So a
 /// sender never waits for a commit's many pieces, or for its own rejoin.
-pub fn sealing_epoch(
+fn sealing_epoch(
     cx: &Context,
     keys: &Keys,
     target: Option<EpochTag>,
@@ -98,8 +118,16 @@ impl Post {
         self.guests_until = Some(cx.now + cx.trips(tuning::GUEST_TRIPS));
     }
 
+    /// Has messages wait for an epoch that lists every member. A new root lists nobody else, and a
+    /// leftover may be the last trace of a message that was saved for a joiner.
+    pub fn await_members(&mut self, cx: &Context, keys: &Keys, has_leftovers: bool) {
+        if has_leftovers || keys.branch.tag().is_some_and(|head| head.height == 0) {
+            self.await_guests(cx, keys.book.seats().standing().iter().copied());
+        }
+    }
+
     /// Those whom a message sealed now has to be readable by.
-    pub fn guests(&self, now: Instant) -> &[PersonId] {
+    fn guests(&self, now: Instant) -> &[PersonId] {
         if self.guests_until.is_some_and(|until| now < until) { &self.guests } else { &[] }
     }
 
@@ -110,8 +138,48 @@ impl Post {
             Some(self.query_at.map_or(cx.now + self.wait, |at| at.min(cx.now + self.wait)));
     }
 
+    /// The epoch that a message would be sealed under now, or why it would have to wait.
+    pub fn sealing_epoch(
+        &self,
+        cx: &Context,
+        common: &Common,
+        is_listening: bool,
+    ) -> Result<Known, WaitReason> {
+        let target = common.chase.claims.target(&common.keys);
+        sealing_epoch(cx, &common.keys, target, is_listening, self.guests(cx.now))
+    }
+
+    /// Lets the waiting messages go, or else says why they wait and asks for the key they need.
+    pub fn release_or_hold(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) {
+        if !common.mail.outbox.is_waiting() {
+            return;
+        }
+        let epoch = self.sealing_epoch(cx, common, is_listening);
+        let Common { keys, mail, spread, repair, chase, .. } = common;
+        match epoch {
+            Ok(known) => {
+                self.release(cx, keys, mail, spread, &known);
+                repair.rounds.on_message(cx.now);
+            }
+            Err(reason) => {
+                if reason == WaitReason::Listening {
+                    cx.pressed_at.get_or_insert(cx.now);
+                }
+                mail.outbox.hold(&mut cx.records, reason);
+                let is_keyless = |&target: &EpochTag| {
+                    keys.keyring.recent(target).is_none_or(|known| known.own_key().is_none())
+                };
+                if let Some(target) = chase.claims.target(keys).filter(is_keyless)
+                    && let Some(witness) = chase.claims.witness(cx, target)
+                {
+                    repair.parking.want(cx, target, true, witness, None);
+                }
+            }
+        }
+    }
+
     /// Seals and pushes every message that waits.
-    pub fn release(
+    fn release(
         &mut self,
         cx: &mut Context,
         keys: &Keys,

@@ -12,7 +12,7 @@ use super::{
 use crate::{
     api::{Happening, SeatChange, SeatState},
     codec::Bytes,
-    identity::{Profile, Signed},
+    identity::{Card, Profile, Signed},
     ids::{GroupId, Number, PersonId, UpdateId},
     mls::Mls,
     records::{Key, Records, Table},
@@ -149,6 +149,12 @@ impl Book {
     /// The key package from a person's card.
     pub fn package(&self, records: &Records, person: PersonId) -> Option<Bytes> {
         records.get(&self.package_key(person))
+    }
+
+    /// A person's card, as far as it is known.
+    pub fn card(&self, records: &Records, person: PersonId) -> Option<Card> {
+        let profile = self.profile(person)?.clone();
+        Some(Card { profile, package: self.package(records, person) })
     }
 
     /// Keeps the key packages that came with some joins: those for the new joins, and any that

@@ -14,7 +14,62 @@ pub mod updates;
 
 use std::time::Duration;
 
-use crate::{context::Context, ids::PersonId, tuning};
+use backlog::BacklogFetch;
+use formers::Formers;
+use proofs::Parking;
+use rand::seq::IteratorRandom;
+use rounds::Rounds;
+use updates::UpdateFetch;
+
+use crate::{
+    context::Context,
+    epochs::Keys,
+    ids::{GroupId, PersonId},
+    ledger::book::Book,
+    time::{Instant, earliest},
+    tuning,
+};
+
+/// One group's repair: whom it compares with, and what it is fetching.
+pub struct Repair {
+    pub rounds: Rounds,
+    pub formers: Formers,
+    pub updates: UpdateFetch,
+    pub backlog: BacklogFetch,
+    pub parking: Parking,
+}
+
+impl Repair {
+    pub fn load(cx: &mut Context, group: GroupId, book: &Book) -> Repair {
+        let mut rounds = Rounds::new(cx);
+        // Whether those who were removed have heard is not kept on disk, so a few are told again.
+        let everyone = book.profiles().map(|profile| profile.person);
+        let formers = everyone.filter(|&person| !book.seats().stands(person));
+        let formers = formers.sample(&mut cx.rng, tuning::MOST_SOUGHT);
+        rounds.on_members(cx, book, formers.into_iter());
+        Repair {
+            rounds,
+            formers: Formers::load(group, &cx.records),
+            updates: UpdateFetch::new(group),
+            backlog: BacklogFetch::new(group),
+            parking: Parking::new(group),
+        }
+    }
+
+    /// When one of the fetches has next to act. A round is due at [`Rounds::due_at`].
+    pub fn deadline(&self, cx: &Context) -> Option<Instant> {
+        earliest([self.updates.deadline(cx), self.backlog.deadline(cx), self.parking.deadline()])
+    }
+
+    /// The ledger has changed. Those who have lost their seats by it have to be told.
+    pub fn on_members(&mut self, cx: &mut Context, keys: &Keys) {
+        let neighbours = self.rounds.neighbours().to_vec();
+        let listed = keys.branch.head().into_iter().flat_map(|head| head.epoch.roster.iter());
+        let unseated = listed.copied().chain(neighbours).filter(|&p| !keys.book.seats().stands(p));
+        self.rounds.on_members(cx, &keys.book, unseated);
+        self.rounds.on_change(cx);
+    }
+}
 
 /// How long to put off fetching from `peer`. If it is far, then most of those on this side wait
 /// long enough to get it from the few who didn't, and the pipe between is spared.

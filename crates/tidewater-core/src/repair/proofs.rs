@@ -112,17 +112,16 @@ impl Parking {
         self.wanted[at].parked.extend(push.map(|push| (source, push)));
     }
 
-    /// Whether this epoch is being asked for.
-    pub fn expects(&self, epoch: EpochTag) -> bool {
-        self.wanted.iter().any(|wanted| wanted.epoch == epoch)
-    }
-
-    /// A proof came whose roster names people whom the ledger does not, or not yet.
-    pub fn on_undecodable(&mut self, epoch: EpochTag) {
-        self.wanted
-            .iter_mut()
-            .filter(|wanted| wanted.epoch == epoch)
-            .for_each(|wanted| wanted.failures += 1);
+    /// Learns an epoch that was asked for. Its roster may name people whom the ledger does not, or
+    /// not yet, and that counts as a failure.
+    pub fn on_proof(&mut self, cx: &Context, keys: &mut Keys, proof: &Proof) {
+        let epoch = proof.header.id().into();
+        let mut wanted = self.wanted.iter_mut().filter(|wanted| wanted.epoch == epoch).peekable();
+        if wanted.peek().is_some()
+            && keys.keyring.learn(&cx.records, cx.now, &keys.book, proof).is_none()
+        {
+            wanted.for_each(|wanted| wanted.failures += 1);
+        }
     }
 
     pub fn deadline(&self) -> Option<Instant> {

@@ -1,0 +1,103 @@
+//! The state that all the parts of one group work on.
+
+use super::quota::Quota;
+use crate::{
+    codec::Bytes,
+    context::Context,
+    epochs::Keys,
+    ids::{GroupId, PersonId},
+    ledger::update::SignedUpdate,
+    messages::Mail,
+    rations::Source,
+    rebase::{chase::Chase, proposer::Proposer},
+    repair::Repair,
+    spread::Spread,
+    time::{Instant, earliest},
+};
+
+/// One group's state in each of the layers below. It is to the parts of a group what the
+/// [`Context`] is to the groups of a node: it is lent to each in turn, and decides nothing.
+pub struct Common {
+    pub id: GroupId,
+    pub keys: Keys,
+    pub mail: Mail,
+    pub spread: Spread,
+    pub repair: Repair,
+    pub chase: Chase,
+    pub proposer: Proposer,
+    pub quota: Quota,
+}
+
+impl Common {
+    pub fn load(cx: &mut Context, id: GroupId) -> Common {
+        let keys = Keys::load(id, &mut cx.records, cx.now);
+        keys.book.profiles().for_each(|profile| cx.learn_address(profile));
+        Common {
+            id,
+            repair: Repair::load(cx, id, &keys.book),
+            mail: Mail::load(id, (cx.me, cx.run), &cx.records, &keys),
+            keys,
+            spread: Spread::new(id),
+            chase: Chase::new(id),
+            proposer: Proposer::new(id),
+            quota: Quota::load(id, &cx.records),
+        }
+    }
+
+    pub fn deadline(&self, cx: &Context) -> Option<Instant> {
+        earliest([
+            self.keys.branch.deadline(),
+            self.mail.inbox.deadline(),
+            self.spread.routes.deadline(),
+            self.repair.deadline(cx),
+            self.chase.deadline(cx),
+            self.proposer.deadline(),
+        ])
+    }
+
+    /// Forgets what is kept only for a while.
+    pub fn expire(&mut self, now: Instant) {
+        self.keys.keyring.expire(now);
+        self.mail.expire(now);
+        self.quota.updates.expire(now);
+    }
+
+    /// Whether the group's ledger has yet to come.
+    pub fn is_prospect(&self) -> bool {
+        self.keys.book.updates().next().is_none()
+    }
+
+    /// Whether this person has a seat.
+    pub fn seats(&self, person: PersonId) -> bool {
+        self.keys.book.seats().stands(person)
+    }
+
+    /// Whether this person has ever had a seat in the group, by anyone's account.
+    pub fn knows(&self, person: PersonId) -> bool {
+        self.keys.book.profile(person).is_some()
+    }
+
+    /// Someone without a seat can't be removed for asking too much, so they get what room is left.
+    pub fn has_room_for(&self, cx: &Context, peer: PersonId) -> bool {
+        self.seats(peer) || cx.has_room_to_spare(0)
+    }
+
+    /// What an answer from this peer counts as.
+    pub fn source(&self, peer: PersonId) -> Source {
+        if self.seats(peer) { Source::Member(peer) } else { Source::Unvouched }
+    }
+
+    /// Whether this peer is unknown, or anyone is for whom a message is held.
+    pub fn lacks_a_name(&self, peer: PersonId) -> bool {
+        !self.knows(peer) || self.mail.archive.has_reader(|reader| !self.knows(reader))
+    }
+
+    /// The ledger has taken these updates, which came with these key packages.
+    pub fn on_updates(&mut self, cx: &mut Context, new: &[SignedUpdate], packages: &[Bytes]) {
+        self.quota.charge(cx.now, &self.keys, new);
+        self.keys.book.keep_packages(&mut cx.records, new, packages);
+        new.iter()
+            .flat_map(|update| update.profiles())
+            .for_each(|profile| cx.learn_address(profile));
+    }
+}

@@ -1,0 +1,320 @@
+//! Hellos: what this node says of itself, to whom, and what it learns from its peers'.
+
+use rand::seq::IteratorRandom;
+
+use super::{
+    common::Common,
+    gaps::Gaps,
+    listening::Listening,
+    presence::Presence,
+    reports::{Reports, Witness},
+};
+use crate::{
+    context::Context,
+    epochs::{Keys, winner},
+    ids::{GroupId, PersonId},
+    link::{Class, Reach},
+    repair::updates::Lead,
+    time::{Instant, earliest},
+    tuning,
+    wire::{Hello, Talk, Tone},
+};
+
+/// One group's hellos, and all that only they can show.
+pub struct Hellos {
+    pub presence: Presence,
+    listening: Option<Listening>,
+    gaps: Gaps,
+}
+
+impl Hellos {
+    pub fn load(group: GroupId, cx: &Context) -> Hellos {
+        Hellos { presence: Presence::load(group, cx), listening: None, gaps: Gaps::default() }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        earliest([self.gaps.deadline(), self.listening.as_ref().map(Listening::deadline)])
+    }
+
+    /// Begins to listen. `is_blank` says that the group was not on the disk.
+    pub fn listen(&mut self, now: Instant, is_blank: bool) {
+        self.listening = Some(Listening::new(now, is_blank));
+    }
+
+    pub fn is_listening(&self) -> bool {
+        self.listening.is_some()
+    }
+
+    /// Whether this node has the ledgers of the members in reach, or has done listening.
+    pub fn is_abreast(&self) -> bool {
+        self.listening.as_ref().is_none_or(Listening::is_abreast)
+    }
+
+    /// Whether the listening has just ended. It goes on while something is being fetched that this
+    /// node should have before it seals: updates, or messages that may show that those which wait
+    /// on its disk were sent.
+    pub fn end_listening(&mut self, cx: &Context, common: &Common) -> bool {
+        let Common { keys, mail, repair, .. } = common;
+        let ended = self.listening.take_if(|listening| {
+            let is_fetching = repair.updates.is_under_way(cx)
+                || repair.backlog.is_pending() && mail.outbox.has_leftovers(&cx.records);
+            listening.poll(cx, keys, &repair.updates, is_fetching)
+        });
+        ended.is_some()
+    }
+
+    /// Takes in a hello, and answers it if its tone asks for that.
+    pub fn on_hello(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        reports: &mut Reports,
+        peer: PersonId,
+        hello: &Hello,
+    ) {
+        let lead = Lead { peer, digest: Some(hello.ledger), seat: hello.seat };
+        common.repair.updates.note(cx, &common.keys, lead);
+        if common.is_prospect() {
+            return;
+        }
+        self.compare_seats(cx, common, peer, hello);
+        if common.knows(peer) {
+            if let Some(listening) = self.listening.as_mut().filter(|_| hello.echo == Some(cx.run))
+            {
+                listening.on_answer(lead, hello.listening.is_none());
+            }
+            self.compare_messages(cx, common, peer, hello);
+        }
+        if hello.seat.is_none() && common.lacks_a_name(peer) {
+            cx.talk_in(Class::Backlog, common.id, peer, Talk::AskFallen);
+        }
+        let has_room = common.has_room_for(cx, peer);
+        if common.knows(peer) && has_room {
+            common.spread.routes.inquire(cx, &common.keys.book, peer, &hello.seeks);
+        }
+        compare_heads(cx, common, peer, hello);
+
+        let (is_member, keys) = (common.seats(peer), &common.keys);
+        let has_my_ledger = hello.ledger == keys.book.digest();
+        if is_member && has_my_ledger && reports.needs_witness() {
+            reports.review(cx, keys, Some(Witness { head: hello.head }));
+        }
+        if !is_member && hello.seat.is_none() {
+            common.repair.rounds.on_aware(peer);
+        }
+        let is_further =
+            is_member && keys.branch.tag().is_some_and(|head| winner::beats(head, hello.head));
+        let is_due =
+            hello.tone == Tone::Ask || hello.tone == Tone::Tell && (is_further || !has_my_ledger);
+        if is_due && has_room {
+            let answer =
+                Hello { echo: hello.listening, ..self.hello(cx, common, peer, Tone::Answer) };
+            cx.talk(common.id, peer, Talk::Hello(answer));
+        }
+    }
+
+    /// Finds out whether the peer believes in the same group.
+    fn compare_seats(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        peer: PersonId,
+        hello: &Hello,
+    ) {
+        let had_rivals = self.presence.rivals().len() > 0;
+        self.presence.on_hello(cx, &common.keys, peer, hello);
+        if self.presence.is_stranded_with(cx, &common.keys, peer) {
+            common.repair.updates.note(cx, &common.keys, Lead::unspoken(peer));
+        } else if !common.seats(cx.me) && !had_rivals && self.presence.rivals().len() > 0 {
+            self.ask_neighbours(cx, common);
+        }
+    }
+
+    /// Has the messages fetched that the peer holds and this node lacks.
+    fn compare_messages(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        peer: PersonId,
+        hello: &Hello,
+    ) {
+        let Common { id, keys, mail, repair, quota, .. } = common;
+        let lacking = hello.tally.count.saturating_sub(mail.archive.total_for(peer).count);
+        let is_level = hello.ledger == keys.book.digest() && hello.head == keys.branch.tag();
+        // Hellos between sites are rare when all is quiet, and the lot may fall on nobody.
+        let is_starved = lacking > 0 && self.gaps.has_overdue();
+        if quota.takes_messages(cx)
+            && (is_starved
+                || repair.rounds.may_fetch_from(cx, &keys.book, peer, (lacking, is_level)))
+        {
+            repair.backlog.note(cx, keys, mail, peer, hello.tally, hello.tone == Tone::Tell);
+        }
+        if repair.formers.on_hello(cx, (&keys.book, &mail.archive), peer, hello.tally) {
+            repair.rounds.hurry(cx);
+        }
+        if hello.tally == mail.archive.total_for(peer) {
+            self.gaps.on_level(peer);
+            cx.tunnels.on_level(cx.now, (*id, peer), (hello.ledger, hello.tally));
+        }
+    }
+
+    /// Asks about the messages that others are waiting behind, and skips those that nobody has.
+    pub fn ask_about_gaps(&mut self, cx: &mut Context, common: &mut Common) {
+        let Common { id, keys, mail, spread, repair, .. } = common;
+        let in_reach = |cx: &Context, keys: &Keys| {
+            let circle = repair.rounds.circle(&keys.book);
+            circle.filter(|&person| spread.routes.reaches(cx, person)).collect()
+        };
+        let asked = self.gaps.poll(cx, keys, mail, in_reach);
+        // A go-between can't say for someone else that they lack a message.
+        for &peer in &asked {
+            if spread.routes.via(cx, peer).is_some() && cx.links.reach(peer) == Reach::Lost {
+                cx.tunnels.open(cx.now, *id, peer);
+            }
+        }
+        self.greet(cx, common, asked, Tone::Ask);
+    }
+
+    /// Says the hellos that repair wants said, and those of a round if one is due.
+    pub fn poll(&self, cx: &mut Context, common: &mut Common, reports: &Reports) {
+        let behind = common.repair.backlog.poll(cx, &common.keys, &common.mail);
+        self.greet(cx, common, behind, Tone::Answer);
+        let far = common.repair.rounds.errand(cx, &common.keys.book);
+        self.greet(cx, common, far, Tone::Ask);
+
+        let tone = self.tone(cx, common, reports);
+        let is_restless = tone == Tone::Ask || common.chase.claims.target(&common.keys).is_some();
+        let is_bridge = common.spread.routes.is_bridge(cx.now);
+        let round = common.repair.rounds.poll(cx, &common.keys.book, is_restless, is_bridge);
+        let Some(partners) = round else { return };
+        common.expire(cx.now);
+        if common.spread.scout(cx, &common.keys.book) {
+            common.repair.rounds.hurry(cx);
+        }
+        let rival = self.presence.rivals().choose(&mut cx.rng);
+        self.greet(cx, common, partners.into_iter().chain(rival), tone);
+        let formers = common.repair.formers.due(cx, (&common.keys.book, &common.mail.archive));
+        self.greet(cx, common, formers, Tone::Ask);
+        let beyond = common.spread.routes.routed().sample(&mut cx.rng, 3);
+        self.greet_beyond(cx, common, beyond);
+    }
+
+    /// Whether this node needs answers to its hellos even when nothing differs.
+    pub fn tone(&self, cx: &Context, common: &Common, reports: &Reports) -> Tone {
+        let is_joining = common.seats(cx.me) && common.keys.branch.head().is_none();
+        let needs_answers =
+            self.is_listening() || reports.needs_witness() || self.presence.rivals().len() > 0;
+        if is_joining || needs_answers { Tone::Ask } else { Tone::Tell }
+    }
+
+    pub fn greet(
+        &self,
+        cx: &mut Context,
+        common: &Common,
+        peers: impl IntoIterator<Item = PersonId>,
+        tone: Tone,
+    ) {
+        let me = cx.me;
+        for peer in peers.into_iter().filter(|&peer| peer != me && !common.is_prospect()) {
+            let hello = self.hello(cx, common, peer, tone);
+            cx.talk(common.id, peer, Talk::Hello(hello));
+        }
+    }
+
+    pub fn ask_neighbours(&self, cx: &mut Context, common: &Common) {
+        self.greet(cx, common, common.repair.rounds.neighbours().iter().copied(), Tone::Ask);
+    }
+
+    /// What came by repair is probably lacking all round, and in a large group the rounds alone
+    /// would take seconds to say so.
+    pub fn spread_rumour(&self, cx: &mut Context, common: &Common) {
+        let is_near =
+            |&person: &PersonId| cx.links.reach(person) == Reach::Near && cx.links.is_near(person);
+        let neighbours = common.repair.rounds.neighbours().iter().copied();
+        let near = neighbours.filter(is_near).filter(|_| common.keys.is_large());
+        let told = near.sample(&mut cx.rng, tuning::RUMOURS);
+        self.greet(cx, common, told, Tone::Tell);
+    }
+
+    /// Says hello through a tunnel to those who are reached only through others, if those others
+    /// may be unable to pass on all that they are owed.
+    pub fn greet_beyond(
+        &self,
+        cx: &mut Context,
+        common: &Common,
+        peers: impl IntoIterator<Item = PersonId>,
+    ) {
+        let (keys, archive) = (&common.keys, &common.mail.archive);
+        for peer in peers {
+            let Some(via) = common.spread.routes.lasting_via(cx, peer) else { continue };
+            let is_small = !keys.is_large();
+            // Someone without a seat vouches for no update, and the peer may know who is right.
+            let is_needed = !self.presence.can_vouch(keys, via)
+                || archive
+                    .shelves_for((&cx.records, &keys.keyring), peer, None)
+                    .take(if is_small { tuning::SHELF_PAGES.1 } else { tuning::OPEN_SHELVES })
+                    .any(|shelf| !shelf.lists(&cx.records, &keys.keyring, via));
+            let is_level = cx.tunnels.is_level(
+                cx.now,
+                (common.id, peer),
+                (keys.book.digest(), archive.total_for(peer)),
+            );
+            if is_needed
+                && !is_level
+                && cx.tunnels.has_room(cx.now, peer)
+                && cx.links.reach(peer) == Reach::Lost
+            {
+                cx.tunnels.open(cx.now, common.id, peer);
+                self.greet(cx, common, [peer], Tone::Ask);
+            }
+        }
+    }
+
+    fn hello(&self, cx: &mut Context, common: &Common, peer: PersonId, tone: Tone) -> Hello {
+        let Common { keys, mail, spread, repair, chase, .. } = common;
+        let book = &keys.book;
+        // In a large group the pushes find their own routes.
+        let is_small = !book.seats().is_large();
+        let is_sought = |&person: &PersonId| {
+            (is_small || !book.seats().stands(person) || mail.outbox.has_unsaved())
+                && cx.links.reach(person) == Reach::Lost
+                && !spread.routes.is_fresh(cx.now, person)
+        };
+        let sought: Vec<_> =
+            repair.rounds.circle(book).filter(is_sought).map(PersonId::short).collect();
+        Hello {
+            tone,
+            seat: self.presence.seat_for(cx, keys, peer),
+            listening: self.listening.as_ref().map(|_| cx.run),
+            echo: None,
+            you_stand: book.seats().stands(peer),
+            ledger: book.digest(),
+            head: keys.branch.tag(),
+            target: chase.claims.to_pass_on(cx.now, keys),
+            tally: mail.archive.total_for(peer),
+            seeks: sought.into_iter().sample(&mut cx.rng, tuning::MOST_SOUGHT),
+        }
+    }
+}
+
+/// Notes which epoch the peer is in, and which it has heard of.
+fn compare_heads(cx: &mut Context, common: &mut Common, peer: PersonId, hello: &Hello) {
+    let is_member = common.seats(peer);
+    let Common { keys, spread, chase, proposer, .. } = common;
+    // Someone who was invited again and has yet to hear of it is still in an epoch of old.
+    let is_current = hello.seat.is_none_or(|seat| {
+        !keys.book.holds(seat) || keys.book.seats().stands_under(peer, Some(seat))
+    });
+    chase.claims.on_head(cx, keys, peer, hello.head.filter(|_| is_current));
+    if is_member && hello.head.is_none() {
+        spread.stateless.insert(peer);
+    } else {
+        spread.stateless.remove(&peer);
+    }
+    if is_member {
+        chase.claims.on_hearsay(cx, keys, peer, hello.target);
+        if keys.is_large() && hello.head.is_some_and(|head| chase.claims.is_beaten(keys, head)) {
+            proposer.on_loser(cx);
+        }
+    }
+}

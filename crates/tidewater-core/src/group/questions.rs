@@ -1,0 +1,63 @@
+//! What a peer may ask about a group, and who is answered. A question changes nothing here.
+
+use super::{common::Common, presence::Presence};
+use crate::{
+    context::Context,
+    epochs::keyring::Known,
+    ids::PersonId,
+    link::Class,
+    repair::{backlog, proofs::Prover, updates},
+    wire::{Talk, Topic},
+};
+
+/// Answers a question, if this peer is to have an answer.
+pub fn answer(
+    cx: &mut Context,
+    common: &mut Common,
+    presence: &Presence,
+    peer: PersonId,
+    question: Talk,
+) {
+    let Some(answer) = reply(cx, common, presence, peer, question) else { return };
+    if common.seats(peer) || matches!(answer, Talk::Busy(_)) {
+        cx.talk(common.id, peer, answer);
+    } else {
+        cx.talk_in(Class::Backlog, common.id, peer, answer);
+    }
+}
+
+fn reply(
+    cx: &mut Context,
+    common: &mut Common,
+    presence: &Presence,
+    peer: PersonId,
+    question: Talk,
+) -> Option<Talk> {
+    let (is_member, is_known) = (common.seats(peer), common.knows(peer));
+    let has_room = common.has_room_for(cx, peer);
+    let Common { keys, mail, spread, repair, chase, .. } = common;
+    Some(match question {
+        Talk::AskLedger(..) if !has_room => Talk::Busy(Topic::Ledger),
+        Talk::AskShelves(..) | Talk::AskBacklog(..) if !has_room => Talk::Busy(Topic::Backlog),
+        Talk::AskLedger(landmarks, head) => {
+            updates::serve(cx, keys, presence.seat_for(cx, keys, peer), &landmarks, head)
+        }
+        Talk::AskShelves(above, count) => {
+            backlog::serve_shelves(cx, keys, mail, peer, above, count)
+        }
+        Talk::AskBacklog(wants, basis) => {
+            backlog::serve_backlog(cx, keys, mail, peer, &wants, basis)
+        }
+        Talk::AskProof(epoch, basis) if has_room => {
+            let may_know = |known: &Known| known.epoch.roster.lists(peer) || is_member;
+            let known = keys.keyring.get(&cx.records, cx.now, epoch).filter(may_know)?;
+            Talk::Proof(Prover::new(cx, keys, peer, basis).prove(&known))
+        }
+        Talk::AskWay(ask) if has_room => chase.serve(cx, keys, peer, &ask),
+        Talk::AskPieces(ask) if is_member => {
+            chase.serve_pieces(cx, keys, (spread, &repair.rounds), peer, &ask)
+        }
+        Talk::AskFallen if is_known => Talk::Fallen(keys.book.fallen(&cx.records)?),
+        _ => return None,
+    })
+}

@@ -1,0 +1,77 @@
+//! What follows from a change of the ledger or of the head, whichever input brought it about.
+
+use super::{commands, common::Common, reports::Reports};
+use crate::{
+    context::Context,
+    epochs::{Keys, header::EpochTag},
+    ids::{PersonId, UpdateId},
+};
+
+/// The ledger, seat and head that were last acted on.
+#[derive(Default)]
+pub struct Seen {
+    ledger: Option<[u8; 12]>,
+    seat: Option<UpdateId>,
+    generation: Option<u32>,
+    head: Option<EpochTag>,
+}
+
+impl Seen {
+    pub fn new(keys: &Keys, me: PersonId) -> Seen {
+        let seat = keys.book.seats().standing_seat(me);
+        let (seat, generation) = seat.map(|seat| (seat.join, seat.generation)).unzip();
+        Seen { ledger: None, seat, generation, head: None }
+    }
+
+    /// Acts on the ledger until it has stopped changing: a fallen update may be started again.
+    pub fn follow_ledger(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        reports: &mut Reports,
+        is_abreast: bool,
+    ) {
+        let Common { keys, mail, repair, .. } = common;
+        // The author of an update is owed the last word on it, even long after going out.
+        repair.formers.add_errands(std::mem::take(&mut keys.book.overruled));
+        let (digest, seats) = (keys.book.digest(), keys.book.seats());
+        if self.ledger.replace(digest) == Some(digest) {
+            return;
+        }
+        let has_lost_seat = self.seat.is_some() && !seats.stands_under(cx.me, self.seat);
+        repair.updates.on_change(digest, self.seat.is_some() && !has_lost_seat);
+        let seat = seats.standing_seat(cx.me);
+        let generation = std::mem::replace(&mut self.generation, seat.map(|seat| seat.generation));
+        self.seat = seat.map(|seat| seat.join);
+        repair.on_members(cx, keys);
+        if has_lost_seat {
+            keys.branch.clear(&mut cx.records, &mut keys.keyring, cx.now);
+        }
+        // With the same seat by another join, a refresh is done again in the next epoch.
+        if generation != self.generation {
+            reports.on_unseated(cx);
+            // Even if there is a new seat already: a restored disk's earlier life said so too.
+            mail.outbox.abandon(&mut cx.records);
+        }
+        commands::restart_fallen(cx, common, reports, is_abreast);
+        reports.review(cx, &common.keys, None);
+        self.follow_ledger(cx, common, reports, is_abreast);
+    }
+
+    /// Acts on the head if it is a new one, and says whether it is.
+    pub fn follow_head(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        reports: &mut Reports,
+    ) -> bool {
+        let branch = &common.keys.branch;
+        let is_new = std::mem::replace(&mut self.head, branch.tag()) != branch.tag();
+        if is_new {
+            cx.stats.old_states_max = cx.stats.old_states_max.max(branch.old_states() as u64);
+            common.repair.rounds.on_change(cx);
+            reports.review(cx, &common.keys, None);
+        }
+        is_new
+    }
+}
