@@ -309,6 +309,8 @@ pub const FRESH_NEWS: Duration = s(8);
 pub const TRIED_AT_ONCE: usize = 32;
 /// One knock this often is half of what an idle node may send.
 pub const KNOCK_INTERVAL: Duration = ms(700);
+/// A peer who was heard more lately than this is not knocked on: it has our session.
+pub const KNOCK_SILENCE: Duration = ms(2100);
 /// One in this many of the knocks on a far peer measures it again.
 pub const FAR_KNOCKS: u32 = 4;
 /// How long a message that a peer has may still be on its way here.

@@ -1,0 +1,174 @@
+//! A node's groups: which one a frame is for, and whose turn it is to settle.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{
+    api::Error,
+    codec,
+    context::Context,
+    group::Group,
+    ids::{GroupId, PersonId},
+    link::Class,
+    time::Instant,
+    tuning,
+    wire::{Duty, Frame, Item, Short, Talk},
+};
+
+/// Every group, prospects too. A group changes by [`Groups::with`], and so always settles.
+#[derive(Default)]
+pub struct Groups {
+    table: BTreeMap<GroupId, (Group, Instant)>,
+    /// When each group is next to settle.
+    timers: BTreeSet<(Instant, GroupId)>,
+    /// The group in which the last knock was made.
+    knocked: GroupId,
+}
+
+impl Groups {
+    pub fn is_empty(&self) -> bool {
+        self.table.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Group> {
+        self.table.values().map(|(group, _)| group)
+    }
+
+    /// Those that are not prospects.
+    pub fn ids(&self) -> Vec<GroupId> {
+        self.iter().filter(|group| !group.is_prospect()).map(Group::id).collect()
+    }
+
+    /// A group that is not a prospect.
+    pub fn get(&self, id: GroupId) -> Result<&Group, Error> {
+        let group = self.table.get(&id).map(|(group, _)| group);
+        group.filter(|group| !group.is_prospect()).ok_or(Error::UnknownGroup)
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.timers.first().map(|&(at, _)| at)
+    }
+
+    pub fn insert(&mut self, cx: &mut Context, group: Group) {
+        cx.untouched_weight += group.untouched_weight();
+        self.table.insert(group.id(), (group, cx.now));
+        cx.group_count = self.table.len() as u32;
+    }
+
+    /// Gives a group an input, and lets it settle.
+    pub fn with<T>(
+        &mut self,
+        cx: &mut Context,
+        id: GroupId,
+        act: impl FnOnce(&mut Group, &mut Context) -> T,
+    ) -> Option<T> {
+        let (group, due_at) = self.table.get_mut(&id)?;
+        let _span = tracing::debug_span!("group", ?id).entered();
+        let weight = group.untouched_weight();
+        let result = act(group, cx);
+        self.timers.remove(&(*due_at, id));
+        *due_at = group.settle(cx);
+        cx.untouched_weight = cx.untouched_weight - weight + group.untouched_weight();
+        if group.is_abandoned(cx.now) {
+            self.table.remove(&id);
+        } else {
+            self.timers.insert((*due_at, id));
+        }
+        Some(result)
+    }
+
+    /// The same for every group that knows this peer.
+    pub fn with_those_of(
+        &mut self,
+        cx: &mut Context,
+        peer: PersonId,
+        act: fn(&mut Group, &mut Context, PersonId),
+    ) {
+        let shared: Vec<_> = self.iter().filter(|group| group.knows(peer)).map(Group::id).collect();
+        for id in shared {
+            self.with(cx, id, |group, cx| act(group, cx, peer));
+        }
+    }
+
+    pub fn settle(&mut self, cx: &mut Context, id: GroupId) {
+        self.with(cx, id, |_, _| ());
+    }
+
+    pub fn settle_all(&mut self, cx: &mut Context) {
+        self.ids().into_iter().for_each(|id| self.settle(cx, id));
+    }
+
+    pub fn settle_due(&mut self, cx: &mut Context) {
+        while let Some(&(_, id)) = self.timers.first().filter(|(at, _)| *at <= cx.now) {
+            self.settle(cx, id);
+        }
+    }
+
+    /// Whom to knock on. The groups take turns, so an idle node costs the same however many it has.
+    pub fn next_knock(&mut self) -> Option<PersonId> {
+        let next = self.table.keys().find(|&&id| id > self.knocked).or(self.table.keys().next());
+        self.knocked = next.copied().unwrap_or_default();
+        self.table.get_mut(&self.knocked).and_then(|(group, _)| group.next_knock())
+    }
+
+    /// Hands a frame to its group. A hello about an unknown one begins a prospect.
+    pub fn on_frame(&mut self, cx: &mut Context, peer: PersonId, frame: Frame) {
+        match frame {
+            Frame::Push(short, push) => match self.find(short, peer) {
+                Some(id) => _ = self.with(cx, id, |group, cx| group.on_push(cx, peer, push)),
+                // With no duty to hand back, a bounce only asks to be told of the group.
+                None if push.duty == Duty::None
+                    && (matches!(*push.item, Item::Piece(_)) || self.is_fetching(short)) => {}
+                None if !cx.has_room_to_spare(codec::encode(&push).len()) => {}
+                None => cx.send(peer, Class::Live, &Frame::Bounce(short, push), None),
+            },
+            Frame::Bounce(short, push) => {
+                if let Some(id) = self.find(short, peer) {
+                    self.with(cx, id, |group, cx| group.on_bounce(cx, peer, push));
+                }
+            }
+            Frame::Brief(short, brief) => {
+                let is_read = match self.find(short, peer) {
+                    Some(id) => self.with(cx, id, |group, cx| group.on_brief(cx, peer, &brief)),
+                    None => self.is_fetching(short).then_some(true),
+                };
+                if is_read != Some(true) && cx.has_room_to_spare(0) {
+                    cx.send(peer, Class::Live, &Frame::Puzzled(short, brief.label), None);
+                }
+            }
+            Frame::Puzzled(short, label) => {
+                if let Some(id) = self.find(short, peer) {
+                    self.with(cx, id, |group, cx| group.on_puzzled(cx, peer, label));
+                }
+            }
+            Frame::Talk(id, talk) => {
+                if matches!(talk, Talk::Hello(_))
+                    && !self.table.contains_key(&id)
+                    && self.has_room_for_prospect(peer)
+                {
+                    let prospect = Group::load(cx, id);
+                    self.insert(cx, prospect);
+                }
+                self.with(cx, id, |group, cx| group.on_talk(cx, peer, talk));
+            }
+        }
+    }
+
+    /// The group that a push is for. Someone who has no part in it can't push to it.
+    fn find(&self, short: Short, peer: PersonId) -> Option<GroupId> {
+        let first = GroupId(std::array::from_fn(|at| short.get(at).copied().unwrap_or(0)));
+        let mut candidates = self.table.range(first..).take_while(|(id, _)| id.short() == short);
+        candidates.find(|(_, (group, _))| group.knows(peer)).map(|(&id, _)| id)
+    }
+
+    fn is_fetching(&self, short: Short) -> bool {
+        self.iter().any(|group| group.id().short() == short && group.is_prospect())
+    }
+
+    /// Strangers can use up only part of the room, and so can't keep out a colleague's invitation.
+    fn has_room_for_prospect(&self, peer: PersonId) -> bool {
+        let untouched = self.iter().filter(|group| !group.is_touched()).count();
+        let is_colleague = || self.iter().any(|group| group.is_touched() && group.seats(peer));
+        self.table.len() < tuning::MOST_GROUPS
+            && (untouched < tuning::MOST_UNTOUCHED_GROUPS || is_colleague())
+    }
+}
