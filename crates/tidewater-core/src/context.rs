@@ -20,7 +20,7 @@ use crate::{
     time::{Instant, Now},
     tuning,
     tunnels::Tunnels,
-    wire::{Duty, Frame, Item, Scope, Talk},
+    wire::{Audience, Duty, Frame, Item, Scope, Talk},
 };
 
 /// An item that this node is passing on.
@@ -36,6 +36,20 @@ pub struct Cargo {
     pub class: Class,
     /// The epoch whose read key goes with it, to those whom the door allows.
     pub keyed: Option<Known>,
+}
+
+impl Cargo {
+    /// An item for this audience. If `keyed` is given, its read key goes along.
+    pub fn new(item: Arc<Item>, crowd: Roster, keyed: Option<Known>) -> Cargo {
+        let class = match &*item {
+            Item::Message(sealed) if sealed.envelope.urgent => Class::Urgent,
+            Item::Piece(piece) if matches!(piece.audience, Audience::Readers(_)) => Class::Long,
+            Item::Body(..) | Item::Piece(_) => Class::Keys,
+            Item::Tunnel(..) => Class::Backlog,
+            _ => Class::Live,
+        };
+        Cargo { item, crowd, scope: Scope::Whole, class, keyed }
+    }
 }
 
 /// What else to try if a push goes unacknowledged.

@@ -235,6 +235,8 @@ pub const NEAR_RELAYS: usize = 3;
 pub const TROUBLE_MEMORY: Duration = s(30);
 /// For this many or fewer, an item is not cut into pieces.
 pub const UNCUT_CROWD: usize = 3;
+/// Who else a piece may be handed to, one after another, if its helper is silent.
+pub const SPARE_HELPERS: usize = 4;
 /// A piece and its headers fill one datagram.
 pub const PIECE_BYTES: usize = 1090;
 /// One spare piece for this many, and one more.

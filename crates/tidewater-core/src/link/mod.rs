@@ -32,12 +32,13 @@ use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 pub use frames::{Class, Subject};
 use handshakes::Handshakes;
 use noise::{Datagram, Index};
-use packet::{Packet, Part};
+use packet::Packet;
 use path::{Path, RoundTrip};
 use peer::{Dial, Peer};
 use peers::Peers;
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
+use sites::RollCall;
 use survey::Survey;
 
 use crate::{
@@ -101,7 +102,7 @@ pub struct Links<T> {
     peers: Peers<T>,
     handshakes: Handshakes,
     survey: Survey,
-    roll_call_at: Instant,
+    roll_call: RollCall,
     /// Those to befriend when the radio has nothing else to do.
     strangers: VecDeque<PersonId>,
     /// The counts that concern datagrams.
@@ -115,7 +116,7 @@ impl<T> Links<T> {
             peers: Peers::new(),
             handshakes: Handshakes::new(identity, profile_version, rng),
             survey: Survey::default(),
-            roll_call_at: Instant::default(),
+            roll_call: RollCall::default(),
             strangers: VecDeque::new(),
             stats: Stats::default(),
         }
@@ -151,13 +152,13 @@ impl<T> Links<T> {
 
     /// Whether several measurements agree on that. It takes this to believe that there are sites.
     pub fn is_surely_far(&self, person: PersonId) -> bool {
-        self.round_trip_to(person).is_some_and(|rtt| self.peers.path.is_far(rtt))
+        self.peers.round_trip_to(person).is_some_and(|rtt| self.peers.path.is_far(rtt))
     }
 
     /// Whether it has been measured, and never to be near. Where there are known to be several
     /// sites, that is evidence enough.
     pub fn seems_far(&self, person: PersonId) -> bool {
-        self.round_trip_to(person).is_some_and(|rtt| self.peers.path.seems_far(rtt))
+        self.peers.seems_far(person)
     }
 
     /// Whether round trips are steady enough to tell distance by.
@@ -172,7 +173,7 @@ impl<T> Links<T> {
 
     /// Whether a peer has been measured to be near.
     pub fn is_near(&self, person: PersonId) -> bool {
-        self.round_trip_to(person).is_some_and(|rtt| !self.peers.path.seems_far(rtt))
+        self.peers.is_near(person)
     }
 
     /// A group has found that it spans several sites.
@@ -183,6 +184,20 @@ impl<T> Links<T> {
     /// Whether one has lately.
     pub fn has_sites(&self) -> bool {
         self.peers.path.has_sites()
+    }
+
+    /// Another member pushes site by site, in a group that seems split from here too. Being sure
+    /// takes an idle pipe, and the pipe stays full until nearly everyone spares it.
+    pub fn on_word_of_sites(&mut self, now: Instant) {
+        let until = &mut self.peers.path.sites_until;
+        *until = (*until).max(now + tuning::SITES_HEARSAY);
+    }
+
+    /// How much too long the queue on the way to a far peer is.
+    pub fn excess(&self, person: PersonId) -> Duration {
+        let far =
+            self.peers.round_trip_to(person).filter(|_| self.has_sites() && self.seems_far(person));
+        far.map_or(Duration::ZERO, RoundTrip::excess)
     }
 
     /// The usual round trip. Every wait above the links is a multiple of it.
@@ -466,10 +481,6 @@ impl<T> Links<T> {
         self.handshakes.dial(now, person, &mut self.peers);
     }
 
-    fn round_trip_to(&self, person: PersonId) -> Option<RoundTrip> {
-        self.peers.get(person)?.round_trip
-    }
-
     fn on_timeout(&mut self, now: Instant, person: PersonId) {
         let (mut late, was_lost) = (Vec::new(), self.reach(person) == Reach::Lost);
         let outcome = self.peers.change(person, |peer, path| {
@@ -486,7 +497,9 @@ impl<T> Links<T> {
         });
         self.peers.events.extend(late.into_iter().map(Event::Late));
         if !was_lost && self.reach(person) == Reach::Lost {
-            self.call_roll(now, person);
+            for silent in self.roll_call.on_lost(now, person, &self.peers) {
+                self.ping(now, silent);
+            }
         }
         if let Some((repeats, dial_again)) = outcome {
             self.stats.retransmissions += repeats;
@@ -514,24 +527,13 @@ impl<T> Links<T> {
             packet.ack.inspect(|&ack| peer.on_ack(now, ack, path));
             // Hearing it does not show that it hears us, so find out.
             peer.wants_ping |= peer.is_lost() && peer.is_idle();
-            for part in packet.parts {
-                peer.owe_ack(index, number);
-                frames.extend(match part {
-                    Part::Ping => None,
-                    Part::Whole(frame, bytes) => {
-                        peer.reassembly.finish(frame).then(|| bytes.to_vec())
-                    }
-                    Part::Chunk { frame, total, offset, bytes } => {
-                        peer.reassembly.add(now, (frame, total as usize), offset as usize, bytes)
-                    }
-                });
-            }
+            frames = peer.take_in(now, (index, number), packet.parts);
             was_lost && !peer.is_lost()
         })?;
         self.peers.events.extend(frames.into_iter().map(|frame| Event::Frame(person, frame)));
         self.survey.review(now, &mut self.peers);
         if is_back && self.has_sites() {
-            self.pardon(now, person);
+            sites::pardon(now, person, &mut self.peers);
         } else if is_back {
             self.sweep(now);
         }

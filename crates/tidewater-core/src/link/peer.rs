@@ -265,6 +265,27 @@ impl<T> Peer<T> {
         };
     }
 
+    /// Takes in the parts of one datagram, and returns the frames that they complete.
+    pub fn take_in(
+        &mut self,
+        now: Instant,
+        (index, number): (Index, u32),
+        parts: Vec<Part>,
+    ) -> Vec<Vec<u8>> {
+        let mut frames = Vec::new();
+        for part in parts {
+            self.owe_ack(index, number);
+            frames.extend(match part {
+                Part::Ping => None,
+                Part::Whole(frame, bytes) => self.reassembly.finish(frame).then(|| bytes.to_vec()),
+                Part::Chunk { frame, total, offset, bytes } => {
+                    self.reassembly.add(now, (frame, total as usize), offset as usize, bytes)
+                }
+            });
+        }
+        frames
+    }
+
     /// The link works both ways.
     pub fn on_answer(&mut self, now: Instant) {
         self.strikes = 0;

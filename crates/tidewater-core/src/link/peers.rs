@@ -8,7 +8,13 @@ use std::{
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 
-use super::{Class, Event, noise::Index, path::Path, peer::Peer, search::Search};
+use super::{
+    Class, Event,
+    noise::Index,
+    path::{Path, RoundTrip},
+    peer::Peer,
+    search::Search,
+};
 use crate::{ids::PersonId, time::Instant, tuning::link as tuning};
 
 /// Every peer, and what is kept in step with them. So a peer changes only by [`Peers::change`].
@@ -50,6 +56,18 @@ impl<T> Peers<T> {
 
     pub fn iter(&self) -> impl Iterator<Item = (PersonId, &Peer<T>)> {
         self.table.iter().map(|(&person, peer)| (person, peer.as_ref()))
+    }
+
+    pub fn round_trip_to(&self, person: PersonId) -> Option<RoundTrip> {
+        self.get(person)?.round_trip
+    }
+
+    pub fn seems_far(&self, person: PersonId) -> bool {
+        self.round_trip_to(person).is_some_and(|rtt| self.path.seems_far(rtt))
+    }
+
+    pub fn is_near(&self, person: PersonId) -> bool {
+        self.round_trip_to(person).is_some_and(|rtt| !self.path.seems_far(rtt))
     }
 
     /// The bytes that wait in this class and those before it.

@@ -3,25 +3,25 @@
 //! This is what makes Tidewater fast, and no promise rests on it. Whatever it fails to deliver,
 //! [repair](crate::repair) does.
 
+mod duties;
 pub mod pieces;
 mod routes;
+mod survey;
 pub mod tree;
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
+use duties::Duties;
 use pieces::Assembly;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use routes::Routes;
+use survey::Survey;
 use tree::{Leg, Plan, Terrain};
 
 use crate::{
     codec,
     context::{Cargo, Context, Detour, Fallback},
-    epochs::{keyring::Known, roster::Roster},
+    epochs::roster::Roster,
     ids::{GroupId, PersonId},
     ledger::book::Book,
     link::{Class, Reach},
@@ -29,20 +29,6 @@ use crate::{
     tuning,
     wire::{Audience, BodyKind, Duty, Frame, Item, Push, Scope},
 };
-
-impl Cargo {
-    /// An item for this audience. If `keyed` is given, its read key goes along.
-    pub fn new(item: Arc<Item>, crowd: Roster, keyed: Option<Known>) -> Cargo {
-        let class = match &*item {
-            Item::Message(sealed) if sealed.envelope.urgent => Class::Urgent,
-            Item::Piece(piece) if matches!(piece.audience, Audience::Readers(_)) => Class::Long,
-            Item::Body(..) | Item::Piece(_) => Class::Keys,
-            Item::Tunnel(..) => Class::Backlog,
-            _ => Class::Live,
-        };
-        Cargo { item, crowd, scope: Scope::Whole, class, keyed }
-    }
-}
 
 /// The duty of a member who is handed part of a large item to spread, and how many should take
 /// turns at that, even if some are not known to be in reach.
@@ -54,52 +40,46 @@ fn handover(item: &Item) -> (Duty, usize) {
     }
 }
 
+/// Deals an item's pieces out to the nearest of its audience, who take turns to spread them.
+fn deal(cx: &mut Context, book: &Book, cargo: &Cargo, pieces: Vec<Item>) -> Vec<(Cargo, Plan)> {
+    let (duty, least_helpers) = handover(&cargo.item);
+    let mut helpers: Vec<_> =
+        cargo.crowd.iter().copied().filter(|&person| person != cx.me).collect();
+    helpers.shuffle(&mut cx.rng);
+    // Those who have answered lately are the least likely to be behind a new split.
+    let is_stale =
+        |person| cx.links.answered_at(person).is_none_or(|at| cx.now - at > tuning::FRESH_NEWS);
+    helpers.sort_by_key(|&person| (cx.links.reach(person), is_stale(person)));
+    let near = helpers.iter().take_while(|&&person| cx.links.reach(person) == Reach::Near).count();
+    let takers = near.max(least_helpers).min(helpers.len());
+    let mut pushes = Vec::new();
+    for piece in pieces {
+        let mut plan = Plan::new(Scope::Whole);
+        let to = helpers
+            .iter()
+            .position(|&p| cx.links.reach(p) < Reach::Suspect && book.seats().stands(p));
+        if let Some(at) = to {
+            let spares = helpers.iter().skip(at + 1).take(tuning::SPARE_HELPERS).copied().collect();
+            let detour = Some(Detour::Delegate(duty.clone(), spares));
+            plan.legs.push(Leg { to: helpers[at], duty: duty.clone(), detour });
+        }
+        helpers[..takers].rotate_left(1);
+        let mut piece = Cargo::new(Arc::new(piece), cargo.crowd.clone(), cargo.keyed.clone());
+        piece.class = if cargo.class == Class::Urgent { cargo.class } else { piece.class };
+        pushes.push((Cargo { scope: cargo.scope, ..piece }, plan));
+    }
+    pushes
+}
+
 /// One group's push.
 pub struct Spread {
     group: GroupId,
     pub routes: Routes,
     /// Members who were last known to be in no epoch.
     pub stateless: BTreeSet<PersonId>,
-    /// The duties that were done lately, and when.
-    done: VecDeque<([u8; 8], Instant)>,
+    duties: Duties,
     pub assembly: Assembly,
     troubled_until: Instant,
-}
-
-struct Survey<'a> {
-    cx: &'a Context,
-    book: &'a Book,
-    routes: &'a Routes,
-}
-
-impl Terrain for Survey<'_> {
-    fn reach(&self, person: PersonId) -> Reach {
-        self.cx.links.reach(person)
-    }
-
-    fn is_far(&self, person: PersonId) -> bool {
-        self.cx.links.is_far(person)
-    }
-
-    fn seems_far(&self, person: PersonId) -> bool {
-        self.cx.links.seems_far(person)
-    }
-
-    fn is_near(&self, person: PersonId) -> bool {
-        self.cx.links.is_near(person)
-    }
-
-    fn answered_at(&self, person: PersonId) -> Option<Instant> {
-        self.cx.links.answered_at(person)
-    }
-
-    fn can_relay(&self, person: PersonId) -> bool {
-        self.book.seats().stands(person)
-    }
-
-    fn route(&self, person: PersonId) -> Option<(PersonId, bool)> {
-        Some((self.routes.via(self.cx, person)?, self.routes.is_fresh(self.cx.now, person)))
-    }
 }
 
 impl Spread {
@@ -108,7 +88,7 @@ impl Spread {
             group,
             routes: Routes::new(group),
             stateless: BTreeSet::new(),
-            done: VecDeque::new(),
+            duties: Duties::default(),
             assembly: Assembly::default(),
             troubled_until: Instant::default(),
         }
@@ -127,7 +107,7 @@ impl Spread {
         let mut pushes = Vec::new();
         for cargo in cargoes {
             let cargo = self.narrow(cargo);
-            let (duty, least_helpers) = handover(&cargo.item);
+            let (duty, _) = handover(&cargo.item);
             let is_body = matches!(*cargo.item, Item::Body(..));
             let is_handed_over =
                 is_body && (duty != Duty::Everyone || cargo.crowd.len() > tuning::DIRECT_MEMBERS);
@@ -146,37 +126,11 @@ impl Spread {
                 self.cover_all(cx, book, cargo, cx.me, receipts);
                 continue;
             }
-            let mut helpers: Vec<_> =
-                cargo.crowd.iter().copied().filter(|&person| person != cx.me).collect();
-            helpers.shuffle(&mut cx.rng);
-            // Those who have answered lately are the least likely to be behind a new split.
-            let is_stale = |person| {
-                cx.links.answered_at(person).is_none_or(|at| cx.now - at > tuning::FRESH_NEWS)
-            };
-            helpers.sort_by_key(|&person| (cx.links.reach(person), is_stale(person)));
-            let near =
-                helpers.iter().take_while(|&&person| cx.links.reach(person) == Reach::Near).count();
-            let takers = near.max(least_helpers).min(helpers.len());
-            for (turn, piece) in pieces.into_iter().enumerate() {
-                let mut plan = Plan::new(Scope::Whole);
-                let to = helpers
-                    .iter()
-                    .position(|&p| cx.links.reach(p) < Reach::Suspect && book.seats().stands(p));
-                if let Some(at) = to {
-                    let spares = helpers.iter().skip(at + 1).take(4).copied().collect();
-                    let detour = Some(Detour::Delegate(duty.clone(), spares));
-                    plan.legs.push(Leg { to: helpers[at], duty: duty.clone(), detour });
-                }
-                helpers[..takers].rotate_left(1);
-                let mut piece =
-                    Cargo::new(Arc::new(piece), cargo.crowd.clone(), cargo.keyed.clone());
-                piece.class = if cargo.class == Class::Urgent { cargo.class } else { piece.class };
-                pushes.push((turn, Cargo { scope: cargo.scope, ..piece }, plan));
-            }
+            pushes.extend(deal(cx, book, &cargo, pieces).into_iter().enumerate());
         }
         // The items take turns, so that nobody thinks that theirs is not coming.
-        pushes.sort_by_key(|(turn, ..)| *turn);
-        for (_, cargo, plan) in pushes {
+        pushes.sort_by_key(|(turn, _)| *turn);
+        for (_, (cargo, plan)) in pushes {
             self.dispatch(cx, book, Arc::new(cargo), plan, 0);
         }
     }
@@ -214,13 +168,8 @@ impl Spread {
         let duty = Duty::These { reachable: vec![target.short()], lost: Vec::new(), hops: 2 };
         let leg =
             Leg { to: via, duty: if via == target { Duty::None } else { duty }, detour: None };
-        self.dispatch(
-            cx,
-            book,
-            Arc::new(cargo),
-            Plan { legs: vec![leg], ..Plan::new(Scope::Whole) },
-            0,
-        );
+        let plan = Plan { legs: vec![leg], ..Plan::new(Scope::Whole) };
+        self.dispatch(cx, book, Arc::new(cargo), plan, 0);
     }
 
     /// Does the duty that came with an item from `from`.
@@ -236,26 +185,21 @@ impl Spread {
         let has_crossed = cargo.scope == Scope::Crossed;
         let cargo = if has_crossed { Cargo { scope: Scope::Crossing, ..cargo } } else { cargo };
         if cargo.scope == Scope::Site && cx.links.is_far(from) && *duty != Duty::None {
-            if !self.is_new_duty(cx, &cargo.item, duty) {
+            if !self.duties.is_new(cx, &cargo.item, duty) {
                 return;
             }
             // The two disagree on how far apart they are, and the ack will tell this node more.
-            let push = Push {
-                duty: duty.clone(),
-                scope: cargo.scope,
-                wants_receipt: false,
-                key: None,
-                item: cargo.item,
-            };
+            let (duty, scope, item) = (duty.clone(), cargo.scope, cargo.item);
+            let push = Push { duty, scope, wants_receipt: false, key: None, item };
             return cx.send(from, cargo.class, &Frame::Bounce(self.group.short(), push), None);
         }
         // The first to have it in a site spreads it there.
         let is_first =
-            cargo.scope != Scope::Whole && self.is_new_duty(cx, &cargo.item, &Duty::None);
+            cargo.scope != Scope::Whole && self.duties.is_new(cx, &cargo.item, &Duty::None);
         if is_first && has_crossed {
             self.cover_all(cx, book, Cargo { scope: Scope::Site, ..cargo.clone() }, from, 0);
         }
-        if *duty == Duty::None || !self.is_new_duty(cx, &cargo.item, duty) {
+        if *duty == Duty::None || !self.duties.is_new(cx, &cargo.item, duty) {
             return;
         }
         let (mut plan, survey, me) = (Plan::new(cargo.scope), self.survey(cx, book), cx.me);
@@ -283,7 +227,7 @@ impl Spread {
             }
         }
         let stranded = std::mem::take(&mut plan.stranded);
-        if !stranded.is_empty() && self.is_new_duty(cx, &cargo.item, &Duty::Row(0)) {
+        if !stranded.is_empty() && self.duties.is_new(cx, &cargo.item, &Duty::Row(0)) {
             self.plan_detour(cx, book, &mut plan, &cargo, stranded, hops);
         }
         self.dispatch(cx, book, Arc::new(cargo), plan, 0);
@@ -309,11 +253,8 @@ impl Spread {
             Scope::Site => plan.delegate(&survey, duty, others.collect(), false),
             _ => plan.cover(&survey, others, 1),
         }
-        if self.is_new_duty(
-            cx,
-            &cargo.item,
-            &Duty::These { reachable: vec![peer.short()], lost: Vec::new(), hops: 0 },
-        ) {
+        let bounced = Duty::These { reachable: vec![peer.short()], lost: Vec::new(), hops: 0 };
+        if self.duties.is_new(cx, &cargo.item, &bounced) {
             self.dispatch(cx, book, Arc::new(cargo), plan, 0);
         }
     }
@@ -375,13 +316,8 @@ impl Spread {
         }
         let of_relays = receipts - direct.legs.len();
         for (plan, receipts) in [(crossing, 0), (plan, of_relays), (direct, receipts - of_relays)] {
-            self.dispatch(
-                cx,
-                book,
-                Arc::new(Cargo { scope: plan.scope, ..cargo.clone() }),
-                plan,
-                receipts,
-            );
+            let cargo = Cargo { scope: plan.scope, ..cargo.clone() };
+            self.dispatch(cx, book, Arc::new(cargo), plan, receipts);
         }
     }
 
@@ -428,21 +364,15 @@ impl Spread {
                     && cargo.scope == Scope::Whole
                     && targets.first().is_some_and(|&silent| cx.links.is_far(silent))
                     && self.has_sites(cx, book) => {}
-            Detour::Around(targets, hops) => {
-                let (silent, others): (Vec<_>, _) =
-                    (0..).zip(targets).partition(|&(at, _)| at == 0);
-                plan.cover(
-                    &self.survey(cx, book),
-                    others.into_iter().map(|(_, person)| person),
-                    hops,
-                );
-                let silent = silent.into_iter().map(|(_, person)| person).collect();
+            Detour::Around(mut silent, hops) => {
+                let others = silent.split_off(silent.len().min(1));
+                plan.cover(&self.survey(cx, book), others.into_iter(), hops);
                 // Bulk is late mostly when the links are full, and more copies would not help. And
                 // for a crossing one detour is enough, since whoever gets it covers their site.
                 if cargo.class.is_live() && cargo.scope == Scope::Whole
                     || cargo.scope == Scope::Crossing
                         && plan.legs.is_empty()
-                        && self.is_new_duty(cx, &cargo.item, &Duty::Row(0))
+                        && self.duties.is_new(cx, &cargo.item, &Duty::Row(0))
                 {
                     self.plan_detour(cx, book, &mut plan, &cargo, silent, hops.min(2));
                 }
@@ -517,25 +447,6 @@ impl Spread {
     pub fn has_sites(&self, cx: &Context, book: &Book) -> bool {
         let members = book.seats().standing();
         cx.spans_sites(members.len()) && tree::has_sites(&self.survey(cx, book), members, cx.me)
-    }
-
-    fn is_new_duty(&mut self, cx: &Context, item: &Item, duty: &Duty) -> bool {
-        let hash = codec::hash("duty", &(item, duty));
-        let memory = cx.trips(tuning::DUTY_TRIPS);
-        // These are rightly repeated when they have come to nothing.
-        let is_repeatable = matches!(
-            item,
-            Item::Query(..) | Item::Receipt(_) | Item::Ticket(..) | Item::Tunnel(..)
-        );
-        self.done.truncate(tuning::REMEMBERED_DUTIES);
-        let is_new = self
-            .done
-            .iter()
-            .all(|&(done, at)| done != hash || is_repeatable && cx.now - at > memory);
-        if is_new {
-            self.done.push_front((hash, cx.now));
-        }
-        is_new
     }
 
     fn dispatch(
