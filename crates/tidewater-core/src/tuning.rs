@@ -22,6 +22,8 @@ pub const MOST_GROUPS: usize = 1000;
 pub const MOST_UNTOUCHED_GROUPS: usize = 200;
 /// How long a group that someone has mentioned is waited for, while its ledger is fetched.
 pub const PROSPECT_LIFE: Duration = s(60);
+/// Between a group's timers, so that a deadline that is always overdue can't stop the clock.
+pub const LEAST_SETTLE_WAIT: Duration = Duration::from_micros(100);
 /// Every member can add a head at once, with room to spare.
 pub const MOST_HEADS: usize = 1024;
 /// Half a frame. Heads beyond these are sent again with every page, and could fill it.
@@ -225,6 +227,8 @@ pub const DIRECT_MEMBERS: usize = 24;
 /// From this length on, a relay's receipt waits longer behind its row than a direct copy does
 /// behind the relays' copies.
 pub const LONG_ROW: usize = 20;
+/// With no more than one neighbour in this many far or silent, untried members are trusted too.
+pub const CALM_SHARE: usize = 8;
 /// The rows that carry an item to other sites. The second is for when the first has a loss.
 pub const CROSSINGS: usize = 2;
 /// How many pipes a crossing may pass: along a row of sites, back if that was the wrong way, and on.
@@ -247,8 +251,14 @@ pub const MOST_CODED_PIECES: usize = 96;
 pub const MOST_PIECE_BYTES: usize = 2 << 20;
 /// How many members a detour may pass through.
 pub const MOST_HOPS: u8 = 6;
+/// The same round a member who is only late, when no route is known. Each hop multiplies copies.
+pub const BLIND_HOPS: u8 = 2;
 /// How long a member's word that it reaches another is used.
 pub const ROUTE_LIFE: Duration = s(20);
+/// The searches that a node makes for others at once: four members' for all of a small group.
+pub const MOST_INQUIRIES: usize = 4 * DIRECT_MEMBERS;
+/// How often someone whom a member seeks is pinged, and for how long: a few lost answers.
+pub const INQUIRY_TRIPS: (u32, u32) = (2, 3 * ANSWER_TRIPS);
 
 /// The tunnels that a node opens in one turn,
 pub const MOST_TUNNELS: usize = 2;
@@ -312,7 +322,7 @@ pub const TRIED_AT_ONCE: usize = 32;
 /// One knock this often is half of what an idle node may send.
 pub const KNOCK_INTERVAL: Duration = ms(700);
 /// A peer who was heard more lately than this is not knocked on: it has our session.
-pub const KNOCK_SILENCE: Duration = ms(2100);
+pub const KNOCK_SILENCE: Duration = KNOCK_INTERVAL.saturating_mul(3);
 /// One in this many of the knocks on a far peer measures it again.
 pub const FAR_KNOCKS: u32 = 4;
 /// How long a message that a peer has may still be on its way here.
@@ -323,6 +333,9 @@ pub const FAR_WAIT_PER_MEMBER: Duration = ms(3);
 pub const FORMERS_GREETED: usize = 8;
 /// Peers who seem to have more, and wait their turn to be asked.
 pub const MOST_DOUBTS: usize = 6;
+/// How often a pushed item's epoch is asked for. If every roster that came could not be
+/// decoded, the last request is for one that is spelled out.
+pub const PROOF_ASKS: u32 = 3;
 /// The arrivals that can explain a difference between two tallies.
 pub const RECENT_MESSAGES: usize = 64;
 /// Shelves that are counted apart from the totals.
@@ -335,6 +348,8 @@ pub const MOST_WANTED: (usize, usize) = (4096, 128);
 pub const BACKLOG_BATCH_BYTES: usize = 64_000;
 /// How often a ledger is asked for again when there is nobody else to ask.
 pub const LEDGER_RETRIES: u32 = 4;
+/// The ledgers that are known to hold nothing new, so that a peer who lags is not asked again.
+pub const REMEMBERED_LEDGERS: usize = 32;
 /// A ledger of up to this many pieces goes ahead of commits. Nothing holds that back from a pipe.
 pub const SHORT_LEDGER_PIECES: usize = 4;
 /// One page of a ledger. The largest update fits.
@@ -396,8 +411,12 @@ pub mod link {
     pub const LEAST_TIMEOUT: Duration = ms(40);
     /// A peer that seems far is measured after this long, and then at doubling intervals.
     pub const SURVEY_WAIT: Duration = ms(80);
+    /// The first measurement waits for the handshake to end, and each other for the last one's answer.
+    pub const SURVEY_TRIPS: (u32, u32) = (3, 2);
     /// A node measures at most this often, and less when the answers are slow.
     pub const SURVEY_INTERVAL: Duration = ms(40);
+    /// How much more slowly while answers are missing or unsteady, since a pipe may be full.
+    pub const SURVEY_CAUTION: u32 = 8;
     /// It is far once this many measurements from an idle radio have all said so.
     pub const FAR_SAMPLES: u8 = 3;
     /// A peer that has not been faster for this long is not just busy.
@@ -455,6 +474,8 @@ pub mod link {
     pub const PEER_FLIGHTS: usize = 64;
     /// The same for a far one, and fewer when its answers slow down.
     pub const FAR_FLIGHTS: usize = 8;
+    /// But no fewer than this, so that a later ack can show a loss before a timeout does.
+    pub const LEAST_FLIGHTS: usize = 2;
     /// How long frames are kept for a lost peer after something has come from it.
     pub const HEARD_GRACE: Duration = s(2);
     /// The pings that one silent peer may have in flight.
@@ -472,6 +493,8 @@ pub mod link {
     pub const LEAST_PROBE_INTERVAL: Duration = ms(50);
     /// After this long, a heal is no longer expected at any moment.
     pub const EAGER_PROBING: Duration = s(600);
+    /// One probe in this many is a handshake, which is several times as large as a ping.
+    pub const PROBES_PER_DIAL: u32 = 16;
     /// How often one peer's return has all the lost ones tried, and how many of them.
     pub const SWEEP_INTERVAL: Duration = s(2);
     /// How often one near peer's loss has the others tried, where there are several sites.

@@ -32,8 +32,6 @@ mod reports;
 mod seen;
 mod view;
 
-use std::time::Duration;
-
 use common::Common;
 use hellos::Hellos;
 use offers::{Strangers, Taken};
@@ -166,7 +164,7 @@ impl Group {
         let Group { common, post, reports, hellos, .. } = &*self;
         let parts = [common.deadline(cx), post.deadline(), reports.deadline(), hellos.deadline()];
         let deadline = earliest(parts).map_or(round_at, |at| at.min(round_at));
-        deadline.max(cx.now + Duration::from_micros(100))
+        deadline.max(cx.now + tuning::LEAST_SETTLE_WAIT)
     }
 
     /// Does what has waited for word from the group since this node's start.

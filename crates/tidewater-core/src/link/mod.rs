@@ -470,7 +470,7 @@ impl<T> Links<T> {
             }
         });
         // A restarted peer's hint that it lacks our session may be lost among junk.
-        if self.handshakes.rng.random_ratio(1, 16) {
+        if self.handshakes.rng.random_ratio(1, tuning::PROBES_PER_DIAL) {
             self.dial(now, person)
         } else {
             self.ping(now, person)

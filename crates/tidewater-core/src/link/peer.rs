@@ -260,7 +260,9 @@ impl<T> Peer<T> {
         }
         // The node's window guards its own radio. A pipe is shared with senders that it can't see.
         self.bulk_flights = match self.round_trip.filter(|&rtt| path.seems_far(rtt)) {
-            Some(rtt) => (tuning::FAR_FLIGHTS / rtt.strain().isqrt() as usize).max(2),
+            Some(rtt) => {
+                (tuning::FAR_FLIGHTS / rtt.strain().isqrt() as usize).max(tuning::LEAST_FLIGHTS)
+            }
             None => tuning::PEER_FLIGHTS,
         };
     }

@@ -21,7 +21,7 @@ impl Survey {
         let was_surveyed =
             peers.change(person, |peer, _| std::mem::replace(&mut peer.is_surveyed, true));
         if was_surveyed == Some(false) {
-            self.due.insert((now + peers.path.typical() * 3, person));
+            self.due.insert((now + peers.path.typical() * tuning::SURVEY_TRIPS.0, person));
         }
     }
 
@@ -60,10 +60,11 @@ impl Survey {
             };
             if path.is_idle(now) && now >= self.next_at {
                 let strain = peer.round_trip.map_or(1, RoundTrip::strain)
-                    * (1 + 8 * u32::from(peer.is_suspect()));
-                let strain = if path.is_steady() { strain } else { strain.max(8) };
+                    * (1 + tuning::SURVEY_CAUTION * u32::from(peer.is_suspect()));
+                let strain =
+                    if path.is_steady() { strain } else { strain.max(tuning::SURVEY_CAUTION) };
                 self.next_at = now + tuning::SURVEY_INTERVAL * strain;
-                self.due.insert((now + wait.max(path.typical() * 2), person));
+                self.due.insert((now + wait.max(path.typical() * tuning::SURVEY_TRIPS.1), person));
                 return Some(person);
             }
             let at = self.next_at.max(now) + tuning::SURVEY_WAIT.mul_f32(rng.random());

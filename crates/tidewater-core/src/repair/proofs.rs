@@ -128,7 +128,7 @@ impl Parking {
         self.wanted.iter().map(|wanted| wanted.due_at).min()
     }
 
-    /// Returns the pushes that can go on now, and asks for what the others wait for. After three
+    /// Returns the pushes that can go on now, and asks for what the others wait for. After a few
     /// tries they are dropped, and left to repair.
     pub fn poll(&mut self, cx: &mut Context, keys: &Keys) -> Vec<(PersonId, Push)> {
         let has_come = |wanted: &mut Wanted| {
@@ -137,10 +137,11 @@ impl Parking {
                 .is_some_and(|known| !wanted.needs_key || known.own_key().is_some())
         };
         let ready = self.wanted.extract_if(.., has_come).flat_map(|wanted| wanted.parked).collect();
-        self.wanted.retain(|wanted| wanted.asks < 3 || wanted.due_at > cx.now);
+        self.wanted.retain(|wanted| wanted.asks < tuning::PROOF_ASKS || wanted.due_at > cx.now);
         let now = cx.now;
         for wanted in self.wanted.iter_mut().filter(|wanted| wanted.due_at <= now) {
-            let basis = if wanted.failures < 2 { basis(keys) } else { Basis::Nothing };
+            let is_last = wanted.failures + 1 >= tuning::PROOF_ASKS;
+            let basis = if is_last { Basis::Nothing } else { basis(keys) };
             cx.talk(self.group, wanted.source, Talk::AskProof(wanted.epoch, basis));
             wanted.asks += 1;
             let factor = if cx.links.seems_far(wanted.source) { tuning::FAR_PATIENCE } else { 1 };

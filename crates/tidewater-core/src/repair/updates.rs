@@ -141,7 +141,7 @@ impl UpdateFetch {
 
     /// This node's ledger has changed: it has `grown`, or else some updates have been dropped.
     pub fn on_change(&mut self, digest: Digest, grown: bool) {
-        self.contained.truncate(if grown { 32 } else { 0 });
+        self.contained.truncate(if grown { tuning::REMEMBERED_LEDGERS } else { 0 });
         self.contained.push_front(digest);
         // A ledger that shrinks can come back to an earlier digest, with another seat for this node.
         self.followed.retain(|_| grown);
@@ -170,7 +170,7 @@ impl UpdateFetch {
         } else if keys.book.holds_all(&offer.heads) {
             self.on_change(offer.digest(), true);
         }
-        self.followed.truncate(32);
+        self.followed.truncate(tuning::REMEMBERED_LEDGERS);
         let lead = Lead { digest: Some(offer.digest()), seat: offer.seat, ..lead };
         self.followed.push_front((lead, keys.book.digest()));
     }

@@ -374,7 +374,14 @@ impl Spread {
                         && plan.legs.is_empty()
                         && self.duties.is_new(cx, &cargo.item, &Duty::Row(0))
                 {
-                    self.plan_detour(cx, book, &mut plan, &cargo, silent, hops.min(2));
+                    self.plan_detour(
+                        cx,
+                        book,
+                        &mut plan,
+                        &cargo,
+                        silent,
+                        hops.min(tuning::BLIND_HOPS),
+                    );
                 }
             }
         }

@@ -140,7 +140,7 @@ impl Routes {
             };
             let is_new =
                 self.inquiries.iter().all(|known| (known.asker, known.person) != (asker, person));
-            if is_worth_trying && is_new && self.inquiries.len() < 4 * tuning::DIRECT_MEMBERS {
+            if is_worth_trying && is_new && self.inquiries.len() < tuning::MOST_INQUIRIES {
                 self.inquiries.push(Inquiry {
                     asker,
                     person,
@@ -170,11 +170,12 @@ impl Routes {
                 }
                 (Reach::Lost, _) => continue,
                 _ if cx.links.answered_at(person) > Some(asked_at) => (0, tuning::ROUTE_LIFE),
-                _ if now - asked_at > cx.trips(3 * tuning::ANSWER_TRIPS) => continue,
+                _ if now - asked_at > cx.trips(tuning::INQUIRY_TRIPS.1) => continue,
                 _ => {
                     cx.locate(person);
                     cx.links.ping(now, person);
-                    self.inquiries.push(Inquiry { due_at: now + cx.trips(2), ..inquiry });
+                    let due_at = now + cx.trips(tuning::INQUIRY_TRIPS.0);
+                    self.inquiries.push(Inquiry { due_at, ..inquiry });
                     continue;
                 }
             };

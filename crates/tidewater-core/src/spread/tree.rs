@@ -133,7 +133,7 @@ pub fn is_calm(terrain: &impl Terrain, audience: &[PersonId], me: PersonId) -> b
     let neighbours = neighbours(audience, me);
     let is_trouble =
         |&&person: &&PersonId| !matches!(terrain.reach(person), Reach::Near | Reach::Untried);
-    neighbours.iter().filter(is_trouble).count() * 8 <= neighbours.len()
+    neighbours.iter().filter(is_trouble).count() * tuning::CALM_SHARE <= neighbours.len()
 }
 
 /// Puts first the member of a row whose turn it is to relay this piece.
