@@ -3,7 +3,7 @@
 # names the failed parts at the end.
 #
 #     scripts/test.sh             rust, browser, api and outside
-#     scripts/test.sh PART...     any of those, and of format, lint and sabotage
+#     scripts/test.sh PART...     any of those, and of format, lint, docs and sabotage
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/needs.sh
@@ -20,6 +20,7 @@ part_outside() {
 }
 part_format() { cargo fmt --all --check; }
 part_lint() { cargo clippy --locked --workspace --all-targets -- -D warnings; }
+part_docs() { scripts/check_docs.py; }
 part_sabotage() { sabotage/run.py; }
 
 [ $# -gt 0 ] || set -- rust browser api outside
