@@ -191,6 +191,8 @@ pub const TICKET_LIFE: Duration = s(20);
 pub const OWN_TICKETS: usize = 4;
 /// A node that can't get into the winner for this long may commit on its own branch again.
 pub const GIVE_UP_TRIPS: u32 = 160;
+/// Or, in a large group, after this long with no sign that anyone is in the winner.
+pub const DESERTED_WAIT: Duration = s(3);
 /// With no state and nobody who has one, a new root is begun after this and a ranked wait.
 pub const ROOT_WAIT: Duration = s(3);
 /// How many times longer that is in a large group.
@@ -217,6 +219,12 @@ pub const UNHEARD_WAIT: Duration = ms(1250);
 /// How long the tickets of a losing side take to gather.
 pub const LOSERS_TRIPS: u32 = 8;
 
+/// How long a starter in a large group listens for others: about as long as a push takes.
+pub const STARTER_TRIPS: u32 = 2;
+/// How many others make a burst. Fewer fork, which costs less than waiting for a slow one.
+pub const BURST_STARTERS: usize = 3;
+/// How long a push takes to reach nearly everyone, or to reach one whose ticket then comes back.
+pub const TICKETS_IN_TRIPS: u32 = 5;
 /// A new update that had to wait is still committed by its starter for this long.
 pub const EAGER_TRIPS: u32 = 40;
 
@@ -439,6 +447,11 @@ pub mod link {
     pub const FAR_FACTOR: f32 = 1.6;
     /// and this much more.
     pub const FAR_MARGIN: Duration = ms(10);
+
+    /// The round trips that their scatter is judged by: a few from each near neighbour.
+    pub const SCATTER_SAMPLES: usize = 32;
+    /// With uniform jitter each way, a quarter of the round trips fall in the first 35% of their range.
+    pub const RANGE_PER_QUARTILE: f32 = 3.2;
 
     /// About two round trips of a Wi-Fi mesh. A thinner link shrinks it within one burst.
     pub const FIRST_WINDOW_BYTES: usize = 17_000;

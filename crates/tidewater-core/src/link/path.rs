@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::mtu::Mtu;
+use super::{mtu::Mtu, scatter::Scatter};
 use crate::{time::Instant, tuning::link as tuning};
 
 /// The round trip to one peer.
@@ -76,6 +76,7 @@ pub struct Path {
     /// How far a near peer's round trip usually strays from its mean. One figure for all of them,
     /// since most are measured too rarely to have their own.
     jitter: Duration,
+    scatter: Scatter,
     window_bytes: usize,
     /// How many round trips in a row were too long.
     delays: u32,
@@ -104,6 +105,7 @@ impl Path {
             slow_run: None,
             typical: tuning::FIRST_ROUND_TRIP,
             jitter: tuning::FIRST_ROUND_TRIP / 8,
+            scatter: Scatter::default(),
             window_bytes: tuning::FIRST_WINDOW_BYTES,
             delays: 0,
             busy_until: Instant::default(),
@@ -212,7 +214,7 @@ impl Path {
 
     /// About how long the radio takes to send this much.
     pub fn airtime(&self, bytes: usize) -> Duration {
-        longest_allowed(self.nearest).mul_f32(bytes as f32 / self.window_bytes as f32)
+        self.longest_allowed(self.nearest).mul_f32(bytes as f32 / self.window_bytes as f32)
     }
 
     /// Notes a datagram leaving, and guesses how long it will queue behind this node's others.
@@ -222,8 +224,9 @@ impl Path {
             && self.in_flight_bytes == 0
             && now - self.measured_at > tuning::QUEUE_MEMORY
         {
-            self.typical = self.typical.min(self.nearest * 3 / 2);
-            self.jitter = self.jitter.min(self.nearest / 5);
+            self.typical =
+                self.typical.min(self.nearest + (self.nearest / 2).max(self.spread() / 2));
+            self.jitter = self.jitter.min((self.nearest / 5).max(self.spread() / 6));
         }
         self.busy_until = self.busy_until.max(now) + self.airtime(bytes + tuning::IP_HEADER_BYTES);
         let queued = self.busy_until - now;
@@ -293,6 +296,9 @@ impl Path {
         rtt.smoothed = (rtt.smoothed * weight + sample) / (weight + 1);
         let is_close = |a: Duration, b: Duration| a <= b * 5 / 4 + tuning::TIMEOUT_SLACK;
         let was_idle = departure.queued < self.nearest / 6 + tuning::TIMEOUT_SLACK;
+        if let Some(known) = known.filter(|_| was_idle) {
+            self.scatter.add(measured, known.floor, self.steady_far_limit());
+        }
         let earlier = if is_close(rtt.floor, measured) { rtt.clean } else { 0 };
         let is_clean = self.is_steady() && is_close(measured, rtt.floor);
         // A pipe that is full gives no clean answers, and stays full until it is known for one.
@@ -326,7 +332,7 @@ impl Path {
         if known.is_some() && !is_distant && !self.is_far(rtt) {
             self.jitter = (self.jitter * 15 + stray) / 16;
         }
-        self.steer_window(measured, longest_allowed(rtt.floor), departure.in_flight_bytes);
+        self.steer_window(measured, self.longest_allowed(rtt.floor), departure.in_flight_bytes);
     }
 
     /// What to expect of a peer once whatever slowed it has had time to pass.
@@ -340,8 +346,23 @@ impl Path {
         rtt.floor * 2 + tuning::TIMEOUT_SLACK >= self.nearest
     }
 
+    /// How much longer than the least a round trip to a near peer can be by chance.
+    fn spread(&self) -> Duration {
+        self.scatter.range(self.nearest)
+    }
+
     fn far_limit(&self) -> Duration {
+        self.steady_far_limit().max(self.nearest + self.spread())
+    }
+
+    fn steady_far_limit(&self) -> Duration {
         self.nearest.mul_f32(tuning::FAR_FACTOR) + tuning::FAR_MARGIN
+    }
+
+    /// The round trip that a full window may take on a path with this floor.
+    fn longest_allowed(&self, floor: Duration) -> Duration {
+        let queue = floor.max(tuning::LEAST_ROUND_TRIP).mul_f32(tuning::QUEUE_SHARE);
+        floor + queue.max(self.spread() / 2)
     }
 
     /// If those who were near all answer as far ones would, and not for this node's own queue, then
@@ -404,9 +425,4 @@ impl Path {
         };
         self.window_bytes = window.clamp(tuning::LEAST_WINDOW_BYTES, tuning::MOST_WINDOW_BYTES);
     }
-}
-
-/// The round trip that a full window may take on a path with this floor.
-fn longest_allowed(floor: Duration) -> Duration {
-    floor + floor.max(tuning::LEAST_ROUND_TRIP).mul_f32(tuning::QUEUE_SHARE)
 }

@@ -123,9 +123,10 @@ pub fn has_sites(terrain: &impl Terrain, audience: &[PersonId], me: PersonId) ->
     is_split(audience.len(), near, far.len())
 }
 
-/// The same, from how many neighbours are near and far.
+/// The same, from how many neighbours are near and far. One peer who is much nearer than the rest,
+/// by a cable or by malice, makes no site.
 pub fn is_split(members: usize, near: usize, far: usize) -> bool {
-    row_bits(members) > 0 && far * 4 > near && far > 2
+    row_bits(members) > 0 && far * 4 > near && far > 2 && near > 1
 }
 
 /// Whether nearly all neighbours are near and answer, so that other members probably do too.
