@@ -113,6 +113,8 @@ pub struct Profile {
     pub address: SocketAddr,
     /// Of two profiles, the higher version is the newer.
     pub version: u64,
+    /// The start of the hash of their card's key package. An empty disk makes a new one.
+    pub card: [u8; 2],
 }
 
 impl Statement for Profile {

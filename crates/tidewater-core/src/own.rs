@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use crate::{
+    codec,
     identity::{Card, Identity, Profile, Signed},
     ids::PersonId,
     mls::{Mls, OwnPackage},
@@ -27,8 +28,10 @@ impl Own {
     ) -> Own {
         let (profile, package) = records.get(&Key::own(Table::Own)).unwrap_or_else(|| {
             let person = identity.id();
-            let profile = Profile { person, name: placeholder(person), address, version: unix_s };
-            let made = (Signed::new(identity, profile), mls.package(None));
+            let (name, package) = (placeholder(person), mls.package(None));
+            let card = codec::hash("card", &package.package);
+            let profile = Profile { person, name, address, version: unix_s, card };
+            let made = (Signed::new(identity, profile), package);
             records.put(&Key::own(Table::Own), &made);
             made
         });

@@ -144,6 +144,8 @@ pub enum Item {
     Piece(Piece),
     /// A datagram of a link, from one member to another who is out of its direct reach.
     Tunnel(Short, Short, Bytes),
+    /// A member of a large group is about to commit a refresh.
+    Intent(Short),
 }
 
 /// What it takes to enter an epoch.
@@ -275,6 +277,8 @@ pub enum Talk {
     Fallen(Offer),
     /// The answer to a request for pieces in this lane: pieces, and whole bodies that are too small to cut.
     Pieces(u8, Vec<Item>),
+    /// "I made that body and no longer have it", or of a share, "I have given it up."
+    Gone(EpochTag, BodyKind),
 }
 
 impl Talk {
@@ -457,9 +461,13 @@ impl fmt::Debug for Frame {
                 Item::Message(_) => "message",
                 Item::Update(..) => "update",
                 Item::Notice(..) => "notice",
-                Item::Body(..) => "body",
+                Item::Body(epoch, kind, _) => return write!(f, "body {}/{kind:?}", epoch.height),
+                Item::Piece(Piece { audience: Audience::Entrants(epoch, kind), index, .. }) => {
+                    return write!(f, "piece {}/{kind:?} {index}", epoch.height);
+                }
                 Item::Ticket(..) => "ticket",
                 Item::Query(..) => "query",
+                Item::Intent(_) => "intent",
                 Item::Receipt(_) => "receipt",
                 Item::Piece(_) => "piece",
                 Item::Tunnel(..) => "tunnel",
@@ -478,8 +486,13 @@ impl fmt::Debug for Frame {
                 Talk::Ledger(..) => "ledger",
                 Talk::AskProof(..) => "ask-proof",
                 Talk::Proof(_) => "proof",
-                Talk::AskPieces(..) => "ask-pieces",
-                Talk::Pieces(..) => "pieces",
+                Talk::AskPieces(AskPieces { wants, lane, .. }) => {
+                    write!(f, "ask-pieces lane={lane}")?;
+                    let mut names = wants.iter().map(|(epoch, kind, _)| (epoch.height, kind));
+                    return names.try_for_each(|(height, kind)| write!(f, " {height}/{kind:?}"));
+                }
+                Talk::Pieces(_, parts) => return write!(f, "pieces {}", parts.len()),
+                Talk::Gone(..) => "gone",
                 Talk::AskWay(_) => "ask-way",
                 Talk::Way(Way::None(_)) => "no-way",
                 Talk::Way(Way::Steps(_)) => "steps",

@@ -115,7 +115,13 @@ impl Forger {
     /// Signs a join of someone whose key it also has.
     pub fn invite(&mut self, puppet: &Identity, generation: u32) -> SignedUpdate {
         let address = ([127, 0, 0, 9], 9).into();
-        let profile = Profile { person: puppet.id(), name: "puppet".into(), address, version: 1 };
+        let profile = Profile {
+            person: puppet.id(),
+            name: "puppet".into(),
+            address,
+            version: 1,
+            card: [0; 2],
+        };
         self.update(Action::Join(vec![Invite {
             profile: Signed::new(puppet, profile),
             generation,

@@ -65,6 +65,19 @@ pub fn invite(
     Ok(invites.into_iter().map(carrier).collect())
 }
 
+/// Starts a refresh of this node's keys. It is no update of the ledger, so it is announced instead.
+pub fn refresh(cx: &mut Context, common: &mut Common) -> Result<(), Error> {
+    let Common { keys, proposer, spread, .. } = common;
+    keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
+    proposer.starters.on_start(cx, cx.me);
+    cx.links.renew_sessions();
+    if keys.is_large() {
+        let intent = Cargo::new(Arc::new(Item::Intent(cx.me.short())), keys.members(), None);
+        spread.broadcast(cx, &keys.book, [intent]);
+    }
+    Ok(())
+}
+
 /// Starts the removal of this person, if they have a seat. It stays unsigned until this node
 /// `is_abreast` of the ledgers in reach.
 pub fn unseat(
@@ -163,7 +176,7 @@ fn start(
     let (id, update) = (update.id(), Arc::new(Signed::new(&cx.identity, update)));
     common.keys.book.add(&mut cx.records, &update);
     common.on_updates(cx, std::slice::from_ref(&update), &packages);
-    common.proposer.on_own_update(cx);
+    common.proposer.starters.on_start(cx, cx.me);
     let cargo = Cargo::new(Arc::new(Item::Update(update, packages)), common.keys.members(), None);
     common.spread.broadcast(cx, &common.keys.book, [cargo]);
     Ok(id)

@@ -55,7 +55,7 @@ use crate::{
     records::{Key, Table},
     time::{Instant, earliest},
     tuning,
-    wire::{Backlog, Item, Push, Scope, Short, Talk, Tone, Topic},
+    wire::{Audience, Backlog, Item, Push, Scope, Short, Talk, Tone, Topic},
 };
 
 /// One group.
@@ -252,10 +252,8 @@ impl Group {
     }
 
     pub fn refresh(&mut self, cx: &mut Context) -> Result<UpdateId, Error> {
-        let Common { keys, proposer, .. } = &mut self.common;
-        keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
-        proposer.on_own_update(cx);
-        cx.links.renew_sessions();
+        commands::refresh(cx, &mut self.common)?;
+        let keys = &self.common.keys;
         let carrier = self.reports.next_refresh(keys);
         Ok(self.reports.start(cx, keys, UpdateKind::Refresh, carrier))
     }
@@ -383,7 +381,10 @@ impl Group {
                     hellos.spread_rumour(cx, common);
                 }
             }
-            Talk::Pieces(lane, parts) if is_member => {
+            Talk::Gone(epoch, kind) if is_member => {
+                chase.fetch.on_gone(Audience::Entrants(epoch, kind));
+            }
+            Talk::Pieces(lane, parts) if is_known => {
                 chase.on_pieces(cx, keys, spread, peer, (lane, parts));
             }
             Talk::Reaches(reached) if is_known => {
@@ -392,7 +393,11 @@ impl Group {
                     repair.rounds.quicken(cx);
                 }
             }
-            Talk::Backlog(_) | Talk::Way(_) | Talk::Pieces(..) | Talk::Reaches(_) => {}
+            Talk::Backlog(_)
+            | Talk::Way(_)
+            | Talk::Gone(..)
+            | Talk::Pieces(..)
+            | Talk::Reaches(_) => {}
         }
     }
 

@@ -7,7 +7,7 @@ use crate::{
     ids::PersonId,
     ledger::{
         Ledger, Offer,
-        update::{self, SignedUpdate},
+        update::{self, Action, SignedUpdate},
     },
     rations::Source,
     repair::updates::Lead,
@@ -45,6 +45,10 @@ pub fn on_pushed(
             return false;
         }
         let new = common.keys.book.take(&mut cx.records, cx.me, from, &offer);
+        let needs_commit = matches!(update.action, Action::Join(_) | Action::Remove { .. });
+        if needs_commit && !new.is_empty() && update.author != cx.me {
+            common.proposer.starters.on_start(cx, update.author);
+        }
         common.on_updates(cx, &new, packages);
     }
     if !common.keys.book.holds(id) {

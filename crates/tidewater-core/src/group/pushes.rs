@@ -99,6 +99,11 @@ impl Pushes {
             (Item::Ticket(package, committer), _) => {
                 common.proposer.on_ticket(cx, &common.keys, package, *committer, push.scope)
             }
+            (Item::Intent(starter), _) => {
+                let starter = common.keys.book.complete(*starter);
+                let starter = starter.filter(|&starter| starter != cx.me && common.seats(from));
+                starter.inspect(|&starter| common.proposer.starters.on_start(cx, starter)).is_some()
+            }
             (Item::Query(sender, run), _) => {
                 common.spread.routes.on_relayed(cx, &common.keys.book, sender.short(), from);
                 if common.has_room_for(cx, from) {

@@ -370,7 +370,8 @@ mod tests {
     fn an_update_has_seen_only_its_own_side_of_a_fork_until_the_sides_meet() {
         let me = Identity::from_secret(&[1; 32]);
         let (author, address) = (me.id(), ([127, 0, 0, 1], 1).into());
-        let profile = Profile { person: author, name: "Me".into(), address, version: 0 };
+        let profile =
+            Profile { person: author, name: "Me".into(), address, version: 0, card: [0; 2] };
         let founder = Invite { profile: Signed::new(&me, profile), generation: 0 };
         let action = Action::Found { name: "Ops".into(), nonce: [0; 16], founder };
         let root = SignedUpdate::new(Signed::new(

@@ -47,6 +47,8 @@ struct Attempt {
     advice: Option<Route>,
     /// and how many times.
     tickets: usize,
+    /// When it last had such advice.
+    advised_at: Instant,
     /// How many members of a better head did not know the way there.
     shrugs: u32,
     /// Whether a roster could not be decoded.
@@ -77,11 +79,21 @@ impl Chase {
 
     /// Whether this node has to leave committing to those in a better head, or two branches
     /// would leapfrog. A winner that it can't get into does not hold it up for ever if it
-    /// `is_pressed` by an update or a message of its own.
+    /// `is_pressed` by an update or a message of its own, nor if there is no sign that anyone is in it.
     pub fn must_wait(&self, cx: &Context, keys: &Keys, is_pressed: bool) -> bool {
         let factor = if keys.is_large() { tuning::FAR_PATIENCE } else { 1 };
         let is_hopeful = |attempt: &Attempt| {
-            !is_pressed || cx.now - attempt.since < cx.trips(tuning::GIVE_UP_TRIPS * factor)
+            let target = self.claims.target(keys).and_then(|target| keys.keyring.recent(target));
+            let signs = [attempt.since, attempt.advised_at, self.fetch.progress_at()];
+            let life_at = signs.into_iter().chain(target.and_then(|known| known.learned_at)).max();
+            let members = keys.book.seats().standing().len();
+            let wait = tuning::DESERTED_WAIT * cx.across_sites(members, tuning::SITES_PATIENCE);
+            let is_deserted = keys.is_large()
+                && !self.claims.has_holder()
+                && life_at.is_some_and(|at| cx.now - at > wait);
+            !is_deserted
+                && (!is_pressed
+                    || cx.now - attempt.since < cx.trips(tuning::GIVE_UP_TRIPS * factor))
         };
         self.attempt.as_ref().map_or(self.claims.last_until().is_some(), is_hopeful)
     }
@@ -174,6 +186,7 @@ impl Chase {
             Way::Rejoin { .. } | Way::Likewise { .. } => return false,
         };
 
+        attempt.advised_at = cx.now;
         let members = keys.book.seats().standing().len();
         let patience = cx.patience(tuning::TICKET_TRIPS)
             + cx.links.airtime(members * tuning::REJOIN_BYTES_PER_MEMBER);
@@ -190,7 +203,9 @@ impl Chase {
         attempt.tickets += 1;
         attempt.not_before = cx.now + patience * cx.across_sites(members, tuning::SITES_PATIENCE);
         attempt.advice = route;
-        let request = Request { serial, refreshes, target: self.claims.target(keys), route };
+        let (target, is_let_down) =
+            (self.claims.target(keys), self.fetch.is_stuck() || !self.spoiled.is_empty());
+        let request = Request { serial, refreshes, target, route, is_let_down };
         self.tickets.send(cx, keys, spread, request);
         attempt.tickets == 1
     }
@@ -208,7 +223,8 @@ impl Chase {
         for part in parts.into_iter().take(tuning::PIECES_ASKED.1) {
             let Audience::Entrants(tag, kind) = part.audience() else { continue };
             let Some(Known { epoch, .. }) = keys.keyring.recent(tag) else { continue };
-            if self.bodies.get(tag, kind).is_some() || spread.assembly.holds(&part) {
+            let is_trusted = keys.book.seats().stands(peer) || peer == epoch.header.author;
+            if !is_trusted || self.bodies.get(tag, kind).is_some() || spread.assembly.holds(&part) {
                 continue;
             }
             let whole = match &part {
@@ -248,6 +264,14 @@ impl Chase {
             let sources = Sources { keys, claims: &self.claims, rounds, assembly };
             self.fetch.ask_on_behalf(cx, sources, &self.bodies, (peer, ask));
         }
+        let is_gone = |&&(epoch, kind, _): &&(EpochTag, BodyKind, _)| {
+            let author = keys.keyring.recent(epoch).map(|known| known.epoch.header.author);
+            self.bodies.get(epoch, kind).is_none()
+                && (author == Some(cx.me) || self.fetch.has_given_up(epoch, kind))
+        };
+        if let Some(&(epoch, kind, _)) = ask.wants.iter().take(tuning::BODIES_ASKED).find(is_gone) {
+            cx.talk(self.group, peer, Talk::Gone(epoch, kind));
+        }
         self.fetch.serve(cx, (&self.bodies, assembly), ask)
     }
 
@@ -281,7 +305,14 @@ impl Chase {
         let attempt = self.attempt.get_or_insert(Attempt { since: now, ..Attempt::default() });
         attempt.asking.take_if(|&mut (peer, asked_at)| cx.answer_due(peer, asked_at) <= now);
 
-        let steps = path.iter().flat_map(|path| &path.steps);
+        // What follows a Welcome is of no use without it, and would hide that it is not coming.
+        let is_shut_out = |(known, kind): &(Known, _)| {
+            *kind == BodyKind::Welcome && self.bodies.get(known.epoch.tag(), *kind).is_none()
+        };
+        let steps = path.as_ref().map_or(&[][..], |path| &path.steps);
+        let wanted =
+            if steps.first().is_some_and(is_shut_out) && keys.is_large() { 1 } else { steps.len() };
+        let steps = steps.iter().take(wanted);
         let lacks: Vec<_> = steps
             .flat_map(|(known, _)| {
                 self.bodies.lacking(&known.epoch, cx.me).map(move |kind| (known, kind))
@@ -289,7 +320,8 @@ impl Chase {
             .map(|(known, kind)| {
                 let announced = self.announced.iter().find(|(tag, _)| *tag == known.epoch.tag());
                 let lead = if keys.is_large() { tuning::BODY_TRIPS } else { tuning::PIECE_TRIPS };
-                Lack { known, kind, due_at: announced.map_or(now, |(_, at)| *at + cx.trips(lead)) }
+                let due_at = announced.map_or(now, |(_, at)| *at + cx.trips(lead));
+                Lack { known, kind, due_at, is_announced: announced.is_some() }
             })
             .collect();
         let sources = Sources { keys, claims: &self.claims, rounds, assembly: &spread.assembly };
@@ -333,7 +365,8 @@ impl Chase {
     }
 
     /// A refresh that is about to be lost with this node's branch is done again by a ticket. In a
-    /// large group that goes to everyone at once, to share the commit that ends the fork.
+    /// large group that goes to everyone at once, to share the commit that ends the fork, and again
+    /// whenever a notice shows that it has gone astray.
     fn save_refresh(
         &mut self,
         cx: &mut Context,
@@ -343,14 +376,16 @@ impl Chase {
         refreshes: u64,
     ) {
         let from = keys.branch.footholds().find(|known| Some(known.epoch.tag()) == path.from);
-        let (Some(attempt), Some(from), Some(head)) = (&self.attempt, from, keys.branch.head())
+        let (Some(from), Some(head), Some((goal, _))) =
+            (from, keys.branch.head(), path.steps.last())
         else {
             return;
         };
-        let is_sent = self.tickets.last().is_some_and(|(at, _)| at >= attempt.since);
-        if keys.is_large() && from.refreshes < head.refreshes && !is_sent {
-            let (serial, target) = (from.state.serial(cx.me), self.claims.target(keys));
-            self.tickets.send(cx, keys, spread, Request { serial, refreshes, target, route: None });
+        let is_owed = from.refreshes < head.refreshes.max(self.tickets.refreshes());
+        if keys.is_large() && is_owed && !self.tickets.is_in_time_for_child(cx, goal) {
+            let (serial, target) = (from.state.serial(cx.me), Some(goal.epoch.tag()));
+            let request = Request { serial, refreshes, target, route: None, is_let_down: false };
+            self.tickets.send(cx, keys, spread, request);
         }
     }
 

@@ -65,6 +65,11 @@ impl Claims {
         self.all.values().filter(move |claim| is_large || claim.source != Source::Hearsay)
     }
 
+    /// Whether a member has told this node that it is itself in a better head.
+    pub fn has_holder(&self) -> bool {
+        self.all.values().any(|claim| claim.source == Source::Hello)
+    }
+
     /// Until when there is word of a better head.
     pub fn last_until(&self) -> Option<Instant> {
         self.all.values().map(|claim| claim.until).max()

@@ -5,14 +5,22 @@
 //! Each piece belongs to one *lane*, and each lane asks one member at a time, so no piece comes
 //! twice.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom},
 };
 
-use super::{bodies::Bodies, claims::Claims, holders::Holders, tickets::Route, way};
+use super::{
+    bodies::{self, Bodies},
+    claims::Claims,
+    holders::Holders,
+    way,
+};
 use crate::{
     context::Context,
     epochs::{Keys, header::EpochTag, keyring::Known},
@@ -32,6 +40,8 @@ pub struct Lack<'a> {
     pub kind: BodyKind,
     /// When to stop waiting for the push, if none of it comes.
     pub due_at: Instant,
+    /// Whether its epoch's notice came by the push, and so is new.
+    pub is_announced: bool,
 }
 
 impl Lack<'_> {
@@ -88,6 +98,8 @@ pub struct Fetch {
     progress_at: Instant,
     due_at: Option<Instant>,
     is_stuck: bool,
+    /// The last few bodies that this node or another has given up, newest first.
+    gone: VecDeque<Audience>,
     /// How often each piece has been served. The rarest go first, so that a sole holder gives out
     /// every piece once before it gives any twice.
     served: BTreeMap<(EpochTag, BodyKind, u16), u32>,
@@ -105,6 +117,25 @@ impl Fetch {
     /// Whether nobody who can be found seems to have what is lacking.
     pub fn is_stuck(&self) -> bool {
         self.is_stuck
+    }
+
+    /// Word that a body is not to be had. This node still looks for it a little.
+    pub fn on_gone(&mut self, body: Audience) {
+        if !self.gone.contains(&body) {
+            self.gone.truncate(tuning::BODIES_ASKED);
+            self.gone.push_front(body);
+        }
+    }
+
+    /// Whether to tell those who ask for a share that it is gone. A row that gives up together
+    /// rejoins by one commit, where it would take one for every few.
+    pub fn has_given_up(&self, epoch: EpochTag, kind: BodyKind) -> bool {
+        matches!(kind, BodyKind::Share(_)) && self.gone.contains(&Audience::Entrants(epoch, kind))
+    }
+
+    /// When a piece that was lacking last came.
+    pub fn progress_at(&self) -> Instant {
+        self.progress_at
     }
 
     /// Goes on from a member who has just shown the way. The wait starts afresh only if this node
@@ -156,11 +187,10 @@ impl Fetch {
             all.for_each(|lane| (lane.dry, lane.not_before) = (0, now));
             self.is_wide |= keys.is_large() && overdue.len() > 2;
         }
-        self.progress_at = lacks
-            .iter()
-            .take(tuning::LANES)
-            .filter_map(pushed_at)
-            .fold(self.progress_at, Instant::max);
+        // Later epochs go on being pushed, whatever has become of this one.
+        let is_first = |lack: &&Lack| lack.known.epoch.id == overdue[0].known.epoch.id;
+        let pushes = lacks.iter().filter(is_first).filter_map(pushed_at);
+        self.progress_at = pushes.fold(self.progress_at, Instant::max);
 
         self.is_wide &= self.lanes.iter().any(|lane| lane.dry < tuning::DRY_ASKS);
         let lanes = if self.is_wide { tuning::LANES } else { 1 };
@@ -195,19 +225,25 @@ impl Fetch {
 
         let in_use = self.lanes[..lanes].iter().chain(&self.errands[..errands]);
         self.due_at = earliest([self.due_at, in_use.map(|lane| lane.due_at(cx)).min()]);
-        let members = keys.book.seats().standing().len();
-        // Only its author is sure to have a share.
-        let is_orphan = Route::to(cx, keys, overdue[0].known.epoch.header.author).is_none();
-        let wait = cx.trips(tuning::FETCH_TRIPS).min(tuning::LONGEST_FETCH)
-            / if is_orphan { 2 } else { 1 };
-        let patience =
-            wait * cx.across_sites(members, tuning::SITES_PATIENCE) * u32::from(keys.is_large());
+        // Only its author is sure to have a share. A new Welcome is no larger than an old one. And
+        // the push of a new epoch is more likely slow than lost.
+        let Lack { known, kind, is_announced, .. } = *overdue[0];
+        let patience = match patience(cx, keys) {
+            usual if cx.reach(known.epoch.header.author) == Reach::Lost => usual / 2,
+            usual if is_announced => usual.max(3 * bodies::spreading_time(cx, &known.epoch)),
+            usual if kind == BodyKind::Welcome => usual / 2,
+            usual => usual,
+        };
         let is_dry = self.lanes[..lanes].iter().all(|lane| lane.dry >= tuning::DRY_ASKS);
         // Or a liar could keep this node waiting with one false piece after another.
         let longest = patience + cx.patience(tuning::FETCH_TRIPS);
         let longest = longest + 2 * cx.links.airtime(way::most_bytes(keys));
-        self.is_stuck = is_dry && now - self.progress_at >= patience
+        let is_gone = overdue.iter().any(|lack| self.gone.contains(&lack.audience()));
+        self.is_stuck = is_dry && (is_gone || now - self.progress_at >= patience)
             || self.first.is_some_and(|(_, since)| now - since > longest);
+        if self.is_stuck && !is_gone {
+            self.on_gone(first);
+        }
     }
 
     /// The answer to a member's request.
@@ -281,6 +317,7 @@ impl Fetch {
                 known,
                 kind,
                 due_at: cx.now,
+                is_announced: false,
             })
         };
         let lacks: Vec<_> = ask.wants.iter().take(tuning::BODIES_ASKED).filter_map(lack).collect();
@@ -399,6 +436,13 @@ impl Lane {
         let spread = cx.trips(trips) / 2 + excess * tuning::FAR_PAUSES;
         self.not_before = cx.now + cx.trips(trips) / 2 + cx.up_to(spread);
     }
+}
+
+/// How long a search may bring nothing. In a small group all who may have a body are soon asked.
+fn patience(cx: &Context, keys: &Keys) -> Duration {
+    let members = keys.book.seats().standing().len();
+    let wait = cx.trips(tuning::FETCH_TRIPS).min(tuning::LONGEST_FETCH);
+    wait * cx.across_sites(members, tuning::SITES_PATIENCE) * u32::from(keys.is_large())
 }
 
 /// How many pieces to ask for at a time: all lanes together fill the radio for a few round trips.

@@ -149,9 +149,9 @@ impl Holders<'_> {
             && self.keys.book.seats().stands(person)
     }
 
+    /// Even one who has since been removed: it may be the only holder of a share, which it signed.
     fn author(&self, cx: &Context) -> Option<PersonId> {
-        let author = self.epoch.header.author;
-        (cx.reach(author) != Reach::Lost && self.keys.book.seats().stands(author)).then_some(author)
+        Some(self.epoch.header.author).filter(|&author| cx.reach(author) != Reach::Lost)
     }
 
     fn entrants(&self) -> impl Iterator<Item = PersonId> {

@@ -12,5 +12,6 @@ pub mod claims;
 pub mod fetch;
 mod holders;
 pub mod proposer;
+mod starters;
 pub mod tickets;
 pub mod way;

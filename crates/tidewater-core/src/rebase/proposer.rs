@@ -1,8 +1,8 @@
 //! Re-proposal is a difference, not a retry.
 //!
 //! Whatever the ledger says and the head's roster doesn't, plus every ticket at hand, is one
-//! commit that any member can make. A member's own new update is committed at once. Any other
-//! difference is committed by whoever's wait ends first, and the rest stand down when its notice
+//! commit that any member can make. A new update is committed by its [starter](super::starters). Any
+//! other difference is committed by whoever's wait ends first, and the rest stand down when its notice
 //! comes. The waits only avoid waste: any number of members may be dead, or collide.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -11,6 +11,7 @@ use super::{
     authoring::{self, Difference},
     bodies,
     chase::Chase,
+    starters::Starters,
     tickets::{Request, Route},
 };
 use crate::{
@@ -47,18 +48,12 @@ struct Wait {
     rank: usize,
 }
 
-/// An update of this node's own that it has not yet committed.
-struct Eager {
-    since: Instant,
-    due_at: Option<Instant>,
-}
-
 /// One group's commits.
 #[derive(Default)]
 pub struct Proposer {
     group: GroupId,
     tickets: BTreeMap<PersonId, Ticket>,
-    eager: Option<Eager>,
+    pub starters: Starters,
     /// The ledger and head that the wait is for, unless tickets have come since.
     looked_at: Option<([u8; 12], Option<EpochTag>)>,
     head: Option<EpochTag>,
@@ -75,14 +70,6 @@ impl Proposer {
 
     pub fn deadline(&self) -> Option<Instant> {
         self.due_at
-    }
-
-    /// This node has started an update, and commits it as soon as it may.
-    ///
-    /// Leaving that to one member would be simpler, but a commit fills in only its author's path
-    /// of the MLS tree, and until many have done that each is as long as the group is large.
-    pub fn on_own_update(&mut self, cx: &Context) {
-        self.eager = Some(Eager { since: cx.now, due_at: None });
     }
 
     /// A member has turned up on a branch that lost. Its ticket will soon be with a committer,
@@ -133,7 +120,7 @@ impl Proposer {
     /// Begins a branch of one, from which everyone with a seat is then added.
     pub fn begin_root(&mut self, cx: &mut Context, keys: &mut Keys, refreshes: u64) {
         authoring::root(cx, keys, self.group, refreshes);
-        self.on_own_update(cx);
+        self.starters.on_start(cx, cx.me);
     }
 
     /// Commits if it is this node's turn. `refreshes` is how many it has been asked for, and
@@ -150,21 +137,19 @@ impl Proposer {
         self.due_at = None;
         if must_wait || !keys.book.seats().stands(cx.me) {
             (self.wait, self.looked_at) = (None, None);
-            self.eager.iter_mut().for_each(|eager| eager.due_at = None);
+            self.starters.pause();
             return;
         }
         let Some(head) = keys.branch.head() else { return self.wait_for_root(cx, keys, refreshes) };
 
         let is_stale = head.refreshes < refreshes;
         self.look(cx, keys, head);
-        let has_work = is_stale || self.wait.is_some();
-        self.eager
-            .take_if(|eager| !has_work || cx.now - eager.since > cx.trips(tuning::EAGER_TRIPS));
-        // Several who had to wait for the same epoch would all commit on entering it.
-        let eager_at = self.eager.as_mut().map(|eager| {
-            let spread = if eager.since == cx.now { 0 } else { tuning::GATHER_TRIPS };
-            *eager.due_at.get_or_insert_with(|| cx.now + cx.up_to(cx.trips(spread)))
-        });
+        if !is_stale && self.wait.is_none() {
+            self.starters.on_done();
+        }
+        let gathered_at =
+            self.wait.as_ref().map(|wait| wait.grew_at + turn(cx, keys, 0, wait.size));
+        let eager_at = self.starters.due_at(cx, keys, gathered_at);
         let mut is_due = eager_at.is_some_and(|at| at <= cx.now);
         self.due_at = eager_at;
         if let Some(wait) = &self.wait {
@@ -195,13 +180,13 @@ impl Proposer {
             is_due |= due_at <= cx.now;
             self.due_at = earliest([self.due_at, Some(due_at)]);
         }
-        if is_stale && !is_due && self.eager.is_none() {
+        if is_stale && !is_due && eager_at.is_none() {
             is_due = self.redo_refresh(cx, keys, chase, spread, refreshes);
         }
         if is_due && let Some(until) = unheard_until(cx, keys).filter(|&until| cx.now < until) {
             self.due_at = Some(until);
         } else if is_due {
-            self.eager = None;
+            self.starters.on_done();
             self.commit(cx, keys, chase, spread, refreshes);
             // Looks again at once: part of the difference may have been left out.
             (self.wait, self.looked_at, self.due_at) = (None, None, Some(cx.now + cx.trips(1)));
@@ -269,12 +254,10 @@ impl Proposer {
         let spreading = factor * bodies::spreading_time(cx, &head.epoch) * u32::from(is_large);
         let (author, patience) =
             (head.epoch.header.author, cx.patience(tuning::TICKET_TRIPS) + spreading);
-        let entered_at = keys.keyring.recent(head.epoch.tag()).and_then(|known| known.learned_at);
-        let sent_at = chase
-            .tickets
-            .last()
-            .map(|(at, _)| at)
-            .filter(|&at| Some(at) >= entered_at || cx.now - at < patience);
+        let known = keys.keyring.recent(head.epoch.tag());
+        let is_in_time = known.is_none_or(|known| chase.tickets.is_in_time_for_child(cx, known));
+        let sent_at = chase.tickets.last().map(|(at, _)| at);
+        let sent_at = sent_at.filter(|&at| is_in_time || !is_large && cx.now - at < patience);
         let due_at = sent_at.map(|at| at + patience + turn(cx, keys, self.rank(cx, keys, head), 1));
         if author == cx.me || due_at.is_some_and(|at| at <= cx.now) {
             return true;
@@ -282,7 +265,8 @@ impl Proposer {
         if sent_at.is_none() {
             let (serial, route) =
                 (head.state.serial(cx.me), Route::to(cx, keys, author).filter(|_| !is_large));
-            let request = Request { serial, refreshes, target: chase.claims.target(keys), route };
+            let target = chase.claims.target(keys);
+            let request = Request { serial, refreshes, target, route, is_let_down: false };
             chase.tickets.send(cx, keys, spread, request);
         }
         let next = due_at.unwrap_or(cx.now + patience);

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, sync::Arc};
 use crate::{
     codec,
     context::{Cargo, Context},
-    epochs::{Keys, header::EpochTag, roster::Roster},
+    epochs::{Keys, header::EpochTag, keyring::Known, roster::Roster},
     ids::{GroupId, PersonId},
     link::{Class, Reach},
     mls::{OwnPackage, Stamp},
@@ -44,6 +44,9 @@ pub struct Request {
     /// The better head that this node knows of.
     pub target: Option<EpochTag>,
     pub route: Option<Route>,
+    /// Whether a commit on the way there would not open or could not be had. Its author is then
+    /// likely to be dead or lying, and is also the likeliest to be named as the committer.
+    pub is_let_down: bool,
 }
 
 struct Ticket {
@@ -75,6 +78,18 @@ impl Tickets {
         self.made.front().map(|ticket| (ticket.sent_at, ticket.serial))
     }
 
+    /// Whether the last ticket can be in the hands of whoever commits on an epoch, though that
+    /// epoch did not grant it: it was sent too late for it, or later still.
+    pub fn is_in_time_for_child(&self, cx: &Context, epoch: &Known) -> bool {
+        let way = cx.trips(tuning::TICKETS_IN_TRIPS);
+        self.made.front().is_some_and(|ticket| Some(ticket.sent_at + way) >= epoch.learned_at)
+    }
+
+    /// How many refreshes the last ticket stands for.
+    pub fn refreshes(&self) -> u64 {
+        self.made.front().map_or(0, |ticket| ticket.refreshes)
+    }
+
     /// Every key package that a Welcome may be for, and how many refreshes each stands for.
     pub fn packages<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (&'a OwnPackage, u64)> {
         let tickets = self.made.iter().map(|ticket| (&ticket.package, ticket.refreshes));
@@ -84,8 +99,15 @@ impl Tickets {
     /// After a wipe, the Welcome that first let this node in is for a card whose secret is gone.
     /// Fetching it, or waiting for it, would only put off the ticket.
     pub fn lowest_welcome(&self, cx: &Context, keys: &Keys) -> u64 {
-        let card = keys.book.package(&cx.records, cx.me);
-        if card.is_none_or(|card| card == cx.own.package().package) {
+        // A large group's ledger comes without its key packages, and then the profile has to tell.
+        let is_my_card = match keys.book.package(&cx.records, cx.me) {
+            Some(package) => package == cx.own.package().package,
+            None if !keys.is_large() => true,
+            None => {
+                keys.book.profile(cx.me).is_none_or(|known| known.card == cx.own.profile().card)
+            }
+        };
+        if is_my_card {
             return 0;
         }
         self.made.iter().map(|ticket| ticket.height + 1).min().unwrap_or(u64::MAX)
@@ -96,7 +118,7 @@ impl Tickets {
     /// In a large group a new ticket goes only to the likely committer, by way of a member who
     /// reaches them. If that comes to nothing it goes to everyone, and anyone may commit it.
     pub fn send(&mut self, cx: &mut Context, keys: &Keys, spread: &mut Spread, request: Request) {
-        let Request { serial, refreshes, target, route } = request;
+        let Request { serial, refreshes, target, route, is_let_down } = request;
         let last = self.made.front();
         if !last.is_some_and(|ticket| ticket.serial > serial && ticket.refreshes == refreshes) {
             // Nobody may use up the serials by naming an absurd one.
@@ -125,7 +147,7 @@ impl Tickets {
             let frame = codec::encode(&Frame::Push(self.group.short(), push));
             return cx.tunnels.links.send(cx.now, via, Class::Live, frame.into(), None);
         }
-        let is_early = ticket.sent_for.1 <= 2;
+        let is_early = ticket.sent_for.1 <= if is_let_down { 1 } else { 2 };
         let route =
             route.filter(|route| is_early && (keys.is_large() || route.via == route.committer));
         let item = Item::Ticket(ticket.package.package.clone(), route.map(|route| route.committer));

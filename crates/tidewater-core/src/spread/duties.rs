@@ -25,7 +25,11 @@ impl Duties {
         // These are rightly repeated when they have come to nothing.
         let is_repeatable = matches!(
             item,
-            Item::Query(..) | Item::Receipt(_) | Item::Ticket(..) | Item::Tunnel(..)
+            Item::Query(..)
+                | Item::Intent(_)
+                | Item::Receipt(_)
+                | Item::Ticket(..)
+                | Item::Tunnel(..)
         );
         self.done.truncate(tuning::REMEMBERED_DUTIES);
         let is_new = self

@@ -184,6 +184,12 @@ impl Rules {
 
 fn invite(guest: &Identity, generation: u32) -> Invite {
     let address = ([192, 0, 2, 1], 7400).into();
-    let profile = Profile { person: guest.id(), name: "someone".to_owned(), address, version: 1 };
+    let profile = Profile {
+        person: guest.id(),
+        name: "someone".to_owned(),
+        address,
+        version: 1,
+        card: [0; 2],
+    };
     Invite { profile: Signed::new(guest, profile), generation }
 }

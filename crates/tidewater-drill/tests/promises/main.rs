@@ -6,6 +6,7 @@
 mod camps;
 mod catch_up;
 mod crashes;
+mod crowds;
 mod forks;
 mod input;
 mod known_bugs;

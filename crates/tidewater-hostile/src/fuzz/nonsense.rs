@@ -114,7 +114,7 @@ impl Nonsense {
     }
 
     fn talk(&mut self, u: Input) -> Result<Talk> {
-        Ok(match u.int_in_range(0..=18)? {
+        Ok(match u.int_in_range(0..=19)? {
             0..=2 => Talk::Hello(self.hello(u)?),
             3 => Talk::Reaches(few(u, |u| {
                 Ok(Reached { person: self.short(u)?, hops: u.arbitrary()?, life_s: u.arbitrary()? })
@@ -142,6 +142,7 @@ impl Nonsense {
                 most: u.arbitrary()?,
             }),
             18 => Talk::Pieces(u.arbitrary()?, few(u, |u| self.item(u))?),
+            19 => Talk::Gone(self.tag(u)?, body_kind(u)?),
             16 => Talk::AskFallen,
             17 => Talk::Fallen(self.offer(u)?),
             _ => Talk::Backlog(Backlog {
@@ -153,7 +154,7 @@ impl Nonsense {
     }
 
     fn item(&mut self, u: Input) -> Result<Item> {
-        Ok(match u.int_in_range(0..=10)? {
+        Ok(match u.int_in_range(0..=11)? {
             0 | 1 => Item::Message(self.message(u)?),
             2 | 3 => Item::Update(self.update(u)?, few(u, |u| self.package(u))?),
             4 => self.proof(u).map(|proof| Item::Notice(proof.header, proof.roster))?,
@@ -170,6 +171,7 @@ impl Nonsense {
                 Item::Receipt(Signed::new(&self.forger.identity, receipt))
             }
             9 => Item::Tunnel(self.short(u)?, self.short(u)?, junk(u)?),
+            11 => Item::Intent(self.short(u)?),
             _ => (*latest(u, &self.overheard)?).clone(),
         })
     }
@@ -306,7 +308,13 @@ impl Nonsense {
         let address = world::address(u.choose_index(PEOPLE + 1)?);
         Ok(Signed::new(
             &owner,
-            Profile { person: owner.id(), name: name(u)?, address, version: edge(u)? },
+            Profile {
+                person: owner.id(),
+                name: name(u)?,
+                address,
+                version: edge(u)?,
+                card: [0; 2],
+            },
         ))
     }
 

@@ -308,7 +308,10 @@ fn a_ledger_that_is_filled_in_anothers_name_stops_growing_says_so_and_still_take
 fn press_groups(siege: &mut Siege, stranger: &mut Enemy, count: u32, pages: usize) {
     let (author, victim) = (stranger.forger.identity.clone(), siege.person(0));
     let (person, address) = (author.id(), stranger.address);
-    let profile = Signed::new(&author, Profile { person, name: "x".into(), address, version: 0 });
+    let profile = Signed::new(
+        &author,
+        Profile { person, name: "x".into(), address, version: 0, card: [0; 2] },
+    );
     for number in 0..count {
         let founder = Invite { profile: profile.clone(), generation: 0 };
         let action = Action::Found { name: "x".into(), nonce: codec::hash("", &number), founder };

@@ -55,6 +55,7 @@ impl Guest {
             name: "OpenMLS".into(),
             address: peer.address,
             version: 1,
+            card: [0; 2],
         };
         let card = Card {
             profile: Signed::new(&peer.forger.identity, profile),

@@ -189,7 +189,13 @@ fn a_stranger_cannot_pass_for_a_joiner_whose_join_fell() {
         let id = siege.id;
         siege.remove(0, id, 2);
         let address = ([127, 0, 1, 1], 9).into();
-        let profile = Profile { person: identity.id(), name: "new".into(), address, version: 1 };
+        let profile = Profile {
+            person: identity.id(),
+            name: "new".into(),
+            address,
+            version: 1,
+            card: [0; 2],
+        };
         let invite = Invite { profile: Signed::new(&identity, profile), generation: 0 };
         let mut join = former.forger.update(Action::Join(vec![invite]));
         if !is_signed_by_a_former_member {

@@ -1,0 +1,79 @@
+//! Large groups, where every commit is work for all, and many want one at once.
+
+use tidewater_core::{GroupId, api::UpdateState};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{LinkKeys, NodeFault},
+    sim::Script,
+};
+
+use crate::{head, reference_link, secs, settled_on};
+
+/// Enough for commits to be split.
+const MEMBERS: NodeIndex = 70;
+
+fn crowd(link: LinkKeys) -> (Script, GroupId) {
+    settled_on(Script::start_with(1, MEMBERS + 8, link), MEMBERS)
+}
+
+fn commits(mesh: &Script) -> u64 {
+    let running = (0..MEMBERS).filter_map(|node| mesh.node(node));
+    running.map(|(node, _)| node.stats().commits_made).sum()
+}
+
+/// Twelve refreshes, eight joins and two removals in one instant. Returns the commits that they took.
+fn all_at_once(link: LinkKeys) -> u64 {
+    let (mut mesh, group) = crowd(link);
+    let before = commits(&mesh);
+    let mut updates: Vec<_> = (2..14).map(|by| (by, mesh.refresh(by, group))).collect();
+    updates.extend((0..8).map(|n| (20 + n, mesh.add(20 + n, group, MEMBERS + n))));
+    updates.extend((0..2).map(|n| (30 + n, mesh.remove(30 + n, group, n))));
+    mesh.run_for(secs(10));
+
+    assert!(mesh.agree(group, 2..MEMBERS + 8));
+    for (by, update) in updates {
+        assert_eq!(mesh.update(by, group, update), UpdateState::Applied);
+    }
+    commits(&mesh) - before
+}
+
+#[test]
+fn starters_who_hear_each_other_share_a_few_commits() {
+    let commits = all_at_once(reference_link());
+    assert!(commits <= 4, "{commits} commits");
+}
+
+#[test]
+fn jitter_that_exceeds_the_delay_is_not_taken_for_distance() {
+    let link = LinkKeys { delay_ms: Some(1.0), jitter_ms: Some(50.0), ..reference_link() };
+    let commits = all_at_once(link);
+    assert!(commits <= 4, "{commits} commits");
+}
+
+#[test]
+fn a_removed_author_still_gives_out_the_shares_that_only_it_holds() {
+    let (mut mesh, group) = crowd(reference_link());
+    mesh.partition([0..2, 2..MEMBERS]);
+    mesh.commit(0, group, 2);
+    mesh.run_for(secs(1));
+    let winner = head(&mesh, 1, group);
+    mesh.remove(2, group, 0);
+    mesh.run_for(secs(2));
+    mesh.heal();
+    mesh.run_for(secs(10));
+
+    assert!(mesh.agree(group, 1..MEMBERS));
+    let has_replayed = |&node: &_| mesh.entries(node, group).iter().any(|entry| entry.id == winner);
+    assert!((3..MEMBERS).filter(has_replayed).count() > MEMBERS as usize / 2);
+}
+
+#[test]
+fn a_wiped_member_does_not_look_for_the_welcome_that_its_old_card_had() {
+    let (mut mesh, group) = crowd(reference_link());
+    mesh.restart(5, NodeFault::Wipe);
+    mesh.converge(group, 0..MEMBERS);
+
+    // The ledger, and one Welcome with its tree.
+    let bytes = mesh.node(5).unwrap().0.stats().bytes_received;
+    assert!(bytes < 50_000, "{bytes} bytes");
+}
