@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use super::{Clause, Findings, Promise};
 use crate::{
     case::{Camp, Case},
-    facts::{EpochFacts, UpdateFacts, Word},
+    facts::{EpochFacts, SeatReport, UpdateFacts, Word},
     history::{Node, Refusal, SeatState, UpdateKind, UpdateState, Via},
     limits::MAX_MEMBERS,
 };
@@ -58,7 +58,9 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
         _ if !had_no_epoch(case, update, word) => {
             word.epoch.and_then(|id| case.group.epochs.get(id)).is_some_and(lists)
         }
-        UpdateKind::Join(_) => since.any(lists),
+        UpdateKind::Join(_) => {
+            since.any(lists) || was_made_before(case, update, person, generation)
+        }
         _ => ends_listed(case, update.starter, person),
     };
     let by = if had_no_epoch(case, update, word) {
@@ -80,6 +82,19 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
             require(!listed || back, "that epoch lists the member, whom nobody had invited again")
         }
     }
+}
+
+/// A restored starter may ask again for a join that it has forgotten. That takes no new epoch, and
+/// is applied if others took that seat from this starter and the group still lists the joiner.
+fn was_made_before(case: &Case, update: &UpdateFacts, person: Node, generation: u32) -> bool {
+    let is_that_seat = |report: &SeatReport| {
+        (report.state, report.generation, report.by)
+            == (SeatState::Standing, generation, update.starter)
+            && report.reporter != update.starter
+            && report.said < update.started
+    };
+    case.group.reports_on(person).iter().any(is_that_seat)
+        && ends_listed(case, update.starter, person)
 }
 
 /// Whether the group lists a person in the end. Where it ends in pieces, by a schism or a cut that

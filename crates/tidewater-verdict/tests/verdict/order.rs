@@ -149,6 +149,23 @@ fn a_starter_that_is_out_speaks_of_the_groups_epochs() {
 }
 
 #[test]
+fn a_join_that_a_starter_has_forgotten_and_makes_again_needs_no_new_epoch() {
+    for inviter in [3, 1] {
+        let mut story = Story::new();
+        story.join(inviter, (4, 0), &[0, 1, 2, 3, 4]);
+        story.remove(0, 3, &[1, 2, 4]);
+        story.wipe(3);
+        story.enter(&[3], EpochId(0, Id(0)));
+        story.wait(1);
+        let again = story.start(3, Command::Join(4));
+        story.seat(&[3], (4, 0), SeatState::Standing, 3);
+        story.tell(3, Happening::Standing(Standing::Out));
+        story.say(again, UpdateState::Applied);
+        story.breaks(if inviter == 3 { &[] } else { &[Clause::UntrueWord] });
+    }
+}
+
+#[test]
 fn a_starter_that_is_out_speaks_of_the_side_that_it_reaches() {
     for carried_out in [false, true] {
         let mut story = Story::new();
