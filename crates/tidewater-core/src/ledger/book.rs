@@ -302,11 +302,14 @@ impl Book {
             tell(me, old.generation, SeatState::Overturned, old.inviter);
             tell(me, new.generation, SeatState::Standing, new.inviter);
         }
+        // Several may remove one person, and each of them did. But once that person is back, one
+        // more removal of the old seat would read as the end of the new.
         let mut ended = BTreeSet::new();
         for update in new {
             if let Action::Remove { person, generation, .. } = update.action
-                && !before.seats.has_ended(person, generation)
-                && ended.insert((person, generation))
+                && (!before.seats.has_ended(person, generation)
+                    && ended.insert((person, generation))
+                    || !self.seats().stands(person))
             {
                 tell(person, generation, SeatState::Removed, update.author);
             }

@@ -1,6 +1,8 @@
 //! Who is in: absent members, removals that cross, puppets and schisms.
 
-use tidewater_core::api::{DeliveryState, Refusal, SeatState, Standing, UpdateState, WaitReason};
+use tidewater_core::api::{
+    DeliveryState, Happening, Refusal, SeatState, Standing, UpdateState, WaitReason,
+};
 use tidewater_drill::scenario::{NodeFault, NodeSet};
 
 use crate::{secs, settled};
@@ -218,4 +220,19 @@ fn two_who_are_out_do_not_keep_bringing_each_other_back() {
     mesh.heal();
     mesh.converge(group, 0..2);
     (2..4).for_each(|node| assert_eq!(mesh.standing(node, group), Some(Standing::Out)));
+}
+
+#[test]
+fn each_of_two_who_removed_one_member_at_once_is_reported_to_have_done_it() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.remove(0, group, 3);
+    mesh.remove(1, group, 3);
+    mesh.converge(group, 0..3);
+    let remover = |what| match what {
+        Happening::Seat(seat) if seat.state == SeatState::Removed => Some(seat.by),
+        _ => None,
+    };
+    let removers: Vec<_> = mesh.events(2, group).into_iter().filter_map(remover).collect();
+    assert_eq!(removers.len(), 2);
+    assert!((0..2).all(|node| removers.contains(&mesh.person(node))));
 }
