@@ -60,6 +60,8 @@ pub struct Departure {
     /// How long it was expected to queue at this node's radio.
     pub queued: Duration,
     in_flight_bytes: usize,
+    /// All that the radio had been given, up to and with it.
+    given_bytes: u64,
     /// An ack that takes longer than this has been held up, or the path has changed.
     limit: Duration,
 }
@@ -82,6 +84,8 @@ pub struct Path {
     delays: u32,
     /// When the radio is expected to have sent all that it has been given.
     busy_until: Instant,
+    /// How much that is, since the start.
+    given_bytes: u64,
     /// When the last round trip was measured, and when the last datagram left.
     measured_at: Instant,
     sent_at: Instant,
@@ -109,6 +113,7 @@ impl Path {
             window_bytes: tuning::FIRST_WINDOW_BYTES,
             delays: 0,
             busy_until: Instant::default(),
+            given_bytes: 0,
             measured_at: Instant::default(),
             sent_at: Instant::default(),
             in_flight_bytes: 0,
@@ -229,6 +234,7 @@ impl Path {
             self.jitter = self.jitter.min((self.nearest / 5).max(self.spread() / 6));
         }
         self.busy_until = self.busy_until.max(now) + self.airtime(bytes + tuning::IP_HEADER_BYTES);
+        self.given_bytes += (bytes + tuning::IP_HEADER_BYTES) as u64;
         let queued = self.busy_until - now;
         let limit = match peer {
             Some(_) if !self.may_be_piped(peer) => {
@@ -236,7 +242,8 @@ impl Path {
             }
             _ => tuning::LONGEST_ROUND_TRIP,
         };
-        Departure { queued, in_flight_bytes: self.in_flight_bytes + bytes, limit }
+        let (in_flight_bytes, given_bytes) = (self.in_flight_bytes + bytes, self.given_bytes);
+        Departure { queued, in_flight_bytes, given_bytes, limit }
     }
 
     /// A datagram now waits for its ack.
@@ -259,6 +266,10 @@ impl Path {
         measured: Duration,
         departure: Departure,
     ) {
+        // Only what came after this datagram can still be in the radio. Where that is faster than
+        // was guessed, a long transfer would otherwise add seconds to every timeout.
+        let behind = (self.given_bytes - departure.given_bytes) as usize;
+        self.busy_until = self.busy_until.min(now + self.airtime(behind));
         if measured > tuning::LONGEST_ROUND_TRIP {
             return;
         }

@@ -186,3 +186,20 @@ fn the_first_answer_after_a_start_has_an_earlier_opening_repeated() {
     pair.run(50);
     assert_eq!(pair.links[1].stats.datagrams_rejected, 2);
 }
+
+#[test]
+fn a_long_transfer_on_a_fast_link_does_not_put_off_the_next_retry() {
+    let mut pair = Pair::unmet();
+    pair.delay = TICK;
+    for round in 0..10 {
+        pair.send(Class::Backlog, vec![round; 500_000]);
+        pair.run(60);
+    }
+    assert_eq!(pair.frames.len(), 10);
+    pair.mtu[0] = 0;
+    pair.send(Class::Backlog, vec![1]);
+    pair.run(1);
+    pair.mtu[0] = MAX_DATAGRAM_BYTES;
+    pair.run(2 * tuning::LEAST_TIMEOUT.as_millis() as u32);
+    assert_eq!(pair.frames.len(), 11);
+}
