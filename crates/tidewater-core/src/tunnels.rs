@@ -10,6 +10,7 @@ use std::{
 };
 
 use crate::{
+    epochs::header::EpochTag,
     ids::{GroupId, PersonId},
     link::{Links, Reach},
     messages::tally::Tally,
@@ -18,8 +19,8 @@ use crate::{
     wire::Short,
 };
 
-/// The digest of a ledger, and the tally of the messages that two people share.
-type Holdings = ([u8; 12], Tally);
+/// The digest of a ledger, a head, and the tally of the messages that two people share.
+type Holdings = ([u8; 12], Option<EpochTag>, Tally);
 
 /// A node's tunnels.
 pub struct Tunnels<T> {
@@ -79,7 +80,7 @@ impl<T> Tunnels<T> {
         self.chosen_at.iter().filter(is_busy).count() < tuning::MOST_TUNNELS
     }
 
-    /// A peer holds the same messages of a group as this node, and this ledger.
+    /// A peer holds the same messages of a group as this node, and this ledger and head.
     pub fn on_level(&mut self, now: Instant, (group, peer): (GroupId, PersonId), held: Holdings) {
         if self.links.knows(peer) {
             self.level.retain(|_, (_, at)| now - *at < tuning::ROUTE_LIFE);

@@ -154,7 +154,7 @@ impl Hellos {
         }
         if hello.tally == mail.archive.total_for(peer) {
             self.gaps.on_level(peer);
-            cx.tunnels.on_level(cx.now, (*id, peer), (hello.ledger, hello.tally));
+            cx.tunnels.on_level(cx.now, (*id, peer), (hello.ledger, hello.head, hello.tally));
         }
     }
 
@@ -214,8 +214,13 @@ impl Hellos {
         peers: impl IntoIterator<Item = PersonId>,
         tone: Tone,
     ) {
-        let me = cx.me;
-        for peer in peers.into_iter().filter(|&peer| peer != me && !common.is_prospect()) {
+        for peer in peers.into_iter().filter(|_| !common.is_prospect()) {
+            // Another group's tunnel comes and goes with that group's needs. Sides that only it
+            // joins would meet at some chance moment, and part again halfway to agreeing.
+            let is_borrowed = cx.is_tunnelled(peer) && common.spread.routes.via(cx, peer).is_none();
+            if peer == cx.me || is_borrowed && tone != Tone::Answer {
+                continue;
+            }
             let hello = self.hello(cx, common, peer, tone);
             cx.talk(common.id, peer, Talk::Hello(hello));
         }
@@ -257,7 +262,7 @@ impl Hellos {
             let is_level = cx.tunnels.is_level(
                 cx.now,
                 (common.id, peer),
-                (keys.book.digest(), archive.total_for(peer)),
+                (keys.book.digest(), keys.branch.tag(), archive.total_for(peer)),
             );
             if is_needed
                 && !is_level

@@ -341,6 +341,12 @@ impl Group {
         pushes::send_receipt(cx, &mut self.common, receipt);
     }
 
+    /// Whether some member is known to reach this one.
+    pub fn has_route_to(&self, cx: &Context, peer: Short) -> bool {
+        let Common { keys, spread, .. } = &self.common;
+        keys.book.complete(peer).is_some_and(|peer| spread.routes.via(cx, peer).is_some())
+    }
+
     pub fn send_through(&mut self, cx: &mut Context, peer: Short, datagram: Vec<u8>) {
         pushes::send_through(cx, &mut self.common, peer, datagram);
     }

@@ -110,6 +110,13 @@ impl Groups {
         self.table.get_mut(&self.knocked).and_then(|(group, _)| group.next_knock())
     }
 
+    /// The group that is to carry a tunnel's datagram. One tunnel serves all groups, so the `last`
+    /// to carry it may be idle, and have let its route run out.
+    pub fn carrier(&self, cx: &Context, last: GroupId, peer: Short) -> GroupId {
+        let mut groups = self.get(last).into_iter().chain(self.iter());
+        groups.find(|group| group.has_route_to(cx, peer)).map_or(last, Group::id)
+    }
+
     /// Hands a frame to its group. A hello about an unknown one begins a prospect.
     pub fn on_frame(&mut self, cx: &mut Context, peer: PersonId, frame: Frame) {
         match frame {

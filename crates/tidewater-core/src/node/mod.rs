@@ -122,6 +122,7 @@ impl Node {
         }
         while let Some(Transmit { to, bytes }) = self.cx.tunnels.links.poll_transmit(self.cx.now) {
             if let Some((id, peer)) = self.cx.tunnels.destination(to) {
+                let id = self.groups.carrier(&self.cx, id, peer);
                 self.groups.with(&mut self.cx, id, |group, cx| group.send_through(cx, peer, bytes));
             }
         }

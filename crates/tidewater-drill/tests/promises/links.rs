@@ -159,6 +159,35 @@ fn one_tunnel_serves_all_the_groups_of_two_readers_who_meet_only_through_later_j
 }
 
 #[test]
+fn a_tunnel_that_one_group_has_opened_joins_nobody_in_another() {
+    let mut mesh = Script::start(3);
+    let (bridged, split) = (mesh.create_group(0..2), mesh.create_group(0..2));
+    mesh.partition([0..1, 1..2]);
+    mesh.send(0, bridged, "for the far side");
+    mesh.refresh(0, split);
+    mesh.run_for(secs(5));
+    mesh.add(0, bridged, 2);
+    mesh.wait_for(secs(20), |mesh| mesh.inbox(1, bridged).len() == 1);
+    mesh.refresh(0, split);
+    mesh.run_for(secs(30));
+    assert!(!mesh.agree(split, 0..2));
+}
+
+#[test]
+fn a_tunnel_stays_open_when_the_group_that_carried_it_loses_its_route() {
+    let mut mesh = Script::start(4);
+    let groups = [mesh.create_group(0..2), mesh.create_group(0..2)];
+    mesh.partition([0..1, 1..2]);
+    groups.iter().for_each(|&group| _ = mesh.send(0, group, "for the far side"));
+    mesh.run_for(secs(5));
+    mesh.add(0, groups[0], 2);
+    mesh.wait_for(secs(20), |mesh| mesh.inbox(1, groups[0]).len() == 1);
+    mesh.inflict(2, NodeFault::Destroy);
+    mesh.add(0, groups[1], 3);
+    mesh.wait_for(secs(7), |mesh| mesh.inbox(1, groups[1]).len() == 1);
+}
+
+#[test]
 fn on_a_slow_link_one_survivor_lets_the_wiped_back_in_within_ten_seconds() {
     for seed in 0..4 {
         let link = LinkKeys { delay_ms: Some(150.0), ..reference_link() };
