@@ -376,6 +376,9 @@ pub const LISTEN_PEERS: usize = 4;
 pub const LISTEN_TRIPS: u32 = 16;
 /// or this on a fast one; and this long for a ledger that it has heard of.
 pub const LISTEN_LIMITS: (Duration, Duration) = (s(4), s(20));
+/// A listener wakes this often, so that it can tell time in which it was suspended. A small part of
+/// the limits, since that much of each suspension is counted.
+pub const LISTEN_STEP: Duration = ms(500);
 /// The shortest wait when half of those who answer have just started too: two knocks.
 pub const LEAST_DOUBTFUL_LISTEN: Duration = ms(1500);
 /// How long a message written just after a start goes before the backlog: enough for a handshake,

@@ -18,7 +18,9 @@ use crate::{
 
 /// One group's listening.
 pub struct Listening {
+    /// When it began, moved on by the time for which this node has not run.
     since: Instant,
+    polled_at: Instant,
     ends_at: Instant,
     /// Whether the group was not on the disk, so that this node knew none of its members.
     is_blank: bool,
@@ -34,6 +36,7 @@ impl Listening {
         let (answers, heard, is_abreast) = Default::default();
         Listening {
             since: now,
+            polled_at: now,
             ends_at: now + tuning::LISTEN_LIMITS.0,
             is_blank,
             answers,
@@ -43,7 +46,7 @@ impl Listening {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.ends_at
+        self.ends_at.min(self.polled_at + tuning::LISTEN_STEP)
     }
 
     /// Whether it has the ledgers of the members in reach, though theirs may be old too.
@@ -66,6 +69,9 @@ impl Listening {
         updates: &UpdateFetch,
         is_fetching: bool,
     ) -> bool {
+        // A node that was suspended has heard nothing, and nobody has had a chance to answer it.
+        self.since = self.since + (cx.now - self.polled_at).saturating_sub(tuning::LISTEN_STEP);
+        self.polled_at = cx.now;
         let seats = keys.book.seats();
         let spent = self.answers.extract_if(.., |&peer, &mut (lead, _)| {
             seats.stands(peer) && updates.is_exhausted(cx, keys, lead)

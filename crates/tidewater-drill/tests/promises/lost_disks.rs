@@ -220,3 +220,19 @@ fn a_message_from_a_backup_waits_for_a_joiner_whom_it_may_have_been_sealed_for()
     mesh.inflict(3, NodeFault::Start);
     mesh.wait_for(secs(20), |mesh| mesh.inbox(3, group) == ["in the backup"]);
 }
+
+#[test]
+fn a_restored_node_that_is_suspended_at_once_still_listens_when_it_wakes() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.remove(0, group, 2);
+    mesh.converge(group, 0..2);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.send(0, group, "not for 2");
+    mesh.inflict(0, NodeFault::Pause);
+    mesh.run_for(secs(30));
+    mesh.inflict(0, NodeFault::Resume);
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.inbox(1, group), ["not for 2"]);
+    assert_eq!(mesh.inbox(2, group), [""; 0]);
+}
