@@ -44,6 +44,7 @@ impl Seen {
         let generation = std::mem::replace(&mut self.generation, seat.map(|seat| seat.generation));
         self.seat = seat.map(|seat| seat.join);
         repair.on_members(cx, keys);
+        mail.outbox.on_seats(&mut cx.records, |person| seats.stands(person));
         if has_lost_seat {
             keys.branch.clear(&mut cx.records, &mut keys.keyring, cx.now);
         }

@@ -85,6 +85,8 @@ pub struct Outbox {
     /// How many of them the client has been told about, and the reason that it was given.
     told: (usize, Option<WaitReason>),
     sent: VecDeque<Sent>,
+    /// The readers of those who have lost their seats.
+    departed: BTreeSet<PersonId>,
 }
 
 impl Outbox {
@@ -95,7 +97,7 @@ impl Outbox {
         records: &Records,
         keyring: &Keyring,
     ) -> Outbox {
-        let (waiting, told, sent) = Default::default();
+        let (waiting, told, sent, departed) = Default::default();
         let mut outbox = Outbox {
             group,
             me,
@@ -104,6 +106,7 @@ impl Outbox {
             waiting,
             told,
             sent,
+            departed,
         };
         for Row { order, id, number, stage, lag } in
             records.scan(&Key::of(Table::Outgoing, group), usize::MAX)
@@ -254,6 +257,15 @@ impl Outbox {
         self.follow(records, row, epoch);
     }
 
+    /// The ledger has changed, and with it whose receipts are worth waiting for.
+    pub fn on_seats(&mut self, records: &mut Records, stands: impl Fn(PersonId) -> bool) {
+        let rosters: BTreeMap<_, _> =
+            self.sent.iter().map(|sent| (sent.epoch.hash, &sent.roster)).collect();
+        let readers = rosters.into_values().flat_map(|roster| roster.iter().copied());
+        self.departed = readers.filter(|&reader| !stands(reader)).collect();
+        self.retire(records);
+    }
+
     /// Whether a receipt says anything new, and so is worth verifying.
     pub fn wants(&self, receipt: &Receipt) -> bool {
         self.sent.iter().any(|sent| sent.is_news(receipt))
@@ -283,16 +295,20 @@ impl Outbox {
     pub fn wanted_receipts(&mut self, now: Instant) -> Vec<(Run, BTreeSet<PersonId>)> {
         self.forget_stale_receipts(now);
         let (mut first, mut wanted) = (None, BTreeMap::<Run, BTreeSet<PersonId>>::new());
-        for sent in
-            self.sent.iter().filter(|sent| !sent.is_held_enough()).take(tuning::RECEIPT_WINDOW)
-        {
-            let others =
-                sent.roster.iter().filter(|&&person| person != self.me && !sent.is_held_by(person));
+        let (me, departed) = (self.me, &self.departed);
+        // Those that only former members could save may stay for good, and must not fill the window.
+        let window = |is_hopeful: bool| {
+            let unsaved = self.sent.iter().filter(|sent| !sent.is_held_enough());
+            let alike = unsaved.filter(move |sent| sent.is_hopeful(me, departed) == is_hopeful);
+            alike.take(tuning::RECEIPT_WINDOW)
+        };
+        for sent in window(true).chain(window(false)) {
+            let others = sent.lacking(self.me);
             match &first {
-                None => first = Some((sent.number.run, others.copied().collect::<BTreeSet<_>>())),
+                None => first = Some((sent.number.run, others.collect::<BTreeSet<_>>())),
                 Some((run, asked)) => {
                     let is_new =
-                        |person: &&PersonId| *run != sent.number.run || !asked.contains(person);
+                        |person: &PersonId| *run != sent.number.run || !asked.contains(person);
                     wanted.entry(sent.number.run).or_default().extend(others.filter(is_new));
                 }
             }
@@ -336,12 +352,12 @@ impl Outbox {
         }
     }
 
-    /// A message is reported saved only after all before it. Otherwise one that died with its
-    /// sender could keep a saved one from ever being shown.
+    /// Reports as saved the messages that are held enough, and that no earlier one holds up.
     fn retire(&mut self, records: &mut Records) {
         let mut at = 0;
-        while let Some(sent) = self.sent.get(at).filter(|sent| !sent.holds_up_the_rest()) {
-            if !sent.is_held_enough() {
+        while let Some(sent) = self.sent.get(at) {
+            let is_held_up = || self.sent.range(..at).any(|earlier| self.holds_up(earlier, sent));
+            if !sent.is_held_enough() || is_held_up() {
                 at += 1;
             } else if let Some(sent) = self.sent.remove(at) {
                 records.delete(&self.row_key(sent.order));
@@ -350,6 +366,22 @@ impl Outbox {
                 }
             }
         }
+    }
+
+    /// Whether `later` may not be called saved yet: if `earlier` died with its sender, a reader of
+    /// both would never be shown either.
+    ///
+    /// One holder will do where a second may never be found, or this node could never save anything
+    /// again: if the message has outlived one disk already, or the reader has lost its seat.
+    fn holds_up(&self, earlier: &Sent, later: &Sent) -> bool {
+        let is_awaited = |reader| {
+            earlier.holders.is_empty()
+                || earlier.lag == Lag::None && !self.departed.contains(&reader)
+        };
+        !earlier.is_held_enough()
+            && earlier
+                .lacking(self.me)
+                .any(|reader| later.roster.lists(reader) && is_awaited(reader))
     }
 
     /// An earlier life of this disk sealed `last` and all before it.
@@ -444,10 +476,17 @@ impl Sent {
         self.holders.len() >= HOLDERS_TO_SAVE.min(self.roster.len().saturating_sub(1))
     }
 
-    /// One holder will do for a message that was overtaken: a second may never be found again, and
-    /// it has already outlived one disk.
-    fn holds_up_the_rest(&self) -> bool {
-        !self.is_held_enough() && (self.lag == Lag::None || self.holders.is_empty())
+    /// The readers who have given no receipt.
+    fn lacking(&self, sender: PersonId) -> impl Iterator<Item = PersonId> {
+        self.roster
+            .iter()
+            .copied()
+            .filter(move |&reader| reader != sender && !self.is_held_by(reader))
+    }
+
+    /// Whether someone with a seat could still give a receipt for it.
+    fn is_hopeful(&self, sender: PersonId, departed: &BTreeSet<PersonId>) -> bool {
+        self.lacking(sender).any(|reader| !departed.contains(&reader))
     }
 
     fn is_news(&self, receipt: &Receipt) -> bool {

@@ -165,3 +165,23 @@ fn a_message_whose_predecessor_died_with_its_sender_is_neither_saved_nor_shown()
     assert_eq!(mesh.inbox(1, group), ["first"]);
     assert_eq!(mesh.group(1, group).unwrap().to_go, 1, "the third should be known to wait");
 }
+
+#[test]
+fn dead_members_keep_later_messages_from_being_saved_only_until_they_are_removed() {
+    // With one other member left, or with none.
+    for first_dead in [2, 1] {
+        let (mut mesh, group) = settled(5, 3);
+        (first_dead..3).for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+        let stuck = mesh.send(0, group, "never finds two holders");
+        (3..5).for_each(|node| _ = mesh.add(0, group, node));
+        let before = mesh.send(0, group, "for the dead too");
+        mesh.run_for(secs(30));
+        assert_eq!(mesh.delivery(0, group, before).state, DeliveryState::Sent);
+        (first_dead..3).for_each(|node| _ = mesh.remove(0, group, node));
+        let after = mesh.send(0, group, "for the living");
+        mesh.run_for(secs(10));
+
+        let is_saved = |id| mesh.delivery(0, group, id).state == DeliveryState::Saved;
+        assert_eq!([stuck, before, after].map(is_saved), [false, first_dead == 2, true]);
+    }
+}
