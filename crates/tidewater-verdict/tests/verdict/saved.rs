@@ -263,3 +263,79 @@ fn a_message_whose_whole_story_was_written_down_late_is_judged_by_its_dates() {
     // Three nodes who agree on a date from before the call are not believed.
     story(0, 600).breaks(&[Clause::SavedTooEarly]);
 }
+
+/// A message is saved, and then nothing is left of it but the draft in its sender's backup.
+fn only_a_draft_is_left(story: &mut Story) -> Started {
+    let (message, epoch) = (story.send(0), story.epoch(0));
+    story.deliver(message, &[1, 2]);
+    story.wait(1);
+    story.fault(Fault::Restore(vec![0, 1, 2]));
+    story.fault(Fault::Start(vec![0, 1, 2]));
+    story.enter(&[0, 1, 2], epoch);
+    let draft = Started { epoch: None, ..message };
+    story.tell(0, Happening::Accepted(draft.message()));
+    draft
+}
+
+fn seal_again(story: &mut Story, draft: Started, readers: &[Node]) {
+    let again = Started { epoch: Some(story.epoch(0)), ..draft };
+    story.report(again, DeliveryState::Sent, &[]);
+    story.deliver(again, readers);
+}
+
+#[test]
+fn a_draft_in_a_backup_is_owed_unless_its_sender_has_lost_its_seat_and_says_so() {
+    for (is_removed, says_so) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut story = Story::new();
+        let draft = only_a_draft_is_left(&mut story);
+        if is_removed {
+            story.remove(1, 0, &[0, 2, 3]);
+        }
+        if says_so {
+            story.report(draft, DeliveryState::Unsent, &[]);
+        }
+        match is_removed && says_so {
+            true => assert_eq!(story.holds().excused, 3),
+            false => _ = story.breaks(&[Clause::NeverShown]),
+        }
+    }
+}
+
+#[test]
+fn a_draft_that_is_sealed_again_is_not_owed_to_someone_whom_its_sender_knew_to_be_removed() {
+    let mut story = Story::new();
+    let draft = only_a_draft_is_left(&mut story);
+    story.remove(1, 3, &[0, 2, 3]);
+    seal_again(&mut story, draft, &[1, 2]);
+    assert_eq!(story.holds().excused, 1);
+}
+
+#[test]
+fn a_draft_that_is_sealed_again_is_owed_to_a_member_whom_the_new_epoch_leaves_out() {
+    let mut story = Story::new();
+    let draft = only_a_draft_is_left(&mut story);
+    story.remove(1, 3, &[0, 2, 3]);
+    let without = story.epoch(0);
+    story.join(1, (3, 1), &[0, 2, 3]);
+    let again = Started { epoch: Some(without), ..draft };
+    story.report(again, DeliveryState::Sent, &[]);
+    story.deliver(again, &[1, 2]);
+    story.breaks(&[Clause::NeverShown]);
+}
+
+#[test]
+fn a_message_that_is_sealed_again_is_owed_as_before_while_a_first_copy_is_left() {
+    let mut story = Story::new();
+    let (message, epoch) = (story.send(0), story.epoch(0));
+    story.deliver(message, &[1, 2]);
+    story.wait(1);
+    story.fault(Fault::Restore(vec![0, 1]));
+    story.fault(Fault::Start(vec![0, 1]));
+    story.enter(&[0, 1], epoch);
+    story.remove(1, 3, &[0, 2, 3]);
+    let again = Started { epoch: Some(story.epoch(0)), ..message };
+    story.tell(0, Happening::Accepted(Started { epoch: None, ..message }.message()));
+    story.report(again, DeliveryState::Sent, &[]);
+    story.show(again, &[1]);
+    story.breaks(&[Clause::NeverShown]);
+}
