@@ -95,33 +95,27 @@ pub fn unseat(
     // A removal overturns the joins that it has not seen, and with them the right of those
     // joiners to remove anyone. From an old disk it could so hide what that disk has forgotten.
     if !is_abreast {
-        return Ok(Carrier::Unsigned(generation));
+        return Ok(Carrier::Unsigned);
     }
-    sign_removal(cx, common, person, generation)
+    let seen = common.mail.inbox.last_shown(&cx.records, person);
+    let id = start(cx, common, Action::Remove { person, generation, seen }, Vec::new())?;
+    Ok(Carrier::Ledger { id, generation })
 }
 
 /// Starts a removal that was asked for before this node had heard from the group, and says whose.
+/// It is of the seat that the person turns out to have, which may be a later one.
 pub fn sign_waiting_removal(
     cx: &mut Context,
     common: &mut Common,
     reports: &mut Reports,
 ) -> Option<PersonId> {
-    let (at, person, generation) = reports.next_unsigned()?;
-    let refused = Carrier::Closed(UpdateState::Refused(Refusal::StarterLostSeat));
-    let carrier = sign_removal(cx, common, person, generation).unwrap_or(refused);
+    let (at, person) = reports.next_unsigned()?;
+    let carrier = match unseat(cx, common, person, true) {
+        Err(Error::NotAMember) => Carrier::Closed(UpdateState::Refused(Refusal::StarterLostSeat)),
+        other => other.unwrap_or(Carrier::ALREADY_DONE),
+    };
     reports.carry_again(&mut cx.records, at, carrier);
     Some(person)
-}
-
-fn sign_removal(
-    cx: &mut Context,
-    common: &mut Common,
-    person: PersonId,
-    generation: u32,
-) -> Result<Carrier, Error> {
-    let seen = common.mail.inbox.last_shown(&cx.records, person);
-    let id = start(cx, common, Action::Remove { person, generation, seen }, Vec::new())?;
-    Ok(Carrier::Ledger { id, generation })
 }
 
 /// Starts again the updates that fell through no fault of this node's seat.

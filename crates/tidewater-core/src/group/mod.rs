@@ -175,6 +175,7 @@ impl Group {
             && let Some(person) = commands::sign_waiting_removal(cx, common, reports)
         {
             seen.follow_ledger(cx, common, reports, true);
+            reports.review(cx, &common.keys, None);
             hellos.greet(cx, common, [person], Tone::Tell);
         }
         if has_ended {

@@ -36,8 +36,8 @@ pub enum Carrier {
         /// The generation of the seat that the update is about.
         generation: u32,
     },
-    /// Nothing yet: a removal of the seat of this generation, which waits for the members' ledgers.
-    Unsigned(u32),
+    /// Nothing yet: a removal that waits for the members' ledgers.
+    Unsigned,
     /// A leaf key made after this many refreshes had been asked for.
     Leaf(u64),
     /// Nothing any more: the word on it is final.
@@ -169,12 +169,10 @@ impl Reports {
         None
     }
 
-    /// The first removal that has yet to be signed, and the seat that it is about.
-    pub fn next_unsigned(&self) -> Option<(usize, PersonId, u32)> {
+    /// The first removal that has yet to be signed, and whose it is.
+    pub fn next_unsigned(&self) -> Option<(usize, PersonId)> {
         self.rows.iter().enumerate().find_map(|(at, row)| match (&row.report.kind, row.carrier) {
-            (&UpdateKind::Remove(person), Carrier::Unsigned(generation)) => {
-                Some((at, person, generation))
-            }
+            (&UpdateKind::Remove(person), Carrier::Unsigned) => Some((at, person)),
             _ => None,
         })
     }
@@ -193,7 +191,7 @@ impl Reports {
         self.refreshes = 0;
         for row in self.rows.iter_mut().filter(|row| !row.is_forfeit) {
             row.is_forfeit = true;
-            if let Carrier::Leaf(_) | Carrier::Unsigned(_) = row.carrier {
+            if let Carrier::Leaf(_) | Carrier::Unsigned = row.carrier {
                 let is_pending = row.report.state == UpdateState::Pending;
                 row.carrier =
                     Carrier::Closed(if is_pending { LOST_SEAT } else { row.report.state });
@@ -221,7 +219,7 @@ impl Reports {
                     witness.is_some_and(|witness| witness.head == keys.branch.tag())
                         && head.is_some_and(|head| head.refreshes >= count)
                 }
-                Carrier::Unsigned(_) => false,
+                Carrier::Unsigned => false,
                 Carrier::Closed(_) => true,
             };
             let (settled, said) = (is_held || is_alone, row.report.state);

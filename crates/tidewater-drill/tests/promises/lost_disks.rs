@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_core::{
     GroupId,
-    api::{DeliveryState, UpdateState},
+    api::{DeliveryState, Refusal, UpdateState},
 };
 use tidewater_drill::{
     scenario::{Between, LinkKeys, NodeFault, NodeSet},
@@ -235,4 +235,22 @@ fn a_restored_node_that_is_suspended_at_once_still_listens_when_it_wakes() {
     mesh.run_for(secs(10));
     assert_eq!(mesh.inbox(1, group), ["not for 2"]);
     assert_eq!(mesh.inbox(2, group), [""; 0]);
+}
+
+#[test]
+fn a_removal_that_has_waited_is_of_the_seat_that_the_person_turns_out_to_have() {
+    for is_back in [true, false] {
+        let (mut mesh, group) = settled(4, 4);
+        mesh.inflict(0, NodeFault::Kill);
+        mesh.remove(1, group, 3);
+        mesh.run_for(secs(5));
+        is_back.then(|| mesh.add(1, group, 3));
+        mesh.run_for(secs(5));
+        mesh.inflict(0, NodeFault::Start);
+        let removal = mesh.remove(0, group, 3);
+        mesh.converge(group, 0..3);
+        let word =
+            if is_back { UpdateState::Applied } else { UpdateState::Refused(Refusal::AlreadyDone) };
+        assert_eq!(mesh.update(0, group, removal), word);
+    }
 }
