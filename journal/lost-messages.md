@@ -105,3 +105,49 @@ Swarm seed 901526: five of seven were wiped, and the first to answer one of them
 while cut off. Its old ledger named three people, so after 160 ms the wiped node had heard "everyone". A node with an
 empty disk now listens for at least 1.5 s if half of those who answer have just started too. That gives those who know better time
 to find it, and is no proof: a wiped node that only a removed member reaches can't know.
+
+## Every seed of a hundred thousand
+
+Among seeds 2000000..2100800, 21 broke a promise about messages at 784c1ac. We had not traced them, and had assumed that they
+were the impossible cases above. Seven were not, and an eighth showed a leak on its way. Each history was printed as one line of faults, seats
+and one sender's messages.
+
+| seeds | what broke | cause | what became of it |
+|---|---|---|---|
+| 2070668 | removal | A restored node removed someone 140 ms after its start. That overturned a join which its disk had forgotten, so it refused the joiner's removals. | Fixed: a removal is signed only after the ledgers in reach are heard. |
+| 2029587 | order | A draft was sealed again for a reader who had been shown a message of a later run. Readers knew the order of two runs only from the first message of the second. | Fixed: `run_ends`. |
+| 2068844 | never saved | A message with one holder left held up all later ones, also after its dead reader was removed. That needs no backup, and after 4,096 messages the sender could not have sent at all. | Fixed: only those who have a seat are waited for. |
+| 2078646 | never shown | A draft was sealed again while a join waited for its commit, and the joiner had been a reader of the first sealing. | Fixed: a leftover waits for every member. |
+| 2065524 | never shown | A draft; but first its sender was paused while it listened, and sealed the moment that it woke. From a backup that is a leak. | Fixed: a suspension is not listening. |
+| 2024606, 2038734 (and 142628, 152603, 301970) | never shown, never saved | The drill invited a node by its old card, up to 30 ms after a move. | The drill waits for the card. |
+| 2095817 | never shown | A message crossed a cut in a tunnel that another group had opened, and its predecessors had no way across. | A gap with no witness in reach, which the tunnel brought about. |
+| 2011521, 2049054, 2073872, 2078100 | never shown | Only a draft was left, and the reader had been removed, or its join was on no disk. | Impossible; now excused. |
+| 2051094, 2053393, 2061606, 2080157 | never shown | Only a draft was left, and its sender had been removed. | Impossible; now excused. |
+| 2049258, 2058787 | never shown, never saved | The only bridge across a cut moved and lost the group from its disk. | Impossible. |
+| 2036825 | never shown, never saved | A node moved, and was cut off from all whom it knew. The only bridge joined later, and had its old address. | Impossible. |
+| 2054989 | never shown | Of the two holders of an unsaved predecessor, one was destroyed and one cut off for good. | A gap with no witness in reach. |
+| 2081553 | never saved | The sender was restored to before a message was saved, and all its readers but one were destroyed, and kept their seats. | Left: see below. |
+
+Each fix has a test that fails without it, in `lost_disks.rs`, `saved.rs` or `simulated.rs`.
+
+**The removal that waits** took three tries.
+
+| it is signed | what happened |
+|---|---|
+| when the listening ends | That can be 4 s after all in reach have answered, and a test in `out.rs` that gives a removal one second failed. |
+| once those in reach are heard, for the seat on the old disk | It was called applied while its target, since invited again, stayed: 3005039, and 3 of 16,000 dense scenarios. In 2 more the verdict took it for a later removal. |
+| **the same, for the seat that the person has by then** | Chosen. A backup that catches it waiting will remove that person again, even if they have been invited back. |
+
+**The pairs of runs.** For a draft: in one run it was sealed for R and saved, every copy was lost, and R was removed; in the other it
+waited through a plain restart, and R was removed. The disks are the same, and in the second, sealing for R breaks `removal`. Writing the
+roster into the draft changes nothing, since it is the same roster in both. A node that accepted nothing until it could seal would pass, but
+only by losing the text for everyone. So the verdict now takes such a disk not to hold the message, for just those readers.
+It still fails a draft that is dropped, or sealed again without a member, as in 2078646.
+
+For 2081553: in one run the earlier message had had two receipts, and in the other only one, and the sender merely restarted. Saying
+*saved* of the next is required in the first. In the second, let the sender and the one holder then be destroyed and an absent reader return: it waits for
+ever behind the gap, for a message that was called saved. Taking one holder for enough after any start would trade this failure
+for that rarer one. We kept the one that says too little.
+
+Other members can't tell a reader that a predecessor is gone, since they can't tell either. An identity file with addresses in it would
+find a wiped node that has moved, but then it would be a disk, and no longer something to copy once and put away.
