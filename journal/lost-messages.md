@@ -136,7 +136,7 @@ Each fix has a test that fails without it, in `lost_disks.rs`, `saved.rs` or `si
 |---|---|
 | when the listening ends | That can be 4 s after all in reach have answered, and a test in `out.rs` that gives a removal one second failed. |
 | once those in reach are heard, for the seat on the old disk | It was called applied while its target, since invited again, stayed: 3005039, and 3 of 16,000 dense scenarios. In 2 more the verdict took it for a later removal. |
-| **the same, for the seat that the person has by then** | Chosen. A backup that catches it waiting will remove that person again, even if they have been invited back. |
+| **the same, for the seat that the person has by then** | Chosen. A backup that catches it waiting will remove that person again, even if they have been invited back. Two requests for one person share one entry (3007155). |
 
 **The pairs of runs.** For a draft: in one run it was sealed for R and saved, every copy was lost, and R was removed; in the other it
 waited through a plain restart, and R was removed. The disks are the same, and in the second, sealing for R breaks `removal`. Writing the

@@ -109,12 +109,16 @@ pub fn sign_waiting_removal(
     common: &mut Common,
     reports: &mut Reports,
 ) -> Option<PersonId> {
-    let (at, person) = reports.next_unsigned()?;
+    let unsigned = reports.unsigned();
+    let &(_, person) = unsigned.first()?;
     let carrier = match unseat(cx, common, person, true) {
         Err(Error::NotAMember) => Carrier::Closed(UpdateState::Refused(Refusal::StarterLostSeat)),
         other => other.unwrap_or(Carrier::ALREADY_DONE),
     };
-    reports.carry_again(&mut cx.records, at, carrier);
+    // They were still listed meanwhile, so it may have been asked for more than once.
+    for (at, _) in unsigned.into_iter().filter(|&(_, whose)| whose == person) {
+        reports.carry_again(&mut cx.records, at, carrier);
+    }
     Some(person)
 }
 

@@ -169,12 +169,13 @@ impl Reports {
         None
     }
 
-    /// The first removal that has yet to be signed, and whose it is.
-    pub fn next_unsigned(&self) -> Option<(usize, PersonId)> {
-        self.rows.iter().enumerate().find_map(|(at, row)| match (&row.report.kind, row.carrier) {
+    /// The removals that have yet to be signed, and whose they are.
+    pub fn unsigned(&self) -> Vec<(usize, PersonId)> {
+        let whose = |(at, row): (usize, &Row)| match (&row.report.kind, row.carrier) {
             (&UpdateKind::Remove(person), Carrier::Unsigned) => Some((at, person)),
             _ => None,
-        })
+        };
+        self.rows.iter().enumerate().filter_map(whose).collect()
     }
 
     /// Gives an update that had fallen, or was not signed, a new carrier.

@@ -247,10 +247,10 @@ fn a_removal_that_has_waited_is_of_the_seat_that_the_person_turns_out_to_have() 
         is_back.then(|| mesh.add(1, group, 3));
         mesh.run_for(secs(5));
         mesh.inflict(0, NodeFault::Start);
-        let removal = mesh.remove(0, group, 3);
+        let removals = [(); 2].map(|()| mesh.remove(0, group, 3));
         mesh.converge(group, 0..3);
         let word =
             if is_back { UpdateState::Applied } else { UpdateState::Refused(Refusal::AlreadyDone) };
-        assert_eq!(mesh.update(0, group, removal), word);
+        assert_eq!(removals.map(|removal| mesh.update(0, group, removal)), [word; 2]);
     }
 }
