@@ -144,6 +144,8 @@ roster into the draft changes nothing, since it is the same roster in both. A no
 only by losing the text for everyone. So the verdict now takes such a disk not to hold the message, for just those readers.
 It still fails a draft that is dropped, or sealed again without a member, as in 2078646.
 
+Of 12,000 fresh seeds from 3000000, run as the fixes went in, two broke a promise about messages: a draft (3002577), and 3011403, which is like 2081553.
+
 For 2081553: in one run the earlier message had had two receipts, and in the other only one, and the sender merely restarted. Saying
 *saved* of the next is required in the first. In the second, let the sender and the one holder then be destroyed and an absent reader return: it waits for
 ever behind the gap, for a message that was called saved. Taking one holder for enough after any start would trade this failure
