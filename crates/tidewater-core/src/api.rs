@@ -143,6 +143,19 @@ pub enum Happening {
     Standing(Standing),
     /// The group has this name now.
     Named(String),
+    /// Someone has been caught telling members different things. There is one for each culprit.
+    Twins(Twins),
+}
+
+/// Two different messages that one sender signed under one number, which no honest node does.
+/// Each member was shown only the one that reached it first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Twins {
+    /// Who signed both.
+    pub sender: PersonId,
+    /// What they say. One that can't be opened was shown as nothing, and is left out.
+    pub contents: Vec<Content>,
 }
 
 /// A message, as a reader sees it.
@@ -372,6 +385,9 @@ pub struct Group {
     pub shortage: Option<Shortage>,
     /// Those who have lately sent more than this node takes from one person.
     pub flooding: Vec<PersonId>,
+    /// The members who have ever signed [`Twins`] here. Others may have been shown other texts of
+    /// theirs than this node was, so they should be removed.
+    pub two_faced: Vec<PersonId>,
 }
 
 /// What a node can run out of. Keys and removals go on regardless.

@@ -270,7 +270,9 @@ impl Context {
             Talk::Ledger(..) if is_longer_than(tuning::SHORT_LEDGER_PIECES) => Class::Fetched,
             Talk::Way(crate::wire::Way::Steps(_)) if is_longer_than(1) => Class::Fetched,
             Talk::Pieces(_, ref parts) if !parts.is_empty() => Class::Fetched,
-            Talk::AskBacklog(..) | Talk::Backlog(_) | Talk::Shelves(..) => Class::Backlog,
+            Talk::AskBacklog(..) | Talk::AskTwins(_) | Talk::Backlog(_) | Talk::Shelves(..) => {
+                Class::Backlog
+            }
             _ => Class::Live,
         };
         self.talk_in(class, group, to, talk);

@@ -97,7 +97,9 @@ id!(
 pub type Run = [u8; 5];
 
 /// A message's number among its sender's in one group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Number {
     /// The run of the node that accepted it.
     pub run: Run,

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The version of the disk format: this layout, the values in it, and the files that hold them.
-pub const DISK_VERSION: u32 = 2;
+pub const DISK_VERSION: u32 = 3;
 
 /// Every kind of row. The order is part of the layout.
 #[derive(Clone, Copy, Debug)]
@@ -57,7 +57,7 @@ pub enum Table {
     OpenShelves,
     /// By epoch, sender and run: which messages are on this disk.
     Held,
-    /// By epoch, sender and number.
+    /// By epoch, sender and number. A twin has one byte more.
     Message,
     /// By sender and run: which messages have been shown.
     Shown,
@@ -75,6 +75,10 @@ pub enum Table {
     Retry,
     /// By person: what someone outside the ring of members last held in common with this node.
     Level,
+    /// By sender, run and count, highest first: the epoch that messages were shown under from there on.
+    ShownUnder,
+    /// By person: those who have signed twins.
+    TwoFaced,
 }
 
 /// The key of a row, or the start of the keys of many.

@@ -354,6 +354,8 @@ pub const SHELF_PAGES: (usize, usize) = (6, 512);
 pub const MOST_WANTED: (usize, usize) = (4096, 128);
 /// A quarter of a second of the reference link, so that round trips cost little.
 pub const BACKLOG_BATCH_BYTES: usize = 64_000;
+/// What one request for twins makes a node read: the asker's stretch and a batch, with room to spare.
+pub const MOST_PRINTED_BYTES: usize = 4 * BACKLOG_BATCH_BYTES;
 /// How often a ledger is asked for again when there is nobody else to ask.
 pub const LEDGER_RETRIES: u32 = 4;
 /// The ledgers that are known to hold nothing new, so that a peer who lags is not asked again.

@@ -16,7 +16,7 @@ use crate::{
     messages::{
         brief::{Brief, Label},
         sealed::{Receipt, Sealed},
-        tally::{Held, Tally},
+        tally::{Held, Spot, Tally},
     },
     mls::{
         ReadKey,
@@ -279,6 +279,8 @@ pub enum Talk {
     Pieces(u8, Vec<Item>),
     /// "I made that body and no longer have it", or of a share, "I have given it up."
     Gone(EpochTag, BodyKind),
+    /// "Our numbers agree and our tallies don't. Send what else you have here." It gets a backlog.
+    AskTwins(AskTwins),
 }
 
 impl Talk {
@@ -442,6 +444,21 @@ pub struct Want {
     pub held: Vec<Held>,
 }
 
+/// What an asker has on a stretch of one shelf, by content.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AskTwins {
+    /// The epoch.
+    pub epoch: EpochTag,
+    /// Where the stretch begins,
+    pub from: Spot,
+    /// and where the next does.
+    pub until: Option<Spot>,
+    /// What the prints are salted with.
+    pub salt: [u8; 8],
+    /// One for each message.
+    pub prints: Vec<[u8; 4]>,
+}
+
 /// Messages that a member lacked.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Backlog {
@@ -502,6 +519,7 @@ impl fmt::Debug for Frame {
                 Talk::AskShelves(..) => "ask-shelves",
                 Talk::Shelves(..) => "shelves",
                 Talk::AskBacklog(..) => "ask-backlog",
+                Talk::AskTwins(_) => "ask-twins",
                 Talk::Backlog(_) => "backlog",
                 Talk::AskFallen => "ask-fallen",
                 Talk::Fallen(_) => "fallen",

@@ -4,7 +4,7 @@ use std::io::{IsTerminal, stderr};
 
 use anyhow::{Context, Result};
 use tidewater_core::api::{Event, Happening};
-use tracing::{debug, info};
+use tracing::{debug, info, warn};
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
 use crate::config::Settings;
@@ -39,5 +39,8 @@ pub(crate) fn event(event: &Event) {
         Happening::Accepted(message) => debug!(?group, id = ?message.id, "message accepted"),
         Happening::Delivery(own) => debug!(?group, id = ?own.id, state = ?own.state, "delivery"),
         Happening::Named(_) => debug!(?group, "group renamed"),
+        Happening::Twins(twins) => {
+            warn!(?group, sender = ?twins.sender, "two messages were signed under one number");
+        }
     }
 }

@@ -53,6 +53,13 @@ function* decisions(group) {
     const text = `${nameOf(group, id)} is sending far more than a person could, and is being held back. Ask them to stop, or remove them.`;
     yield { icon: "warning", text };
   }
+  for (const person of group.two_faced) {
+    yield {
+      icon: "warning",
+      text: `${nameOf(group, person)} has told members different things in one message, which takes a tampered device. Trust nothing from it.`,
+      choices: [["Remove", () => api.delete(`/groups/${group.id}/members/${person}`)]],
+    };
+  }
   for (const person of group.questions) {
     yield {
       icon: "warning",

@@ -29,7 +29,13 @@ function seatSentence(group, { person, state, by }, also) {
   return `${who(group, by)} ${state === "removed" ? "removed" : "added"} ${listOf(group, [person, ...also])}.`;
 }
 
-export function notice(group, { what: { seat, standing, named, update }, also }) {
+function twinsSentence(group, { sender, contents }) {
+  const [one, other = "nothing"] = contents.map((content) => `“${gist(content)}”`);
+  return `${who(group, sender)} told members different things: some were shown ${one}, and others ${other}.`;
+}
+
+export function notice(group, { what: { seat, standing, named, update, twins }, also }) {
+  if (twins) return twinsSentence(group, twins);
   if (seat) return seatSentence(group, seat, also);
   if (standing) return STANDINGS[standing];
   // An update gets an entry only if it was refused or had to be applied again.

@@ -370,6 +370,7 @@ impl Group {
             | Talk::AskWay(_)
             | Talk::AskPieces(_)
             | Talk::AskShelves(..)
+            | Talk::AskTwins(_)
             | Talk::AskBacklog(..) => questions::answer(cx, common, &hellos.presence, peer, talk),
             Talk::Busy(Topic::Way) => chase.on_busy(cx, peer),
             Talk::Busy(Topic::Backlog) => repair.backlog.on_busy(cx, peer),

@@ -6,7 +6,7 @@ use crate::{
     epochs::keyring::Known,
     ids::PersonId,
     link::Class,
-    repair::{backlog, proofs::Prover, updates},
+    repair::{backlog, prints, proofs::Prover, updates},
     wire::{Talk, Topic},
 };
 
@@ -38,7 +38,9 @@ fn reply(
     let Common { keys, mail, spread, repair, chase, .. } = common;
     Some(match question {
         Talk::AskLedger(..) if !has_room => Talk::Busy(Topic::Ledger),
-        Talk::AskShelves(..) | Talk::AskBacklog(..) if !has_room => Talk::Busy(Topic::Backlog),
+        Talk::AskShelves(..) | Talk::AskBacklog(..) | Talk::AskTwins(_) if !has_room => {
+            Talk::Busy(Topic::Backlog)
+        }
         Talk::AskLedger(landmarks, head) => {
             updates::serve(cx, keys, presence.seat_for(cx, keys, peer), &landmarks, head)
         }
@@ -48,6 +50,7 @@ fn reply(
         Talk::AskBacklog(wants, basis) => {
             backlog::serve_backlog(cx, keys, mail, peer, &wants, basis)
         }
+        Talk::AskTwins(ask) => prints::serve(cx, keys, &mail.archive, peer, &ask),
         Talk::AskProof(epoch, basis) if has_room => {
             let may_know = |known: &Known| known.epoch.roster.lists(peer) || is_member;
             let known = keys.keyring.get(&cx.records, cx.now, epoch).filter(may_know)?;

@@ -46,6 +46,7 @@ pub fn group(
         old_states: keys.branch.old_states(),
         shortage: quota.shortage(cx, &keys.book),
         flooding: flooding.into_iter().filter(|&person| common.knows(person)).collect(),
+        two_faced: mail.inbox.twins.two_faced().filter(|&person| common.seats(person)).collect(),
     }
 }
 

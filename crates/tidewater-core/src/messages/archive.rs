@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     sealed::{Envelope, Sealed},
-    tally::{Held, Tally},
+    tally::{Held, Spot, Tally},
 };
 use crate::{
     epochs::{
@@ -93,13 +93,59 @@ impl Archive {
         }
         records.put(&key, &held);
         records.put(&self.message_key(epoch, sender, number), sealed);
+        self.count(records, keyring, now, known, Tally::of(sealed));
+    }
 
-        let (tally, key) = (Tally::of(&sealed.envelope), self.shelf_key(epoch));
-        let shelf = self.open_shelf(records, keyring, known);
-        shelf.tally += tally;
-        records.put(&key, shelf);
-        self.recent.truncate(tuning::RECENT_MESSAGES - 1);
-        self.recent.push_front((now, tally));
+    /// The message that this one is to be kept beside, if it is a [twin](super::twins) and new.
+    ///
+    /// Of those under one number the two with the lowest ciphertexts are kept. That is proof
+    /// enough, and everyone ends up with the same two however many there are.
+    pub fn twin_of(&self, records: &Records, sealed: &Sealed) -> Option<Sealed> {
+        let mut kept = Vec::new();
+        for held in self.twin_keys(sealed).iter().map_while(|key| records.get::<Sealed>(key)) {
+            (held.ciphertext() != sealed.ciphertext()).then_some(())?;
+            kept.push(held);
+        }
+        kept.sort_by(|a, b| a.ciphertext().cmp(b.ciphertext()));
+        let is_lower = kept.get(1).is_none_or(|higher| sealed.ciphertext() < higher.ciphertext());
+        kept.into_iter().next().filter(|_| is_lower)
+    }
+
+    /// Keeps these twins, of which the second is new, in place of any third.
+    pub fn add_twin(
+        &mut self,
+        records: &mut Records,
+        keyring: &Keyring,
+        now: Instant,
+        known: &Known,
+        twins: [&Sealed; 2],
+    ) {
+        let mut change = Tally::default();
+        for (key, sealed) in self.twin_keys(twins[0]).iter().zip(twins) {
+            change -= records.get(key).as_ref().map(Tally::of).unwrap_or_default();
+            change += Tally::of(sealed);
+            records.put(key, sealed);
+        }
+        self.count(records, keyring, now, known, change);
+    }
+
+    /// The messages on an epoch's shelf from a spot on, in order, and with their twins.
+    pub fn onward<'a>(
+        &'a self,
+        records: &'a Records,
+        epoch: EpochTag,
+        from: Spot,
+    ) -> impl Iterator<Item = Sealed> + 'a {
+        let shelf = Key::of(Table::Message, self.group).and(epoch.key());
+        let key = move |spot: Spot| self.message_key(epoch, spot.sender, spot.number);
+        let under = move |first: Key| {
+            let mut rows: Vec<Sealed> = records.scan_from(&shelf, &first, 2);
+            let spot = Spot::of(&rows.first()?.envelope);
+            rows.retain(|sealed| Spot::of(&sealed.envelope) == spot);
+            Some((spot, rows))
+        };
+        std::iter::successors(under(key(from)), move |(last, _)| under(key(*last).past()))
+            .flat_map(|(_, rows)| rows)
     }
 
     /// A message.
@@ -204,6 +250,22 @@ impl Archive {
         })
     }
 
+    fn count(
+        &mut self,
+        records: &mut Records,
+        keyring: &Keyring,
+        now: Instant,
+        known: &Known,
+        change: Tally,
+    ) {
+        let key = self.shelf_key(known.epoch.tag());
+        let shelf = self.open_shelf(records, keyring, known);
+        shelf.tally += change;
+        records.put(&key, shelf);
+        self.recent.truncate(tuning::RECENT_MESSAGES - 1);
+        self.recent.push_front((now, change));
+    }
+
     fn open_shelf(
         &mut self,
         records: &mut Records,
@@ -246,6 +308,11 @@ impl Archive {
 
     fn held_key(&self, Envelope { epoch, sender, number, .. }: &Envelope) -> Key {
         Key::of(Table::Held, self.group).and(epoch.key()).and(sender.to_be_bytes()).and(number.run)
+    }
+
+    fn twin_keys(&self, Sealed { envelope, .. }: &Sealed) -> [Key; 2] {
+        let first = self.message_key(envelope.epoch, envelope.sender, envelope.number);
+        [first.clone(), first.and([1])]
     }
 
     fn message_key(&self, epoch: EpochTag, sender: u16, number: Number) -> Key {

@@ -7,13 +7,11 @@ use serde::{Deserialize, Serialize};
 use super::{
     archive::Archive,
     sealed::{Envelope, Sealed},
+    twins::{Place, Twins},
 };
 use crate::{
     api::{Happening, Message},
-    epochs::{
-        header::EpochTag,
-        keyring::{Keyring, Known},
-    },
+    epochs::keyring::{Keyring, Known},
     ids::{GroupId, Number, PersonId, Run},
     ledger::book::Book,
     ranges::Ranges,
@@ -39,6 +37,7 @@ pub struct Inbox {
     deferred_until: Option<Instant>,
     /// The senders who have had a message come early since this was last taken.
     pub stalled: BTreeSet<PersonId>,
+    pub twins: Twins,
 }
 
 impl Inbox {
@@ -49,7 +48,14 @@ impl Inbox {
         let next = |from: &Key| Some(records.scan_from::<Early>(&all, from, 1).pop()?.sender);
         let after = |sender: &PersonId| next(&all.clone().and(sender.0).past());
         let stalled = std::iter::successors(next(&all), after).collect();
-        Inbox { group, me, counts, deferred_until: None, stalled }
+        Inbox {
+            group,
+            me,
+            counts,
+            deferred_until: None,
+            stalled,
+            twins: Twins::load(group, records),
+        }
     }
 
     /// How many messages wait for an earlier one.
@@ -221,9 +227,17 @@ impl Inbox {
     ) {
         let (mut next, mut ready) = (Some(first), Vec::new());
         while let Some((known, sealed)) = next {
-            self.show(records, book, &known, &sealed);
-            let sender = known.epoch.roster[usize::from(sealed.envelope.sender)];
-            let waiting = self.early_key(sender, sealed.envelope.number, None);
+            let Envelope { epoch, sender: position, number, .. } = sealed.envelope;
+            let sender = known.epoch.roster[usize::from(position)];
+            if self.show(records, book, &known, &sealed) {
+                self.twins.on_shown(records, sender, (epoch, position, number));
+            } else if let Some(place) = self.twins.shown_at(records, sender, number)
+                && let Some(shown) = fetch(records, now, (keyring, archive), place)
+            {
+                let pair = [(&shown.0, &shown.1), (&known, &sealed)];
+                self.twins.compare(records, book, sender, pair);
+            }
+            let waiting = self.early_key(sender, number, None);
             ready.extend(self.take_early(records, &waiting));
             if records.is_backed_up() {
                 return self.counts.deferred.extend(ready);
@@ -233,7 +247,8 @@ impl Inbox {
         }
     }
 
-    fn show(&mut self, records: &mut Records, book: &Book, known: &Known, sealed: &Sealed) {
+    /// Says whether its number is new.
+    fn show(&mut self, records: &mut Records, book: &Book, known: &Known, sealed: &Sealed) -> bool {
         let (sender, number) =
             (known.epoch.roster[usize::from(sealed.envelope.sender)], sealed.envelope.number);
         let after_removal = self.is_after_removal(records, book, sender, number);
@@ -248,11 +263,12 @@ impl Inbox {
                 records.put(&key, &end.count.max(records.get(&key).unwrap_or(0)));
             }
         }
-        if !self.mark_shown(records, sender, number) || is_overtaken {
-            return;
+        let is_new = self.mark_shown(records, sender, number);
+        if !is_new || is_overtaken {
+            return is_new;
         }
         // One that its sender signed and nobody can open must not hold up the rest.
-        let Some(body) = known.own_key().and_then(|key| sealed.open(key)) else { return };
+        let Some(body) = known.own_key().and_then(|key| sealed.open(key)) else { return true };
         let clock = body.clock.min(self.counts.clock + tuning::MOST_CLOCK_LEAP);
         self.counts.clock = self.counts.clock.max(clock);
         let message = Message {
@@ -270,6 +286,7 @@ impl Inbox {
             Happening::Shown(message)
         };
         records.emit(self.group, what);
+        true
     }
 
     fn mark_shown(&self, records: &mut Records, sender: PersonId, number: Number) -> bool {
@@ -312,9 +329,6 @@ impl Inbox {
         key.and(place.as_ref().map(crate::codec::encode).unwrap_or_default())
     }
 }
-
-/// Where a message is in the archive.
-type Place = (EpochTag, u16, Number);
 
 /// A message that waits for an earlier one.
 #[derive(Serialize, Deserialize)]

@@ -3,7 +3,8 @@
 //! A message passes the [gate] and is [sealed] under one epoch, and from then on it is owed to
 //! that epoch's roster, whatever becomes of the branch. The [outbox] follows this node's own until
 //! they are saved. The [archive] holds everyone's for those who missed them, and the [inbox] shows
-//! each sender's in the order sent. On its last hop a message may go in [brief].
+//! each sender's in the order sent. On its last hop a message may go in [brief]. A sender who
+//! signs two under one number is found out: see [twins].
 
 pub(crate) mod archive;
 pub mod brief;
@@ -12,6 +13,7 @@ pub(crate) mod inbox;
 pub(crate) mod outbox;
 pub mod sealed;
 pub mod tally;
+pub(crate) mod twins;
 
 use archive::Archive;
 use inbox::Inbox;
@@ -89,7 +91,9 @@ impl Mail {
         let Some(sender) = sealed.verify(&known.epoch).filter(|_| is_mine_to_read) else {
             return Arrival::Refused;
         };
-        if self.archive.holds(records, &sealed.envelope) {
+        let is_held = self.archive.holds(records, &sealed.envelope);
+        let twin = is_held.then(|| self.archive.twin_of(records, sealed)).flatten();
+        if is_held && twin.is_none() {
             return Arrival::AlreadyHeld;
         }
         let is_marked =
@@ -122,6 +126,17 @@ impl Mail {
             return Arrival::Refused;
         }
         let written = records.written_bytes();
+        if let Some(twin) = &twin {
+            self.archive.add_twin(records, &keys.keyring, now, &known, [twin, sealed]);
+            self.inbox.twins.compare(
+                records,
+                &keys.book,
+                sender,
+                [(&known, twin), (&known, sealed)],
+            );
+            rations.charge(now, payer, records.written_bytes() - written);
+            return Arrival::New;
+        }
         self.archive.add(records, &keys.keyring, now, &known, sealed);
         if sender == self.me {
             self.outbox.on_returned(records, &keys.keyring, &known.epoch, &sealed.envelope);

@@ -19,7 +19,7 @@ const TAG_BYTES: usize = 16;
 
 /// What is encrypted. It is fixed when the message is accepted, so sealing one number again after
 /// a restore encrypts the same bytes, and a key is never used for two different texts.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Body {
     /// What it says.
     pub content: Content,
@@ -158,6 +158,11 @@ impl Sealed {
         let plaintext =
             cipher(key, &self.envelope).decrypt(&Nonce::default(), &self.ciphertext[..]);
         codec::decode::<Body>(&plaintext.ok()?).filter(|body| body.content.check().is_ok())
+    }
+
+    /// Under one epoch and number, it is the same exactly if the body is.
+    pub(super) fn ciphertext(&self) -> &Bytes {
+        &self.ciphertext
     }
 
     /// Its ciphertext without the tag, and its signature.

@@ -4,8 +4,12 @@ use std::ops::{AddAssign, SubAssign};
 
 use serde::{Deserialize, Serialize};
 
-use super::sealed::Envelope;
-use crate::{codec, ids::Run, ranges::Ranges};
+use super::sealed::{Envelope, Sealed};
+use crate::{
+    codec,
+    ids::{Number, Run},
+    ranges::Ranges,
+};
 
 /// Which of one sender's messages from one run a node holds in an epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +22,22 @@ pub struct Held {
     pub counts: Ranges,
 }
 
+/// A place on a shelf.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Spot {
+    /// A position in the roster.
+    pub sender: u16,
+    /// One of that sender's numbers.
+    pub number: Number,
+}
+
+impl Spot {
+    /// A message's.
+    pub fn of(envelope: &Envelope) -> Spot {
+        Spot { sender: envelope.sender, number: envelope.number }
+    }
+}
+
 /// How many messages a set has, and the XOR of their hashes. Sets can be added and taken away.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
@@ -27,10 +47,11 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// The set of one message.
-    pub fn of(envelope: &Envelope) -> Tally {
-        let digest = codec::hash("tally", &(envelope.epoch, envelope.sender, envelope.number));
-        Tally { count: 1, digest }
+    /// The set of one message. It covers what the message says, and not the rest of its envelope,
+    /// which differs when a restored sender seals it again.
+    pub fn of(sealed: &Sealed) -> Tally {
+        let name = (sealed.envelope.epoch, Spot::of(&sealed.envelope));
+        Tally { count: 1, digest: codec::hash("tally", &(name, sealed.ciphertext())) }
     }
 
     /// Equal to no real set's: stands for that of a peer who has to be asked again.

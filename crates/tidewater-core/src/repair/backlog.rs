@@ -3,11 +3,15 @@
 //! A tally that differs raises a *doubt*. It is left for as long as a push takes, and dropped if
 //! the messages that have come since explain it. Otherwise the peer's shelves are listed, newest
 //! first, until the rest add up to the same; and those that differ are fetched, oldest first. The
-//! cost follows the difference and its age, not the history.
+//! cost follows the difference and its age, not the history. A shelf that the numbers do not
+//! explain is then searched for twins, by [prints].
 
 use std::collections::VecDeque;
 
+use rand::seq::IteratorRandom;
+
 use super::{
+    prints,
     proofs::{self, Prover},
     reluctance,
 };
@@ -16,7 +20,10 @@ use crate::{
     epochs::{Keys, header::EpochTag},
     ids::{GroupId, PersonId},
     link::Class,
-    messages::{Arrival, Mail, tally::Tally},
+    messages::{
+        Arrival, Mail,
+        tally::{Spot, Tally},
+    },
     rations::Source,
     time::Instant,
     tuning,
@@ -44,6 +51,9 @@ struct Pull {
     stage: Stage,
     /// The shelves to fetch, oldest first, with how many messages each lacks at least.
     wanted: VecDeque<(EpochTag, u64)>,
+    /// Those of them on which the peer has no fewer, with its tallies. Of two members who differ,
+    /// at least one finds the shelf so.
+    suspects: Vec<(EpochTag, Tally)>,
     has_gained: bool,
 }
 
@@ -52,6 +62,8 @@ enum Stage {
     Listing(Option<(EpochTag, Tally, Tally)>),
     /// Whether rosters were asked for in full.
     Fetching(bool),
+    /// The shelf that is searched for twins, where the stretch begins, and where the next does.
+    Searching(EpochTag, Spot, Option<Spot>),
 }
 
 /// One group's fetching of messages.
@@ -62,11 +74,13 @@ pub struct BacklogFetch {
     /// How many messages the last listing showed to be lacking, less those fetched since. It
     /// outlasts a pull that is given up, so that a catch-up never looks finished halfway.
     to_go: u64,
+    /// Whether the last suspect shelf went unsearched.
+    was_lenient: bool,
 }
 
 impl BacklogFetch {
     pub fn new(group: GroupId) -> BacklogFetch {
-        BacklogFetch { group, doubts: Vec::new(), pull: None, to_go: 0 }
+        BacklogFetch { group, doubts: Vec::new(), pull: None, to_go: 0, was_lenient: false }
     }
 
     /// How many messages are known to be still to fetch.
@@ -145,6 +159,7 @@ impl BacklogFetch {
                     asked_at: cx.now,
                     stage,
                     wanted: VecDeque::new(),
+                    suspects: Vec::new(),
                     has_gained: false,
                 });
                 cx.talk(self.group, peer, Talk::AskShelves(None, tuning::SHELF_PAGES.0 as u16));
@@ -187,6 +202,7 @@ impl BacklogFetch {
                 mail.archive.shelf(&cx.records, epoch).map(|shelf| shelf.tally).unwrap_or_default();
             if mine != theirs {
                 pull.wanted.push_front((epoch, theirs.count.saturating_sub(mine.count)));
+                pull.suspects.extend((theirs.count >= mine.count).then_some((epoch, theirs)));
             }
         }
         let mine = mail.archive.shelves_for((&cx.records, &keys.keyring), peer, above);
@@ -236,6 +252,11 @@ impl BacklogFetch {
             }
         }
         let Some(pull) = self.pull.as_mut().filter(|pull| pull.peer == peer) else { return gained };
+        if let Stage::Searching(epoch, from, until) = pull.stage {
+            let next = if gained && backlog.finished == 0 { Some(from) } else { until };
+            self.search(cx, mail, next.map(|from| (epoch, from)));
+            return gained;
+        }
         let Stage::Fetching(was_in_full) = pull.stage else { return gained };
         pull.has_gained |= gained;
         let is_retry = undecodable && !was_in_full;
@@ -268,8 +289,16 @@ impl BacklogFetch {
     }
 
     fn fetch(&mut self, cx: &mut Context, keys: &Keys, mail: &Mail, in_full: bool) {
-        self.pull.take_if(|pull| pull.wanted.is_empty());
         let Some(pull) = &mut self.pull else { return };
+        if pull.wanted.is_empty() {
+            // After a split both sides gain, and still differ. But if that were always an excuse, a
+            // sender could hide twins behind a trickle of other messages.
+            let suspect = pull.suspect(cx, mail).filter(|_| {
+                self.was_lenient = pull.has_gained && !self.was_lenient;
+                !self.was_lenient
+            });
+            return self.search(cx, mail, suspect.map(|epoch| (epoch, Spot::default())));
+        }
         let (mut wants, mut runs) = (Vec::new(), 0);
         for &(epoch, _) in pull.wanted.iter().take(tuning::MOST_WANTED.1) {
             if runs < crate::api::MAX_MEMBERS {
@@ -281,6 +310,27 @@ impl BacklogFetch {
         (pull.stage, pull.asked_at) = (Stage::Fetching(in_full), cx.now);
         let basis = if in_full { Basis::Nothing } else { proofs::basis(keys) };
         cx.talk(self.group, pull.peer, Talk::AskBacklog(wants, basis));
+    }
+
+    /// Asks for the twins on a stretch of a shelf, or with none, ends the pull.
+    fn search(&mut self, cx: &mut Context, mail: &Mail, next: Option<(EpochTag, Spot)>) {
+        self.pull.take_if(|_| next.is_none());
+        let (Some(pull), Some((epoch, from))) = (&mut self.pull, next) else { return };
+        let ask = prints::ask(cx, &mail.archive, epoch, from);
+        (pull.stage, pull.asked_at) = (Stage::Searching(epoch, from, ask.until), cx.now);
+        cx.talk(self.group, pull.peer, Talk::AskTwins(ask));
+    }
+}
+
+impl Pull {
+    /// A shelf that still differs, though all that it lacked by number has been fetched.
+    fn suspect(&self, cx: &mut Context, mail: &Mail) -> Option<EpochTag> {
+        let is_unexplained = |(epoch, theirs): &&(EpochTag, Tally)| {
+            mail.archive.shelf(&cx.records, *epoch).is_some_and(|mine| {
+                !mine.tally.differs_only_by(*theirs, mail.archive.arrivals(Instant::default()))
+            })
+        };
+        self.suspects.iter().filter(is_unexplained).choose(&mut cx.rng).map(|&(epoch, _)| epoch)
     }
 }
 

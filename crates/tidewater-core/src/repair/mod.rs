@@ -8,6 +8,7 @@
 
 pub mod backlog;
 pub mod formers;
+pub mod prints;
 pub mod proofs;
 pub mod rounds;
 pub mod updates;

@@ -46,7 +46,7 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
             by: people.node(change.by)?,
         },
         api::Happening::Standing(place) => Happening::Standing(standing(*place)),
-        api::Happening::Named(_) => return Ok(None),
+        api::Happening::Named(_) | api::Happening::Twins(_) => return Ok(None),
     }))
 }
 

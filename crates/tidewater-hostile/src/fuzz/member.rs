@@ -1,7 +1,7 @@
 //! A whole node, among a member, a removed member and a stranger who all talk signed nonsense.
 //!
 //! Whatever they say, it must not panic or spin, give a key to someone outside that key's roster,
-//! show a message in an honest person's name, or spoil its disk. And if it still has a seat when
+//! show a message in an honest person's name, accuse one, or spoil its disk. And if it still has a seat when
 //! they fall silent, it must be able to remove everyone else and write again.
 
 use std::time::Duration;
@@ -160,8 +160,14 @@ impl Bout {
     fn check_events(&mut self) {
         let honest = [self.victim, world::identity(ABSENT).id()];
         for event in self.node.events_after(0, usize::MAX).expect("cursor 0 is always known") {
-            if let Happening::Shown(message) = event.what {
-                assert!(!honest.contains(&message.sender), "a forged message was shown");
+            match event.what {
+                Happening::Shown(message) => {
+                    assert!(!honest.contains(&message.sender), "a forged message was shown");
+                }
+                Happening::Twins(twins) => {
+                    assert!(!honest.contains(&twins.sender), "an honest person was accused");
+                }
+                _ => {}
             }
         }
     }

@@ -20,13 +20,13 @@ use tidewater_core::{
     },
     messages::{
         sealed::{After, Envelope, Receipt, Sealed},
-        tally::{Held, Tally},
+        tally::{Held, Spot, Tally},
     },
     mls::{Mls, Stamp},
     ranges::Ranges,
     wire::{
-        AskPieces, AskWay, Backlog, Basis, BodyKind, Duty, Frame, Hello, Item, Piece, Push,
-        Reached, Scope, Share, Short, Talk, Target, Tone, Topic, Want, Way,
+        AskPieces, AskTwins, AskWay, Backlog, Basis, BodyKind, Duty, Frame, Hello, Item, Piece,
+        Push, Reached, Scope, Share, Short, Talk, Target, Tone, Topic, Want, Way,
     },
 };
 
@@ -78,6 +78,10 @@ impl Nonsense {
             Frame::Talk(_, Talk::Hello(hello)) => self.tags.extend(hello.head),
             Frame::Talk(_, Talk::AskLedger(..)) if self.is_obliging => {
                 return Some(Talk::Ledger(self.forger.offer(), Vec::new()));
+            }
+            // It holds something else under the same numbers, so that twins are looked for.
+            Frame::Talk(_, Talk::AskBacklog(..) | Talk::AskTwins(_)) if self.is_obliging => {
+                return Some(Talk::Backlog(Backlog { finished: 1, ..Backlog::default() }));
             }
             _ => {}
         }
@@ -134,6 +138,13 @@ impl Nonsense {
             10 => Talk::Way(self.way(u)?),
             11 => Talk::AskShelves(maybe(u, |u| self.tag(u))?, edge(u)? as u16),
             12 => Talk::Shelves(tally(u)?, few(u, |u| Ok((self.tag(u)?, tally(u)?)))?),
+            13 if rarely(u)? => Talk::AskTwins(AskTwins {
+                epoch: self.tag(u)?,
+                from: self.spot(u)?,
+                until: maybe(u, |u| self.spot(u))?,
+                salt: [0; 8],
+                prints: few(u, |u| u.arbitrary())?,
+            }),
             13 => Talk::AskBacklog(few(u, |u| self.want(u))?, self.basis(u)?),
             14 => Talk::AskPieces(AskPieces {
                 wants: few(u, |u| Ok((self.tag(u)?, body_kind(u)?, ranges(u)?)))?,
@@ -385,6 +396,10 @@ impl Nonsense {
             Ok(Held { sender: edge(u)? as u16, run: latest(u, &self.runs)?, counts: ranges(u)? })
         };
         Ok(Want { epoch: self.tag(u)?, held: few(u, held)? })
+    }
+
+    fn spot(&self, u: Input) -> Result<Spot> {
+        Ok(Spot { sender: edge(u)? as u16, number: self.number(u)? })
     }
 
     fn duty(&self, u: Input) -> Result<Duty> {

@@ -14,3 +14,4 @@ mod removed;
 mod shares;
 mod siege;
 mod thief;
+mod twins;

@@ -118,23 +118,6 @@ fn a_message_in_anothers_name_is_not_shown_and_does_not_block_the_real_one() {
 }
 
 #[test]
-fn of_two_messages_under_one_number_each_reader_shows_one_and_their_ids_differ() {
-    let mut siege = Siege::start(4, 4);
-    let mut culprit = siege.turn(3);
-    let epoch = culprit.forger.head.clone();
-    for texts in [["go north", "go south"], ["go south", "go north"]] {
-        for (peer, text) in siege.people(0..2).into_iter().zip(texts) {
-            culprit.push(peer, Item::Message(culprit.forger.message(&epoch, 1, text)));
-        }
-        siege.pass(2 * SETTLE, &mut [&mut culprit]);
-    }
-
-    assert!((0..3).all(|node| siege.shown(node).len() == 1));
-    assert_ne!(siege.shown(0)[0].id, siege.shown(1)[0].id);
-    siege.outlast(0..3, &mut culprit, |_| ());
-}
-
-#[test]
 fn an_absurd_height_is_not_followed() {
     for height in [1 << 33, HEIGHT_LIMIT - 1, u64::MAX] {
         let mut siege = Siege::start(4, 4);

@@ -74,6 +74,7 @@ fn register_levels(registry: &mut Registry, groups: &[Group], peers: &[Peer]) {
         ("schisms", "Groups in schism", sum(|g| (g.standing == Standing::Schism).into())),
         ("groups_short", "Groups that lack room", sum(|g| g.shortage.is_some().into())),
         ("flooding", "Members who send more than is taken", sum(|g| g.flooding.len() as u64)),
+        ("two_faced", "Members who have signed twins", sum(|g| g.two_faced.len() as u64)),
         ("messages_to_go", "Messages known and not yet fetched", sum(|g| g.to_go)),
         ("old_states", "Superseded key states held", sum(|g| g.old_states as u64)),
         ("peers", "People this node has tried to talk to", peers.len() as u64),

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use anyhow::{Result, bail};
 use tidewater_core::{
     GroupId, MessageId, PersonId,
-    api::{Content, Delivery, DeliveryState, Event, Group, Happening, Message},
+    api::{Content, Delivery, DeliveryState, Event, Group, Happening, Message, Twins},
 };
 
 use super::{
@@ -53,16 +53,19 @@ pub fn events(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
 pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
     let mut names = Names::default();
     each_event(args, client, |event| {
-        let (Happening::Shown(message) | Happening::Accepted(message)) = &event.what else {
-            if matches!(event.what, Happening::Named(_)) {
-                names.groups.remove(&event.group);
+        let (sender, line) = match &event.what {
+            Happening::Shown(it) | Happening::Accepted(it) => (it.sender, describe(it)),
+            Happening::Twins(twins) => (twins.sender, describe_twins(twins)),
+            other => {
+                if matches!(other, Happening::Named(_)) {
+                    names.groups.remove(&event.group);
+                }
+                return Ok(());
             }
-            return Ok(());
         };
-        names.learn(client, event.group, message.sender)?;
+        names.learn(client, event.group, sender)?;
         out.show(&event, |_| {
-            let (group, sender) = (&names.groups[&event.group], &names.people[&message.sender]);
-            format!("[{group}] {sender}: {}", describe(message))
+            format!("[{}] {}: {line}", names.groups[&event.group], names.people[&sender])
         })
     })
 }
@@ -110,6 +113,12 @@ fn describe(message: &Message) -> String {
     // Indented, so that a line of the text can't pass for someone else's message.
     parts.push(text.replace('\n', "\n    "));
     parts.join(" ")
+}
+
+fn describe_twins(twins: &Twins) -> String {
+    let texts: Vec<_> = twins.contents.iter().map(|it| format!("{:?}", it.text)).collect();
+    let rest = if texts.len() < 2 { " or nothing" } else { "" };
+    format!("(TOLD MEMBERS DIFFERENT THINGS) {}{rest}", texts.join(" or "))
 }
 
 /// What groups and people are called, fetched when one is first met.

@@ -198,7 +198,8 @@ impl Findings {
                           your card (`tidewater card`), or create a group";
             self.add(Level::Warning, "groups", advice);
         }
-        for Group { name, standing, waiting, shortage, flooding, members, .. } in groups {
+        for Group { name, standing, waiting, shortage, flooding, two_faced, members, .. } in groups
+        {
             if let Some(shortage) = shortage {
                 let message = match shortage {
                     Shortage::Disk => "the disk is too full for messages; free some space",
@@ -209,6 +210,10 @@ impl Findings {
             for member in members.iter().filter(|member| flooding.contains(&member.id)) {
                 let advice = "sends more than this node takes; stop their program, or remove them";
                 self.add(Level::Warning, "flood", format!("in {name}, {} {advice}", member.name));
+            }
+            for member in members.iter().filter(|member| two_faced.contains(&member.id)) {
+                let advice = "has told members different things in one message; remove them";
+                self.add(Level::Problem, "twins", format!("in {name}, {} {advice}", member.name));
             }
             if *standing == Standing::Schism {
                 let advice = "agree by voice which one goes on, and have it invite the others";

@@ -73,6 +73,8 @@ pub fn summary(group: &Group) -> String {
     }];
     notes.extend(group.epoch.as_ref().map(|epoch| format!("epoch {}", epoch.id.height)));
     notes.extend((group.standing == Standing::Schism).then(|| "split into two groups".to_owned()));
+    let two_faced = group.members.iter().filter(|member| group.two_faced.contains(&member.id));
+    notes.extend(two_faced.map(|it| format!("{} tells members different things", it.name)));
     notes.extend((group.to_go > 0).then(|| format!("catching up, {} to go", group.to_go)));
     notes.extend(group.waiting.map(|reason| format!("messages wait {}", why_waiting(reason))));
     format!("{}  {}: {}", short(group.id), group.name, notes.join("; "))
