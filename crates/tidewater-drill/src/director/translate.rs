@@ -1,6 +1,6 @@
 //! From the API's and the scenario's terms into the history's, which share no types with them.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tidewater_core::api;
 use tidewater_verdict::history::{self, Fault, Happening, Id, Text};
 
@@ -46,7 +46,10 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
             by: people.node(change.by)?,
         },
         api::Happening::Standing(place) => Happening::Standing(standing(*place)),
-        api::Happening::Named(_) | api::Happening::Twins(_) => return Ok(None),
+        api::Happening::Named(_) => return Ok(None),
+        api::Happening::Twins(twins) => {
+            bail!("honest node {} was accused of twins", people.node(twins.sender)?)
+        }
     }))
 }
 
