@@ -58,6 +58,9 @@ pub const MOST_PARKED: usize = 512;
 pub const MOST_PACKAGE_BYTES: usize = 1000;
 /// An MLS state. The largest group's is a third of this, and fits even with the largest packages.
 pub const MOST_STATE_BYTES: usize = 800_000;
+/// The ciphertexts of one share that are tried on one key. They name it by two bytes, which five
+/// of an honest share's have in common less than once in 10^13 commits.
+pub const MOST_SECRETS_TRIED: usize = 4;
 
 // Rations and quotas. See journal/bounds.md.
 

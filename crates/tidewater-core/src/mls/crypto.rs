@@ -19,6 +19,7 @@ use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
 use super::shares::PathSecret;
+use crate::tuning;
 
 /// X25519, AES-128-GCM, SHA-256 and Ed25519: the suite that every MLS implementation has.
 pub const SUITE: CipherSuite = CipherSuite::CURVE25519_AES128;
@@ -171,7 +172,8 @@ impl CipherSuiteProvider for Suite {
         let open =
             |sealed: &HpkeCiphertext| self.inner.hpke_open(sealed, secret, public, info, aad);
         let share = lock(&self.provider.share);
-        let mut shared = share.iter().filter_map(|each| each.ciphertext_for(public));
+        let shared = share.iter().filter_map(|each| each.ciphertext_for(public));
+        let mut shared = shared.take(tuning::MOST_SECRETS_TRIED);
         shared.find_map(|sealed| open(&sealed).ok()).map_or_else(|| open(sealed), Ok)
     }
 

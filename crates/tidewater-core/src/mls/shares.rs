@@ -87,7 +87,7 @@ mod tests {
     use rand_chacha::ChaCha20Rng;
 
     use super::*;
-    use crate::{identity::Identity, ids::GroupId, mls::Mls};
+    use crate::{identity::Identity, ids::GroupId, mls::Mls, tuning};
 
     #[test]
     fn a_split_commit_opens_with_ones_own_share_and_not_for_a_removed_member_with_all() {
@@ -115,5 +115,16 @@ mod tests {
             assert!(process(at, share) == Some(made.entered.0.read_key.clone()));
             assert!(process(at, &[]).is_none());
         }
+
+        // False ones that name the same key are tried only a few times.
+        let behind = |count| {
+            let false_ones = |secret: &PathSecret| {
+                vec![PathSecret { ciphertext: vec![0; 48].into(), ..secret.clone() }; count]
+            };
+            let share = &made.shares[&section(identities[2].id(), LEAST_SPLIT).unwrap()];
+            process(2, &share.iter().flat_map(false_ones).chain(share.clone()).collect::<Vec<_>>())
+        };
+        assert!(behind(tuning::MOST_SECRETS_TRIED - 1).is_some());
+        assert!(behind(tuning::MOST_SECRETS_TRIED).is_none());
     }
 }
