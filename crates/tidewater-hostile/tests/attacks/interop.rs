@@ -101,7 +101,8 @@ impl Guest {
 
     /// Its section and the layout of a share are taken from `docs/protocol.md`, not from our code.
     fn fetch_share(&mut self, siege: &mut Siege, author: PersonId, epoch: EpochTag) {
-        let kind = BodyKind::Share(self.peer.forger.id().0[0] >> 5);
+        let bits = if siege.head(0).epoch.roster.len() < 128 { 3 } else { 4 };
+        let kind = BodyKind::Share(self.peer.forger.id().0[0] >> (8 - bits));
         let wants = vec![(epoch, kind, Ranges::default())];
         self.peer.talk(author, Talk::AskPieces(AskPieces { wants, lane: 0, lanes: 1, most: 255 }));
         siege.pass(MOMENT, &mut [&mut self.peer]);
@@ -167,6 +168,12 @@ fn openmls_joins_by_our_welcome_follows_our_commits_and_derives_the_same_read_ke
 #[test]
 fn openmls_follows_split_commits_with_the_ciphertext_from_its_share() {
     follow_a_group_of(64);
+}
+
+/// With the guest and a joiner it goes from 127 members to 128 and back.
+#[test]
+fn openmls_follows_a_group_across_the_size_at_which_its_sections_halve() {
+    follow_a_group_of(126);
 }
 
 fn follow_a_group_of(members: NodeIndex) {
