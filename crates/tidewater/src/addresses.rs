@@ -125,6 +125,14 @@ mod tests {
         best_of(addresses, may_be_ipv6).map(|ip| ip.to_string())
     }
 
+    #[tokio::test]
+    async fn the_api_is_on_loopback_by_default_also_when_its_port_is_taken() {
+        let settings = Settings::default();
+        for listener in [bind_api(&settings).await, bind_api(&settings).await] {
+            assert!(listener.unwrap().local_addr().unwrap().ip().is_loopback());
+        }
+    }
+
     #[test]
     fn the_card_gets_the_address_that_most_peers_can_use() {
         let all = ["fe80::1", "169.254.0.9", "fd00::7", "192.0.2.4"];
