@@ -9,6 +9,7 @@ use std::time::Duration;
 use cbc::cipher::{BlockModeDecrypt, KeyIvInit, block_padding::NoPadding};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead, aead::Payload};
 use fastrand::Rng;
+use tidewater_core::{Config, Identity, Node, Now, codec, forensics};
 use tidewater_store::Store;
 
 use crate::{KEY, files_under};
@@ -21,13 +22,12 @@ fn secret(number: u16, bytes: usize) -> Vec<u8> {
     [&MARK[..], &number.to_le_bytes()].concat().repeat(bytes / 8)
 }
 
-/// The numbers of the secrets of which any file has a scrap.
-fn secrets_in(dir: &Path) -> HashSet<u16> {
-    let mut found = HashSet::new();
-    for path in files_under(&dir.join("store")) {
+/// Each file, decrypted.
+fn plaintexts(dir: &Path) -> impl Iterator<Item = Vec<u8>> {
+    files_under(&dir.join("store")).into_iter().map(|path| {
         // A fold may have removed it just now.
         let bytes = std::fs::read(&path).unwrap_or_default();
-        let plain = match path.file_name().unwrap().to_str().unwrap() {
+        match path.file_name().unwrap().to_str().unwrap() {
             "rows.db" => bytes.chunks_exact(PAGE).flat_map(decrypt_page).collect(),
             "rows.db-wal" => {
                 let frames = bytes.get(32..).unwrap_or_default().chunks_exact(24 + PAGE);
@@ -35,7 +35,14 @@ fn secrets_in(dir: &Path) -> HashSet<u16> {
             }
             "header" | "rows.db-shm" => bytes,
             name => decrypt_journal(name.strip_prefix("journal-").expect(name), &bytes),
-        };
+        }
+    })
+}
+
+/// The numbers of the secrets of which any file has a scrap.
+fn secrets_in(dir: &Path) -> HashSet<u16> {
+    let mut found = HashSet::new();
+    for plain in plaintexts(dir) {
         // Twice in a row, or a scrap cut off after the mark would be taken for another secret.
         let scraps = plain.windows(16).filter(|at| at.starts_with(MARK) && at[..8] == at[8..]);
         found.extend(scraps.map(|scrap| u16::from_le_bytes([scrap[6], scrap[7]])));
@@ -64,6 +71,15 @@ fn decrypt_journal(number: &str, bytes: &[u8]) -> Vec<u8> {
     (0..bytes.len()).step_by(16).filter_map(record_at).flatten().collect()
 }
 
+/// That the fold is due within the minute is tested without a clock, beside the rule.
+fn by_itself(is_gone: impl Fn() -> bool) {
+    let mut looks = 0..600;
+    while !is_gone() {
+        looks.next().expect("the secret is still there");
+        std::thread::sleep(Duration::from_millis(500));
+    }
+}
+
 #[test]
 fn an_erased_key_state_goes_from_all_files_by_itself() {
     let dir = tempfile::tempdir().unwrap();
@@ -77,12 +93,33 @@ fn an_erased_key_state_goes_from_all_files_by_itself() {
 
     store.disk().erase(b"state");
     store.commit().wait().unwrap();
-    // That the fold is due within the minute is tested without a clock, beside the rule.
-    let mut looks = 0..600;
-    while !secrets_in(dir.path()).is_empty() {
-        looks.next().expect("the secret is still there");
-        std::thread::sleep(Duration::from_millis(500));
-    }
+    by_itself(|| secrets_in(dir.path()).is_empty());
+}
+
+/// The same from end to end: it is the node that has to ask for the erasure.
+#[test]
+fn the_key_of_an_epoch_that_a_node_has_left_goes_from_all_files() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path(), &KEY).unwrap();
+    let (now, config) =
+        (Now { instant: Default::default(), unix_s: 0 }, Config::new(([127, 0, 0, 1], 9).into()));
+    let identity = Identity::from_secret(&[1; 32]);
+    let mut node = Node::open(identity, store.disk(), config, [1; 32], now).unwrap();
+    let group = node.create_group(now, "alone").unwrap();
+    let synced_key = |node: &mut Node| {
+        let mark = node.begin_sync();
+        store.commit().wait().unwrap();
+        node.synced(now, mark);
+        codec::encode(&forensics::head(&*store.disk(), group).unwrap().1.read_key)
+    };
+    let is_found =
+        |key: &[u8]| plaintexts(dir.path()).any(|file| file.windows(key.len()).any(|at| at == key));
+    let first = synced_key(&mut node);
+    assert!(is_found(&first));
+
+    node.refresh(now, group).unwrap();
+    let second = synced_key(&mut node);
+    by_itself(|| !is_found(&first) && is_found(&second));
 }
 
 #[test]
