@@ -82,6 +82,9 @@ pub const DISK_SHARES: u64 = 16;
 pub const MARKED_RATION: Ration = Ration { at_once: 12 << 20, per_s: 100 };
 /// The weight of one member's updates: thousands at once, and then twenty times a busy group's.
 pub const UPDATE_RATION: Ration = Ration { at_once: 4 << 20, per_s: 256 };
+/// One member's new leaves, each counted as [`MOST_PACKAGE_BYTES`], since each costs everyone a
+/// commit. Thirty-two at once is several storms' worth, and then there is one every four seconds.
+pub const LEAF_RATION: Ration = Ration { at_once: 32_000, per_s: 250 };
 /// How long someone whose ration has turned something away is shown as flooding.
 pub const FLOOD_MEMORY: Duration = s(300);
 /// How soon a ledger that was cut short for want of room or ration may be fetched again.
@@ -194,6 +197,9 @@ pub const TICKET_LIFE: Duration = s(20);
 pub const OWN_TICKETS: usize = 4;
 /// A node that can't get into the winner for this long may commit on its own branch again.
 pub const GIVE_UP_TRIPS: u32 = 160;
+/// How many times longer that is if it has nothing of its own waiting. Then the commit is for
+/// others, and many would make it at once.
+pub const UNPRESSED_PATIENCE: u32 = 4;
 /// Or, in a large group, after this long with no sign that anyone is in the winner.
 pub const DESERTED_WAIT: Duration = s(3);
 /// With no state and nobody who has one, a new root is begun after this and a ranked wait.

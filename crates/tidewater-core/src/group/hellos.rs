@@ -295,7 +295,7 @@ impl Hellos {
             you_stand: book.seats().stands(peer),
             ledger: book.digest(),
             head: keys.branch.tag(),
-            target: chase.claims.to_pass_on(cx.now, keys),
+            target: chase.claims.to_pass_on(cx, keys),
             tally: mail.archive.total_for(peer),
             seeks: sought.into_iter().sample(&mut cx.rng, tuning::MOST_SOUGHT),
         }

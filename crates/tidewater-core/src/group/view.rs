@@ -24,7 +24,7 @@ pub fn group(
     standing: Standing,
     waiting: Option<WaitReason>,
 ) -> api::Group {
-    let Common { id, keys, mail, repair, quota, .. } = common;
+    let Common { id, keys, mail, repair, quota, proposer, .. } = common;
     let (members, former) =
         people(cx, common, pushes, now).partition(|member| member.seat == SeatState::Standing);
     let epoch = keys.branch.head().map(|head| api::Epoch {
@@ -32,7 +32,11 @@ pub fn group(
         key_fingerprint: head.state.read_key.fingerprint(),
         roster: head.epoch.roster.to_vec(),
     });
-    let flooding: BTreeSet<_> = quota.flooding(now).chain(mail.flooding(now)).collect();
+    let flooding: BTreeSet<_> = quota
+        .flooding(now)
+        .chain(mail.flooding(now))
+        .chain(proposer.leaves.flooding(now))
+        .collect();
     api::Group {
         id: *id,
         name: keys.book.name().to_owned(),

@@ -10,7 +10,7 @@ use rand::seq::IteratorRandom;
 
 use super::{
     bodies::Bodies,
-    claims::{Claim, Claims, Source},
+    claims::{self, Claim, Claims, Source},
     fetch::{Fetch, Lack, Sources},
     tickets::{Request, Route, Tickets},
     way::{self, Guide, Path},
@@ -78,10 +78,12 @@ impl Chase {
     }
 
     /// Whether this node has to leave committing to those in a better head, or two branches
-    /// would leapfrog. A winner that it can't get into does not hold it up for ever if it
-    /// `is_pressed` by an update or a message of its own, nor if there is no sign that anyone is in it.
+    /// would leapfrog. A winner that it can't get into, or that is a lie, does not hold it up for
+    /// ever. It waits less if it `is_pressed` by an update or a message of its own, or if there is no
+    /// sign that anyone is in the winner.
     pub fn must_wait(&self, cx: &Context, keys: &Keys, is_pressed: bool) -> bool {
-        let factor = if keys.is_large() { tuning::FAR_PATIENCE } else { 1 };
+        let factor = if is_pressed { 1 } else { tuning::UNPRESSED_PATIENCE };
+        let patience = claims::patience(cx, keys) * factor;
         let is_hopeful = |attempt: &Attempt| {
             let target = self.claims.target(keys).and_then(|target| keys.keyring.recent(target));
             let signs = [attempt.since, attempt.advised_at, self.fetch.progress_at()];
@@ -91,11 +93,10 @@ impl Chase {
             let is_deserted = keys.is_large()
                 && !self.claims.has_holder()
                 && life_at.is_some_and(|at| cx.now - at > wait);
-            !is_deserted
-                && (!is_pressed
-                    || cx.now - attempt.since < cx.trips(tuning::GIVE_UP_TRIPS * factor))
+            !is_deserted && cx.now - attempt.since < patience
         };
-        self.attempt.as_ref().map_or(self.claims.last_until().is_some(), is_hopeful)
+        self.claims.has_word_within(cx.now, patience)
+            && self.attempt.as_ref().is_none_or(is_hopeful)
     }
 
     /// A member has pushed the notice of an epoch that it has made.

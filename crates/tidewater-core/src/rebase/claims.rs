@@ -1,9 +1,13 @@
 //! What members have said of better heads than this node's, and so which head wins.
 //!
 //! Every claim runs out unless it is repeated, and one that is passed on keeps only part of the
-//! life that it has left. So a winner that nobody alive holds is forgotten.
+//! life that it has left. So a winner that nobody alive holds is forgotten. A liar repeats its claim
+//! for ever, so a member's word also goes *stale* when it has long led nowhere.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use crate::{
     context::Context,
@@ -38,11 +42,22 @@ pub struct Claim {
     until: Instant,
 }
 
+/// How long one member has been speaking of better heads, with no pause long enough to commit in.
+/// It ends when this node gets as far as the first of them, so changing the story is no help.
+struct Spell {
+    first: EpochTag,
+    since: Instant,
+    paused_at: Option<Instant>,
+}
+
 /// One group's claims: only those of standing members, and that beat this node's head.
 #[derive(Default)]
 pub struct Claims {
     /// By member, and whether it is hearsay.
     all: BTreeMap<(PersonId, bool), Claim>,
+    spells: BTreeMap<PersonId, Spell>,
+    /// Claims above this head are stale, and set aside for now.
+    ceiling: Option<EpochTag>,
 }
 
 impl Claims {
@@ -52,17 +67,26 @@ impl Claims {
     }
 
     /// The same, for a hello.
-    pub fn to_pass_on(&self, now: Instant, keys: &Keys) -> Option<Target> {
+    pub fn to_pass_on(&self, cx: &Context, keys: &Keys) -> Option<Target> {
         let head = self.target(keys)?;
-        let until = self.all.values().filter(|claim| claim.head == head).map(|claim| claim.until);
-        Some(Target { head, life_ms: (until.max()? - now).as_millis().try_into().ok()? })
+        let claims = self.all.values().filter(|it| it.head == head && !self.is_stale(cx, keys, it));
+        let until = claims.map(|claim| claim.until).max()?;
+        Some(Target { head, life_ms: (until - cx.now).as_millis().try_into().ok()? })
     }
 
     /// The claims that are acted on. In a small group everyone soon hears from the winners
     /// themselves, so there hearsay only keeps a node from committing.
     pub fn followed(&self, keys: &Keys) -> impl Iterator<Item = &Claim> {
         let is_large = keys.is_large();
-        self.all.values().filter(move |claim| is_large || claim.source != Source::Hearsay)
+        self.all.values().filter(move |claim| {
+            (is_large || claim.source != Source::Hearsay)
+                && self.ceiling.is_none_or(|ceiling| !winner::beats(claim.head, Some(ceiling)))
+        })
+    }
+
+    /// Whether anyone's word of a better head began less than `patience` ago.
+    pub fn has_word_within(&self, now: Instant, patience: Duration) -> bool {
+        self.spells.values().any(|spell| spell.paused_at.is_none() && now - spell.since < patience)
     }
 
     /// Whether a member has told this node that it is itself in a better head.
@@ -144,6 +168,41 @@ impl Claims {
                 && seats.stands(claim.person)
                 && winner::beats(claim.head, keys.branch.tag())
         });
+        self.follow_spells(cx, keys);
+        self.set_stale_aside(cx, keys);
+    }
+
+    fn follow_spells(&mut self, cx: &Context, keys: &Keys) {
+        let pause = cx.patience(tuning::TICKET_TRIPS);
+        self.spells.retain(|&person, spell| {
+            let goes_on = spell.paused_at.is_none_or(|at| cx.now - at < pause);
+            let speaks = self.all.range((person, false)..=(person, true)).next().is_some();
+            spell.paused_at = (!speaks).then(|| spell.paused_at.unwrap_or(cx.now));
+            goes_on && winner::beats(spell.first, keys.branch.tag())
+        });
+        for claim in self.all.values() {
+            let spell = Spell { first: claim.head, since: cx.now, paused_at: None };
+            self.spells.entry(claim.person).or_insert(spell);
+        }
+    }
+
+    /// Fresh word goes before stale, even of a lesser head. Stale word may still be true, on a slow
+    /// link, so with nothing fresh its heads take turns.
+    fn set_stale_aside(&mut self, cx: &Context, keys: &Keys) {
+        self.ceiling = None;
+        let (stale, fresh): (Vec<&Claim>, Vec<_>) =
+            self.followed(keys).partition(|claim| self.is_stale(cx, keys, claim));
+        let Some(oldest) = stale.iter().map(|claim| self.spells[&claim.person].since).min() else {
+            return;
+        };
+        let heads: BTreeSet<_> = stale.iter().map(|claim| claim.head).collect();
+        let turn = (cx.now - oldest).div_duration_f32(patience(cx, keys)) as usize;
+        let in_turn = heads.iter().rev().nth(turn.saturating_sub(1) % heads.len()).copied();
+        self.ceiling = winner::winner(None, fresh.iter().map(|claim| claim.head)).or(in_turn);
+    }
+
+    fn is_stale(&self, cx: &Context, keys: &Keys, claim: &Claim) -> bool {
+        self.spells.get(&claim.person).is_some_and(|it| cx.now - it.since > patience(cx, keys))
     }
 
     fn note(
@@ -161,6 +220,11 @@ impl Claims {
             self.prune(cx, keys);
         }
     }
+}
+
+/// How long it may take to get into a better head.
+pub fn patience(cx: &Context, keys: &Keys) -> Duration {
+    cx.trips(tuning::GIVE_UP_TRIPS * if keys.is_large() { tuning::FAR_PATIENCE } else { 1 })
 }
 
 /// How long a member's own word counts.

@@ -11,6 +11,7 @@ pub mod chase;
 pub mod claims;
 pub mod fetch;
 mod holders;
+mod leaves;
 pub mod proposer;
 mod starters;
 pub mod tickets;

@@ -11,6 +11,7 @@ use super::{
     authoring::{self, Difference},
     bodies,
     chase::Chase,
+    leaves::Leaves,
     starters::Starters,
     tickets::{Request, Route},
 };
@@ -54,6 +55,7 @@ pub struct Proposer {
     group: GroupId,
     tickets: BTreeMap<PersonId, Ticket>,
     pub starters: Starters,
+    pub leaves: Leaves,
     /// The ledger and head that the wait is for, unless tickets have come since.
     looked_at: Option<([u8; 12], Option<EpochTag>)>,
     head: Option<EpochTag>,
@@ -101,7 +103,7 @@ impl Proposer {
             && person != cx.me
             && committer.is_none_or(|committer| committer == cx.me)
         {
-            if !cx.mls.is_genuine(package) {
+            if !cx.mls.is_genuine(package) || !self.leaves.admits(cx.now, person, stamp.serial) {
                 return false;
             }
             let ticket = Ticket {
@@ -202,6 +204,7 @@ impl Proposer {
         // Each head has its own order of turns. A wait that had run out under the last would
         // otherwise have run out for everyone at once.
         if std::mem::replace(&mut self.head, keys.branch.tag()) != keys.branch.tag() {
+            self.leaves.on_head(cx.now, head, |person| keys.book.seats().stands(person));
             self.wait = None;
         }
         let difference = self.difference(cx, keys, head);

@@ -13,5 +13,6 @@ mod provider;
 mod removed;
 mod shares;
 mod siege;
+mod stalling;
 mod thief;
 mod twins;
