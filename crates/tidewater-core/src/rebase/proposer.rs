@@ -197,6 +197,14 @@ impl Proposer {
 
     /// Starts, prolongs or ends the wait, if anything has changed.
     fn look(&mut self, cx: &Context, keys: &Keys, head: &Foothold) {
+        // In a burst something changes with every datagram, and each look goes through the roster.
+        let is_fresh = |wait: &Wait| cx.now - wait.grew_at < cx.trips(1) / 2;
+        if keys.is_large()
+            && self.head == keys.branch.tag()
+            && self.wait.as_ref().is_some_and(is_fresh)
+        {
+            return;
+        }
         let state = Some((keys.book.digest(), keys.branch.tag()));
         if std::mem::replace(&mut self.looked_at, state) == state {
             return;

@@ -7,7 +7,7 @@
 //! members work, so a starter first listens for a *burst* of others. In a burst the lowest ID
 //! commits for all. That only avoids waste: any who don't hear each other fork, as ever.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use crate::{context::Context, epochs::Keys, ids::PersonId, time::Instant, tuning};
 
@@ -16,6 +16,26 @@ struct Own {
     since: Instant,
     /// When it may commit at the earliest. That is drawn anew whenever it has had to wait.
     free_at: Option<Instant>,
+    /// How long its word of the update took to be acknowledged.
+    echo: Option<Duration>,
+}
+
+impl Own {
+    /// The round trip as it is now. A burst slows disks, processors and radios at once, and the
+    /// usual figure would end the listening before anything had left this node.
+    fn echo(&mut self, cx: &Context, keys: &Keys) -> Option<Duration> {
+        let waited = cx.now - self.since;
+        self.echo = self.echo.or_else(|| {
+            let members = keys.book.seats().standing().iter();
+            let answers = members.filter_map(|&member| cx.links.answered_at(member));
+            let mut answers: Vec<_> = answers.filter(|&at| at > self.since).collect();
+            answers.sort_unstable();
+            let last = answers.get(tuning::LISTEN_PEERS - 1).map(|&at| at - self.since);
+            let last = last.or((waited >= tuning::LONGEST_ECHO).then_some(Duration::ZERO))?;
+            Some(last.min(tuning::LONGEST_ECHO).max(cx.trips(1)))
+        });
+        self.echo
+    }
 }
 
 /// The members of one group who have lately started an update.
@@ -30,9 +50,9 @@ impl Starters {
     /// A member has started an update, and means to commit it.
     pub fn on_start(&mut self, cx: &Context, starter: PersonId) {
         if starter == cx.me {
-            let recent = cx.trips(tuning::STARTER_TRIPS);
+            let recent = cx.trips(tuning::TICKETS_IN_TRIPS);
             self.others.retain(|_, at| cx.now - *at <= recent);
-            self.own = Some(Own { since: cx.now, free_at: None });
+            self.own = Some(Own { since: cx.now, free_at: None, echo: None });
         } else {
             self.others.insert(starter, cx.now);
         }
@@ -57,16 +77,18 @@ impl Starters {
         gathered_at: Option<Instant>,
     ) -> Option<Instant> {
         let now = cx.now;
-        self.own.take_if(|own| now - own.since > cx.trips(tuning::EAGER_TRIPS));
-        let Own { since, free_at } = self.own.as_mut()?;
+        let life = |own: &Own| own.echo.unwrap_or_default().max(cx.trips(1)) * tuning::EAGER_TRIPS;
+        self.own.take_if(|own| now - own.since > life(own));
+        let own = self.own.as_mut()?;
         // Several who had to wait for the same epoch would all commit on entering it.
-        let spread = if *since == now { 0 } else { tuning::GATHER_TRIPS };
-        let free_at = *free_at.get_or_insert_with(|| now + cx.up_to(cx.trips(spread)));
+        let spread = if own.since == now { 0 } else { tuning::GATHER_TRIPS };
+        let free_at = *own.free_at.get_or_insert_with(|| now + cx.up_to(cx.trips(spread)));
         if !keys.is_large() {
             return Some(free_at);
         }
-        let alone_at = free_at.max(*since + cx.trips(tuning::STARTER_TRIPS));
-        let end = *since + cx.trips(tuning::TICKETS_IN_TRIPS);
+        let Some(trip) = own.echo(cx, keys) else { return Some(now + cx.trips(1) / 2) };
+        let alone_at = free_at.max(own.since + trip * tuning::STARTER_TRIPS);
+        let end = own.since + trip * tuning::TICKETS_IN_TRIPS;
         self.others.retain(|&starter, at| *at <= end && keys.book.seats().stands(starter));
         if self.others.len() < tuning::BURST_STARTERS {
             return Some(alone_at);
@@ -75,6 +97,6 @@ impl Starters {
         self.own.as_ref()?;
         // Those who stand down from a refresh have a ticket to send.
         let all_in_at = gathered_at.map_or(end, |at| at.max(end));
-        Some(all_in_at.clamp(alone_at, alone_at + cx.trips(tuning::MOST_GATHER_TRIPS.1)))
+        Some(all_in_at.min(end + cx.trips(tuning::MOST_GATHER_TRIPS.1)).max(alone_at))
     }
 }
