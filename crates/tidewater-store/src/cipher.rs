@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 use std::path::Path;
+use std::sync::Once;
 
 use rusqlite::Connection;
 use zeroize::Zeroizing;
@@ -18,6 +19,9 @@ pub fn open_encrypted(path: &Path, key: &[u8; 32]) -> Result<Connection, Error> 
     if !path.exists() {
         open_private(path)?;
     }
+    // SQLite calls itself initialised before SQLCipher is, so a second thread could get ahead of that.
+    static INITIALISED: Once = Once::new();
+    INITIALISED.call_once(|| drop(Connection::open_in_memory()));
     let connection = Connection::open(path).at(path)?;
     connection.execute_batch(&key_pragma(key)).at(path)?;
     connection
