@@ -231,7 +231,7 @@ pub const LOSERS_TRIPS: u32 = 8;
 /// How long a starter in a large group listens for others: about as long as a push takes.
 pub const STARTER_TRIPS: u32 = 2;
 /// A starter whom too few answer for this long is cut off, and has nobody to listen for.
-pub const LONGEST_ECHO: Duration = s(1);
+pub const LONGEST_ECHO: Duration = ms(700);
 /// How many others make a burst. Fewer fork, which costs less than waiting for a slow one.
 pub const BURST_STARTERS: usize = 3;
 /// How long a push takes to reach nearly everyone, or to reach one whose ticket then comes back.
