@@ -9,6 +9,7 @@ use tidewater_core::{
     GroupId, PersonId,
     api::{EpochId, Group, Standing, TreeEpoch},
 };
+use tokio::sync::Notify;
 
 use crate::{
     NodeIndex,
@@ -26,6 +27,7 @@ pub struct Stage {
     fleet: Mutex<Fleet>,
     nodes: NodeIndex,
     is_split: Mutex<bool>,
+    looks: Notify,
 }
 
 /// What `/v1/me` says.
@@ -61,7 +63,7 @@ struct NodePicture {
 
 impl Stage {
     pub fn new(fleet: Fleet, nodes: NodeIndex) -> Stage {
-        Stage { fleet: Mutex::new(fleet), nodes, is_split: Mutex::new(false) }
+        Stage { fleet: Mutex::new(fleet), nodes, is_split: Mutex::new(false), looks: Notify::new() }
     }
 
     /// Once all have started, the links begin to lose datagrams.
@@ -100,8 +102,14 @@ impl Stage {
         Ok(())
     }
 
+    /// Waits until someone has asked for a picture, as the page does while it is open.
+    pub async fn wait_for_a_look(&self) {
+        self.looks.notified().await;
+    }
+
     /// Asks every node how `group` stands.
     pub async fn picture(&self, group: Option<GroupId>) -> Result<Picture> {
+        self.looks.notify_one();
         let (mut nodes, mut epochs) = (Vec::new(), BTreeMap::new());
         for node in 0..self.nodes {
             let client = self.client(node)?;

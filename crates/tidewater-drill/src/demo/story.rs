@@ -78,7 +78,7 @@ pub async fn set_scene(stage: &Stage) -> Result<GroupId> {
     Ok(group)
 }
 
-/// The first of `members` founds the group. Returns once all are in.
+/// The first of `members` founds the group. Returns once all can write in it.
 async fn found(stage: &Stage, name: &str, members: &[&str]) -> Result<GroupId> {
     #[derive(Deserialize)]
     struct Founded {
@@ -92,17 +92,21 @@ async fn found(stage: &Stage, name: &str, members: &[&str]) -> Result<GroupId> {
         cards.push(me(stage, member).await?.card);
     }
     add(stage, members[0], id, &cards).await?;
+    // A joiner's messages wait while it listens, and the opening lines would overtake each other.
+    let can_speak = |group: Group| group.standing == Standing::Member && group.waiting.is_none();
     for member in members {
-        while !group_at(stage, member, id).await.is_ok_and(|g| g.standing == Standing::Member) {
+        while !group_at(stage, member, id).await.is_ok_and(can_speak) {
             tokio::time::sleep(POLL).await;
         }
     }
     Ok(id)
 }
 
-/// Goes on for as long as the demo does.
+/// Goes on while the page is open. An app opens at the first unread message, so whoever came late
+/// to a long conversation would not see what the buttons do at the end of it.
 pub async fn chatter(stage: Arc<Stage>, group: GroupId) {
     for line in CHATTER.iter().cycle().skip(OPENING_LINES) {
+        stage.wait_for_a_look().await;
         // Someone who is not a member just now has no say, and the next one speaks instead.
         let pause =
             if say(&stage, group, line).await.is_ok() { CHATTER_EVERY } else { CHATTER_EVERY / 10 };
