@@ -1,6 +1,9 @@
 //! `tidewater node`: puts the parts together, and runs them until a signal says to stop.
 
-use std::{io::Write, time::Duration};
+use std::{
+    io::{IsTerminal, Write},
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use axum::serve::ListenerExt;
@@ -65,6 +68,9 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
     let server = tokio::spawn(server.into_future());
 
     claim.publish(&endpoint)?;
+    if std::io::stdout().is_terminal() {
+        writeln!(std::io::stdout(), "The node is running. Open its app on this device:").ok();
+    }
     // Nobody may be reading, and that is no reason to stop.
     writeln!(std::io::stdout(), "{}", endpoint.link()).ok();
 

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use tidewater_core::{
-    GroupId,
+    GroupId, PersonId,
     api::{
         Group, Member, Refusal, SeatState, Standing, TreeEpoch, UpdateKind, UpdateReport,
         UpdateState, WaitReason,
@@ -56,7 +56,9 @@ pub fn run(command: GroupCommand, client: &Client, out: Output) -> Result<()> {
             out.show(client.delete(&path(&group, &question)?)?, summary)
         }
         GroupCommand::Updates { group } => {
-            out.list(client.get(&path(&group, "/updates")?)?, "None yet.", describe_update)
+            let updates = client.get(&path(&group, "/updates")?)?;
+            let group: Group = client.get(&path(&group, "")?)?;
+            out.list(updates, "None yet.", |update| describe_update(&group, update))
         }
         GroupCommand::Epochs { group } => {
             out.list(client.get(&path(&group, "/epochs")?)?, "None yet.", describe_epoch)
@@ -96,29 +98,42 @@ fn details(group: &Group) -> String {
         text.push(format!("epoch hash       {}", epoch.id.hash));
         text.push(format!("key fingerprint  {}", epoch.key_fingerprint));
     }
-    text.extend(group.members.iter().chain(&group.former).map(describe_member));
+    text.extend(
+        group.members.iter().chain(&group.former).map(|member| describe_member(group, member)),
+    );
     text.extend(group.questions.iter().map(|&person| {
-        let person = short(person);
+        let person = name(group, person);
         format!("You once removed {person}, who is still in. `group remove` or `group withdraw`?")
     }));
     text.join("\n")
 }
 
-fn describe_member(member: &Member) -> String {
+/// A person's name, and the start of their ID, since two may have one name.
+fn name(group: &Group, person: PersonId) -> String {
+    match group.members.iter().chain(&group.former).find(|member| member.id == person) {
+        Some(member) => format!("{} ({})", member.name, short(person)),
+        None => short(person),
+    }
+}
+
+fn describe_member(group: &Group, member: &Member) -> String {
     let state = match member.seat {
         SeatState::Standing if member.in_reach => "in reach".to_owned(),
         SeatState::Standing => format!("out of reach, {}", heard(member.last_heard_ms_ago)),
         SeatState::Removed => "removed".to_owned(),
         SeatState::Overturned => "their join was overturned; add them again".to_owned(),
     };
-    let (id, inviter) = (short(member.id), short(member.added_by));
-    format!("  {id}  {} (added by {inviter}): {state}", member.name)
+    let origin = match member.added_by {
+        founder if founder == member.id => "started the group".to_owned(),
+        inviter => format!("added by {}", name(group, inviter)),
+    };
+    format!("  {}  {}, {origin}: {state}", short(member.id), member.name)
 }
 
-fn describe_update(update: &UpdateReport) -> String {
+fn describe_update(group: &Group, update: &UpdateReport) -> String {
     let what = match update.kind {
-        UpdateKind::Join(person) => format!("add {}", short(person)),
-        UpdateKind::Remove(person) => format!("remove {}", short(person)),
+        UpdateKind::Join(person) => format!("add {}", name(group, person)),
+        UpdateKind::Remove(person) => format!("remove {}", name(group, person)),
         UpdateKind::Refresh => "refresh".to_owned(),
     };
     let state = match update.state {

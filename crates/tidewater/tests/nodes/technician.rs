@@ -31,6 +31,9 @@ fn two_people_chat_from_the_command_line_by_names() {
     assert_eq!(event.group, group);
     assert!(base.cli(&["delivery", "River", &id]).starts_with("sent"));
     assert!(boat.cli(&["status"]).contains("River: 2 of 2 members in reach"));
+    assert!(base.cli(&["group", "updates", "River"]).contains("add Boat 1 ("));
+    let shown = boat.cli(&["group", "show", "River"]);
+    assert!(shown.contains("Base, started the group") && shown.contains("Boat 1, added by Base ("));
 
     base.cli(&["group", "remove", "River", "Boat 1"]);
     let is_out = || json(&boat.cli(&["group", "show", "River", "--json"]))["standing"] == "out";
