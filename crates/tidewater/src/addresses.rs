@@ -11,9 +11,9 @@ use tokio::net::TcpListener;
 use crate::{config::Settings, driver::Socket};
 
 /// The UDP port of a node that is given none.
-pub const MESH_PORT: u16 = 4747;
+const MESH_PORT: u16 = 4747;
 /// The TCP port of the API, likewise. It is fixed so that a bookmark goes on working.
-pub const API_PORT: u16 = 4748;
+const API_PORT: u16 = 4748;
 
 /// Binds the UDP socket. An address that the user chose is kept to; only the default gives way.
 pub fn bind_mesh(settings: &Settings) -> Result<Socket> {

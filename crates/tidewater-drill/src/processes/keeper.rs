@@ -59,7 +59,7 @@ impl Shared {
         self.clients.lock().get(&node).cloned()
     }
 
-    pub fn set_client(&self, node: NodeIndex, client: Client) {
+    fn set_client(&self, node: NodeIndex, client: Client) {
         self.clients.lock().insert(node, client);
     }
 }
