@@ -17,7 +17,8 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
 | the network | [links](links.md) | When to send again, and how much at once? |
 | | [sites](sites.md) | How does a group share a thin pipe? |
-| the program | [store](store.md) | How to sync often to an encrypted database? |
+| the program | [the shape of a group](shape-of-a-group.md) | How is the core's largest struct kept from knowing everything? |
+| | [store](store.md) | How to sync often to an encrypted database? |
 | | [driver](driver.md) | How many threads? |
 | | [local secrets](local-secrets.md) | How are the identity and the API's token kept? |
 | | [app](app.md) | What is the app made of? |
