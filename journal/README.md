@@ -11,6 +11,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | epochs | [winner rule](winner-rule.md) | Which branch wins? |
 | | [re-proposal](re-proposal.md) | Who commits what the winner lacks, and when? |
 | | [healing](healing.md) | How do hundreds of losers get onto the winner? |
+| | [bursts](bursts.md) | What if sixty start an update at once? |
 | | [keys ahead of commits](keys-ahead-of-commits.md) | Must messages wait for a commit? |
 | messages | [spreading](spreading.md) | How does one message reach 500? |
 | | [repair](repair.md) | How do two members find what one lacks, for a few bytes? |

@@ -28,7 +28,8 @@ comparison. It had also made one member a leader in all but name.
 
 ## Kept
 
-- A starter commits its own update as soon as it is in the best head that it knows.
+- A starter commits its own update as soon as it is in the best head that it knows. In a large group it now first
+  [listens for a burst](bursts.md).
 - Anything else waits by rank, drawn anew for each epoch, and not before the last commit has had time to
   spread. That time is worked out from its size and the link.
 - Tickets go to one likely committer, the head's author, and to everyone only if that comes to nothing.

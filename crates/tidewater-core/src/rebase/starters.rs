@@ -6,6 +6,7 @@
 //! In a small group a starter commits at once. In a large one every rival commit costs hundreds of
 //! members work, so a starter first listens for a *burst* of others. In a burst the lowest ID
 //! commits for all. That only avoids waste: any who don't hear each other fork, as ever.
+//! See `journal/bursts.md`.
 
 use std::{collections::BTreeMap, time::Duration};
 
