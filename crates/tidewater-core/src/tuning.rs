@@ -336,8 +336,6 @@ pub const ERRAND_TRIPS: u32 = 6;
 pub const CROSSING_HELLO: Duration = ms(150);
 /// A member who falls silent this soon after some news may not have had it.
 pub const FRESH_NEWS: Duration = s(8);
-/// The members that a node whose neighbours are all silent tries in one round.
-pub const TRIED_AT_ONCE: usize = 32;
 /// One knock this often is half of what an idle node may send.
 pub const KNOCK_INTERVAL: Duration = ms(700);
 /// A peer who was heard more lately than this is not knocked on: it has our session.
@@ -409,6 +407,31 @@ pub const SCHISM_WAIT: Duration = ms(1500);
 /// them refused. That is several restless rounds, and a member who turns up later still counts.
 pub const WITNESS_WAIT: Duration = s(4);
 
+// Large groups in which not all hear each other. See journal/large-meshes.md.
+
+/// How long a member is given to answer before it, or the next ones, are tried again.
+pub const TRIAL_TRIPS: u32 = 3;
+/// How often one whom others miss is tried. At 30% loss, seven in eight are then found.
+pub const TRIAL_TRIES: u32 = 3;
+/// To close the ring, this many times the likely distance to the next who answers is tried at once.
+pub const RING_STRIDE: usize = 4;
+/// The members that one call names. Everyone tries each of them.
+pub const MOST_CALLED: usize = 2;
+/// The calls that a node heeds each second.
+pub const CALLS_PER_S: u32 = 4;
+/// A member is called for again after this fraction of the time that it has been missing.
+pub const CALL_BACKOFF: u32 = 3;
+/// Finding a tie takes seconds, and a needless one only costs a hello for each change.
+pub const TIE_LIFE: Duration = s(300);
+/// What each tie adds to the interval between hellos to all of them: 40 KB a second at most.
+pub const TELL_TIES_PER_MEMBER: Duration = ms(4);
+/// How many times longer that interval is while the only news is messages.
+pub const MESSAGES_TOLD_LATER: u32 = 6;
+/// With more than this many who reach a missing member, their rings are enough.
+pub const MOST_FINDERS: usize = 6;
+/// How long a body is fetched for another member: well past the longest pause between its requests.
+pub const ORDER_TRIPS: u32 = 24;
+
 /// The links. See journal/links.md.
 pub mod link {
     use super::{Duration, ms, s};
@@ -451,6 +474,10 @@ pub mod link {
     pub const STRAIN_FACTOR: f32 = 2.5;
     /// How long a slow answer from a far peer keeps a node from asking other sites for much.
     pub const STRAIN_MEMORY: Duration = s(3);
+    /// An answer is late if it takes twice the least and this much more: no jitter does that.
+    pub const JAM_DELAY: Duration = ms(200);
+    /// How long late answers show a queue. Few answers get through a full one.
+    pub const JAM_MEMORY: Duration = s(3);
     /// How long a group's word that it spans several sites is believed.
     pub const SITES_MEMORY: Duration = s(60);
     /// And another member's word. It is short, since a busy spell can mislead both.

@@ -8,13 +8,14 @@
 //! | `noise`, `handshakes` | A session's bytes, and how sessions come about. |
 //! | `frames`, `packet` | Frames, in and out of datagrams. |
 //! | `flights`, `peer`, `peers` | One link's acks and retries, and whose turn it is. |
-//! | `path`, `scatter`, `mtu` | What has been learned about the network. |
+//! | `path`, `scatter`, `jam`, `mtu` | What has been learned about the network. |
 //! | `sites` | What one peer's loss or return says about the rest of its site. |
 //! | `search`, `survey` | Pings that find lost peers, and that tell near ones from far. |
 
 mod flights;
 mod frames;
 mod handshakes;
+mod jam;
 mod mtu;
 mod noise;
 mod packet;
@@ -170,6 +171,16 @@ impl<T> Links<T> {
     /// Whether the way to other sites seems full.
     pub fn is_strained(&self, now: Instant) -> bool {
         now < self.peers.path.strained_until
+    }
+
+    /// When a lost peer's return last suggested a heal.
+    pub fn swept_at(&self) -> Option<Instant> {
+        self.peers.search.swept_at
+    }
+
+    /// Whether a queue stands somewhere, so that silence says little.
+    pub fn is_jammed(&self) -> bool {
+        self.peers.path.jam().is_some()
     }
 
     /// Whether a peer has been measured to be near.
@@ -366,6 +377,17 @@ impl<T> Links<T> {
         }
     }
 
+    /// The same with a single datagram for a stranger, whose silence is not held against it.
+    pub fn glance(&mut self, now: Instant, to: PersonId) {
+        let is_stranger =
+            self.reach(to) == Reach::Untried && self.peers.get(to).is_some_and(Peer::is_idle);
+        self.ping(now, to);
+        if is_stranger {
+            self.peers
+                .change(to, |peer, _| peer.dial.iter_mut().for_each(|dial| dial.due_at = None));
+        }
+    }
+
     /// The smallest datagram that there is. It gets no answer, unless the peer has lost our
     /// session: that is how a node with an empty disk, which knows nobody, is found.
     pub fn knock(&mut self, now: Instant, to: PersonId) {
@@ -403,7 +425,7 @@ impl<T> Links<T> {
         while let Some(person) = self.survey.next(now, &mut self.peers, &mut self.handshakes.rng) {
             self.ping(now, person);
         }
-        if let Some(person) = self.peers.search.next(now) {
+        if let Some(person) = self.peers.search.next(now, self.peers.path.jam()) {
             self.probe(now, person);
         }
         while let Some(person) = self.strangers.pop_front_if(|_| self.peers.path.is_idle(now)) {
@@ -465,7 +487,7 @@ impl<T> Links<T> {
     fn probe(&mut self, now: Instant, person: PersonId) {
         // A lost peer's timeouts have grown to seconds, and only a pipe is a reason to sit them out.
         self.peers.change(person, |peer, path| {
-            if !path.has_sites() {
+            if !path.has_sites() && path.jam().is_none() {
                 peer.wants_ping |= !peer.sessions.is_empty();
                 peer.dial.iter_mut().for_each(|dial| dial.due_at = None);
             }
@@ -535,7 +557,7 @@ impl<T> Links<T> {
         self.survey.review(now, &mut self.peers);
         if is_back && self.has_sites() {
             sites::pardon(now, person, &mut self.peers);
-        } else if is_back {
+        } else if is_back && !self.is_jammed() {
             self.sweep(now);
         }
         Some(())

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{mtu::Mtu, scatter::Scatter};
+use super::{jam::Jam, mtu::Mtu, scatter::Scatter};
 use crate::{time::Instant, tuning::link as tuning};
 
 /// The round trip to one peer.
@@ -92,6 +92,7 @@ pub struct Path {
     in_flight_bytes: usize,
     bulk_in_flight: usize,
     pub mtu: Mtu,
+    jam: Jam,
     /// Until when the way to other sites counts as full, because a far peer's answer was slow.
     pub strained_until: Instant,
     /// Until when some group is taken to span several sites.
@@ -119,6 +120,7 @@ impl Path {
             in_flight_bytes: 0,
             bulk_in_flight: 0,
             mtu: Mtu::new(),
+            jam: Jam::default(),
             strained_until: Instant::default(),
             sites_until: Instant::default(),
             is_refuted: false,
@@ -149,6 +151,25 @@ impl Path {
             None => (self.typical, self.jitter),
         };
         (expected + jitter * 5 / 2 + tuning::TIMEOUT_SLACK).max(self.least_timeout)
+    }
+
+    /// How long answers take through a queue that stood when the last datagram left.
+    pub fn jam(&self) -> Option<Duration> {
+        self.jam.delay(self.sent_at)
+    }
+
+    /// The same, if this peer may be behind that queue: it is unknown, `is_silent` or has been slow.
+    pub fn jam_before(&self, peer: Option<RoundTrip>, is_silent: bool) -> Option<Duration> {
+        let is_clear = |rtt: RoundTrip| {
+            let is_recent = self.sent_at - rtt.measured_at < tuning::QUEUE_MEMORY;
+            rtt.smoothed < self.late_limit(rtt) * 2 / 3 && (is_recent || !is_silent)
+        };
+        self.jam().filter(|_| !peer.is_some_and(is_clear))
+    }
+
+    /// A round trip that is longer has spent most of its time in a queue.
+    fn late_limit(&self, rtt: RoundTrip) -> Duration {
+        rtt.floor.min(self.nearest * 3) * 2 + tuning::JAM_DELAY
     }
 
     /// Whether any round trip is known.
@@ -325,6 +346,9 @@ impl Path {
                 ((rtt.floor * 3 + measured.min(rtt.floor * 2)) / 4, now);
         }
         *peer = Some(rtt);
+        if measured.saturating_sub(departure.queued) > self.late_limit(rtt) {
+            self.jam.on_late(now, measured);
+        }
         if self.seems_far(rtt)
             && measured > rtt.floor.min(self.nearest * 3).mul_f32(tuning::STRAIN_FACTOR)
         {

@@ -147,7 +147,9 @@ impl<T> Peer<T> {
         let timeout = path.timeout(self.round_trip) * (2 + backoff) / 2;
         let may_be_queued =
             (self.strikes > 0 || path.was_strained()) && path.may_be_piped(self.round_trip);
-        if may_be_queued { timeout.max(path.pipe_timeout()) } else { timeout }
+        let timeout = if may_be_queued { timeout.max(path.pipe_timeout()) } else { timeout };
+        let jam = path.jam_before(self.round_trip, self.strikes > 0).unwrap_or_default();
+        timeout.max(jam * 5 / 4)
     }
 
     pub fn enqueue(
@@ -328,7 +330,9 @@ impl<T> Peer<T> {
             // A ping is small enough for any path, and doubles the chance of hearing back.
             let has_no_retry =
                 self.strikes > 0 && self.queue.bytes() == 0 && self.flights.is_empty();
-            let is_in_pipe = path.may_be_piped(self.round_trip) && !self.flights.is_empty();
+            let is_in_pipe = (path.may_be_piped(self.round_trip)
+                || path.jam_before(self.round_trip, true).is_some())
+                && !self.flights.is_empty();
             self.wants_ping |= !is_in_pipe
                 && !self.is_lost()
                 && (self.is_suspect() || has_no_retry)

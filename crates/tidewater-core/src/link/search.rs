@@ -4,7 +4,7 @@
 //! the first peer to come back has all the others probed at once: that is how a heal is noticed
 //! quickly by nodes that are otherwise nearly silent.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use crate::{ids::PersonId, time::Instant, tuning::link as tuning};
 
@@ -15,7 +15,8 @@ pub struct Search {
     missing: VecDeque<PersonId>,
     missing_since: Instant,
     probe_at: Instant,
-    swept_at: Option<Instant>,
+    /// When a lost peer's return last had the others tried.
+    pub swept_at: Option<Instant>,
 }
 
 impl Search {
@@ -35,7 +36,7 @@ impl Search {
     }
 
     /// The peer whose probe is due.
-    pub fn next(&mut self, now: Instant) -> Option<PersonId> {
+    pub fn next(&mut self, now: Instant, jam: Option<Duration>) -> Option<PersonId> {
         let person = self.missing.pop_front_if(|_| now >= self.probe_at)?;
         self.missing.push_back(person);
         let slowest = if now - self.missing_since < tuning::EAGER_PROBING {
@@ -44,7 +45,7 @@ impl Search {
             tuning::PROBE_CYCLE / 2
         };
         let share = tuning::PROBE_CYCLE / self.missing.len() as u32;
-        self.probe_at = now + share.clamp(tuning::LEAST_PROBE_INTERVAL, slowest);
+        self.probe_at = now + jam.unwrap_or(share.clamp(tuning::LEAST_PROBE_INTERVAL, slowest));
         Some(person)
     }
 
