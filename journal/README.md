@@ -18,6 +18,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
 | the network | [links](links.md) | When to send again, and how much at once? |
 | | [sites](sites.md) | How does a group share a thin pipe? |
+| | [large meshes](large-meshes.md) | How does a large group find its bridges? |
 | the program | [the shape of a group](shape-of-a-group.md) | How is the core's largest struct kept from knowing everything? |
 | | [store](store.md) | How to sync often to an encrypted database? |
 | | [driver](driver.md) | How many threads? |

@@ -23,6 +23,7 @@ use crate::{
         shares::{self, PathSecret},
     },
     ranges::Ranges,
+    tuning,
 };
 
 /// The first four bytes of a person's or a group's ID.
@@ -146,6 +147,8 @@ pub enum Item {
     Tunnel(Short, Short, Bytes),
     /// A member of a large group is about to commit a refresh.
     Intent(Short),
+    /// A member asks who reaches these others.
+    Call(Short, Vec<Short>),
 }
 
 /// What it takes to enter an epoch.
@@ -281,6 +284,10 @@ pub enum Talk {
     Gone(EpochTag, BodyKind),
     /// "Our numbers agree and our tallies don't. Send what else you have here." It gets a backlog.
     AskTwins(AskTwins),
+    /// Members whom the sender can't reach, and whom the receiver is to stand between if it can.
+    Entrust(Vec<Short>),
+    /// The sender will tell the receiver of all news, and wants the same.
+    Tie,
 }
 
 impl Talk {
@@ -308,6 +315,13 @@ pub struct Reached {
     /// For how many seconds that may be believed. It is passed on with what is left, so that
     /// members can't keep a dead route alive between them.
     pub life_s: u8,
+}
+
+impl Reached {
+    /// A member who has just answered.
+    pub fn directly(person: PersonId) -> Reached {
+        Reached { person: person.short(), hops: 0, life_s: tuning::ROUTE_LIFE.as_secs() as u8 }
+    }
 }
 
 /// What a busy node was asked for.
@@ -377,6 +391,8 @@ pub struct AskPieces {
     pub lanes: u8,
     /// and no more than this.
     pub most: u8,
+    /// What the server lacks it is to get, by way of at most this many members, itself included.
+    pub hops: u8,
 }
 
 /// Whether a hello is answered with another.
@@ -488,6 +504,7 @@ impl fmt::Debug for Frame {
                 Item::Receipt(_) => "receipt",
                 Item::Piece(_) => "piece",
                 Item::Tunnel(..) => "tunnel",
+                Item::Call(..) => "call",
             },
             Frame::Bounce(..) => "bounce",
             Frame::Brief(..) => "brief",
@@ -523,6 +540,8 @@ impl fmt::Debug for Frame {
                 Talk::Backlog(_) => "backlog",
                 Talk::AskFallen => "ask-fallen",
                 Talk::Fallen(_) => "fallen",
+                Talk::Entrust(_) => "entrust",
+                Talk::Tie => "tie",
             },
         };
         f.write_str(kind)

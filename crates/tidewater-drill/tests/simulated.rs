@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path, time::Duration};
 
+use rayon::prelude::*;
 use tidewater_drill::{
     director::Log,
     scenario::{NodeFault, Scenario},
@@ -46,6 +47,17 @@ fn the_promises_hold_through_every_kind_of_event() {
 fn the_promises_hold_for_three_hundred_seeds_of_the_swarm() {
     let summary = swarm::run(Scale::Small, 0..300, |_, _, _| ());
     assert!(summary.seeds == 300 && summary.failed == 0, "{summary}");
+}
+
+/// Each of these broke one before there were ties and proxies.
+#[test]
+fn the_promises_hold_in_large_groups_with_chains_stars_outposts_and_bridges() {
+    let (chains, stars, outposts, bridges) = ([5], [6, 14], [18, 23, 56], [19, 29, 37]);
+    let seeds = [&chains[..], &stars, &outposts, &bridges].concat();
+    seeds.into_par_iter().for_each(|seed| {
+        let failures = swarm::trial(&Scale::Large.scenario(seed).parse().unwrap()).failures;
+        assert!(failures.is_empty(), "seed {seed}: {failures:#?}");
+    });
 }
 
 #[test]

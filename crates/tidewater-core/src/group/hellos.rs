@@ -181,6 +181,8 @@ impl Hellos {
         self.greet(cx, common, behind, Tone::Answer);
         let far = common.repair.rounds.errand(cx, &common.keys.book);
         self.greet(cx, common, far, Tone::Ask);
+        let untold = common.repair.span_gaps(cx, &common.keys, &mut common.spread);
+        self.greet(cx, common, untold, self.tone(cx, common, reports));
 
         let tone = self.tone(cx, common, reports);
         let is_restless = tone == Tone::Ask || common.chase.claims.target(&common.keys).is_some();
@@ -188,6 +190,9 @@ impl Hellos {
         let round = common.repair.rounds.poll(cx, &common.keys.book, is_restless, is_bridge);
         let Some(partners) = round else { return };
         common.expire(cx.now);
+        if common.keys.is_large() {
+            common.repair.missing.stir(cx);
+        }
         if common.spread.scout(cx, &common.keys.book) {
             common.repair.rounds.hurry(cx);
         }

@@ -152,7 +152,7 @@ impl Group {
             pushes.on_push(cx, common, from, push);
         }
         let Common { keys, spread, repair, chase, .. } = common;
-        chase.poll(cx, keys, (spread, &repair.rounds), reports.refreshes());
+        chase.poll(cx, keys, (spread, repair), reports.refreshes());
         if hellos.is_listening() {
             self.settle_listening(cx);
         }
@@ -309,6 +309,7 @@ impl Group {
 
     pub fn on_lost(&mut self, cx: &mut Context, peer: PersonId) {
         self.common.repair.rounds.on_lost(cx, &self.common.keys.book, peer);
+        self.common.repair.missing.stir(cx);
     }
 
     pub fn on_push(&mut self, cx: &mut Context, from: PersonId, push: Push) {
@@ -395,17 +396,23 @@ impl Group {
             Talk::Pieces(lane, parts) if is_known => {
                 chase.on_pieces(cx, keys, spread, peer, (lane, parts));
             }
+            Talk::Entrust(names) if is_known => {
+                repair.ties.on_entrusted(cx, (&keys.book, &spread.routes), peer, &names);
+                repair.missing.stir(cx);
+            }
+            Talk::Tie if is_known => {
+                repair.ties.on_tie(cx.now, peer);
+                repair.missing.stir(cx);
+            }
             Talk::Reaches(reached) if is_known => {
+                repair.missing.on_reaches(cx, (&keys.book, &repair.ties), peer, &reached);
                 if spread.routes.learn(cx, &keys.book, peer, &reached) && !keys.is_large() {
                     post.hurry(cx);
                     repair.rounds.quicken(cx);
                 }
             }
-            Talk::Backlog(_)
-            | Talk::Way(_)
-            | Talk::Gone(..)
-            | Talk::Pieces(..)
-            | Talk::Reaches(_) => {}
+            Talk::Backlog(_) | Talk::Way(_) | Talk::Gone(..) | Talk::Pieces(..) => {}
+            Talk::Reaches(_) | Talk::Entrust(_) | Talk::Tie => {}
         }
     }
 

@@ -131,6 +131,11 @@ impl Pushes {
                 }
                 true
             }
+            (Item::Call(seeker, names), _) => {
+                let Common { keys, repair, .. } = common;
+                is_member
+                    && repair.missing.on_call(cx, (&keys.book, &mut repair.ties), *seeker, names)
+            }
             (Item::Message(_) | Item::Body(..), None) => false,
         }
     }
@@ -268,7 +273,7 @@ fn on_notice(
     if !(is_learned && push.duty == Duty::None || header::is_well_formed(header, *id)) {
         return false;
     }
-    chase.on_notice(cx, keys, header.author, tag);
+    chase.on_notice(cx, keys, (from, header.author), tag);
     if let Some(known) = keys.keyring.recent(tag) {
         spread.stateless.retain(|&person| !known.epoch.welcomes(person));
     }

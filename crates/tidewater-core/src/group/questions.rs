@@ -56,10 +56,8 @@ fn reply(
             let known = keys.keyring.get(&cx.records, cx.now, epoch).filter(may_know)?;
             Talk::Proof(Prover::new(cx, keys, peer, basis).prove(&known))
         }
-        Talk::AskWay(ask) if has_room => chase.serve(cx, keys, peer, &ask),
-        Talk::AskPieces(ask) if is_member => {
-            chase.serve_pieces(cx, keys, (spread, &repair.rounds), peer, &ask)
-        }
+        Talk::AskWay(ask) if has_room => chase.serve(cx, (keys, &repair.ties), peer, &ask),
+        Talk::AskPieces(ask) if is_member => chase.serve_pieces(cx, (keys, spread), peer, &ask),
         Talk::AskFallen if is_known => Talk::Fallen(keys.book.fallen(&cx.records)?),
         _ => return None,
     })

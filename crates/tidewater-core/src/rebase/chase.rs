@@ -12,6 +12,7 @@ use super::{
     bodies::Bodies,
     claims::{self, Claim, Claims, Source},
     fetch::{Fetch, Lack, Sources},
+    proxy::{self, Informants, Proxy},
     tickets::{Request, Route, Tickets},
     way::{self, Guide, Path},
 };
@@ -28,7 +29,7 @@ use crate::{
     },
     ids::{GroupId, PersonId},
     link::Reach,
-    repair::{proofs, rounds::Rounds},
+    repair::{Repair, proofs, rounds::Rounds, ties::Ties},
     spread::Spread,
     time::{Instant, earliest},
     tuning,
@@ -62,6 +63,8 @@ pub struct Chase {
     pub tickets: Tickets,
     pub bodies: Bodies,
     pub fetch: Fetch,
+    proxy: Proxy,
+    informants: Informants,
     attempt: Option<Attempt>,
     /// The latest epochs whose notices have come, and when. Their bodies should follow.
     announced: VecDeque<(EpochTag, Instant)>,
@@ -72,9 +75,21 @@ pub struct Chase {
 
 impl Chase {
     pub fn new(group: GroupId) -> Chase {
-        let (claims, bodies, attempt, announced, spoiled, passed) = Default::default();
-        let (tickets, fetch) = (Tickets::new(group), Fetch::new(group));
-        Chase { group, claims, tickets, bodies, fetch, attempt, announced, spoiled, passed }
+        let (claims, bodies, informants, attempt, announced, spoiled, passed) = Default::default();
+        let (tickets, fetch, proxy) = (Tickets::new(group), Fetch::new(group), Proxy::new(group));
+        Chase {
+            group,
+            claims,
+            tickets,
+            bodies,
+            fetch,
+            proxy,
+            informants,
+            attempt,
+            announced,
+            spoiled,
+            passed,
+        }
     }
 
     /// Whether this node has to leave committing to those in a better head, or two branches
@@ -100,7 +115,14 @@ impl Chase {
     }
 
     /// A member has pushed the notice of an epoch that it has made.
-    pub fn on_notice(&mut self, cx: &Context, keys: &Keys, author: PersonId, epoch: EpochTag) {
+    pub fn on_notice(
+        &mut self,
+        cx: &Context,
+        keys: &Keys,
+        (from, author): (PersonId, PersonId),
+        epoch: EpochTag,
+    ) {
+        self.informants.note(epoch, from);
         self.claims.on_notice(cx, keys, author, epoch);
         if self.announced.iter().all(|&(known, _)| known != epoch) {
             self.announced.truncate(tuning::RECENT_EPOCHS);
@@ -133,6 +155,7 @@ impl Chase {
         let mut learn = |proof: &Proof| {
             let was_known = keys.keyring.recent(proof.header.id().into()).is_some();
             let known = keys.keyring.learn(&cx.records, cx.now, &keys.book, proof);
+            known.iter().for_each(|known| self.informants.note(known.epoch.tag(), peer));
             is_news |= known.is_some() && !was_known;
             attempt.in_full |= known.is_none();
             known
@@ -171,13 +194,6 @@ impl Chase {
                     attempt.not_before = cx.now + cx.trips(tuning::ANSWER_TRIPS);
                     return false;
                 }
-                // A Welcome finds no way to someone whom hardly anyone reaches, unless one of those
-                // few makes it.
-                let in_reach =
-                    keys.book.seats().standing().iter().filter(|&&p| cx.reach(p) <= Reach::Far);
-                let is_remote = cx.reach(head.header.author) >= Reach::Suspect
-                    && in_reach.count() <= tuning::LISTEN_PEERS;
-                let committer = if is_remote && keys.is_large() { Some(peer) } else { *committer };
                 (*serial, committer.map(|committer| Route { via: peer, committer }))
             }
             // Only once: if that ticket comes to nothing, it takes a member of the winner to say why.
@@ -239,11 +255,14 @@ impl Chase {
             }
             gained.push((part, epoch, kind));
         }
+        if let Some(lane) = usize::from(lane).checked_sub(proxy::FIRST_LANE) {
+            return self.proxy.on_answer(cx, peer, lane, gained.len());
+        }
         let was_errand = self.fetch.on_answer(cx, peer, lane, gained.len());
         let is_far = !cx.links.is_near(peer);
         gained.retain(|(_, epoch, kind)| {
             was_errand && is_far
-                || peer == epoch.header.author && matches!(kind, BodyKind::Share(_))
+                || (was_errand || peer == epoch.header.author) && matches!(kind, BodyKind::Share(_))
         });
         for (part, epoch, kind) in gained {
             let crowd = Roster::new(kind.entrants(epoch).collect());
@@ -255,15 +274,12 @@ impl Chase {
     pub fn serve_pieces(
         &mut self,
         cx: &mut Context,
-        keys: &Keys,
-        (spread, rounds): (&Spread, &Rounds),
+        (keys, spread): (&Keys, &Spread),
         peer: PersonId,
         ask: &AskPieces,
     ) -> Talk {
-        let assembly = &spread.assembly;
-        if cx.links.has_sites() && keys.is_large() && !cx.links.is_near(peer) {
-            let sources = Sources { keys, claims: &self.claims, rounds, assembly };
-            self.fetch.ask_on_behalf(cx, sources, &self.bodies, (peer, ask));
+        if ask.hops > 0 {
+            self.proxy.on_ask(cx, &self.bodies, peer, ask);
         }
         let is_gone = |&&(epoch, kind, _): &&(EpochTag, BodyKind, _)| {
             let author = keys.keyring.recent(epoch).map(|known| known.epoch.header.author);
@@ -273,20 +289,29 @@ impl Chase {
         if let Some(&(epoch, kind, _)) = ask.wants.iter().take(tuning::BODIES_ASKED).find(is_gone) {
             cx.talk(self.group, peer, Talk::Gone(epoch, kind));
         }
-        self.fetch.serve(cx, (&self.bodies, assembly), ask)
+        self.fetch.serve(cx, (&self.bodies, &spread.assembly), ask)
     }
 
     /// The answer to a member who asks the way.
-    pub fn serve(&self, cx: &Context, keys: &Keys, peer: PersonId, ask: &AskWay) -> Talk {
+    pub fn serve(
+        &self,
+        cx: &Context,
+        (keys, ties): (&Keys, &Ties),
+        peer: PersonId,
+        ask: &AskWay,
+    ) -> Talk {
         let advice = self.attempt.as_ref().and_then(|attempt| attempt.advice);
-        let guide = Guide { keys, bodies: &self.bodies, target: self.claims.target(keys), advice };
+        let guide =
+            Guide { keys, ties, bodies: &self.bodies, target: self.claims.target(keys), advice };
         guide.answer(cx, peer, ask)
     }
 
     pub fn deadline(&self, cx: &Context) -> Option<Instant> {
-        let Some(attempt) = &self.attempt else { return self.claims.last_until() };
+        let Some(attempt) = &self.attempt else {
+            return earliest([self.claims.last_until(), self.proxy.deadline()]);
+        };
         let answer = attempt.asking.map(|(peer, asked_at)| cx.answer_due(peer, asked_at));
-        earliest([answer, attempt.due_at, self.fetch.deadline()])
+        earliest([answer, attempt.due_at, self.fetch.deadline(), self.proxy.deadline()])
     }
 
     /// Moves as far towards the winner as the bodies at hand allow, and asks for the rest.
@@ -294,10 +319,11 @@ impl Chase {
         &mut self,
         cx: &mut Context,
         keys: &mut Keys,
-        (spread, rounds): (&mut Spread, &Rounds),
+        (spread, repair): (&mut Spread, &Repair),
         refreshes: u64,
     ) {
         self.bodies.expire(cx.now);
+        self.fetch_for_others(cx, keys, (spread, repair));
         let Some(path) = self.advance(cx, keys) else {
             self.attempt = None;
             return;
@@ -325,7 +351,8 @@ impl Chase {
                 Lack { known, kind, due_at, is_announced: announced.is_some() }
             })
             .collect();
-        let sources = Sources { keys, claims: &self.claims, rounds, assembly: &spread.assembly };
+        let (claims, informants, assembly) = (&self.claims, &self.informants, &spread.assembly);
+        let sources = Sources { keys, claims, informants, repair, assembly };
         self.fetch.poll(cx, sources, &lacks);
 
         let ask_at = match &path {
@@ -339,9 +366,26 @@ impl Chase {
         };
         attempt.due_at = ask_at.filter(|_| attempt.asking.is_none());
         if attempt.due_at.take_if(|at| *at <= now).is_some() {
-            self.ask(cx, keys, rounds);
+            self.ask(cx, keys, &repair.rounds);
         }
         path.inspect(|path| self.save_refresh(cx, keys, spread, path, refreshes));
+    }
+
+    /// Whoever asked from another site paces what crosses its pipe, and is left to ask again.
+    fn fetch_for_others(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        (spread, repair): (&Spread, &Repair),
+    ) {
+        let (claims, informants, assembly) = (&self.claims, &self.informants, &spread.assembly);
+        let sources = Sources { keys, claims, informants, repair, assembly };
+        for (asker, ask) in self.proxy.poll(cx, sources, &self.bodies) {
+            if !cx.links.is_far(asker) {
+                let pieces = self.fetch.serve(cx, (&self.bodies, assembly), &ask);
+                cx.talk(self.group, asker, pieces);
+            }
+        }
     }
 
     /// Walks while that gains anything. If a target is left, returns the way there if that is known.

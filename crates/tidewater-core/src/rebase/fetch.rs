@@ -19,6 +19,8 @@ use super::{
     bodies::{self, Bodies},
     claims::Claims,
     holders::Holders,
+    lane::{Lane, batch},
+    proxy::Informants,
     way,
 };
 use crate::{
@@ -27,7 +29,7 @@ use crate::{
     ids::{GroupId, PersonId},
     link::{Class, Reach},
     ranges::Ranges,
-    repair::rounds::Rounds,
+    repair::Repair,
     spread::pieces::{self, Assembly},
     time::{Instant, earliest},
     tuning,
@@ -45,12 +47,14 @@ pub struct Lack<'a> {
 }
 
 impl Lack<'_> {
-    fn holders<'a>(
+    pub fn holders<'a>(
         &'a self,
-        Sources { keys, claims, .. }: Sources<'a>,
+        Sources { keys, claims, informants, repair, .. }: Sources<'a>,
         has_sites: bool,
     ) -> Holders<'a> {
-        Holders { keys, claims, has_sites, epoch: &self.known.epoch, kind: self.kind }
+        let (epoch, kind) = (&self.known.epoch, self.kind);
+        let informant = informants.of(epoch.tag());
+        Holders { keys, claims, ties: &repair.ties, informant, has_sites, epoch, kind }
     }
 
     fn audience(&self) -> Audience {
@@ -63,22 +67,9 @@ impl Lack<'_> {
 pub struct Sources<'a> {
     pub keys: &'a Keys,
     pub claims: &'a Claims,
-    pub rounds: &'a Rounds,
+    pub informants: &'a Informants,
+    pub repair: &'a Repair,
     pub assembly: &'a Assembly,
-}
-
-#[derive(Default)]
-struct Lane {
-    asking: Option<(PersonId, Instant)>,
-    /// Who gave plenty last time.
-    source: Option<PersonId>,
-    /// How many in a row have given nothing.
-    dry: u32,
-    /// How long nothing had come when it turned to its source, if it is an envoy's.
-    stalled_for: Duration,
-    /// The last few in other sites who had nothing.
-    tried: Vec<PersonId>,
-    not_before: Instant,
 }
 
 /// One group's fetch.
@@ -143,7 +134,7 @@ impl Fetch {
     pub fn begin_with(&mut self, cx: &Context, keys: &Keys, peer: PersonId) {
         self.first.take_if(|_| std::mem::take(&mut self.is_stuck));
         let source = Some(peer).filter(|&peer| cx.links.is_near(peer) || !keys.is_large());
-        self.lanes[0] = Lane { asking: self.lanes[0].asking, source, ..Lane::default() };
+        self.lanes[0].begin_with(source);
     }
 
     /// A member has answered with this many pieces that were lacking. Says whether it was asked
@@ -154,11 +145,7 @@ impl Fetch {
         }
         self.is_wide |= gained >= batch(cx);
         let asked = self.lanes.iter_mut().chain(&mut self.errands).nth(lane.into());
-        if let Some(asked) =
-            asked.filter(|lane| lane.asking.is_some_and(|(asked, _)| asked == peer))
-        {
-            asked.finish(cx, gained);
-        }
+        asked.into_iter().for_each(|asked| asked.on_answer(cx, peer, gained));
         usize::from(lane) >= tuning::LANES
     }
 
@@ -184,7 +171,7 @@ impl Fetch {
         if self.first.is_none_or(|(known, _)| known != first) {
             (self.first, self.progress_at) = (Some((first, now)), now);
             let all = self.lanes.iter_mut().chain(&mut self.errands);
-            all.for_each(|lane| (lane.dry, lane.not_before) = (0, now));
+            all.for_each(|lane| lane.restart(now));
             self.is_wide |= keys.is_large() && overdue.len() > 2;
         }
         // Later epochs go on being pushed, whatever has become of this one.
@@ -196,7 +183,7 @@ impl Fetch {
         let lanes = if self.is_wide { tuning::LANES } else { 1 };
         let mut has_sites = None;
         let mut has_sites = |cx: &Context| {
-            *has_sites.get_or_insert_with(|| sources.rounds.seems_split(cx, &keys.book))
+            *has_sites.get_or_insert_with(|| sources.repair.rounds.seems_split(cx, &keys.book))
         };
         for at in 0..lanes {
             if self.lanes[at].is_free(cx) {
@@ -229,7 +216,12 @@ impl Fetch {
         // the push of a new epoch is more likely slow than lost.
         let Lack { known, kind, is_announced, .. } = *overdue[0];
         let patience = match patience(cx, keys) {
-            usual if cx.reach(known.epoch.header.author) == Reach::Lost => usual / 2,
+            usual
+                if cx.reach(known.epoch.header.author) == Reach::Lost
+                    && sources.repair.ties.is_empty() =>
+            {
+                usual / 2
+            }
             usual if is_announced => usual.max(3 * bodies::spreading_time(cx, &known.epoch)),
             usual if kind == BodyKind::Welcome => usual / 2,
             usual => usual,
@@ -299,36 +291,6 @@ impl Fetch {
         Talk::Pieces(ask.lane, offered.into_iter().map(|(.., part)| part).collect())
     }
 
-    /// Fetches some of what an envoy has asked for in vain, to have it when the envoy asks again.
-    pub fn ask_on_behalf(
-        &self,
-        cx: &mut Context,
-        sources: Sources,
-        bodies: &Bodies,
-        (asker, ask): (PersonId, &AskPieces),
-    ) {
-        if usize::from(ask.lane) != tuning::LANES {
-            return;
-        }
-        let lack = |&(epoch, kind, _): &(EpochTag, BodyKind, Ranges)| {
-            let known = sources.keys.keyring.recent(epoch)?;
-            let is_owed = kind.entrants(&known.epoch).any(|person| person == asker);
-            (is_owed && bodies.get(epoch, kind).is_none()).then_some(Lack {
-                known,
-                kind,
-                due_at: cx.now,
-                is_announced: false,
-            })
-        };
-        let lacks: Vec<_> = ask.wants.iter().take(tuning::BODIES_ASKED).filter_map(lack).collect();
-        let Some(lack) = lacks.choose(&mut cx.rng) else { return };
-        for peer in lack.holders(sources, true).for_another(cx, asker) {
-            let wants = wants(sources, &lacks.iter().collect::<Vec<_>>());
-            let ask = AskPieces { wants, lane: u8::MAX, lanes: 1, most: tuning::FAR_PIECES };
-            cx.talk(self.group, peer, Talk::AskPieces(ask));
-        }
-    }
-
     fn ask_around(
         &mut self,
         cx: &mut Context,
@@ -349,6 +311,11 @@ impl Fetch {
             lane: at as u8,
             lanes: lanes as u8,
             most: batch(cx) as u8,
+            hops: if peer.is_some_and(|peer| sources.repair.ties.holds(peer)) {
+                tuning::MOST_HOPS
+            } else {
+                0
+            },
         };
         lane.ask(cx, self.group, peer, ask);
     }
@@ -387,55 +354,17 @@ impl Fetch {
             lane: (tuning::LANES + at) as u8,
             lanes: 1,
             most,
+            hops: if has_sites { 1 } else { tuning::MOST_HOPS },
         };
         lane.ask(cx, self.group, peer, ask);
     }
 }
 
-fn wants(sources: Sources, lacks: &[&Lack]) -> Vec<(EpochTag, BodyKind, Ranges)> {
+/// What a request says of these bodies.
+pub fn wants(sources: Sources, lacks: &[&Lack]) -> Vec<(EpochTag, BodyKind, Ranges)> {
     let want =
         |lack: &&Lack| (lack.known.epoch.tag(), lack.kind, sources.assembly.held(lack.audience()));
     lacks.iter().map(want).collect()
-}
-
-impl Lane {
-    /// When it next asks, or gives up on an answer. There are others to ask, so that is soon.
-    fn due_at(&self, cx: &Context) -> Instant {
-        let Some((peer, asked_at)) = self.asking else { return self.not_before };
-        let since = cx.links.progress_at(peer).map_or(asked_at, |at| at.max(asked_at));
-        let factor = if cx.links.is_far(peer) { tuning::FAR_PATIENCE } else { 1 };
-        cx.answer_due(peer, asked_at).min(since + cx.patience(tuning::LANE_TRIPS * factor))
-    }
-
-    fn is_free(&mut self, cx: &mut Context) -> bool {
-        if self.asking.is_some() && self.due_at(cx) <= cx.now {
-            self.finish(cx, 0);
-        }
-        self.due_at(cx) <= cx.now
-    }
-
-    fn ask(&mut self, cx: &mut Context, group: GroupId, peer: Option<PersonId>, ask: AskPieces) {
-        let Some(peer) = peer else { return self.finish(cx, 0) };
-        self.asking = Some((peer, cx.now));
-        cx.talk(group, peer, Talk::AskPieces(ask));
-    }
-
-    fn finish(&mut self, cx: &mut Context, gained: usize) {
-        let asked = self.asking.take().map(|(peer, _)| peer);
-        self.source = asked.filter(|&peer| gained > usize::from(!cx.links.is_far(peer)));
-        if let Some(peer) = asked.filter(|&peer| cx.links.is_far(peer)) {
-            self.tried.retain(|&other| other != peer);
-            self.tried.truncate(tuning::DIRECT_MEMBERS);
-            self.tried.splice(..0, (gained == 0).then_some(peer));
-        }
-        self.dry = if gained > 0 { 0 } else { self.dry + 1 };
-        let trips = self.dry.saturating_sub(tuning::DRY_ASKS - 1).min(tuning::ANSWER_TRIPS);
-        // Even one piece for each row is too much for a pipe that is thin enough.
-        let asked = asked.filter(|_| cx.links.is_strained(cx.now));
-        let excess = asked.map_or(Duration::ZERO, |peer| cx.links.excess(peer));
-        let spread = cx.trips(trips) / 2 + excess * tuning::FAR_PAUSES;
-        self.not_before = cx.now + cx.trips(trips) / 2 + cx.up_to(spread);
-    }
 }
 
 /// How long a search may bring nothing. In a small group all who may have a body are soon asked.
@@ -443,11 +372,4 @@ fn patience(cx: &Context, keys: &Keys) -> Duration {
     let members = keys.book.seats().standing().len();
     let wait = cx.trips(tuning::FETCH_TRIPS).min(tuning::LONGEST_FETCH);
     wait * cx.across_sites(members, tuning::SITES_PATIENCE) * u32::from(keys.is_large())
-}
-
-/// How many pieces to ask for at a time: all lanes together fill the radio for a few round trips.
-fn batch(cx: &Context) -> usize {
-    let each = cx.links.airtime(tuning::PIECE_BYTES * tuning::LANES).max(Duration::from_micros(1));
-    let fitting = cx.trips(tuning::BATCH_TRIPS).min(tuning::LONGEST_BACKLOG).div_duration_f32(each);
-    (fitting as usize).clamp(tuning::PIECES_ASKED.0, tuning::PIECES_ASKED.1)
 }

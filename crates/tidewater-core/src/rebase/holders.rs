@@ -18,6 +18,7 @@ use crate::{
     epochs::{Keys, header::Epoch},
     ids::PersonId,
     link::Reach,
+    repair::ties::Ties,
     tuning,
     wire::BodyKind,
 };
@@ -26,6 +27,9 @@ use crate::{
 pub struct Holders<'a> {
     pub keys: &'a Keys,
     pub claims: &'a Claims,
+    pub ties: &'a Ties,
+    /// Who first told of the epoch.
+    pub informant: Option<PersonId>,
     pub has_sites: bool,
     pub epoch: &'a Epoch,
     pub kind: BodyKind,
@@ -72,7 +76,10 @@ impl Holders<'_> {
         tried: &[PersonId],
     ) -> Option<PersonId> {
         let author = self.author(cx);
-        if !self.has_sites || author.is_some_and(|author| cx.links.is_near(author)) {
+        if !self.has_sites {
+            let author = author.filter(|&author| cx.reach(author) < Reach::Suspect);
+            return author.or_else(|| self.go_between(cx, cx.me));
+        } else if author.is_some_and(|author| cx.links.is_near(author)) {
             return author;
         }
         let is_heard = |&person: &PersonId| {
@@ -102,20 +109,36 @@ impl Holders<'_> {
         further.or(heard.choose(&mut cx.rng).or(spent.choose(&mut cx.rng)).copied()).or(go_between)
     }
 
-    /// Those to ask on behalf of a member of another site. Nobody, if this node needs the body
-    /// itself: then it is on its way anyhow, and a request is never passed on twice.
-    pub fn for_another(&self, cx: &mut Context, asker: PersonId) -> Vec<PersonId> {
-        if self.epoch.header.author == cx.me || self.entrants().any(|person| person == cx.me) {
-            return Vec::new();
-        }
-        let entrants =
-            self.entrants().filter(|&person| person != asker && cx.reach(person) < Reach::Suspect);
-        let entrant = entrants.collect::<Vec<_>>().choose(&mut cx.rng).copied();
-        self.author(cx).into_iter().chain(entrant).collect()
+    /// One to ask on behalf of another member, after `dry` have had nothing.
+    pub fn for_another(&self, cx: &mut Context, asker: PersonId, dry: u32) -> Option<PersonId> {
+        let is_fit = |&person: &PersonId| {
+            person != asker && person != cx.me && cx.reach(person) < Reach::Suspect
+        };
+        let author = self.author(cx).filter(is_fit);
+        let entrants: Vec<_> = self.entrants().filter(is_fit).collect();
+        let sure = author.or_else(|| self.go_between(cx, asker));
+        let entrant = entrants.choose(&mut cx.rng).copied();
+        entrant.filter(|_| dry % tuning::DRY_ASKS == tuning::DRY_ASKS - 1).or(sure).or(entrant)
+    }
+
+    /// One who is nearer to the author than this node is, and is not `except`. If the informant has
+    /// gone, or restarted, anyone who is further on may know another way.
+    fn go_between(&self, cx: &mut Context, except: PersonId) -> Option<PersonId> {
+        let is_fit = |&person: &PersonId| person != except && cx.reach(person) <= Reach::Far;
+        let claimants = self.claims.followed(self.keys).map(|claim| claim.person);
+        let others: Vec<_> = claimants.filter(is_fit).collect();
+        self.informant.filter(is_fit).or_else(|| others.choose(&mut cx.rng).copied())
     }
 
     /// One for anyone to ask, after `dry` have had nothing.
     pub fn local(&self, cx: &mut Context, dry: u32) -> Option<PersonId> {
+        // Whoever hears of an epoch through a tie may hear few others, or none who have it.
+        let claimants = self.claims.followed(self.keys).map(|claim| claim.person);
+        let mut tied = self.informant.into_iter().chain(claimants);
+        let tie = tied.find(|&person| self.ties.holds(person) && cx.reach(person) <= Reach::Far);
+        if tie.is_some() && dry % tuning::DRY_ASKS != tuning::DRY_ASKS - 1 {
+            return tie;
+        }
         let within = |worst| -> Vec<_> {
             self.entrants()
                 .filter(|&person| person != cx.me && self.is_local(cx, person, worst))

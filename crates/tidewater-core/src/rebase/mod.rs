@@ -4,6 +4,7 @@
 //! [`way`] there, has the [`fetch`] bring the [`bodies`] that the push has not, and opens them;
 //! or else it sends one of its [`tickets`] and opens a Welcome. The [`proposer`] decides when to
 //! commit the difference between the ledger and the head, and [`authoring`] makes that epoch.
+//! As a [`proxy`], a node also fetches for members who reach no holder themselves.
 
 mod authoring;
 pub mod bodies;
@@ -11,8 +12,10 @@ pub mod chase;
 pub mod claims;
 pub mod fetch;
 mod holders;
+mod lane;
 mod leaves;
 pub mod proposer;
+mod proxy;
 mod starters;
 pub mod tickets;
 pub mod way;

@@ -12,7 +12,7 @@ use crate::{
     },
     ids::PersonId,
     link::Class,
-    repair::proofs::Prover,
+    repair::{proofs::Prover, ties::Ties},
     tuning,
     wire::{AskWay, BodyKind, Talk, Topic, Way},
 };
@@ -69,6 +69,7 @@ pub fn most_bytes(keys: &Keys) -> usize {
 /// A node that is asked the way.
 pub struct Guide<'a> {
     pub keys: &'a Keys,
+    pub ties: &'a Ties,
     pub bodies: &'a Bodies,
     /// The better head that it is itself on its way to,
     pub target: Option<EpochTag>,
@@ -158,8 +159,10 @@ impl Guide<'_> {
             return author.or(cx.links.is_far(peer).then_some(cx.me));
         }
         // A Welcome from beyond this node's reach may never come, so then it offers its own. In a
-        // large group too many would offer at once.
-        author.or((head.roster.len() <= tuning::DIRECT_MEMBERS).then_some(cx.me))
+        // large group too many would offer at once, unless it is left to the few who are tied.
+        author
+            .or((head.roster.len() <= tuning::DIRECT_MEMBERS || self.ties.holds(peer))
+                .then_some(cx.me))
     }
 
     /// The steps to `head`, if replaying them is better than rejoining.

@@ -4,13 +4,16 @@
 //! ledger, the head, and a tally of messages; [`rounds`] decides when one is sent and to whom. A
 //! difference in the first has [`updates`] fetched, in the last [`backlog`], and a better head is
 //! a matter for [rebase](crate::rebase). Everything is pulled, from one peer at a time, so however
-//! many members have what a node lacks, it is sent once.
+//! many members have what a node lacks, it is sent once. Where not all hear each other,
+//! [`missing`] and [`ties`] see to it that the hellos still join them all.
 
 pub mod backlog;
 pub mod formers;
+pub mod missing;
 pub mod prints;
 pub mod proofs;
 pub mod rounds;
+pub mod ties;
 pub mod updates;
 
 use std::time::Duration;
@@ -27,13 +30,18 @@ use crate::{
     epochs::Keys,
     ids::{GroupId, PersonId},
     ledger::book::Book,
+    spread::Spread,
     time::{Instant, earliest},
     tuning,
 };
+use missing::Missing;
+use ties::Ties;
 
 /// One group's repair: whom it compares with, and what it is fetching.
 pub struct Repair {
     pub rounds: Rounds,
+    pub missing: Missing,
+    pub ties: Ties,
     pub formers: Formers,
     pub updates: UpdateFetch,
     pub backlog: BacklogFetch,
@@ -50,6 +58,8 @@ impl Repair {
         rounds.on_members(cx, book, formers.into_iter());
         Repair {
             rounds,
+            missing: Missing::new(cx, group),
+            ties: Ties::new(group),
             formers: Formers::load(group, &cx.records),
             updates: UpdateFetch::new(group),
             backlog: BacklogFetch::new(group),
@@ -59,7 +69,25 @@ impl Repair {
 
     /// When one of the fetches has next to act. A round is due at [`Rounds::due_at`].
     pub fn deadline(&self, cx: &Context) -> Option<Instant> {
-        earliest([self.updates.deadline(cx), self.backlog.deadline(cx), self.parking.deadline()])
+        earliest([
+            self.updates.deadline(cx),
+            self.backlog.deadline(cx),
+            self.parking.deadline(),
+            self.missing.deadline(),
+            self.ties.deadline(),
+        ])
+    }
+
+    /// Finds ways to the members whom the ring leaves out, and returns those to say hello to.
+    pub fn span_gaps(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        spread: &mut Spread,
+    ) -> Vec<PersonId> {
+        let mut untold = self.ties.poll(cx, &self.rounds);
+        untold.extend(self.missing.poll(cx, keys, (&self.rounds, &self.ties), spread));
+        untold
     }
 
     /// The ledger has changed. Those who have lost their seats by it have to be told.

@@ -79,6 +79,26 @@ impl Rounds {
         self.neighbours.iter().copied().chain(people.filter(|&person| !book.seats().stands(person)))
     }
 
+    /// The members and the unaware, in the order in which they follow `me`.
+    pub fn ring(&self, me: PersonId, book: &Book) -> Vec<PersonId> {
+        let people = book.seats().standing().iter().chain(&self.unaware).copied();
+        let mut ring: Vec<_> = people.filter(|&person| person != me).collect();
+        ring.sort();
+        let before = ring.partition_point(|&person| person < me);
+        ring.rotate_left(before);
+        ring
+    }
+
+    /// When there was last anything new to tell.
+    pub fn news_at(&self) -> Instant {
+        self.news_at
+    }
+
+    /// And when that was more than a message that came by the push.
+    pub fn changed_at(&self) -> Instant {
+        self.changed_at
+    }
+
     pub fn due_at(&self) -> Instant {
         let due_at = self.errand_at.map_or(self.due_at, |at| at.min(self.due_at));
         if self.owes_all { due_at.min(self.may_tell_all_at) } else { due_at }
@@ -196,10 +216,6 @@ impl Rounds {
         self.interval = (self.interval * 2).max(cx.trips(tuning::FIRST_ROUND_TRIPS)).min(longest);
         self.due_at = cx.now + self.interval * 3 / 4 + cx.up_to(self.interval / 2);
         self.round += 1;
-        if let Some(contact) = self.look_further(cx, book) {
-            self.due_at = self.due_at.min(cx.now + restless);
-            return Some(vec![contact]);
-        }
         let has_sites = self.home_size(cx, book).is_some();
         if has_sites && self.is_sure_of_sites(cx) {
             cx.links.on_sites(cx.now);
@@ -276,32 +292,6 @@ impl Rounds {
             && self.home_size(cx, book).is_some()
     }
 
-    /// When no neighbour has been heard since the last news, some other member may still be in
-    /// reach. In a large group the rounds would take minutes to come to them. Returns one who
-    /// is: nobody else will tell this node anything.
-    fn look_further(&mut self, cx: &mut Context, book: &Book) -> Option<PersonId> {
-        let is_silent =
-            |&person: &PersonId| cx.links.heard_at(person).is_none_or(|at| at < self.news_at);
-        let is_deserted = book.seats().is_large()
-            && cx.now - self.news_at > cx.trips(2 * tuning::ANSWER_TRIPS)
-            && self.neighbours.iter().all(is_silent);
-        is_deserted.then_some(())?;
-        let others = book.seats().standing().iter().copied().filter(|&person| person != cx.me);
-        let untried =
-            others.filter(|person| is_silent(person) && cx.links.reach(*person) != Reach::Lost);
-        let untried: Vec<_> = untried.collect();
-        for person in untried.into_iter().sample(&mut cx.rng, tuning::TRIED_AT_ONCE) {
-            cx.locate(person);
-            cx.links.ping(cx.now, person);
-            self.hurry(cx);
-        }
-        let contacts = book.seats().standing().iter().copied().filter(|&person| {
-            cx.links.reach(person) <= Reach::Far
-                && cx.links.answered_at(person) > Some(self.news_at)
-        });
-        contacts.collect::<Vec<_>>().into_iter().choose(&mut cx.rng)
-    }
-
     /// Whom to knock on next: mostly neighbours, and sometimes a former member.
     pub fn next_knock(&mut self, book: &Book) -> Option<PersonId> {
         self.knock += 1;
@@ -337,10 +327,8 @@ impl Rounds {
         if tells_all {
             self.may_tell_all_at = cx.now + tuning::TELL_ALL_PER_MEMBER * standing.len() as u32;
         }
-        let ring: BTreeSet<_> =
-            standing.iter().chain(&self.unaware).copied().filter(|&p| p != cx.me).collect();
         let (mut chosen, mut members, mut doubtful) = (Vec::new(), 0, 0);
-        for &person in ring.range(cx.me..).chain(ring.range(..cx.me)) {
+        for person in self.ring(cx.me, book) {
             let is_member = !self.unaware.contains(&person);
             if members >= 2 && !tells_all && (is_member || standing.len() > tuning::DIRECT_MEMBERS)
             {

@@ -27,6 +27,7 @@ impl Duties {
             item,
             Item::Query(..)
                 | Item::Intent(_)
+                | Item::Call(..)
                 | Item::Receipt(_)
                 | Item::Ticket(..)
                 | Item::Tunnel(..)

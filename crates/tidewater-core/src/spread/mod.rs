@@ -5,7 +5,7 @@
 
 mod duties;
 pub mod pieces;
-mod routes;
+pub mod routes;
 mod survey;
 pub mod tree;
 
@@ -271,6 +271,9 @@ impl Spread {
         except: PersonId,
         receipts: usize,
     ) {
+        if let Some(plan) = self.through_gateway(cx, book, &cargo, except) {
+            return self.dispatch(cx, book, Arc::new(cargo), plan, receipts);
+        }
         let (audience, me) = (
             cargo.crowd.iter().copied().filter(|&person| person != except).collect::<Vec<_>>(),
             cx.me,
@@ -319,6 +322,32 @@ impl Spread {
             let cargo = Cargo { scope: plan.scope, ..cargo.clone() };
             self.dispatch(cx, book, Arc::new(cargo), plan, receipts);
         }
+    }
+
+    /// If nearly all of a large audience lies beyond one member, that one is given the item once to
+    /// spread as its own. A copy for each row would have it send to every member itself.
+    fn through_gateway(
+        &self,
+        cx: &Context,
+        book: &Book,
+        cargo: &Cargo,
+        except: PersonId,
+    ) -> Option<Plan> {
+        let is_large = cargo.scope == Scope::Whole && cargo.crowd.len() > tuning::DIRECT_MEMBERS;
+        let gateway = is_large.then(|| self.routes.gateway(cx, cargo.crowd.len()))??;
+        let is_this_side = |&person: &PersonId| {
+            ![cx.me, except, gateway].contains(&person)
+                && (cx.links.reach(person) < Reach::Suspect
+                    || self.routes.via(cx, person).is_some_and(|via| via != gateway))
+        };
+        let others: Vec<_> = cargo.crowd.iter().copied().filter(is_this_side).collect();
+        let is_fit = book.seats().stands(gateway) && cargo.crowd.lists(gateway);
+        (is_fit && others.len() <= tuning::DIRECT_MEMBERS).then_some(())?;
+        let mut plan = Plan::new(Scope::Whole);
+        let leg = Leg { to: gateway, duty: Duty::Everyone, detour: None };
+        plan.legs.extend((gateway != except).then_some(leg));
+        plan.cover(&self.survey(cx, book), others.into_iter(), tuning::MOST_HOPS);
+        Some(plan)
     }
 
     /// Where there are several sites, opens sessions until every row has near relays. Says

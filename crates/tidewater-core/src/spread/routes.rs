@@ -52,6 +52,11 @@ impl Routes {
         (cx.links.reach(route.via) != Reach::Lost).then_some(route.via)
     }
 
+    /// The same, even if that has just run out.
+    pub fn last_via(&self, person: PersonId) -> Option<PersonId> {
+        Some(self.routes.get(&person)?.via)
+    }
+
     /// The same, if the route has lasted so long that the direct way would have been found.
     pub fn lasting_via(&self, cx: &Context, person: PersonId) -> Option<PersonId> {
         let has_lasted =
@@ -67,6 +72,27 @@ impl Routes {
     /// Whether a member is in reach, directly or through others, as far as this node knows.
     pub fn reaches(&self, cx: &Context, person: PersonId) -> bool {
         cx.links.reach(person) != Reach::Lost || self.via(cx, person).is_some()
+    }
+
+    /// The member through whom alone most of this many are reached, if there is one.
+    pub fn gateway(&self, cx: &Context, members: usize) -> Option<PersonId> {
+        (self.routes.len() > members / 2).then_some(())?;
+        let silent = self.routed().filter(|&person| cx.links.reach(person) >= Reach::Suspect);
+        let mut counts = BTreeMap::<_, usize>::new();
+        silent
+            .filter_map(|person| self.via(cx, person))
+            .for_each(|via| *counts.entry(via).or_default() += 1);
+        counts.into_iter().find(|&(_, count)| count > members / 2).map(|(via, _)| via)
+    }
+
+    /// What to tell `asker` of the route to a member, unless it leads through the asker.
+    pub fn offer(&self, cx: &Context, person: PersonId, asker: PersonId) -> Option<Reached> {
+        let route = self
+            .routes
+            .get(&person)
+            .filter(|_| self.via(cx, person).is_some_and(|via| via != asker))?;
+        let life_s = (route.until - cx.now).as_secs() as u8;
+        Some(Reached { person: person.short(), hops: route.hops + 1, life_s })
     }
 
     /// Whether this node has lately told someone that it reaches a member whom they can't.

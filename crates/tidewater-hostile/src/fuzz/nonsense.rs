@@ -118,7 +118,7 @@ impl Nonsense {
     }
 
     fn talk(&mut self, u: Input) -> Result<Talk> {
-        Ok(match u.int_in_range(0..=19)? {
+        Ok(match u.int_in_range(0..=21)? {
             0..=2 => Talk::Hello(self.hello(u)?),
             3 => Talk::Reaches(few(u, |u| {
                 Ok(Reached { person: self.short(u)?, hops: u.arbitrary()?, life_s: u.arbitrary()? })
@@ -151,9 +151,12 @@ impl Nonsense {
                 lane: u.arbitrary()?,
                 lanes: u.arbitrary()?,
                 most: u.arbitrary()?,
+                hops: u.arbitrary()?,
             }),
             18 => Talk::Pieces(u.arbitrary()?, few(u, |u| self.item(u))?),
             19 => Talk::Gone(self.tag(u)?, body_kind(u)?),
+            20 => Talk::Entrust(few(u, |u| self.short(u))?),
+            21 => Talk::Tie,
             16 => Talk::AskFallen,
             17 => Talk::Fallen(self.offer(u)?),
             _ => Talk::Backlog(Backlog {
@@ -165,7 +168,7 @@ impl Nonsense {
     }
 
     fn item(&mut self, u: Input) -> Result<Item> {
-        Ok(match u.int_in_range(0..=11)? {
+        Ok(match u.int_in_range(0..=12)? {
             0 | 1 => Item::Message(self.message(u)?),
             2 | 3 => Item::Update(self.update(u)?, few(u, |u| self.package(u))?),
             4 => self.proof(u).map(|proof| Item::Notice(proof.header, proof.roster))?,
@@ -182,6 +185,7 @@ impl Nonsense {
                 Item::Receipt(Signed::new(&self.forger.identity, receipt))
             }
             9 => Item::Tunnel(self.short(u)?, self.short(u)?, junk(u)?),
+            12 => Item::Call(self.short(u)?, few(u, |u| self.short(u))?),
             11 => Item::Intent(self.short(u)?),
             _ => (*latest(u, &self.overheard)?).clone(),
         })

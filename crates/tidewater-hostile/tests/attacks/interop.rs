@@ -104,7 +104,10 @@ impl Guest {
         let bits = if siege.head(0).epoch.roster.len() < 128 { 3 } else { 4 };
         let kind = BodyKind::Share(self.peer.forger.id().0[0] >> (8 - bits));
         let wants = vec![(epoch, kind, Ranges::default())];
-        self.peer.talk(author, Talk::AskPieces(AskPieces { wants, lane: 0, lanes: 1, most: 255 }));
+        self.peer.talk(
+            author,
+            Talk::AskPieces(AskPieces { wants, lane: 0, lanes: 1, most: 255, hops: 0 }),
+        );
         siege.pass(MOMENT, &mut [&mut self.peer]);
         let parts = self.peer.listen().into_iter().flat_map(|(_, talk)| match talk {
             Talk::Pieces(_, parts) => parts,

@@ -1,0 +1,43 @@
+# Large groups in which not all hear each other
+
+Figures are simulated, one run for each seed.
+
+**The problem.** The outside check saw a member with one link take 11 to 57 s to converge in a group of 72. The swarm
+never drew a group that large, so it now has `--large`: 60 to 140 members, most on a mesh with outposts, a chain, a
+bridge, a star or sites. **31 of its first 60 seeds failed**, some with no fault at all. There were three causes.
+
+## Nobody knew who the bridge was
+
+A small group tells everyone when it has lost someone. A large one only goes round the ring, which closes over the
+lost. A member who hears both camps notices nothing, and tells its next two like anyone else. And a joiner or a wiped node
+with one link can't look for anyone: its one contact has to find it.
+
+| option | why not |
+|---|---|
+| everyone tries everyone after a change | n² handshakes in every ordinary split |
+| the lost are passed on in hellos | each step waits for a peer to be lost, 2 to 3 s |
+| the cut-off side searches, when the knocks stop | no use to a node that knows nobody |
+| **whoever passes over a member asks all to try it; one who reaches it is tied to both** | chosen |
+
+Only the last was built. It replaces the search of a node whose neighbours are all silent.
+
+- **Ties fed on congestion.** At first any answer to a call made a tie, and every tie was entrusted with all who
+  were silent. On a full pipe all seem silent: one run sent 1,445 `Entrust` and 4,142 hellos across it in ten seconds. Now a member
+  whom more than six reach gets no tie, and nobody calls while a queue stands.
+- **Calls made ordinary splits dearer.** The short storm's air rose from 157 to 198 MB, as a hundred members called
+  at once. They now draw lots, and wait after a heal: 166 MB against 156. That much is the price.
+- **A gateway sent every item to every member itself,** since each row's copy came to it. It is now handed the item once.
+
+## Nobody on the way had the body
+
+A member holds only its own share, and no Welcome but its own. So a request may now ask its server to get what it lacks.
+The server asks the author, or else whoever told it of the epoch, which leads back to the author with no routes at all. Tunnels
+would have needed a route and a handshake first, and a ticket for one's neighbour makes a commit whose shares are stuck in turn.
+This replaces both the rule for members with one link and the go-between of [sites](sites.md).
+
+## A full pipe stayed full
+
+Until a node knows that there are sites it retries at the pace of near peers, and it can't find that out through a full pipe.
+One run offered a pipe of 128 KB/s each way about 800 KB/s for twenty seconds, with frames worth a tenth of that. Now two late
+answers in a row show a *jam*: timeouts for those who may be behind it grow to its delay, and probes and sweeps wait. Of 36 seeds
+with sites, 17 failed without it and 14 with. Timeouts that grow further with each strike gave 14 too.
