@@ -121,8 +121,8 @@ and one sender's messages.
 | 2065524 | never shown | A draft; but first its sender was paused while it listened, and sealed the moment that it woke. From a backup that is a leak. | Fixed: a suspension is not listening. |
 | 2024606, 2038734 (and 142628, 152603, 301970) | never shown, never saved | The drill invited a node by its old card, up to 30 ms after a move. | The drill waits for the card. |
 | 2095817 | never shown | A message crossed a cut in a tunnel that another group had opened, and its predecessors had no way across. | A gap with no witness in reach, which the tunnel brought about. |
-| 2011521, 2049054, 2073872, 2078100 | never shown | Only a draft was left, and the reader had been removed, or its join was on no disk. | Impossible; now excused. |
-| 2051094, 2053393, 2061606, 2080157 | never shown | Only a draft was left, and its sender had been removed. | Impossible; now excused. |
+| 2011521, 2049054, 2073872, 2078100 | never shown | Only a draft was left, and the reader had been removed, or its join was on no disk. | Impossible. |
+| 2051094, 2053393, 2061606, 2080157 | never shown | Only a draft was left, and its sender had been removed. | Impossible. |
 | 2049258, 2058787 | never shown, never saved | The only bridge across a cut moved and lost the group from its disk. | Impossible. |
 | 2036825 | never shown, never saved | A node moved, and was cut off from all whom it knew. The only bridge joined later, and had its old address. | Impossible. |
 | 2054989 | never shown | Of the two holders of an unsaved predecessor, one was destroyed and one cut off for good. | A gap with no witness in reach. |
@@ -141,8 +141,8 @@ Each fix has a test that fails without it, in `lost_disks.rs`, `saved.rs` or `si
 **The pairs of runs.** For a draft: in one run it was sealed for R and saved, every copy was lost, and R was removed; in the other it
 waited through a plain restart, and R was removed. The disks are the same, and in the second, sealing for R breaks `removal`. Writing the
 roster into the draft changes nothing, since it is the same roster in both. A node that accepted nothing until it could seal would pass, but
-only by losing the text for everyone. So the verdict now takes such a disk not to hold the message, for just those readers.
-It still fails a draft that is dropped, or sealed again without a member, as in 2078646.
+only by losing the text for everyone. We had the verdict excuse just those readers, and took that back: a review
+wrote five histories with a real loss that it then passed. So these seeds still count as broken.
 
 Of 12,000 fresh seeds from 3000000, run as the fixes went in, two broke a promise about messages: a draft (3002577), and 3011403, which is like 2081553.
 

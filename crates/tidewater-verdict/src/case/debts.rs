@@ -2,8 +2,8 @@
 
 use super::Case;
 use crate::{
-    facts::{CallFacts, Life, MessageFacts},
-    history::{Micros, Node, SeatState},
+    facts::MessageFacts,
+    history::{Micros, Node},
 };
 
 /// One owed (message, member) pair.
@@ -66,36 +66,8 @@ impl Case<'_> {
         let mut holders = sender.map(|life| (message.sender, life)).into_iter().chain(readers);
         let reach = self.reach.at(self.end);
         holders
-            .find(|&(node, life)| {
-                self.run.node(node).kept_disk(life)
-                    && reach.joins(node, reader)
-                    && !self.is_barred(message, (node, life), reader)
-            })
+            .find(|&(node, life)| self.run.node(node).kept_disk(life) && reach.joins(node, reader))
             .map_or(Repaid::Excused, |(holder, _)| Repaid::No { holder })
-    }
-
-    /// Whether all that a disk has comes of a draft in a backup, and could not be sent to this
-    /// reader: the restored sender had lost its seat, or knew of none that the reader had.
-    fn is_barred(
-        &self,
-        message: &MessageFacts,
-        (holder, life): (Node, Life),
-        reader: Node,
-    ) -> bool {
-        let Some(epoch) = message.held_under(holder, life) else {
-            let has_lost_seat = |call: CallFacts| self.seats.was_lost(holder, call.made.at);
-            return message.unsent_in == Some(life) && message.call.is_some_and(has_lost_seat);
-        };
-        let omits = self.group.epochs.get(epoch).is_some_and(|epoch| !epoch.roster.lists(reader));
-        let sealed =
-            message.seals.iter().find(|seal| seal.epoch == epoch).and_then(|seal| seal.reported);
-        let Some((sealed, sealer)) = sealed.filter(|_| omits) else { return false };
-        let last_word = self.group.reports_on(reader).iter().rfind(|report| {
-            (report.reporter, report.life) == (message.sender, sealer) && report.said < sealed
-        });
-        let is_forgotten = !self.seats.prevailing.lists(reader)
-            && self.group.view(reader, self.end).standing.is_none();
-        last_word.map_or(is_forgotten, |report| report.state != SeatState::Standing)
     }
 
     /// Whether the sender has two other members of the message's epoch in reach.

@@ -20,11 +20,7 @@ pub struct MessageFacts {
     pub seals: Vec<Seal>,
     pub saved: Option<Saved>,
     pub unsent: Option<Moment>,
-    /// The last life of the sender, other than the one that sent it, to report it unsent.
-    pub unsent_in: Option<Life>,
     pub showings: Vec<Showing>,
-    /// The epoch of each of the sender's copies, and of each reader's that is not the first seal's.
-    copies: Vec<(Node, Life, EpochId)>,
     /// For the showings that the drill read late: when each was durable, and whose it is.
     pub shown_late: Vec<(Micros, Node)>,
     /// Readers who were given another sender or text than the call's.
@@ -68,9 +64,7 @@ impl MessageFacts {
             seals: Vec::new(),
             saved: None,
             unsent: None,
-            unsent_in: None,
             showings: Vec::new(),
-            copies: Vec::new(),
             shown_late: Vec::new(),
             garbled: Vec::new(),
         }
@@ -89,13 +83,6 @@ impl MessageFacts {
         saved.or(self.seals.first().map(|seal| seal.epoch))
     }
 
-    /// The epoch under which one life of a holder has it. Only its sender can have it under none.
-    pub fn held_under(&self, holder: Node, life: Life) -> Option<EpochId> {
-        let copy = self.copies.iter().find(|copy| (copy.0, copy.1) == (holder, life));
-        let first = self.seals.first().filter(|_| holder != self.sender);
-        copy.map(|copy| copy.2).or(first.map(|seal| seal.epoch))
-    }
-
     /// Whether it was certainly sent before `other`, by the same life of the same sender. Calls
     /// that overlapped are in the order of the sender's log.
     pub fn precedes(&self, other: &MessageFacts) -> bool {
@@ -111,7 +98,6 @@ impl MessageFacts {
             self.garbled.push((now, reader));
         }
         self.seal(message.epoch, None);
-        self.note_copy(reader, life, message.epoch);
     }
 
     pub fn accept(&mut self, now: Moment, life: Life, epoch: Option<EpochId>) {
@@ -121,7 +107,6 @@ impl MessageFacts {
             self.logged.get_or_insert(now);
         }
         self.seal(epoch, sent_in_this_life.then_some((now, life)));
-        self.note_copy(self.sender, life, epoch);
     }
 
     pub fn deliver(
@@ -138,7 +123,6 @@ impl MessageFacts {
         let news = self.seals.iter().all(|seal| Some(seal.epoch) != epoch);
         let first_hand = sent_in_this_life || (news && !self.seals.is_empty());
         self.seal(epoch, first_hand.then_some((now, life)));
-        self.note_copy(self.sender, life, epoch);
         match state {
             DeliveryState::Saved if self.saved.is_none() => {
                 let made_at = now.at.saturating_sub(lag.unwrap_or(0));
@@ -146,14 +130,8 @@ impl MessageFacts {
                     Some(Saved { reported: now, made_at, epoch, holders: holders.to_vec() });
             }
             DeliveryState::Unsent if sent_in_this_life => self.unsent = Some(now),
-            DeliveryState::Unsent => self.unsent_in = Some(life),
             _ => {}
         }
-    }
-
-    fn note_copy(&mut self, holder: Node, life: Life, epoch: Option<EpochId>) {
-        let news = epoch.filter(|&epoch| self.held_under(holder, life) != Some(epoch));
-        self.copies.extend(news.map(|epoch| (holder, life, epoch)));
     }
 
     fn seal(&mut self, epoch: Option<EpochId>, reported: Option<(Moment, Life)>) {
