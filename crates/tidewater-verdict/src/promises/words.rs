@@ -93,7 +93,13 @@ fn was_made_before(case: &Case, update: &UpdateFacts, person: Node, generation: 
             && report.reporter != update.starter
             && report.said < update.started
     };
+    let is_remembered = |report: &SeatReport| {
+        (report.reporter, report.life, report.generation)
+            == (update.starter, update.life, generation)
+            && report.said < update.started
+    };
     case.group.reports_on(person).iter().any(is_that_seat)
+        && !case.group.reports_on(person).iter().any(is_remembered)
         && ends_listed(case, update.starter, person)
 }
 

@@ -208,3 +208,15 @@ fn a_schism_does_not_make_true_a_removal_that_came_to_neither_side() {
         story.breaks(if has_come { &[] } else { &[Clause::UntrueWord] });
     }
 }
+
+#[test]
+fn applied_is_untrue_of_a_join_repeated_by_a_starter_who_is_out_and_forgot_nothing() {
+    let mut story = Story::new();
+    story.join(3, (4, 0), &[0, 1, 2, 3, 4]);
+    story.remove(0, 3, &[1, 2, 4]);
+    story.tell(3, Happening::Standing(Standing::Out));
+    story.wait(1);
+    let again = story.start(3, Command::Join(4));
+    story.say(again, UpdateState::Applied);
+    story.breaks(&[Clause::UntrueWord]);
+}
