@@ -91,6 +91,24 @@ fn a_join_that_follows_a_move_at_once_is_by_the_new_card() {
 }
 
 #[test]
+fn a_join_that_waits_for_a_card_is_not_overtaken_by_the_next_fault() {
+    let text = r#"
+        name = "moved, invited, and the inviter killed"
+        seed = 1
+        nodes = 4
+        duration_s = 2
+        groups = [{ name = "ops", size = 3, from = "0..3" }]
+        event = [
+            { at_s = 1, do = "move", nodes = "3" },
+            { at_s = 1, do = "updates", group = "ops", count = 1, over_s = 0, by = "0", mix = { join = 1 } },
+            { at_s = 1, do = "kill", nodes = "0" },
+        ]
+    "#;
+    let history = String::from_utf8(history(&text.parse().unwrap(), 1)).unwrap();
+    assert!(history.contains(r#""command":{"join":3}"#));
+}
+
+#[test]
 fn a_crash_in_mid_sync_loses_the_writes_only_if_the_power_goes() {
     for (fault, groups_left) in [(NodeFault::Kill, 1), (NodeFault::PowerLoss, 0)] {
         let mut mesh = Script::start(1);

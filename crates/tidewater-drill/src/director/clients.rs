@@ -69,6 +69,10 @@ impl Clients {
         self.movers.extend(nodes.iter());
     }
 
+    pub fn is_holding_back(&self) -> bool {
+        !self.held_back.is_empty()
+    }
+
     /// Makes the joins that no longer wait for a card. None comes from a node that is not running.
     pub fn release(&mut self, runner: &mut impl Runner, is_running: impl Fn(NodeIndex) -> bool) {
         for mut task in mem::take(&mut self.held_back) {

@@ -419,11 +419,18 @@ impl Director {
             if due > now + if is_fault { 0 } else { ahead } {
                 return Ok(due);
             }
+            // Events run in order, so no fault overtakes a join that waits for a card.
+            if is_fault && self.clients.is_holding_back() {
+                return Ok(self.next_tick);
+            }
             let (position, step) = self.steps.pop_front().expect("it was just looked at");
             self.take_step(runner, now, due, position, step.deed)?;
         }
         if now < until {
             return Ok(until);
+        }
+        if self.clients.is_holding_back() {
+            return Ok(self.next_tick);
         }
         self.begin_quiet(runner, now, until)
     }

@@ -60,7 +60,6 @@ fn a_share_that_is_not_its_authors_does_not_block_the_real_one() {
 }
 
 #[test]
-
 fn members_whose_share_is_withheld_or_false_rejoin_and_nobody_is_split_off() {
     let (mut siege, mut culprit) = start();
     let (id, parent) = (siege.id, culprit.forger.head.clone());
