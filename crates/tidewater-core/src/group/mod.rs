@@ -189,8 +189,9 @@ impl Group {
         let Common { keys, mail, spread, chase, proposer, .. } = common;
         hellos.presence.poll(cx, keys);
         let is_pressed = mail.outbox.is_waiting() || reports.has_pending();
-        // A root lists nobody else, so the wait for one can run while this node listens.
-        let must_wait = hellos.is_listening() && keys.branch.head().is_some()
+        // A commit gives nothing away, so it waits only for the ledgers in reach, however old those
+        // are. A root lists nobody else, so the wait for one need not even do that.
+        let must_wait = !hellos.is_abreast() && keys.branch.head().is_some()
             || chase.must_wait(cx, keys, is_pressed);
         proposer.poll(cx, keys, chase, spread, reports.refreshes(), must_wait);
         if seen.follow_head(cx, common, reports) {

@@ -153,3 +153,16 @@ pub fn epoch_after_a_power_loss(mesh: &Script, node: NodeIndex, group: GroupId) 
     let node = Node::open(mesh.identity(node).clone(), disk, config, [0; 32], now).unwrap();
     Some(node.group(now, group).unwrap().epoch?.id)
 }
+
+#[test]
+fn members_who_all_restart_together_commit_at_once_and_seal_only_after_listening() {
+    let (mut mesh, group) = settled(3, 3);
+    (0..3).for_each(|node| mesh.restart(node, NodeFault::Kill));
+    let refresh = mesh.refresh(0, group);
+    mesh.send(0, group, "anyone there?");
+    mesh.run_for(secs(2));
+    assert_eq!(mesh.update(0, group, refresh), UpdateState::Applied);
+    assert!(mesh.agree(group, 0..3));
+    assert_eq!(mesh.inbox(1, group), [""; 0]);
+    mesh.wait_for(secs(5), |mesh| mesh.inbox(1, group) == ["anyone there?"]);
+}
