@@ -190,8 +190,13 @@ impl Context {
     /// keeps coming, and may have queued behind others.
     pub fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant {
         let links = if self.is_tunnelled(peer) { &self.tunnels.links } else { &self.links };
-        let factor = if links.is_far(peer) { tuning::FAR_PATIENCE } else { 1 };
-        let patience = links.round_trip() * tuning::ANSWER_TRIPS * factor;
+        let usual = links.round_trip() * tuning::ANSWER_TRIPS;
+        let patience = match links.is_far(peer) {
+            false => usual,
+            true if links.has_sites() => usual * tuning::FAR_PATIENCE,
+            // With no pipe known, slow links would make that most of the ten seconds.
+            true => (usual * tuning::FAR_PATIENCE).min(tuning::LONGEST_PATIENCE.max(usual)),
+        };
         let pause = (3 * patience).min(tuning::LONGEST_PATIENCE.max(patience));
         match links.progress_at(peer).filter(|&at| at > asked_at) {
             _ if links.reach(peer) == Reach::Lost => asked_at,

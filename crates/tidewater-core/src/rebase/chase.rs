@@ -330,7 +330,10 @@ impl Chase {
         };
         let now = cx.now;
         let attempt = self.attempt.get_or_insert(Attempt { since: now, ..Attempt::default() });
-        attempt.asking.take_if(|&mut (peer, asked_at)| cx.answer_due(peer, asked_at) <= now);
+        // The answer of someone who has lost their seat since would not be taken.
+        attempt.asking.take_if(|&mut (peer, asked_at)| {
+            cx.answer_due(peer, asked_at) <= now || !keys.book.seats().stands(peer)
+        });
 
         // What follows a Welcome is of no use without it, and would hide that it is not coming.
         let is_shut_out = |(known, kind): &(Known, _)| {
