@@ -149,7 +149,9 @@ impl Chase {
         refreshes: u64,
     ) -> bool {
         let Some(attempt) = &mut self.attempt else { return false };
-        let was_asked = attempt.asking.take_if(|asking| asking.0 == peer).is_some();
+        // On a jammed link every answer comes after its timeout, and the first is still of use.
+        let was_asked = attempt.asking.take_if(|asking| asking.0 == peer).is_some()
+            || !keys.is_large() && attempt.tickets == 0;
         attempt.not_before = attempt.not_before.max(cx.now + cx.trips(tuning::GATHER_TRIPS));
         let mut is_news = false;
         let mut learn = |proof: &Proof| {

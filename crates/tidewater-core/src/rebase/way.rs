@@ -113,8 +113,9 @@ impl Guide<'_> {
                 || steps.iter().map(|(known, kind)| self.bodies.get(known.epoch.tag(), *kind));
             // A rejoin leaves one more member without that epoch's commit, who would send others
             // to rejoin in turn. So a body that is lacking here is no reason, until the asker has
-            // looked for it elsewhere.
-            if !ask.is_stuck
+            // looked for it elsewhere. But a small group soon has nobody who holds a whole way.
+            let may_lack = !ask.is_stuck && (keys.is_large() || steps.len() == 1);
+            if may_lack
                 || steps
                     .iter()
                     .all(|(known, _)| self.bodies.lacking(&known.epoch, peer).next().is_none())
