@@ -85,6 +85,18 @@ The guess was right. On catch-up.toml, simulated, the thief asked again five tim
 had been dropped with 100 to 102 KB in the witness's queue. The fifth was not traced. The same rule dropped 3,600 frames
 from former members in one small heal, so it has changed: see [long-splits.md](long-splits.md).
 
+### The thief that was never answered
+
+long-split.toml still ended so, every time, with no `Busy` either. We suspected the one rule that drops such a request without
+a word: a node with full queues heeds nobody whom its ledger has never named. That was wrong, and neither reading nor a copy of the
+file pressed into five minutes showed more. The whole run, with the witness's queues printed, did. It knew the thief, had room,
+and had queued the answer. But it had served earlier thieves faster than its guess at its own radio, which nothing ever
+corrected. That guess was by then ten seconds ahead, and is part of every timeout. So datagrams for thieves who had left held the window for that long, and no bulk went to anyone.
+An honest node meets the same after a long transfer on a fast link. An ack now shows how much can still be in the radio
+(`link::tests::a_long_transfer_on_a_fast_link_does_not_put_off_the_next_retry`).
+
+The silent rule stays. Whoever meets it asks again, and is heeded once the queue has drained.
+
 ## Events that are read late
 
 In a run of 12,000 processes five messages were judged saved too early, by 0.26 to 1.0 s, just after a heal. The code
