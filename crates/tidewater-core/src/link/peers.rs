@@ -176,8 +176,8 @@ impl<T> Peers<T> {
 
     /// Notes that a peer lacks news, so that it is looked for if it is lost.
     pub fn miss(&mut self, now: Instant, person: PersonId) {
-        if self.get(person).is_some_and(Peer::is_lost) {
-            self.search.add(now, person);
+        if let Some(peer) = self.get(person).filter(|peer| peer.is_lost()) {
+            self.search.add(now, person, peer.heard_at.is_some());
         }
     }
 

@@ -11,8 +11,9 @@ use crate::{ids::PersonId, time::Instant, tuning::link as tuning};
 /// Whom to probe, and when.
 #[derive(Default)]
 pub struct Search {
-    /// Lost peers who lack news, in the order of their next probes.
-    missing: VecDeque<PersonId>,
+    /// Lost peers who lack news, in the order of their next probes, and whether each was ever heard.
+    missing: VecDeque<(PersonId, bool)>,
+    probes: u32,
     missing_since: Instant,
     probe_at: Instant,
     /// When a lost peer's return last had the others tried.
@@ -20,15 +21,15 @@ pub struct Search {
 }
 
 impl Search {
-    pub fn add(&mut self, now: Instant, person: PersonId) {
-        if !self.missing.contains(&person) {
+    pub fn add(&mut self, now: Instant, person: PersonId, was_heard: bool) {
+        if self.missing.iter().all(|&(missing, _)| missing != person) {
             self.missing_since = now;
-            self.missing.push_back(person);
+            self.missing.push_back((person, was_heard));
         }
     }
 
     pub fn remove(&mut self, person: PersonId) {
-        self.missing.retain(|&missing| missing != person);
+        self.missing.retain(|&(missing, _)| missing != person);
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -37,14 +38,19 @@ impl Search {
 
     /// The peer whose probe is due.
     pub fn next(&mut self, now: Instant, jam: Option<Duration>) -> Option<PersonId> {
-        let person = self.missing.pop_front_if(|_| now >= self.probe_at)?;
-        self.missing.push_back(person);
+        self.deadline().filter(|&at| at <= now)?;
+        let share = tuning::PROBE_CYCLE / self.missing.len() as u32;
+        // With too many to try in time, every other probe is for someone who has been there.
+        self.probes = self.probes.wrapping_add(1);
+        let is_choosy = share < tuning::LEAST_PROBE_INTERVAL && self.probes.is_multiple_of(2);
+        let next = self.missing.iter().position(|&(_, was_heard)| was_heard || !is_choosy);
+        let (person, was_heard) = self.missing.remove(next.unwrap_or(0))?;
+        self.missing.push_back((person, was_heard));
         let slowest = if now - self.missing_since < tuning::EAGER_PROBING {
             tuning::PROBE_INTERVAL
         } else {
             tuning::PROBE_CYCLE / 2
         };
-        let share = tuning::PROBE_CYCLE / self.missing.len() as u32;
         self.probe_at = now + jam.unwrap_or(share.clamp(tuning::LEAST_PROBE_INTERVAL, slowest));
         Some(person)
     }
@@ -56,5 +62,24 @@ impl Search {
             self.swept_at = Some(now);
         }
         is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    #[test]
+    fn a_peer_who_was_heard_is_not_lost_among_hundreds_who_never_were() {
+        let (mut search, mut now) = (Search::default(), Instant(0));
+        let person = |number: u32| PersonId(codec::hash("person", &number));
+        (0..500).for_each(|number| search.add(now, person(number), number == 499));
+        let mut probed = Vec::new();
+        while now < Instant(0) + tuning::PROBE_CYCLE {
+            probed.extend(search.next(now, None));
+            now = search.deadline().unwrap();
+        }
+        assert!(probed.contains(&person(499)) && probed.contains(&person(30)));
     }
 }
