@@ -161,6 +161,10 @@ pub const PIECE_TRIPS: u32 = 3;
 pub const BODIES_ASKED: usize = 24;
 /// How many members are asked at once, so that the radio stays busy while one answer is lost.
 pub const LANES: usize = 3;
+/// Requests for pieces whose answers still count: the last few of every lane.
+pub const OPEN_REQUESTS: usize = 64;
+/// And for how long: more than an answer takes through the queue of a thin pipe.
+pub const REQUEST_LIFE: Duration = s(20);
 /// All lanes together ask for what the radio takes in this long,
 pub const BATCH_TRIPS: u32 = 4;
 /// but each for at least and at most this many pieces.

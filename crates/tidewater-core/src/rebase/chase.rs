@@ -260,6 +260,8 @@ impl Chase {
         if let Some(lane) = usize::from(lane).checked_sub(proxy::FIRST_LANE) {
             return self.proxy.on_answer(cx, peer, lane, gained.len());
         }
+        let wanted = self.fetch.requests.asked_of(cx.now, peer, lane);
+        gained.retain(|(part, ..)| wanted.contains(&part.audience()));
         let was_errand = self.fetch.on_answer(cx, peer, lane, gained.len());
         let is_far = !cx.links.is_near(peer);
         gained.retain(|(_, epoch, kind)| {

@@ -21,6 +21,7 @@ use super::{
     holders::Holders,
     lane::{Lane, batch},
     proxy::Informants,
+    requests::Requests,
     way,
 };
 use crate::{
@@ -57,6 +58,12 @@ impl Lack<'_> {
         Holders { keys, claims, ties: &repair.ties, informant, has_sites, epoch, kind }
     }
 
+    /// When any push of it is long over. Pieces that still come may be a liar's.
+    fn pushed_by(&self, cx: &Context, keys: &Keys) -> Instant {
+        let longest = 3 * bodies::spreading_time(cx, &self.known.epoch) + patience(cx, keys);
+        self.known.learned_at.unwrap_or_default() + longest + cx.patience(tuning::FETCH_TRIPS)
+    }
+
     fn audience(&self) -> Audience {
         Audience::Entrants(self.known.epoch.tag(), self.kind)
     }
@@ -81,6 +88,7 @@ pub struct Fetch {
     is_wide: bool,
     /// The lanes that it asks in as an [envoy](super::holders), each for other epochs.
     errands: [Lane; tuning::LANES],
+    pub requests: Requests,
     /// How many pieces it last asked of another site.
     far_pieces: u8,
     /// The first body that is lacking, and since when it has been overdue.
@@ -155,7 +163,8 @@ impl Fetch {
         let now = cx.now;
         let pushed_at = |lack: &Lack| assembly.pushed_at(lack.audience());
         let due_at = |lack: &Lack| {
-            pushed_at(lack).map_or(lack.due_at, |at| at + cx.trips(tuning::PIECE_TRIPS))
+            let paused_at = pushed_at(lack).map(|at| at + cx.trips(tuning::PIECE_TRIPS));
+            paused_at.map_or(lack.due_at, |at| at.min(lack.pushed_by(cx, keys)))
         };
         let overdue: Vec<_> = lacks.iter().filter(|lack| due_at(lack) <= now).collect();
         self.due_at = lacks.iter().map(due_at).filter(|&at| at > now).min();
@@ -317,6 +326,7 @@ impl Fetch {
                 0
             },
         };
+        self.requests.note(cx.now, peer, &ask);
         lane.ask(cx, self.group, peer, ask);
     }
 
@@ -356,6 +366,7 @@ impl Fetch {
             most,
             hops: if has_sites { 1 } else { tuning::MOST_HOPS },
         };
+        self.requests.note(cx.now, peer, &ask);
         lane.ask(cx, self.group, peer, ask);
     }
 }

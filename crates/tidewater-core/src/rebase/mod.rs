@@ -16,6 +16,7 @@ mod lane;
 mod leaves;
 pub mod proposer;
 mod proxy;
+mod requests;
 mod starters;
 pub mod tickets;
 pub mod way;

@@ -9,6 +9,7 @@ mod interop;
 mod limits;
 mod member;
 mod outsider;
+mod pieces;
 mod provider;
 mod removed;
 mod shares;
