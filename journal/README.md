@@ -25,6 +25,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [local secrets](local-secrets.md) | How are the identity and the API's token kept? |
 | | [app](app.md) | What is the app made of? |
 | attacks | [hostile peers](hostile-peers.md) | What does a lying peer get away with? |
+| | [twins](twins.md) | How is a sender caught who tells two people different things? |
 | | [bounds](bounds.md) | What can a peer make a node keep? |
 | evidence | [drill](drill.md) | How does one scenario run both for real and in virtual time? |
 | | [verdict](verdict.md) | How is a run judged? |

@@ -78,3 +78,24 @@ symptom that the fuzzer looks for.
 
 `fuzz/all 3` on all but 30 lines of 563cd7d ran 100.6 million more in 106 core-minutes and found nothing:
 90 million for the decoders, 9 million for MLS, 1.5 million for the links and 100,000 for the whole node.
+
+## A second round: stalling
+
+Each was a failing test first. [Twins](twins.md) have their own entry.
+
+| attack | before | fix |
+|---|---|---|
+| A member says again and again that it is on its way to a head that does not exist | in a small group nobody ever committed: a third party's removal shut the gate for good | a member's word goes stale |
+| It says that it is in that head | members committed in the end, and never followed each other, since the lie was the target | fresh word goes before stale |
+| A member asks to rejoin without end | 117 commits in 10 s, all under honest names | a ration of new leaves, which names it |
+| False pieces of a commit, without end | the victim waited for the push to pause, and never fetched | the wait has an end |
+| Answers that nobody asked for | 256 pieces of junk made the victim send 45 KB | only what was asked for is passed on |
+
+- *One clock for all word of better heads would do.* That let members commit, and showed the second row: a rejoin did not happen in
+  30 s, because the member who had to enter the commit was given its steps fourteen times a second and looked only at the lie. So there is
+  a clock for each member. It runs until this node gets as far as the first head that they named, so a liar gains nothing by changing
+  its story. Dropping a stale member's word for a time was weighed, and would cut short an honest chase on a slow link.
+- *It is enough to count the leaves that a node sees granted.* In a group of 32 the flood made rival commits, members skipped epochs,
+  and there were 21 commits in the second ten seconds. Now a ticket that is taken counts too. Only a serial above all earlier ones counts,
+  so nobody's ration can be spent with their old tickets.
+- A share could name one key 500 times, and each was a decryption. Four are tried. This one was fixed from reading.

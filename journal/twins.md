@@ -1,0 +1,51 @@
+# Two messages under one number
+
+A member could sign "go north" for one reader and "go south" for another under one number. Each kept the first that it got,
+tallies covered only numbers, and so nobody noticed. The attack test said so, and passed.
+
+## What had to hold
+
+- It is noticed also when no node is ever pushed both, as on two sides of a split.
+- Everyone goes by the two signatures. A node's word is no proof, or a liar could have anyone removed.
+- Repair ends, however many versions there are.
+- A restored sender seals a waiting message again: under the same number, with another envelope, perhaps under another epoch.
+  That is honest.
+- Honest groups pay nothing in airtime. main.toml is within a hundredth of its limit.
+
+## Options
+
+Only the last was built. The others were weighed on paper.
+
+| | why not |
+|---|---|
+| Each message names its predecessor's hash | The culprit forks the chain and never joins it again. It costs bytes in every copy. |
+| A digest of the texts in each row of a request for backlog | It is paid in every honest repair, and two rows can be compared only at a moment when their numbers are equal. |
+| Spot checks between members, apart from the tallies | Nothing prompts one after a heal, since the tallies agree. A print of every message is about 2% more air. |
+| Keep one version, and push a separate proof | Whoever misses the push and holds the kept version never hears. The proof would need a repair of its own. |
+| **Tallies cover the ciphertext, and the archive keeps two versions** | |
+
+So the proof is just two messages, and repair brings it to whoever lacks either, also after a wipe. Keeping the two *lowest*
+makes the merge independent of order, which is why repair ends. Only the ciphertext is covered: it is the same when a message is
+sealed again under one epoch, and the envelope is not. Across epochs the bodies are compared.
+
+Asking by number finds nothing then, so a pull that leaves a shelf unexplained goes on with salted four-byte prints of each message.
+To find the message that was shown under another epoch, the inbox writes one row for each unbroken run under one epoch. A row for
+every message would have been simpler, and a seventh write for each.
+
+## Figures
+
+main.toml, simulated, seed 1: 538.93 MB in 3,322,858 datagrams, before and after. Of 3,000 swarm seeds the same three failed before
+and after, and nobody was accused.
+
+## A wrong guess
+
+*A pull that gains messages explains its difference, so searching after one in eight of those is enough.* A culprit who feeds each
+reader a trickle of other messages makes every pull gain. In the five seconds after the first hello there were 36 pulls and one search,
+and one of two readers had not found out when the test ended. Now it is every second such pull, by count and not by lot.
+
+## Where it stops
+
+A culprit who knows this code has two ways round it, and each has a test in `limits.rs`. It can write under an epoch of its own
+making that lists only one reader, so that nobody is owed both. And tallies are XORs, so with some dozens of further messages, which need
+not open, it can make two sets add up alike. Stopping that takes a digest that is not linear. Such a one could not tell which messages
+in flight explain a difference, and [that](repair.md) is what keeps hellos from calling for a repair every time.
