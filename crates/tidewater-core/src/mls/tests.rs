@@ -43,3 +43,14 @@ fn a_commit_that_gives_the_group_an_extension_is_not_followed() {
     let requires_nothing = Extension::new(ExtensionType::REQUIRED_CAPABILITIES, vec![0; 3]);
     assert!(!is_followed(vec![requires_nothing], Vec::new()));
 }
+
+#[test]
+fn a_key_package_that_is_too_long_is_refused() {
+    let mls = Mls::new(Identity::from_secret(&[1; 32]), &mut ChaCha20Rng::from_seed([0; 32]));
+    let client = mls.client(None, &mls.crypto).0.to_builder(None).extension_type(PADDING).build();
+    for (bytes, is_taken) in [(100, true), (tuning::MOST_PACKAGE_BYTES, false)] {
+        let padding = vec![Extension::new(PADDING, vec![0; bytes])].into();
+        let package = client.generate_key_package_message(padding, ExtensionList::new(), None);
+        assert_eq!(Mls::peek(&package.unwrap().to_bytes().unwrap()).is_some(), is_taken);
+    }
+}

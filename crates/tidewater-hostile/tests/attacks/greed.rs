@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
+use rand::SeedableRng;
 use tidewater_core::{
     Identity, Instant, PersonId, codec,
     epochs::header::{EpochTag, body_hash},
     identity::Signed,
     ledger::update::{Action, Update},
     messages::sealed::Receipt,
-    wire::{Audience, Basis, BodyKind, Duty, Item, Piece, Talk, Topic, Want},
+    mls::{Mls, Stamp},
+    wire::{
+        Audience, Basis, BodyKind, Duty, Hello, Item, Piece, Reached, Talk, Target, Tone, Topic,
+        Want,
+    },
 };
 use tidewater_drill::scenario::NodeFault;
 use tidewater_hostile::Intruder;
@@ -347,6 +352,28 @@ fn commits_that_nobody_can_open_are_not_kept_without_end() {
         }
     });
     assert!((MB..4 * MB).contains(&grown), "{grown}");
+    siege.outlast(0..3, &mut culprit, |_| ());
+}
+
+#[test]
+fn tickets_claims_and_routes_without_end_take_one_place_for_each_person() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, victim) = (siege.turn(3), siege.person(0));
+    let group = codec::prefix(&siege.id.0);
+    let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
+        let stranger = Identity::from_secret(&codec::hash("stranger", &count));
+        let mls = Mls::new(stranger, &mut SeedableRng::seed_from_u64(1));
+        let ticket = mls.package(Some(Stamp { group, serial: 1 })).package;
+        culprit.push(victim, Item::Ticket(ticket, Some(victim)));
+        let (head, life_ms) = (made_up(count), u16::MAX);
+        let (head, target) = (Some(head), Some(Target { head, life_ms }));
+        let hello = Hello { tone: Tone::Answer, head, target, ..culprit.forger.hello() };
+        culprit.talk(victim, Talk::Hello(hello));
+        let reached =
+            |n: u32| Reached { person: codec::hash("far", &(count, n)), hops: 0, life_s: 99 };
+        culprit.talk(victim, Talk::Reaches((0..50).map(reached).collect()));
+    });
+    assert!(grown < MB / 4, "{grown}");
     siege.outlast(0..3, &mut culprit, |_| ());
 }
 

@@ -1,7 +1,14 @@
 //! Attacks that work. They are here so that what the threat model admits stays true.
 
 use tidewater_core::{
-    api::Standing,
+    api::{DeliveryState, Standing},
+    codec, forensics,
+    identity::Signed,
+    messages::{
+        sealed::{Receipt, Sealed},
+        tally::Tally,
+    },
+    ranges::Ranges,
     wire::{Basis, Item, Talk, Want},
 };
 use tidewater_drill::scenario::{NodeFault, NodeSet};
@@ -92,4 +99,98 @@ fn a_thief_who_speaks_with_a_members_key_is_that_member_even_after_a_refresh() {
 
     assert!(thief.intruder.has_heard_key(&siege.key(0)));
     siege.outlast(0..2, &mut thief, |_| ());
+}
+
+#[test]
+fn a_member_can_write_to_one_reader_alone_under_an_epoch_of_its_own() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id) = (siege.turn(3), siege.id);
+    for (reader, text) in siege.people(0..2).into_iter().zip(["go north", "go south"]) {
+        let epoch = culprit.forger.invent(0, [reader]);
+        let message = culprit.forger.message(&epoch, 1, text);
+        culprit.talk(reader, Talk::Backlog(epoch.backlog(vec![message])));
+    }
+    siege.pass(6 * SETTLE, &mut [&mut culprit]);
+
+    assert_eq!([0, 1].map(|node| siege.inbox(node, id)), [["go north"], ["go south"]]);
+    assert!((0..3).all(|node| siege.group(node, id).unwrap().two_faced.is_empty()));
+}
+
+/// Some of these pairs, so chosen that the first of each add up to the same tally as the second.
+fn cancelling(pairs: &[[Sealed; 2]]) -> Vec<&[Sealed; 2]> {
+    let digest = |sealed| {
+        let (_, digest): (u64, _) = codec::decode(&codec::encode(&Tally::of(sealed))).unwrap();
+        u128::from_le_bytes(digest)
+    };
+    // Gaussian elimination, in which each vector remembers the pairs that it is the sum of.
+    let mut basis: Vec<(u128, Vec<bool>)> = Vec::new();
+    for (at, [one, other]) in pairs.iter().enumerate() {
+        let mut vector = digest(one) ^ digest(other);
+        let mut parts: Vec<_> = (0..pairs.len()).map(|each| each == at).collect();
+        for (known, its_parts) in &basis {
+            if vector ^ known < vector {
+                vector ^= known;
+                parts.iter_mut().zip(its_parts).for_each(|(part, its)| *part ^= its);
+            }
+        }
+        if vector == 0 {
+            return pairs.iter().zip(parts).filter_map(|(pair, is)| is.then_some(pair)).collect();
+        }
+        basis.push((vector, parts));
+    }
+    unreachable!("any 129 vectors of 128 bits are dependent")
+}
+
+#[test]
+fn a_member_can_choose_dozens_of_twins_whose_tallies_cancel() {
+    let mut siege = Siege::start(3, 3);
+    let (mut culprit, id) = (siege.turn(2), siege.id);
+    let (forger, texts) = (&culprit.forger, ["go north", "go south"]);
+    let pair = |count| texts.map(|text| forger.message(&forger.head, count, text));
+    let pairs: Vec<_> = (0..129).map(pair).collect();
+    for pair in cancelling(&pairs) {
+        for (reader, twin) in siege.people(0..2).into_iter().zip(pair) {
+            culprit.push(reader, Item::Message(twin.clone()));
+        }
+    }
+    siege.pass(6 * SETTLE, &mut [&mut culprit]);
+
+    assert_eq!([0, 1].map(|node| siege.inbox(node, id).remove(0)), texts);
+    assert!((0..2).all(|node| siege.group(node, id).unwrap().two_faced.is_empty()));
+}
+
+#[test]
+fn two_members_who_keep_nothing_can_make_a_message_saved() {
+    let mut siege = Siege::start(4, 4);
+    let (mut one, mut other, id) = (siege.turn(2), siege.turn(3), siege.id);
+    siege.inflict(1, NodeFault::Kill);
+    let (message, sender) = (siege.send(0, id, "held by nobody"), siege.person(0));
+    siege.pass(MOMENT, &mut [&mut one, &mut other]);
+    let number = forensics::sealed_messages(siege.disk(0), id)[0].envelope.number;
+    for culprit in [&mut one, &mut other] {
+        let (holder, mut counts) = (culprit.forger.id(), Ranges::default());
+        counts.insert(number.count);
+        let receipt = Receipt { group: id, holder, sender, run: number.run, counts };
+        culprit.push(sender, Item::Receipt(Signed::new(&culprit.forger.identity, receipt)));
+    }
+    siege.pass(MOMENT, &mut [&mut one, &mut other]);
+
+    assert_eq!(siege.delivery(0, id, message).state, DeliveryState::Saved);
+}
+
+#[test]
+fn a_listener_who_has_someones_id_can_tell_which_handshakes_are_for_them() {
+    let mut siege = Siege::start(3, 3);
+    siege.restart(0, NodeFault::Kill);
+    siege.run_for(SETTLE);
+    let (wanted, address) = (siege.person(1), siege.address(1));
+    let mut openings = siege.take_tapped();
+    openings.retain(|datagram| datagram.bytes[0] == 1);
+
+    assert!([true, false].iter().all(|&is| openings.iter().any(|it| (it.to == address) == is)));
+    for opening in openings {
+        let (covered, mac) = opening.bytes.split_last_chunk::<16>().unwrap();
+        let is_match = blake3::keyed_hash(&wanted.0, covered).as_bytes().starts_with(mac);
+        assert_eq!(is_match, opening.to == address);
+    }
 }
