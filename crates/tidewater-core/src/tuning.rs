@@ -450,6 +450,8 @@ pub mod link {
     pub const LONGEST_ROUND_TRIP: Duration = s(5);
     /// So was an ack that took this many timeouts, unless the next ones are as slow.
     pub const STALL_TIMEOUTS: u32 = 3;
+    /// A full queue each way. An ack that comes later still, out of the blue, met a stall.
+    pub const LONGEST_QUEUEING: Duration = s(1);
     /// Long enough to hear from a near peer, and short enough to follow a network that slows.
     pub const NEAREST_PERIOD: Duration = s(5);
     /// Slow answers from near peers, and for how long, that show that all the network has slowed.

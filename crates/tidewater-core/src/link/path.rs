@@ -89,6 +89,8 @@ pub struct Path {
     /// When the last round trip was measured, and when the last datagram left.
     measured_at: Instant,
     sent_at: Instant,
+    /// When an ack last showed a stall. Whatever was in the air then has met it too.
+    stalled_at: Instant,
     in_flight_bytes: usize,
     bulk_in_flight: usize,
     pub mtu: Mtu,
@@ -117,6 +119,7 @@ impl Path {
             given_bytes: 0,
             measured_at: Instant::default(),
             sent_at: Instant::default(),
+            stalled_at: Instant::default(),
             in_flight_bytes: 0,
             bulk_in_flight: 0,
             mtu: Mtu::new(),
@@ -298,6 +301,14 @@ impl Path {
         // The guess at the queue may be too high, and must not invent a shorter path.
         let least = known.map_or(self.nearest, |rtt| rtt.floor).min(measured);
         let sample = measured.saturating_sub(departure.queued).max(least);
+        // A stall ends in a burst of very late acks, which must not stretch every later wait. Those
+        // that a queue can explain still count towards timeouts, or its contents would be sent twice.
+        let is_held_up = measured > departure.limit;
+        if is_held_up && sample > tuning::LONGEST_QUEUEING {
+            self.stalled_at = now;
+        }
+        let is_stall = is_held_up && now - self.stalled_at < measured;
+        let sample = if is_stall { departure.limit.max(least).min(sample) } else { sample };
         // A period in which only far peers were heard must not make them look near.
         if self.period.is_none()
             || measured < self.nearest
@@ -359,12 +370,11 @@ impl Path {
 
         // A full pipe to another site says nothing about this node's radio or its neighbours.
         let most = if self.has_sites() { rtt.floor * 3 + tuning::LEAST_ROUND_TRIP } else { sample };
-        // A stall ends in a burst of very late acks, which must not stretch every wait of this node.
-        if measured <= departure.limit {
+        if !is_held_up {
             self.typical = (self.typical * 7 + sample.min(most)) / 8;
         }
         let is_distant = self.seems_far(rtt) && (is_close(measured, rtt.floor) || is_old);
-        if known.is_some() && !is_distant && !self.is_far(rtt) {
+        if known.is_some() && !is_stall && !is_distant && !self.is_far(rtt) {
             self.jitter = (self.jitter * 15 + stray) / 16;
         }
         self.steer_window(measured, self.longest_allowed(rtt.floor), departure.in_flight_bytes);

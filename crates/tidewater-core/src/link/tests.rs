@@ -203,3 +203,24 @@ fn a_long_transfer_on_a_fast_link_does_not_put_off_the_next_retry() {
     pair.run(2 * tuning::LEAST_TIMEOUT.as_millis() as u32);
     assert_eq!(pair.frames.len(), 11);
 }
+
+#[test]
+fn acks_that_were_held_up_do_not_put_off_later_retries() {
+    let mut pair = Pair::new();
+    let released_at = pair.now + 4000 * TICK;
+    for _ in 0..40 {
+        pair.delay = released_at - pair.now;
+        pair.ping_for(100);
+    }
+    // One at a time, so that each gets an ack of its own.
+    pair.in_air.iter_mut().zip(0..).for_each(|((at, ..), turn)| *at = released_at + turn * TICK);
+    pair.delay = 10 * TICK;
+    pair.run(100);
+    pair.ping_for(300);
+    pair.mtu[0] = 0;
+    pair.send(Class::Live, vec![1]);
+    pair.run(1);
+    pair.mtu[0] = MAX_DATAGRAM_BYTES;
+    pair.run(200);
+    assert_eq!(pair.frames, [[1]]);
+}
