@@ -517,8 +517,9 @@ pub mod link {
 
     /// About an opening, which can't be cut. A path that drops less carries no link at all.
     pub const LEAST_DATAGRAM_BYTES: usize = 160;
-    /// Large datagrams that vanish where smaller ones arrive, with no large one arriving between.
-    pub const MTU_MISSES: usize = 4;
+    /// Large datagrams that vanish where smaller ones arrive, with no large one arriving between:
+    /// of a size that has never arrived, and of one that has. At 30% loss, four are often chance.
+    pub const MTU_MISSES: (usize, usize) = (2, 8);
     /// The first wait before a larger size is tried again, and the longest.
     pub const MTU_PROBE_WAITS: (Duration, Duration) = (ms(250), s(60));
     /// What has been lost this often may be too large for this one peer's path.
