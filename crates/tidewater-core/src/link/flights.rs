@@ -1,6 +1,6 @@
 //! The datagrams that one peer has yet to acknowledge.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use super::{
     frames::{Extent, Slice},
@@ -78,6 +78,14 @@ impl Flights {
         self.overdue.truncate(tuning::OVERDUE_FLIGHTS - 1);
         self.overdue.push_front(flight);
         Some(expired)
+    }
+
+    /// The one with this number has landed. Those that left before it have been through the same
+    /// queues, so they are given only this long, however cautious their timeouts were.
+    pub fn overtake(&mut self, now: Instant, number: u32, wait: Duration) {
+        for flight in self.in_air.iter_mut().filter(|flight| flight.number < number) {
+            flight.due_at = flight.due_at.min((flight.sent_at + wait).max(now));
+        }
     }
 
     /// Sees to it that some slices are not sent again.

@@ -175,6 +175,11 @@ impl Path {
         rtt.floor.min(self.nearest * 3) * 2 + tuning::JAM_DELAY
     }
 
+    /// How much longer a datagram may take than one that left after it.
+    pub fn reordering(&self) -> Duration {
+        self.jitter * 2 + tuning::TIMEOUT_SLACK
+    }
+
     /// Whether any round trip is known.
     pub fn is_measured(&self) -> bool {
         self.period.is_some()

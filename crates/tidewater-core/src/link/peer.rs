@@ -258,6 +258,7 @@ impl<T> Peer<T> {
             if ack.covers(flight.number) == Some(0) {
                 let measured = now - flight.sent_at;
                 path.on_round_trip(now, &mut self.round_trip, measured, flight.departure);
+                self.flights.overtake(now, flight.number, measured + path.reordering());
             }
         }
         // The node's window guards its own radio. A pipe is shared with senders that it can't see.

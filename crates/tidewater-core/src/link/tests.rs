@@ -224,3 +224,16 @@ fn acks_that_were_held_up_do_not_put_off_later_retries() {
     pair.run(200);
     assert_eq!(pair.frames, [[1]]);
 }
+
+#[test]
+fn a_datagram_that_a_later_one_has_overtaken_does_not_sit_out_its_timeout() {
+    let mut pair = Pair::new();
+    pair.links[0].peers.path.least_timeout = 1000 * TICK;
+    for (frame, mtu) in [(1, 0), (2, MAX_DATAGRAM_BYTES)] {
+        pair.mtu[0] = mtu;
+        pair.send(Class::Live, vec![frame]);
+        pair.run(1);
+    }
+    pair.run(100);
+    assert_eq!(pair.frames, [[2], [1]]);
+}
