@@ -208,6 +208,8 @@ pub const UNPRESSED_PATIENCE: u32 = 4;
 pub const DESERTED_WAIT: Duration = s(3);
 /// With no state and nobody who has one, a new root is begun after this and a ranked wait.
 pub const ROOT_WAIT: Duration = s(3);
+/// Or after this, once all in reach have said that they have none: a Welcome may be on its way.
+pub const SURE_ROOT_WAIT: Duration = s(1);
 /// How many times longer that is in a large group.
 pub const LARGE_ROOT_CAUTION: u32 = 10;
 /// How often the wait between tickets, or between commits of tickets, doubles.

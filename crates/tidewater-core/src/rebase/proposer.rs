@@ -142,7 +142,9 @@ impl Proposer {
             self.starters.pause();
             return;
         }
-        let Some(head) = keys.branch.head() else { return self.wait_for_root(cx, keys, refreshes) };
+        let Some(head) = keys.branch.head() else {
+            return self.wait_for_root(cx, keys, spread, refreshes);
+        };
 
         let is_stale = head.refreshes < refreshes;
         self.look(cx, keys, head);
@@ -287,12 +289,27 @@ impl Proposer {
 
     /// With no state, and nobody in reach who has one, a member starts afresh from the ledger.
     /// A root has height 0, so it overturns nothing if there was a state after all.
-    fn wait_for_root(&mut self, cx: &mut Context, keys: &mut Keys, refreshes: u64) {
+    fn wait_for_root(
+        &mut self,
+        cx: &mut Context,
+        keys: &mut Keys,
+        spread: &Spread,
+        refreshes: u64,
+    ) {
         let rank = keys.book.seats().standing().binary_search(&cx.me).unwrap_or(0);
         let wait = self.wait.get_or_insert(Wait { since: cx.now, grew_at: cx.now, size: 0, rank });
-        // A large group is unlikely to have lost every state, and a needless root costs it dearly.
-        let caution = if keys.is_large() { tuning::LARGE_ROOT_CAUTION } else { 1 };
-        let due_at = wait.since + tuning::ROOT_WAIT * caution + turn(cx, keys, rank, 1);
+        let has_none = |&person: &PersonId| {
+            person == cx.me || spread.stateless.contains(&person) || cx.reach(person) == Reach::Lost
+        };
+        let patience = if keys.is_large() {
+            // It is unlikely to have lost every state, and a needless root costs it dearly.
+            tuning::ROOT_WAIT * tuning::LARGE_ROOT_CAUTION
+        } else if keys.book.seats().standing().iter().all(has_none) {
+            tuning::SURE_ROOT_WAIT
+        } else {
+            tuning::ROOT_WAIT
+        };
+        let due_at = wait.since + patience + turn(cx, keys, rank, 1);
         self.due_at = Some(due_at.max(cx.now));
         if due_at <= cx.now {
             self.wait = None;

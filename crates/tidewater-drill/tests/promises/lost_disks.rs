@@ -254,3 +254,12 @@ fn a_removal_that_has_waited_is_of_the_seat_that_the_person_turns_out_to_have() 
         assert_eq!(removals.map(|removal| mesh.update(0, group, removal)), [word; 2]);
     }
 }
+
+#[test]
+fn members_who_have_all_said_that_they_have_no_state_begin_a_root_soon() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.wait_for(secs(5), |mesh| mesh.group(1, group).is_some());
+    [0, 2].into_iter().for_each(|node| mesh.restart(node, NodeFault::Wipe));
+    mesh.wait_for(secs(4), |mesh| mesh.agree(group, 0..3));
+}
