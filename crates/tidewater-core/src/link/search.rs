@@ -1,6 +1,6 @@
 //! Looking for lost peers who lack news.
 //!
-//! A lost peer costs nothing, unless someone has said that it misses news. Then it is probed, and
+//! A lost peer costs nothing, unless someone has said that it may miss news. Then it is probed, and
 //! the first peer to come back has all the others probed at once: that is how a heal is noticed
 //! quickly by nodes that are otherwise nearly silent.
 

@@ -187,6 +187,11 @@ impl Rounds {
         let is_owed = book.seats().stands(peer) || self.unaware.contains(&peer);
         // A whole site must not look for the same member of another.
         let is_remote = !cx.links.is_near(peer) && self.home_size(cx, book).is_some();
+        // One who lacks nothing now may come back with an empty disk, and can't say so. The knocks
+        // of a few survivors would take too long to find that out.
+        if book.seats().stands(peer) && !book.seats().is_large() && !cx.links.has_sites() {
+            cx.links.miss(cx.now, peer);
+        }
         if is_owed && !is_remote && self.miss_if_behind(cx, peer) {
             self.is_ring_due = true;
             self.hurry(cx);

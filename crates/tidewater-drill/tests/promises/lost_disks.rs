@@ -263,3 +263,17 @@ fn members_who_have_all_said_that_they_have_no_state_begin_a_root_soon() {
     [0, 2].into_iter().for_each(|node| mesh.restart(node, NodeFault::Wipe));
     mesh.wait_for(secs(4), |mesh| mesh.agree(group, 0..3));
 }
+
+#[test]
+fn the_one_survivor_of_a_quiet_group_finds_a_wiped_member_within_ten_seconds() {
+    for node in [1, 8, 16] {
+        let (mut mesh, group) = settled(24, 24);
+        mesh.run_for(secs(30));
+        (1..24).for_each(|node| mesh.inflict(node, NodeFault::Wipe));
+        mesh.run_for(secs(300));
+        mesh.inflict(node, NodeFault::Start);
+        mesh.wait_for(secs(10), |mesh| {
+            mesh.agree(group, [0, node].into_iter().collect::<NodeSet>())
+        });
+    }
+}
