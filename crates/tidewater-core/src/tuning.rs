@@ -458,6 +458,14 @@ pub mod link {
     pub const NEAREST_PERIOD: Duration = s(5);
     /// Slow answers from near peers, and for how long, that show that all the network has slowed.
     pub const SLOWDOWN: (u32, Duration) = (6, s(1));
+    /// How many samples the past counts for in a running mean. Few, since a peer is seldom measured.
+    pub const INERTIA: u32 = 3;
+    /// The same for the usual round trip, which every peer's answers feed,
+    pub const TYPICAL_INERTIA: u32 = 7;
+    /// for their jitter, which is noisier,
+    pub const JITTER_INERTIA: u32 = 15;
+    /// and for the nearest distance among sites, which a busy spell must hardly move.
+    pub const SPELL_INERTIA: u32 = 63;
     /// How long a peer's shortest round trip is believed.
     pub const FLOOR_MEMORY: Duration = s(20);
     /// For the peer to be scheduled and answer.

@@ -45,6 +45,49 @@ impl RoundTrip {
             .clamp(1.0, 6.0)
             .powi(3) as u32
     }
+
+    /// A `sample` is what was `measured`, less the wait in this node's own radio.
+    fn first(now: Instant, measured: Duration, sample: Duration) -> RoundTrip {
+        RoundTrip {
+            smoothed: sample,
+            jitter: sample / 8,
+            floor: measured,
+            floor_seen_at: now,
+            measured_at: now,
+            clean: 0,
+        }
+    }
+
+    /// Takes a sample into the means, and returns how far it strayed. A much shorter one shows that
+    /// a queue has gone, and is followed faster.
+    fn smooth(&mut self, sample: Duration) -> Duration {
+        let stray = self.smoothed.abs_diff(sample).min(self.smoothed + tuning::TIMEOUT_SLACK);
+        self.jitter = blend(self.jitter, tuning::INERTIA, stray);
+        let inertia = if sample * 2 < self.smoothed { 1 } else { tuning::INERTIA };
+        self.smoothed = blend(self.smoothed, inertia, sample);
+        stray
+    }
+
+    /// The floor falls at once, and creeps up only when it has not been seen for long.
+    fn follow_floor(&mut self, now: Instant, measured: Duration) {
+        self.measured_at = now;
+        if measured <= self.floor {
+            (self.floor, self.floor_seen_at) = (measured, now);
+        } else if now - self.floor_seen_at > tuning::FLOOR_MEMORY {
+            self.floor = blend(self.floor, tuning::INERTIA, measured.min(self.floor * 2));
+            self.floor_seen_at = now;
+        }
+    }
+}
+
+/// A running mean, in which the past counts for `inertia` samples.
+fn blend(mean: Duration, inertia: u32, sample: Duration) -> Duration {
+    (mean * inertia + sample) / (inertia + 1)
+}
+
+/// Whether the first round trip is not markedly longer than the second.
+fn is_close(first: Duration, second: Duration) -> bool {
+    first <= second * 5 / 4 + tuning::TIMEOUT_SLACK
 }
 
 /// What a datagram takes of the window.
@@ -323,26 +366,14 @@ impl Path {
             self.follow_slowdown(now, measured, departure);
         }
 
-        let first = RoundTrip {
-            smoothed: sample,
-            jitter: sample / 8,
-            floor: measured,
-            floor_seen_at: now,
-            measured_at: now,
-            clean: 0,
-        };
-        let mut rtt = known.unwrap_or(first);
+        let mut rtt = known.unwrap_or(RoundTrip::first(now, measured, sample));
         if self.is_far(rtt) && measured <= self.far_limit().min(rtt.floor * 3 / 4) {
             (self.is_refuted, self.sites_until) = (true, now);
         }
         if now - rtt.measured_at > tuning::QUEUE_MEMORY {
             rtt.smoothed = rtt.smoothed.min(self.calm(rtt).max(sample));
         }
-        let stray = rtt.smoothed.abs_diff(sample).min(rtt.smoothed + tuning::TIMEOUT_SLACK);
-        rtt.jitter = (rtt.jitter * 3 + stray) / 4;
-        let weight = if sample * 2 < rtt.smoothed { 1 } else { 3 };
-        rtt.smoothed = (rtt.smoothed * weight + sample) / (weight + 1);
-        let is_close = |a: Duration, b: Duration| a <= b * 5 / 4 + tuning::TIMEOUT_SLACK;
+        let stray = rtt.smooth(sample);
         let was_idle = departure.queued < self.nearest / 6 + tuning::TIMEOUT_SLACK;
         if let Some(known) = known.filter(|_| was_idle) {
             self.scatter.add(measured, known.floor, self.steady_far_limit());
@@ -354,35 +385,34 @@ impl Path {
         let is_old = measured > rtt.floor && now - rtt.floor_seen_at > tuning::LASTING_DISTANCE;
         let is_lasting = self.seems_far(rtt) && is_old && self.jitter < self.nearest / 2;
         rtt.clean = earlier.saturating_add(u8::from(was_idle && (is_clean || is_lasting)));
-        (rtt.measured_at, self.measured_at) = (now, now);
-        if measured <= rtt.floor {
-            (rtt.floor, rtt.floor_seen_at) = (measured, now);
-        } else if now - rtt.floor_seen_at > tuning::FLOOR_MEMORY {
-            (rtt.floor, rtt.floor_seen_at) =
-                ((rtt.floor * 3 + measured.min(rtt.floor * 2)) / 4, now);
-        }
-        *peer = Some(rtt);
+        rtt.follow_floor(now, measured);
+        (*peer, self.measured_at) = (Some(rtt), now);
         if measured.saturating_sub(departure.queued) > self.late_limit(rtt) {
             self.jam.on_late(now, measured);
         }
-        if self.seems_far(rtt)
-            && measured > rtt.floor.min(self.nearest * 3).mul_f32(tuning::STRAIN_FACTOR)
-        {
-            self.strained_until = now + tuning::STRAIN_MEMORY;
-        } else if known.is_some() && self.seems_far(rtt) && measured < rtt.floor * 2 {
-            self.strained_until = now;
+        if self.seems_far(rtt) {
+            self.note_strain(now, measured, rtt.floor, known.is_some());
         }
 
         // A full pipe to another site says nothing about this node's radio or its neighbours.
         let most = if self.has_sites() { rtt.floor * 3 + tuning::LEAST_ROUND_TRIP } else { sample };
         if !is_held_up {
-            self.typical = (self.typical * 7 + sample.min(most)) / 8;
+            self.typical = blend(self.typical, tuning::TYPICAL_INERTIA, sample.min(most));
         }
         let is_distant = self.seems_far(rtt) && (is_close(measured, rtt.floor) || is_old);
         if known.is_some() && !is_stall && !is_distant && !self.is_far(rtt) {
-            self.jitter = (self.jitter * 15 + stray) / 16;
+            self.jitter = blend(self.jitter, tuning::JITTER_INERTIA, stray);
         }
         self.steer_window(measured, self.longest_allowed(rtt.floor), departure.in_flight_bytes);
+    }
+
+    /// A far peer's slow answer shows that the pipe is full, and a prompt one that it is not.
+    fn note_strain(&mut self, now: Instant, measured: Duration, floor: Duration, is_known: bool) {
+        if measured > floor.min(self.nearest * 3).mul_f32(tuning::STRAIN_FACTOR) {
+            self.strained_until = now + tuning::STRAIN_MEMORY;
+        } else if is_known && measured < floor * 2 {
+            self.strained_until = now;
+        }
     }
 
     /// What to expect of a peer once whatever slowed it has had time to pass.
@@ -440,8 +470,8 @@ impl Path {
                 let least = (*least).min(measured);
                 let is_spell =
                     now < self.sites_until && least < self.nearest.mul_f32(tuning::FAR_FACTOR);
-                let weight = if is_spell { 63 } else { 3 };
-                self.nearest = (self.nearest * weight + least) / (weight + 1);
+                let inertia = if is_spell { tuning::SPELL_INERTIA } else { tuning::INERTIA };
+                self.nearest = blend(self.nearest, inertia, least);
                 self.period = Some((now, measured));
             }
             None => {
