@@ -204,7 +204,20 @@ impl Chase {
             }
             Way::Rejoin { .. } | Way::Likewise { .. } => return false,
         };
+        self.rejoin(cx, keys, spread, (serial, route), refreshes)
+    }
 
+    /// Sends the ticket that a member has advised, unless one is being granted. Says whether it
+    /// is the first of this attempt.
+    fn rejoin(
+        &mut self,
+        cx: &mut Context,
+        keys: &mut Keys,
+        spread: &mut Spread,
+        (serial, route): (u64, Option<Route>),
+        refreshes: u64,
+    ) -> bool {
+        let Some(attempt) = &mut self.attempt else { return false };
         attempt.advised_at = cx.now;
         let members = keys.book.seats().standing().len();
         let patience = cx.patience(tuning::TICKET_TRIPS)
