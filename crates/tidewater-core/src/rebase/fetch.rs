@@ -202,15 +202,11 @@ impl Fetch {
         }
         // Those around may only have been slow, but another site is slower still to ask.
         let dry = self.lanes[..lanes].iter().map(|lane| lane.dry).sum::<u32>();
-        let errands = match keys.is_large() && dry > 0 && has_sites(cx) {
-            true => 1,
-            false => {
-                if keys.is_large() && dry >= tuning::DRY_ASKS {
-                    tuning::LANES
-                } else {
-                    0
-                }
-            }
+        let errands = match dry {
+            _ if !keys.is_large() => 0,
+            1.. if has_sites(cx) => 1,
+            tuning::DRY_ASKS.. => tuning::LANES,
+            _ => 0,
         };
         for at in 0..errands {
             if self.errands[at].is_free(cx) {
@@ -221,6 +217,12 @@ impl Fetch {
 
         let in_use = self.lanes[..lanes].iter().chain(&self.errands[..errands]);
         self.due_at = earliest([self.due_at, in_use.map(|lane| lane.due_at(cx)).min()]);
+        self.note_if_stuck(cx, sources, &overdue, lanes);
+    }
+
+    /// Gives the first of the `overdue` bodies up, once these lanes have looked long enough.
+    fn note_if_stuck(&mut self, cx: &Context, sources: Sources, overdue: &[&Lack], lanes: usize) {
+        let (keys, now) = (sources.keys, cx.now);
         // Only its author is sure to have a share. A new Welcome is no larger than an old one. And
         // the push of a new epoch is more likely slow than lost.
         let Lack { known, kind, is_announced, .. } = *overdue[0];
@@ -243,7 +245,7 @@ impl Fetch {
         self.is_stuck = is_dry && (is_gone || now - self.progress_at >= patience)
             || self.first.is_some_and(|(_, since)| now - since > longest);
         if self.is_stuck && !is_gone {
-            self.on_gone(first);
+            self.on_gone(overdue[0].audience());
         }
     }
 
