@@ -80,6 +80,49 @@ pieces; a longer wait for the push; giving up on a body sooner, or later.
 
 The second row's figures are the swarm's own, which leave out the runs that ended before they had settled.
 
+## Wrong rosters and words, seed by seed
+
+Fourteen of the seeds 2000000..2100800 ended with a wrong roster, an update unaccounted for, or an untrue word. In none had a
+ledger come to a wrong conclusion. Two words were true, and the rest were heals that the end of the run cut short.
+
+| seeds | cause | now |
+|---|---|---|
+| 2078177 | A restored starter made a forgotten join again, which took no new epoch. The word was true. | The checker accepts that. |
+| 2053496 | A removal had come to one side of a schism, but only the first removal of a seat was reported there. | Each is reported. |
+| 2008562 | The group that carried a tunnel had let its route run out, so datagrams were dropped for 2 s at a time. | Any group with a route carries it. |
+| 2009816, 2075443 | A hello went through another group's tunnel, and merged sides that nobody joins, 5 and 7 s into the quiet. | No hello goes through a tunnel without a route of the group's own. |
+| 2001150 | A tunnel opened 3.6 s after its route was known; ten steps and a lost refresh followed. | Not changed here. |
+| 2017534 | A "rejoin" came after its timeout and was dropped; then bodies were sought that the guides lacked. | Both, in small groups. |
+| 2084800 | Some 20 KB of steps took 6 s to come from a jammed guide, and a rejoin followed all the same. | Not changed. |
+| 2025825, 2089672 | One question at a time, each taking up to 3 s at over 20% loss. | Not changed. |
+| 2006815, 2009430, 2032705, 2079807 | 14 to 24 nodes at 256 kbit/s and 9 to 28% loss. Commits took 1 to 4 s to spread, and tickets and lost refreshes kept making more. | Not changed. |
+
+All of the last four rows are at 256 kbit/s. We have no argument that no protocol could pass them.
+
+To compare changes, we ran slow scenarios again under other seeds: 53 that had failed, four times each (*hard*), and 203 that had
+taken over 2.5 s (*slow*). The time is the mean until the last disagreement ended. That also found two causes that the fourteen lack:
+
+- A slower member's answer was waited for as if it were behind a pipe: 48 round trips, or 9 s. If that member was removed
+  meanwhile, the answer was not even taken (`way-asked-of-a-far-member-who-is-removed.toml`).
+- Members who restarted together did not commit for the 4 s of listening, which only sealing needs.
+
+| | slow, 812 runs: ms | over 8 s | failed |
+|---|---|---|---|
+| before | 2,873 | 12 | 6 |
+| with those two mended | 2,546 | 9 | 3 |
+| and a late "rejoin" heeded, and no steps whose bodies the guide lacks | 2,483 | 4 | 2 |
+
+The last row's changes have no test of their own, and what was kept heeds only an attempt's first late answer. On the hard runs, of
+which 60 of 212 failed, no single change to the chase did more than noise (55 to 67): those two, asking the winner's author first,
+rejoining whenever that is fewer bytes, an early ticket for a lost refresh, asking again at each notice, and shorter waits for pieces.
+
+With all this, 7 of the unseen seeds 4010000..4016000 failed, and 3 of 4003000..4006500 a little earlier. That is no better than
+the 0.08% before, and too few to tell. Eight of the ten are at 256 kbit/s. Of the 28 odd seeds that had broken `convergence`, 13 still did. Three of those
+seem to have a joiner or the only bridge that moved before anyone had found it (2000287, 2058787, 2089601), and all but one of the rest are at 256 kbit/s.
+
+A copy of long-split.toml with its updates pressed into five minutes gave one more wrong roster (seed 1). One side of a schism
+dissolved over 7 s as the load ended, and its former members were still hearing of that when the run did.
+
 ## What did not help
 
 - Turning away requests of more than one datagram when busy: 23 failures in place of 25 among 41 hard seeds,
@@ -119,3 +162,4 @@ Each follows the text of `FORMAT.md`, and each made one seed pass, so each wants
 - 1966: a starter that is out of both groups of a schism binds neither. Its word can't be true of both.
 - 114166: a removal by a starter that is out is judged by the sides in its reach. Across a cut that nobody spans, neither word
   could pass both this check and that of rosters.
+- 2078177: a join that a restored starter had forgotten, and makes again, needs no new epoch to be applied.
