@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Fuzzes a real node's HTTP API from its OpenAPI document, with Schemathesis.
-# It fails on a 5xx, on an answer that the document does not describe, and if the node dies.
+# It fails on a 5xx, on bad input that is accepted, on an answer that the document does not describe,
+# and if the node dies.
 #
 #     scripts/fuzz-api.sh [EXAMPLES_PER_ROUTE]
 set -euo pipefail
@@ -41,7 +42,7 @@ fuzz() {
         --url "$(field url <node/api.json)" \
         --header "Authorization: Bearer $(field token <node/api.json)" \
         --checks not_a_server_error,status_code_conformance,content_type_conformance \
-        --checks response_schema_conformance,ignored_auth,unsupported_method \
+        --checks response_schema_conformance,ignored_auth,unsupported_method,negative_data_rejection \
         --max-examples "$examples" --exclude-path /v1/events/stream "$@"
     "$tidewater" status --data node >/dev/null
 }
