@@ -266,6 +266,13 @@ fn judge(keys: &Keys, row: &Row) -> Option<UpdateState> {
         (Carrier::Closed(state), _) => return Some(state),
         (Carrier::Leaf(count), _) => head?.refreshes >= count,
         (_, Some(Fate::Seated(person))) => head?.epoch.roster.lists(person),
+        // A leaf of someone who has been back and is out again is the later removal's business.
+        (Carrier::Ledger { generation, .. }, Some(Fate::Unseated(person)))
+            if row.report.state == UpdateState::Applied
+                && seats.has_ended(person, generation.saturating_add(1)) =>
+        {
+            true
+        }
         (_, Some(Fate::Unseated(person))) => {
             !head?.epoch.roster.lists(person) || seats.stands(person)
         }

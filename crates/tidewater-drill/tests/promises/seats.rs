@@ -236,3 +236,19 @@ fn each_of_two_who_removed_one_member_at_once_is_reported_to_have_done_it() {
     assert_eq!(removers.len(), 2);
     assert!((0..2).all(|node| removers.contains(&mesh.person(node))));
 }
+
+#[test]
+fn a_removal_stays_applied_when_its_person_is_invited_and_removed_again() {
+    let (mut mesh, group) = settled(4, 4);
+    let first = mesh.remove(0, group, 3);
+    mesh.converge(group, 0..3);
+    mesh.add(1, group, 3);
+    mesh.converge(group, 0..4);
+    let before = mesh.events(0, group).len();
+    mesh.remove(1, group, 3);
+    mesh.converge(group, 0..3);
+
+    let is_word = |what: &_| matches!(what, Happening::Update(report) if report.id == first);
+    assert!(!mesh.events(0, group)[before..].iter().any(is_word));
+    assert_eq!(mesh.update(0, group, first), UpdateState::Applied);
+}
