@@ -121,7 +121,7 @@ impl Context {
         let own = Own::load(&identity, &mut records, &mls, advertise, now.unix_s);
         let moved: Vec<(PersonId, (SocketAddr, u64))> =
             records.scan(&Key::own(Table::Address), usize::MAX);
-        Context {
+        let mut cx = Context {
             now: now.instant,
             unix_s: now.unix_s,
             me: identity.id(),
@@ -143,7 +143,11 @@ impl Context {
             receipts: Vec::new(),
             pressed_at: None,
             addresses: moved.into_iter().collect(),
+        };
+        if let Some(distances) = cx.records.get(&Key::own(Table::Distances)) {
+            cx.links.recall(cx.now, distances);
         }
+        cx
     }
 
     /// This many of the usual round trips.

@@ -79,6 +79,8 @@ pub enum Table {
     ShownUnder,
     /// By person: those who have signed twins.
     TwoFaced,
+    /// How far away the peers were, while there are several sites.
+    Distances,
 }
 
 /// The key of a row, or the start of the keys of many.

@@ -342,6 +342,8 @@ pub const ERRAND_TRIPS: u32 = 6;
 pub const CROSSING_HELLO: Duration = ms(150);
 /// A member who falls silent this soon after some news may not have had it.
 pub const FRESH_NEWS: Duration = s(8);
+/// How often the distances between sites are written: a few KB, and most are known within seconds.
+pub const DISTANCES_INTERVAL: Duration = s(10);
 /// One knock this often is half of what an idle node may send.
 pub const KNOCK_INTERVAL: Duration = ms(700);
 /// A peer who was heard more lately than this is not knocked on: it has our session.

@@ -40,6 +40,7 @@ use peer::{Dial, Peer};
 use peers::Peers;
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
+pub use sites::Distances;
 use sites::RollCall;
 use survey::Survey;
 
@@ -105,6 +106,8 @@ pub struct Links<T> {
     handshakes: Handshakes,
     survey: Survey,
     roll_call: RollCall,
+    /// From before this start, for the peers who have not been located since.
+    recalled: Distances,
     /// Those to befriend when the radio has nothing else to do.
     strangers: VecDeque<PersonId>,
     /// The counts that concern datagrams.
@@ -119,6 +122,7 @@ impl<T> Links<T> {
             handshakes: Handshakes::new(identity, profile_version, rng),
             survey: Survey::default(),
             roll_call: RollCall::default(),
+            recalled: Distances::default(),
             strangers: VecDeque::new(),
             stats: Stats::default(),
         }
@@ -129,6 +133,21 @@ impl<T> Links<T> {
     pub fn nested(mut self) -> Links<T> {
         self.peers.path.least_timeout = tuning::LEAST_NESTED_TIMEOUT;
         self
+    }
+
+    /// Begins with the distances that were known before this start. One that is wrong by now is
+    /// refuted by its peer's first answer.
+    pub fn recall(&mut self, now: Instant, distances: Distances) {
+        self.peers.path.recall(now, distances.nearest);
+        self.recalled = distances;
+    }
+
+    /// What to recall after the next start, if there are several sites.
+    pub fn distances(&self) -> Option<Distances> {
+        let mut distances = Distances::of(&self.peers)?;
+        let room = tuning::MOST_PEERS.saturating_sub(distances.floors.len());
+        distances.floors.extend(self.recalled.floors.iter().take(room));
+        Some(distances)
     }
 
     /// How well a peer can be reached.
@@ -272,7 +291,10 @@ impl<T> Links<T> {
     /// Says where a person is, according to a version of their profile. Newer news wins.
     pub fn locate(&mut self, now: Instant, person: PersonId, address: SocketAddr, version: u64) {
         self.peers.admit(person, address, version, &mut self.handshakes.rng);
+        let recalled = self.recalled.floors.remove(&person);
         let has_moved = self.peers.change(person, |peer, _| {
+            peer.round_trip =
+                peer.round_trip.or(recalled.map(|floor| RoundTrip::recalled(now, floor)));
             let is_news = version > peer.address_version && peer.address != address;
             if is_news {
                 (peer.address, peer.address_version, peer.dial) = (address, version, None);

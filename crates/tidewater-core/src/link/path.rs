@@ -23,6 +23,16 @@ pub struct RoundTrip {
 }
 
 impl RoundTrip {
+    /// One of which only the floor is known, from before a start.
+    pub fn recalled(now: Instant, floor: Duration) -> RoundTrip {
+        let (smoothed, jitter, clean) = (floor * 5 / 4, floor / 8, tuning::FAR_SAMPLES);
+        RoundTrip { smoothed, jitter, floor, floor_seen_at: now, measured_at: now, clean }
+    }
+
+    pub fn floor(self) -> Duration {
+        self.floor
+    }
+
     /// Whether its floor rests on more than one answer from an idle radio.
     pub fn is_measured(self) -> bool {
         self.clean > 1
@@ -221,6 +231,17 @@ impl Path {
     /// How much longer a datagram may take than one that left after it.
     pub fn reordering(&self) -> Duration {
         self.jitter * 2 + tuning::TIMEOUT_SLACK
+    }
+
+    pub fn nearest(&self) -> Duration {
+        self.nearest
+    }
+
+    /// Begins with what was known before a start: there are sites, and this is the `nearest`.
+    pub fn recall(&mut self, now: Instant, nearest: Duration) {
+        (self.nearest, self.typical, self.jitter) = (nearest, nearest * 5 / 4, nearest / 8);
+        (self.period, self.measured_at) = (Some((now, nearest)), now);
+        self.sites_until = now + tuning::SITES_MEMORY;
     }
 
     /// Whether any round trip is known.

@@ -3,8 +3,36 @@
 //! Sites come and go as a whole, while a node speaks to most of their members only now and then.
 //! Finding out about each in turn would take minutes.
 
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
 use super::{peer::Peer, peers::Peers};
 use crate::{ids::PersonId, time::Instant, tuning::link as tuning};
+
+/// How far away the peers are, in a form that outlasts a start.
+///
+/// Finding out that there are sites takes an idle pipe. A site that comes back after a power cut
+/// would fill its pipe before it knew, and keep it full.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Distances {
+    /// The least round trip to anyone,
+    pub(super) nearest: Duration,
+    /// and to each.
+    pub(super) floors: BTreeMap<PersonId, Duration>,
+}
+
+impl Distances {
+    /// Those that are known now, if there are several sites.
+    pub(super) fn of<T>(peers: &Peers<T>) -> Option<Distances> {
+        let floor = |(person, peer): (_, &Peer<T>)| Some((person, peer.round_trip?.floor()));
+        let floors = || peers.iter().filter_map(floor).collect();
+        peers
+            .path
+            .has_sites()
+            .then(|| Distances { nearest: peers.path.nearest(), floors: floors() })
+    }
+}
 
 /// Between sites much depends on who is near, and most of them are seldom spoken to. So when one is
 /// lost, those who may have gone with it are tried.

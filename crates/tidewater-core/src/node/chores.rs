@@ -1,4 +1,5 @@
-//! What a node does by itself from time to time: it knocks on its peers, and refreshes its keys.
+//! What a node does by itself from time to time: it knocks on its peers, notes how far away they
+//! are, and refreshes its keys.
 
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ use crate::{
 /// When each chore is next due.
 pub struct Chores {
     knock_at: Instant,
+    /// When the distances were last written, while they are on the disk.
+    noted_at: Option<Instant>,
     refresh_at: Instant,
     refresh_every: Option<Duration>,
 }
@@ -25,7 +28,7 @@ pub struct Chores {
 impl Chores {
     pub fn new(now: Instant, refresh_every: Option<Duration>) -> Chores {
         let wait = refresh_every.map_or(Duration::MAX, |wait| wait.min(tuning::LEAST_REFRESH_WAIT));
-        Chores { knock_at: now, refresh_at: now + wait, refresh_every }
+        Chores { knock_at: now, noted_at: None, refresh_at: now + wait, refresh_every }
     }
 
     pub fn deadline(&self) -> Instant {
@@ -35,6 +38,7 @@ impl Chores {
     pub fn tick(&mut self, cx: &mut Context, groups: &mut Groups) {
         if self.knock_at <= cx.now {
             self.knock_at = cx.now + tuning::KNOCK_INTERVAL;
+            self.note_distances(cx);
             if let Some(peer) = groups.next_knock() {
                 knock(cx, peer);
             }
@@ -43,6 +47,16 @@ impl Chores {
             let check = every.min(tuning::LEAST_REFRESH_WAIT);
             self.refresh_at = cx.now + check / 2 + cx.up_to(check / 2);
             refresh_due_keys(cx, groups, every);
+        }
+    }
+
+    fn note_distances(&mut self, cx: &mut Context) {
+        let key = Key::own(Table::Distances);
+        if !cx.links.has_sites() {
+            self.noted_at.take().inspect(|_| cx.records.delete(&key));
+        } else if self.noted_at.is_none_or(|at| cx.now - at > tuning::DISTANCES_INTERVAL) {
+            self.noted_at = Some(cx.now);
+            cx.links.distances().inspect(|distances| cx.records.put(&key, distances));
         }
     }
 }

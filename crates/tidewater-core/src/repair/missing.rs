@@ -115,7 +115,8 @@ impl Missing {
         seeker: Short,
         names: &[Short],
     ) -> bool {
-        let Some(seeker) = book.complete(seeker) else { return false };
+        let is_here = |&seeker: &PersonId| !cx.links.has_sites() || cx.links.is_near(seeker);
+        let Some(seeker) = book.complete(seeker).filter(is_here) else { return false };
         let names = names.iter().take(tuning::MOST_CALLED);
         let names: Vec<_> = names.filter_map(|&short| book.complete(short)).collect();
         let is_repeat = names.iter().all(|name| {

@@ -80,6 +80,9 @@ impl Ties {
     /// A member has asked everyone who reaches these.
     pub fn on_call(&mut self, cx: &mut Context, seeker: PersonId, names: &[PersonId]) {
         for &person in names {
+            if cx.links.has_sites() && !cx.links.is_near(person) {
+                continue;
+            }
             let due_at = cx.now + cx.up_to(cx.trips(1));
             self.try_for(cx, (seeker, false), person, due_at);
         }
