@@ -427,8 +427,9 @@ pub const RING_STRIDE: usize = 4;
 pub const MOST_CALLED: usize = 2;
 /// The calls that a node heeds each second.
 pub const CALLS_PER_S: u32 = 4;
-/// A member is called for again after this fraction of the time that it has been missing.
-pub const CALL_BACKOFF: u32 = 3;
+/// A member is called for again after this part of the time that it has been missing: while the
+/// group has news, and while it has none.
+pub const CALL_BACKOFF: (f32, f32) = (0.3, 2.0);
 /// Finding a tie takes seconds, and a needless one only costs a hello for each change.
 pub const TIE_LIFE: Duration = s(300);
 /// What each tie adds to the interval between hellos to all of them: 40 KB a second at most.

@@ -152,10 +152,15 @@ impl Missing {
             self.due_at = Some(cx.now + tuning::RESTLESS_ROUND);
             return Vec::new();
         }
-        let (passed, successors, is_open) = close_ring(cx, &keys.book, rounds);
+        let is_fresh = rounds.has_fresh_news(cx);
+        if !is_fresh && self.since.is_empty() && ties.is_empty() {
+            return Vec::new();
+        }
+        let (passed, successors, is_open) = close_ring(cx, &keys.book, rounds, is_fresh);
         let is_behind = |&person: &PersonId| {
             cx.links.reach(person) == Reach::Lost
                 && cx.links.answered_at(person) < Some(rounds.news_at())
+                && (is_fresh || self.since.contains_key(&person))
         };
         let since = |person| (person, self.since.get(&person).copied().unwrap_or(cx.now));
         self.since = passed.iter().copied().filter(is_behind).map(since).collect();
@@ -169,7 +174,8 @@ impl Missing {
         } else {
             self.call_if_due(cx, keys, rounds, spread, has_entrusted)
         };
-        let is_undecided = is_open || passed.iter().any(|&p| cx.links.reach(p) == Reach::Suspect);
+        let is_undecided =
+            is_open || is_fresh && passed.iter().any(|&p| cx.links.reach(p) == Reach::Suspect);
         let is_watching = is_undecided
             || cx.now < self.watch_until
             || ties.is_trying()
@@ -245,8 +251,10 @@ impl Missing {
         let silent = rounds.neighbours().iter().filter(is_silent).count();
         let oldest = self.since.values().copied().min()?;
         let least = cx.trips(tuning::TRIAL_TRIPS * (tuning::TRIAL_TRIES + 1));
+        let (busy, quiet) = tuning::CALL_BACKOFF;
+        let backoff = if rounds.has_fresh_news(cx) { busy } else { quiet };
         let after = |last: Instant, since: Instant| {
-            since.max(last + least.max((last - since) / tuning::CALL_BACKOFF))
+            since.max(last + least.max((last - since).mul_f32(backoff)))
         };
         // Any one of a crowd leads to the rest, so there one member's call does for all. Those who
         // miss some of it draw lots, from a span that leaves the first time to be heard.
@@ -306,6 +314,7 @@ fn close_ring(
     cx: &mut Context,
     book: &Book,
     rounds: &Rounds,
+    has_news: bool,
 ) -> (Vec<PersonId>, Vec<PersonId>, bool) {
     let is_split = rounds.seems_split(cx, book);
     let mut ring = rounds.ring(cx.me, book);
@@ -322,7 +331,7 @@ fn close_ring(
     let live = ring.iter().filter(|&&p| !is_silent(cx, p) && has_answered(cx, p)).count();
     let width = tuning::RING_STRIDE * silent / (1 + live);
     // While enough answer, the rounds close the ring in time.
-    let is_sparse = silent >= 2 * live;
+    let is_sparse = has_news && silent >= 2 * live;
     let (mut passed, mut successors, mut awaited) = (Vec::new(), Vec::new(), 0);
     for person in ring {
         if is_silent(cx, person) {

@@ -89,6 +89,11 @@ impl Rounds {
         ring
     }
 
+    /// Older news has been round the ring, and whoever lacked it then is being looked for.
+    pub fn has_fresh_news(&self, cx: &Context) -> bool {
+        cx.now - self.news_at < tuning::FRESH_NEWS.max(cx.trips(tuning::TICKET_TRIPS))
+    }
+
     /// When there was last anything new to tell.
     pub fn news_at(&self) -> Instant {
         self.news_at
@@ -423,10 +428,7 @@ impl Rounds {
     }
 
     fn miss_if_behind(&self, cx: &mut Context, person: PersonId) -> bool {
-        // Older news has been round the ring, and whoever lacked it then is being looked for.
-        let is_fresh =
-            cx.now - self.news_at < tuning::FRESH_NEWS.max(cx.trips(tuning::TICKET_TRIPS));
-        let is_behind = is_fresh
+        let is_behind = self.has_fresh_news(cx)
             && cx.links.answered_at(person).is_none_or(|at| at < self.news_at + cx.trips(4));
         if is_behind {
             cx.links.miss(cx.now, person);
