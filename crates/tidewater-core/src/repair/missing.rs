@@ -141,7 +141,7 @@ impl Missing {
         &mut self,
         cx: &mut Context,
         keys: &Keys,
-        (rounds, ties): (&Rounds, &Ties),
+        (rounds, ties): (&Rounds, &mut Ties),
         spread: &mut Spread,
     ) -> Vec<PersonId> {
         if self.due_at.take_if(|at| *at <= cx.now).is_none() || !keys.is_large() {
@@ -165,6 +165,10 @@ impl Missing {
         let since = |person| (person, self.since.get(&person).copied().unwrap_or(cx.now));
         self.since = passed.iter().copied().filter(is_behind).map(since).collect();
 
+        // The few whom such a node hears may reach the rest only through others, and answer no call.
+        if is_cut_off(cx, &keys.book) {
+            successors.iter().for_each(|&successor| ties.tie(cx, successor));
+        }
         let has_entrusted = self.entrust(cx, &keys.book, ties, &spread.routes);
         // Where there are sites, all of one would try those in the next, through their one pipe.
         let is_served =

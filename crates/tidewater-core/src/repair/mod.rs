@@ -86,7 +86,7 @@ impl Repair {
         spread: &mut Spread,
     ) -> Vec<PersonId> {
         let mut untold = self.ties.poll(cx, &self.rounds);
-        untold.extend(self.missing.poll(cx, keys, (&self.rounds, &self.ties), spread));
+        untold.extend(self.missing.poll(cx, keys, (&self.rounds, &mut self.ties), spread));
         untold
     }
 

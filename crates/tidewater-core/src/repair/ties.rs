@@ -186,7 +186,8 @@ impl Ties {
         }
     }
 
-    fn tie(&mut self, cx: &mut Context, peer: PersonId) {
+    /// Ties this node to a peer, or renews the tie.
+    pub fn tie(&mut self, cx: &mut Context, peer: PersonId) {
         if self.until.get(&peer).is_none_or(|&until| until - cx.now < tuning::TIE_LIFE / 2) {
             self.on_tie(cx.now, peer);
             cx.talk(self.group, peer, Talk::Tie);
