@@ -427,9 +427,12 @@ pub const RING_STRIDE: usize = 4;
 pub const MOST_CALLED: usize = 2;
 /// The calls that a node heeds each second.
 pub const CALLS_PER_S: u32 = 4;
-/// A member is called for again after this part of the time that it has been missing: while the
-/// group has news, and while it has none.
-pub const CALL_BACKOFF: (f32, f32) = (0.3, 2.0);
+/// A member is called for again after this many times as long as it has been missing.
+pub const CALL_BACKOFF: u32 = 3;
+/// The gap between a group's calls grows with the square of their number in this time,
+pub const CALL_MEMORY: Duration = s(60);
+/// divided by this: the first few, which find a few outposts, follow each other at once.
+pub const QUICK_CALLS: u32 = 4;
 /// Finding a tie takes seconds, and a needless one only costs a hello for each change.
 pub const TIE_LIFE: Duration = s(300);
 /// What each tie adds to the interval between hellos to all of them: 40 KB a second at most.

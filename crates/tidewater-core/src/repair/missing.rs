@@ -251,28 +251,23 @@ impl Missing {
         spread: &mut Spread,
         is_put_off: bool,
     ) -> Option<Instant> {
+        let least = cx.trips(tuning::TRIAL_TRIPS * (tuning::TRIAL_TRIES + 1));
+        // Where many are called for in vain they are dead, or a crowd of whom any leads to the rest.
+        let is_recent = |at: &&Instant| cx.now - **at < tuning::CALL_MEMORY;
+        let in_vain = self.called.values().filter(is_recent).count() / tuning::MOST_CALLED;
+        let gap = least * in_vain.pow(2) as u32 / tuning::QUICK_CALLS;
+        // Those who miss someone draw lots, from a span that leaves the first time to be heard.
         let is_silent = |&&person: &&PersonId| cx.links.reach(person) >= Reach::Suspect;
         let silent = rounds.neighbours().iter().filter(is_silent).count();
-        let oldest = self.since.values().copied().min()?;
-        let least = cx.trips(tuning::TRIAL_TRIPS * (tuning::TRIAL_TRIES + 1));
-        let (busy, quiet) = tuning::CALL_BACKOFF;
-        let backoff = if rounds.has_fresh_news(cx) { busy } else { quiet };
-        let after = |last: Instant, since: Instant| {
-            since.max(last + least.max((last - since).mul_f32(backoff)))
-        };
-        // Any one of a crowd leads to the rest, so there one member's call does for all. Those who
-        // miss some of it draw lots, from a span that leaves the first time to be heard.
-        let share = silent as f32 / rounds.neighbours().len().max(1) as f32;
+        let share = silent.saturating_sub(tuning::MOST_CALLED) as f32
+            / rounds.neighbours().len().max(1) as f32;
         let seekers = keys.book.seats().standing().len() as f32 * share * (1.0 - share);
-        let turn = after(self.called_at, oldest)
-            + cx.trips(tuning::TRIAL_TRIPS).mul_f32(seekers * self.lot);
+        let lot = (cx.trips(tuning::TRIAL_TRIPS).mul_f32(seekers) + gap).mul_f32(self.lot);
         let due_at = |(person, &since): (&PersonId, &Instant)| {
             let last = self.called.get(person).copied().unwrap_or_default();
-            (
-                if silent > 2 * tuning::MOST_CALLED { turn } else { after(last, since) },
-                last,
-                *person,
-            )
+            let again = last + least.max((last - since) * tuning::CALL_BACKOFF);
+            let gap = gap.max((self.called_at - since) / tuning::CALL_BACKOFF);
+            (since.max(again).max(self.called_at + gap) + lot, last, *person)
         };
         let is_sought = |&(&person, &since): &(&PersonId, &Instant)| {
             spread.routes.via(cx, person).is_none() && cx.now - since < tuning::link::EAGER_PROBING
