@@ -41,3 +41,28 @@ Until a node knows that there are sites it retries at the pace of near peers, an
 One run offered a pipe of 128 KB/s each way about 800 KB/s for twenty seconds, with frames worth a tenth of that. Now two late
 answers in a row show a *jam*: timeouts for those who may be behind it grow to its delay, and probes and sweeps wait. Of 36 seeds
 with sites, 17 failed without it and 14 with. Timeouts that grow further with each strike gave 14 too.
+
+**A site that restarts** knew nothing of its pipe, and sent 16,000 openings into it in one second. With 100 members on each
+side it never settled (two seeds). Distances are now written down while there are sites: 15 and 18 s, which is still too slow. With 60
+on each side it went from 15 s or more to 6.7 to 7.9 s, on three seeds.
+
+## What calls cost
+
+I had measured only splits with news. Calls can't tell the dead from the cut-off, and at first went on in quiet groups too.
+
+| | without calls | at first | now |
+|---|---|---|---|
+| idle.toml, bytes a second | 274 | 1,402 | 336, before the gap between calls grew |
+| a shortened main-failures.toml, air over its floor | 1.93 | 2.53 | 2.09 |
+
+A member now counts as missing only while news is fresh, and the gap between calls grows with the square of their number.
+
+## What is left
+
+- Of 72 seeds with cuts, which the fixes were tuned on, 5 fail: stars of 67 to 92 around one or two hubs, and chains. One needs
+  a tunnel to a wiped member whose only contact joined later.
+- Of 36 with sites, 12 failed when last run. Most wipe or restart a crowd before anyone knows that there are sites.
+- A pipe that adds no delay is never taken for one. With 100 members on each side of 1,024 kbit/s, steady chat jams it.
+- sites.toml with half its pipes had not settled 24 s after its heal (one seed).
+- Where sites are known there are no calls, so a joiner with one link into a site is not looked for.
+- A member whom a cut-off node entrusts with everyone is tied to everyone. Only a star needs that.

@@ -95,3 +95,6 @@ The member with one link then sent ticket after ticket, the group made a commit 
 its one neighbour made the commit. In all four, only a Welcome of that neighbour's ever arrived.
 The trial follows the 400 epochs at once, when half the group or more is still behind, so 611 and 631
 measure that catch-up too. In a group of 14 the trial took at most 2 s in these twelve runs.
+
+**Since [ties and proxies](large-meshes.md)** seeds 612 and 633 have run once more each. No check failed, and the member with one link
+took 1.3 and 2.1 s. Seeds 611 and 631 were not run again.
