@@ -261,7 +261,7 @@ fn members_who_have_all_said_that_they_have_no_state_begin_a_root_soon() {
     mesh.restart(1, NodeFault::Wipe);
     mesh.wait_for(secs(5), |mesh| mesh.group(1, group).is_some());
     [0, 2].into_iter().for_each(|node| mesh.restart(node, NodeFault::Wipe));
-    mesh.wait_for(secs(4), |mesh| mesh.agree(group, 0..3));
+    mesh.wait_for(secs(3), |mesh| mesh.agree(group, 0..3));
 }
 
 #[test]
