@@ -53,6 +53,8 @@ air. We did not find out why, or which of the two did it. Both are out.
    MTU of 1,200, the busiest node ended up sending datagrams of 240 bytes.
 3. *Kept:* make both mistakes cheap. Halve after four misses, try double at once, and then ever more rarely.
    At 30% loss the limit does flap, for a fraction of a second each time.
+4. *Added:* remember the largest size that has arrived. Until a full one has, two misses are enough and the first retry is
+   already smaller. After that it takes eight.
 
 ## Thin links
 
@@ -93,6 +95,47 @@ What was tried and not kept:
 | Ledgers of over one piece behind commits. | 27 for 20. They are what everything else waits for. |
 
 After that the tail was mostly waits, not bytes: see [swarm.md](swarm.md#small-groups-on-thin-links).
+
+## The tail of convergence
+
+We took the 138 slowest of 30,000 swarm seeds, and ran each with four other draws of the losses. To learn where the time goes,
+the *mesh* was first made kinder, one way at a time. The mean time to agree was 6.5 s, and a difference is good to about 0.1 s.
+
+| the mesh | change of the mean | failures of 552, from 43 |
+|---|---|---|
+| lets datagrams of up to 200 bytes past the cap | −2.5 s | 14 |
+| has twice the cap | −2.3 s | 11 |
+| loses half as much | −1.0 s | 15 |
+| has no MTU | −0.5 s | 35 |
+| never loses an ack | −0.3 s | 36 |
+| (nodes fetch no backlog) | −0.1 s | 36 |
+
+So it is the radio. The busiest node sends 27 of its 32 KB a second. A third of that is small datagrams, and two fifths of
+its frames' bytes are retries. The first row suggested saying less, which was a wrong guess: none of the ways below of sparing
+hellos gained anything. We did not find out why.
+
+Each of what was kept, by leaving it out of 1,132 slow runs with a mean of 4.7 s:
+
+| kept | without it |
+|---|---|
+| A datagram that a later one has overtaken is sent again after that one's round trip and twice the jitter. | +203 ± 51 ms, and 57 failures for 44. But `harsh.toml` sent 2 to 3% more with it on two seeds, as [before](#thin-links). |
+| The largest size that has arrived is remembered. | +60 ± 49 ms here, and +152 ± 77 on the 552. |
+| Acks that met a stall of over a second do not count towards timeouts. | Not measured in this form. Clipping *every* late ack gained nothing and cost 4% more air, so queues are left to count. |
+
+Together with [the shorter waits](swarm.md#the-sixty-that-did-not-agree) and commits while listening, those runs went from 5.4
+to 4.7 s, and from 62 failures to 41. A 30 s cut of `main.toml` sent 134.3 MB for 133.9, with the same p99. That, and
+`sites.toml` (161 MB for 160), are one run each and without the last row.
+
+Within the noise, or worse, and not kept:
+
+- *Less talk:* not repeating a hello for 2 s (4% less air), no hellos to all while behind, rounds that wait for an empty
+  queue or begin later.
+- *Retries:* two acks for a large datagram, no back-off for a peer who is heard, one more timeout before bulk stops.
+- *The window:* three datagrams of bulk that always have room, and a least window of twice or half the size.
+- *Waits:* a cap on the usual round trip, half the patience for answers, asking the way again at each new target,
+  committing without waiting for one's queue.
+- *Bytes:* rows for a small group's commits, ledgers in turn with commits, steps without bodies when busy. Tickets
+  to everyone, and ledgers without key packages, were plainly worse.
 
 ## The worst wait on real processes
 

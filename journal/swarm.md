@@ -80,6 +80,43 @@ pieces; a longer wait for the push; giving up on a body sooner, or later.
 
 The second row's figures are the swarm's own, which leave out the runs that ended before they had settled.
 
+## The sixty that did not agree
+
+Of seeds 2000000..2100800, 60 broke convergence. A run that has shown every message ends at the tenth second, so for
+most of them we can't say how late they would have been.
+
+| the file has | seeds | agreed by 12 s | loss over 15% | wipes or restores | still fail |
+|---|---|---|---|---|---|
+| a cut | 24 | 3 | 7 | 14 | 10 |
+| 256 kbit/s, and 13 to 24 nodes | 19 | 5 | 17 | 12 | 7 |
+| 256 kbit/s, and fewer | 12 | 5 | 8 | 9 | 0 |
+| none of those | 5 | 0 | 2 | 5 | 0 |
+
+The last column flatters: any change of timing cures most seeds that failed by bad luck, and breaks others. About ten of the
+sixty were traced, and as many slow seeds from 3000000 on. The rest were only sorted.
+
+| seed | cause | fix |
+|---|---|---|
+| 3001814 | After a hold, late acks left the timeouts at 1 to 3 s. | See [links.md](links.md#the-tail-of-convergence), also for lost datagrams and the MTU. |
+| 2002393 | Every state was gone, and the first root came after 6 s. | The wait is 1 s, not 3, once all in reach have said that they have none. |
+| 3014000, 3004983 | A wiped node knows nobody, and the knocks of its one neighbour were lost for 7 s. | In a small group every lost member is probed, news or not. That is about 150 bytes a second for ten minutes, and less after. |
+| 2000287, 2058787, 2049258 | The only bridge moved, and was wiped or restored to before it had the group. It knows nobody, and nobody knows where it is. | Not to be had. |
+| 2089601 | A joiner moved before it heard of the group. Its new card was given only on the other side of a cut. | Not to be had. |
+| 2016559 | A ticket is committed by someone across a cut from all its entrants, so the Welcome reaches none of them. | Open. Having the guide commit it took 636 slow runs with cuts from a mean of 3.97 to 3.84 s, and from 35 failures to 31. |
+| 2001150, 2046594, 2085104 | The only bridge has no seat. Finding the route, waiting for it to last and opening a tunnel take 3 to 5 s. | Open. Waiting 0.7 s at most changed nothing that we could measure. |
+| 2009430 | Members rejoin in waves, each of which costs its committer 2 s of a full radio. | Open: see [links.md](links.md#the-tail-of-convergence). |
+
+Here "agreed" is the *last* time in the quiet phase at which two members in reach differed, since `settle_ms` stops at
+the first agreement. The second row includes all else that changed meanwhile. Both are from a build with the curve arithmetic
+cut short, which is three times as fast.
+
+| 30,000 unseen seeds | mean | p99 | p99.9 | over 4 s | over 6 s | over 8 s | broke convergence |
+|---|---|---|---|---|---|---|---|
+| before, from 3000000 | 539 ms | 5,052 | 8,397 | 783 | 153 | 35 | 13 |
+| after, from 5000000 | 453 ms | 4,500 | 8,571 | 442 | 96 | 38 | 11 |
+
+**So the body of the tail moved, and its end did not.** Of those eleven, ten are at 256 kbit/s, and seven have a cut.
+
 ## Wrong rosters and words, seed by seed
 
 Fourteen of the seeds 2000000..2100800 ended with a wrong roster, an update unaccounted for, or an untrue word. In none had a
@@ -141,9 +178,7 @@ dissolved over 7 s as the load ended, and its former members were still hearing 
 
 **Ours to fix.**
 
-- *Ten seconds*: 6 of the 20,000 unseen seeds from 800000, where it was 177 of 60,000. None of the six has been traced.
-  Two are on thin, lossy links (819892, 807056). In two a group had settled in under 5 s, and someone committed again
-  just before the tenth (808919, 804628). One is across a cut (814508), and in one a node knows no such group (811686).
+- *Ten seconds*: 11 of the 30,000 unseen seeds from 5000000. See [above](#the-sixty-that-did-not-agree) for the known causes.
 - *Most of a dozen or more nodes wiped at once, at 256 kbit/s*, fails under every variant that we tried (109261), or
   nearly (148950). The few survivors' radios are full for most of the ten seconds.
 
