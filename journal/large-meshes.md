@@ -52,13 +52,15 @@ I had measured only splits with news. Calls can't tell the dead from the cut-off
 
 | | without calls | at first | now |
 |---|---|---|---|
-| idle.toml, bytes a second | 274 | 1,402 | 336, before the gap between calls grew |
+| idle.toml, bytes a second | 274 | 1,402 | 390 |
 | a shortened main-failures.toml, air over its floor | 1.93 | 2.53 | 2.09 |
 
 A member now counts as missing only while news is fresh, and the gap between calls grows with the square of their number.
+Idle was 336 before that last step and before other changes to the links, which were not measured apart.
 
 ## What is left
 
+- Of 40 seeds that were not tuned on (1000 to 1039), 6 fail: three with sites, two with chains, and one with outposts.
 - Of 72 seeds with cuts, which the fixes were tuned on, 5 fail: stars of 67 to 92 around one or two hubs, and chains. One needs
   a tunnel to a wiped member whose only contact joined later.
 - Of 36 with sites, 12 failed when last run. Most wipe or restart a crowd before anyone knows that there are sites.
