@@ -16,6 +16,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | messages | [spreading](spreading.md) | How does one message reach 500? |
 | | [repair](repair.md) | How do two members find what one lacks, for a few bytes? |
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
+| | [idling](idle.md) | What does it cost to stay ready? |
 | the network | [links](links.md) | When to send again, and how much at once? |
 | | [sites](sites.md) | How does a group share a thin pipe? |
 | | [large meshes](large-meshes.md) | How does a large group find its bridges? |

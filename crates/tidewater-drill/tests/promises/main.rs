@@ -14,6 +14,7 @@ mod links;
 mod lost_disks;
 mod old_states;
 mod out;
+mod rest;
 mod saved;
 mod seats;
 mod seeds;

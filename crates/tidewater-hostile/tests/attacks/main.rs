@@ -8,6 +8,7 @@ mod hoarding;
 mod interop;
 mod limits;
 mod member;
+mod nods;
 mod outsider;
 mod pieces;
 mod provider;
