@@ -1,5 +1,8 @@
 # Idling: what does it cost to stay ready?
 
+**Nods were built and are not shipped.** They are in the history, in the commit "Knock with a bare index, and nod in place of hello in a group
+at rest". [The last section](#why-it-was-taken-out) says why.
+
 ## The problem
 
 `scenarios/idle.toml` may cost a node 150 bytes a second, with 28 bytes of header for each datagram. It cost 287. Nobody talks in it,
@@ -79,3 +82,11 @@ Meanwhile large groups began to call for their missing members, and that swamped
 Those two searches are where the rest has to come from. With nothing amiss, eight members at rest send under 58.
 
 A 30 s version of `main.toml` did not change with the design at 151: p99 170 ms for 171, and 1.79 times the floor for 1.80.
+
+## Why it was taken out
+
+Nods halve what a quiet node sends, and still miss the target. And in the harder test they made the worst wait of the median run a
+third longer, with three waits of over ten seconds where there had been none. The wait is what this system is judged by. The commit in
+the history was tested on 712a79e, and only moved onto the later code. Bare knocks cost no time, and are worth taking by themselves.
+
+The calls were then cut back, as [large meshes](large-meshes.md) tells. [Performance](../docs/performance.md) has the present figure.

@@ -44,7 +44,7 @@ message, the last one that they could.
 `idle.toml` costs 304 bytes a second a node (simulated, seed 1; it was 422), against a target of 150. Its heal takes 0.7 s.
 With nothing amiss a node sends 96: 67 of knocks, and the rest hellos. The split adds about 70 for as long as it lasts,
 nearly all probes for those who lack news, and the two refreshes and the heal add the rest in bursts. Slower knocks would
-break the ten seconds for a wiped node more often, and slower probes would save about 25. Neither was done. [Idling](idle.md) goes on from here.
+break the ten seconds for a wiped node more often, and slower probes would save about 25. Neither was done.
 
 ## Tunnels
 

@@ -271,12 +271,6 @@ impl Context {
         self.links.send(self.now, to, class, bytes, insurance);
     }
 
-    /// Sends a small frame once, unacknowledged.
-    pub fn send_aside(&mut self, to: PersonId, frame: &Frame) {
-        let bytes = self.encode_for(to, frame);
-        self.links.send_aside(self.now, to, &bytes);
-    }
-
     /// Says something to one member.
     pub fn talk(&mut self, group: GroupId, to: PersonId, talk: Talk) {
         let is_longer_than = |pieces| codec::encode(&talk).len() > pieces * tuning::PIECE_BYTES;

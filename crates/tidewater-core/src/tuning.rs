@@ -320,11 +320,6 @@ pub const TELL_ALL_PER_MEMBER: Duration = ms(200);
 pub const RESTLESS_ROUND: Duration = s(1);
 /// The longest that a message goes without being compared with anyone's.
 pub const BUSY_ROUND: Duration = s(10);
-/// Rounds that have slowed to this have had as long as [`FRESH_NEWS`] since they were last quickened.
-pub const RESTING_ROUND: Duration = s(4);
-/// About one nod comes in each idle round. So with all well, this long passes without one only
-/// once in twenty times.
-pub const RESTING_SILENCE: Duration = IDLE_ROUND.saturating_mul(3);
 /// The longest interval for the node as a whole: its quiet groups share it.
 pub const IDLE_ROUND: Duration = s(10);
 /// How long a member of a watched group may be silent before it is pinged, for each member that
@@ -349,7 +344,7 @@ pub const CROSSING_HELLO: Duration = ms(150);
 pub const FRESH_NEWS: Duration = s(8);
 /// How often the distances between sites are written: a few KB, and most are known within seconds.
 pub const DISTANCES_INTERVAL: Duration = s(10);
-/// One knock this often is a third of what an idle node may send.
+/// One knock this often is half of what an idle node may send.
 pub const KNOCK_INTERVAL: Duration = ms(700);
 /// A peer who was heard more lately than this is not knocked on: it has our session.
 pub const KNOCK_SILENCE: Duration = KNOCK_INTERVAL.saturating_mul(3);

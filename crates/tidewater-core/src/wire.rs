@@ -5,7 +5,7 @@ use std::{fmt, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    codec::{self, Bytes},
+    codec::Bytes,
     epochs::{
         header::{Epoch, EpochTag, Header, Proof},
         roster::{RosterCode, RosterHash},
@@ -43,10 +43,6 @@ pub enum Frame {
     Brief(Short, Brief),
     /// "I can't restore that. Push it in full."
     Puzzled(Short, Label),
-    /// The short form of a hello in a group at rest: its [digest](Hello::digest).
-    Nod(Short, [u8; 8]),
-    /// "That is not the hello that I expected. Say it in full."
-    AskHello(Short),
 }
 
 impl Frame {
@@ -375,13 +371,6 @@ pub struct Hello {
     pub seeks: Vec<Short>,
 }
 
-impl Hello {
-    /// What a [nod](Frame::Nod) says in its place.
-    pub fn digest(&self) -> [u8; 8] {
-        codec::hash("nod", self)
-    }
-}
-
 /// A head that a member is on its way to.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Target {
@@ -520,8 +509,6 @@ impl fmt::Debug for Frame {
             Frame::Bounce(..) => "bounce",
             Frame::Brief(..) => "brief",
             Frame::Puzzled(..) => "puzzled",
-            Frame::Nod(..) => "nod",
-            Frame::AskHello(_) => "ask-hello",
             Frame::Talk(_, talk) => match talk {
                 Talk::Hello(Hello { tone, seat, head, tally, .. }) => {
                     let (seated, height) = (seat.is_some(), head.map(|head| head.height));

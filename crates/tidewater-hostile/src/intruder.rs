@@ -48,18 +48,14 @@ impl Intruder {
         self.say(to, &Frame::Talk(group, talk));
     }
 
-    /// Takes in a datagram. It keeps no epochs, so it asks for every brief and nod in full.
+    /// Takes in a datagram. It keeps no epochs, so it asks for every brief message in full.
     pub fn receive(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
         self.now = now;
         self.links.receive(now, from, datagram);
         while let Some(event) = self.links.poll_event() {
             if let Event::Frame(peer, bytes) = event {
-                match codec::decode(&bytes) {
-                    Some(Frame::Brief(group, brief)) => {
-                        self.say(peer, &Frame::Puzzled(group, brief.label));
-                    }
-                    Some(Frame::Nod(group, _)) => self.say(peer, &Frame::AskHello(group)),
-                    _ => {}
+                if let Some(Frame::Brief(group, brief)) = codec::decode(&bytes) {
+                    self.say(peer, &Frame::Puzzled(group, brief.label));
                 }
                 self.heard.push((peer, bytes));
             }

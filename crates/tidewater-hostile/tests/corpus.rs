@@ -58,7 +58,7 @@ fn the_nonsense_has_every_kind_of_talk_way_item_and_duty() {
                 items.insert(codec::encode(&push.item)[0]);
                 duties.insert(codec::encode(&push.duty)[0]);
             }
-            Frame::Brief(..) | Frame::Puzzled(..) | Frame::Nod(..) | Frame::AskHello(_) => {}
+            Frame::Brief(..) | Frame::Puzzled(..) => {}
             Frame::Talk(_, talk) => {
                 talks.insert(codec::encode(&talk)[0]);
                 ways.extend(if let Talk::Way(way) = talk {

@@ -6,7 +6,6 @@ use super::{
     common::Common,
     gaps::Gaps,
     listening::Listening,
-    nods,
     presence::Presence,
     reports::{Reports, Witness},
 };
@@ -188,21 +187,14 @@ impl Hellos {
         let tone = self.tone(cx, common, reports);
         let is_restless = tone == Tone::Ask || common.chase.claims.target(&common.keys).is_some();
         let is_bridge = common.spread.routes.is_bridge(cx.now);
-        let is_at_rest = !is_restless && !is_bridge && common.repair.rounds.is_at_rest(cx);
         let round = common.repair.rounds.poll(cx, &common.keys.book, is_restless, is_bridge);
-        let Some(mut partners) = round else { return };
+        let Some(partners) = round else { return };
         common.expire(cx.now);
         if common.keys.is_large() {
             common.repair.missing.stir(cx);
         }
         if common.spread.scout(cx, &common.keys.book) {
             common.repair.rounds.hurry(cx);
-        }
-        if is_at_rest {
-            partners.retain(|&peer| {
-                let hello = self.hello(cx, common, peer, tone);
-                !nods::send(cx, common, peer, &hello)
-            });
         }
         let rival = self.presence.rivals().choose(&mut cx.rng);
         self.greet(cx, common, partners.into_iter().chain(rival), tone);

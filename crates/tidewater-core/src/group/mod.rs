@@ -10,7 +10,6 @@
 //! | | a look at the group | [`view`] |
 //! | a peer | a push | [`pushes`] |
 //! | | a hello | [`hellos`], which keeps the [`listening`], the [`presence`] and the [`gaps`] |
-//! | | a nod | [`nods`], and then [`hellos`] |
 //! | | a question | [`questions`] |
 //! | | updates | [`offers`] |
 //! | | any other answer | whichever part of repair or rebase asked for it |
@@ -23,7 +22,6 @@ mod courtesy;
 mod gaps;
 mod hellos;
 mod listening;
-mod nods;
 mod offers;
 mod post;
 mod presence;
@@ -328,18 +326,6 @@ impl Group {
 
     pub fn on_puzzled(&mut self, cx: &mut Context, peer: PersonId, label: Label) {
         pushes::on_puzzled(cx, &self.common, peer, label);
-    }
-
-    /// Takes in a hello in its short form, and says whether that could be restored.
-    pub fn on_nod(&mut self, cx: &mut Context, peer: PersonId, digest: [u8; 8]) -> bool {
-        let hello = nods::restore(&self.common, peer, digest);
-        hello.map(|hello| self.on_talk(cx, peer, Talk::Hello(hello))).is_some()
-    }
-
-    pub fn on_ask_hello(&mut self, cx: &mut Context, peer: PersonId) {
-        if self.common.has_room_for(cx, peer) {
-            self.hellos.greet(cx, &self.common, [peer], Tone::Tell);
-        }
     }
 
     pub fn on_late(&mut self, cx: &mut Context, fallback: Fallback) {

@@ -413,25 +413,12 @@ impl<T> Links<T> {
     /// The smallest datagram that there is. It gets no answer, unless the peer has lost our
     /// session: that is how a node with an empty disk, which knows nobody, is found.
     pub fn knock(&mut self, now: Instant, to: PersonId) {
-        let Some(peer) = self.peers.get(to) else { return };
-        let Some(session) = peer.sessions.front() else { return self.dial(now, to) };
-        let knock = Transmit { to: peer.address, bytes: noise::knock(session.remote) };
-        self.handshakes.outgoing.push_back(knock);
-    }
-
-    /// Sends a small frame once, and asks for no ack, so that a silent peer costs no retries. A
-    /// peer without a session is dialled once instead, and is [found](Event::Found) if it answers.
-    pub fn send_aside(&mut self, now: Instant, to: PersonId, frame: &[u8]) {
-        let packet = Packet { aside: Some(frame), ..Packet::default() };
         let seal = |peer: &mut Peer<T>, _: &mut Path| {
-            peer.seal(&packet).map(|(_, bytes)| Transmit { to: peer.address, bytes })
+            peer.seal(&Packet::default()).map(|(_, bytes)| Transmit { to: peer.address, bytes })
         };
-        if let Some(aside) = self.peers.change(to, seal).flatten() {
-            self.handshakes.outgoing.push_back(aside);
-            self.connect(now, to);
-        } else if self.peers.get(to).is_some_and(Peer::is_idle) {
-            self.dial(now, to);
-            self.peers.change(to, |peer, _| peer.dial.as_mut().map(|dial| dial.due_at = None));
+        match self.peers.change(to, seal).flatten() {
+            Some(knock) => self.handshakes.outgoing.push_back(knock),
+            None => self.dial(now, to),
         }
     }
 
@@ -505,9 +492,6 @@ impl<T> Links<T> {
             }
             Some(Datagram::Unknown { to }) => {
                 self.handshakes.on_unknown(now, from, to, &mut self.peers)
-            }
-            Some(Datagram::Knock { to }) => {
-                self.handshakes.on_knock(now, from, to, &mut self.peers)
             }
             Some(Datagram::Sealed { to, number, ciphertext }) => {
                 self.on_sealed(now, from, (to, number), ciphertext)
@@ -591,7 +575,6 @@ impl<T> Links<T> {
             frames = peer.take_in(now, (index, number), packet.parts);
             was_lost && !peer.is_lost()
         })?;
-        frames.extend(packet.aside.map(<[u8]>::to_vec));
         self.peers.events.extend(frames.into_iter().map(|frame| Event::Frame(person, frame)));
         self.survey.review(now, &mut self.peers);
         if is_back && self.has_sites() {

@@ -12,8 +12,6 @@ pub const ACK_BYTES: usize = 13;
 pub struct Packet<'a> {
     pub ack: Option<Ack>,
     pub parts: Vec<Part<'a>>,
-    /// A frame that is not acknowledged.
-    pub aside: Option<&'a [u8]>,
 }
 
 impl<'a> Packet<'a> {
@@ -22,7 +20,6 @@ impl<'a> Packet<'a> {
     pub fn encode(&self) -> Vec<u8> {
         let mut entries: Vec<_> = self.ack.map(Entry::Ack).into_iter().collect();
         entries.extend(self.parts.iter().copied().map(Entry::Part));
-        entries.extend(self.aside.map(Entry::Aside));
         let mut rest: &[u8] = &[];
         if let Some(last) = entries.last_mut()
             && let Entry::Part(Part::Whole(frame, bytes)) = *last
@@ -40,7 +37,6 @@ impl<'a> Packet<'a> {
             match entry {
                 Entry::Ack(ack) => packet.ack = Some(ack),
                 Entry::Part(part) => packet.parts.push(part),
-                Entry::Aside(frame) => packet.aside = Some(frame),
                 Entry::Rest(frame) => {
                     packet.parts.push(Part::Whole(frame, std::mem::take(&mut bytes)))
                 }
@@ -56,7 +52,6 @@ enum Entry<'a> {
     Part(#[serde(borrow)] Part<'a>),
     /// All that follows is this frame.
     Rest(FrameNumber),
-    Aside(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// The low bytes of the highest number received, and a bit for each number before it.
@@ -97,12 +92,11 @@ mod tests {
 
     #[test]
     fn a_lone_frame_costs_three_bytes_and_others_before_it_come_back_apart() {
-        let lone = Packet { parts: vec![Part::Whole([1, 0], &[7; 300])], ..Packet::default() };
+        let lone = Packet { ack: None, parts: vec![Part::Whole([1, 0], &[7; 300])] };
         assert_eq!(lone.encode().len(), 303);
         let parts = vec![Part::Whole([1, 0], b"one"), Part::Ping, Part::Whole([2, 0], b"two")];
-        let ack = Some(Ack { highest: [9, 0], earlier: 5 });
-        let bytes = Packet { ack, parts, aside: None }.encode();
-        let Packet { ack, parts, .. } = Packet::decode(&bytes).unwrap();
+        let bytes = Packet { ack: Some(Ack { highest: [9, 0], earlier: 5 }), parts }.encode();
+        let Packet { ack, parts } = Packet::decode(&bytes).unwrap();
         assert_eq!(ack.unwrap().covers(6), Some(3));
         assert!(matches!(
             parts[..],

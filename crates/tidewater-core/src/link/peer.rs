@@ -206,7 +206,7 @@ impl<T> Peer<T> {
         let ping = std::mem::take(&mut self.wants_ping).then_some(Part::Ping);
         let parts: Vec<Part> = slices.iter().map(Slice::part).chain(ping).collect();
         let needs_ack = !parts.is_empty();
-        let packet = Packet { ack: self.take_ack(), parts, aside: None };
+        let packet = Packet { ack: self.take_ack(), parts };
         let (number, datagram) = self.seal(&packet)?;
         let bytes = datagram.len();
         let departure = path.on_send(now, bytes, self.round_trip);

@@ -237,34 +237,3 @@ fn a_datagram_that_a_later_one_has_overtaken_does_not_sit_out_its_timeout() {
     pair.run(100);
     assert_eq!(pair.frames, [[2], [1]]);
 }
-
-#[test]
-fn an_aside_is_neither_acknowledged_nor_sent_again() {
-    let mut pair = Pair::new();
-    let sent = |pair: &Pair| pair.links.each_ref().map(|links| links.stats.datagrams_sent);
-    let before = sent(&pair);
-    for (frame, mtu) in [(1, 0), (2, MAX_DATAGRAM_BYTES)] {
-        pair.mtu[0] = mtu;
-        pair.links[0].send_aside(pair.now, pair.ids[1], &[frame]);
-        pair.run(1000);
-    }
-    assert_eq!(pair.frames, [[2]]);
-    assert_eq!(sent(&pair), [before[0] + 2, before[1]]);
-}
-
-#[test]
-fn a_knock_is_no_proof_of_life_but_has_a_lost_peer_tried() {
-    let mut pair = Pair::new();
-    pair.mtu[0] = 0;
-    pair.ping_for(5000);
-    pair.run(5000);
-    let heard_at = pair.links[0].heard_at(pair.ids[1]);
-    pair.links[1].knock(pair.now, pair.ids[0]);
-    pair.run(5000);
-    assert_eq!(pair.links[0].heard_at(pair.ids[1]), heard_at);
-    assert_eq!(pair.links[0].reach(pair.ids[1]), Reach::Lost);
-    pair.mtu[0] = MAX_DATAGRAM_BYTES;
-    pair.links[1].knock(pair.now, pair.ids[0]);
-    pair.run(100);
-    assert_eq!(pair.links[0].reach(pair.ids[1]), Reach::Near);
-}

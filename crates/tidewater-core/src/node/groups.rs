@@ -147,18 +147,6 @@ impl Groups {
                     self.with(cx, id, |group, cx| group.on_puzzled(cx, peer, label));
                 }
             }
-            Frame::Nod(short, digest) => {
-                let is_level = (self.find(short, peer))
-                    .and_then(|id| self.with(cx, id, |group, cx| group.on_nod(cx, peer, digest)));
-                if is_level != Some(true) && cx.has_room_to_spare(0) {
-                    cx.send(peer, Class::Live, &Frame::AskHello(short), None);
-                }
-            }
-            Frame::AskHello(short) => {
-                if let Some(id) = self.find(short, peer) {
-                    self.with(cx, id, |group, cx| group.on_ask_hello(cx, peer));
-                }
-            }
             Frame::Talk(id, talk) => {
                 if matches!(talk, Talk::Hello(_))
                     && !self.table.contains_key(&id)

@@ -175,19 +175,6 @@ impl Rounds {
         may
     }
 
-    /// Whether the next round has nothing to tell: the last news has been round the ring, whoever
-    /// lacks it is being looked for, and the rounds have slowed down. A node that hears no
-    /// neighbour does not rest, and so finds out who is away.
-    pub fn is_at_rest(&self, cx: &Context) -> bool {
-        let owes_ring = self.is_ring_due || self.owes_all || self.has_message;
-        let silence = tuning::RESTING_SILENCE * cx.group_count.max(1);
-        let is_heard = |&peer| cx.links.heard_at(peer).is_some_and(|at| cx.now - at < silence);
-        !owes_ring
-            && !self.has_fresh_news(cx)
-            && self.interval >= tuning::RESTING_ROUND
-            && self.neighbours.iter().any(is_heard)
-    }
-
     /// Has the next round come soon.
     pub fn hurry(&mut self, cx: &Context) {
         self.due_at = self.due_at.min(cx.now + cx.trips(tuning::FIRST_ROUND_TRIPS));

@@ -14,7 +14,6 @@ mod links;
 mod lost_disks;
 mod old_states;
 mod out;
-mod rest;
 mod saved;
 mod seats;
 mod seeds;

@@ -174,7 +174,6 @@ fn use_frame(frame: &Frame) {
             wants.iter().flat_map(|want| &want.held).for_each(|held| use_ranges(&held.counts));
         }
         Frame::Talk(..) | Frame::Brief(..) | Frame::Puzzled(..) => {}
-        Frame::Nod(..) | Frame::AskHello(_) => {}
     }
 }
 

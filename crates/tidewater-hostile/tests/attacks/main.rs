@@ -8,7 +8,6 @@ mod hoarding;
 mod interop;
 mod limits;
 mod member;
-mod nods;
 mod outsider;
 mod pieces;
 mod provider;
