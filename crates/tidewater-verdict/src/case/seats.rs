@@ -103,11 +103,16 @@ impl<'a> Seats<'a> {
         // Calls can overlap, and set-up's are not recorded, but a log has the seat just before the
         // first word on the update that changed it.
         let first_word = update.words.first().map(|word| word.said);
-        let logged = effects.filter(is_own).rfind(|report| {
+        let logged = effects.clone().filter(is_own).rfind(|report| {
             Some(report.said) < first_word && (update.due.is_none() || report.said > update.started)
         });
+        // Others may be late to report a removal that this starter made before the call.
+        let is_news = |report: &&SeatReport| {
+            let mut earlier = effects.clone().take_while(|other| other.said < update.started);
+            state != SeatState::Removed || earlier.all(|old| old.generation != report.generation)
+        };
         let called =
-            || later.clone().find(is_own).or(later.next()).filter(|_| update.due.is_some());
+            || later.clone().find(is_own).or(later.find(is_news)).filter(|_| update.due.is_some());
         let effect = logged.or_else(called);
         let newest = self.generation(person, update.started.at);
         let ended = reports.iter().any(|report| {
@@ -123,15 +128,32 @@ impl<'a> Seats<'a> {
         let views = self.group.logs.get(&person).map_or(&[][..], |log| log.views_until(as_of));
         let came_back = views.windows(2).rfind(|pair| pair[0].is_out() && !pair[1].is_out());
         let since = came_back.map_or(0, |pair| pair[1].since);
-        let last_ending = |person| {
-            let mut reports = self.group.reports_on(person).iter();
-            reports.rfind(|report| report.state != SeatState::Standing).map(|report| report.said.at)
+        let endings = |person| {
+            let reports = self.group.reports_on(person).iter();
+            reports.filter(|report| report.state != SeatState::Standing)
+        };
+        // A node may be late to report the end of an older seat.
+        let newest = self.generation(person, since);
+        let is_since = |report: &SeatReport| {
+            report.said.at >= since
+                && (report.generation >= newest || self.was_held(person, report))
         };
         let told = self.group.views_from(person, since).iter().any(|view| view.is_out());
         // A join that the group never took, since its inviter was out, ends in nobody's ledger.
         let mut joins = self.group.updates.iter().filter(|u| u.kind == UpdateKind::Join(person));
-        last_ending(person).is_some_and(|last| last >= since || told)
-            || (told && joins.any(|join| last_ending(join.starter).is_some()))
+        endings(person).any(|report| is_since(report) || told)
+            || (told && joins.any(|join| endings(join.starter).next().is_some()))
+    }
+
+    /// Whether this is a person's own news of the newest seat that their disk knew them to have.
+    /// A restored disk can be on a seat that the group has long since replaced.
+    fn was_held(&self, person: Node, report: &SeatReport) -> bool {
+        let is_own = |other: &SeatReport| (other.reporter, other.life) == (person, report.life);
+        let reports = self.group.reports_on(person).iter();
+        let mut earlier = reports.take_while(|other| other.said < report.said);
+        is_own(report)
+            && !report.replayed
+            && !earlier.any(|other| is_own(other) && other.generation > report.generation)
     }
 }
 

@@ -185,15 +185,22 @@ fn could_have_heard(case: &Case, sender: Node, life: Life, by: Micros, removal: 
     })
 }
 
-/// Whether some disk that is left ends with this very removal.
+/// Whether some disk that is left ends with this very removal. A duplicate does not displace it.
 fn has_come_back(case: &Case, person: Node, removal: &SeatReport) -> bool {
     let reports = case.group.reports_on(person).iter();
     let kept = reports.filter(|report| {
         report.generation == removal.generation
             && case.run.node(report.reporter).kept_disk(report.life)
     });
-    let last: BTreeMap<_, _> = kept.map(|report| (report.reporter, report)).collect();
-    last.values().any(|report| (report.state, report.by) == (SeatState::Removed, removal.by))
+    let mut holders = FxHashSet::default();
+    for report in kept {
+        if report.state != SeatState::Removed {
+            holders.remove(&report.reporter);
+        } else if report.by == removal.by {
+            holders.insert(report.reporter);
+        }
+    }
+    !holders.is_empty()
 }
 
 fn report(

@@ -2,7 +2,7 @@
 //!
 //! Whether an applied join or removal *stayed* so is the business of [`super::agreement`].
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeBounds};
 
 use super::{Clause, Findings, Promise};
 use crate::{
@@ -61,7 +61,7 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
         UpdateKind::Join(_) => {
             since.any(lists) || was_made_before(case, update, person, generation)
         }
-        _ => ends_listed(case, update.starter, person),
+        _ => ends_listed(case, update.starter, person, generation..=generation),
     };
     let by = if had_no_epoch(case, update, word) {
         case.end
@@ -85,7 +85,8 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
 }
 
 /// A restored starter may ask again for a join that it has forgotten. That takes no new epoch, and
-/// is applied if others took that seat from this starter and the group still lists the joiner.
+/// is applied if others took that seat from this starter, its own ledger has now made it again,
+/// and the group still lists the joiner.
 fn was_made_before(case: &Case, update: &UpdateFacts, person: Node, generation: u32) -> bool {
     let is_that_seat = |report: &SeatReport| {
         (report.state, report.generation, report.by)
@@ -93,22 +94,31 @@ fn was_made_before(case: &Case, update: &UpdateFacts, person: Node, generation: 
             && report.reporter != update.starter
             && report.said < update.started
     };
-    let is_remembered = |report: &SeatReport| {
+    let is_own = |report: &&SeatReport| {
         (report.reporter, report.life, report.generation)
             == (update.starter, update.life, generation)
-            && report.said < update.started
     };
-    case.group.reports_on(person).iter().any(is_that_seat)
-        && !case.group.reports_on(person).iter().any(is_remembered)
-        && ends_listed(case, update.starter, person)
+    let is_made = |own: &SeatReport| (own.state, own.by) == (SeatState::Standing, update.starter);
+    let reports = case.group.reports_on(person);
+    let mut own = reports.iter().filter(is_own);
+    reports.iter().any(is_that_seat)
+        && own.clone().all(|own| own.said > update.started)
+        && own.any(is_made)
+        && ends_listed(case, update.starter, person, ..)
 }
 
 /// Whether the group lists a person in the end. Where it ends in pieces, by a schism or a cut that
 /// nobody spans, the starter's word is about those in its reach.
 ///
 /// Rivals lack each other's members whatever the starter did. So where those in its reach differ,
-/// a smaller side's roster makes the word true only if the starter's removal came to that side.
-fn ends_listed(case: &Case, starter: Node, person: Node) -> bool {
+/// a smaller side's roster makes the word true only if the starter's removal of a seat of one of
+/// these `generations` came to that side.
+fn ends_listed(
+    case: &Case,
+    starter: Node,
+    person: Node,
+    generations: impl RangeBounds<u32>,
+) -> bool {
     let (camps, reach) = (case.camps(case.end), case.reach.at(case.end));
     let is_heard = |&camp: &usize| camps.members(camp).any(|member| reach.joins(member, starter));
     let heard = (0..camps.camps.len()).filter(is_heard).map(|camp| &camps.camps[camp]);
@@ -116,6 +126,7 @@ fn ends_listed(case: &Case, starter: Node, person: Node) -> bool {
     let has_taken_it = |camp: &&Camp| {
         case.group.reports_on(person).iter().any(|report| {
             (report.state, report.by) == (SeatState::Removed, starter)
+                && generations.contains(&report.generation)
                 && camp.nodes.contains(&report.reporter)
         })
     };
@@ -191,6 +202,8 @@ fn was_seated(case: &Case, update: &UpdateFacts, word: &Word, person: Node, seat
     let epoch = case.group.view(starter, started.at).epoch.and_then(|id| case.group.epochs.get(id));
     let listed = epoch.is_some_and(|epoch| epoch.roster.lists(person));
     let by = word.said.at + case.run.tolerance_us();
+    // A node may be late to report the end of an older seat.
+    let newest = case.seats.generation(person, started.at);
     own.is_some_and(|report| fits(report.state))
         || listed == seated
         || case.seats.is_member(person, started.at.saturating_sub(1)) == seated
@@ -198,5 +211,6 @@ fn was_seated(case: &Case, update: &UpdateFacts, word: &Word, person: Node, seat
             (started.at..=by).contains(&report.said.at)
                 && report.by != starter
                 && fits(report.state)
+                && (seated || report.generation >= newest)
         })
 }

@@ -5,6 +5,7 @@ mod convergence;
 mod figures;
 mod files;
 mod moves;
+mod old_seats;
 mod order;
 mod removal;
 mod saved;

@@ -166,6 +166,19 @@ fn a_join_that_a_starter_has_forgotten_and_makes_again_needs_no_new_epoch() {
 }
 
 #[test]
+fn a_starter_that_has_forgotten_a_join_must_make_it_again_to_say_applied() {
+    let mut story = Story::new();
+    story.join(3, (4, 0), &[0, 1, 2, 3, 4]);
+    story.remove(0, 3, &[1, 2, 4]);
+    story.wipe(3);
+    story.tell(3, Happening::Standing(Standing::Out));
+    story.wait(1);
+    let again = story.start(3, Command::Join(4));
+    story.say(again, UpdateState::Applied);
+    story.breaks(&[Clause::UntrueWord]);
+}
+
+#[test]
 fn a_starter_that_is_out_speaks_of_the_side_that_it_reaches() {
     for carried_out in [false, true] {
         let mut story = Story::new();

@@ -210,7 +210,12 @@ impl Story {
 
     /// Removes a first member as it should be done, though only `followers` hear of it.
     pub fn remove(&mut self, starter: Node, person: Node, followers: &[Node]) -> Started {
-        self.change(starter, Command::Remove(person), (person, 0), followers)
+        self.unseat(starter, (person, 0), followers)
+    }
+
+    /// The same for any seat.
+    pub fn unseat(&mut self, starter: Node, seat: (Node, u32), followers: &[Node]) -> Started {
+        self.change(starter, Command::Remove(seat.0), seat, followers)
     }
 
     /// Seats someone as it should be done, though only `followers` hear of it.

@@ -1,0 +1,84 @@
+//! A node may report late a second removal of someone's old seat. That says nothing of the new one.
+
+use crate::story::*;
+
+/// Node 0 removes node 3 and invites it again. Node 2 has yet to report the removal.
+fn seated_again() -> Story {
+    let mut story = Story::new();
+    story.remove(0, 3, &[1]);
+    story.tell(3, Happening::Standing(Standing::Out));
+    story.wait(1);
+    story.join(0, (3, 1), &[1, 2, 3]);
+    story.tell(3, Happening::Standing(Standing::Member));
+    story.wait(1);
+    story
+}
+
+#[test]
+fn a_member_who_is_back_has_not_lost_its_seat_by_late_news_of_the_old_one() {
+    for reporter in [2, 3] {
+        let mut story = seated_again();
+        story.seat(&[reporter], (3, 0), SeatState::Removed, 1);
+        let message = story.accept(3);
+        story.report(message, DeliveryState::Unsent, &[]);
+        let refresh = story.start(3, Command::Refresh);
+        story.say(refresh, UpdateState::Refused(Refusal::StarterLostSeat));
+        story.breaks(&[Clause::NeverSent, Clause::UntrueWord]);
+    }
+}
+
+#[test]
+fn a_member_who_is_restored_to_its_old_seat_loses_that_seat_again() {
+    let mut story = seated_again();
+    story.fault(Fault::Restore(vec![3]));
+    story.fault(Fault::Start(vec![3]));
+    story.enter(&[3], EpochId(0, Id(0)));
+    let message = story.accept(3);
+    story.seat(&[3], (3, 0), SeatState::Removed, 0);
+    story.seat(&[3], (3, 1), SeatState::Standing, 0);
+    story.report(message, DeliveryState::Unsent, &[]);
+    story.enter(&[3], story.epoch(0));
+    story.holds();
+}
+
+#[test]
+fn late_news_of_a_starters_old_removal_does_not_apply_its_new_one() {
+    let mut story = seated_again();
+    let removal = story.start(0, Command::Remove(3));
+    story.seat(&[2], (3, 0), SeatState::Removed, 0);
+    story.say(removal, UpdateState::Applied);
+    story.breaks(&[Clause::WrongRoster, Clause::UntrueWord]);
+}
+
+#[test]
+fn late_news_of_an_old_removal_does_not_make_a_new_one_already_done() {
+    let mut story = seated_again();
+    let removal = story.start(1, Command::Remove(3));
+    story.seat(&[2], (3, 0), SeatState::Removed, 0);
+    story.say(removal, UpdateState::Refused(Refusal::AlreadyDone));
+    story.breaks(&[Clause::UntrueWord]);
+}
+
+#[test]
+fn a_side_of_a_schism_that_took_a_starters_old_removal_has_not_taken_its_new_one() {
+    for has_come in [false, true] {
+        let mut story = Story::new();
+        story.remove(3, 0, &[1, 2]);
+        story.wait(1);
+        story.join(1, (0, 1), &[0, 2, 3]);
+        story.wait(1);
+        story.split(&[0, 1], &[2, 3]);
+        story.remove(0, 2, &[1]);
+        story.remove(0, 3, &[1]);
+        let removal = story.start(3, Command::Remove(0));
+        story.seat(if has_come { &[2, 3] } else { &[3] }, (0, 1), SeatState::Removed, 3);
+        story.remove(2, 1, &[]);
+        story.remove(2, 3, &[]);
+        story.unseat(2, (0, 1), &[]);
+        story.fault(Fault::Heal);
+        (0..3).for_each(|node| story.tell(node, Happening::Standing(Standing::Schism)));
+        story.tell(3, Happening::Standing(Standing::Out));
+        story.say(removal, UpdateState::Applied);
+        story.breaks(if has_come { &[] } else { &[Clause::UntrueWord] });
+    }
+}
