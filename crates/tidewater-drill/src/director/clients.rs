@@ -17,9 +17,13 @@ use super::{
 };
 use crate::{
     GroupIndex, NodeIndex, chance,
+    link::Address,
     scenario::{NodeFault, NodeSet},
-    time::Micros,
+    time::{Micros, SECOND},
 };
+
+/// A run fails once joins have waited this long for a card. It is far more than a start takes.
+const CARD_PATIENCE: Micros = 30 * SECOND;
 
 pub(super) struct Clients {
     seed: u64,
@@ -30,10 +34,13 @@ pub(super) struct Clients {
     next_call: u64,
     machines: u64,
     unanswered: BTreeSet<(NodeIndex, u64)>,
-    /// The nodes that have moved, and have yet to show the card with their new address.
+    /// Where the moves so far have taken each node that has moved.
+    moved_to: BTreeMap<NodeIndex, Address>,
+    /// Those of them that have yet to show the card with that address.
     movers: BTreeSet<NodeIndex>,
     /// The joins that could be of one of those.
     held_back: Vec<Task>,
+    holding_since: Option<Micros>,
 }
 
 impl Clients {
@@ -46,8 +53,10 @@ impl Clients {
             next_call: share.machine as u64,
             machines: share.machines as u64,
             unanswered: BTreeSet::new(),
+            moved_to: BTreeMap::new(),
             movers: BTreeSet::new(),
             held_back: Vec::new(),
+            holding_since: None,
         }
     }
 
@@ -61,12 +70,27 @@ impl Clients {
 
     pub fn note_card(&mut self, node: NodeIndex, person: PersonId, card: &str) {
         Arc::make_mut(&mut self.directory).note(node, person, card);
-        self.movers.remove(&node);
+        self.review_card(node);
     }
 
     /// Has joins wait until these nodes have shown their new cards.
     pub fn note_move(&mut self, nodes: &NodeSet) {
-        self.movers.extend(nodes.iter());
+        for node in nodes.iter() {
+            let address = self.moved_to.entry(node).or_insert(Address::first(node));
+            *address = address.moved();
+            self.review_card(node);
+        }
+    }
+
+    /// A card from another machine can come before this one takes the move, so its address tells
+    /// whether it is the new one, and the time of its coming does not.
+    fn review_card(&mut self, node: NodeIndex) {
+        let Some(&address) = self.moved_to.get(&node) else { return };
+        if self.directory.address(node).is_none_or(|shown| shown.is_before(address)) {
+            self.movers.insert(node);
+        } else {
+            self.movers.remove(&node);
+        }
     }
 
     pub fn is_holding_back(&self) -> bool {
@@ -74,15 +98,27 @@ impl Clients {
     }
 
     /// Makes the joins that no longer wait for a card. None comes from a node that is not running.
-    pub fn release(&mut self, runner: &mut impl Runner, is_running: impl Fn(NodeIndex) -> bool) {
+    pub fn release(
+        &mut self,
+        runner: &mut impl Runner,
+        now: Micros,
+        is_running: impl Fn(NodeIndex) -> bool,
+    ) -> Result<()> {
+        let since = self.holding_since.take().unwrap_or(now);
         for mut task in mem::take(&mut self.held_back) {
-            if self.movers.iter().any(|&mover| is_running(mover) && task.may_invite(mover)) {
+            let is_awaited = |&&mover: &&NodeIndex| is_running(mover) && task.may_invite(mover);
+            if let Some(mover) = self.movers.iter().find(is_awaited) {
+                if now > since + CARD_PATIENCE {
+                    bail!("a join is stuck: node {mover} has moved, and shows no new card");
+                }
+                self.holding_since = Some(since);
                 self.held_back.push(task);
             } else {
                 task.directory = self.directory.clone();
                 runner.assign(task.node, task.due, Errand::Call(Box::new(task)));
             }
         }
+        Ok(())
     }
 
     pub fn note_group(&mut self, group: GroupIndex, id: GroupId) {
@@ -196,5 +232,67 @@ impl Clients {
             roster: self.directory.nodes(epoch.map_or(&[], |epoch| &epoch.roster))?,
             old_states,
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        link::{Air, LinkFault},
+        plan::UpdateChoice,
+        sim::Script,
+    };
+
+    const MOVER: NodeIndex = 1;
+
+    /// Counts the errands that it is given.
+    struct Tally(usize);
+
+    impl Runner for Tally {
+        fn assign(&mut self, _: NodeIndex, _: Micros, _: Errand) {
+            self.0 += 1;
+        }
+
+        fn inflict(&mut self, _: NodeIndex, _: NodeFault) {}
+
+        fn change_links(&mut self, _: &LinkFault) {}
+
+        fn take_air(&mut self) -> Air {
+            Air::default()
+        }
+    }
+
+    /// Clients that hear the mover's card from after `shown` moves, then take `taken` moves, and
+    /// then are due to make a join.
+    fn about_to_join(shown: usize, taken: usize) -> (Clients, Tally) {
+        let mut mesh = Script::start(2);
+        (0..shown).for_each(|_| mesh.restart(MOVER, NodeFault::Move));
+        let (mover, _) = mesh.node(MOVER).unwrap();
+        let share =
+            Share { nodes: [0].into_iter().collect(), machine: 0, machines: 2, clock_error: 0 };
+        let (mut clients, mut runner) = (Clients::new(1, 2, &share), Tally(0));
+        clients.note_card(MOVER, mover.id(), &mover.card());
+        clients.note_group(0, mesh.create_group(0..1));
+        (0..taken).for_each(|_| clients.note_move(&[MOVER].into_iter().collect()));
+        let join = Intent::Update { kind: UpdateChoice::Join, target: None };
+        clients.call(&mut runner, 0, (0, 0), join);
+        clients.release(&mut runner, 0, |_| true).unwrap();
+        (clients, runner)
+    }
+
+    #[test]
+    fn a_join_waits_only_for_a_card_that_is_from_before_the_latest_move() {
+        for (shown, taken, joins) in [(0, 1, 0), (1, 1, 1), (1, 2, 0), (2, 1, 1), (2, 2, 1)] {
+            let (_, Tally(made)) = about_to_join(shown, taken);
+            assert_eq!(made, joins, "a card from after {shown} of {taken} moves");
+        }
+    }
+
+    #[test]
+    fn a_card_that_never_comes_fails_the_run() {
+        let (mut clients, mut runner) = about_to_join(0, 1);
+        assert!(clients.release(&mut runner, CARD_PATIENCE, |_| true).is_ok());
+        assert!(clients.release(&mut runner, CARD_PATIENCE + 1, |_| true).is_err());
     }
 }

@@ -1,12 +1,12 @@
 //! The address book that the drill carries by hand.
 
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 
 use anyhow::{Context, Result};
 use rustc_hash::FxHashMap;
-use tidewater_core::PersonId;
+use tidewater_core::{PersonId, identity::Card};
 
-use crate::NodeIndex;
+use crate::{NodeIndex, link::Address};
 
 /// Who each node is, and the card that it showed when it last started.
 #[derive(Clone, Debug)]
@@ -40,6 +40,14 @@ impl Directory {
 
     pub fn card(&self, node: NodeIndex) -> String {
         self.people[node as usize].1.to_string()
+    }
+
+    /// The address on a node's card.
+    pub fn address(&self, node: NodeIndex) -> Option<Address> {
+        match Card::from_text(&self.people[node as usize].1).ok()?.profile.address.ip() {
+            IpAddr::V4(ip) => Address::from_ip(ip),
+            IpAddr::V6(_) => None,
+        }
     }
 
     pub fn node(&self, person: PersonId) -> Result<NodeIndex> {

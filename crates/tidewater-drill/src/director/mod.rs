@@ -158,7 +158,7 @@ impl Director {
             Stage::Ready { until } | Stage::Quiet { until } | Stage::Drain { until } => until,
             Stage::End { .. } => Micros::MAX,
         };
-        self.clients.release(runner, |node| self.cast.state(node) == State::Running);
+        self.clients.release(runner, now, |node| self.cast.state(node) == State::Running)?;
         Ok(next.min(self.next_tick))
     }
 

@@ -33,6 +33,12 @@ impl Address {
         Address { moves: (self.moves + 1) % PUBLIC_BLOCKS, ..self }
     }
 
+    /// Whether the node had this address before `other`. The count of moves goes round, so the
+    /// shorter way round decides.
+    pub(crate) fn is_before(self, other: Address) -> bool {
+        (1..PUBLIC_BLOCKS / 2).contains(&(other.moves.wrapping_sub(self.moves) % PUBLIC_BLOCKS))
+    }
+
     /// As an IP address.
     pub fn ip(self) -> Ipv4Addr {
         in_block(FIRST_PUBLIC_BLOCK + self.moves, self.node)
