@@ -54,3 +54,17 @@ swarm ran on the real core. Each was a wrong guess about what a history looks li
 The last is the only one that excuses anything. Dropping such seeds from the swarm was the other choice,
 and would have left scenario files of that shape with a verdict that no protocol can pass. The seeds are
 those of the swarm at the time, and later changes to the core or the swarm may move them.
+
+## Late news of an old seat
+
+A second reading found six ways for a false word or a leak to pass. Four came of a node that reports late a
+removal of someone's old seat, where the check did not look at the generation. Each was first written as a story,
+and all six passed. No swarm seed has been seen to use one.
+
+The first rule for a lost seat counted only endings of the newest seat that anyone knew of when the person came back.
+It failed 18 of 3,000 seeds from 7000000, all as `never_sent`. In the three that were traced (7000259, 7000513,
+7000666) the node was right: it had been restored to its old seat, took a message, and then heard that the seat had
+ended. So a person's own report counts too, unless that life knew of a newer seat. Then all 3,000 passed, on a core
+that was a few commits newer.
+
+`ends_listed` matches the generation only for removals. For a forgotten join, that would have excused more.
