@@ -120,3 +120,10 @@ sender's "saved", and had no lag. But it and five others had the very same micro
 moves a record forward to keep the history in order, and a busy machine can hold up an observation between its
 stamp and the log. That shift is now added to the event's lag, for the sender's events as for the holder's, and to a call's. When this
 event really came is lost, so that run counts as broken.
+
+## A card that comes before its move
+
+A join waited for the *next* card of a node that had moved. On several machines that card can come before the move is
+taken, and a machine that comes back takes old moves again, so the join and all later faults could wait for ever. This
+was found by reading. Counting cards would go wrong at two moves with no start between them; the address on a card
+says how many moves it is from, so that is compared. A wait of 30 s now ends the run as unusable.
