@@ -118,3 +118,14 @@ The long waits are probably the flood's first second, when a whole second's allo
   less than it got. The test counts the group's.
 - *Never send a message to someone whom its epoch does not list.* The test of the read-key door needs that to happen, when a
   thief has a message that it already holds passed to an accomplice. The rule is now only about carrying.
+
+## Events inside the reserve
+
+Keys go on inside the reserve, and each epoch entered wrote an event and perhaps a roster, so a member who committed without
+end could fill the disk after all. Reading the other writers showed two more that a peer can repeat for nothing: a schism that
+comes and goes, and the word on a join that a commit keeps undoing.
+
+One allowance for the whole node would be simplest, but the culprit would spend it, and the user would never see the word on the
+removal that ends the attack. So each subject has eight events. After that the newest replaces the last in a row of its own, and
+is emitted when there is room or the node restarts. An epoch's event names the change since the previous one, so it is not kept
+but made afresh. While the disk has room none of this is reached.

@@ -2,7 +2,7 @@
 //!
 //! A key is a table's byte, a group's ID (zeros for the node's own rows) and the row's name.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
@@ -43,7 +43,7 @@ pub enum Table {
     Report,
     /// The MLS state of the head.
     State,
-    /// What the client was last told of the group.
+    /// What the client was last told of the group. Among the node's own rows: what it has yet to be told.
     Told,
     /// By hash.
     Roster,
@@ -124,7 +124,9 @@ impl Key {
 /// Typed rows on a [`Disk`], and who waits for them to be synced.
 pub struct Records {
     /// The free space that messages may take, as the driver last told it.
-    pub spare_bytes: u64,
+    spare_bytes: u64,
+    /// How often there has been news of each subject since none was left.
+    news_in_reserve: BTreeMap<Vec<u8>, u32>,
     disk: Box<dyn Disk>,
     /// The bytes written since the start: all, those that a sync has been begun for, and those
     /// that are synced.
@@ -147,8 +149,9 @@ impl Records {
     /// wipe matches no event and is refused instead of silently skipping some.
     pub fn new(disk: Box<dyn Disk>, cursor_leap: u64) -> Records {
         let cursor = disk.get(&Key::own(Table::Cursor).0).and_then(|row| codec::decode(&row));
-        Records {
+        let mut records = Records {
             spare_bytes: u64::MAX,
+            news_in_reserve: BTreeMap::new(),
             disk,
             written: (0, 0, 0),
             need: None,
@@ -160,6 +163,22 @@ impl Records {
             cursor_leap,
             unsynced: VecDeque::new(),
             durable: VecDeque::new(),
+        };
+        records.emit_deferred();
+        records
+    }
+
+    /// The free space that messages may take.
+    pub fn spare_bytes(&self) -> u64 {
+        self.spare_bytes
+    }
+
+    /// Takes the driver's word on that.
+    pub fn set_spare_bytes(&mut self, bytes: u64) {
+        self.spare_bytes = bytes;
+        if bytes > 0 && !self.news_in_reserve.is_empty() {
+            self.news_in_reserve.clear();
+            self.emit_deferred();
         }
     }
 
@@ -214,6 +233,24 @@ impl Records {
         self.put(&Key::own(Table::Event).and(event.cursor.to_be_bytes()), &event);
         let mark = self.sync_soon();
         self.unsynced.push_back((mark, event));
+    }
+
+    /// Whether the log takes one more event on a subject that a peer can change without end.
+    pub fn admits_news(&mut self, group: GroupId, subject: impl AsRef<[u8]>) -> bool {
+        self.spare_bytes > 0 || {
+            let count = self.news_in_reserve.entry(deferred_key(group, subject).0).or_default();
+            *count = count.saturating_add(1);
+            *count <= tuning::NEWS_IN_RESERVE
+        }
+    }
+
+    /// Emits an event on such a subject, or else keeps it in place of the last until there is room.
+    pub fn emit_latest(&mut self, group: GroupId, subject: impl AsRef<[u8]>, what: Happening) {
+        if self.admits_news(group, &subject) {
+            self.emit(group, what);
+        } else {
+            self.put(&deferred_key(group, &subject), &(group, subject.as_ref(), what));
+        }
     }
 
     /// Asks for a sync now, and says which mark will cover all that has been written.
@@ -301,4 +338,16 @@ impl Records {
     fn want(&mut self, need: SyncNeed) {
         self.need = self.need.max(Some(need));
     }
+
+    fn emit_deferred(&mut self) {
+        let deferred: Vec<(GroupId, Vec<u8>, _)> = self.scan(&Key::own(Table::Told), usize::MAX);
+        for (group, subject, what) in deferred {
+            self.delete(&deferred_key(group, subject));
+            self.emit(group, what);
+        }
+    }
+}
+
+fn deferred_key(group: GroupId, subject: impl AsRef<[u8]>) -> Key {
+    Key::own(Table::Told).and(group.0).and(subject)
 }

@@ -102,6 +102,9 @@ pub const ROOM_FOR_REMOVALS: u64 = 16 << 20;
 pub const MOST_UNTOUCHED_WEIGHT: u64 = 64 << 20;
 /// The last of the disk, which their messages may not take: months of a busy group's talk.
 pub const KEPT_FROM_UNTOUCHED: u64 = 256 << 20;
+/// Events on a group's epoch, its standing or one update, inside the disk's reserve. An update
+/// takes three or four from its start to its last word.
+pub const NEWS_IN_RESERVE: u32 = 8;
 /// Writes that wait for a sync. Seconds of the fastest link, so only a hung disk gets here.
 pub const MOST_UNSYNCED_BYTES: u64 = 16 << 20;
 /// Messages that wait for the updates that would seat their senders. A few batches of backlog.

@@ -81,6 +81,8 @@ pub struct Branch {
     old: VecDeque<Old>,
     /// When to write the head's state, if the disk has an older one.
     write_at: Option<Instant>,
+    /// How the head was entered, if the disk has had no room for telling the client.
+    untold: Option<Via>,
 }
 
 impl Branch {
@@ -96,7 +98,7 @@ impl Branch {
             let (epoch, state) = stored.into_parts();
             Foothold { epoch: Arc::new(epoch), state, refreshes }
         });
-        let branch = Branch { group, head, old: VecDeque::new(), write_at: None };
+        let mut branch = Branch { group, head, old: VecDeque::new(), write_at: None, untold: None };
         branch.announce(records, keyring, now, Via::Processed(0));
         branch
     }
@@ -180,11 +182,14 @@ impl Branch {
         earliest([self.write_at, self.old.front().map(|old| old.left_at + tuning::OLD_STATE_LIFE)])
     }
 
-    /// Forgets the states that have had their time, and writes the head's if that is due.
-    pub fn tick(&mut self, records: &mut Records, now: Instant) {
+    /// Forgets the states that have had their time, and writes what is due of the head.
+    pub fn tick(&mut self, records: &mut Records, keyring: &mut Keyring, now: Instant) {
         self.old.retain(|old| now - old.left_at < tuning::OLD_STATE_LIFE);
         if self.write_at.is_some_and(|at| at <= now) {
             self.write(records);
+        }
+        if let Some(via) = self.untold.take_if(|_| records.spare_bytes() > 0) {
+            self.announce(records, keyring, now, via);
         }
     }
 
@@ -200,12 +205,16 @@ impl Branch {
     }
 
     /// Tells the keyring of the head, and the client too if it has not been told.
-    fn announce(&self, records: &mut Records, keyring: &mut Keyring, now: Instant, via: Via) {
+    fn announce(&mut self, records: &mut Records, keyring: &mut Keyring, now: Instant, via: Via) {
         let Some(Foothold { epoch, state, .. }) = &self.head else { return };
         keyring.set_head(now, Some((epoch, &state.read_key)));
         let key = Key::of(Table::Told, self.group).and("epoch");
         let told: Option<(Option<EpochId>, RosterHash)> = records.get(&key);
         if told.is_some_and(|(id, _)| id == Some(epoch.id)) {
+            return;
+        }
+        self.untold = (!records.admits_news(self.group, "epoch")).then_some(via);
+        if self.untold.is_some() {
             return;
         }
         let before = told.and_then(|(_, hash)| keyring.roster(records, hash)).unwrap_or_default();

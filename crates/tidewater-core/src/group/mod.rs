@@ -147,7 +147,7 @@ impl Group {
             return common.repair.updates.deadline(cx).unwrap_or(cx.now + tuning::PROSPECT_LIFE);
         }
         seen.follow_ledger(cx, common, reports, hellos.is_abreast());
-        common.keys.branch.tick(&mut cx.records, cx.now);
+        common.keys.branch.tick(&mut cx.records, &mut common.keys.keyring, cx.now);
         for (from, push) in common.repair.parking.poll(cx, &common.keys) {
             pushes.on_push(cx, common, from, push);
         }

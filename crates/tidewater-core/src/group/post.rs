@@ -24,7 +24,7 @@ use crate::{
 pub fn accept(cx: &mut Context, common: &mut Common, content: Content) -> Result<MessageId, Error> {
     let Common { keys, mail, .. } = common;
     keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
-    if cx.records.spare_bytes == 0 {
+    if cx.records.spare_bytes() == 0 {
         return Err(Error::DiskFull);
     }
     if mail.outbox.is_full() || cx.links.queued_bytes() > tuning::link::MOST_QUEUED_BYTES / 4 {

@@ -137,7 +137,7 @@ impl Presence {
                 self.rivals.clear();
             }
             cx.records.put(&Key::of(Table::Told, self.group).and("standing"), &standing);
-            cx.records.emit(self.group, Happening::Standing(standing));
+            cx.records.emit_latest(self.group, "standing", Happening::Standing(standing));
         }
     }
 }

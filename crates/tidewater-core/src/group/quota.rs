@@ -123,7 +123,7 @@ impl Quota {
     }
 
     fn is_short_of_disk(&self, cx: &Context) -> bool {
-        cx.records.spare_bytes <= if self.is_touched { 0 } else { tuning::KEPT_FROM_UNTOUCHED }
+        cx.records.spare_bytes() <= if self.is_touched { 0 } else { tuning::KEPT_FROM_UNTOUCHED }
     }
 
     fn is_crowded_out(&self, cx: &Context, added: u64, spare: u64) -> bool {

@@ -334,5 +334,5 @@ fn key(group: GroupId, row: &Row) -> Key {
 
 fn write(records: &mut Records, group: GroupId, row: &Row) {
     records.put(&key(group, row), row);
-    records.emit(group, Happening::Update(row.report.clone()));
+    records.emit_latest(group, row.report.id.0, Happening::Update(row.report.clone()));
 }

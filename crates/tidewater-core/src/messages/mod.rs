@@ -101,7 +101,7 @@ impl Mail {
         let (rations, limit) = if is_marked {
             (&mut self.marked_rations, tuning::MARKED_RATION.at_once)
         } else {
-            let share = records.spare_bytes / tuning::DISK_SHARES;
+            let share = records.spare_bytes() / tuning::DISK_SHARES;
             (&mut self.rations, share.max(tuning::MESSAGE_RATION.at_once))
         };
         // Names cost nothing to make up, so all that the ledger lacks share one ration.

@@ -168,7 +168,7 @@ impl Node {
     /// Tells the node how much more of the disk messages may take. The driver keeps a reserve
     /// beyond that, so that keys and removals go on. Until it is told, the node sees no limit.
     pub fn set_spare_bytes(&mut self, bytes: u64) {
-        self.cx.records.spare_bytes = bytes;
+        self.cx.records.set_spare_bytes(bytes);
     }
 
     /// The next event that has become durable since the node was opened. It must be drained.

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tidewater_core::{
     Config, GroupId, Identity, Instant, Node, Now, Number, PersonId,
-    api::{Content, DeliveryState, Error, MAX_TEXT_BYTES, Shortage},
+    api::{
+        Content, DeliveryState, Error, Happening, MAX_TEXT_BYTES, Shortage, Standing, UpdateState,
+    },
     codec,
     identity::{Profile, Signed},
     ledger::{
@@ -128,6 +130,107 @@ fn a_node_at_its_reserve_acknowledges_nothing_says_so_and_still_removes() {
     set_spare(&mut siege, 0, 1000 * MIB);
     siege.wait_for(SETTLE, |mesh| mesh.delivery(1, id, message).state == DeliveryState::Saved);
     siege.outlast(0..3, &mut culprit, flood);
+}
+
+/// Shows that node 0, inside its reserve, soon writes nothing more for some mischief.
+#[track_caller]
+fn assert_reserve_holds(
+    siege: &mut Siege,
+    enemy: &mut Enemy,
+    mut mischief: impl FnMut(&mut Enemy),
+) {
+    set_spare(siege, 0, 0);
+    siege.suffer(2 * SETTLE, enemy, &mut mischief);
+    let written = |siege: &Siege| (siege.events(0, siege.id).len(), siege.disk(0).rows().len());
+    let before = written(siege);
+    siege.suffer(SETTLE, enemy, &mut mischief);
+    assert_eq!(written(siege), before);
+}
+
+#[test]
+fn a_member_who_commits_without_end_does_not_fill_the_reserve_and_is_removed_there() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id, peers) = (siege.turn(3), siege.id, siege.people(0..3));
+    let mut steps = 0u32;
+    let mut flood = |culprit: &mut Enemy| {
+        steps += 1;
+        if steps.is_multiple_of(10) {
+            let epoch = culprit.forger.commit(&[], &[]);
+            peers.iter().for_each(|&peer| culprit.announce(peer, &epoch));
+        }
+    };
+    assert_reserve_holds(&mut siege, &mut culprit, &mut flood);
+    assert!(siege.head(0).tag().height > 250, "it has stopped following");
+
+    let removal = siege.remove(0, id, 3);
+    let is_out = |siege: &Siege| siege.agree(id, 0..3) && siege.roster(0, id) == (0..3).into();
+    siege.endure(SETTLE, &mut culprit, &mut flood, is_out);
+    assert!(siege.events(0, id).iter().any(|what| matches!(what,
+        Happening::Update(word) if (word.id, word.state) == (removal, UpdateState::Applied))));
+
+    set_spare(&mut siege, 0, 1000 * MIB);
+    siege.endure(2 * SETTLE, &mut culprit, &mut flood, |siege| {
+        let (told, head) = (siege.entered(0).pop().unwrap(), siege.head(0).epoch.id);
+        (told.id, told.removed) == (head, siege.people(3..4))
+    });
+    siege.outlast(0..3, &mut culprit, flood);
+}
+
+#[test]
+fn a_member_who_keeps_undoing_a_join_does_not_fill_its_starters_reserve() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id, victim) = (siege.turn(3), siege.id, siege.person(0));
+    let (dropped, package) = (siege.person(2), siege.package(2));
+    [1, 2].into_iter().for_each(|node| siege.inflict(node, NodeFault::Kill));
+    let mut steps = 0u32;
+    let mut flood = |culprit: &mut Enemy| {
+        steps += 1;
+        let epoch = match steps % 4 {
+            0 => culprit.forger.commit(&[], std::slice::from_ref(&package)),
+            2 => culprit.forger.commit(&[dropped], &[]),
+            _ => return,
+        };
+        culprit.announce(victim, &epoch);
+    };
+    assert_reserve_holds(&mut siege, &mut culprit, &mut flood);
+
+    let words = |siege: &Siege| {
+        siege.events(0, id).iter().filter(|what| matches!(what, Happening::Update(_))).count()
+    };
+    let before = words(&siege);
+    set_spare(&mut siege, 0, 1000 * MIB);
+    siege.suffer(MOMENT, &mut culprit, &mut flood);
+    assert!(words(&siege) > before + 8, "the word on the join was not changing");
+}
+
+#[test]
+fn a_schism_that_comes_and_goes_does_not_fill_the_reserve_and_the_last_word_is_told() {
+    for restarts in [false, true] {
+        let mut siege = Siege::start(4, 4);
+        let (mut thief, id, victim) = (siege.expel(3), siege.id, siege.person(0));
+        set_spare(&mut siege, 0, 0);
+        for you_stand in [false, true].into_iter().cycle().take(21) {
+            for _ in 0..2 {
+                thief.talk(victim, Talk::Hello(Hello { you_stand, ..thief.forger.hello() }));
+                siege.pass(4 * MOMENT, &mut [&mut thief]);
+            }
+            assert_eq!(siege.standing(0, id) == Some(Standing::Schism), !you_stand);
+        }
+        let schisms = |siege: &Siege| {
+            let events = siege.events(0, id);
+            events.iter().filter(|&what| *what == Happening::Standing(Standing::Schism)).count()
+        };
+        assert_eq!(schisms(&siege), 4);
+
+        if restarts {
+            siege.pass(SETTLE, &mut [&mut thief]);
+            siege.restart(0, NodeFault::Kill);
+        } else {
+            set_spare(&mut siege, 0, 1000 * MIB);
+        }
+        siege.pass(4 * MOMENT, &mut [&mut thief]);
+        assert_eq!(schisms(&siege), 5);
+    }
 }
 
 #[test]
