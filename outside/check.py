@@ -33,7 +33,7 @@ def parse_options():
          help=f"default {USUAL_NODES}")
     size("--large", action="store_true", help=f"{LARGE_NODES} nodes, with one group of {LARGE_GROUP}")
     add("--absence", type=int, default=400, help="epochs that one node misses (default 400)")
-    add("--ci", action="store_true", help="report the times to converge, but do not judge them")
+    add("--ci", action="store_true", help="report what depends on speed, but do not judge it")
     add("--out", type=Path, help="a new folder to keep the run in (default: kept if it fails)")
     add("--judge", type=Path, metavar="RECORD", help="run nothing, and judge this record.jsonl")
     options = parser.parse_args()

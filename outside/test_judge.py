@@ -4,9 +4,12 @@ Run with `python3 -m unittest discover -s outside`.
 """
 
 import copy
+import tempfile
 import unittest
+from pathlib import Path
 
 import judge
+from mesh.node import search
 
 GROUP = "river"
 A, B, C, D = PEOPLE = ["ann", "bo", "cy", "di"]
@@ -90,6 +93,10 @@ class Story:
         self.add("probe", "probe", want=[401, "bad_token"], status=401, changed=False,
                  reply={"error": "bad_token", "message": "Give the token"})
         self.add("file", "file", node=1, name="api-token", found=["token"])
+        self.add("file", "index", node=1, name="conversations.db", found=[])
+        self.add("lost_index", "lost index", node=1, files=["conversations.db"])
+        self.add("old_removal", "old removal", agreed=True, read=True, leaked=False)
+        self.add("death", "death", before="sent", after="saved", first="sent")
         self.add("wire", "wire", largest=1200, found=[])
         self.add("exchange", "chain", node=1, trouble="chain", agreed=True, seconds=2, read=True)
         self.add("full_disk", "full disk", node=1, status=503, reply={"error": "disk_full"},
@@ -129,7 +136,7 @@ def epoch(height):
 
 def view(standing, height, roster):
     return {"id": GROUP, "name": "River", "standing": standing,
-            "to_go": 0, "waiting": None, "flooding": [], "shortage": None,
+            "to_go": 0, "waiting": None, "flooding": [], "shortage": None, "two_faced": [],
             "members": [{"id": person} for person in roster],
             "epoch": {"id": epoch(height), "roster": roster, "key_fingerprint": height}}
 
@@ -260,6 +267,9 @@ TAMPERINGS = {
         "a long datagram": lambda s: s["wire"].update(largest=1201),
         "text on the air": lambda s: s["wire"].update(found=["text or name"]),
         "the token in the log": lambda s: s["file"].update(name="log"),
+        "text in the first index": lambda s: s["index"].update(found=["text or name"]),
+        "only the rebuilt index is searched": lambda s: s["index"].update(t=999),
+        "there was no index to delete": lambda s: s["lost index"].update(files=[]),
     },
     28: {
         "a higher epoch loses": lambda s: s.epoch(1, 3),
@@ -301,6 +311,21 @@ TAMPERINGS = {
         "in the future": lambda s: s["m1 at 1"].update(durable_by=2002),
         "before the send": lambda s: s["m1 at 1"].update(durable_by=998),
     },
+    39: {
+        "in an event": lambda s: s.event(1, "twins", {"sender": A, "contents": []}),
+        "in a view, for a while": lambda s: s.see(
+            1, {**view("member", 2, [A, B, C]), "two_faced": [A]}, survey="survey"),
+    },
+    40: {
+        "the join is overturned": lambda s: s["old removal"].update(agreed=False),
+        "the message never goes": lambda s: s["old removal"].update(read=False),
+        "the removed reads it": lambda s: s["old removal"].update(leaked=True),
+    },
+    41: {
+        "saved too soon": lambda s: s["death"].update(before="saved"),
+        "held up for good": lambda s: s["death"].update(after="sent"),
+        "saved with one holder": lambda s: s["death"].update(first="saved"),
+    },
 }
 
 
@@ -329,6 +354,13 @@ class Checks(unittest.TestCase):
             story.see(node, view("schism", 2, [A, B, C]))
         story.see(3, view("schism", 3, [D]))
         self.assertEqual(complaints(story, judge.epochs.members_converge), [])
+
+    def test_the_search_of_a_disk_finds_plain_text_in_any_file(self):
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "data").mkdir()
+            Path(folder, "data", "index").write_bytes(b"\xff\0the bridge\0")
+            found = list(search(Path(folder), {"text": "bridge", "token": "1234"}))
+        self.assertEqual(found, [("index", ["text"])])
 
 
 if __name__ == "__main__":

@@ -48,8 +48,16 @@ CHECKS = [
     views.conversations_have_one_order,
     views.safety_numbers_match,
     views.events_are_dated_truly,
+    views.nobody_honest_is_accused,
+    trials.a_removal_from_a_backup_undoes_nothing,
+    trials.the_dead_hold_up_saving_until_removed,
 ]
-TIMED = [epochs.members_converge_in_time, trials.troubled_members_converge_in_time]
+TIMED = [
+    epochs.members_converge_in_time,
+    trials.troubled_members_converge_in_time,
+    # A restored node listens for only 4 s.
+    trials.a_removal_from_a_backup_undoes_nothing,
+]
 EVENTUAL = [
     saved.owed_messages_are_shown,
     saved.accepted_messages_end_well,

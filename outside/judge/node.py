@@ -69,3 +69,8 @@ def nothing_is_in_the_clear(history):
     for file in history.of("file"):
         found = [name for name in file["found"] if name != "token" or file["name"] not in TOKEN_FILES]
         yield not found, f"node {file['node']}'s file {file['name']} holds: {found}"
+    for loss in history.of("lost_index"):
+        searched = {file["name"] for file in history.of("file")
+                    if file["node"] == loss["node"] and file["t"] <= loss["t"]}
+        yield (bool(loss["files"]) and searched.issuperset(loss["files"]),
+               f"node {loss['node']}'s index was not searched before it was deleted")

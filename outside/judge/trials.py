@@ -1,4 +1,4 @@
-"""What docs/ promise to a member who is behind another, has moved, or has a full disk."""
+"""What docs/ promise to a member who is behind another, has moved, has a full disk, is restored, or outlives another."""
 
 from .epochs import CONVERGENCE_S
 
@@ -27,3 +27,19 @@ def a_full_disk_stops_only_messages(history):
         yield history.person[node] not in trial["holders"], f"node {node} acknowledged a message"
         yield trial["agreed"], f"node {node}'s refresh was not carried out everywhere"
         yield trial["caught_up"], f"node {node} never got what it had missed"
+
+
+def a_removal_from_a_backup_undoes_nothing(history):
+    """A restored node's first removal overturns no join or removal that its backup lacks"""
+    for story in history.of("old_removal"):
+        yield story["agreed"], "the group never came to be the restored node, the witness and the joiner"
+        yield story["read"], "its members did not all read the restored node's message"
+        yield not story["leaked"], "someone who had been removed read it"
+
+
+def the_dead_hold_up_saving_until_removed(history):
+    """A message with one holder keeps the next from being saved, until the dead member is removed"""
+    for story in history.of("death"):
+        yield story["before"] == "sent", f"the next was {story['before']} before the removal"
+        yield story["after"] == "saved", f"the next was {story['after']} after the removal"
+        yield story["first"] == "sent", f"the message with one holder is {story['first']}"

@@ -64,3 +64,13 @@ def events_are_dated_truly(history):
                 message = history.by_text.get(shown["content"]["text"])
                 yield (not message or durable + ROUNDING_MS >= message.call["wall_ms"],
                        f"{name} is dated before {message}")
+
+
+def nobody_honest_is_accused(history):
+    """No honest sender is said to have signed twins, also after a restore or a wipe"""
+    for node, _, event in history.events("twins"):
+        yield False, f"node {node} accused node {history.node.get(event.body['sender'])} at {event.t:.1f} s"
+    for survey in history.of("survey"):
+        for group, views in history.views(survey).items():
+            for node, view in views.items():
+                yield not view["two_faced"], f"node {node} calls someone two-faced in group {group[:8]}"

@@ -9,6 +9,7 @@ import threading
 
 from .client import Client
 from .record import wall_ms
+from .responder import MARK
 
 
 class Unusable(Exception):
@@ -21,6 +22,13 @@ def doomed_process_group():
     script = "trap '' HUP; read _; kill -9 0"
     with subprocess.Popen(["sh", "-c", script], stdin=subprocess.PIPE, process_group=0) as reaper:
         yield reaper.pid
+
+
+def search(folder, secrets):
+    """Yields the name of each file under a folder, and those of the secrets that it shows."""
+    for file in filter(lambda path: path.is_file(), folder.rglob("*")):
+        content = file.read_bytes()
+        yield file.name, [name for name, secret in secrets.items() if secret.encode() in content]
 
 
 class Node:
@@ -75,6 +83,18 @@ class Node:
         self._follower.start()
         self.client = client
 
+    def take_name(self, name):
+        """Names the person, and learns their ID and card."""
+        _, me = self.client.call("PUT", "/v1/me", {"name": name})
+        self.person, self.card = me["id"], me["card"]
+
+    def kill_and_search(self):
+        """Kills the node, and records which secrets each of its files shows. Do so before deleting any."""
+        secrets = {"text or name": MARK, "token": self.client.token}
+        self.kill()
+        for name, found in search(self.folder, secrets):
+            self.note("file", name=name, found=found)
+
     def kill(self):
         """SIGKILL."""
         self.note_crash()
@@ -111,8 +131,10 @@ class Node:
 
     def lose_index(self):
         """Restarts without the app's index, which the node is to rebuild."""
-        self.kill()
-        for file in self.data.glob("conversations.db*"):
+        self.kill_and_search()
+        files = list(self.data.glob("conversations.db*"))
+        self.note("lost_index", files=[file.name for file in files])
+        for file in files:
             file.unlink()
         self.start()
 
@@ -126,7 +148,7 @@ class Node:
     def lose_disk(self, restore):
         """Kills the node, and leaves it the old copy or only its identity file."""
         self.note("log", events=self.client.log())
-        self.kill()
+        self.kill_and_search()
         shutil.rmtree(self.data)
         if restore:
             shutil.copytree(self.folder / "backup", self.data)

@@ -1,9 +1,10 @@
-"""A whole run: set-up, a long absence, trials, load with faults, quiet, and a last look."""
+"""A whole run: set-up, a long absence, trials, load with faults, quiet, a last look, and two asides."""
 
 import random
 import time
 
 from . import answers, faults
+from .asides import Asides
 from .node import Node, Unusable, doomed_process_group
 from .probes import probe
 from .relay import Relay
@@ -26,6 +27,7 @@ class Run:
     def __init__(self, options, record, settled):
         self._options, self._record, self._settled = options, record, settled
         self._relay = Relay(options.nodes, self._rng("relay"), {"text or name": MARK.encode()})
+        self._asides = Asides(options, record, self._rng("asides"))
         self._nodes, self._responders = [], []
 
     def play(self):
@@ -47,6 +49,7 @@ class Run:
             self._load()
             self._quiet()
             self._last_look()
+            self._asides.play(self._relay.conditions.loss, process_group)
 
     def _rng(self, purpose):
         return random.Random(f"{self._options.seed}/{purpose}")
@@ -57,8 +60,7 @@ class Run:
         largest, count = (LARGE_GROUP, USUAL_NODES) if self._options.large else (count, count)
         for node in self._nodes:
             node.start()
-            _, me = node.client.call("PUT", "/v1/me", {"name": f"{MARK} {node.index}"})
-            node.person, node.card = me["id"], me["card"]
+            node.take_name(f"{MARK} {node.index}")
             self._overhear(f"ID of node {node.index}", node.person)
         groups = []
         for size in (largest, count * 2 // 3, count // 2, 5, 3, 2):
@@ -138,10 +140,5 @@ class Run:
         for responder in self._responders:
             answers.ask(responder)
         for node in self._nodes:
-            secrets = {"text or name": MARK, "token": node.client.token}
-            node.kill()
-            for file in filter(lambda path: path.is_file(), node.folder.rglob("*")):
-                content = file.read_bytes()
-                found = [name for name, secret in secrets.items() if secret.encode() in content]
-                node.note("file", name=file.name, found=found)
+            node.kill_and_search()
         self._record.add("wire", **self._relay.wire())
