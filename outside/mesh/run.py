@@ -136,7 +136,10 @@ class Run:
         for node in self._nodes:
             node.note("log", events=node.client.log())
             node.note("stats", stats=node.client.get("/v1/stats"))
-        self._rng("index").choice(self._nodes).lose_index()
+        # A node has no index until the app's routes are first used.
+        forgetful = self._rng("index").choice(self._responders)
+        answers.ask(forgetful)
+        forgetful.node.lose_index()
         for responder in self._responders:
             answers.ask(responder)
         for node in self._nodes:
