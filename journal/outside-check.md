@@ -98,3 +98,28 @@ measure that catch-up too. In a group of 14 the trial took at most 2 s in these 
 
 **Since [ties and proxies](large-meshes.md)** seeds 612 and 633 have run once more each. No check failed, and the member with one link
 took 1.3 and 2.1 s. Seeds 611 and 631 were not run again.
+
+## Wire version 3, and three more checks
+
+Checks 39 to 41 are for what was newly promised: no false accusation of twins, a removal from an old backup, and a death in a group of three.
+The last two need a third lost disk and a node that stays dead, so they have five nodes of their own, and the main run is as it was.
+Each was tried once on an earlier build with wire version 2, and failed: the joiner's seat was overturned, and the later message was
+never saved. Each passed its one trial on a build from shortly before 2c7d921. Check 39 has failed only on tampered records.
+
+**My mistake: no index was ever deleted.** The search for plain text used to come last, so it missed the disks that had been wiped
+or restored, and the deleted index. It now comes before each deletion too, and check 27 demands that there was an index to search.
+That failed at once (seed 801): a node makes its index only when the app is first used. So **no earlier run tried that a deleted
+index is rebuilt**, though check 36 said so. The node now reads its conversations first. Seed 801 was run again for that reason alone.
+
+**The API says more than the node does.** OpenAPI says of `saved` that all earlier messages are on three disks too. Check 41 shows one
+that is on two, as [the promises](../docs/promises.md#1-saved) allow. Check 18 keeps to OpenAPI, since nobody stays dead in the main run.
+
+**On 2c7d921,** with 14 nodes, on 32 cores under a load of 18 to 106:
+
+| seed | loss | forks | 400 epochs caught up in | converged within | with one link | checks |
+|---|---|---|---|---|---|---|
+| 801 | 5% | 22 | 3.3 s | 0.6 s | 1.1 s | **27 failed**, as above; no case for 16 and 30 |
+| 801 again | 5% | 25 | 3.4 s | 1.1 s | 0.4 s | all 41 held |
+| 802 | 10% | 29 | 2.7 s | 2.4 s | 1.7 s | 40 held; no case for 16 |
+| 803 | 10% | 32 | 3.0 s | 0.6 s | 2.4 s | all 41 held |
+| 804 | 2% | 22 | 2.2 s | 1.1 s | 1.3 s | 40 held; no case for 30 |
