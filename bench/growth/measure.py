@@ -8,6 +8,7 @@ from pathlib import Path
 
 import real
 import simulated
+import thinnest
 
 SWEEPS = {
     "size": simulated.size,
@@ -15,6 +16,7 @@ SWEEPS = {
     "load-100": partial(simulated.load, 100),
     "load-500": partial(simulated.load, 500),
     "flood": simulated.flood,
+    "thinnest": thinnest.sweep,
     "size-real": real.size,
     "groups-real": real.groups,
     "history-real": real.history,

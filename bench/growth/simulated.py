@@ -35,19 +35,29 @@ updates_per_group_per_hour = 40
 {rest}"""
 
 
-def play(setup, name, text):
-    """Simulates a scenario. A broken promise is a figure here; only an unusable run is an error."""
+def simulate(setup, name, text, seed):
+    """A scenario's report. A broken promise is a figure here; only an unusable run is an error."""
     folder = setup.out / name
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "scenario.toml").write_text(text)
     command = [setup.programs / "tidewater-drill", folder / "scenario.toml", "--simulated"]
-    command += ["--out", folder, "--seed", str(setup.seed)]
+    command += ["--out", folder, "--seed", str(seed)]
     run = subprocess.run(command, capture_output=True, text=True, check=False)
     if run.returncode not in (0, 1):
         raise RuntimeError(f"{folder}: {run.stderr}")
     # A heavy load's history takes a gigabyte, and the seed gives it again.
     (folder / "history.jsonl").unlink()
-    report = json.loads((folder / "report.json").read_text())
+    return json.loads((folder / "report.json").read_text())
+
+
+def broken(report):
+    """How often any promise was broken."""
+    return sum(tally["broken"] for tally in report["promises"].values())
+
+
+def play(setup, name, text):
+    """The waits and bytes of one run."""
+    report = simulate(setup, name, text, setup.seed)
     air, diagnostics = report["air"], report["diagnostics"]
     return {
         "sent": report["messages"]["sent"],
@@ -58,7 +68,7 @@ def play(setup, name, text):
         "B/s a node": diagnostics["load_bytes_per_node_per_s"],
         "air / floor": air["bytes"] / air["floor_bytes"],
         "never shown": report["never_shown"],
-        "broken": sum(tally["broken"] for tally in report["promises"].values()),
+        "broken": broken(report),
     }
 
 
