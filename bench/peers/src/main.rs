@@ -18,6 +18,9 @@ struct Cli {
     /// Makes only these comparisons.
     #[arg(long)]
     only: Option<Part>,
+    /// Runs only these contenders. The peers' rows do not change with Tidewater's code.
+    #[arg(long)]
+    side: Option<Side>,
     /// The size of the group.
     #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u32).range(130..=500))]
     members: u32,
@@ -37,14 +40,21 @@ enum Part {
     Keys,
 }
 
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Side {
+    Tidewater,
+    Peers,
+}
+
 fn main() -> Result<()> {
     let cli = Cli::parse();
     let world = World::new(cli.seed, cli.members)?;
+    let sides = cli.side.map_or(vec![Side::Tidewater, Side::Peers], |side| vec![side]);
     if cli.only != Some(Part::Keys) {
-        spread::compare(&world, &cli.iroh)?;
+        spread::compare(&world, &sides, &cli.iroh)?;
     }
     if cli.only != Some(Part::Spread) {
-        keys::compare(&world)?;
+        keys::compare(&world, &sides)?;
     }
     Ok(())
 }

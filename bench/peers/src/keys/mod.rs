@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cpu_time::ThreadTime;
+use rayon::prelude::*;
 
-use crate::world::World;
+use crate::{Side, world::World};
 
 const MISSED_COMMITS: usize = 400;
 const CONCURRENT_UPDATES: usize = 60;
@@ -54,22 +55,26 @@ struct Storm {
     member_cpu: Duration,
 }
 
+/// One side's rows in both tables.
+struct Rows {
+    catch_ups: Vec<CatchUp>,
+    /// For each contender, in a young and in a used group.
+    storms: Vec<[Storm; 2]>,
+}
+
 /// Prints both tables.
-pub fn compare(world: &World) -> Result<()> {
+pub fn compare(world: &World, sides: &[Side]) -> Result<()> {
     let cast = Cast::draw(world);
-    let ((ours, openmls), (p2panda, beekem)) = rayon::join(
-        || rayon::join(|| tidewater::run(world, &cast), || openmls::run(world, &cast)),
-        || rayon::join(|| p2panda::run(world, &cast), || beekem::run(world, &cast)),
-    );
-    let (rejoins, ours) = ours?;
-    let catch_ups = rejoins.into_iter().chain(openmls?);
+    let rows: Vec<_> =
+        sides.par_iter().map(|side| run(side, world, &cast)).collect::<Result<_>>()?;
+    let catch_ups = rows.iter().flat_map(|rows| &rows.catch_ups);
 
     println!("\nCatching up on {MISSED_COMMITS} commits, {} members\n", cast.members);
     println!("| | KB, the member | KB, each other | ms on the link | CPU ms, the member |");
     println!("|---|--:|--:|--:|--:|");
     for CatchUp { method, bytes, time, cpu, others_bytes } in catch_ups {
-        let (bytes, others, cpu) = (kb(bytes), kb(others_bytes), cpu.map_or("".into(), ms));
-        println!("| {method} | {bytes} | {others} | {} | {cpu} |", ms(time));
+        let (bytes, others, cpu) = (kb(*bytes), kb(*others_bytes), cpu.map_or("".into(), ms));
+        println!("| {method} | {bytes} | {others} | {} | {cpu} |", ms(*time));
     }
 
     println!("\n{CONCURRENT_UPDATES} refreshes at once, {} members\n", cast.members);
@@ -77,9 +82,8 @@ pub fn compare(world: &World) -> Result<()> {
         "| group | | KB to a member | KB from the busiest | ms on the link | CPU ms a member |"
     );
     println!("|---|---|--:|--:|--:|--:|");
-    let contenders = [ours, p2panda?, beekem?];
     for (at, age) in ["young", "used"].into_iter().enumerate() {
-        for storm in contenders.iter().map(|storms| &storms[at]) {
+        for storm in rows.iter().flat_map(|rows| &rows.storms).map(|storms| &storms[at]) {
             let (bytes, busiest) = (kb(storm.member_bytes), storm.busiest_bytes.map(kb));
             let (busiest, time) = (busiest.unwrap_or_default(), ms(storm.time));
             let (method, cpu) = (storm.method, ms(storm.member_cpu));
@@ -87,6 +91,22 @@ pub fn compare(world: &World) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn run(side: &Side, world: &World, cast: &Cast) -> Result<Rows> {
+    match side {
+        Side::Tidewater => {
+            let (catch_ups, storms) = tidewater::run(world, cast)?;
+            Ok(Rows { catch_ups, storms: vec![storms] })
+        }
+        Side::Peers => {
+            let (openmls, (p2panda, beekem)) = rayon::join(
+                || openmls::run(world, cast),
+                || rayon::join(|| p2panda::run(world, cast), || beekem::run(world, cast)),
+            );
+            Ok(Rows { catch_ups: openmls?.into(), storms: vec![p2panda?, beekem?] })
+        }
+    }
 }
 
 impl Cast {

@@ -16,7 +16,7 @@ use tidewater_drill::{
     time::{self, MILLISECOND, Micros, SECOND},
 };
 
-use crate::world::World;
+use crate::{Side, world::World};
 
 const LOSSES_PERCENT: [u8; 2] = [0, 5];
 /// About what the largest group of main.toml carries.
@@ -51,11 +51,14 @@ struct Shown {
 }
 
 /// Prints the table.
-pub fn compare(world: &World, tunings: &[Tuning]) -> Result<()> {
+pub fn compare(world: &World, sides: &[Side], tunings: &[Tuning]) -> Result<()> {
     println!("\nSpreading to {} members, seed {}\n", world.members, world.seed);
     println!("| senders | loss | | p50 ms | p99 ms | max ms | never shown | bytes a delivery |");
     println!("|---|--:|---|--:|--:|--:|--:|--:|");
-    let contenders = [None].into_iter().chain(tunings.iter().map(Some));
+    let contenders = sides.iter().flat_map(|side| match side {
+        Side::Tidewater => vec![None],
+        Side::Peers => tunings.iter().map(Some).collect(),
+    });
     let cases = [("all", world.members), ("one", 1)].into_iter().flat_map(|senders| {
         let rows = |loss| contenders.clone().map(move |tuning| (senders, loss, tuning));
         LOSSES_PERCENT.map(rows).into_iter().flatten()

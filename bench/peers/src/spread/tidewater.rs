@@ -39,7 +39,7 @@ impl Contender for Group {
         self.mesh.run_until(self.formed_at + until);
         let observations = self.mesh.take_observations();
         let shown = |Observation { at, node, seen }| match seen {
-            Seen::Event(Event { what: Happening::Shown(message), .. }) => {
+            Seen::Event(Event { what: Happening::Shown(message), .. }, _) => {
                 Some(Shown { at: at - self.formed_at, reader: node, text: message.content.text })
             }
             _ => None,
