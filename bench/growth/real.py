@@ -16,8 +16,9 @@ from node import Node
 from simulated import GROUPS_A_NODE, SIZES
 
 HISTORIES = [1_000, 10_000, 100_000, 300_000, 1_000_000]
-# Joins and removals. At the stated rate a group makes 640 a day.
-CHANGES = [100, 300, 1_000, 3_000, 10_000]
+# Joins and removals. At the stated rate a group makes 640 a day. The last is about as many as
+# three members may make at once: beyond some 2,400 each, they are told to wait.
+CHANGES = [120, 300, 1_200, 3_000, 6_000]
 # 40 updates an hour in a group of 220 at the stated load. History is epochs as well as messages.
 MESSAGES_AN_EPOCH = 1000
 # A send waits for its sync, so it takes many at once to write a history in minutes.
@@ -74,14 +75,15 @@ class Trio:
                 node.call("POST", f"{path}/refresh", None, connection)
 
     def change_seats(self, count):
-        """Removes absent members and invites them again, one update after another."""
-        founder, path = self.nodes[0], f"/v1/groups/{self.groups[0]}/members"
-        for _ in range(count // 2):
-            card = random.choice(self.absent_cards)
-            person = founder.call("POST", "/v1/cards/read", {"card": card})["id"]
-            founder.call("DELETE", f"{path}/{person}")
-            founder.call("POST", path, {"cards": [card]})
-        wait_until(self.agree, "the changes to settle")
+        """Each node in turn removes absent members and invites them again, one after another."""
+        path = f"/v1/groups/{self.groups[0]}/members"
+        for node in self.nodes:
+            for _ in range(count // 2 // len(self.nodes)):
+                card = random.choice(self.absent_cards)
+                person = node.call("POST", "/v1/cards/read", {"card": card})["id"]
+                node.call("DELETE", f"{path}/{person}")
+                node.call("POST", path, {"cards": [card]})
+            wait_until(self.agree, "the changes to settle")
 
     def measure(self):
         """Figures of the second node, which joined as most members do."""
