@@ -8,7 +8,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 from matplotlib.ticker import EngFormatter
 
-WAITS = ["p99 ms", "p50 ms"]
+WAITS = ["later p99 ms", "p50 ms"]
 MEMORY = ["peak MB, busy", "peak MB, restarted"]
 STARTS = ["slowest start ms", "start ms"]
 

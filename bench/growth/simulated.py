@@ -1,6 +1,7 @@
 """Waits and bytes: generated scenarios, played by the simulator and judged by the verdict."""
 
 import json
+import math
 import subprocess
 from pathlib import Path
 
@@ -12,6 +13,9 @@ LOADS = {100: [5, 25, 50, 75, 100, 150, 200, 400, 800], 500: [25, 50, 75, 100, 1
 FLOODS = [1000, 3000, 6000, 12000]
 # Fewer would leave the slowest 1% to a handful of messages.
 MESSAGES_A_RUN = 500
+# The load begins as soon as the groups have formed, and new members listen for up to this long
+# before they seal anything.
+LISTENING_US = 4_000_000
 
 
 def scenario(nodes, duration_s, size, count=1, per_min=3.0, rest=""):
@@ -45,9 +49,27 @@ def simulate(setup, name, text, seed):
     run = subprocess.run(command, capture_output=True, text=True, check=False)
     if run.returncode not in (0, 1):
         raise RuntimeError(f"{folder}: {run.stderr}")
+    later = later_p99_ms(folder / "history.jsonl")
     # A heavy load's history takes a gigabyte, and the seed gives it again.
     (folder / "history.jsonl").unlink()
-    return json.loads((folder / "report.json").read_text())
+    return json.loads((folder / "report.json").read_text()) | {"later_p99_ms": later}
+
+
+def later_p99_ms(history):
+    """The p99 of the wait, without the messages that were due while members may have listened."""
+    later_from, due_by_call, due_by_id, waits_us = math.inf, {}, {}, []
+    with open(history) as lines:
+        for at, record in map(json.loads, lines):
+            match record:
+                case {"phase": "load"}:
+                    later_from = at + LISTENING_US
+                case {"call": {"call": call, "due": due}} if due >= later_from:
+                    due_by_call[call] = due
+                case {"reply": {"call": call, "outcome": {"accepted": id}}} if call in due_by_call:
+                    due_by_id[id] = due_by_call[call]
+                case {"event": {"is": {"shown": {"id": id}}}} if id in due_by_id:
+                    waits_us.append(at - due_by_id[id])
+    return sorted(waits_us)[len(waits_us) * 99 // 100] / 1e3 if waits_us else ""
 
 
 def broken(report):
@@ -64,6 +86,7 @@ def play(setup, name, text):
         "told to wait": diagnostics["rejected"].get("busy", 0),
         "p50 ms": report["shown_ms"]["p50"],
         "p99 ms": report["shown_ms"]["p99"],
+        "later p99 ms": report["later_p99_ms"],
         "saved p99 ms": report["saved_ms"]["p99"],
         "B/s a node": diagnostics["load_bytes_per_node_per_s"],
         "air / floor": air["bytes"] / air["floor_bytes"],
