@@ -42,3 +42,18 @@ the link's cap allows, and Tidewater its real traffic. That is biased against us
   removals. Most of that was the script reading the event logs, which it now does beforehand.
 - **Invitees who are running are found slowly among many who are not**: 2 of 499 knew nothing of the
   group after 100 s. The script now adds the running ones first. It was not cured in the commit measured.
+
+## What measuring again found
+
+- **The comparison no longer built**: nothing in the default build notices. The peers' rows do not depend on the
+  node, so `--side` now runs them apart. Their p99s came out within 5% of the first time.
+- **The sweep of joins and removals crawled** after some 2,400. That is the ration on one member's
+  updates, which is newer than the script. Three members now share the work, and it ends at 6,000.
+- **Its disk grew with the square**: 75 MB at 6,000. Counting the events in the log gave 95,000 words on one member's 800
+  updates. Each removal turned every earlier removal of that person to pending and back.
+- **p99 at 100 members had gone from 152 to 584 ms.** The first guess, removals that wait to be signed, was
+  wrong: the run has no updates. All nine slow messages were due in the first second, and their senders held them as
+  waiting, as a node does while it listens. Which change brought that about was not traced. The tables keep the verdict's p99, and
+  add one without the first 4 s, which is 146 ms. With nothing left out, that script gives the verdict's 584.
+- **The table of thinnest links had no script.** Now it has one, which goes down from the fastest link and stops at
+  the first late heal, so it would miss a thinner link that does better.
