@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use tidewater_core::{
-    Identity, Instant, PersonId, codec,
+    Identity, Instant, Number, PersonId, UpdateId, codec,
     epochs::header::{EpochTag, body_hash},
+    forensics,
     identity::Signed,
     ledger::update::{Action, Update},
     messages::sealed::Receipt,
@@ -20,11 +21,11 @@ use tidewater_hostile::Intruder;
 
 use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
 
-const MB: i64 = 1_000_000;
+pub const MB: i64 = 1_000_000;
 
 /// The most that the heap grows by while an enemy says something at every step. All of the mesh,
 /// its disks and the enemy are in it too.
-fn growth(
+pub fn growth(
     siege: &mut Siege,
     enemy: &mut Enemy,
     steps: u32,
@@ -39,7 +40,7 @@ fn growth(
     allocation_counter::measure(|| siege.suffer(span, enemy, mischief)).bytes_max as i64
 }
 
-fn made_up(count: u32) -> EpochTag {
+pub fn made_up(count: u32) -> EpochTag {
     EpochTag { height: 5, hash: codec::hash("made up", &count) }
 }
 
@@ -408,4 +409,32 @@ fn the_people_of_a_removed_members_own_ledger_are_bounded() {
     let node = siege.node(0).unwrap().0;
     assert_eq!((0..1500).filter(|&n| node.card_of(puppet(n).id()).is_some()).count(), 1000);
     siege.outlast(0..3, &mut thief, |_| ());
+}
+
+#[test]
+fn messages_that_wait_for_updates_that_never_come_are_bounded() {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, mut accomplice, victim) = (siege.turn(3), siege.turn(2), siege.person(0));
+    // A removal that vouches for them lets them past the 50 a second.
+    let (person, seen) = (thief.forger.id(), vec![Number { run: [7; 5], count: 3000 }]);
+    let removal = accomplice.forger.update(Action::Remove { person, generation: 0, seen });
+    accomplice.push(victim, Item::Update(removal, Vec::new()));
+    siege.pass(4 * MOMENT, &mut [&mut thief, &mut accomplice]);
+    let unknown = vec![UpdateId::default()];
+    let epoch = thief.forger.falsify(|header| (header.author, header.ledger) = (person, unknown));
+    for batch in 0..30u32 {
+        let message = |n: u32| thief.forger.message(&epoch, 100 * batch + n, "x");
+        thief.talk(victim, Talk::Backlog(epoch.backlog((1..=100).map(message).collect())));
+        // Without a sync, the bound on what waits for one would stop them sooner.
+        let id = siege.id;
+        siege.send(0, id, "synced");
+        siege.pass(MOMENT / 5, &mut [&mut thief, &mut accomplice]);
+    }
+    siege.pass(4 * MOMENT, &mut [&mut thief, &mut accomplice]);
+
+    let mut held = forensics::sealed_messages(siege.disk(0), siege.id);
+    held.retain(|sealed| sealed.envelope.epoch == epoch.tag());
+    assert_eq!(held.len(), 2048);
+    assert!(siege.shown(0).iter().all(|message| message.sender != person));
+    siege.outlast(0..2, &mut accomplice, |_| ());
 }

@@ -1,9 +1,11 @@
 //! Attacks that work. They are here so that what the threat model admits stays true.
 
 use tidewater_core::{
+    Identity, Instant,
     api::{DeliveryState, Standing},
     codec, forensics,
-    identity::Signed,
+    identity::{Card, Profile, Signed},
+    ledger::update::{Action, Invite},
     messages::{
         sealed::{Receipt, Sealed},
         tally::Tally,
@@ -12,6 +14,7 @@ use tidewater_core::{
     wire::{Basis, Item, Talk, Want},
 };
 use tidewater_drill::scenario::{NodeFault, NodeSet};
+use tidewater_hostile::{Forger, Intruder};
 
 use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
 
@@ -193,4 +196,151 @@ fn a_listener_who_has_someones_id_can_tell_which_handshakes_are_for_them() {
         let is_match = blake3::keyed_hash(&wanted.0, covered).as_bytes().starts_with(mac);
         assert_eq!(is_match, opening.to == address);
     }
+}
+
+#[test]
+fn replayed_openings_keep_new_sessions_from_forming_though_old_ones_go_on() {
+    let [mut old, mut new, mut replayed, mut callee] =
+        [1, 2, 3, 4].map(|secret| Intruder::new(Identity::from_secret(&[secret; 32])));
+    let (person, at) = (Identity::from_secret(&[4; 32]).id(), |n| ([127, 0, 1, n], 9).into());
+    [&mut old, &mut new, &mut replayed].into_iter().for_each(|it| it.locate(person, at(4)));
+    replayed.say_bytes(person, b"");
+    let opening = replayed.poll_transmit(Instant(0)).unwrap().bytes;
+    let (group, mut heard) = (Default::default(), Vec::new());
+    // A second of quiet, three of replays, and quiet again.
+    for ms in 0..10_000u64 {
+        let now = Instant(1000 * ms);
+        for n in (0..3).filter(|_| (1000..4000).contains(&ms)) {
+            callee.receive(now, ([127, 0, 2, n], ms as u16).into(), &opening);
+        }
+        [0, 2000].contains(&ms).then(|| old.talk(person, group, Talk::Tie));
+        (ms == 2000).then(|| new.talk(person, group, Talk::Tie));
+        for (n, caller) in [(1, &mut old), (2, &mut new)] {
+            while let Some(datagram) = caller.poll_transmit(now) {
+                callee.receive(now, at(n), &datagram.bytes);
+            }
+            while let Some(reply) = callee.poll_transmit(now) {
+                (reply.to == at(n)).then(|| caller.receive(now, at(4), &reply.bytes));
+            }
+        }
+        heard.extend(callee.take_news().iter().map(|_| ms));
+    }
+    assert!(matches!(heard[..], [0..1000, 2000, 4000..10_000]), "{heard:?}");
+}
+
+#[test]
+fn anyone_with_a_card_can_put_a_node_in_a_group_and_have_it_keep_calling_any_address() {
+    let mut siege = Siege::start(2, 3);
+    let (puppet, address) = (Identity::from_secret(&[9; 32]), ([127, 0, 9, 9], 53).into());
+    let profile =
+        Profile { person: puppet.id(), name: "x".into(), address, version: 0, card: [0; 2] };
+    let card = Card { profile: Signed::new(&puppet, profile), package: None };
+    let (group, cards) = (siege.create_group(2..3), [siege.card(0), card.to_text()]);
+    siege.command(2, |node, now| node.add(now, group, &cards));
+    siege.wait_for(SETTLE, |mesh| mesh.standing(0, group) == Some(Standing::Member));
+    siege.inflict(2, NodeFault::Kill);
+    siege.run_for(60 * SETTLE);
+    siege.take_tapped();
+    siege.run_for(30 * SETTLE);
+
+    let mut calls = siege.take_tapped();
+    calls.retain(|datagram| (datagram.from, datagram.to) == (0, address));
+    assert!(!calls.is_empty() && calls.iter().all(|call| call.bytes.len() <= 200));
+}
+
+#[test]
+fn a_removed_members_guests_can_write_and_once_they_are_a_thousand_nobody_elses_can() {
+    let mut siege = Siege::start(5, 5);
+    let (mut thief, mut rival, victim) = (siege.expel(4), siege.expel(3), siege.person(0));
+    let bring = |siege: &mut Siege, host: &mut Enemy, guests: Vec<Identity>| {
+        guests.iter().for_each(|guest| _ = host.forger.invite(guest, 0));
+        host.talk(victim, Talk::Hello(host.forger.hello()));
+        siege.suffer(4 * MOMENT, host, |host| _ = host.listen());
+    };
+    let write = |siege: &mut Siege, host: &mut Enemy, number: u8| {
+        let mut guest = siege.stranger(number, 3);
+        bring(siege, host, vec![guest.forger.identity.clone()]);
+        let epoch = guest.forger.invent(1, [victim]);
+        let message = guest.forger.message(&epoch, 1, &format!("guest {number}"));
+        guest.talk(victim, Talk::Backlog(epoch.backlog(vec![message])));
+        siege.pass(2 * SETTLE, &mut [&mut guest, host]);
+    };
+    write(&mut siege, &mut thief, 1);
+    write(&mut siege, &mut rival, 2);
+    for round in 0..10u32 {
+        let puppet = |n: u32| Identity::from_secret(&codec::hash("puppet", &(round, n)));
+        bring(&mut siege, &mut thief, (0..100).map(puppet).collect());
+    }
+    write(&mut siege, &mut rival, 3);
+
+    assert_eq!(siege.inbox(0, siege.id), ["guest 1", "guest 2"]);
+    assert!(siege.shown(0).iter().all(|message| message.after_removal));
+}
+
+#[test]
+fn a_removed_member_writes_under_a_made_up_name_and_crowds_out_another_former_member() {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, mut honest, victim) = (siege.expel(3), siege.expel(2), siege.person(0));
+    let mut alias = Forger::new(Identity::from_secret(&[9; 32]), siege.disk(3), siege.id);
+    let epoch = alias.invent(1, [victim]);
+    for count in 1..=200 {
+        let spam = (0..5).map(|n| alias.message(&epoch, 5 * count + n, "spam")).collect();
+        thief.talk(victim, Talk::Backlog(epoch.backlog(spam)));
+        if count % 10 == 0 {
+            let late = honest.forger.message(&honest.forger.head, count, "late");
+            honest.push(victim, Item::Message(late));
+        }
+        siege.pass(MOMENT / 50, &mut [&mut thief, &mut honest]);
+    }
+    siege.pass(2 * SETTLE, &mut [&mut thief, &mut honest]);
+
+    let from = |person| siege.shown(0).iter().filter(|it| it.sender == person).count();
+    let shown = [alias.id(), honest.forger.id()].map(from);
+    assert!(shown[0] > 50 && (1..20).contains(&shown[1]), "{shown:?}");
+}
+
+#[test]
+fn a_removed_member_can_lead_away_a_member_who_has_not_heard_and_those_whom_it_invites_again() {
+    let mut siege = Siege::start(4, 4);
+    let (id, unaware, guest) = (siege.id, siege.person(2), siege.person(1));
+    siege.partition([0..2, 2..4]);
+    let mut thief = siege.expel(3);
+    let (person, profile) = (thief.forger.id(), Card::from_text(&siege.card(1)).unwrap().profile);
+    assert!(!siege.is_seated(1, person));
+    thief.reaches = (2..3).into();
+    siege.people(0..2).into_iter().for_each(|person| _ = thief.forger.remove(person));
+    thief.forger.update(Action::Join(vec![Invite { profile, generation: 1 }]));
+    (0..5).for_each(|n| _ = thief.forger.update(Action::Rename(format!("longer {n}"))));
+    thief.talk(unaware, Talk::Hello(thief.forger.hello()));
+    siege.suffer(4 * MOMENT, &mut thief, |thief| _ = thief.listen());
+    siege.heal();
+    siege.suffer(3 * SETTLE, &mut thief, |thief| _ = thief.listen());
+
+    assert!(siege.is_seated(1, guest) && siege.is_seated(1, person));
+    assert_eq!(siege.group(1, id).unwrap().questions, [person]);
+}
+
+#[test]
+fn a_removed_member_can_tie_a_large_group_together_and_so_multiply_its_hellos() {
+    let costs = [false, true].map(|is_tying| {
+        let mut siege = Siege::start(32, 32);
+        let (mut thief, id, people) = (siege.expel(31), siege.id, siege.people(0..31));
+        let names: Vec<_> = people.iter().map(|person| codec::prefix(&person.0)).collect();
+        for &peer in people.iter().filter(|_| is_tying) {
+            thief.talk(peer, Talk::Entrust(names.clone()));
+        }
+        siege.pass(SETTLE, &mut [&mut thief]);
+        let sent = |siege: &Siege| -> u64 {
+            (0..31).map(|node| siege.node(node).unwrap().0.stats().bytes_sent).sum()
+        };
+        let before = sent(&siege);
+        for writer in 0..20 {
+            siege.send(writer, id, "ordinary talk");
+            siege.pass(2 * MOMENT, &mut [&mut thief]);
+        }
+        let cost = sent(&siege) - before;
+        siege.outlast(0..31, &mut thief, |_| ());
+        cost
+    });
+    assert!(costs[1] > 10 * costs[0], "{costs:?}");
 }

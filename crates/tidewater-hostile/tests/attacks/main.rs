@@ -3,6 +3,7 @@
 
 mod brief;
 mod door;
+mod frames;
 mod greed;
 mod hoarding;
 mod interop;
@@ -11,6 +12,7 @@ mod member;
 mod outsider;
 mod pieces;
 mod provider;
+mod recording;
 mod removed;
 mod shares;
 mod siege;

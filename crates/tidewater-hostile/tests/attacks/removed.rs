@@ -2,13 +2,15 @@
 
 use tidewater_core::{
     Identity,
-    api::DeliveryState,
+    api::{DeliveryState, Standing},
     codec, forensics,
     identity::Card,
+    ledger::update::{Action, Invite},
     mls::Stamp,
-    wire::{Frame, Item, Reached, Talk},
+    wire::{Basis, BodyKind, Frame, Item, Reached, Talk, Want},
 };
 use tidewater_drill::scenario::NodeFault;
+use tidewater_hostile::Forger;
 
 use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
 
@@ -235,4 +237,89 @@ fn a_removed_member_who_offers_a_route_and_drops_all_does_not_cut_two_members_of
     });
     siege.refresh(2, id);
     siege.outlast(0..3, &mut thief, offer);
+}
+
+#[test]
+fn a_removed_member_who_is_a_route_sees_notices_and_commits_and_gets_no_key_from_them() {
+    let mut siege = Siege::start(5, 5);
+    let (mut thief, id, people) = (siege.turn(4), siege.id, siege.people(0..2));
+    let (absent, mut keys) = (siege.person(2), Vec::new());
+    siege.inflict(2, NodeFault::Kill);
+    let mut offer = |thief: &mut Enemy| {
+        let reached = Reached { person: codec::prefix(&absent.0), hops: 0, life_s: 20 };
+        people.iter().for_each(|&peer| thief.talk(peer, Talk::Reaches(vec![reached])));
+    };
+    siege.send(0, id, "to learn that node 2 is absent");
+    siege.suffer(SETTLE, &mut thief, &mut offer);
+    // A removal's notice carries the new key to members, and so does a young epoch's message.
+    for removed in [Some(4), Some(3), None] {
+        match removed {
+            Some(node) => siege.remove(0, id, node),
+            None => siege.refresh(0, id),
+        };
+        siege.send(0, id, "secret");
+        siege.suffer(SETTLE, &mut thief, &mut offer);
+        keys.push(siege.key(0));
+    }
+
+    let (overheard, Forger { mls, head, .. }) = (thief.overheard(), &thief.forger);
+    let commits = overheard.iter().filter_map(|item| match item {
+        Item::Body(_, BodyKind::Commit, commit) => Some(commit),
+        _ => None,
+    });
+    assert!(overheard.iter().any(|item| matches!(item, Item::Notice(..))));
+    assert!(commits.clone().count() >= 3, "{}", commits.count());
+    for commit in commits {
+        assert!(people.iter().all(|&by| mls.process(id, &head.state, by, commit, &[]).is_none()));
+    }
+    assert!(!keys.iter().any(|key| thief.intruder.has_heard_key(key)));
+    let member = siege.group(0, id).unwrap().members.into_iter().find(|it| it.id == absent);
+    assert!(member.unwrap().in_reach, "the absent member was not made to show as in reach");
+}
+
+#[test]
+fn someone_who_is_out_takes_a_removed_members_invitation_and_gives_it_no_key_of_the_real_group() {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, id, guest) = (siege.expel(3), siege.id, siege.person(2));
+    let (before, between) = (thief.forger.head.clone(), siege.head(0));
+    siege.send(0, id, "for node 2 and not for the thief");
+    siege.pass(MOMENT, &mut [&mut thief]);
+    siege.remove(0, id, 2);
+    siege.pass(SETTLE, &mut [&mut thief]);
+    assert_eq!((siege.standing(2, id), siege.inbox(2, id).len()), (Some(Standing::Out), 1));
+
+    siege.partition([0..2, 2..4]);
+    thief.reaches = (2..3).into();
+    siege.people(0..3).into_iter().for_each(|person| _ = thief.forger.remove(person));
+    let profile = Card::from_text(&siege.card(2)).unwrap().profile;
+    thief.forger.update(Action::Join(vec![Invite { profile, generation: 1 }]));
+    press_ledger(&mut siege, &mut thief);
+    assert!(siege.is_seated(2, guest) && siege.is_seated(2, thief.forger.id()));
+
+    let ask = |thief: &mut Enemy| {
+        for epoch in [before.tag(), between.tag()] {
+            let wants = vec![Want { epoch, held: Vec::new() }];
+            thief.talk(guest, Talk::AskProof(epoch, Basis::Nothing));
+            thief.talk(guest, Talk::AskBacklog(wants, Basis::Nothing));
+        }
+        thief.listen();
+    };
+    siege.suffer(SETTLE, &mut thief, ask);
+    siege.heal();
+    siege.suffer(SETTLE, &mut thief, ask);
+    let is_proof =
+        |talk: &Talk| matches!(talk, Talk::Proof(it) if it.header.id() == between.epoch.id);
+    assert!(thief.was_told(is_proof), "it was not answered as a member is");
+
+    // The real group sees a schism, and goes on without either of them.
+    siege.refresh(1, id);
+    siege.send(0, id, "one way");
+    siege.send(1, id, "the other");
+    siege.suffer(SETTLE, &mut thief, ask);
+    assert!((0..2).any(|node| siege.standing(node, id) == Some(Standing::Schism)));
+    assert!(siege.agree(id, 0..2) && siege.roster(0, id) == (0..2).into());
+    assert!(siege.inbox(1, id).contains(&"one way".to_owned()));
+    assert!(siege.inbox(0, id).contains(&"the other".to_owned()));
+    assert_eq!(siege.inbox(2, id).len(), 1);
+    assert!(![between.key(), &siege.key(0)].iter().any(|key| thief.intruder.has_heard_key(key)));
 }
