@@ -129,3 +129,12 @@ One allowance for the whole node would be simplest, but the culprit would spend 
 removal that ends the attack. So each subject has eight events. After that the newest replaces the last in a row of its own, and
 is emitted when there is room or the node restarts. An epoch's event names the change since the previous one, so it is not kept
 but made afresh. While the disk has room none of this is reached.
+
+## What testing the last claims found
+
+- We had written that no peer reaches the 2,048 messages that wait for updates, since a former member gets 50 a second. With an
+  accomplice whose removal vouches for the numbers it does, and the bound holds. With no sync between them they stop at 1,254: the list is
+  one row that is rewritten for each, so the 16 MB that may wait for a sync fill first.
+- `Entrust` is heeded from anyone in the ledger, with or without a seat. One from a removed member to each of 31 members made
+  twenty messages cost 2.69 MB instead of 0.17. That is not fixed. Heeding only members would leave the attack to those who can be
+  removed, but has not been tried on the meshes where a former member is the only bridge.
