@@ -123,3 +123,5 @@ that is on two, as [the promises](../docs/promises.md#1-saved) allow. Check 18 k
 | 802 | 10% | 29 | 2.7 s | 2.4 s | 1.7 s | 40 held; no case for 16 |
 | 803 | 10% | 32 | 3.0 s | 0.6 s | 2.4 s | all 41 held |
 | 804 | 2% | 22 | 2.2 s | 1.1 s | 1.3 s | 40 held; no case for 30 |
+
+`--large` was not run on 2c7d921, nor with these three checks. Later changes to the node are not covered by any run here.
