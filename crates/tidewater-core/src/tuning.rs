@@ -230,6 +230,8 @@ pub const LONGEST_SMALL_BEAT: Duration = ms(100);
 pub const STANDBY_TRIPS: u32 = 8;
 /// and this much more each time that their rank doubles.
 pub const RANK_TRIPS: f32 = 4.0;
+/// And one more for this many members, since a commit takes longer to make, sync and announce.
+pub const MEMBERS_PER_RANK_TRIP: usize = 110;
 /// How long messages wait for a commit to let in those whom their sender has just added.
 pub const GUEST_TRIPS: u32 = 40;
 /// The least time between the commits of a member who is cut off. It doubles, up to ten seconds.

@@ -411,7 +411,11 @@ fn turn(cx: &Context, keys: &Keys, rank: usize, size: usize) -> Duration {
     let beat = beat(cx, keys);
     match rank {
         0 => beat * (tuning::GATHER_TRIPS + (size.max(1).ilog2()).min(4)),
-        _ => beat * tuning::STANDBY_TRIPS + beat.mul_f32(tuning::RANK_TRIPS * (rank as f32).log2()),
+        _ => {
+            let extra = keys.book.seats().standing().len() / tuning::MEMBERS_PER_RANK_TRIP;
+            let step = tuning::RANK_TRIPS + extra as f32;
+            beat * tuning::STANDBY_TRIPS + beat.mul_f32(step * (rank as f32).log2())
+        }
     }
 }
 

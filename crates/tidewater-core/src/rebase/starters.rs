@@ -90,8 +90,9 @@ impl Starters {
         let Some(trip) = own.echo(cx, keys) else { return Some(now + cx.trips(1) / 2) };
         let alone_at = free_at.max(own.since + trip * tuning::STARTER_TRIPS);
         let end = own.since + trip * tuning::TICKETS_IN_TRIPS;
-        self.others.retain(|&starter, at| *at <= end && keys.book.seats().stands(starter));
-        if self.others.len() < tuning::BURST_STARTERS {
+        self.others.retain(|&starter, _| keys.book.seats().stands(starter));
+        // Once it is a burst, a lower ID counts however late it is heard.
+        if self.others.values().filter(|&&at| at <= end).count() < tuning::BURST_STARTERS {
             return Some(alone_at);
         }
         self.own.take_if(|_| self.others.keys().next() < Some(&cx.me));
