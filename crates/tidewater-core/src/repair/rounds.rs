@@ -364,6 +364,8 @@ impl Rounds {
 
     /// About how many members are in this node's site, if the group is large and has several.
     pub fn home_size(&self, cx: &Context, book: &Book) -> Option<usize> {
+        let is_known = || cx.links.has_sites() || self.is_sure_of_sites(cx);
+        (book.seats().is_large() && is_known()).then_some(())?;
         let members = book.seats().standing().len();
         let far = self.neighbours.iter().filter(|&&person| cx.links.seems_far(person)).count();
         let near = self
@@ -371,9 +373,7 @@ impl Rounds {
             .iter()
             .filter(|&&person| cx.links.reach(person) == Reach::Near && cx.links.is_near(person))
             .count();
-        let is_sure = self.is_sure_of_sites(cx);
-        ((is_sure || cx.links.has_sites()) && tree::is_split(members, near, far))
-            .then(|| members * near / (near + far))
+        tree::is_split(members, near, far).then(|| members * near / (near + far))
     }
 
     fn is_sure_of_sites(&self, cx: &Context) -> bool {
@@ -400,7 +400,8 @@ impl Rounds {
         peer: PersonId,
         (lacking, is_level): (u64, bool),
     ) -> bool {
-        let Some(home) = self.home_size(cx, book).filter(|_| !cx.links.is_near(peer)) else {
+        let home = (!cx.links.is_near(peer)).then(|| self.home_size(cx, book));
+        let Some(home) = home.flatten() else {
             return true;
         };
         let is_little = (1..tuning::RECENT_MESSAGES as u64 / 4).contains(&lacking);
