@@ -430,6 +430,8 @@ pub const TRIAL_TRIES: u32 = 3;
 pub const RING_STRIDE: usize = 4;
 /// The members that one call names. Everyone tries each of them.
 pub const MOST_CALLED: usize = 2;
+/// How many of the members that it is entrusted with a node tries at a time.
+pub const MOST_TRIALS: usize = 12;
 /// The calls that a node heeds each second.
 pub const CALLS_PER_S: u32 = 4;
 /// A member is called for again after this many times as long as it has been missing.

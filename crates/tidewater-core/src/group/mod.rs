@@ -397,7 +397,7 @@ impl Group {
             Talk::Pieces(lane, parts) if is_known => {
                 chase.on_pieces(cx, keys, spread, peer, (lane, parts));
             }
-            Talk::Entrust(names) if is_known => {
+            Talk::Entrust(names) if is_member => {
                 repair.ties.on_entrusted(cx, (&keys.book, &spread.routes), peer, &names);
                 repair.missing.stir(cx);
             }

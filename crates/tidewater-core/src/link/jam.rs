@@ -33,6 +33,11 @@ impl Jam {
         }
     }
 
+    /// Whether any answer has been late just now, even if no queue is known to stand.
+    pub fn is_suspected(&self, now: Instant) -> bool {
+        self.run.is_some_and(|(_, last)| now - last < tuning::JAM_MEMORY)
+    }
+
     /// How long a round trip through the queue takes, while there is one.
     pub fn delay(&self, now: Instant) -> Option<Duration> {
         (now < self.until).then_some(self.delay)

@@ -202,6 +202,11 @@ impl<T> Links<T> {
         self.peers.path.jam().is_some()
     }
 
+    /// Whether some peers are slow just now, so that silent ones may only be slower.
+    pub fn has_late_answers(&self, now: Instant) -> bool {
+        self.peers.path.has_late_answers(now)
+    }
+
     /// Whether a peer has been measured to be near.
     pub fn is_near(&self, person: PersonId) -> bool {
         self.peers.is_near(person)

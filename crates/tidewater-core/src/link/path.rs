@@ -214,7 +214,12 @@ impl Path {
         self.jam.delay(self.sent_at)
     }
 
-    /// The same, if this peer may be behind that queue: it is unknown, `is_silent` or has been slow.
+    /// Whether any answer has lately spent most of its time in a queue.
+    pub fn has_late_answers(&self, now: Instant) -> bool {
+        self.jam.is_suspected(now)
+    }
+
+    /// The same as [`Path::jam`], if this peer may be behind that queue: it is unknown, `is_silent` or has been slow.
     pub fn jam_before(&self, peer: Option<RoundTrip>, is_silent: bool) -> Option<Duration> {
         let is_clear = |rtt: RoundTrip| {
             let is_recent = self.sent_at - rtt.measured_at < tuning::QUEUE_MEMORY;

@@ -122,7 +122,9 @@ impl Missing {
         let is_repeat = names.iter().all(|name| {
             self.called.get(name).is_some_and(|&at| cx.now - at < cx.trips(tuning::ANSWER_TRIPS))
         });
-        if cx.links.is_jammed() || cx.now < healed_at(cx) || !is_repeat && !self.calls.take(cx.now)
+        if cx.links.has_late_answers(cx.now)
+            || cx.now < healed_at(cx)
+            || !is_repeat && !self.calls.take(cx.now)
         {
             return false;
         }
@@ -148,7 +150,7 @@ impl Missing {
             return Vec::new();
         }
         // Those who are silent are then most likely behind the queue, which a search would lengthen.
-        if cx.links.is_jammed() {
+        if cx.links.has_late_answers(cx.now) {
             self.due_at = Some(cx.now + tuning::RESTLESS_ROUND);
             return Vec::new();
         }

@@ -7,6 +7,8 @@
 
 use std::collections::BTreeMap;
 
+use rand::seq::IteratorRandom;
+
 use super::rounds::Rounds;
 use crate::{
     context::Context,
@@ -97,6 +99,7 @@ impl Ties {
         names: &[Short],
     ) {
         let (mut reached, names) = (Vec::new(), names.iter().take(crate::api::MAX_MEMBERS));
+        let mut untried = Vec::new();
         for person in names.filter_map(|&short| book.complete(short)) {
             let has_answered =
                 cx.links.answered_at(person).is_some_and(|at| cx.now - at < tuning::FRESH_NEWS);
@@ -109,8 +112,13 @@ impl Ties {
                     Some(route) => reached.push(route),
                     None => _ = self.unfound.insert(person, cx.now + tuning::FRESH_NEWS),
                 },
-                _ => self.try_for(cx, (asker, true), person, cx.now),
+                _ => untried.push(person),
             }
+        }
+        // Any few of a crowd lead to the rest. After a heal all would answer, and be tied for nothing.
+        let room = tuning::MOST_TRIALS.saturating_sub(self.trials.len());
+        for person in untried.into_iter().sample(&mut cx.rng, room) {
+            self.try_for(cx, (asker, true), person, cx.now);
         }
         self.answer(cx, (asker, true), reached);
     }
