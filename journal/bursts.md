@@ -87,3 +87,10 @@ On harsh.toml's links, with one group of 200 and six seeds each:
 
 The time there is in the transport. A commit's piece goes through two relays who each send it 12 to 16 times, and
 a radio of 256 kbit/s with 20% loss takes over a second for that. Smaller pieces or a deeper tree are what we would try next.
+
+## Once more, on the whole file
+
+On one machine of 32 cores that was also compiling, the second heal of `storm.toml` took 8, 11 and 9 commits. Four of the eleven were starters who
+had stopped heeding lower IDs too soon, and four were neighbours in the line of turns, 200 ms apart where a commit took longer than that to be
+heard. So a lower ID now counts however late it is heard, and turns are one more round trip apart for every 110 members.
+[Performance](../docs/performance.md) has the result.

@@ -68,3 +68,20 @@ Idle was 336 before that last step and before other changes to the links, which 
 - sites.toml with half its pipes had not settled 24 s after its heal (one seed).
 - Where sites are known there are no calls, so a joiner with one link into a site is not looked for.
 - A member whom a cut-off node entrusts with everyone is tied to everyone. Only a star needs that.
+
+## The collapse that the simulator could not show
+
+With ties and calls, `late.toml` on 1,000 real processes and 32 cores never recovered from its first heal: the median wait stayed at 8 to
+27 s for two minutes, and four promises broke. Simulated, the same code healed in 4 s. The runs below are its first 62 s, one each.
+
+| code | heal | datagrams a second, 15 s after it |
+|---|---|---|
+| as it was | not in 32 s | 148,000 |
+| IDs compared by their first word, no calls or ties, and two changes to the timeouts undone | 10.6 s | 25,000 |
+| the same with those two changes | 14.1 s | 37,000 |
+| calls and ties, but no search while any answer is late, and at most 12 ties | 15.3 s | 41,000 |
+
+We infer that busy members were taken for lost, that a finder was entrusted with hundreds who then all answered, and that their ties kept
+the processors full. That was not traced, and the share of the faster comparison was not measured apart. Twelve ties were too few for the hub of
+a star, and its test failed. So it is the members who are tried at a time that are limited. `Entrust` from a removed member is now ignored: with one
+frame to each of 31 members it had made their talk cost fifteen times the bytes.

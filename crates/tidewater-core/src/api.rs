@@ -202,7 +202,7 @@ pub enum DeliveryState {
     Waiting(WaitReason),
     /// Sealed and on its way. In a group of one or two it stays here: see `holders`.
     Sent,
-    /// Synced here and at two other members, and so is all that this node sent before it.
+    /// Synced here and at two other members, and nothing that this node sent before it can hold it up.
     Saved,
     /// It will never be sent, because this node lost its seat while it waited.
     Unsent,

@@ -70,7 +70,7 @@ fn made_up_names_and_bodies_in_calls_ties_intents_and_orders_take_no_room() {
 }
 
 #[test]
-fn only_someone_in_the_ledger_is_tied() {
+fn only_a_member_can_entrust_a_node_with_others() {
     let mut siege = Siege::start(4, 4);
     let (mut former, mut stranger) = (siege.expel(3), siege.stranger(1, 3));
     let (id, victim, other) = (siege.id, siege.person(0), short(&siege.person(1)));
@@ -82,8 +82,7 @@ fn only_someone_in_the_ledger_is_tied() {
     siege.refresh(0, id);
     siege.pass(SETTLE, &mut [&mut former, &mut stranger]);
 
-    assert!(former.was_told(|talk| matches!(talk, Talk::Tie)));
-    assert!(former.was_told(|talk| matches!(talk, Talk::Reaches(them) if them[0].person == other)));
+    assert!(!former.was_told(|talk| matches!(talk, Talk::Tie | Talk::Reaches(_))));
     assert!(!former.intruder.has_heard_key(&siege.key(0)));
     assert_eq!(stranger.intruder.heard().count(), 0);
 }
@@ -161,4 +160,29 @@ fn false_word_that_a_body_is_gone_keeps_nobody_out_of_an_epoch() {
 
         siege.outlast(0..honest, &mut culprit, deny);
     }
+}
+
+#[test]
+fn a_removed_member_cannot_tie_a_large_group_together() {
+    let costs = [false, true].map(|is_tying| {
+        let mut siege = Siege::start(32, 32);
+        let (mut thief, id, people) = (siege.expel(31), siege.id, siege.people(0..31));
+        let names: Vec<_> = people.iter().map(short).collect();
+        for &peer in people.iter().filter(|_| is_tying) {
+            thief.talk(peer, Talk::Entrust(names.clone()));
+        }
+        siege.pass(SETTLE, &mut [&mut thief]);
+        let sent = |siege: &Siege| -> u64 {
+            (0..31).map(|node| siege.node(node).unwrap().0.stats().bytes_sent).sum()
+        };
+        let before = sent(&siege);
+        for writer in 0..20 {
+            siege.send(writer, id, "ordinary talk");
+            siege.pass(2 * MOMENT, &mut [&mut thief]);
+        }
+        let cost = sent(&siege) - before;
+        siege.outlast(0..31, &mut thief, |_| ());
+        cost
+    });
+    assert!(costs[1] < costs[0] * 11 / 10, "{costs:?}");
 }

@@ -319,28 +319,3 @@ fn a_removed_member_can_lead_away_a_member_who_has_not_heard_and_those_whom_it_i
     assert!(siege.is_seated(1, guest) && siege.is_seated(1, person));
     assert_eq!(siege.group(1, id).unwrap().questions, [person]);
 }
-
-#[test]
-fn a_removed_member_can_tie_a_large_group_together_and_so_multiply_its_hellos() {
-    let costs = [false, true].map(|is_tying| {
-        let mut siege = Siege::start(32, 32);
-        let (mut thief, id, people) = (siege.expel(31), siege.id, siege.people(0..31));
-        let names: Vec<_> = people.iter().map(|person| codec::prefix(&person.0)).collect();
-        for &peer in people.iter().filter(|_| is_tying) {
-            thief.talk(peer, Talk::Entrust(names.clone()));
-        }
-        siege.pass(SETTLE, &mut [&mut thief]);
-        let sent = |siege: &Siege| -> u64 {
-            (0..31).map(|node| siege.node(node).unwrap().0.stats().bytes_sent).sum()
-        };
-        let before = sent(&siege);
-        for writer in 0..20 {
-            siege.send(writer, id, "ordinary talk");
-            siege.pass(2 * MOMENT, &mut [&mut thief]);
-        }
-        let cost = sent(&siege) - before;
-        siege.outlast(0..31, &mut thief, |_| ());
-        cost
-    });
-    assert!(costs[1] > 10 * costs[0], "{costs:?}");
-}
