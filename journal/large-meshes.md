@@ -83,5 +83,5 @@ With ties and calls, `late.toml` on 1,000 real processes and 32 cores never reco
 
 We infer that busy members were taken for lost, that a finder was entrusted with hundreds who then all answered, and that their ties kept
 the processors full. That was not traced, and the share of the faster comparison was not measured apart. Twelve ties were too few for the hub of
-a star, and its test failed. So it is the members who are tried at a time that are limited. `Entrust` from a removed member is now ignored: with one
+a star, and its test failed. So it is the members who are tried at a time that are limited. `Entrust` and `Tie` from a removed member are now ignored: with one
 frame to each of 31 members it had made their talk cost fifteen times the bytes.

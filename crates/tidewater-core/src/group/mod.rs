@@ -401,7 +401,7 @@ impl Group {
                 repair.ties.on_entrusted(cx, (&keys.book, &spread.routes), peer, &names);
                 repair.missing.stir(cx);
             }
-            Talk::Tie if is_known => {
+            Talk::Tie if is_member => {
                 repair.ties.on_tie(cx.now, peer);
                 repair.missing.stir(cx);
             }

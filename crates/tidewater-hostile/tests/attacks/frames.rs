@@ -70,6 +70,17 @@ fn made_up_names_and_bodies_in_calls_ties_intents_and_orders_take_no_room() {
 }
 
 #[test]
+fn a_member_who_entrusts_a_node_with_another_is_answered_and_tied() {
+    let mut siege = Siege::start(4, 4);
+    let (mut member, other) = (siege.turn(3), short(&siege.person(1)));
+    member.talk(siege.person(0), Talk::Entrust(vec![other]));
+    siege.pass(SETTLE, &mut [&mut member]);
+
+    assert!(member.was_told(|talk| matches!(talk, Talk::Tie)));
+    assert!(member.was_told(|talk| matches!(talk, Talk::Reaches(them) if them[0].person == other)));
+}
+
+#[test]
 fn only_a_member_can_entrust_a_node_with_others() {
     let mut siege = Siege::start(4, 4);
     let (mut former, mut stranger) = (siege.expel(3), siege.stranger(1, 3));
@@ -78,6 +89,7 @@ fn only_a_member_can_entrust_a_node_with_others() {
         enemy.talk(victim, Talk::Entrust(vec![other]));
     }
     stranger.talk(victim, Talk::Tie);
+    former.talk(victim, Talk::Tie);
     siege.pass(MOMENT, &mut [&mut former, &mut stranger]);
     siege.refresh(0, id);
     siege.pass(SETTLE, &mut [&mut former, &mut stranger]);
@@ -170,6 +182,7 @@ fn a_removed_member_cannot_tie_a_large_group_together() {
         let names: Vec<_> = people.iter().map(short).collect();
         for &peer in people.iter().filter(|_| is_tying) {
             thief.talk(peer, Talk::Entrust(names.clone()));
+            thief.talk(peer, Talk::Tie);
         }
         siege.pass(SETTLE, &mut [&mut thief]);
         let sent = |siege: &Siege| -> u64 {

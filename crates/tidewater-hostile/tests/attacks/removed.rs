@@ -287,6 +287,7 @@ fn someone_who_is_out_takes_a_removed_members_invitation_and_gives_it_no_key_of_
     siege.remove(0, id, 2);
     siege.pass(SETTLE, &mut [&mut thief]);
     assert_eq!((siege.standing(2, id), siege.inbox(2, id).len()), (Some(Standing::Out), 1));
+    let without_both = siege.key(0);
 
     siege.partition([0..2, 2..4]);
     thief.reaches = (2..3).into();
@@ -310,6 +311,10 @@ fn someone_who_is_out_takes_a_removed_members_invitation_and_gives_it_no_key_of_
     let is_proof =
         |talk: &Talk| matches!(talk, Talk::Proof(it) if it.header.id() == between.epoch.id);
     assert!(thief.was_told(is_proof), "it was not answered as a member is");
+    assert!(
+        thief.was_told(|talk| matches!(talk, Talk::Backlog(_))),
+        "nor when it asked for messages"
+    );
 
     // The real group sees a schism, and goes on without either of them.
     siege.refresh(1, id);
@@ -321,5 +326,6 @@ fn someone_who_is_out_takes_a_removed_members_invitation_and_gives_it_no_key_of_
     assert!(siege.inbox(1, id).contains(&"one way".to_owned()));
     assert!(siege.inbox(0, id).contains(&"the other".to_owned()));
     assert_eq!(siege.inbox(2, id).len(), 1);
-    assert!(![between.key(), &siege.key(0)].iter().any(|key| thief.intruder.has_heard_key(key)));
+    let keys = [between.key(), &without_both, &siege.key(0)];
+    assert!(!keys.iter().any(|key| thief.intruder.has_heard_key(key)));
 }
