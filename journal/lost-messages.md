@@ -153,3 +153,13 @@ for that rarer one. We kept the one that says too little.
 
 Other members can't tell a reader that a predecessor is gone, since they can't tell either. An identity file with addresses in it would
 find a wiped node that has moved, but then it would be a disk, and no longer something to copy once and put away.
+
+## An answer to an earlier life
+
+Seed 8024592 leaked. A node had asked for a ledger, and was then restored. The answer was still being sent again when it started, so it came first, and
+was empty, since the lost disk had held everything. A request has no ID. So the node took that for the answer to its new question, counted the peer
+as heard, and dropped the real answer, which had the removal, as not asked for.
+
+Wrong guesses: that a burst of losses had hidden the peer, and that its ledger was refused for being under a newer seat. Printing the offers showed it.
+A nonce in each request would do, but an answer that is meant for this ledger always begins where it ends. So one that doesn't is now ignored, and
+the wire is unchanged. `answer-to-an-earlier-life.toml` failed before. Seed 8035681 leaked after a restore too, and passes now; it was not traced.

@@ -111,8 +111,8 @@ or restored, and the deleted index. It now comes before each deletion too, and c
 That failed at once (seed 801): a node makes its index only when the app is first used. So **no earlier run tried that a deleted
 index is rebuilt**, though check 36 said so. The node now reads its conversations first. Seed 801 was run again for that reason alone.
 
-**The API says more than the node does.** OpenAPI says of `saved` that all earlier messages are on three disks too. Check 41 shows one
-that is on two, as [the promises](../docs/promises.md#1-saved) allow. Check 18 keeps to OpenAPI, since nobody stays dead in the main run.
+**The API said more than the node does,** and its text has been corrected. OpenAPI said of `saved` that all earlier messages are on three disks too. Check 41 shows one
+that is on two, as [the promises](../docs/promises.md#1-saved) allow. Check 18 keeps to the old text, since nobody stays dead in the main run.
 
 **On 2c7d921,** with 14 nodes, on 32 cores under a load of 18 to 106:
 
@@ -124,4 +124,6 @@ that is on two, as [the promises](../docs/promises.md#1-saved) allow. Check 18 k
 | 803 | 10% | 32 | 3.0 s | 0.6 s | 2.4 s | all 41 held |
 | 804 | 2% | 22 | 2.2 s | 1.1 s | 1.3 s | 40 held; no case for 30 |
 
-`--large` was not run on 2c7d921, nor with these three checks. Later changes to the node are not covered by any run here.
+**On 6f65f37,** on a busy machine, seeds 805 to 807 of 14 nodes and seeds 811 and 812 of `--large` failed no check. Three of the five had no case for
+one check. The large groups converged within 4.7 and 5.1 s, and their members with one link in 2.5 and 2.8 s. Two later changes to the node, on ties from people
+without a seat and on stale answers with a ledger, have been only through the short run in the tests.
