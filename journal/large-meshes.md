@@ -67,7 +67,6 @@ Idle was 336 before that last step and before other changes to the links, which 
 - A pipe that adds no delay is never taken for one. With 100 members on each side of 1,024 kbit/s, steady chat jams it.
 - sites.toml with half its pipes had not settled 24 s after its heal (one seed).
 - Where sites are known there are no calls, so a joiner with one link into a site is not looked for.
-- A member whom a cut-off node entrusts with everyone is tied to everyone. Only a star needs that.
 
 ## The collapse that the simulator could not show
 
