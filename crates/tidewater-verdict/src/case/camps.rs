@@ -81,6 +81,11 @@ impl<'a, R: Fn(Node, Node) -> bool> Camps<'a, R> {
         })
     }
 
+    /// Whether all members in reach agree, but for schisms that both sides report.
+    pub fn are_at_peace(&self) -> bool {
+        self.disagreements().next().is_none() && self.schisms().all(|(.., reported)| reported)
+    }
+
     /// Rival camps in reach of each other, and whether both say so.
     pub fn schisms(&self) -> impl Iterator<Item = (&Camp<'a>, &Camp<'a>, bool)> {
         let pairs = self.rivals.iter().map(|&(a, b)| (&self.camps[a], &self.camps[b]));

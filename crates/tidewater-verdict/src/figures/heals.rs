@@ -92,9 +92,6 @@ fn settled(case: &Case, healed: Micros, until: Micros) -> Option<Micros> {
                 && case.is_running(update.starter, at)
                 && case.run.node(update.starter).life_at(at) == update.life
         });
-        !pending && {
-            let camps = Camps::new(case, at, |a, b| lasting.has_path(a, b));
-            camps.disagreements().next().is_none() && camps.schisms().all(|(.., reported)| reported)
-        }
+        !pending && Camps::new(case, at, |a, b| lasting.has_path(a, b)).are_at_peace()
     })
 }

@@ -1,5 +1,6 @@
 //! The report's figures. Like the promises, each is gathered one group at a time.
 
+mod accord;
 mod distribution;
 mod heals;
 mod rejoins;
@@ -7,6 +8,7 @@ mod tree;
 mod updates;
 mod waits;
 
+pub use accord::Accord;
 pub use distribution::{Distribution, Sample};
 pub use heals::{Heal, Heals};
 pub use rejoins::Rejoins;
@@ -20,6 +22,7 @@ pub struct Figures {
     pub waits: Waits,
     pub updates: Updates,
     pub heals: Heals,
+    pub accord: Accord,
     pub rejoins: Rejoins,
     pub forks: Forks,
 }
@@ -30,6 +33,7 @@ impl Figures {
             waits: Waits::default(),
             updates: Updates::default(),
             heals: Heals::new(run),
+            accord: Accord::new(),
             rejoins: Rejoins::default(),
             forks: Forks::default(),
         }
@@ -39,6 +43,7 @@ impl Figures {
         self.waits.measure(case);
         self.updates.measure(case);
         self.heals.measure(case);
+        self.accord.measure(case);
         self.rejoins.measure(case);
         self.forks.measure(case);
     }

@@ -22,7 +22,7 @@ impl Report {
             promises::check(&case, &mut findings);
             figures.measure(&case);
         }
-        let Figures { mut waits, mut updates, heals, mut rejoins, forks } = figures;
+        let Figures { mut waits, mut updates, heals, accord, mut rejoins, forks } = figures;
         let usage = |figure: usize| {
             let values = run.nodes.iter().filter_map(|node| Some(node.usage?[figure]));
             values.collect::<Sample>().distribution()
@@ -75,6 +75,7 @@ impl Report {
                 attack_openings: attacks.map(|attack| attack.opened.len() as u64).sum(),
                 rejoins_without_probe: rejoins.without_probe,
                 quiet_s: run.seconds(run.began(Phase::Quiet)),
+                agreed_for_good_ms: accord.after_ms(),
                 end_s: run.seconds(run.began(Phase::End)),
                 waits_over_time: waits.over_time(),
                 worst_waits: waits.worst,

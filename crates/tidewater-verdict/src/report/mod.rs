@@ -116,6 +116,8 @@ pub struct Diagnostics {
     pub rejoins_without_probe: u64,
     /// When the quiet phase began.
     pub quiet_s: f64,
+    /// From then until the last disagreement ended. None if the run ended in one.
+    pub agreed_for_good_ms: Option<f64>,
     /// When the drain ended.
     pub end_s: f64,
     /// The slowest messages in `shown_ms`.
