@@ -7,7 +7,7 @@ use tidewater_drill::{
     director::Log,
     scenario::{NodeFault, Scenario},
     sim::{self, Script},
-    swarm::{self, Scale},
+    swarm::{self, Outlook, Scale},
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -68,6 +68,30 @@ fn scenarios_that_once_broke_a_promise_no_longer_do() {
         let failures = swarm::trial(&Scenario::read(&file).unwrap()).failures;
         assert!(failures.is_empty(), "{}: {failures:#?}", file.display());
     }
+}
+
+#[test]
+fn a_failure_is_called_late_only_if_more_time_mends_it() {
+    let outlook = |link: &str| {
+        let text = format!(
+            r#"
+            nodes = 3
+            duration_s = 2
+            groups = [{{ name = "ops", size = 3 }}]
+            event = [
+                {{ at_s = 1, do = "set_link", {link} }},
+                {{ at_s = 1, do = "updates", group = "ops", count = 1, over_s = 0, mix = {{ refresh = 1 }} }},
+            ]
+            "#
+        );
+        let trial = swarm::trial(&text.parse().unwrap());
+        assert!(!trial.failures.is_empty());
+        trial.outlook.unwrap()
+    };
+    let slow = outlook("delay_ms = 12000");
+    assert!(matches!(slow, Outlook::Late { right_after_ms: 11_000.0.. }), "{slow}");
+    let slower_than_the_wait = outlook("delay_ms = 70000");
+    assert!(matches!(slower_than_the_wait, Outlook::Stuck(_)), "{slower_than_the_wait}");
 }
 
 #[test]

@@ -4,11 +4,11 @@ use std::{fs, panic, path::PathBuf};
 
 use anyhow::Result;
 use clap::Args;
-use tidewater_drill::swarm::{self, Scale};
+use tidewater_drill::swarm::{self, Scale, Trial};
 
 use super::{create_folder, progress::Progress};
 
-/// Later failures of a kind are only counted. Their scenario files are written too.
+/// Later failures of a kind get one line, without the details. Their scenario files are written too.
 const SHOWN_OF_A_KIND: usize = 3;
 
 #[derive(Args)]
@@ -37,12 +37,12 @@ impl Swarm {
         let summary = swarm::run(self.scale(), seeds, |seed, trial, summary| {
             let (done, failed) = (summary.seeds, summary.failed);
             progress.show(&format_args!("{done} of {} seeds, {failed} failed", self.seeds));
+            if !trial.failures.is_empty() {
+                progress.print(&headline(seed, trial));
+            }
             for failure in trial.failures.iter().filter(|f| summary.count(f) <= SHOWN_OF_A_KIND) {
                 let replay = self.keep(seed).unwrap_or_else(|error| format!("{error:#}"));
-                progress.print(&format!(
-                    "seed {seed}: {}\n    {}\n    {replay}",
-                    failure.kind, failure.detail
-                ));
+                progress.print(&format!("    {}\n    {replay}", failure.detail));
             }
             failed_seeds.extend(trial.failures.first().map(|_| seed));
         });
@@ -63,4 +63,11 @@ impl Swarm {
         fs::write(&file, self.scale().scenario(seed))?;
         Ok(format!("tidewater-drill {} --out {} --simulated", file.display(), run.display()))
     }
+}
+
+/// How a seed failed, and what a longer wait made of it.
+fn headline(seed: u64, trial: &Trial) -> String {
+    let kinds: Vec<&str> = trial.failures.iter().map(|failure| failure.kind.as_str()).collect();
+    let outlook = trial.outlook.as_ref().map(|outlook| format!(" ({outlook})"));
+    format!("seed {seed}: {}{}", kinds.join(", "), outlook.unwrap_or_default())
 }

@@ -77,6 +77,7 @@ enum Stage {
         until: Micros,
     },
     Drain {
+        at_least_until: Micros,
         until: Micros,
     },
     /// Waiting for this many nodes' audits.
@@ -152,10 +153,12 @@ impl Director {
             Stage::Ready { until } if now >= until => self.begin_load(runner, now, until)?,
             Stage::Load { since } => self.load(runner, now, ahead, since)?,
             Stage::Quiet { until } if now >= until => self.begin_drain(runner, now, until)?,
-            Stage::Drain { until } if now >= until || (ticks && self.log.drained()) => {
+            Stage::Drain { at_least_until, until }
+                if now >= until || (ticks && now >= at_least_until && self.log.drained()) =>
+            {
                 self.end(runner, now)?
             }
-            Stage::Ready { until } | Stage::Quiet { until } | Stage::Drain { until } => until,
+            Stage::Ready { until } | Stage::Quiet { until } | Stage::Drain { until, .. } => until,
             Stage::End { .. } => Micros::MAX,
         };
         self.clients.release(runner, now, |node| self.cast.state(node) == State::Running)?;
@@ -276,7 +279,7 @@ impl Director {
                 )
             }
             Stage::Quiet { until } => write!(f, "quiet: {} s to go", left(until)),
-            Stage::Drain { until } => write!(f, "drain: at most {} s to go", left(until)),
+            Stage::Drain { until, .. } => write!(f, "drain: at most {} s to go", left(until)),
             Stage::End { audits } => write!(f, "end: {audits} nodes to read"),
         })
     }
@@ -539,8 +542,9 @@ impl Director {
         now: Micros,
         since: Micros,
     ) -> Result<Micros> {
-        let until = since + time::from_seconds(self.scenario.drain_s);
-        self.begin(runner, now, Phase::Drain, Stage::Drain { until })?;
+        let at_least_until = since + time::from_seconds(self.scenario.min_drain_s);
+        let until = at_least_until.max(since + time::from_seconds(self.scenario.drain_s));
+        self.begin(runner, now, Phase::Drain, Stage::Drain { at_least_until, until })?;
         self.running_here().into_iter().for_each(|node| runner.assign(node, now, Errand::Snapshot));
         self.next_tick = now;
         Ok(now)

@@ -43,6 +43,9 @@ pub struct Scenario {
     /// How long the drain may last.
     #[serde(default = "defaults::drain_s")]
     pub drain_s: f64,
+    /// How long the drain lasts even if nothing is owed. It may be more than `drain_s`.
+    #[serde(default)]
+    pub min_drain_s: f64,
     /// The link between every pair of nodes.
     #[serde(default)]
     pub link: LinkKeys,

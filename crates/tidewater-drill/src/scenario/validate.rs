@@ -14,6 +14,7 @@ pub(super) fn scenario(scenario: &Scenario) -> Checked {
     require((1..=MAX_NODES).contains(&scenario.nodes), "nodes", &format!("1 to {MAX_NODES}"))?;
     not_negative("duration_s", scenario.duration_s)?;
     not_negative("drain_s", scenario.drain_s)?;
+    not_negative("min_drain_s", scenario.min_drain_s)?;
     link(&scenario.link)?;
     load(&scenario.load)?;
     for (position, entry) in scenario.between.iter().enumerate() {

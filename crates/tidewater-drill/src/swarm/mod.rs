@@ -1,6 +1,7 @@
 //! Many short simulated runs, each with its own groups, load, links and faults.
 
 mod draw;
+mod outlook;
 mod shapes;
 
 use std::{
@@ -15,6 +16,7 @@ use std::{
 
 use anyhow::{Context, Result};
 pub use draw::Scale;
+pub use outlook::Outlook;
 use rayon::prelude::*;
 use tidewater_verdict::Report;
 
@@ -37,6 +39,8 @@ pub struct Failure {
 pub struct Trial {
     /// Empty if every promise held.
     pub failures: Vec<Failure>,
+    /// If one did not, what became of the run when it was given a minute.
+    pub outlook: Option<Outlook>,
     /// Whether a group ended as two, and said so.
     pub schism: bool,
     /// How long the quiet phase took to settle, if it did.
@@ -50,6 +54,8 @@ pub struct Summary {
     pub seeds: u64,
     /// How many of them failed.
     pub failed: u64,
+    /// How many of those came right within a minute.
+    pub late: u64,
     /// How many ended with a schism, which breaks no promise.
     pub schisms: u64,
     /// The seeds for each kind of failure, each after the length of its scenario file.
@@ -68,12 +74,8 @@ pub fn trial(scenario: &Scenario) -> Trial {
         let kind = format!("{what}: {}", words.take(12).collect::<Vec<_>>().join(" "));
         Trial { failures: vec![Failure { kind, detail }], ..Trial::default() }
     };
-    match panic::catch_unwind(AssertUnwindSafe(|| simulate(scenario))) {
-        Ok(Ok(report)) => Trial {
-            failures: broken_promises(&report),
-            schism: report.schisms > 0,
-            settle_ms: report.heals.last().and_then(|quiet| quiet.settle_ms),
-        },
+    match panic::catch_unwind(AssertUnwindSafe(|| judge(scenario))) {
+        Ok(Ok(trial)) => trial,
         Ok(Err(error)) => failed("unusable", format!("{error:#}")),
         Err(panic) => failed("panic", panic_message(&*panic)),
     }
@@ -101,6 +103,17 @@ pub fn run(
         }
     });
     summary
+}
+
+fn judge(scenario: &Scenario) -> Result<Trial> {
+    let report = simulate(scenario)?;
+    let run_on = || simulate(&Outlook::prolong(scenario)).map(|report| Outlook::of(&report));
+    Ok(Trial {
+        failures: broken_promises(&report),
+        outlook: (!report.held()).then(run_on).transpose()?,
+        schism: report.schisms > 0,
+        settle_ms: report.heals.last().and_then(|quiet| quiet.settle_ms),
+    })
 }
 
 fn simulate(scenario: &Scenario) -> Result<Report> {
@@ -142,6 +155,7 @@ impl Summary {
     fn add(&mut self, seed: u64, length: usize, trial: &Trial) {
         self.seeds += 1;
         self.failed += u64::from(!trial.failures.is_empty());
+        self.late += u64::from(matches!(trial.outlook, Some(Outlook::Late { .. })));
         self.schisms += u64::from(trial.schism);
         self.settled.extend(trial.settle_ms.map(|ms| (ms as u64, seed)));
         for failure in &trial.failures {
@@ -162,6 +176,10 @@ impl fmt::Display for Summary {
             writeln!(f, "settle_ms p50 {p50}, p99 {p99}, p99.9 {p999}, max {most} (seed {seed})")?;
         }
         writeln!(f, "{} seeds, of which {} ended in a schism", self.seeds, self.schisms)?;
+        if self.failed > 0 {
+            let (late, stuck) = (self.late, self.failed - self.late);
+            writeln!(f, "of the failures, {late} were late and {stuck} stuck after a minute")?;
+        }
         write!(f, "{} passed, {} failed", self.seeds - self.failed, self.failed)
     }
 }
