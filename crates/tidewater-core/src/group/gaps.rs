@@ -67,9 +67,11 @@ impl Gaps {
             let mut unheard: Vec<_> =
                 witnesses.iter().filter_map(|&witness| keys.book.complete(witness)).collect();
             unheard.retain(is_unheard);
-            if witnesses.into_iter().any(has_lost) {
+            let is_lost = witnesses.into_iter().any(has_lost);
+            // The first hellos also ask who reaches the witnesses that this node can't.
+            if is_lost || gap.asks == 0 {
                 let others: Vec<_> = in_reach(cx, keys).into_iter().filter(is_unheard).collect();
-                if others.is_empty() {
+                if is_lost && others.is_empty() {
                     let sources = (&keys.book, &mut keys.keyring, &mail.archive);
                     mail.inbox.skip_gaps(&mut cx.records, now, sources, sender, has_lost);
                 }
