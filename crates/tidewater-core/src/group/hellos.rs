@@ -85,7 +85,9 @@ impl Hellos {
             }
             self.compare_messages(cx, common, peer, hello);
         }
-        if hello.seat.is_none() && common.lacks_a_name(peer) {
+        let seeks_a_stranger =
+            || hello.seeks.iter().any(|&sought| common.keys.book.complete(sought).is_none());
+        if hello.seat.is_none() && (common.lacks_a_name(peer) || seeks_a_stranger()) {
             cx.talk_in(Class::Backlog, common.id, peer, Talk::AskFallen);
         }
         let has_room = common.has_room_for(cx, peer);

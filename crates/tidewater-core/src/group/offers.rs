@@ -147,8 +147,7 @@ impl Strangers {
         peer: PersonId,
         offer: &Offer,
     ) -> bool {
-        let is_heard = common.lacks_a_name(peer)
-            && self.0.take(cx.now)
+        let is_heard = self.0.take(cx.now)
             && offer.updates.iter().all(|update| update::is_well_formed(update));
         let theirs = is_heard.then(|| common.keys.book.theirs(offer)).flatten();
         let Some(theirs) = theirs else { return false };

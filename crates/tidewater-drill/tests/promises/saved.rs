@@ -1,7 +1,7 @@
 //! What *saved* means, also in groups too small for it.
 
 use tidewater_core::api::{DeliveryState, Standing, UpdateState};
-use tidewater_drill::scenario::NodeFault;
+use tidewater_drill::scenario::{NodeFault, NodeSet};
 
 use crate::{secs, settled};
 
@@ -143,6 +143,22 @@ fn a_joiner_whom_only_a_removed_inviter_knew_of_is_found_by_those_who_hold_its_m
     });
     mesh.inflict(3, NodeFault::Destroy);
     mesh.inflict(4, NodeFault::Start);
+    mesh.wait_for(secs(60), |mesh| mesh.inbox(4, group) == ["welcome"]);
+}
+
+#[test]
+fn such_a_joiner_is_found_through_a_member_who_holds_nothing_for_it() {
+    let (mut mesh, group) = settled(5, 3);
+    mesh.partition([vec![0], vec![1, 2, 3], vec![4]].map(NodeSet::from_iter));
+    mesh.remove(1, group, 0);
+    mesh.add(0, group, 4);
+    mesh.send(0, group, "welcome");
+    mesh.run_for(secs(5));
+    mesh.partition([0..4, 4..5]);
+    mesh.run_for(secs(30));
+    mesh.add(1, group, 3);
+    mesh.run_for(secs(30));
+    mesh.partition([0..3, 4..5]);
     mesh.wait_for(secs(60), |mesh| mesh.inbox(4, group) == ["welcome"]);
 }
 
