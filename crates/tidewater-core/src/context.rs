@@ -243,6 +243,12 @@ impl Context {
         }
     }
 
+    /// Notes where someone is, whatever higher version has said otherwise.
+    pub fn overrule_address(&mut self, &Profile { person, address, version, .. }: &Profile) {
+        self.on_moved(person, address, version);
+        self.links.relocate(self.now, person, address);
+    }
+
     /// Notes where a handshake has shown someone to be.
     pub fn on_moved(&mut self, person: PersonId, address: SocketAddr, version: u64) {
         if let Some(known) = self.addresses.get_mut(&person).filter(|known| known.0 != address) {

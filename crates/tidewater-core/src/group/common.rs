@@ -1,5 +1,7 @@
 //! The state that all the parts of one group work on.
 
+use std::collections::BTreeMap;
+
 use super::quota::Quota;
 use crate::{
     codec::Bytes,
@@ -96,8 +98,17 @@ impl Common {
     pub fn on_updates(&mut self, cx: &mut Context, new: &[SignedUpdate], packages: &[Bytes]) {
         self.quota.charge(cx.now, &self.keys, new);
         self.keys.book.keep_packages(&mut cx.records, new, packages);
-        new.iter()
-            .flat_map(|update| update.profiles())
-            .for_each(|profile| cx.learn_address(profile));
+        let mut latest = BTreeMap::new();
+        for profile in new.iter().flat_map(|update| update.profiles()) {
+            cx.learn_address(profile);
+            latest.insert(profile.person, profile);
+        }
+        // An empty disk takes its first version from a clock, which may have been lost with the
+        // old one. So between the cards of two disks, the later to come is believed.
+        for (person, profile) in latest {
+            if self.keys.book.profile(person).is_some_and(|known| known.card != profile.card) {
+                cx.overrule_address(profile);
+            }
+        }
     }
 }

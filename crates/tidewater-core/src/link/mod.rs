@@ -302,11 +302,19 @@ impl<T> Links<T> {
                 peer.round_trip.or(recalled.map(|floor| RoundTrip::recalled(now, floor)));
             let is_news = version > peer.address_version && peer.address != address;
             if is_news {
-                (peer.address, peer.address_version, peer.dial) = (address, version, None);
+                peer.address_version = version;
             }
             is_news
         });
         if has_moved == Some(true) {
+            self.relocate(now, person, address);
+        }
+    }
+
+    /// Says where a person is who has been located before, and dials them if that is elsewhere.
+    pub fn relocate(&mut self, now: Instant, person: PersonId, address: SocketAddr) {
+        if self.peers.get(person).is_some_and(|peer| peer.address != address) {
+            self.peers.change(person, |peer, _| (peer.address, peer.dial) = (address, None));
             self.dial(now, person);
         }
     }

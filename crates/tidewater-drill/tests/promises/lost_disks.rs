@@ -57,6 +57,22 @@ fn a_gap_is_skipped_although_its_sender_is_behind_a_cut() {
 }
 
 #[test]
+fn a_node_that_was_wiped_and_moved_is_invited_by_its_new_card_though_its_clock_went_back() {
+    // Either the inviter reaches it, or only another member does.
+    for unreached in [NodeSet::from([1]), [0].into()] {
+        let (mut mesh, group) = settled(3, 3);
+        mesh.inflict(2, NodeFault::Clock(-86_400.0));
+        mesh.inflict(2, NodeFault::Wipe);
+        mesh.restart(2, NodeFault::Move);
+        mesh.partition([unreached, [2].into()]);
+        mesh.remove(0, group, 2);
+        mesh.run_for(secs(5));
+        mesh.add(0, group, 2);
+        mesh.converge(group, 0..3);
+    }
+}
+
+#[test]
 fn no_split_makes_a_reader_skip_a_message_however_long_it_lasts() {
     let (mut mesh, group) = settled(5, 3);
     mesh.add(0, group, 4);
