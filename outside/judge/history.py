@@ -118,6 +118,9 @@ class History:
                     entry, group = event.body, event.group
                     rosters[group] = rosters[group].union(entry["added"]).difference(entry["removed"])
                     yield node, epoch_key(group, entry["id"]), rosters[group], entry["key_fingerprint"]
+                elif event.kind == "stopgap":
+                    body = event.body
+                    yield node, epoch_key(event.group, body["id"]), frozenset(body["roster"]), body["key_fingerprint"]
         for survey in self.of("survey"):
             for group, views in self.views(survey).items():
                 for node, view in views.items():

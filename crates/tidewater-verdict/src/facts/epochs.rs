@@ -1,6 +1,9 @@
 //! A group's epochs, and each node's way through them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use super::{Life, Moment};
 use crate::history::{Epoch, EpochId, Id, Micros, Node, Standing, Via};
@@ -48,6 +51,8 @@ pub struct EpochFacts {
 pub struct Epochs {
     /// The first account of each.
     known: BTreeMap<EpochId, EpochFacts>,
+    /// Those that someone entered. The others are stopgaps, which only messages name.
+    entered: BTreeSet<EpochId>,
     /// Later accounts that differ from the first in roster or key.
     pub dissent: Vec<EpochFacts>,
     /// How many accounts there were.
@@ -59,9 +64,9 @@ impl Epochs {
         self.known.get(&id)
     }
 
-    /// Lowest first.
+    /// Those that someone entered, lowest first.
     pub fn iter(&self) -> impl Iterator<Item = &EpochFacts> {
-        self.known.values()
+        self.entered.iter().map(|id| &self.known[id])
     }
 
     pub fn parent(&self, id: EpochId) -> Option<EpochId> {
@@ -79,7 +84,7 @@ impl Epochs {
     }
 
     /// Files an account, and returns its roster: the first account's own, if they are equal.
-    fn file(&mut self, account: EpochFacts) -> Roster {
+    pub fn file(&mut self, account: EpochFacts) -> Roster {
         self.accounts += 1;
         let first = self.known.entry(account.id).or_insert_with(|| account.clone());
         if first.roster == account.roster && first.key == account.key {
@@ -151,6 +156,7 @@ impl Log {
         let Epoch { id, parent, author, key, via, .. } = *entry;
         let account = EpochFacts { id, parent, author, key, roster, reporter: node, reported: now };
         self.roster = epochs.file(account);
+        epochs.entered.insert(id);
         let standing = match self.view_at(now.at).standing {
             None | Some(Standing::Joining) => Some(Standing::Member),
             other => other,

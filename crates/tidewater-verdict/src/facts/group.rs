@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use super::{Life, Log, MessageFacts, Moment, Roster, UpdateFacts, View, Word, epochs::Epochs};
+use super::{
+    Life, Log, MessageFacts, Moment, Roster, UpdateFacts, View, Word,
+    epochs::{EpochFacts, Epochs},
+};
 use crate::history::{
     Attack, Call, Command, Event, Happening, Id, Micros, Node, Outcome, SeatState, Snapshot, Text,
     UpdateKind,
@@ -92,7 +95,7 @@ impl GroupFacts {
         self.seat_reports.get(&person).map_or(&[], Vec::as_slice)
     }
 
-    /// The members of a message's epoch, once it has one that someone has reported entering.
+    /// The members of a message's epoch, once it has one that someone has reported.
     pub fn roster_of(&self, message: &MessageFacts) -> Option<&Roster> {
         Some(&self.epochs.get(message.epoch()?)?.roster)
     }
@@ -166,6 +169,19 @@ impl GroupFacts {
                     replayed,
                     &mut self.epochs,
                 );
+            }
+            Happening::Stopgap { id, author, key, ref roster } => {
+                let (parent, roster) = (None, roster.iter().copied().collect());
+                let (reporter, reported) = (node, now);
+                self.epochs.file(EpochFacts {
+                    id,
+                    parent,
+                    author,
+                    key,
+                    roster,
+                    reporter,
+                    reported,
+                });
             }
             Happening::Seat { person, generation, state, by } => {
                 let report =

@@ -58,6 +58,17 @@ pub enum Happening {
     },
     /// The node entered an epoch.
     Epoch(Epoch),
+    /// The node is about to seal under an epoch that no commit began, and that nobody enters.
+    Stopgap {
+        /// The epoch.
+        id: EpochId,
+        /// Who made it.
+        author: Node,
+        /// The fingerprint of the read key that the node holds.
+        key: Id,
+        /// Its members.
+        roster: Vec<Node>,
+    },
     /// The node's ledger changed someone's seat.
     Seat {
         /// Whose seat.

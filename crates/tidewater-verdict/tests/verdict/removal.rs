@@ -60,6 +60,25 @@ fn a_later_message_may_not_be_sealed_under_an_epoch_that_lists_the_removed_membe
     story.breaks(LEAK);
 }
 
+/// Has node 1 send under a stopgap for this roster, after node 3's removal.
+fn send_under_stopgap(roster: &[Node], readers: &[Node]) -> Story {
+    let mut story = Story::new();
+    story.remove(0, 3, &[1, 2]);
+    let (id, roster) = (EpochId(9, Id(9)), roster.to_vec());
+    story.tell(1, Happening::Stopgap { id, author: 1, key: Id(9), roster });
+    let message = Started { epoch: Some(id), ..story.accept(1) };
+    story.report(message, DeliveryState::Sent, &[]);
+    story.deliver(message, readers);
+    story
+}
+
+#[test]
+fn a_stopgap_is_held_to_what_any_epoch_is() {
+    send_under_stopgap(&[0, 1, 2], &[0, 2]).holds();
+    send_under_stopgap(&[0, 1, 2, 3], &[0, 2, 3]).breaks(LEAK);
+    send_under_stopgap(&[0, 1, 2], &[0, 2, 3]).breaks(&[Clause::ShownToRemoved]);
+}
+
 #[test]
 fn a_message_counts_as_sent_when_it_is_sealed() {
     let mut story = Story::new();
