@@ -13,6 +13,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [healing](healing.md) | How do hundreds of losers get onto the winner? |
 | | [bursts](bursts.md) | What if sixty start an update at once? |
 | | [keys ahead of commits](keys-ahead-of-commits.md) | Must messages wait for a commit? |
+| | [stopgaps](stopgaps.md) | Must they even wait for it to be made? |
 | messages | [spreading](spreading.md) | How does one message reach 500? |
 | | [repair](repair.md) | How do two members find what one lacks, for a few bytes? |
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |

@@ -137,6 +137,8 @@ pub enum Happening {
     Update(UpdateReport),
     /// This node entered an epoch.
     Epoch(EpochEntry),
+    /// This node is about to seal a message under a stopgap, and not under an epoch that it enters.
+    Stopgap(Stopgap),
     /// This node's ledger changed someone's seat.
     Seat(SeatChange),
     /// This node's own place in the group changed.
@@ -278,6 +280,21 @@ pub enum Refusal {
     GroupFull,
     /// The person was already in, or already out.
     AlreadyDone,
+}
+
+/// An epoch that only lends a read key, between a change of members and the commit that carries it out.
+/// Messages name it as they do any other, but no node ever enters it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Stopgap {
+    /// The epoch.
+    pub id: EpochId,
+    /// Who made it.
+    pub author: PersonId,
+    /// Of the read key that this node holds.
+    pub key_fingerprint: KeyFingerprint,
+    /// Who may read what is sealed under it.
+    pub roster: Vec<PersonId>,
 }
 
 /// A node's entry into an epoch.

@@ -232,6 +232,11 @@ pub const STANDBY_TRIPS: u32 = 8;
 pub const RANK_TRIPS: f32 = 4.0;
 /// And one more for this many members, since a commit takes longer to make, sync and announce.
 pub const MEMBERS_PER_RANK_TRIP: usize = 110;
+/// How long a message waits for a commit before its sender makes a stopgap. A starter commits at
+/// once if it can, and then its notice is right behind its update.
+pub const STOPGAP_TRIPS: u32 = 1;
+/// How long a stopgap is sealed under. The slowest heals take about this long to commit.
+pub const STOPGAP_LIFE: Duration = s(30);
 /// How long messages wait for a commit to let in those whom their sender has just added.
 pub const GUEST_TRIPS: u32 = 40;
 /// The least time between the commits of a member who is cut off. It doubles, up to ten seconds.

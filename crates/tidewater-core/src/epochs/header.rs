@@ -65,7 +65,7 @@ pub struct Header {
     pub roster: RosterHash,
     /// A commitment to the read key.
     pub key: KeyFingerprint,
-    /// The MLS commit. A root has none.
+    /// The MLS commit. A root has none, and nor has a stopgap.
     pub commit: Option<BodyHash>,
     /// The Welcome, if anyone got a new leaf.
     pub welcome: Option<BodyHash>,
@@ -90,6 +90,11 @@ impl Header {
     /// The epoch that it was made on.
     pub fn parent_tag(&self) -> Option<EpochTag> {
         Some(EpochId { height: self.height.checked_sub(1)?, hash: self.parent? }.into())
+    }
+
+    /// Whether it only lends a read key until a commit comes. Nobody can enter such an epoch.
+    pub fn is_stopgap(&self) -> bool {
+        self.parent.is_some() && self.commit.is_none()
     }
 
     /// The bits for those of a roster who pass a test.

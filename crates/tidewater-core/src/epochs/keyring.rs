@@ -80,6 +80,11 @@ impl Keyring {
         self.known.values()
     }
 
+    /// The same, but for stopgaps.
+    pub fn tree(&self) -> impl Iterator<Item = &Known> {
+        self.all_recent().filter(|known| !known.epoch.header.is_stopgap())
+    }
+
     /// An epoch and its ancestors, as far as they are in memory.
     pub fn ancestry(&self, tag: EpochTag) -> impl Iterator<Item = &Known> {
         std::iter::successors(self.recent(tag), |known| {
@@ -120,9 +125,14 @@ impl Keyring {
                     || records.scan(&Key::of(Table::Roster, self.group).and(start), 1).pop();
                 found.map(|epoch| epoch.roster.clone()).or_else(on_disk)
             };
-            let roster = proof
-                .roster
-                .decode(proof.header.roster, find_base, |start| book.complete(start))?;
+            // A base from another branch may be unknown, but most rosters are everyone with a seat.
+            let seated = || {
+                let seated = Roster::new(book.seats().standing().to_vec());
+                (seated.hash() == proof.header.roster).then_some(seated)
+            };
+            let decoded =
+                proof.roster.decode(proof.header.roster, find_base, |start| book.complete(start));
+            let roster = decoded.or_else(seated)?;
             if !roster.lists(proof.header.author)
                 || !header::is_well_formed(&proof.header, self.group)
             {

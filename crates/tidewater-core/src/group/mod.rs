@@ -5,7 +5,7 @@
 //!
 //! | from | comes | and goes to |
 //! |---|---|---|
-//! | the client | a message | [`post`] |
+//! | the client | a message | [`post`], under a [`stopgap`] if need be |
 //! | | an update | [`commands`], and then [`reports`] follows it |
 //! | | a look at the group | [`view`] |
 //! | a peer | a push | [`pushes`] |
@@ -30,6 +30,7 @@ mod questions;
 mod quota;
 mod reports;
 mod seen;
+mod stopgap;
 mod view;
 
 use common::Common;

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use rand::seq::SliceRandom;
 
-use super::common::Common;
+use super::{common::Common, stopgap};
 use crate::{
     api::{Content, Error, WaitReason},
     context::{Cargo, Context},
@@ -40,7 +40,8 @@ pub fn accept(cx: &mut Context, common: &mut Common, content: Content) -> Result
 /// lists the `guests`.
 ///
 /// That may be a `target` that it has not entered yet, whose key came ahead of its commit. So a
-/// sender never waits for a commit's many pieces, or for its own rejoin.
+/// sender never waits for a commit's many pieces, or for its own rejoin. Failing both, it is a
+/// [`stopgap`].
 fn sealing_epoch(
     cx: &Context,
     keys: &Keys,
@@ -69,11 +70,11 @@ fn sealing_epoch(
             head.epoch.roster.without(&known.epoch.roster).any(|p| keys.book.seats().stands(p))
         })
     };
-    open.min_by_key(omits_a_member).cloned().ok_or(if keys.branch.head().is_some() {
-        WaitReason::Rekeying
-    } else {
-        WaitReason::Joining
-    })
+    if let Some(known) = open.min_by_key(omits_a_member) {
+        return Ok(known.clone());
+    }
+    let reason = keys.branch.head().map_or(WaitReason::Joining, |_| WaitReason::Rekeying);
+    stopgap::find(cx, keys, guests).ok_or(reason)
 }
 
 /// The epoch, if it is so new that readers may not have its key.
@@ -104,11 +105,15 @@ pub struct Post {
     /// Those whom this node has just added, and until when its messages wait for them.
     guests: Vec<PersonId>,
     guests_until: Option<Instant>,
+    /// When to stop waiting for a commit.
+    stopgap_at: Option<Instant>,
+    /// The last stopgap that the client was told of.
+    announced: Option<EpochTag>,
 }
 
 impl Post {
     pub fn deadline(&self) -> Option<Instant> {
-        earliest([self.query_at, self.guests_until])
+        earliest([self.query_at, self.guests_until, self.stopgap_at])
     }
 
     /// Whoever adds someone and then writes means them to read it. The join may have to wait for
@@ -151,10 +156,19 @@ impl Post {
 
     /// Lets the waiting messages go, or else says why they wait and asks for the key they need.
     pub fn release_or_hold(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) {
+        let stopgap_at = self.stopgap_at.take();
         if !common.mail.outbox.is_waiting() {
             return;
         }
-        let epoch = self.sealing_epoch(cx, common, is_listening);
+        let mut epoch = self.sealing_epoch(cx, common, is_listening);
+        if matches!(epoch, Err(WaitReason::Rekeying | WaitReason::Joining)) {
+            let due_at = stopgap_at.unwrap_or(cx.now + cx.trips(tuning::STOPGAP_TRIPS));
+            if cx.now < due_at {
+                self.stopgap_at = Some(due_at);
+            } else if stopgap::make(cx, common).is_some() {
+                epoch = self.sealing_epoch(cx, common, is_listening);
+            }
+        }
         let Common { keys, mail, spread, repair, chase, .. } = common;
         match epoch {
             Ok(known) => {
@@ -187,6 +201,10 @@ impl Post {
         spread: &mut Spread,
         known: &Known,
     ) {
+        let tag = known.epoch.tag();
+        if known.epoch.header.is_stopgap() && self.announced.replace(tag) != Some(tag) {
+            stopgap::announce(cx, known);
+        }
         while let Some(sealed) =
             mail.outbox.seal_next(&mut cx.records, &cx.identity, &keys.keyring, known)
         {

@@ -273,6 +273,9 @@ fn on_notice(
     if !(is_learned && push.duty == Duty::None || header::is_well_formed(header, *id)) {
         return false;
     }
+    if header.is_stopgap() {
+        return true;
+    }
     chase.on_notice(cx, keys, (from, header.author), tag);
     if let Some(known) = keys.keyring.recent(tag) {
         spread.stateless.retain(|&person| !known.epoch.welcomes(person));

@@ -89,7 +89,7 @@ pub fn epoch_tree(keys: &Keys) -> Vec<api::TreeEpoch> {
         author: epoch.header.author,
         on_my_branch: mine.contains(&epoch.id),
     };
-    keys.keyring.all_recent().map(vertex).collect()
+    keys.keyring.tree().map(vertex).collect()
 }
 
 /// Pings a few of the members who have been silent, and one who is lost and may be back.

@@ -49,6 +49,12 @@ const FOREVER: Duration = Duration::from_secs(1 << 40);
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadKey(Zeroizing<[u8; 32]>);
 
+impl From<[u8; 32]> for ReadKey {
+    fn from(bytes: [u8; 32]) -> ReadKey {
+        ReadKey(Zeroizing::new(bytes))
+    }
+}
+
 impl ReadKey {
     /// A commitment to this key.
     pub fn fingerprint(&self) -> KeyFingerprint {

@@ -17,7 +17,7 @@ use crate::{
 
 /// What this node can decode a roster against.
 pub fn basis(keys: &Keys) -> Basis {
-    match keys.keyring.all_recent().last() {
+    match keys.keyring.tree().last() {
         Some(highest) => Basis::Roster(highest.epoch.header.roster),
         None => Basis::Ledger,
     }

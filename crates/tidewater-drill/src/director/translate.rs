@@ -35,6 +35,12 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
             epoch: report.epoch.map(epoch_id),
         },
         api::Happening::Epoch(entry) => Happening::Epoch(epoch(people, entry)?),
+        api::Happening::Stopgap(stopgap) => Happening::Stopgap {
+            id: epoch_id(stopgap.id),
+            author: people.node(stopgap.author)?,
+            key: Id::of(&stopgap.key_fingerprint.0),
+            roster: people.nodes(&stopgap.roster)?,
+        },
         api::Happening::Seat(change) => Happening::Seat {
             person: people.node(change.person)?,
             generation: change.generation,

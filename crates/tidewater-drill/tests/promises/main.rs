@@ -17,6 +17,7 @@ mod out;
 mod saved;
 mod seats;
 mod seeds;
+mod stopgaps;
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -19,7 +19,9 @@ pub(super) fn events(db: &Connection, events: &[Event]) -> Result<()> {
             Happening::Update(report) => update(db, event, report)?,
             Happening::Seat(change) => seat(db, event, change)?,
             // Waiting for keys is a passing state, which the app shows while it lasts.
-            Happening::Epoch(_) | Happening::Standing(Standing::Joining) => {}
+            Happening::Epoch(_)
+            | Happening::Stopgap(_)
+            | Happening::Standing(Standing::Joining) => {}
             Happening::Standing(_) | Happening::Named(_) | Happening::Twins(_) => {
                 notice(db, event, None)?
             }
