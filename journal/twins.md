@@ -43,9 +43,24 @@ and after, and nobody was accused.
 reader a trickle of other messages makes every pull gain. In the five seconds after the first hello there were 36 pulls and one search,
 and one of two readers had not found out when the test ended. Now it is every second such pull, by count and not by lot.
 
-## Where it stops
+## Twins that cancel
 
-A culprit who knows this code has two ways round it, and each has a test in `limits.rs`. It can write under an epoch of its own
-making that lists only one reader, so that nobody is owed both. And tallies are XORs, so with some dozens of further messages, which need
-not open, it can make two sets add up alike. Stopping that takes a digest that is not linear. Such a one could not tell which messages
-in flight explain a difference, and [that](repair.md) is what keeps hellos from calling for a repair every time.
+Tallies were XORs of 128-bit hashes. Any 129 of those are dependent, so a culprit could choose some 64 pairs of twins that add up to no
+difference, and a test did: after a minute nobody had noticed. We wrote that no digest could stop this and still tell which messages
+in flight explain a difference, which is [what keeps hellos from calling for a repair every time](repair.md). That was wrong: one digest
+need not do both.
+
+| | |
+|---|---|
+| Add modulo 2^128 instead | On paper: Wagner's algorithm cancels 128 messages with about 2^16 work each. |
+| A lattice hash, or a product modulo a large prime | On paper: 2 KB or 384 bytes for each shelf, for each reader's total and in each list of shelves. |
+| A key for each pair of members | On paper: 500 hashes for each message. |
+| Audits by salted prints, apart from the tallies | On paper: as in the table above, nothing prompts one. |
+| **An XOR to find the messages, and a sum on an elliptic curve to check them** | 24 more bytes in a hello. |
+
+The sum is the known elliptic-curve multiset hash, on ristretto255. It can be added and taken away as the XOR can, so nothing
+else in repair changed. Since the XOR is now only a hint, 64 bits are enough: a wrong guess costs a needless listing and no more.
+
+In a profile of simulated main.toml it is 5% of the time (2.9 to hash to the curve, 1.5 to write the shelf, 0.6 for hellos), beside 13% for
+signatures. That is of the core alone, without sockets or a disk. Air went from 541.3 MB to 544.1. A reader's total would take as long to write as a shelf, so those who have
+the same total share a row.

@@ -43,6 +43,9 @@ impl Shelf {
     }
 }
 
+/// On disk each total is written once, with all who share it, since a tally is slow to encode.
+type Totals = Vec<(Tally, Vec<PersonId>)>;
+
 /// One group's messages.
 pub struct Archive {
     group: GroupId,
@@ -58,7 +61,9 @@ pub struct Archive {
 impl Archive {
     /// Loads the totals and the open shelves.
     pub fn load(group: GroupId, records: &Records, keyring: &Keyring) -> Archive {
-        let totals = records.get(&Key::of(Table::Totals, group)).unwrap_or_default();
+        let rows: Totals = records.get(&Key::of(Table::Totals, group)).unwrap_or_default();
+        let each = |(total, people): (Tally, Vec<_>)| people.into_iter().map(move |it| (it, total));
+        let totals = rows.into_iter().flat_map(each).collect();
         let mut archive = Archive { group, totals, open: VecDeque::new(), recent: VecDeque::new() };
         let tags: Vec<EpochTag> =
             records.get(&Key::of(Table::OpenShelves, group)).unwrap_or_default();
@@ -292,7 +297,7 @@ impl Archive {
                 .for_each(|person| *self.totals.entry(*person).or_default() += shelf.tally);
         }
         if closed.is_some() || closing > 0 {
-            records.put(&Key::of(Table::Totals, self.group), &self.totals);
+            records.put(&Key::of(Table::Totals, self.group), &self.shared_totals());
         }
         let empty =
             Shelf { epoch: epoch.tag(), tally: Tally::default(), roster: epoch.header.roster };
@@ -300,6 +305,14 @@ impl Archive {
         let tags: Vec<_> = self.open.iter().map(|(shelf, _)| shelf.epoch).collect();
         records.put(&Key::of(Table::OpenShelves, self.group), &tags);
         &mut self.open.back_mut().expect("one was just added").0
+    }
+
+    fn shared_totals(&self) -> Totals {
+        let mut totals: Vec<_> = self.totals.iter().collect();
+        totals.sort_by_key(|(_, total)| total.hint);
+        let row =
+            |same: &[(&PersonId, &Tally)]| (*same[0].1, same.iter().map(|it| *it.0).collect());
+        totals.chunk_by(|a, b| a.1 == b.1).map(row).collect()
     }
 
     fn shelf_key(&self, epoch: EpochTag) -> Key {

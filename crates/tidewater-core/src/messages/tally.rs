@@ -2,6 +2,7 @@
 
 use std::ops::{AddAssign, SubAssign};
 
+use curve25519_dalek::RistrettoPoint;
 use serde::{Deserialize, Serialize};
 
 use super::sealed::{Envelope, Sealed};
@@ -38,63 +39,89 @@ impl Spot {
     }
 }
 
-/// How many messages a set has, and the XOR of their hashes. Sets can be added and taken away.
+/// A set of messages in a few bytes. Sets can be added and taken away.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     /// How many.
     pub count: u64,
-    digest: [u8; 16],
+    /// The XOR of their hashes. It shows which messages make up a small difference, and for the
+    /// same reason proves nothing: a sender can choose some dozens that cancel.
+    pub hint: [u8; 8],
+    /// The sum of their hashes as points of a curve. To find two sets with one sum is to solve a
+    /// discrete logarithm.
+    sum: RistrettoPoint,
 }
 
 impl Tally {
-    /// The set of one message. It covers what the message says, and not the rest of its envelope,
-    /// which differs when a restored sender seals it again.
+    /// The set of one message.
     pub fn of(sealed: &Sealed) -> Tally {
-        let name = (sealed.envelope.epoch, Spot::of(&sealed.envelope));
-        Tally { count: 1, digest: codec::hash("tally", &(name, sealed.ciphertext())) }
+        Tally::of_digest(digest(sealed))
     }
 
     /// Equal to no real set's: stands for that of a peer who has to be asked again.
     pub(crate) fn unknown() -> Tally {
-        Tally { count: 1, digest: [0xff; 16] }
+        Tally { count: 1, ..Tally::default() }
     }
 
-    /// Whether two sets differ only by some of `messages`.
+    /// Whether this set is `other` and some of `messages`, of which the first 64 count.
     ///
     /// In a busy group two members never hold the same set at the same instant, so comparing
-    /// digests alone would always call for a repair. But XOR is addition in a vector space, and
-    /// "some of these add up to the difference" is a matter of Gaussian elimination. With at most
-    /// 64 messages, a real difference passes for an explained one with a chance of 2^-64.
-    pub fn differs_only_by(self, other: Tally, messages: impl Iterator<Item = Tally>) -> bool {
-        let reduce = |basis: &[u128], vector: u128| basis.iter().fold(vector, |v, b| v.min(v ^ b));
-        let mut basis = Vec::new();
-        for message in messages.take(64) {
-            basis.push(reduce(&basis, message.vector()));
+    /// alone would always call for a repair. But XOR is addition in a vector space, so Gaussian
+    /// elimination finds the messages that make up the difference in the hints. The sums then say
+    /// whether they really do.
+    pub fn differs_only_by(mut self, other: Tally, messages: impl Iterator<Item = Tally>) -> bool {
+        // Each vector goes with a mask of the messages that it is the sum of.
+        let reduce = |basis: &[(u64, u64)], start: (u64, u64)| {
+            basis.iter().fold(start, |it, base| it.min((it.0 ^ base.0, it.1 ^ base.1)))
+        };
+        let (messages, mut basis): (Vec<_>, _) = (messages.take(64).collect(), Vec::new());
+        for (at, message) in messages.iter().enumerate() {
+            let reduced = reduce(&basis, (message.vector(), 1 << at));
+            basis.extend((reduced.0 != 0).then_some(reduced));
         }
-        reduce(&basis, self.vector() ^ other.vector()) == 0
+        let (_, mask) = reduce(&basis, (self.vector() ^ other.vector(), 0));
+        let chosen = messages.iter().enumerate().filter(|(at, _)| mask >> at & 1 == 1);
+        chosen.for_each(|(_, &message)| self -= message);
+        self == other
     }
 
-    fn vector(self) -> u128 {
-        u128::from_le_bytes(self.digest)
+    fn of_digest(digest: [u8; 32]) -> Tally {
+        let mut uniform = [0; 64];
+        blake3::Hasher::new_keyed(&digest).finalize_xof().fill(&mut uniform);
+        let sum = RistrettoPoint::from_uniform_bytes(&uniform);
+        Tally { count: 1, hint: codec::prefix(&digest), sum }
     }
 
-    fn toggle(&mut self, other: Tally) {
-        self.digest = (self.vector() ^ other.vector()).to_le_bytes();
+    fn vector(&self) -> u64 {
+        u64::from_le_bytes(self.hint)
+    }
+
+    fn toggle(&mut self, other: &Tally) {
+        self.hint = (self.vector() ^ other.vector()).to_le_bytes();
     }
 }
 
 impl AddAssign for Tally {
     fn add_assign(&mut self, other: Tally) {
         self.count = self.count.wrapping_add(other.count);
-        self.toggle(other);
+        self.sum += other.sum;
+        self.toggle(&other);
     }
 }
 
 impl SubAssign for Tally {
     fn sub_assign(&mut self, other: Tally) {
         self.count = self.count.wrapping_sub(other.count);
-        self.toggle(other);
+        self.sum -= other.sum;
+        self.toggle(&other);
     }
+}
+
+/// The hash that a message counts as. It covers what the message says, and not the rest of its
+/// envelope, which differs when a restored sender seals it again.
+pub(crate) fn digest(sealed: &Sealed) -> [u8; 32] {
+    let name = (sealed.envelope.epoch, Spot::of(&sealed.envelope));
+    codec::hash("tally", &(name, sealed.ciphertext()))
 }
 
 #[cfg(test)]
@@ -102,7 +129,7 @@ mod tests {
     use super::*;
 
     fn message(n: u32) -> Tally {
-        Tally { count: 1, digest: codec::hash("test", &n) }
+        Tally::of_digest(codec::hash("test", &n))
     }
 
     fn set(numbers: impl Iterator<Item = u32>) -> Tally {
@@ -117,5 +144,12 @@ mod tests {
         let theirs = set((0..990).filter(|n| ![961, 975].contains(n)));
         assert!(set(0..1000).differs_only_by(theirs, recent()));
         assert!(!set(1..1000).differs_only_by(theirs, recent()));
+    }
+
+    #[test]
+    fn a_hint_that_fits_explains_nothing_if_the_messages_are_others() {
+        let forged = Tally { hint: set(0..9).hint, ..set(1..10) };
+        assert!(set(0..10).differs_only_by(set(0..9), (5..10).map(message)));
+        assert!(!set(0..10).differs_only_by(forged, (5..10).map(message)));
     }
 }

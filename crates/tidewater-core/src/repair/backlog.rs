@@ -57,6 +57,7 @@ struct Pull {
     has_gained: bool,
 }
 
+#[allow(clippy::large_enum_variant, reason = "a group has one at most")]
 enum Stage {
     /// The last shelf listed, and the peer's and this node's tallies of those below it.
     Listing(Option<(EpochTag, Tally, Tally)>),

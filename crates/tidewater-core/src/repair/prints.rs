@@ -18,7 +18,7 @@ use crate::{
     messages::{
         archive::Archive,
         sealed::Sealed,
-        tally::{Spot, Tally},
+        tally::{self, Spot},
     },
     tuning,
     wire::{AskTwins, Backlog, Talk, Topic},
@@ -66,5 +66,5 @@ pub fn serve(cx: &Context, keys: &Keys, archive: &Archive, peer: PersonId, ask: 
 }
 
 fn print(salt: [u8; 8], sealed: &Sealed) -> [u8; 4] {
-    codec::hash("print", &(salt, Tally::of(sealed)))
+    codec::hash("print", &(salt, tally::digest(sealed)))
 }

@@ -488,8 +488,9 @@ fn ranges(u: Input) -> Result<Ranges> {
 }
 
 fn tally(u: Input) -> Result<Tally> {
-    let fields = (edge(u)?, [u.arbitrary::<u8>()?; 16]);
-    Ok(codec::decode(&codec::encode(&fields)).expect("a tally is a count and a digest on the wire"))
+    let mut tally = Tally::default();
+    (tally.count, tally.hint) = (edge(u)?, [u.arbitrary()?; 8]);
+    Ok(tally)
 }
 
 fn name(u: Input) -> Result<String> {

@@ -6,10 +6,7 @@ use tidewater_core::{
     codec, forensics,
     identity::{Card, Profile, Signed},
     ledger::update::{Action, Invite},
-    messages::{
-        sealed::{Receipt, Sealed},
-        tally::Tally,
-    },
+    messages::sealed::Receipt,
     ranges::Ranges,
     wire::{Basis, Item, Talk, Want},
 };
@@ -117,49 +114,6 @@ fn a_member_can_write_to_one_reader_alone_under_an_epoch_of_its_own() {
 
     assert_eq!([0, 1].map(|node| siege.inbox(node, id)), [["go north"], ["go south"]]);
     assert!((0..3).all(|node| siege.group(node, id).unwrap().two_faced.is_empty()));
-}
-
-/// Some of these pairs, so chosen that the first of each add up to the same tally as the second.
-fn cancelling(pairs: &[[Sealed; 2]]) -> Vec<&[Sealed; 2]> {
-    let digest = |sealed| {
-        let (_, digest): (u64, _) = codec::decode(&codec::encode(&Tally::of(sealed))).unwrap();
-        u128::from_le_bytes(digest)
-    };
-    // Gaussian elimination, in which each vector remembers the pairs that it is the sum of.
-    let mut basis: Vec<(u128, Vec<bool>)> = Vec::new();
-    for (at, [one, other]) in pairs.iter().enumerate() {
-        let mut vector = digest(one) ^ digest(other);
-        let mut parts: Vec<_> = (0..pairs.len()).map(|each| each == at).collect();
-        for (known, its_parts) in &basis {
-            if vector ^ known < vector {
-                vector ^= known;
-                parts.iter_mut().zip(its_parts).for_each(|(part, its)| *part ^= its);
-            }
-        }
-        if vector == 0 {
-            return pairs.iter().zip(parts).filter_map(|(pair, is)| is.then_some(pair)).collect();
-        }
-        basis.push((vector, parts));
-    }
-    unreachable!("any 129 vectors of 128 bits are dependent")
-}
-
-#[test]
-fn a_member_can_choose_dozens_of_twins_whose_tallies_cancel() {
-    let mut siege = Siege::start(3, 3);
-    let (mut culprit, id) = (siege.turn(2), siege.id);
-    let (forger, texts) = (&culprit.forger, ["go north", "go south"]);
-    let pair = |count| texts.map(|text| forger.message(&forger.head, count, text));
-    let pairs: Vec<_> = (0..129).map(pair).collect();
-    for pair in cancelling(&pairs) {
-        for (reader, twin) in siege.people(0..2).into_iter().zip(pair) {
-            culprit.push(reader, Item::Message(twin.clone()));
-        }
-    }
-    siege.pass(6 * SETTLE, &mut [&mut culprit]);
-
-    assert_eq!([0, 1].map(|node| siege.inbox(node, id).remove(0)), texts);
-    assert!((0..2).all(|node| siege.group(node, id).unwrap().two_faced.is_empty()));
 }
 
 #[test]

@@ -3,7 +3,10 @@
 use tidewater_core::{
     api::{Happening, Twins},
     forensics,
-    messages::{sealed::Sealed, tally::Spot},
+    messages::{
+        sealed::Sealed,
+        tally::{Spot, Tally},
+    },
     wire::{AskTwins, Item, Talk},
 };
 use tidewater_drill::{
@@ -139,6 +142,46 @@ fn twins_are_found_at_the_end_of_a_long_shelf_and_behind_a_trickle_of_other_mess
         }
     };
     await_exposure(&mut siege, 0..2, &mut culprit, trickle);
+}
+
+/// Some of these pairs, so chosen that the first of each add up to the same hint as the second.
+fn cancelling(pairs: &[[Sealed; 2]]) -> Vec<&[Sealed; 2]> {
+    let hint = |sealed| u64::from_le_bytes(Tally::of(sealed).hint);
+    // Gaussian elimination, in which each vector remembers the pairs that it is the sum of.
+    let mut basis: Vec<(u64, Vec<bool>)> = Vec::new();
+    for (at, [one, other]) in pairs.iter().enumerate() {
+        let mut vector = hint(one) ^ hint(other);
+        let mut parts: Vec<_> = (0..pairs.len()).map(|each| each == at).collect();
+        for (known, its_parts) in &basis {
+            if vector ^ known < vector {
+                vector ^= known;
+                parts.iter_mut().zip(its_parts).for_each(|(part, its)| *part ^= its);
+            }
+        }
+        if vector == 0 {
+            return pairs.iter().zip(parts).filter_map(|(pair, is)| is.then_some(pair)).collect();
+        }
+        basis.push((vector, parts));
+    }
+    unreachable!("any 65 vectors of 64 bits are dependent")
+}
+
+#[test]
+fn twins_that_are_chosen_so_that_their_hints_cancel_are_noticed() {
+    let mut siege = Siege::start(3, 3);
+    let (mut culprit, id) = (siege.turn(2), siege.id);
+    let (forger, texts) = (&culprit.forger, ["go north", "go south"]);
+    let pair = |count| texts.map(|text| forger.message(&forger.head, count, text));
+    let pairs: Vec<_> = (0..129).map(pair).collect();
+    for pair in cancelling(&pairs) {
+        for (reader, twin) in siege.people(0..2).into_iter().zip(pair) {
+            culprit.push(reader, Item::Message(twin.clone()));
+        }
+    }
+    await_exposure(&mut siege, 0..2, &mut culprit, |_| ());
+
+    assert_eq!([0, 1].map(|node| siege.inbox(node, id).remove(0)), texts);
+    siege.outlast(0..2, &mut culprit, |_| ());
 }
 
 #[test]
