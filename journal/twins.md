@@ -64,3 +64,10 @@ else in repair changed. Since the XOR is now only a hint, 64 bits are enough: a 
 In a profile of simulated main.toml it is 5% of the time (2.9 to hash to the curve, 1.5 to write the shelf, 0.6 for hellos), beside 13% for
 signatures. That is of the core alone, without sockets or a disk. Air went from 541.3 MB to 544.1. A reader's total would take as long to write as a shelf, so those who have
 the same total share a row.
+
+## An epoch for each reader
+
+A culprit can make up an epoch that lists only itself and one reader, and another for the next. Then nobody is owed both messages.
+Refusing epochs that omit a member would break the first promise: an honest sender behind a split has not heard of the latest
+joiner, and a culprit can use a real old epoch in the same way. The two can't be told apart, but the same thing is true of both,
+and so that is what a reader is told: "Not sent to 2 members". It is a count and not a list, since after a wipe it is on every old message.

@@ -179,6 +179,9 @@ pub struct Message {
     /// Its sender has been removed, and the removal had not seen this message. A thief may have
     /// written it, so set it apart.
     pub after_removal: bool,
+    /// How many of those who were members when it was shown can never read it, since its epoch does
+    /// not list them. Its sender had not heard of them, or chose to write behind their backs.
+    pub left_out: u16,
 }
 
 /// How far one of this node's messages has come.

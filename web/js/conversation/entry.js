@@ -10,7 +10,7 @@ import { gist, messageOf, notice } from "../words/entries.js";
 import { deliveryMark, hasSeat } from "../words/network.js";
 import { isMe, nameOf, who } from "../words/people.js";
 import { coordinates, wayTo } from "../words/position.js";
-import { ago, sentAt } from "../words/text.js";
+import { ago, count, sentAt } from "../words/text.js";
 
 export class Entry extends Component {
   /** Every refresh brings the whole page again, and drawing all of it made scrolling stutter. */
@@ -85,6 +85,7 @@ function Message({ group, entry, message, continues, onReply, onShow }) {
         }
         <p class="meta">
           ${entry.late && html`<span class="tag">Arrived late</span>`}
+          ${message.left_out > 0 && html`<span class="tag">Not sent to ${count(message.left_out, "member")}</span>`}
           <span>${sentAt(message.sent_at_unix_s)}</span>
           ${mark && html`<span class="mark"><${Icon} name=${mark.icon} />${mark.short}</span>`}
         </p>

@@ -9,7 +9,7 @@ import { gist, messageOf } from "../words/entries.js";
 import { deliveryMark, hasSeat } from "../words/network.js";
 import { listOf, whom } from "../words/people.js";
 import { coordinates } from "../words/position.js";
-import { sentAt } from "../words/text.js";
+import { count, sentAt } from "../words/text.js";
 import { openMyPosition } from "./position.js";
 
 const MOST_HOLDERS = 20;
@@ -38,6 +38,14 @@ function MessageDialog({ groupId, entry, onReply, onShow }) {
           content.position &&
           html`<dt>Position</dt>
             <dd>${coordinates(content.position)}</dd>`
+        }
+        ${
+          message.left_out > 0 &&
+          html`<dt>Not sent to all</dt>
+            <dd>
+              ${count(message.left_out, "member")} can't read it. They may have joined since it was
+              written, or the sender may have left them out on purpose.
+            </dd>`
         }
         ${
           entry.late &&

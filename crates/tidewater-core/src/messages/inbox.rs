@@ -279,6 +279,7 @@ impl Inbox {
             clock,
             sent_at_unix_s: body.sent_at_unix_s,
             after_removal,
+            left_out: known.epoch.roster.omissions(book.seats().standing()),
         };
         let what = if sender == self.me {
             Happening::Accepted(message)

@@ -166,6 +166,7 @@ impl Outbox {
             clock,
             sent_at_unix_s,
             after_removal: false,
+            left_out: 0,
         };
         records.emit(self.group, Happening::Accepted(message));
         self.waiting.push_back(order);

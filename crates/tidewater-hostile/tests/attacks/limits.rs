@@ -102,21 +102,6 @@ fn a_thief_who_speaks_with_a_members_key_is_that_member_even_after_a_refresh() {
 }
 
 #[test]
-fn a_member_can_write_to_one_reader_alone_under_an_epoch_of_its_own() {
-    let mut siege = Siege::start(4, 4);
-    let (mut culprit, id) = (siege.turn(3), siege.id);
-    for (reader, text) in siege.people(0..2).into_iter().zip(["go north", "go south"]) {
-        let epoch = culprit.forger.invent(0, [reader]);
-        let message = culprit.forger.message(&epoch, 1, text);
-        culprit.talk(reader, Talk::Backlog(epoch.backlog(vec![message])));
-    }
-    siege.pass(6 * SETTLE, &mut [&mut culprit]);
-
-    assert_eq!([0, 1].map(|node| siege.inbox(node, id)), [["go north"], ["go south"]]);
-    assert!((0..3).all(|node| siege.group(node, id).unwrap().two_faced.is_empty()));
-}
-
-#[test]
 fn two_members_who_keep_nothing_can_make_a_message_saved() {
     let mut siege = Siege::start(4, 4);
     let (mut one, mut other, id) = (siege.turn(2), siege.turn(3), siege.id);

@@ -1,6 +1,7 @@
 //! A member who signs different messages under one number, and honest ones who only seem to.
 
 use tidewater_core::{
+    PersonId,
     api::{Happening, Twins},
     forensics,
     messages::{
@@ -182,6 +183,28 @@ fn twins_that_are_chosen_so_that_their_hints_cancel_are_noticed() {
 
     assert_eq!([0, 1].map(|node| siege.inbox(node, id).remove(0)), texts);
     siege.outlast(0..2, &mut culprit, |_| ());
+}
+
+/// Nobody is owed both, so no node can compare them.
+#[test]
+fn twins_under_epochs_that_each_list_one_reader_are_marked_as_not_sent_to_the_rest() {
+    let mut siege = Siege::start(4, 4);
+    let mut culprit = siege.turn(3);
+    for (node, text) in [(0, "go north"), (1, "go south")] {
+        // Made-up readers don't make up for real ones.
+        let readers = [siege.person(node), PersonId([8; 32]), PersonId([9; 32])];
+        let epoch = culprit.forger.invent(0, readers);
+        let message = culprit.forger.message(&epoch, 1, text);
+        culprit.talk(readers[0], Talk::Backlog(epoch.backlog(vec![message])));
+        tell(&siege, &mut culprit, node, 2, "for all");
+    }
+    siege.pass(SETTLE, &mut [&mut culprit]);
+
+    for (node, text) in [(0, "go north"), (1, "go south")] {
+        let marks = siege.shown(node).into_iter().map(|it| (it.content.text, it.left_out));
+        assert_eq!(marks.collect::<Vec<_>>(), [(text.into(), 2), ("for all".into(), 0)]);
+    }
+    siege.outlast(0..3, &mut culprit, |_| ());
 }
 
 #[test]

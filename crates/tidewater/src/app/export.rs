@@ -93,6 +93,7 @@ fn paragraph(entry: &Entry, message: &Message, names: &Names) -> String {
     let flags = [
         (content.urgent, " [urgent]"),
         (message.after_removal, " [sent after the sender's removal]"),
+        (message.left_out > 0, " [not sent to all members]"),
         (matches!(state, Some(DeliveryState::Waiting(_) | DeliveryState::Unsent)), " [not sent]"),
     ];
     let flags: String = flags.iter().filter(|(set, _)| *set).map(|(_, flag)| *flag).collect();

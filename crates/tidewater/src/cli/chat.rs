@@ -105,6 +105,8 @@ fn describe(message: &Message) -> String {
     let Content { text, reply_to, position, urgent } = &message.content;
     let mut parts = Vec::new();
     parts.extend(message.after_removal.then(|| "(SENT AFTER THEIR REMOVAL)".to_owned()));
+    let left_out = message.left_out;
+    parts.extend((left_out > 0).then(|| format!("(not sent to {left_out} of the members)")));
     parts.extend(urgent.then(|| "(URGENT)".to_owned()));
     parts.extend(reply_to.map(|id| format!("(reply to {})", short(id))));
     parts.extend(position.map(|at| {
