@@ -10,7 +10,7 @@ need chromium command -v "${CHROMIUM:-chromium}"
 install_missing
 [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --silent
 
-# TIDEWATER_BIN names a folder that already holds both programs.
+# TIDEWATER_BIN names a folder that already holds the programs.
 if [ -z "${TIDEWATER_BIN:-}" ]; then
   cargo build --quiet --workspace --bins
   TIDEWATER_BIN=$(cd .. && cd "${CARGO_TARGET_DIR:-target}/debug" && pwd)

@@ -5,6 +5,7 @@
 //! and stolen disk, and signs whatever it is told to. The attacks are in `tests/attacks/`, and
 //! [`fuzz`] lets a fuzzer tell them what to do.
 
+pub mod bare;
 mod forger;
 pub mod fuzz;
 mod intruder;

@@ -65,7 +65,7 @@ export class Mesh {
 }
 
 /** One node's API, for setting a scene and for the people who need no browser. */
-class Node {
+export class Node {
   constructor({ id, url, token }, index) {
     Object.assign(this, { id, url, token, index, link: `${url}/#token=${token}` });
   }

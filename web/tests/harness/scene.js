@@ -1,22 +1,59 @@
 // What every browser test starts from, and what is checked after each.
 
 import assert from "node:assert/strict";
+import { spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { chromium } from "playwright-core";
-import { Mesh } from "./mesh.js";
+import { Mesh, Node, until } from "./mesh.js";
 import { Responder } from "./responder.js";
+
+/** Starts a browser that ends with `t`, and returns the way to open a node's app in it. */
+async function browse(t) {
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+  const faults = [];
+  t.after(async () => {
+    await browser.close();
+    assert.deepEqual(faults, []);
+  });
+  return ({ link }, options) => Responder.open(browser, link, faults, options);
+}
 
 /** A browser, and the mesh that `tidewater-drill demo` starts with `args`. Both end with `t`. */
 export async function scene(t, args) {
-  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
-  const faults = [];
-  let mesh;
+  const mesh = await Mesh.start(...args);
+  t.after(() => mesh.stop());
+  return { mesh, nodes: mesh.nodes, open: await browse(t) };
+}
+
+/** A browser, and nodes with no relay before them, so that any program that `run` starts reaches them. */
+export async function beside(t, count) {
+  const folder = mkdtempSync(join(tmpdir(), "tidewater-"));
+  const path = (program) => join(process.env.TIDEWATER_BIN, program);
+  const children = [];
+  function run(program, ...args) {
+    const child = spawn(path(program), args, { stdio: ["ignore", "ignore", "inherit"] });
+    children.push({ child, exited: once(child, "exit") });
+  }
   t.after(async () => {
-    await Promise.all([browser.close(), mesh?.stop()]);
-    assert.deepEqual(faults, []);
+    children.forEach(({ child }) => child.kill("SIGKILL"));
+    await Promise.all(children.map(({ exited }) => exited));
+    rmSync(folder, { recursive: true });
   });
-  mesh = await Mesh.start(...args);
-  const open = ({ link }, options) => Responder.open(browser, link, faults, options);
-  return { mesh, nodes: mesh.nodes, open };
+  const nodes = [];
+  for (let index = 0; index < count; index++) {
+    const data = join(folder, String(index));
+    const ports = ["--listen", "127.0.0.1:0", "--api", "127.0.0.1:0"];
+    run("tidewater", "node", "--data", data, ...ports, "--no-discovery", "--log", "error");
+    await until("a node has started", () => existsSync(join(data, "api.json")));
+    const node = new Node(JSON.parse(readFileSync(join(data, "api.json"))), index);
+    node.cli = (command) => String(spawnSync(path("tidewater"), [command, "--data", data]).stdout);
+    await node.api("PUT", "/me", { name: `Boat ${index + 1}` });
+    nodes.push(node);
+  }
+  return { nodes, run, open: await browse(t) };
 }
 
 /** A scene with one new node for each name. A node whose name is null is left without one. */

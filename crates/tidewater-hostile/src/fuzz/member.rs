@@ -16,9 +16,12 @@ use tidewater_core::{
 
 use super::{
     nonsense::Nonsense,
-    world::{self, ABSENT, MEMBER, Memory, PEOPLE, REMOVED, STRANGER, VICTIM, WORLD, address, at},
+    world::{self, ABSENT, MEMBER, PEOPLE, REMOVED, STRANGER, VICTIM, WORLD, address},
 };
-use crate::Intruder;
+use crate::{
+    Intruder,
+    bare::{Memory, at, drain},
+};
 
 const MOST_TURNS: u8 = 32;
 const TRIP: Duration = Duration::from_millis(20);
@@ -123,7 +126,7 @@ impl Bout {
 
     /// Passes datagrams both ways, and says whether the node was sent none.
     fn exchange(&mut self) -> bool {
-        let (sent, mut was_quiet) = (world::drain(&mut self.node, self.now), true);
+        let (sent, mut was_quiet) = (drain(&mut self.node, self.now), true);
         for Enemy { person, intruder, nonsense } in &mut self.enemies {
             for datagram in sent.iter().filter(|datagram| datagram.to == address(*person)) {
                 intruder.receive(self.now, address(VICTIM), &datagram.bytes);

@@ -1,18 +1,15 @@
-//! The group that every fuzzed input starts from, and the least driver that can run a node.
+//! The groups that fuzzed inputs start from.
 
-use std::{
-    collections::BTreeMap,
-    net::SocketAddr,
-    ops::Bound,
-    sync::{Arc, LazyLock, Mutex, MutexGuard},
-};
+use std::{net::SocketAddr, sync::LazyLock};
 
 use tidewater_core::{
-    Config, Disk, GroupId, Identity, Instant, MAX_DATAGRAM_BYTES, Node, Now, Row, Transmit,
-    api::Content, codec::Bytes, identity::Card,
+    Config, GroupId, Identity, Instant, Node, Transmit, api::Content, codec::Bytes, identity::Card,
 };
 
-use crate::Forger;
+use crate::{
+    Forger,
+    bare::{Memory, at, drain},
+};
 
 /// The honest node that is attacked.
 pub const VICTIM: usize = 0;
@@ -27,9 +24,6 @@ pub const STRANGER: usize = 4;
 /// How many people that is.
 pub const PEOPLE: usize = 5;
 
-/// One timer may make another due at once, but not without end.
-const MOST_POLLS: usize = 8;
-
 pub fn identity(person: usize) -> Identity {
     Identity::from_secret(&[person as u8 + 1; 32])
 }
@@ -38,66 +32,12 @@ pub fn address(person: usize) -> SocketAddr {
     ([127, 0, 0, person as u8 + 1], 7400).into()
 }
 
-/// A disk that loses nothing. Its clones are the same disk.
-#[derive(Clone, Default)]
-pub struct Memory(Arc<Mutex<BTreeMap<Vec<u8>, Vec<u8>>>>);
-
-impl Memory {
-    pub fn copy(&self) -> Memory {
-        Memory(Arc::new(Mutex::new(self.rows().clone())))
-    }
-
-    fn rows(&self) -> MutexGuard<'_, BTreeMap<Vec<u8>, Vec<u8>>> {
-        self.0.lock().expect("nothing panics while it holds the lock")
-    }
-}
-
-impl Disk for Memory {
-    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.rows().get(key).cloned()
-    }
-
-    fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<Row> {
-        let rows = self.rows();
-        let rows = rows.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
-        let rows = rows.take_while(|(key, _)| &key[..] < to).take(limit);
-        rows.map(|(key, value)| (key.clone(), value.clone())).collect()
-    }
-
-    fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.rows().insert(key.to_vec(), value.to_vec());
-    }
-
-    fn delete(&mut self, key: &[u8]) {
-        self.rows().remove(key);
-    }
-}
-
-pub fn at(instant: Instant) -> Now {
-    Now { instant, unix_s: 1_800_000_000 }
-}
-
 /// Starts a person's node. `run` must differ from one start to the next.
 pub fn open(person: usize, disk: &Memory, run: u8, now: Instant) -> Node {
     let mut seed = [run; 32];
     seed[0] = person as u8;
     let (disk, config) = (Box::new(disk.clone()), Config::new(address(person)));
     Node::open(identity(person), disk, config, seed, at(now)).expect("no peer can damage a disk")
-}
-
-/// Syncs, and gives all that a node has to send.
-pub fn drain(node: &mut Node, now: Instant) -> Vec<Transmit> {
-    let mut sent = Vec::new();
-    for _ in 0..MOST_POLLS {
-        sent.extend(std::iter::from_fn(|| node.poll_transmit(at(now))));
-        if node.sync_need().is_none() && node.deadline().is_none_or(|due| due > now) {
-            assert!(sent.iter().all(|datagram| datagram.bytes.len() <= MAX_DATAGRAM_BYTES));
-            return sent;
-        }
-        let mark = node.begin_sync();
-        node.synced(at(now), mark);
-    }
-    panic!("the node spins");
 }
 
 /// A group of four that has talked, removed one, and talked again.
