@@ -14,13 +14,13 @@ use crate::{
 };
 
 /// Enough for the rules of large groups.
-const LARGE: NodeIndex = 31;
+pub const LARGE: NodeIndex = 31;
 
-fn short(person: &PersonId) -> Short {
+pub fn short(person: &PersonId) -> Short {
     codec::prefix(&person.0)
 }
 
-fn broadcast(enemy: &mut Enemy, by: PersonId, item: Item) {
+pub fn broadcast(enemy: &mut Enemy, by: PersonId, item: Item) {
     enemy.intruder.say(by, &enemy.forger.push(item, Duty::Everyone, None));
 }
 
@@ -174,28 +174,28 @@ fn false_word_that_a_body_is_gone_keeps_nobody_out_of_an_epoch() {
     }
 }
 
+/// The bytes that twenty messages cost a large group, once an enemy may have tied it together.
+pub fn cost_of_talk(enemy: impl Fn(&mut Siege) -> Enemy, is_tying: bool) -> u64 {
+    let mut siege = Siege::start(LARGE + 1, LARGE + 1);
+    let (mut enemy, id, people) = (enemy(&mut siege), siege.id, siege.people(0..LARGE));
+    let names: Vec<_> = people.iter().map(short).collect();
+    for &peer in people.iter().filter(|_| is_tying) {
+        enemy.talk(peer, Talk::Entrust(names.clone()));
+        enemy.talk(peer, Talk::Tie);
+    }
+    siege.pass(SETTLE, &mut [&mut enemy]);
+    let before = siege.bytes_sent(0..LARGE);
+    for writer in 0..20 {
+        siege.send(writer, id, "ordinary talk");
+        siege.pass(2 * MOMENT, &mut [&mut enemy]);
+    }
+    let cost = siege.bytes_sent(0..LARGE) - before;
+    siege.outlast(0..LARGE, &mut enemy, |_| ());
+    cost
+}
+
 #[test]
 fn a_removed_member_cannot_tie_a_large_group_together() {
-    let costs = [false, true].map(|is_tying| {
-        let mut siege = Siege::start(32, 32);
-        let (mut thief, id, people) = (siege.expel(31), siege.id, siege.people(0..31));
-        let names: Vec<_> = people.iter().map(short).collect();
-        for &peer in people.iter().filter(|_| is_tying) {
-            thief.talk(peer, Talk::Entrust(names.clone()));
-            thief.talk(peer, Talk::Tie);
-        }
-        siege.pass(SETTLE, &mut [&mut thief]);
-        let sent = |siege: &Siege| -> u64 {
-            (0..31).map(|node| siege.node(node).unwrap().0.stats().bytes_sent).sum()
-        };
-        let before = sent(&siege);
-        for writer in 0..20 {
-            siege.send(writer, id, "ordinary talk");
-            siege.pass(2 * MOMENT, &mut [&mut thief]);
-        }
-        let cost = sent(&siege) - before;
-        siege.outlast(0..31, &mut thief, |_| ());
-        cost
-    });
+    let costs = [false, true].map(|is_tying| cost_of_talk(|siege| siege.expel(LARGE), is_tying));
     assert!(costs[1] < costs[0] * 11 / 10, "{costs:?}");
 }

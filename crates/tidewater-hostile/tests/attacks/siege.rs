@@ -36,6 +36,8 @@ pub struct Enemy {
     pub address: SocketAddr,
     /// The nodes that it hears and that hear it.
     pub reaches: NodeSet,
+    /// Whether it has only the sessions that it has, and can begin no more.
+    pub is_deaf_to_handshakes: bool,
 }
 
 impl Enemy {
@@ -202,6 +204,11 @@ impl Siege {
         nodes.into().iter().map(|node| self.person(node)).collect()
     }
 
+    /// All that these nodes have sent since they started.
+    pub fn bytes_sent(&self, nodes: impl Into<NodeSet>) -> u64 {
+        nodes.into().iter().map(|node| self.node(node).unwrap().0.stats().bytes_sent).sum()
+    }
+
     /// Whether a person's seat stands at a node.
     pub fn is_seated(&self, node: NodeIndex, person: PersonId) -> bool {
         self.group(node, self.id).is_some_and(|group| group.members.iter().any(|m| m.id == person))
@@ -240,15 +247,24 @@ impl Siege {
         let mut intruder = Intruder::new(identity.clone());
         (0..self.nodes).for_each(|node| intruder.locate(self.person(node), self.address(node)));
         let forger = Forger::new(identity, self.disk(disk_of), self.id);
-        Enemy { intruder, forger, address, reaches: (0..self.nodes).into() }
+        Enemy {
+            intruder,
+            forger,
+            address,
+            reaches: (0..self.nodes).into(),
+            is_deaf_to_handshakes: false,
+        }
     }
 
     fn step(&mut self, enemies: &mut [&mut Enemy]) {
         self.script.run_for(STEP);
         let (now, tapped) = (Instant(self.now()), self.take_tapped());
-        for Enemy { intruder, address, reaches, .. } in enemies.iter_mut().map(|e| &mut **e) {
+        for enemy in enemies {
+            let Enemy { intruder, address, reaches, is_deaf_to_handshakes, .. } = &mut **enemy;
             for datagram in tapped.iter().filter(|d| d.to == *address && reaches.contains(d.from)) {
-                intruder.receive(now, self.address(datagram.from), &datagram.bytes);
+                if !(*is_deaf_to_handshakes && matches!(datagram.bytes[0], 1 | 2)) {
+                    intruder.receive(now, self.address(datagram.from), &datagram.bytes);
+                }
             }
             while let Some(transmit) = intruder.poll_transmit(now) {
                 if let Some(node) = reaches.iter().find(|&node| self.address(node) == transmit.to) {
