@@ -4,6 +4,7 @@
 - Every link leads to a file, and to a heading in it.
 - Every test, constant, flag and file that a document names exists. The journal tells of the code
   as it was, so only its links are checked.
+- Each point of the threat model names a test.
 - Each module of the core uses only those that come after it in ARCHITECTURE.md.
 """
 
@@ -80,6 +81,13 @@ def unknown_names(document, code):
             yield f"`{span}` is not in the code"
 
 
+def untested_claims():
+    claims = (ROOT / "docs/threat-model.md").read_text().split("## What we do not claim")[0]
+    for point in re.findall(r"^- .*(?:\n  .*)*", claims, re.M):
+        if not re.search(r"`(\w+::)?[a-z0-9]+(_[a-z0-9]+){3,}`", point):
+            yield f"no test is named for: {point.splitlines()[0]}"
+
+
 def modules_used(source):
     """The first names of all the paths that begin with `crate::`."""
     text = re.sub(r"//.*", "", source.read_text())
@@ -109,6 +117,7 @@ def main():
     files = tracked_files()
     code = Code(files)
     faults = [f"ARCHITECTURE.md: {fault}" for fault in upward_uses()]
+    faults += [f"docs/threat-model.md: {fault}" for fault in untested_claims()]
     for document in (file for file in files if file.suffix == ".md"):
         found = list(broken_links(document))
         if document.parent.name != "journal":

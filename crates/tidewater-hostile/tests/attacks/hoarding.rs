@@ -32,7 +32,7 @@ fn shortage(siege: &Siege, node: NodeIndex) -> Option<Shortage> {
 }
 
 /// Mischief that gives the longest messages to these people in turn, a different one to each.
-fn flood(victims: Vec<PersonId>) -> impl FnMut(&mut Enemy) {
+pub fn flood(victims: Vec<PersonId>) -> impl FnMut(&mut Enemy) {
     let mut count = 0;
     move |enemy| {
         count += 1;
@@ -408,7 +408,7 @@ fn a_ledger_that_is_filled_in_anothers_name_stops_growing_says_so_and_still_take
 }
 
 /// A stranger founds `count` groups with this many pages of ledger each, and has node 0 fetch them.
-fn press_groups(siege: &mut Siege, stranger: &mut Enemy, count: u32, pages: usize) {
+pub fn press_groups(siege: &mut Siege, stranger: &mut Enemy, count: u32, pages: usize) {
     let (author, victim) = (stranger.forger.identity.clone(), siege.person(0));
     let (person, address) = (author.id(), stranger.address);
     let profile = Signed::new(

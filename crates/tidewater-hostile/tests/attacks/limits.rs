@@ -1,19 +1,31 @@
 //! Attacks that work. They are here so that what the threat model admits stays true.
 
 use tidewater_core::{
-    Identity, Instant,
-    api::{DeliveryState, Standing},
+    Config, Identity, Instant, Node,
+    api::{Content, DeliveryState, Group, Shortage, Standing, UpdateState},
     codec, forensics,
     identity::{Card, Profile, Signed},
     ledger::update::{Action, Invite},
-    messages::sealed::Receipt,
+    messages::{
+        sealed::{Envelope, Receipt, Sealed},
+        tally::Tally,
+    },
+    mls::Stamp,
     ranges::Ranges,
-    wire::{Basis, Item, Talk, Want},
+    wire::{Audience, Basis, Frame, Hello, Item, Piece, Push, Reached, Talk, Want},
 };
 use tidewater_drill::scenario::{NodeFault, NodeSet};
-use tidewater_hostile::{Forger, Intruder};
+use tidewater_hostile::{
+    Forger, Intruder,
+    bare::{Memory, at, drain},
+};
 
-use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
+use crate::{
+    frames::{broadcast, short},
+    greed::{MB, growth, made_up},
+    hoarding::{flood, press_groups},
+    siege::{Enemy, MOMENT, SETTLE, Siege},
+};
 
 fn standing(siege: &Siege, node: u32) -> Option<Standing> {
     siege.group(node, siege.id).map(|group| group.standing)
@@ -257,4 +269,239 @@ fn a_removed_member_can_lead_away_a_member_who_has_not_heard_and_those_whom_it_i
 
     assert!(siege.is_seated(1, guest) && siege.is_seated(1, person));
     assert_eq!(siege.group(1, id).unwrap().questions, [person]);
+}
+
+#[test]
+fn a_node_that_strangers_have_put_in_countless_groups_hears_no_other_strangers_invitation() {
+    let mut siege = Siege::start(2, 3);
+    let mut stranger = siege.stranger(1, 1);
+    press_groups(&mut siege, &mut stranger, 200, 0);
+    let group = siege.create_group(2..3);
+    siege.add(2, group, 0);
+    siege.run_for(3 * SETTLE);
+
+    assert_eq!(siege.standing(0, group), None);
+}
+
+#[test]
+fn a_real_group_that_was_never_opened_waits_behind_strangers_ledgers_until_it_is() {
+    let mut siege = Siege::start(2, 3);
+    let (group, joiner) = (siege.create_group(1..2), siege.person(2));
+    siege.add(1, group, 0);
+    siege.converge(group, 0..2);
+    let mut stranger = siege.stranger(1, 1);
+    press_groups(&mut siege, &mut stranger, 25, 7);
+    siege.add(1, group, 2);
+    siege.run_for(SETTLE);
+    let knows = |view: Group| view.members.iter().any(|it| it.id == joiner);
+    assert!(!knows(siege.group(0, group).unwrap()));
+    assert_eq!(siege.group(0, group).unwrap().shortage, Some(Shortage::Ledger));
+
+    siege.command(0, |node, now| node.watch(now, group));
+    siege.wait_for(6 * SETTLE, |mesh| mesh.agree(group, 0..3));
+}
+
+#[test]
+fn what_a_peer_can_have_a_node_hold_for_each_group_adds_up() {
+    let grown = [1, 4].map(|count| {
+        let mut siege = Siege::start(2, 2);
+        let (mut stranger, victim) = (siege.stranger(1, 1), siege.person(0));
+        press_groups(&mut siege, &mut stranger, count, 0);
+        let mut groups = siege.node(0).unwrap().0.groups();
+        groups.retain(|&group| group != siege.id);
+        growth(&mut siege, &mut stranger, 1000, |stranger, step| {
+            let group = codec::prefix(&groups[step as usize % groups.len()].0);
+            for index in 0..20 {
+                let (audience, whole) = (Audience::Members, made_up(step).hash);
+                let piece =
+                    Piece { audience, whole, index, count: 21, bytes: vec![0; 1000].into() };
+                stranger.intruder.say(victim, &Frame::Push(group, Push::plain(Item::Piece(piece))));
+            }
+        })
+    });
+    assert!(grown[1] - grown[0] > 3 * 3 * MB / 2, "{grown:?}");
+}
+
+#[test]
+fn a_removed_member_whose_ration_is_spent_still_gets_a_marked_message_in_now_and_then() {
+    let mut siege = Siege::start(3, 3);
+    let (mut thief, victim) = (siege.expel(2), siege.person(0));
+    siege.suffer(4 * SETTLE, &mut thief, flood(vec![victim]));
+    let spent = siege.shown(0).len();
+    for minute in 0..20 {
+        let message =
+            thief.forger.message(&thief.forger.head, u32::MAX - minute, &"x".repeat(16_000));
+        thief.push(victim, Item::Message(message));
+        siege.pass(6 * SETTLE, &mut [&mut thief]);
+    }
+
+    let later = siege.shown(0).split_off(spent);
+    assert!((2..10).contains(&later.len()), "{}", later.len());
+    assert!(later.iter().all(|message| message.after_removal));
+}
+
+#[test]
+fn someone_who_is_out_goes_by_a_removed_members_ledger_for_the_word_on_their_update() {
+    let mut siege = Siege::start(4, 5);
+    // Node 2 invites someone while it is itself being removed, which undoes that.
+    siege.inflict(4, NodeFault::Kill);
+    siege.partition([0..2, 2..4]);
+    let (mut thief, id, guest) = (siege.expel(3), siege.id, siege.person(4));
+    siege.remove(0, id, 2);
+    let join = siege.add(2, id, 4);
+    siege.pass(SETTLE, &mut [&mut thief]);
+    thief.forger.ledger.insert_all(forensics::ledger(siege.disk(2), id).updates());
+    siege.heal();
+    siege.pass(SETTLE, &mut [&mut thief]);
+    assert!(matches!(siege.update(2, id, join), UpdateState::Refused(_)));
+
+    siege.partition([0..2, 2..4]);
+    thief.reaches = (2..3).into();
+    let victim = siege.person(2);
+    siege.people(0..3).into_iter().for_each(|person| _ = thief.forger.remove(person));
+    for _ in 0..20 {
+        thief.talk(victim, Talk::Hello(Hello { you_stand: false, ..thief.forger.hello() }));
+        siege.suffer(MOMENT, &mut thief, |thief| _ = thief.listen());
+    }
+    assert_eq!(siege.update(2, id, join), UpdateState::Applied);
+    assert!(!siege.is_seated(0, guest));
+}
+
+#[test]
+fn a_removed_member_learns_whom_a_member_reaches_by_asking() {
+    let mut siege = Siege::start(4, 4);
+    let mut thief = siege.expel(3);
+    siege.inflict(2, NodeFault::Kill);
+    let seeks: Vec<_> = siege.people(1..3).iter().map(short).collect();
+    thief
+        .talk(siege.person(0), Talk::Hello(Hello { seeks: seeks.clone(), ..thief.forger.hello() }));
+    siege.pass(SETTLE, &mut [&mut thief]);
+
+    let names = |at: usize| {
+        let is_it = |reached: &Reached| reached.person == seeks[at];
+        thief.was_told(|talk| matches!(talk, Talk::Reaches(them) if them.iter().any(is_it)))
+    };
+    assert_eq!([0, 1].map(names), [true, false]);
+}
+
+#[test]
+fn a_removed_member_who_is_the_only_route_sees_receipts_tickets_and_tunnels_and_no_key() {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, id, people) = (siege.expel(3), siege.id, siege.people(0..3));
+    siege.send(2, id, "to be receipted");
+    siege.pass(MOMENT, &mut [&mut thief]);
+    let run = forensics::sealed_messages(siege.disk(0), id)[0].envelope.number.run;
+    siege.partition([0..2, 2..4]);
+    let mut offer = |thief: &mut Enemy| {
+        let reached = Reached { person: short(&people[2]), hops: 0, life_s: 20 };
+        people[..2].iter().for_each(|&peer| thief.talk(peer, Talk::Reaches(vec![reached])));
+        thief.push(people[0], Item::Query(people[2], run));
+    };
+    siege.send(0, id, "to learn that node 2 is absent");
+    siege.suffer(2 * SETTLE, &mut thief, &mut offer);
+    // A ticket goes to everyone only when the direct way has failed, so a member is made to do that.
+    let mut member = siege.turn(1);
+    let stamp = Stamp { group: codec::prefix(&id.0), serial: 1 };
+    let ticket = Item::Ticket(member.forger.mls.package(Some(stamp)).package, None);
+    broadcast(&mut member, people[0], ticket);
+    siege.pass(MOMENT, &mut [&mut member, &mut thief]);
+    siege.suffer(SETTLE, &mut thief, &mut offer);
+
+    let overheard = thief.overheard();
+    let kinds = [
+        overheard.iter().any(|item| matches!(item, Item::Receipt(_))),
+        overheard.iter().any(|item| matches!(item, Item::Ticket(..))),
+        overheard.iter().any(|item| matches!(item, Item::Tunnel(..))),
+    ];
+    assert_eq!(kinds, [true; 3]);
+    assert!(!thief.intruder.has_heard_key(&siege.key(0)));
+}
+
+#[test]
+fn a_puppet_that_was_invited_before_a_removal_keeps_its_seat_and_its_inviters_name() {
+    let mut siege = Siege::start(3, 4);
+    let id = siege.id;
+    siege.add(2, id, 3);
+    siege.converge(id, 0..4);
+    siege.remove(0, id, 2);
+    siege.converge(id, NodeSet::from([0, 1, 3]));
+
+    let mut members = siege.group(0, id).unwrap().members.into_iter();
+    assert_eq!(members.find(|it| it.id == siege.person(3)).unwrap().added_by, siege.person(2));
+}
+
+#[test]
+fn a_member_whom_a_commit_drops_never_reads_what_is_sealed_before_it_is_back() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id, victim) = (siege.turn(3), siege.id, siege.person(2));
+    let epoch = culprit.forger.commit(&[victim], &[]);
+    culprit.announce(siege.person(0), &epoch);
+    siege.endure(SETTLE, &mut culprit, |_| (), |siege| siege.head(0).tag() == epoch.tag());
+    siege.send(0, id, "meanwhile");
+    siege.pass(SETTLE, &mut [&mut culprit]);
+
+    assert!(siege.agree(id, 0..3) && siege.inbox(2, id).is_empty());
+    assert_eq!(siege.shown(1).iter().map(|it| it.left_out).collect::<Vec<_>>(), [1]);
+}
+
+#[test]
+fn a_member_can_have_one_reader_pass_over_a_message_that_another_is_shown() {
+    let mut siege = Siege::start(3, 3);
+    let (mut culprit, id) = (siege.turn(2), siege.id);
+    let (forger, head) = (&culprit.forger, &culprit.forger.head);
+    let leftover = Envelope { is_leftover: true, ..forger.envelope(head, 1) };
+    let mut pair = [forger.seal(head, leftover, "go north"), forger.message(head, 2, "over")];
+    for reader in siege.people(0..2) {
+        pair.iter().for_each(|message| culprit.push(reader, Item::Message(message.clone())));
+        pair.reverse();
+    }
+    siege.pass(6 * SETTLE, &mut [&mut culprit]);
+
+    assert_eq!([0, 1].map(|node| siege.inbox(node, id)), [&["go north", "over"][..], &["over"]]);
+    assert!(siege.group(1, id).unwrap().two_faced.is_empty());
+}
+
+#[test]
+fn one_memory_that_is_run_twice_signs_twins() {
+    let [one, other] = ["go north", "go south"].map(|text| {
+        let (disk, now) = (Memory::default(), at(Instant(0)));
+        let (identity, config) =
+            (Identity::from_secret(&[1; 32]), Config::new(([127, 0, 0, 1], 9).into()));
+        // The same seed and the same inputs make the same memory.
+        let mut node = Node::open(identity, Box::new(disk.clone()), config, [1; 32], now).unwrap();
+        let group = node.create_group(now, "test").unwrap();
+        node.send(now, group, Content { text: text.into(), ..Content::default() }, None).unwrap();
+        drain(&mut node, now.instant);
+        forensics::sealed_messages(&disk, group).remove(0)
+    });
+    let name = |sealed: &Sealed| (sealed.envelope.epoch, sealed.envelope.number);
+    assert!(name(&one) == name(&other) && Tally::of(&one) != Tally::of(&other));
+}
+
+#[test]
+fn a_listener_can_tell_who_shares_a_group_and_how_long_a_message_is() {
+    let mut siege = Siege::start(3, 5);
+    let (id, _) = (siege.id, siege.create_group(3..5));
+    siege.run_for(SETTLE);
+    let sizes = [500, 501].map(|length| {
+        siege.take_tapped();
+        siege.send(0, id, &"x".repeat(length));
+        siege.run_for(SETTLE);
+        let mut heard = siege.take_tapped();
+        heard.retain(|datagram| datagram.bytes.len() > length);
+        assert!(heard.iter().all(|it| (0..3).any(|member| siege.address(member) == it.to)));
+        heard.iter().map(|datagram| datagram.bytes.len()).min().unwrap()
+    });
+    assert_eq!(sizes[1], sizes[0] + 1);
+}
+
+#[test]
+fn a_removed_member_reads_what_is_written_by_a_member_who_has_not_heard() {
+    let mut siege = Siege::start(4, 4);
+    let id = siege.id;
+    siege.partition([0..2, 2..4]);
+    siege.remove(0, id, 3);
+    siege.run_for(SETTLE);
+    siege.send(2, id, "long after the removal");
+    siege.wait_for(SETTLE, |mesh| mesh.inbox(3, id) == ["long after the removal"]);
 }

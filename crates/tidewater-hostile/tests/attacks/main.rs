@@ -9,6 +9,7 @@ mod hoarding;
 mod interop;
 mod limits;
 mod member;
+mod nuisance;
 mod outsider;
 mod pieces;
 mod provider;

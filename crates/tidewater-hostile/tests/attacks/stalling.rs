@@ -12,7 +12,7 @@ use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
 
 /// Mischief: speaks of a better head that does not exist. It says that it is in it for `claims`
 /// steps of every ten, and that it is on its way there for `hints` more.
-fn rumour(peers: Vec<PersonId>, (claims, hints): (u32, u32)) -> impl FnMut(&mut Enemy) {
+pub fn rumour(peers: Vec<PersonId>, (claims, hints): (u32, u32)) -> impl FnMut(&mut Enemy) {
     let (head, mut steps) = (EpochTag { height: 1000, hash: [1; 12] }, 0);
     move |culprit| {
         let honest = culprit.forger.hello();

@@ -1,0 +1,140 @@
+//! Attacks that work, and cost only time or airtime. Each is measured beside a run without it.
+
+use std::{collections::VecDeque, net::SocketAddr, time::Duration};
+
+use rand::SeedableRng;
+use tidewater_core::{
+    Identity, Instant, Transmit, codec,
+    link::Links,
+    wire::{BodyKind, Item, Talk, Way},
+};
+
+use crate::{
+    frames::{LARGE, broadcast, cost_of_talk, short},
+    siege::{Enemy, MOMENT, SETTLE, Siege},
+    stalling::rumour,
+};
+
+#[test]
+fn a_peer_that_acknowledges_late_lengthens_a_nodes_waits() {
+    let round_trips = [10, 400].map(|lag_ms| {
+        let identity = |end: usize| Identity::from_secret(&[end as u8; 32]);
+        let address = |end: usize| SocketAddr::from(([127, 0, 0, 1], end as u16 + 1));
+        // The node, an honest peer and the laggard.
+        let mut ends = [0, 1, 2]
+            .map(|end| Links::<()>::new(identity(end), 0, SeedableRng::seed_from_u64(end as u64)));
+        let (peers, mut on_the_air) =
+            ([1, 2].map(|end| identity(end).id()), [(); 3].map(|()| VecDeque::new()));
+        (1..3).for_each(|end| ends[0].locate(Instant(0), peers[end - 1], address(end), 0));
+        for ms in 0..10_000 {
+            let now = Instant(1000 * ms);
+            peers.iter().filter(|_| ms % 500 == 0).for_each(|&peer| ends[0].ping(now, peer));
+            for (from, delay_ms) in [10, 10, lag_ms].into_iter().enumerate() {
+                ends[from].tick(now);
+                let sent = std::iter::from_fn(|| ends[from].poll_transmit(now));
+                on_the_air[from].extend(sent.map(|datagram| (ms + delay_ms, datagram)));
+                while let Some((_, Transmit { to, bytes })) =
+                    on_the_air[from].pop_front_if(|it| it.0 <= ms)
+                {
+                    ends[usize::from(to.port()) - 1].receive(now, address(from), &bytes);
+                }
+            }
+        }
+        ends[0].round_trip()
+    });
+    assert!(round_trips[1] > 2 * round_trips[0], "{round_trips:?}");
+}
+
+/// The simulator charges nothing for a check, so this shows that none is skipped.
+#[test]
+fn false_signatures_are_checked_without_limit_and_name_nobody() {
+    let mut siege = Siege::start(3, 3);
+    let (mut culprit, id) = (siege.turn(2), siege.id);
+    let (forger, head) = (&culprit.forger, culprit.forger.head.clone());
+    let genuine = forger.message(&head, 1, "last");
+    let mut forged = genuine.clone();
+    forged.envelope.urgent = true;
+    let backlog = head.backlog([vec![forged; 5000], vec![genuine]].concat());
+    culprit.talk(siege.person(0), Talk::Backlog(backlog));
+    siege.pass(SETTLE, &mut [&mut culprit]);
+
+    assert_eq!(siege.inbox(0, id), ["last"]);
+    assert!(siege.group(0, id).unwrap().flooding.is_empty());
+}
+
+#[test]
+fn forged_calls_cost_every_member_some_airtime_and_a_flood_of_them_no_more_than_a_few() {
+    let span = SETTLE / 2;
+    // Calls a second, in the names of others.
+    let costs = [0, 4, 100].map(|rate| {
+        let mut siege = Siege::start(LARGE + 1, LARGE + 1);
+        let (mut culprit, people) = (siege.turn(LARGE), siege.people(0..LARGE));
+        let (names, mut steps): (Vec<_>, _) = (people.iter().map(short).collect(), 0);
+        let mut call = |culprit: &mut Enemy| {
+            steps += 1;
+            let name = |stride: usize| names[steps * stride % names.len()];
+            if steps * rate % 100 < rate {
+                broadcast(culprit, people[0], Item::Call(name(2), vec![name(5), name(7)]));
+            }
+        };
+        siege.suffer(span, &mut culprit, &mut call);
+        let before = siege.bytes_sent(0..LARGE);
+        siege.suffer(span, &mut culprit, &mut call);
+        (siege.bytes_sent(0..LARGE) - before) / u64::from(LARGE) / span.as_secs()
+    });
+    println!("{costs:?} bytes a second from each member");
+    assert!(costs[1] > 5 * costs[0] && costs[2] < 2 * costs[1], "{costs:?}");
+}
+
+#[test]
+fn false_word_that_a_body_is_gone_makes_a_node_that_finds_no_holder_give_up_sooner() {
+    let waits = [false, true].map(|is_lying| {
+        let mut siege = Siege::start(4, 4);
+        let (mut culprit, victim) = (siege.turn(3), siege.person(0));
+        let epoch = culprit.forger.commit(&[], &[]);
+        let (began, mut has_given_up) = (siege.now(), false);
+        culprit.push(victim, epoch.items().remove(0));
+        while !has_given_up {
+            assert!(siege.now() - began < SETTLE.as_micros() as u64);
+            is_lying.then(|| culprit.talk(victim, Talk::Gone(epoch.tag(), BodyKind::Commit)));
+            for (_, talk) in culprit.talks().into_iter().filter(|(peer, _)| *peer == victim) {
+                match talk {
+                    Talk::AskPieces(ask) => culprit.talk(victim, Talk::Pieces(ask.lane, vec![])),
+                    Talk::AskWay(ask) => {
+                        has_given_up = ask.is_stuck;
+                        let step = (epoch.proof(), BodyKind::Commit, codec::Bytes::new());
+                        culprit.talk(victim, Talk::Way(Way::Steps(vec![step])));
+                    }
+                    _ => {}
+                }
+            }
+            siege.pass(MOMENT / 50, &mut [&mut culprit]);
+        }
+        Duration::from_micros(siege.now() - began)
+    });
+    println!("it gave up after {waits:?}");
+    assert!(waits[1] < waits[0], "{waits:?}");
+}
+
+#[test]
+fn word_of_a_head_that_does_not_exist_delays_anothers_commit_and_names_nobody() {
+    let waits = [(0, 0), (10, 0)].map(|rhythm| {
+        let mut siege = Siege::start(5, 5);
+        let (mut culprit, id) = (siege.turn(3), siege.id);
+        let mut mischief = rumour(siege.people(0..3), rhythm);
+        siege.suffer(MOMENT, &mut culprit, &mut mischief);
+        let began = siege.now();
+        siege.remove(0, id, 4);
+        siege.endure(SETTLE, &mut culprit, mischief, |siege| siege.roster(0, id) == (0..4).into());
+        assert!(siege.group(0, id).unwrap().flooding.is_empty());
+        Duration::from_micros(siege.now() - began)
+    });
+    assert!(waits[1] > waits[0] + 2 * MOMENT, "{waits:?}");
+}
+
+#[test]
+fn a_member_who_ties_a_large_group_together_multiplies_what_its_talk_costs() {
+    let costs = [false, true].map(|is_tying| cost_of_talk(|siege| siege.turn(LARGE), is_tying));
+    println!("{costs:?} bytes");
+    assert!(costs[1] > 2 * costs[0], "{costs:?}");
+}
