@@ -128,6 +128,7 @@ impl Branch {
     /// Nobody knows how far back the next fork began, so the few that are kept are thinned out
     /// with age. One of them is then never much further back than it has to be.
     pub fn keep(&mut self, now: Instant, foothold: Foothold) {
+        foothold.state.cool();
         self.old.iter_mut().for_each(|old| old.age += 1);
         self.old.retain(|old| {
             old.foothold.epoch.id != foothold.epoch.id && old.age < tuning::MOST_REPLAYED.1
@@ -195,6 +196,8 @@ impl Branch {
 
     fn write(&mut self, records: &mut Records) {
         self.write_at = None;
+        // Any burst of commits has had the lag to make use of it.
+        self.head.iter().for_each(|head| head.state.cool());
         let stored = self.head.as_ref().map(|Foothold { epoch, state, refreshes }| Stored {
             header: epoch.header.clone(),
             roster: epoch.roster.clone(),

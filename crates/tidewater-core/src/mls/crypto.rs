@@ -34,7 +34,7 @@ type Sealed = BTreeMap<HpkePublicKey, HpkeCiphertext>;
 pub struct Seeded {
     rng: Arc<Mutex<ChaCha20Rng>>,
     /// While a split commit is made, the ciphertexts that are left out of it.
-    left_out: Option<Arc<Mutex<Sealed>>>,
+    left_out: Arc<Mutex<Option<Sealed>>>,
     /// While one is processed, those that came with it.
     share: Arc<Mutex<Vec<PathSecret>>>,
 }
@@ -42,28 +42,25 @@ pub struct Seeded {
 impl Seeded {
     pub fn new(rng: &mut ChaCha20Rng) -> Seeded {
         let rng = Arc::new(Mutex::new(ChaCha20Rng::from_rng(rng)));
-        Seeded { rng, left_out: None, share: Arc::default() }
+        Seeded { rng, left_out: Arc::default(), share: Arc::default() }
     }
 
-    /// The same, for making a commit that may be split.
-    pub fn for_commit(&self, is_split: bool) -> Seeded {
-        Seeded { left_out: is_split.then(Arc::default), ..self.clone() }
+    /// The same randomness, for one group's commits.
+    pub fn for_group(&self) -> Seeded {
+        Seeded { rng: self.rng.clone(), left_out: Arc::default(), share: Arc::default() }
+    }
+
+    /// Says whether the commit that is about to be made is split.
+    pub fn set_split(&self, is_split: bool) {
+        *lock(&self.left_out) = is_split.then(Sealed::new);
     }
 
     /// The ciphertexts that were left out of it, by the key that each is for.
     pub fn take_left_out(&self) -> Sealed {
-        self.left_out
-            .as_deref()
-            .map(|sealed| std::mem::take(&mut *lock(sealed)))
-            .unwrap_or_default()
+        lock(&self.left_out).take().unwrap_or_default()
     }
 
-    /// The same, for processing commits.
-    pub fn for_processing(&self) -> Seeded {
-        Seeded { share: Arc::default(), ..self.clone() }
-    }
-
-    /// Gives it the share of the next.
+    /// Gives it the share of the commit that is about to be processed.
     pub fn set_share(&self, share: &[PathSecret]) {
         *lock(&self.share) = share.to_vec();
     }
@@ -73,7 +70,7 @@ impl Seeded {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
@@ -154,10 +151,11 @@ impl CipherSuiteProvider for Suite {
     ) -> Outcome<HpkeCiphertext> {
         let sealed = self.inner.hpke_seal(to, info, aad, data)?;
         let is_path_secret = info.get(1..).is_some_and(|info| info.starts_with(PATH_SECRET_LABEL));
-        let Some(left_out) = self.provider.left_out.as_deref().filter(|_| is_path_secret) else {
+        let mut left_out = lock(&self.provider.left_out);
+        let Some(left_out) = left_out.as_mut().filter(|_| is_path_secret) else {
             return Ok(sealed);
         };
-        lock(left_out).insert(to.clone(), sealed);
+        left_out.insert(to.clone(), sealed);
         Ok(HpkeCiphertext { kem_output: Vec::new(), ciphertext: Vec::new() })
     }
 

@@ -5,6 +5,7 @@
 
 mod crypto;
 pub mod shares;
+mod snapshot;
 #[cfg(test)]
 mod tests;
 
@@ -12,23 +13,21 @@ use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use crypto::{SUITE, Seeded};
 use mls_rs::{
-    Client, ExtensionList, Group, GroupStateStorage, IdentityProvider, KeyPackageStorage,
-    MlsMessage, ProtocolVersion,
-    client_builder::MlsConfig,
+    Client, ExtensionList, IdentityProvider, KeyPackageStorage, MlsMessage, ProtocolVersion,
+    client_builder::{BaseConfig, WithCryptoProvider, WithGroupStateStorage, WithIdentityProvider},
     external_client::ExternalClient,
     group::{CommitEffect, ExportedTree, Member, ReceivedMessage},
     identity::{CredentialType, SigningIdentity, basic::BasicCredential},
     mls_rs_codec::{MlsDecode, MlsEncode},
     mls_rules::{CommitOptions, DefaultMlsRules},
-    storage_provider::in_memory::{InMemoryGroupStateStorage, InMemoryKeyPackageStorage},
+    storage_provider::in_memory::InMemoryKeyPackageStorage,
     time::MlsTime,
 };
-use mls_rs_core::{
-    group::GroupState, identity::MemberValidationContext, key_package::KeyPackageData,
-};
+use mls_rs_core::{identity::MemberValidationContext, key_package::KeyPackageData};
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 use shares::PathSecret;
+use snapshot::{Hatch, Snapshot, Thawed};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -44,6 +43,11 @@ pub const READ_KEY_LABEL: &[u8] = b"tidewater read key";
 /// Clocks may be wrong, so key packages never expire and are always checked at this moment.
 const ANY_TIME: u64 = 1;
 const FOREVER: Duration = Duration::from_secs(1 << 40);
+
+type Config = WithGroupStateStorage<
+    Hatch,
+    WithIdentityProvider<KeyIsIdentity, WithCryptoProvider<Seeded, BaseConfig>>,
+>;
 
 /// The key that an epoch's messages are sealed under.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +78,7 @@ struct Secret(#[serde(with = "serde_bytes")] Vec<u8>);
 /// One member's secrets for one epoch.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct State {
-    snapshot: Secret,
+    snapshot: Snapshot,
     /// The epoch's read key.
     pub read_key: ReadKey,
     /// The hash of its MLS group context.
@@ -91,7 +95,12 @@ impl State {
 
     /// Its size on disk.
     pub fn bytes(&self) -> usize {
-        self.snapshot.0.len()
+        self.snapshot.len()
+    }
+
+    /// Gives back three quarters of a new state's memory. Its next use is slower for that.
+    pub fn cool(&self) {
+        self.snapshot.take_warm();
     }
 }
 
@@ -153,11 +162,11 @@ impl Mls {
     /// A new key package: a ticket if it is stamped, and otherwise for a card.
     pub fn package(&self, stamp: Option<Stamp>) -> OwnPackage {
         let make = || {
-            let client = self.client(stamp, &self.crypto);
+            let Workbench { client, packages, .. } = self.workbench(stamp);
             let none = ExtensionList::new;
             let message =
-                client.0.generate_key_package_message(none(), none(), Some(0.into())).ok()?;
-            let (reference, secrets) = client.2.key_packages().pop()?;
+                client.generate_key_package_message(none(), none(), Some(0.into())).ok()?;
+            let (reference, secrets) = packages.key_packages().pop()?;
             Some(OwnPackage {
                 package: message.to_bytes().ok()?.into(),
                 reference: reference.into(),
@@ -187,11 +196,11 @@ impl Mls {
 
     /// The state of a new group of one.
     pub fn root(&self, group: GroupId) -> Entered {
-        let (client, storage, _) = self.client(None, &self.crypto);
+        let Workbench { client, hatch, crypto, .. } = self.workbench(None);
         let none = ExtensionList::new;
         let root = client.create_group_with_id(group.0.to_vec(), none(), none(), Some(0.into()));
         root.ok()
-            .and_then(|root| freeze(root, &storage))
+            .and_then(|group| freeze(Thawed { group, hatch, crypto }))
             .expect("a root takes no input that could be wrong")
     }
 
@@ -203,14 +212,15 @@ impl Mls {
         remove: &[PersonId],
         add: &[&Bytes],
     ) -> Option<Committed> {
-        let leaves = self.thaw(group, state, &self.crypto)?.0.roster().members();
+        let mut thawed = self.thaw(group, state)?;
+        let Thawed { group, crypto, .. } = &mut thawed;
+        let leaves = group.roster().members();
         let is_removed = |leaf: &Member| {
             read_leaf(&leaf.signing_identity).is_some_and(|leaf| remove.contains(&leaf.0))
         };
         let (removed, kept): (Vec<_>, Vec<_>) = leaves.into_iter().partition(is_removed);
         let members = kept.len() + add.len();
-        let crypto = self.crypto.for_commit(shares::is_split(members));
-        let (mut group, storage) = self.thaw(group, state, &crypto)?;
+        crypto.set_split(shares::is_split(members));
         let mut builder = group.commit_builder().commit_time(ANY_TIME.into());
         for leaf in removed {
             builder = builder.remove_member(leaf.index).ok()?;
@@ -232,7 +242,7 @@ impl Mls {
             commit: output.commit_message.to_bytes().ok()?.into(),
             shares: shares::deal(group.export_tree().nodes(), members, crypto.take_left_out()),
             welcome: welcome.map(|welcome| codec::encode(&welcome).into()),
-            entered: freeze(group, &storage)?,
+            entered: freeze(thawed)?,
         })
     }
 
@@ -248,15 +258,15 @@ impl Mls {
         self.replay(group, state, [(author, commit, share)])
     }
 
-    /// Processes several in turn. Most of the cost of one is in thawing and freezing the state.
+    /// Processes several in turn. Much of the cost of one is in the snapshot after it.
     pub fn replay<'a>(
         &self,
         group: GroupId,
         state: &State,
         commits: impl IntoIterator<Item = (PersonId, &'a [u8], &'a [PathSecret])>,
     ) -> Option<Entered> {
-        let crypto = self.crypto.for_processing();
-        let (mut group, storage) = self.thaw(group, state, &crypto)?;
+        let mut thawed = self.thaw(group, state)?;
+        let Thawed { group, crypto, .. } = &mut thawed;
         for (author, commit, share) in commits {
             crypto.set_share(share);
             let commit = MlsMessage::from_bytes(commit).ok()?;
@@ -268,7 +278,7 @@ impl Mls {
             let is_plain = matches!(done.effect, CommitEffect::NewEpoch(_)) && !done.is_external;
             (is_plain && committer == author).then_some(())?;
         }
-        freeze(group, &storage)
+        freeze(thawed)
     }
 
     /// Opens an encoded [`Welcome`] with one of this member's key packages.
@@ -279,35 +289,27 @@ impl Mls {
             .welcome_key_package_references()
             .iter()
             .find(|name| name[..] == own.reference[..])?;
-        let (client, storage, mut packages) = self.client(None, &self.crypto);
+        let Workbench { client, hatch, crypto, mut packages } = self.workbench(None);
         let secrets = KeyPackageData::mls_decode(&mut &own.secrets.0[..]).ok()?;
         let Ok(()) = KeyPackageStorage::insert(&mut packages, own.reference.to_vec(), secrets);
         let tree = ExportedTree::from_bytes(&tree).ok()?;
         let (joined, _) = client.join_group(Some(tree), &message, None).ok()?;
-        (joined.group_id() == group.0).then(|| freeze(joined, &storage))?
+        // A warm group shares this store, and must not keep what opens a Welcome.
+        packages.delete(&own.reference);
+        (joined.group_id() == group.0).then(|| freeze(Thawed { group: joined, hatch, crypto }))?
     }
 
-    fn thaw(
-        &self,
-        group: GroupId,
-        state: &State,
-        crypto: &Seeded,
-    ) -> Option<(Group<impl MlsConfig + use<>>, InMemoryGroupStateStorage)> {
-        let (client, mut storage, _) = self.client(None, crypto);
-        let stored = GroupState { id: group.0.to_vec(), data: state.snapshot.0.clone().into() };
-        storage.write(stored, Vec::new(), Vec::new()).ok()?;
-        Some((client.load_group(&group.0).ok()?, storage))
+    fn thaw(&self, group: GroupId, state: &State) -> Option<Thawed> {
+        state.snapshot.take_warm().or_else(|| {
+            let Workbench { client, hatch, crypto, .. } = self.workbench(None);
+            state.snapshot.put_in(&hatch);
+            Some(Thawed { group: client.load_group(&group.0).ok()?, hatch, crypto })
+        })
     }
 
-    /// A client for one operation, and the scratch storage that it reads and writes.
-    fn client(
-        &self,
-        stamp: Option<Stamp>,
-        crypto: &Seeded,
-    ) -> (Client<impl MlsConfig + use<>>, InMemoryGroupStateStorage, InMemoryKeyPackageStorage)
-    {
-        let (states, packages) =
-            (InMemoryGroupStateStorage::new(), InMemoryKeyPackageStorage::new());
+    fn workbench(&self, stamp: Option<Stamp>) -> Workbench {
+        let (hatch, packages) = (Hatch::default(), InMemoryKeyPackageStorage::new());
+        let crypto = self.crypto.for_group();
         let credential = BasicCredential::new(codec::encode(&stamp)).into_credential();
         let me = SigningIdentity::new(credential, self.identity.id().0.to_vec().into());
         let options =
@@ -315,38 +317,42 @@ impl Mls {
         let client = Client::builder()
             .crypto_provider(crypto.clone())
             .identity_provider(KeyIsIdentity)
-            .group_state_storage(states.clone())
+            .group_state_storage(hatch.clone())
             .key_package_repo(packages.clone())
             .key_package_lifetime(FOREVER)
             .mls_rules(DefaultMlsRules::new().with_commit_options(options))
             .signing_identity(me, self.identity.mls_secret().to_vec().into(), SUITE)
             .build();
-        (client, states, packages)
+        Workbench { client, hatch, crypto, packages }
     }
 }
 
-fn freeze(
-    mut group: Group<impl MlsConfig>,
-    storage: &InMemoryGroupStateStorage,
-) -> Option<Entered> {
+/// A client for one key package or one group, and all that it reads and writes.
+struct Workbench {
+    client: Client<Config>,
+    hatch: Hatch,
+    crypto: Seeded,
+    packages: InMemoryKeyPackageStorage,
+}
+
+fn freeze(thawed: Thawed) -> Option<Entered> {
+    let group = &thawed.group;
+    // A bloated leaf goes when its owner is removed, but an extension of the group's would stay.
+    group.context().extensions.is_empty().then_some(())?;
     let leaves: Option<BTreeMap<_, _>> =
         group.roster().member_identities_iter().map(read_leaf).collect();
     let leaves = leaves?;
     let exported = group.export_secret(READ_KEY_LABEL, &[], 32).ok()?;
-    group.write_to_storage().ok()?;
     let state = State {
-        snapshot: Secret(storage.state(group.group_id()).ok()??.to_vec()),
         read_key: ReadKey(Zeroizing::new(codec::prefix(exported.as_bytes()))),
         context: codec::hash("context", &Bytes::from(group.context().mls_encode_to_vec().ok()?)),
         serials: leaves
             .iter()
             .filter_map(|(&person, stamp)| Some((person, (*stamp)?.serial)))
             .collect(),
+        snapshot: Snapshot::of(thawed)?,
     };
-    // A bloated leaf goes when its owner is removed, but an extension of the group's would stay.
-    let is_lean =
-        group.context().extensions.is_empty() && state.snapshot.0.len() <= tuning::MOST_STATE_BYTES;
-    is_lean.then(|| (state, leaves.into_keys().collect()))
+    (state.bytes() <= tuning::MOST_STATE_BYTES).then(|| (state, leaves.into_keys().collect()))
 }
 
 fn read_leaf(leaf: &SigningIdentity) -> Option<(PersonId, Option<Stamp>)> {

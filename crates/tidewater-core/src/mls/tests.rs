@@ -19,11 +19,10 @@ fn is_followed(of_group: Vec<Extension>, of_leaf: Vec<Extension>) -> bool {
     let added = author.commit(GROUP, &author.root(GROUP).0, &[], &[&card.package]).unwrap();
     let (state, _) = reader.join(GROUP, &added.welcome.unwrap(), &card).unwrap();
 
-    let puppet =
-        puppet.client(None, &puppet.crypto).0.to_builder(None).extension_type(PADDING).build();
+    let puppet = puppet.workbench(None).client.to_builder(None).extension_type(PADDING).build();
     let package =
         puppet.generate_key_package_message(ExtensionList::new(), of_leaf.into(), Some(0.into()));
-    let (mut group, _) = author.thaw(GROUP, &added.entered.0, &author.crypto).unwrap();
+    let mut group = author.thaw(GROUP, &added.entered.0).unwrap().group;
     let builder = group.commit_builder().commit_time(ANY_TIME.into());
     let builder = builder.add_member(package.unwrap()).unwrap();
     let commit = builder.set_group_context_ext(of_group.into()).unwrap().build().unwrap();
@@ -45,9 +44,27 @@ fn a_commit_that_gives_the_group_an_extension_is_not_followed() {
 }
 
 #[test]
+fn a_state_forks_the_same_whether_it_is_warm_cold_or_read_from_a_disk() {
+    let mut rng = ChaCha20Rng::from_seed([0; 32]);
+    let [author, reader] = [1, 2].map(|n| Mls::new(Identity::from_secret(&[n; 32]), &mut rng));
+    let card = reader.package(None);
+    let added = author.commit(GROUP, &author.root(GROUP).0, &[], &[&card.package]).unwrap();
+    let (state, _) = reader.join(GROUP, &added.welcome.unwrap(), &card).unwrap();
+    let stored = codec::encode(&state);
+
+    for state in [&state, &state, &codec::decode(&stored).unwrap()] {
+        let rival = author.commit(GROUP, &added.entered.0, &[], &[]).unwrap();
+        let (next, _) =
+            reader.process(GROUP, state, author.identity.id(), &rival.commit, &[]).unwrap();
+        assert!(next.read_key == rival.entered.0.read_key);
+        assert_eq!(codec::encode(state), stored);
+    }
+}
+
+#[test]
 fn a_key_package_that_is_too_long_is_refused() {
     let mls = Mls::new(Identity::from_secret(&[1; 32]), &mut ChaCha20Rng::from_seed([0; 32]));
-    let client = mls.client(None, &mls.crypto).0.to_builder(None).extension_type(PADDING).build();
+    let client = mls.workbench(None).client.to_builder(None).extension_type(PADDING).build();
     for (bytes, is_taken) in [(100, true), (tuning::MOST_PACKAGE_BYTES, false)] {
         let padding = vec![Extension::new(PADDING, vec![0; bytes])].into();
         let package = client.generate_key_package_message(padding, ExtensionList::new(), None);
