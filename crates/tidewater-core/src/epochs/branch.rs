@@ -118,6 +118,11 @@ impl Branch {
         self.head.iter().chain(self.old.iter().rev().map(|old| &old.foothold))
     }
 
+    /// Their epochs.
+    pub fn tags(&self) -> Vec<EpochTag> {
+        self.footholds().map(|foothold| foothold.epoch.tag()).collect()
+    }
+
     /// How many states it has left and still holds.
     pub fn old_states(&self) -> usize {
         self.old.len()

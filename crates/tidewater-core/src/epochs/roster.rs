@@ -52,7 +52,11 @@ impl Roster {
 
     /// Whom it lists that `other` does not.
     pub fn without<'a>(&'a self, other: &'a Roster) -> impl Iterator<Item = PersonId> + 'a {
-        self.iter().copied().filter(|&person| !other.lists(person))
+        let mut others = other.iter().peekable();
+        self.iter().copied().filter(move |person| {
+            while others.next_if(|other| *other < person).is_some() {}
+            others.peek() != Some(&person)
+        })
     }
 }
 

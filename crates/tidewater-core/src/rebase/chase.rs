@@ -14,7 +14,7 @@ use super::{
     fetch::{Fetch, Lack, Sources},
     proxy::{self, Informants, Proxy},
     tickets::{Request, Route, Tickets},
-    way::{self, Guide, Path},
+    way::{self, Guide, Path, Position},
 };
 use crate::{
     api::Via,
@@ -413,9 +413,13 @@ impl Chase {
         loop {
             self.claims.prune(cx, keys);
             let target = self.claims.target(keys)?;
-            let Some(path) = way::path(keys, target, cx.me, &self.position(cx, keys)) else {
-                return Some(None);
+            let position = Position {
+                person: cx.me,
+                footholds: &keys.branch.tags(),
+                spoiled: &self.spoiled,
+                lowest_welcome: &|| self.tickets.lowest_welcome(cx, keys),
             };
+            let Some(path) = way::path(keys, target, position) else { return Some(None) };
             let is_ready = |(known, _): &&(Known, _)| {
                 self.bodies.lacking(&known.epoch, cx.me).next().is_none()
                     && keys.book.holds_all(&known.epoch.header.ledger)
@@ -528,7 +532,7 @@ impl Chase {
     fn position(&self, cx: &Context, keys: &Keys) -> AskWay {
         let in_full = self.attempt.as_ref().is_some_and(|attempt| attempt.in_full);
         AskWay {
-            footholds: keys.branch.footholds().map(|foothold| foothold.epoch.tag()).collect(),
+            footholds: keys.branch.tags(),
             spoiled: self.spoiled.clone(),
             lowest_welcome: self.tickets.lowest_welcome(cx, keys),
             is_stuck: self.fetch.is_stuck()

@@ -158,13 +158,14 @@ impl Claims {
             let heard_at =
                 cx.links.heard_at(claim.person).max(cx.tunnels.links.heard_at(claim.person));
             let since = heard_at.map_or(claim.made_at, |at| at.max(claim.made_at));
-            !keys.is_large() && cx.now - since >= cx.patience(tuning::HEARSAY_TRIPS)
+            cx.now - since >= cx.patience(tuning::HEARSAY_TRIPS)
         };
+        let (is_large, has_seat) = (keys.is_large(), seats.stands(cx.me));
         self.all.retain(|_, claim| {
             cx.now < claim.until
-                && !is_silent(claim)
+                && (is_large || !is_silent(claim))
                 && (claim.asks == 0 || cx.reach(claim.person) != Reach::Lost)
-                && seats.stands(cx.me)
+                && has_seat
                 && seats.stands(claim.person)
                 && winner::beats(claim.head, keys.branch.tag())
         });
@@ -190,13 +191,17 @@ impl Claims {
     /// link, so with nothing fresh its heads take turns.
     fn set_stale_aside(&mut self, cx: &Context, keys: &Keys) {
         self.ceiling = None;
+        let patience = patience(cx, keys);
+        if self.spells.values().all(|spell| cx.now - spell.since <= patience) {
+            return;
+        }
         let (stale, fresh): (Vec<&Claim>, Vec<_>) =
             self.followed(keys).partition(|claim| self.is_stale(cx, keys, claim));
         let Some(oldest) = stale.iter().map(|claim| self.spells[&claim.person].since).min() else {
             return;
         };
         let heads: BTreeSet<_> = stale.iter().map(|claim| claim.head).collect();
-        let turn = (cx.now - oldest).div_duration_f32(patience(cx, keys)) as usize;
+        let turn = (cx.now - oldest).div_duration_f32(patience) as usize;
         let in_turn = heads.iter().rev().nth(turn.saturating_sub(1) % heads.len()).copied();
         self.ceiling = winner::winner(None, fresh.iter().map(|claim| claim.head)).or(in_turn);
     }

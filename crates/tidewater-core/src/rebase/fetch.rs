@@ -97,6 +97,8 @@ pub struct Fetch {
     progress_at: Instant,
     due_at: Option<Instant>,
     is_stuck: bool,
+    /// Whether the group seems to have several sites, and until when that is not looked at again.
+    has_sites: (bool, Instant),
     /// The last few bodies that this node or another has given up, newest first.
     gone: VecDeque<Audience>,
     /// How often each piece has been served. The rarest go first, so that a sole holder gives out
@@ -190,13 +192,14 @@ impl Fetch {
 
         self.is_wide &= self.lanes.iter().any(|lane| lane.dry < tuning::DRY_ASKS);
         let lanes = if self.is_wide { tuning::LANES } else { 1 };
-        let mut has_sites = None;
-        let mut has_sites = |cx: &Context| {
-            *has_sites.get_or_insert_with(|| sources.repair.rounds.seems_split(cx, &keys.book))
-        };
+        // This is done for every datagram, and distances change only with answers.
+        if self.has_sites.1 <= now {
+            let seems_split = sources.repair.rounds.seems_split(cx, &keys.book);
+            self.has_sites = (seems_split, now + cx.trips(1));
+        }
+        let has_sites = self.has_sites.0;
         for at in 0..lanes {
             if self.lanes[at].is_free(cx) {
-                let has_sites = has_sites(cx);
                 self.ask_around(cx, (sources, has_sites), &overdue, (at, lanes));
             }
         }
@@ -204,13 +207,12 @@ impl Fetch {
         let dry = self.lanes[..lanes].iter().map(|lane| lane.dry).sum::<u32>();
         let errands = match dry {
             _ if !keys.is_large() => 0,
-            1.. if has_sites(cx) => 1,
+            1.. if has_sites => 1,
             tuning::DRY_ASKS.. => tuning::LANES,
             _ => 0,
         };
         for at in 0..errands {
             if self.errands[at].is_free(cx) {
-                let has_sites = has_sites(cx);
                 self.ask_as_envoy(cx, (sources, has_sites), &overdue, (at, errands));
             }
         }

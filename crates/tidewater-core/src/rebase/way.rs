@@ -25,11 +25,22 @@ pub struct Path {
     pub steps: Vec<(Known, BodyKind)>,
 }
 
-/// The way to `head` for a member who stands as `ask` says, if the headers show one that is short
-/// enough to replay.
-pub fn path(keys: &Keys, head: EpochTag, person: PersonId, ask: &AskWay) -> Option<Path> {
+/// Where a member stands.
+pub struct Position<'a> {
+    pub person: PersonId,
+    /// The epochs that it has states of,
+    pub footholds: &'a [EpochTag],
+    /// and those that would not open.
+    pub spoiled: &'a [EpochTag],
+    /// The least height of a Welcome that it can open. Few ways need that, and it takes a read.
+    pub lowest_welcome: &'a dyn Fn() -> u64,
+}
+
+/// The way to `head`, if the headers show one that is short enough to replay.
+pub fn path(keys: &Keys, head: EpochTag, position: Position) -> Option<Path> {
+    let Position { person, footholds, spoiled, lowest_welcome } = position;
     let mut steps = Vec::new();
-    if ask.footholds.contains(&head) {
+    if footholds.contains(&head) {
         return Some(Path { from: Some(head), steps });
     }
     for known in keys.keyring.ancestry(head).take(most_steps(keys)) {
@@ -37,17 +48,17 @@ pub fn path(keys: &Keys, head: EpochTag, person: PersonId, ask: &AskWay) -> Opti
         // A member can't process its own commit.
         if !epoch.roster.lists(person)
             || epoch.header.author == person
-            || ask.spoiled.contains(&epoch.tag())
+            || spoiled.contains(&epoch.tag())
         {
             return None;
         }
         if epoch.welcomes(person) {
             steps.insert(0, (known.clone(), BodyKind::Welcome));
-            return (epoch.id.height >= ask.lowest_welcome).then_some(Path { from: None, steps });
+            return (epoch.id.height >= lowest_welcome()).then_some(Path { from: None, steps });
         }
         steps.insert(0, (known.clone(), BodyKind::Commit));
         if let from @ Some(_) =
-            epoch.header.parent_tag().filter(|parent| ask.footholds.contains(parent))
+            epoch.header.parent_tag().filter(|parent| footholds.contains(parent))
         {
             return Some(Path { from, steps });
         }
@@ -173,7 +184,10 @@ impl Guide<'_> {
         peer: PersonId,
         ask: &AskWay,
     ) -> Option<Vec<(Known, BodyKind)>> {
-        let steps = path(self.keys, head, peer, ask)?.steps;
+        let AskWay { footholds, spoiled, .. } = ask;
+        let lowest_welcome = &|| ask.lowest_welcome;
+        let position = Position { person: peer, footholds, spoiled, lowest_welcome };
+        let steps = path(self.keys, head, position)?.steps;
         let commits = steps.iter().filter(|(_, kind)| *kind == BodyKind::Commit);
         // With all its shares, if this node made it: it may have to serve those to everyone.
         (commits.map(|(known, _)| self.bodies.commit_bytes(known.epoch.tag())).sum::<usize>()

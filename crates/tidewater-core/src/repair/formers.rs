@@ -65,18 +65,17 @@ impl Formers {
     pub fn due(&self, cx: &mut Context, (book, archive): (&Book, &Archive)) -> Vec<PersonId> {
         let members = book.seats().standing().len();
         let is_small = members <= tuning::DIRECT_MEMBERS;
+        if !is_small && cx.rng.random_range(0..members) >= tuning::DIRECT_MEMBERS {
+            return Vec::new();
+        }
         let people = book.profiles().map(|profile| profile.person);
         let open = people.filter(|&person| self.is_open(cx, (book, archive), person));
         let (lost, open): (Vec<_>, Vec<_>) =
             open.partition(|&person| cx.links.reach(person) == Reach::Lost);
         if is_small {
             lost.into_iter().for_each(|person| cx.links.miss(cx.now, person));
-            open.into_iter().sample(&mut cx.rng, tuning::FORMERS_GREETED)
-        } else if !open.is_empty() && cx.rng.random_range(0..members) < tuning::DIRECT_MEMBERS {
-            open.into_iter().sample(&mut cx.rng, 1)
-        } else {
-            Vec::new()
         }
+        open.into_iter().sample(&mut cx.rng, if is_small { tuning::FORMERS_GREETED } else { 1 })
     }
 
     fn is_open(&self, cx: &Context, (book, archive): (&Book, &Archive), person: PersonId) -> bool {
