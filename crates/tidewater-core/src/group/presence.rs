@@ -99,14 +99,13 @@ impl Presence {
             self.aliases.remove(&peer);
             return Vec::new();
         };
-        let rivals = theirs
-            .seats()
-            .standing()
-            .iter()
-            .copied()
-            .filter(|&person| !keys.book.seats().stands(person));
+        let standing = theirs.seats().standing().iter().copied();
+        let rivals = standing.filter(|&person| !keys.book.seats().stands(person));
         let is_news = |&person: &PersonId| {
-            self.aliases.len() < MAX_MEMBERS
+            // This is the peer's ledger, and only a guess at the others'. It may be a stale one.
+            let may_replace = person == peer || !self.aliases.contains_key(&person);
+            may_replace
+                && self.aliases.len() < MAX_MEMBERS
                 && self.aliases.insert(person, seat.join) != Some(seat.join)
         };
         [peer].into_iter().chain(rivals).filter(is_news).take(tuning::DIRECT_MEMBERS).collect()

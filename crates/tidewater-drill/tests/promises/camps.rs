@@ -1,9 +1,12 @@
 //! Two camps work apart for so long that few who knew both are left.
 
 use tidewater_core::api::Standing;
-use tidewater_drill::scenario::{NodeFault, NodeSet};
+use tidewater_drill::{
+    scenario::{Between, LinkKeys, NodeFault, NodeSet},
+    sim::Script,
+};
 
-use crate::{secs, settled};
+use crate::{secs, settled, settled_on};
 
 #[test]
 fn a_message_crosses_a_schism_from_someone_who_joined_the_other_side_later() {
@@ -58,5 +61,32 @@ fn people_with_a_seat_on_each_side_of_a_schism_all_go_with_the_longer_ledger() {
         assert!(mesh.agree(group, 2..10));
         let roster = mesh.roster(2, group);
         assert!(roster.contains(longer) && !roster.contains(shorter), "{roster}");
+    }
+}
+
+#[test]
+fn a_third_persons_stale_ledger_does_not_keep_two_rivals_from_hearing_each_other() {
+    for tenths in 0..30 {
+        let slow = Between {
+            a: NodeSet::from([0]),
+            b: NodeSet::from([1]),
+            delay_ms: Some(200.0),
+            ..Between::default()
+        };
+        let (mut mesh, group) =
+            settled_on(Script::start_between(1, 3, LinkKeys::default(), &[slow]), 3);
+        mesh.partition([0..1, 1..2, 2..3]);
+        for (by, whom) in [(0, 1), (0, 2), (1, 0), (1, 2)] {
+            mesh.remove(by, group, whom);
+        }
+        // Node 1 listens only if node 0 speaks under this join, and node 2's ledger has the old one.
+        mesh.add(1, group, 0);
+        mesh.command(2, |node, now| node.rename(now, group, "refused by both"));
+        mesh.run_for(secs(5));
+
+        mesh.partition([0..2, 2..3]);
+        mesh.run_for(secs(tenths) / 10);
+        mesh.partition([1..2, 2..3]);
+        mesh.wait_for(secs(10), |mesh| mesh.standing(1, group) == Some(Standing::Out));
     }
 }
