@@ -89,6 +89,7 @@ impl Handshakes {
                     tries: 0,
                     departure: Default::default(),
                     due_at: None,
+                    is_asked_for: false,
                 });
             }
             let timeout = peer.timeout(path);
@@ -190,6 +191,7 @@ impl Handshakes {
             peer.dial.as_mut().map(|dial| dial.tries = dial.tries.min(2))
         });
         self.dial(now, person, peers);
+        peers.change(person, |peer, _| peer.dial.as_mut().map(|dial| dial.is_asked_for = true));
         // It is back, and knows nobody. If this handshake is lost, the next knock is far off.
         peers.miss(now, person);
         Some(())
@@ -253,7 +255,7 @@ impl Handshakes {
                 .extend(peer.sessions.drain(kept.min(peer.sessions.len())..).map(|old| old.index));
             peer.sessions.push_front(session);
             if let Some(dial) = &mut peer.dial {
-                dial.tries = tuning::LOST_STRIKES;
+                (dial.tries, dial.is_asked_for) = (tuning::LOST_STRIKES, false);
             }
             (peer.address, peer.source, peer.renew_at) = (address, source, now + life);
             peer.address_version = peer.address_version.max(profile_version);

@@ -527,8 +527,11 @@ impl<T> Links<T> {
                 peer.dial.iter_mut().for_each(|dial| dial.due_at = None);
             }
         });
+        let dial = self.peers.get(person).and_then(|peer| peer.dial.as_ref());
         // A restarted peer's hint that it lacks our session may be lost among junk.
-        if self.handshakes.rng.random_ratio(1, tuning::PROBES_PER_DIAL) {
+        if dial.is_some_and(|dial| dial.is_asked_for)
+            || self.handshakes.rng.random_ratio(1, tuning::PROBES_PER_DIAL)
+        {
             self.dial(now, person)
         } else {
             self.ping(now, person)

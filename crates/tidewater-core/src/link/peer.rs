@@ -20,6 +20,8 @@ pub struct Dial {
     pub departure: Departure,
     /// When to send the opening again, if at all.
     pub due_at: Option<Instant>,
+    /// Whether the peer has said that it lacks our session, so that a ping would be wasted on it.
+    pub is_asked_for: bool,
 }
 
 /// `T` is what the sender of a frame wants back if the frame is late.

@@ -13,6 +13,7 @@ struct Pair {
     delay: Duration,
     /// For each node, the largest datagram of its own that gets through.
     mtu: [usize; 2],
+    loses_hints: bool,
     /// When each datagram arrives, and at whom.
     in_air: Vec<(Instant, usize, Vec<u8>)>,
     /// The frames that the second has had.
@@ -41,6 +42,7 @@ impl Pair {
                 .map(|me| Links::new(me.clone(), 0, ChaCha20Rng::from_seed(me.id().0))),
             delay: 10 * TICK,
             mtu: [MAX_DATAGRAM_BYTES; 2],
+            loses_hints: false,
             in_air: Vec::new(),
             frames: Vec::new(),
         };
@@ -72,7 +74,9 @@ impl Pair {
             for (node, links) in self.links.iter_mut().enumerate() {
                 links.tick(now);
                 while let Some(Transmit { bytes, .. }) = links.poll_transmit(now) {
-                    let fits = bytes.len() <= self.mtu[node];
+                    let datagram = Datagram::parse(&bytes, self.ids[1 - node]);
+                    let is_hint = matches!(datagram, Some(Datagram::Unknown { .. }));
+                    let fits = bytes.len() <= self.mtu[node] && !(is_hint && self.loses_hints);
                     self.in_air.extend(fits.then_some((now + self.delay, 1 - node, bytes)));
                 }
                 while let Some(event) = links.poll_event() {
@@ -163,6 +167,23 @@ fn a_lost_peer_who_lacks_news_is_probed_at_a_steady_pace() {
     let before = pair.links[0].stats.datagrams_sent;
     pair.run(10 * tuning::PROBE_INTERVAL.as_millis() as u32);
     assert!(pair.links[0].stats.datagrams_sent - before >= 9);
+}
+
+#[test]
+fn a_lost_peer_who_has_said_that_it_lacks_our_session_is_probed_with_openings() {
+    let mut pair = Pair::new();
+    pair.mtu[0] = 0;
+    pair.ping_for(5000);
+    assert_eq!(pair.links[0].reach(pair.ids[1]), Reach::Lost);
+    let restarted = Identity::from_secret(&[2; 32]);
+    pair.links[1] = Links::new(restarted, 0, ChaCha20Rng::from_seed([9; 32]));
+    // A ping gets through and so does the hint, but not the opening that follows.
+    pair.mtu[0] = tuning::LEAST_DATAGRAM_BYTES / 2;
+    pair.ping_for(500);
+    // From now on no hint would come back.
+    (pair.mtu[0], pair.loses_hints) = (MAX_DATAGRAM_BYTES, true);
+    pair.run(2 * tuning::PROBE_INTERVAL.as_millis() as u32);
+    assert_eq!(pair.links[0].reach(pair.ids[1]), Reach::Near);
 }
 
 #[test]
