@@ -136,6 +136,12 @@ impl Group {
         self.common.knows(person)
     }
 
+    /// Whether it matters here that this peer is lost or found. A prospect knows nobody, and its
+    /// question is lost with the peer whom it has asked.
+    pub fn depends_on(&self, peer: PersonId) -> bool {
+        self.knows(peer) || self.common.repair.updates.expects(peer)
+    }
+
     pub fn next_knock(&mut self) -> Option<PersonId> {
         self.common.repair.rounds.next_knock(&self.common.keys.book)
     }

@@ -76,14 +76,15 @@ impl Groups {
         Some(result)
     }
 
-    /// The same for every group that knows this peer.
+    /// The same for every group that depends on this peer.
     pub fn with_those_of(
         &mut self,
         cx: &mut Context,
         peer: PersonId,
         act: fn(&mut Group, &mut Context, PersonId),
     ) {
-        let shared: Vec<_> = self.iter().filter(|group| group.knows(peer)).map(Group::id).collect();
+        let shared: Vec<_> =
+            self.iter().filter(|group| group.depends_on(peer)).map(Group::id).collect();
         for id in shared {
             self.with(cx, id, |group, cx| act(group, cx, peer));
         }

@@ -198,3 +198,18 @@ fn on_a_slow_link_one_survivor_lets_the_wiped_back_in_within_ten_seconds() {
         mesh.wait_for(secs(10), |mesh| mesh.agree(group, 1..16));
     }
 }
+
+#[test]
+fn a_joiner_who_is_cut_off_while_it_asks_for_the_ledger_asks_again() {
+    let reordering = LinkKeys { delay_ms: Some(5.0), jitter_ms: Some(50.0), ..LinkKeys::default() };
+    for hundredths in 0..30 {
+        let (mut mesh, group) = settled_on(Script::start_with(hundredths, 3, reordering), 2);
+        mesh.add(0, group, 2);
+        mesh.run_for(secs(hundredths) / 100);
+        // The first round trip that the joiner measures may be this long.
+        mesh.hold([2]);
+        mesh.run_for(secs(4));
+        mesh.release([2]);
+        mesh.wait_for(secs(10), |mesh| mesh.agree(group, 0..3));
+    }
+}
