@@ -31,6 +31,8 @@ pub const MOST_LANDMARKS: usize = 32_000;
 /// The runs of a sender that a removal speaks for, so that messages of others are marked; and
 /// those whose ends a message names, so that a backup may be this many starts old.
 pub const MOST_RUNS_SEEN: usize = 16;
+/// The waiting requests that one removal names: more than an impatient user makes in a few seconds.
+pub const MOST_REQUESTS: usize = 8;
 /// The runs that are compared in one epoch: every member restarting thirty times.
 pub const MOST_RUNS_LISTED: usize = 16_000;
 /// The unbroken ranges of one sender's messages among them: a restart a minute, all day.

@@ -131,7 +131,7 @@ impl Forger {
     /// Signs a removal.
     pub fn remove(&mut self, person: PersonId) -> SignedUpdate {
         let generation = self.ledger.seats().next_generation(person);
-        self.update(Action::Remove { person, generation, seen: Vec::new() })
+        self.update(Action::Remove { person, generation, seen: Vec::new(), requests: Vec::new() })
     }
 
     /// Its whole ledger.

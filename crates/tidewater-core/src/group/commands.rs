@@ -15,10 +15,12 @@ use crate::{
     identity::{Card, Signed},
     ids::{GroupId, PersonId, UpdateId},
     ledger::{
+        Ledger,
         seats::Seat,
         update::{Action, Invite, Update},
     },
     records::{Key, Table},
+    tuning,
     wire::Item,
 };
 
@@ -79,11 +81,12 @@ pub fn refresh(cx: &mut Context, common: &mut Common) -> Result<(), Error> {
 }
 
 /// Starts the removal of this person, if they have a seat. It stays unsigned until this node
-/// `is_abreast` of the ledgers in reach.
+/// `is_abreast` of the ledgers in reach, and then names the `requests` that have waited for it.
 pub fn unseat(
     cx: &mut Context,
     common: &mut Common,
     person: PersonId,
+    requests: Vec<UpdateId>,
     is_abreast: bool,
 ) -> Result<Carrier, Error> {
     let seats = common.keys.book.seats();
@@ -98,7 +101,7 @@ pub fn unseat(
         return Ok(Carrier::Unsigned);
     }
     let seen = common.mail.inbox.last_shown(&cx.records, person);
-    let id = start(cx, common, Action::Remove { person, generation, seen }, Vec::new())?;
+    let id = start(cx, common, Action::Remove { person, generation, seen, requests }, Vec::new())?;
     Ok(Carrier::Ledger { id, generation })
 }
 
@@ -109,17 +112,36 @@ pub fn sign_waiting_removal(
     common: &mut Common,
     reports: &mut Reports,
 ) -> Option<PersonId> {
-    let unsigned = reports.unsigned();
-    let &(_, person) = unsigned.first()?;
-    let carrier = match unseat(cx, common, person, true) {
+    let mut waiting = reports.unsigned();
+    let person = waiting.first()?.person;
+    // They were still listed meanwhile, so it may have been asked for more than once.
+    waiting.retain(|request| request.person == person);
+    let requests = waiting.iter().map(|request| request.id).take(tuning::MOST_REQUESTS).collect();
+    let carrier = match unseat(cx, common, person, requests, true) {
         Err(Error::NotAMember) => Carrier::Closed(UpdateState::Refused(Refusal::StarterLostSeat)),
         other => other.unwrap_or(Carrier::ALREADY_DONE),
     };
-    // They were still listed meanwhile, so it may have been asked for more than once.
-    for (at, _) in unsigned.into_iter().filter(|&(_, whose)| whose == person) {
-        reports.carry_again(&mut cx.records, at, carrier);
+    for request in waiting {
+        reports.carry_again(&mut cx.records, request.at, carrier);
     }
     Some(person)
+}
+
+/// Finds the removals that wait on this disk, and were signed after it was backed up. Signed once
+/// more, such a one would end a seat that its person has been given since.
+pub fn recognise_signed(cx: &mut Context, ledger: &Ledger, reports: &mut Reports) {
+    for request in reports.unsigned() {
+        let mut own = ledger.updates().filter(|update| update.author == cx.me);
+        let carrier = own.find_map(|update| match &update.action {
+            Action::Remove { generation, requests, .. } if requests.contains(&request.id) => {
+                Some(Carrier::Ledger { id: update.id(), generation: *generation })
+            }
+            _ => None,
+        });
+        if let Some(carrier) = carrier {
+            reports.carry_again(&mut cx.records, request.at, carrier);
+        }
+    }
 }
 
 /// Starts again the updates that fell through no fault of this node's seat.
@@ -135,7 +157,9 @@ pub fn restart_fallen(
                 let card = common.keys.book.card(&cx.records, person);
                 invite(cx, common, card.as_slice()).map(|mut carriers| carriers.remove(&person))
             }
-            UpdateKind::Remove(person) => unseat(cx, common, person, is_abreast).map(Some),
+            UpdateKind::Remove(person) => {
+                unseat(cx, common, person, Vec::new(), is_abreast).map(Some)
+            }
             UpdateKind::Refresh => Ok(None),
         };
         let carrier = match carrier {

@@ -253,7 +253,8 @@ impl Group {
     }
 
     pub fn remove(&mut self, cx: &mut Context, person: PersonId) -> Result<UpdateId, Error> {
-        let carrier = commands::unseat(cx, &mut self.common, person, self.hellos.is_abreast())?;
+        let is_abreast = self.hellos.is_abreast();
+        let carrier = commands::unseat(cx, &mut self.common, person, Vec::new(), is_abreast)?;
         let id = self.reports.start(cx, &self.common.keys, UpdateKind::Remove(person), carrier);
         self.settle(cx);
         self.hellos.greet(cx, &self.common, [person], Tone::Tell);

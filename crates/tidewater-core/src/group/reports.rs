@@ -48,6 +48,14 @@ impl Carrier {
     pub const ALREADY_DONE: Carrier = Carrier::Closed(UpdateState::Refused(Refusal::AlreadyDone));
 }
 
+/// A removal that has been asked for and not signed.
+pub struct Request {
+    /// Its place among the reports.
+    pub at: usize,
+    pub id: UpdateId,
+    pub person: PersonId,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Row {
     order: u64,
@@ -169,13 +177,15 @@ impl Reports {
         None
     }
 
-    /// The removals that have yet to be signed, and whose they are.
-    pub fn unsigned(&self) -> Vec<(usize, PersonId)> {
-        let whose = |(at, row): (usize, &Row)| match (&row.report.kind, row.carrier) {
-            (&UpdateKind::Remove(person), Carrier::Unsigned) => Some((at, person)),
+    /// The removals that have yet to be signed.
+    pub fn unsigned(&self) -> Vec<Request> {
+        let request = |(at, row): (usize, &Row)| match (&row.report.kind, row.carrier) {
+            (&UpdateKind::Remove(person), Carrier::Unsigned) => {
+                Some(Request { at, id: row.report.id, person })
+            }
             _ => None,
         };
-        self.rows.iter().enumerate().filter_map(whose).collect()
+        self.rows.iter().enumerate().filter_map(request).collect()
     }
 
     /// Gives an update that had fallen, or was not signed, a new carrier.

@@ -48,6 +48,7 @@ impl Seen {
         if has_lost_seat {
             keys.branch.clear(&mut cx.records, &mut keys.keyring, cx.now);
         }
+        commands::recognise_signed(cx, &keys.book, reports);
         // With the same seat by another join, a refresh is done again in the next epoch.
         if generation != self.generation {
             reports.on_unseated(cx);

@@ -51,6 +51,9 @@ pub enum Action {
         generation: u32,
         /// Their last message in each run, as far as the author had been shown.
         seen: Vec<Number>,
+        /// The author's own IDs for the requests that had waited for it. A backup that still has
+        /// one waiting learns from this that it has been carried out.
+        requests: Vec<UpdateId>,
     },
     /// Gives the group a new name.
     Rename(String),
@@ -119,7 +122,9 @@ pub fn is_well_formed(update: &Signed<Update>) -> bool {
             is_name(name) && founder.profile.person == update.author
         }
         Action::Join(invites) => (1..=MAX_MEMBERS).contains(&invites.len()),
-        Action::Remove { seen, .. } => seen.len() <= tuning::MOST_RUNS_SEEN,
+        Action::Remove { seen, requests, .. } => {
+            seen.len() <= tuning::MOST_RUNS_SEEN && requests.len() <= tuning::MOST_REQUESTS
+        }
         Action::Rename(name) => is_name(name),
         Action::Introduce(profile) => profile.person == update.author,
     };

@@ -112,6 +112,7 @@ impl Rules {
                 person: self.ids[whom],
                 generation: generation(whom),
                 seen: vec![],
+                requests: vec![],
             },
         };
         let drafted = self.append(by, self.ledger(from).clone(), action);

@@ -293,3 +293,37 @@ fn the_one_survivor_of_a_quiet_group_finds_a_wiped_member_within_ten_seconds() {
         });
     }
 }
+
+#[test]
+fn a_removal_that_waits_in_a_backup_does_not_end_a_seat_given_since_it_was_signed() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([0..1, 1..4]);
+    mesh.restart(0, NodeFault::Kill);
+    let removal = mesh.remove(0, group, 1);
+    mesh.run_for(secs(1) / 10);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.heal();
+    mesh.converge(group, [0, 2, 3]);
+    mesh.add(2, group, 1);
+    mesh.converge(group, 0..4);
+
+    mesh.restart(0, NodeFault::Restore);
+    mesh.run_for(secs(10));
+    mesh.converge(group, 0..4);
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
+}
+
+#[test]
+fn a_removal_asked_for_after_a_restore_ends_a_seat_that_the_backup_lacks() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.remove(0, group, 1);
+    mesh.converge(group, [0, 2, 3]);
+    mesh.add(2, group, 1);
+    mesh.converge(group, 0..4);
+
+    mesh.restart(0, NodeFault::Restore);
+    let removal = mesh.remove(0, group, 1);
+    mesh.converge(group, [0, 2, 3]);
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
+}

@@ -281,6 +281,7 @@ impl Nonsense {
                 person: self.person(u)?,
                 generation: generation(u)?,
                 seen: few(u, |u| self.number(u))?,
+                requests: Vec::new(),
             },
             2 => Action::Rename(name(u)?),
             3 => Action::Introduce(self.profile(u)?),

@@ -417,7 +417,12 @@ fn messages_that_wait_for_updates_that_never_come_are_bounded() {
     let (mut thief, mut accomplice, victim) = (siege.turn(3), siege.turn(2), siege.person(0));
     // A removal that vouches for them lets them past the 50 a second.
     let (person, seen) = (thief.forger.id(), vec![Number { run: [7; 5], count: 3000 }]);
-    let removal = accomplice.forger.update(Action::Remove { person, generation: 0, seen });
+    let removal = accomplice.forger.update(Action::Remove {
+        person,
+        generation: 0,
+        seen,
+        requests: Vec::new(),
+    });
     accomplice.push(victim, Item::Update(removal, Vec::new()));
     siege.pass(4 * MOMENT, &mut [&mut thief, &mut accomplice]);
     let unknown = vec![UpdateId::default()];
