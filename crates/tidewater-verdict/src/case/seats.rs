@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use crate::{
     facts::{GroupFacts, Roster, SeatReport, UpdateFacts},
-    history::{EpochId, Micros, Node, SeatState, UpdateKind},
+    history::{EpochId, Micros, Node, SeatState, UpdateKind, UpdateState},
 };
 
 pub struct Seats<'a> {
@@ -113,7 +113,14 @@ impl<'a> Seats<'a> {
         };
         let called =
             || later.clone().find(is_own).or(later.find(is_news)).filter(|_| update.due.is_some());
-        let effect = logged.or_else(called);
+        // A removal may wait until its starter has heard from the group. A restored starter is then
+        // first reminded of its own earlier ones, so the last before the outcome is this one.
+        let outcome = update.words.iter().find(|word| word.state != UpdateState::Pending);
+        let waited = outcome.filter(|_| state == SeatState::Removed).and_then(|outcome| {
+            let mut own = effects.clone().filter(is_own);
+            own.rfind(|report| update.started < report.said && report.said < outcome.said)
+        });
+        let effect = logged.or(waited).or_else(called);
         let newest = self.generation(person, update.started.at);
         let ended = reports.iter().any(|report| {
             (report.generation, report.state) == (newest, SeatState::Removed)

@@ -82,3 +82,26 @@ fn a_side_of_a_schism_that_took_a_starters_old_removal_has_not_taken_its_new_one
         story.breaks(if has_come { &[] } else { &[Clause::UntrueWord] });
     }
 }
+
+#[test]
+fn a_removal_that_waited_after_a_restore_is_of_the_last_seat_that_its_starter_ended() {
+    for ends_new_seat in [false, true] {
+        let mut story = seated_again();
+        story.fault(Fault::Restore(vec![0]));
+        story.fault(Fault::Start(vec![0]));
+        story.enter(&[0], EpochId(0, Id(0)));
+        let removal = story.start(0, Command::Remove(3));
+        story.say(removal, UpdateState::Pending);
+        story.seat(&[0], (3, 0), SeatState::Removed, 0);
+        story.seat(&[0], (3, 1), SeatState::Standing, 0);
+        story.enter(&[0], story.epoch(1));
+        story.seat(&MEMBERS, (3, 1), SeatState::Removed, 0);
+        if ends_new_seat {
+            let epoch = story.commit(0, &[0, 1, 2]);
+            story.enter(&[1, 2], epoch);
+            story.tell(3, Happening::Standing(Standing::Out));
+        }
+        story.say(removal, UpdateState::Applied);
+        story.breaks(if ends_new_seat { &[] } else { &[Clause::WrongRoster, Clause::UntrueWord] });
+    }
+}
