@@ -112,7 +112,8 @@ fn was_made_before(case: &Case, update: &UpdateFacts, person: Node, generation: 
 ///
 /// Rivals lack each other's members whatever the starter did. So where those in its reach differ,
 /// a smaller side's roster makes the word true only if the starter's removal of a seat of one of
-/// these `generations` came to that side.
+/// these `generations` came to that side. Where none is left in its reach, so does the last
+/// epoch of a member who took that removal and was then destroyed.
 fn ends_listed(
     case: &Case,
     starter: Node,
@@ -123,16 +124,23 @@ fn ends_listed(
     let is_heard = |&camp: &usize| camps.members(camp).any(|member| reach.joins(member, starter));
     let heard = (0..camps.camps.len()).filter(is_heard).map(|camp| &camps.camps[camp]);
     let (listing, lacking): (Vec<_>, Vec<_>) = heard.partition(|camp| camp.roster.lists(person));
-    let has_taken_it = |camp: &&Camp| {
-        case.group.reports_on(person).iter().any(|report| {
-            (report.state, report.by) == (SeatState::Removed, starter)
-                && generations.contains(&report.generation)
-                && camp.nodes.contains(&report.reporter)
-        })
+    let takers = case.group.reports_on(person).iter().filter(|report| {
+        (report.state, report.by) == (SeatState::Removed, starter)
+            && generations.contains(&report.generation)
+    });
+    let takers: Vec<Node> = takers.map(|report| report.reporter).collect();
+    let has_taken_it = |camp: &&Camp| takers.iter().any(|taker| camp.nodes.contains(taker));
+    let died_without = |&taker: &Node| {
+        // Its very last view is the blank one that its end left.
+        let last =
+            case.group.views_from(taker, 0).iter().rev().nth(1).and_then(|view| view.claim());
+        let last = last.and_then(|id| case.group.epochs.get(id));
+        !case.is_running(taker, case.end) && last.is_some_and(|epoch| !epoch.roster.lists(person))
     };
     match (&listing[..], &lacking[..]) {
         ([_, ..], []) => true,
         ([], [_, ..]) => false,
+        ([], []) => case.seats.prevailing.lists(person) && !takers.iter().any(died_without),
         _ => case.seats.prevailing.lists(person) && !lacking.iter().any(has_taken_it),
     }
 }
