@@ -212,7 +212,15 @@ fn was_seated(case: &Case, update: &UpdateFacts, word: &Word, person: Node, seat
     let by = word.said.at + case.run.tolerance_us();
     // A node may be late to report the end of an older seat.
     let newest = case.seats.generation(person, started.at);
+    // But the seat that the starter knew of may have ended while its removal waited to be signed.
+    let mut known = reports.iter().filter(|r| r.reporter == starter && r.said < word.said);
+    let is_forestalled = known.clone().next_back().is_some_and(|last| {
+        last.state == SeatState::Removed
+            && last.by != starter
+            && known.all(|report| report.generation <= last.generation)
+    });
     own.is_some_and(|report| fits(report.state))
+        || !seated && is_forestalled
         || listed == seated
         || case.seats.is_member(person, started.at.saturating_sub(1)) == seated
         || reports.iter().any(|report| {

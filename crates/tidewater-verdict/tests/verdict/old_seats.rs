@@ -105,3 +105,19 @@ fn a_removal_that_waited_after_a_restore_is_of_the_last_seat_that_its_starter_en
         story.breaks(if ends_new_seat { &[] } else { &[Clause::WrongRoster, Clause::UntrueWord] });
     }
 }
+
+#[test]
+fn a_removal_is_already_done_if_the_newest_seat_that_its_starter_knows_of_has_ended() {
+    for knows_of_new_seat in [false, true] {
+        let mut story = Story::new();
+        story.remove(0, 3, &[1]);
+        story.wait(1);
+        story.join(0, (3, 1), if knows_of_new_seat { &[1, 2, 3] } else { &[1, 3] });
+        story.wait(1);
+        let removal = story.start(2, Command::Remove(3));
+        story.seat(&[2], (3, 0), SeatState::Removed, 0);
+        story.say(removal, UpdateState::Refused(Refusal::AlreadyDone));
+        story.enter(&[2], story.epoch(0));
+        story.breaks(if knows_of_new_seat { &[Clause::UntrueWord] } else { &[] });
+    }
+}
