@@ -239,6 +239,12 @@ pub const MEMBERS_PER_RANK_TRIP: usize = 110;
 pub const STOPGAP_TRIPS: u32 = 1;
 /// How long a stopgap is sealed under. The slowest heals take about this long to commit.
 pub const STOPGAP_LIFE: Duration = s(30);
+/// Between a muster's rounds: long enough for a silent relay to become suspect.
+pub const MUSTER_TRIPS: u32 = 4;
+/// With half of the members gone, six rounds leave one row in 64 without a proven relay.
+pub const MUSTER_ROUNDS: u32 = 6;
+/// Members are found lost one by one, long after they went. That must not begin it again each time.
+pub const MUSTER_REST: Duration = s(30);
 /// How long messages wait for a commit to let in those whom their sender has just added.
 pub const GUEST_TRIPS: u32 = 40;
 /// The least time between the commits of a member who is cut off. It doubles, up to ten seconds.

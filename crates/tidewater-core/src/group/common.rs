@@ -50,7 +50,7 @@ impl Common {
         earliest([
             self.keys.branch.deadline(),
             self.mail.inbox.deadline(),
-            self.spread.routes.deadline(),
+            self.spread.deadline(),
             self.repair.deadline(cx),
             self.chase.deadline(cx),
             self.proposer.deadline(),

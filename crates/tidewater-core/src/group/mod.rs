@@ -220,6 +220,7 @@ impl Group {
         let Common { keys, mail, .. } = common;
         mail.inbox.resume(&mut cx.records, cx.now, (&keys.book, &mut keys.keyring, &mail.archive));
         hellos.ask_about_gaps(cx, common);
+        common.spread.muster(cx, &common.keys.book);
         if common.spread.routes.poll(cx) && !common.keys.is_large() {
             common.repair.rounds.on_change(cx);
         }
@@ -317,6 +318,7 @@ impl Group {
     }
 
     pub fn on_lost(&mut self, cx: &mut Context, peer: PersonId) {
+        self.common.spread.on_lost(cx, &self.common.keys.book, peer);
         self.common.repair.rounds.on_lost(cx, &self.common.keys.book, peer);
         self.common.repair.missing.stir(cx);
     }

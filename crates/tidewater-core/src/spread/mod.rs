@@ -4,6 +4,7 @@
 //! [repair](crate::repair) does.
 
 mod duties;
+mod muster;
 pub mod pieces;
 pub mod routes;
 mod survey;
@@ -12,6 +13,7 @@ pub mod tree;
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use duties::Duties;
+use muster::Muster;
 use pieces::Assembly;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use routes::Routes;
@@ -25,7 +27,7 @@ use crate::{
     ids::{GroupId, PersonId},
     ledger::book::Book,
     link::{Class, Reach},
-    time::Instant,
+    time::{Instant, earliest},
     tuning,
     wire::{Audience, BodyKind, Duty, Frame, Item, Push, Scope},
 };
@@ -78,6 +80,7 @@ pub struct Spread {
     /// Members who were last known to be in no epoch.
     pub stateless: BTreeSet<PersonId>,
     duties: Duties,
+    muster: Muster,
     pub assembly: Assembly,
     troubled_until: Instant,
 }
@@ -89,6 +92,7 @@ impl Spread {
             routes: Routes::new(group),
             stateless: BTreeSet::new(),
             duties: Duties::default(),
+            muster: Muster::default(),
             assembly: Assembly::default(),
             troubled_until: Instant::default(),
         }
@@ -348,6 +352,27 @@ impl Spread {
         plan.legs.extend((gateway != except).then_some(leg));
         plan.cover(&self.survey(cx, book), others.into_iter(), tuning::MOST_HOPS);
         Some(plan)
+    }
+
+    /// When [`Spread::muster`] or the routes next have something to do.
+    pub fn deadline(&self) -> Option<Instant> {
+        earliest([self.routes.deadline(), self.muster.deadline()])
+    }
+
+    /// A peer has stopped answering. Across sites that is [`Spread::scout`]'s business.
+    pub fn on_lost(&mut self, cx: &Context, book: &Book, peer: PersonId) {
+        if book.seats().is_large() && book.seats().stands(peer) && !cx.links.has_sites() {
+            self.muster.on_lost(cx.now);
+        }
+    }
+
+    /// Makes sure of this node's relays, if members have been lost.
+    pub fn muster(&mut self, cx: &mut Context, book: &Book) {
+        let survey = Survey { cx, book, routes: &self.routes };
+        for relay in self.muster.poll(cx, &survey, book.seats().standing()) {
+            cx.locate(relay);
+            cx.links.ping(cx.now, relay);
+        }
     }
 
     /// Where there are several sites, opens sessions until every row has near relays. Says
