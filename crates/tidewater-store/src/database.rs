@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::{Connection, OptionalExtension, config::DbConfig};
 use tidewater_core::Row;
 
 use crate::changes::{Change, Changes};
@@ -50,6 +50,8 @@ impl Database {
         if !connection.table_exists(None, "unfolded").at(&path)? {
             return Err(Error::damaged(&path, "it is empty"));
         }
+        // Otherwise a scan is compiled again for each pair of bounds, in case they call for another plan.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true).at(&path)?;
         connection.busy_timeout(READER_PATIENCE).at(&path)?;
         connection.pragma_update(None, "cache_size", -PAGE_CACHE_KIB).at(&path)?;
         // With less than FULL, a commit whose sync failed would still be copied into the database,
