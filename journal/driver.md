@@ -49,6 +49,22 @@ datagrams a second for five seconds raised peak memory by 36 KiB, and messages t
 median and 19 ms at worst; in a second run, on a busier machine, 9.4 and 90 ms. Random bytes are the cheapest junk to turn
 away, so this says nothing of a flood of well-formed handshakes.
 
+## Where a thousand processes lose their time
+
+main.toml's p99 on 32 cores was 274 to 365 ms where the simulator had 172, and we had blamed our own CPU time and the one disk. These are
+20 s of it at 3466000, one run each, on a host that was otherwise quiet:
+
+| | `shown_ms` p50 | p99 | `saved_ms` p99 | cores used by the nodes | syncs over 16 ms |
+|---|---|---|---|---|---|
+| on the disk | 78 | 175 | 137 | 8.3 | 4.8% |
+| on a file system in memory | 74 | 169 | 102 | 6.9 | 0.8% |
+| on the disk, beside some 18 cores of other work (30 s) | 144 | 419 | 373 | 8.3 | |
+
+So the disk costs 6 ms of the main number and 35 of `saved_ms`, and the rest was the neighbours. A message to 480 wakes 480 processes in
+20 ms, and each is scheduled about five times for it on one thread and four on the other. The node's own thread spends 21% in the kernel,
+16% on curves, 12% in the runtime and 9% in the allocator, mostly on cold caches. Nothing there is worth a new design. A build with
+whole-program optimisation and another allocator was begun and not measured.
+
 ## Wrong guesses
 
 - *Polling a UDP socket for writing wakes the process after every send.* The first version avoided that with a

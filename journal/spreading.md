@@ -35,6 +35,28 @@ sendings 0.9, acks 0.7, and retries and second copies 0.6. An ack for every copy
 come in 70 ms. What was cut later is [below](#where-the-air-goes). Not tried: compressing the text,
 whose length would then say something about it.
 
+## Mustering the relays
+
+During storm.toml's split, the median wait within a side was as ever, and the 90th percentile 240 to 300 ms in place of 120. We had expected
+that to pass in seconds. It did not, because a member writes once a minute: nearly every message was its sender's first since the split,
+and found its dead relays by timeouts, one row in two.
+
+| option | |
+|---|---|
+| A standby relay in each row, who acts if the first one's copy is late | By arithmetic 5% more air at all times, and no help when both are gone. Not built. |
+| Each sender passes on who is dead in its own row | Five bytes on every copy while there is trouble, and a new thing to lie about. Not built. |
+| **On losing any member, ping one's own relays** (`spread::muster`) | Everyone relays every few seconds, so everyone notices soon. It costs nothing while nobody is lost. |
+
+| simulated, one run each | before | after |
+|---|---|---|
+| storm, seed 1: `shown_ms` p99; air / floor | 436; 4.67 | 283; 4.59 |
+| main-failures cut to 30 s, seed 1: the same | 209; 2.19 | 194; 2.23 |
+| harsh, seeds 1 to 7: `shown_ms` p99 | 2,208 to 2,735 | 2,116 to 2,562, and lower on every seed |
+| its heal, s: mean and range | 20.8; 14 to 26 | 22.3; 13 to 30 |
+
+It stops as soon as answers are slow, since [a search that grew under overload](large-meshes.md#the-collapse-that-the-simulator-could-not-show) once
+brought a thousand processes down.
+
 ## Large items
 
 A whole commit on a young tree is 10 to 37 KB; [healing.md](healing.md) has how those came to be split. It is cut into pieces, and each goes to a different member

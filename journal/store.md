@@ -94,7 +94,9 @@ The erasure tests decrypt every page and record without SQLite.
 5. SQLite reports a read-only disk as "disk I/O error", and a failure of the last fold, on closing, was
    only logged. Now the cause is named, and `Store::close` returns it.
 6. The folder's lock outlived the store while a child process was between fork and exec.
-7. We expected 500 nodes writing a key state together to stall everyone. It didn't (the table's last
+7. Every scan was compiled anew, though its statement was cached: SQLite plans again for each pair of bounds, unless told not to. We
+   saw the parser's functions in a profile of steady chat, where all of SQLite was 5% of a node's time. The gain was not measured apart.
+8. We expected 500 nodes writing a key state together to stall everyone. It didn't (the table's last
    row), though the benchmark spreads them over about 0.3 s.
 
 Of 11 faults put into the store on purpose (a missing sync, a forgotten failure, a log not truncated,

@@ -213,3 +213,22 @@ fn a_joiner_who_is_cut_off_while_it_asks_for_the_ledger_asks_again() {
         mesh.wait_for(secs(10), |mesh| mesh.agree(group, 0..3));
     }
 }
+
+#[test]
+fn a_members_first_message_after_half_the_group_has_died_meets_no_dead_relay() {
+    let link = LinkKeys { delay_ms: Some(20.0), ..LinkKeys::default() };
+    let (mut mesh, group) = settled_on(Script::start_with(1, 64, link), 64);
+    (32..64).for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+    for sender in (0..16).cycle().take(100) {
+        mesh.send(sender, group, "others talk");
+        mesh.run_for(secs(1) / 5);
+    }
+    for sender in 16..32 {
+        let text = format!("first from {sender}.");
+        mesh.send(sender, group, &text);
+        // Two hops, and a handshake before the second. A dead relay would add two timeouts.
+        mesh.run_for(secs(1) / 10);
+        let mut readers = (0..32).filter(|&node| node != sender);
+        assert!(readers.all(|node| mesh.inbox(node, group).contains(&text)), "{text}");
+    }
+}
