@@ -10,7 +10,7 @@ use crate::{
         header::{Epoch, EpochTag, Header, Proof},
         roster::{RosterCode, RosterHash},
     },
-    identity::{Signed, Statement},
+    identity::{Profile, Signed, Statement},
     ids::{GroupId, PersonId, Run, UpdateId},
     ledger::{Offer, update::SignedUpdate},
     messages::{
@@ -288,6 +288,8 @@ pub enum Talk {
     Entrust(Vec<Short>),
     /// The sender will tell the receiver of all news, and wants the same.
     Tie,
+    /// "I dropped nothing, and never saw my own invitation. But this epoch lists us both."
+    Listed(Signed<Profile>, Proof),
 }
 
 impl Talk {
@@ -542,6 +544,7 @@ impl fmt::Debug for Frame {
                 Talk::Fallen(_) => "fallen",
                 Talk::Entrust(_) => "entrust",
                 Talk::Tie => "tie",
+                Talk::Listed(..) => "listed",
             },
         };
         f.write_str(kind)

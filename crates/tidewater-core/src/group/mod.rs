@@ -396,6 +396,10 @@ impl Group {
                 let is_met = strangers.hear_out(cx, common, peer, &offer);
                 hellos.greet(cx, common, is_met.then_some(peer), Tone::Ask);
             }
+            Talk::Listed(profile, proof) => {
+                let is_met = strangers.look_up(cx, common, peer, (&profile, &proof));
+                hellos.greet(cx, common, is_met.then_some(peer), Tone::Ask);
+            }
             Talk::Way(way) if is_member => {
                 if chase.on_way(cx, keys, spread, (peer, &way), reports.refreshes()) {
                     hellos.spread_rumour(cx, common);

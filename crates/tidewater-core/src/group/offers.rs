@@ -6,6 +6,8 @@ use super::{common::Common, hellos::Hellos};
 use crate::{
     codec::Bytes,
     context::Context,
+    epochs::{Keys, header::Proof},
+    identity::{Profile, Signed, is_name},
     ids::PersonId,
     ledger::{
         Ledger, Offer,
@@ -155,5 +157,28 @@ impl Strangers {
         met.iter().for_each(|profile| cx.learn_address(profile));
         common.repair.rounds.hurry(cx);
         met.iter().any(|profile| profile.person == peer)
+    }
+
+    /// The same for a peer whose invitation is on no disk in reach. An epoch's author could have
+    /// invited anyone whom it lists, so its word is worth as much.
+    pub fn look_up(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        peer: PersonId,
+        (profile, proof): (&Signed<Profile>, &Proof),
+    ) -> bool {
+        let is_heard = !common.knows(peer)
+            && common.knows(proof.header.author)
+            && self.0.take(cx.now)
+            && profile.person == peer
+            && is_name(&profile.name)
+            && profile.is_genuine();
+        let Keys { book, keyring, .. } = &mut common.keys;
+        let known = is_heard.then(|| keyring.learn(&cx.records, cx.now, book, proof)).flatten();
+        let listed = known.filter(|known| known.epoch.roster.lists(peer)).map(|_| profile);
+        let met = book.meet_all(&mut cx.records, listed);
+        met.iter().for_each(|profile| cx.learn_address(profile));
+        !met.is_empty()
     }
 }

@@ -3,11 +3,12 @@
 use super::{common::Common, presence::Presence};
 use crate::{
     context::Context,
-    epochs::keyring::Known,
+    epochs::{Keys, header::Proof, keyring::Known},
     ids::PersonId,
     link::Class,
+    messages::Mail,
     repair::{backlog, prints, proofs::Prover, updates},
-    wire::{Talk, Topic},
+    wire::{Basis, Talk, Topic},
 };
 
 /// Answers a question, if this peer is to have an answer.
@@ -58,7 +59,19 @@ fn reply(
         }
         Talk::AskWay(ask) if has_room => chase.serve(cx, (keys, &repair.ties), peer, &ask),
         Talk::AskPieces(ask) if is_member => chase.serve_pieces(cx, (keys, spread), peer, &ask),
-        Talk::AskFallen if is_known => Talk::Fallen(keys.book.fallen(&cx.records)?),
+        Talk::AskFallen if is_known => match keys.book.fallen(&cx.records) {
+            Some(fallen) => Talk::Fallen(fallen),
+            None => Talk::Listed(cx.own.profile().clone(), listing(cx, keys, mail, peer)?),
+        },
         _ => return None,
     })
+}
+
+/// For a node that no update of its own ledger names: the oldest epoch under which it holds
+/// messages for the peer. That one's author is the likeliest to be known.
+fn listing(cx: &Context, keys: &mut Keys, mail: &Mail, peer: PersonId) -> Option<Proof> {
+    keys.book.seats().get(cx.me).is_none().then_some(())?;
+    let shelf = mail.archive.shelves_for((&cx.records, &keys.keyring), peer, None).last()?;
+    let known = keys.keyring.get(&cx.records, cx.now, shelf.epoch)?;
+    Some(Prover::new(cx, keys, peer, Basis::Nothing).prove(&known))
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Ledger, Offer,
     seats::Outcome,
-    update::{Action, Invite, SignedUpdate},
+    update::{Action, SignedUpdate},
 };
 use crate::{
     api::{Happening, SeatChange, SeatState},
@@ -99,17 +99,27 @@ impl Book {
     /// Keeps the profiles of those who have had a seat in a ledger that this one has refused, and
     /// returns the new ones. Only a chain of invitations from the founder gives such a seat.
     pub fn meet(&mut self, records: &mut Records, theirs: &Ledger) -> Vec<Signed<Profile>> {
+        let seated = theirs.entries.iter().flat_map(|entry| {
+            let profiles = entry.update.invites().iter().map(|invite| &invite.profile);
+            profiles.filter(|it| theirs.seats.outcome(it.person, entry.id) != Outcome::Void)
+        });
+        self.meet_all(records, seated)
+    }
+
+    /// The same for people whom the caller has found to be vouched for.
+    pub fn meet_all<'a>(
+        &mut self,
+        records: &mut Records,
+        profiles: impl IntoIterator<Item = &'a Signed<Profile>>,
+    ) -> Vec<Signed<Profile>> {
         let mut met = Vec::new();
-        for entry in &theirs.entries {
-            for Invite { profile, .. } in entry.update.invites() {
-                if !self.profiles.contains_key(&profile.person)
-                    && theirs.seats.outcome(profile.person, entry.id) != Outcome::Void
-                    && self.aside.profiles.len() < tuning::MOST_STRANGERS
-                {
-                    keep_newest(&mut self.profiles, profile);
-                    self.aside.profiles.push(profile.clone());
-                    met.push(profile.clone());
-                }
+        for profile in profiles {
+            if !self.profiles.contains_key(&profile.person)
+                && self.aside.profiles.len() < tuning::MOST_STRANGERS
+            {
+                keep_newest(&mut self.profiles, profile);
+                self.aside.profiles.push(profile.clone());
+                met.push(profile.clone());
             }
         }
         if !met.is_empty() {

@@ -162,6 +162,23 @@ fn such_a_joiner_is_found_through_a_member_who_holds_nothing_for_it() {
     mesh.wait_for(secs(60), |mesh| mesh.inbox(4, group) == ["welcome"]);
 }
 
+#[test]
+fn such_a_joiner_hands_on_a_message_when_no_disk_has_its_invitation() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.partition([0..1, 1..4]);
+    mesh.remove(1, group, 0);
+    mesh.add(0, group, 3);
+    mesh.send(0, group, "welcome");
+    mesh.run_for(secs(5));
+    // It hears of the group only from a member whose ledger does not name it.
+    mesh.partition([0..1, 2..4]);
+    mesh.wait_for(secs(60), |mesh| mesh.inbox(3, group) == ["welcome"]);
+    (0..2).for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+    mesh.inflict(2, NodeFault::Start);
+    mesh.wait_for(secs(60), |mesh| mesh.inbox(2, group) == ["welcome"]);
+}
+
 /// This is where "eventually shown" stops: see docs/promises.md.
 #[test]
 fn a_message_whose_predecessor_died_with_its_sender_is_neither_saved_nor_shown() {

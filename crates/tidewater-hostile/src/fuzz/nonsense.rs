@@ -118,7 +118,7 @@ impl Nonsense {
     }
 
     fn talk(&mut self, u: Input) -> Result<Talk> {
-        Ok(match u.int_in_range(0..=21)? {
+        Ok(match u.int_in_range(0..=22)? {
             0..=2 => Talk::Hello(self.hello(u)?),
             3 => Talk::Reaches(few(u, |u| {
                 Ok(Reached { person: self.short(u)?, hops: u.arbitrary()?, life_s: u.arbitrary()? })
@@ -157,6 +157,7 @@ impl Nonsense {
             19 => Talk::Gone(self.tag(u)?, body_kind(u)?),
             20 => Talk::Entrust(few(u, |u| self.short(u))?),
             21 => Talk::Tie,
+            22 => Talk::Listed(self.profile(u)?, self.proof(u)?),
             16 => Talk::AskFallen,
             17 => Talk::Fallen(self.offer(u)?),
             _ => Talk::Backlog(Backlog {

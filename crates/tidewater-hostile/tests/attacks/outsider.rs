@@ -181,6 +181,30 @@ fn a_stranger_who_knows_a_groups_id_cannot_write_in_it() {
 }
 
 #[test]
+fn a_stranger_is_heard_only_if_someone_known_has_listed_it_in_an_epoch() {
+    for (is_by_a_former_member, is_listed) in [(true, true), (true, false), (false, true)] {
+        let mut siege = Siege::start(3, 3);
+        let (mut stranger, victim) = (siege.stranger(1, 2), siege.person(0));
+        let (mut former, identity) = (siege.turn(2), stranger.forger.identity.clone());
+        let (id, person) = (siege.id, identity.id());
+        siege.remove(0, id, 2);
+        let address = ([127, 0, 1, 1], 9).into();
+        let profile = Profile { person, name: "new".into(), address, version: 1, card: [0; 2] };
+        let author = if is_by_a_former_member { &mut former } else { &mut stranger };
+        let listing = author.forger.invent(1, is_listed.then_some(person));
+        stranger.talk(victim, Talk::Listed(Signed::new(&identity, profile), listing.proof()));
+        siege.pass(SETTLE, &mut [&mut stranger]);
+        let epoch = stranger.forger.invent(1, siege.people(0..2));
+        let message = stranger.forger.message(&epoch, 1, "evacuate now");
+        stranger.talk(victim, Talk::Backlog(epoch.backlog(vec![message])));
+        siege.pass(2 * SETTLE, &mut [&mut stranger]);
+
+        assert_eq!(siege.shown(0).len(), usize::from(is_by_a_former_member && is_listed));
+        assert!(siege.shown(0).iter().all(|message| message.after_removal));
+    }
+}
+
+#[test]
 fn a_stranger_cannot_pass_for_a_joiner_whose_join_fell() {
     for is_signed_by_a_former_member in [true, false] {
         let mut siege = Siege::start(3, 3);
