@@ -163,3 +163,66 @@ as heard, and dropped the real answer, which had the removal, as not asked for.
 Wrong guesses: that a burst of losses had hidden the peer, and that its ledger was refused for being under a newer seat. Printing the offers showed it.
 A nonce in each request would do, but an answer that is meant for this ledger always begins where it ends. So one that doesn't is now ignored, and
 the wire is unchanged. `answer-to-an-earlier-life.toml` failed before. Seed 8035681 leaked after a restore too, and passes now; it was not traced.
+
+## Thirteen seeds, and a denser swarm
+
+At 3466000, thirteen of the seeds 8000000..8115000 broke a promise about messages. Four were bugs.
+
+| seeds | what happened | what became of it |
+|---|---|---|
+| 8081699, 8111327 | A node was wiped and moved, and invited again by its new card. Its clock had gone back, so the card had a lower version than the old one, and everyone kept the old address. | **Fixed:** between the cards of two disks, the later to come is believed. |
+| 8000707 | A joiner whose invitation fell was owed a message. The only member who reached it held nothing for it, so never asked who it was. | **Fixed:** an unknown name in `seeks` is asked about too. |
+| 8061099 | A reader asked a gap's witness ten times, and had no route to it. Only a former member had one, and was not greeted in those ten seconds. | **Fixed:** the first ask goes to all in reach. |
+| 8024972, 8095424 | Every sealed copy was rolled back. The sender's backup had the draft, and the sender had been removed. | Impossible: pair 1. |
+| 8038728 | The same, but the sender had also been invited again. | Impossible: pair 2. |
+| 8112571 | A draft was called unsent. Then every disk forgot the removal, and the sender was restored to the draft. | Impossible: pair 3. |
+| 8047745, 8070148 | The only bridge across a cut was wiped and moved. | Impossible: nobody has an address that works. |
+| 8055575 | One of a group of three was wiped and moved, so nothing found a second holder. | The same. |
+| 8065631 | A joiner moved 350 ms after its invitation, before it had the group, and was later wiped. It was one of a message's two readers. | The same. |
+| 8006745 | A node moved while cut off from all whom it knew. The only bridge joined later, and had its old address. | The same. |
+
+The first two fixes have scripted tests, in `lost_disks.rs` and `saved.rs`. For the third we wrote three scripts that passed without it, since
+some round always greeted the former member in time. So it has only its seed, `witness-behind-a-former-member.toml`.
+
+The pairs of runs, which leave the same disks and the same peers:
+
+| | the run that happened | its twin | so the node |
+|---|---|---|---|
+| 1 | The draft was saved, and then its sender was removed. | It waited through a plain restart, and its sender was removed. Sealing it now would be a message, sent after a removal was applied, that the removed member can open. | says *unsent* |
+| 2 | The same, and the sender is back. | The earlier life said *unsent*, and the user may have acted on that. | says *unsent* |
+| 3 | The earlier life said *unsent*. | A plain restart, and nobody was ever removed. | sends it |
+
+Pair 2 is a choice between two wrong words. The twin needs one restored disk, and the run that happened needs all three.
+
+We took the first seeds for moves that nobody could follow, as the earlier ones had been. Only the `join` in their histories showed otherwise.
+A device that has lost its disk has often lost its clock, and a new card is the one cure that we offer for it. The price of the fix: an
+invitation by a card from an *earlier* disk, if it comes last, has members dial a stale address until that person calls them.
+
+### Could drafts go altogether?
+
+| design | why not |
+|---|---|
+| Never say *unsent*: a removed sender seals under a key of its own. | It would cure three in four of the draft failures below. But it breaks `removal` by the letter, and a removed person's node would go on writing after it knows. A reader who was removed is still left out. |
+| Don't answer a send until it is sealed. | No backup would hold an accepted draft, but a crash would lose the text that it now keeps. That only promises less. |
+| Seal at once, and hold the result back while listening. | After a restore it lists the removed member, so it can't be released, and is a draft again. |
+| Have a holder give what the sender can't. | In these runs there is none: every holder was rolled back. |
+| Leave word with the group that a draft was called unsent. | That would settle pair 2 alone, one seed in 115,000, for a new kind of record. |
+
+### The denser swarm
+
+A scratch change drew 4 to 8 nodes for 5 to 15 s, with 6 to 14 troubles, most of them lost disks. Drafts were sorted by a script, from the sender's words; the
+other failures were read one by one, four of them only in part. Signatures went unchecked in that build, for speed.
+
+| seeds from | how many | unsent, then sent | draft, sender removed | draft, reader gone | "saved" unheard | gap, no witness | moved | bug |
+|---|---|---|---|---|---|---|---|---|
+| 11000000, before the fixes | 20,000 | 18 | 12 | 7 | 2 | 0 | 1 | 0 |
+| 11020000 | 31,000 | 19 | 27 | 10 | 8 | 3 | 2 | 1 |
+| 11300000, each with a cut | 13,000 | 4 | 8 | 7 | 2 | 2 | 11 | 0 |
+| 11600000, with stopgaps | 11,600 | 7 | 2 | 4 | 4 | 1 | 0 | 0 |
+| 11100000, the usual swarm, before the fixes | 25,000 | 0 | 0 | 1 | 0 | 0 | 0 | 0 |
+
+None leaked to a removed member, or showed anything out of order or twice. Nor did about 500 seeds of 27 to 36 nodes, and 400 of 50 to 110 s.
+
+The bug (11025546): a joiner whose invitation fell heard of the group from a member whose ledger did not name it, and fetched a message that it was owed. Then it
+was the only holder in reach of two readers, who take nothing from strangers, and it had no update to show them. Now it shows an epoch that lists it
+(`Listed`). A former member could already have anyone named by a fallen join, so its epoch gives it no new power.
