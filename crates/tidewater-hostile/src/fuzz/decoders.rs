@@ -136,6 +136,7 @@ pub fn samples() -> Vec<(&'static str, Vec<u8>)> {
     ];
     samples.extend(sample_frames().map(|frame| ("decoders", tagged(4, &codec::encode(&frame)))));
     samples.extend(sample_choices().map(|choices| ("member", choices)).take(200));
+    samples.extend(sample_choices().map(|choices| ("crowd", choices)).take(20));
     samples
 }
 

@@ -16,7 +16,9 @@ use tidewater_core::{
 
 use super::{
     nonsense::Nonsense,
-    world::{self, ABSENT, MEMBER, PEOPLE, REMOVED, STRANGER, VICTIM, WORLD, address},
+    world::{
+        self, ABSENT, CROWD, MEMBER, PEOPLE, REMOVED, STRANGER, VICTIM, WORLD, World, address,
+    },
 };
 use crate::{
     Intruder,
@@ -38,6 +40,7 @@ struct Enemy {
 }
 
 struct Bout {
+    world: &'static World,
     now: Instant,
     node: Node,
     disk: Memory,
@@ -49,10 +52,19 @@ struct Bout {
 
 /// Plays one input to a fresh copy of the victim.
 pub fn member(input: &[u8]) {
-    let (now, disk) = (Instant::default(), WORLD.disks[VICTIM].copy());
+    play(&WORLD, input);
+}
+
+/// The same in a large group, where ties, calls, proxies and shares come into play.
+pub fn crowd(input: &[u8]) {
+    play(&CROWD, input);
+}
+
+fn play(world: &'static World, input: &[u8]) {
+    let (now, disk) = (Instant::default(), world.disks[VICTIM].copy());
     let node = world::open(VICTIM, &disk, 1, now);
     let mut bout =
-        Bout { now, victim: node.id(), node, disk, enemies: Vec::new(), restless_steps: 0 };
+        Bout { world, now, victim: node.id(), node, disk, enemies: Vec::new(), restless_steps: 0 };
     let mut input = Unstructured::new(input);
     for turn in 0..MOST_TURNS {
         if input.is_empty() || bout.turn(turn, &mut input).is_err() {
@@ -68,7 +80,7 @@ pub fn member(input: &[u8]) {
 
 impl Bout {
     fn turn(&mut self, turn: u8, input: &mut Unstructured) -> Result<()> {
-        let (now, group, victim) = (at(self.now), WORLD.group, self.victim);
+        let (now, group, victim) = (at(self.now), self.world.group, self.victim);
         let mut span = TRIP;
         match input.int_in_range(0..=23)? {
             0 => span = Duration::from_millis(*input.choose(&[100, 500, 2_000, 5_000])?),
@@ -105,7 +117,7 @@ impl Bout {
             self.enemies.iter().position(|enemy| enemy.person == person).unwrap_or_else(|| {
                 let mut intruder = Intruder::new(world::identity(person));
                 intruder.locate(self.victim, address(VICTIM));
-                let nonsense = Nonsense::new(WORLD.forger(person));
+                let nonsense = Nonsense::new(self.world.forger(person));
                 self.enemies.push(Enemy { person, intruder, nonsense });
                 self.enemies.len() - 1
             });
@@ -133,7 +145,7 @@ impl Bout {
             }
             for (_, frame) in intruder.take_news() {
                 if let Some(answer) = nonsense.hear(frame) {
-                    intruder.say(self.victim, &Frame::Talk(WORLD.group, answer));
+                    intruder.say(self.victim, &Frame::Talk(self.world.group, answer));
                 }
             }
             while let Some(Transmit { bytes, .. }) = intruder.poll_transmit(self.now) {
@@ -145,8 +157,8 @@ impl Bout {
     }
 
     fn check_keys(&self) {
-        let heads =
-            [&WORLD.disks[VICTIM], &self.disk].map(|disk| forensics::head(disk, WORLD.group));
+        let heads = [&self.world.disks[VICTIM], &self.disk]
+            .map(|disk| forensics::head(disk, self.world.group));
         for (epoch, state) in
             heads.iter().flatten().filter(|(epoch, _)| epoch.header.author == self.victim)
         {
@@ -176,7 +188,7 @@ impl Bout {
     }
 
     fn recover(&mut self) {
-        let (group, deadline) = (WORLD.group, self.now + RECOVERY);
+        let (group, deadline) = (self.world.group, self.now + RECOVERY);
         let mut message = None;
         self.node.set_spare_bytes(u64::MAX);
         loop {

@@ -50,8 +50,13 @@ pub struct Nonsense {
 
 impl Nonsense {
     pub fn new(forger: Forger) -> Nonsense {
+        // Of a crowd, two more.
+        let is_named = |(n, person): &(usize, PersonId)| {
+            *n < PEOPLE || forger.head.epoch.roster.lists(*person)
+        };
+        let people = (0..PEOPLE + 2).map(|n| (n, world::identity(n).id())).filter(is_named);
         Nonsense {
-            people: (0..PEOPLE).map(|person| world::identity(person).id()).collect(),
+            people: people.map(|(_, person)| person).collect(),
             epochs: vec![forger.head.clone()],
             tags: vec![forger.head.tag()],
             runs: vec![[7; 5], [0xff; 5]],

@@ -40,7 +40,7 @@ pub fn open(person: usize, disk: &Memory, run: u8, now: Instant) -> Node {
     Node::open(identity(person), disk, config, seed, at(now)).expect("no peer can damage a disk")
 }
 
-/// A group of four that has talked, removed one, and talked again.
+/// A group that has talked, removed one, and talked again.
 pub struct World {
     pub group: GroupId,
     /// Everyone's disk. The removed member's is from before its removal.
@@ -49,10 +49,13 @@ pub struct World {
     pub packages: Vec<Bytes>,
 }
 
-pub static WORLD: LazyLock<World> = LazyLock::new(World::new);
+/// One of four.
+pub static WORLD: LazyLock<World> = LazyLock::new(|| World::new(0));
+/// One with enough others, all away, for the rules of large groups and for split commits.
+pub static CROWD: LazyLock<World> = LazyLock::new(|| World::new(64));
 
 impl World {
-    fn new() -> World {
+    fn new(others: usize) -> World {
         let mut now = Instant::default();
         let mut disks: Vec<_> = (0..PEOPLE).map(|_| Memory::default()).collect();
         let mut nodes: Vec<_> = (0..PEOPLE).map(|n| open(n, &disks[n], 0, now)).collect();
@@ -60,7 +63,9 @@ impl World {
         let text = || Content { text: "hello".into(), ..Content::default() };
 
         let group = nodes[VICTIM].create_group(at(now), "fuzz").expect("a good name");
-        nodes[VICTIM].add(at(now), group, &cards[MEMBER..=ABSENT]).expect("good cards");
+        let others = (PEOPLE..PEOPLE + others).map(|n| open(n, &Memory::default(), 0, now).card());
+        let guests: Vec<_> = cards[MEMBER..=ABSENT].iter().cloned().chain(others).collect();
+        nodes[VICTIM].add(at(now), group, &guests).expect("good cards");
         settle(&mut nodes, &mut now);
         nodes[REMOVED].send(at(now), group, text(), None).expect("a member");
         settle(&mut nodes, &mut now);
@@ -69,6 +74,9 @@ impl World {
         nodes[VICTIM].send(at(now), group, text(), None).expect("a member");
         settle(&mut nodes, &mut now);
 
+        let epoch = |n: usize| nodes[n].group(at(now), group).ok()?.epoch;
+        assert!(epoch(MEMBER) == epoch(VICTIM));
+        assert_eq!(epoch(VICTIM).map(|epoch| epoch.roster.len()), Some(guests.len()));
         let package = |card: &String| Card::from_text(card).ok()?.package;
         World { group, disks, packages: cards.iter().filter_map(package).collect() }
     }
@@ -86,8 +94,9 @@ fn settle(nodes: &mut [Node], now: &mut Instant) {
         now.0 += 10_000;
         for from in 0..nodes.len() {
             for Transmit { to, bytes } in drain(&mut nodes[from], *now) {
-                let to = (0..nodes.len()).find(|&n| address(n) == to).expect("one of them");
-                nodes[to].receive(at(*now), address(from), &bytes);
+                if let Some(to) = (0..nodes.len()).find(|&n| address(n) == to) {
+                    nodes[to].receive(at(*now), address(from), &bytes);
+                }
             }
         }
     }
