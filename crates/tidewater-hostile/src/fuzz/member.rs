@@ -131,8 +131,9 @@ impl Bout {
             let is_restless = self.node.deadline().is_some_and(|at| at - self.now < SPINNING.0);
             self.restless_steps = if is_restless { self.restless_steps + 1 } else { 0 };
             assert!(self.restless_steps < SPINNING.1, "the node never rests");
-            let next = self.node.deadline().filter(|_| was_quiet).unwrap_or_default();
-            self.now = next.max(self.now + TRIP / 4).min(until);
+            // Woken late, a node that paces its handshakes to a crowd would always seem overdue.
+            let next = self.node.deadline().filter(|_| was_quiet);
+            self.now = next.unwrap_or(self.now + TRIP / 4).min(until);
         }
     }
 
