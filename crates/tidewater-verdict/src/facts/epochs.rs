@@ -126,7 +126,7 @@ pub struct Log {
     /// Indexes into the group's messages, in the order shown.
     pub inbox: Vec<(Life, u32)>,
     /// What the next epoch event's differences apply to.
-    roster: Roster,
+    pub roster: Roster,
 }
 
 impl Log {

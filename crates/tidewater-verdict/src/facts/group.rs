@@ -18,6 +18,8 @@ pub struct GroupFacts {
     pub name: String,
     pub first_members: Roster,
     pub epochs: Epochs,
+    /// Each account of a stopgap, with the roster of the epoch that its reporter last entered.
+    pub stopgaps: Vec<(EpochFacts, Roster)>,
     pub logs: BTreeMap<Node, Log>,
     pub messages: Vec<MessageFacts>,
     pub updates: Vec<UpdateFacts>,
@@ -173,15 +175,10 @@ impl GroupFacts {
             Happening::Stopgap { id, author, key, ref roster } => {
                 let (parent, roster) = (None, roster.iter().copied().collect());
                 let (reporter, reported) = (node, now);
-                self.epochs.file(EpochFacts {
-                    id,
-                    parent,
-                    author,
-                    key,
-                    roster,
-                    reporter,
-                    reported,
-                });
+                let account = EpochFacts { id, parent, author, key, roster, reporter, reported };
+                let last_entered = self.logs.entry(node).or_default().roster.clone();
+                self.epochs.file(account.clone());
+                self.stopgaps.push((account, last_entered));
             }
             Happening::Seat { person, generation, state, by } => {
                 let report =

@@ -21,6 +21,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
         let roster = snapshot.roster.iter().copied().collect();
         compare(case, snapshot.node, *moment, (epoch, key, &roster), findings);
     }
+    check_stopgaps(case, findings);
 
     let camps = case.camps(case.end);
     let reach = case.reach.at(case.end);
@@ -61,6 +62,26 @@ fn compare(
             "in epoch {epoch}, node {node} at {at} has key {key} and node {other} has {first}"
         );
         findings.broke(Clause::TwoKeys, &nodes, detail);
+    }
+}
+
+/// No later roster follows from a stopgap's, so a wrong one would show nowhere else: whoever it
+/// left out would just be owed nothing.
+fn check_stopgaps(case: &Case, findings: &mut Findings) {
+    let group = case.group;
+    findings.checked(Promise::Agreement, group.stopgaps.len());
+    for (stopgap, last_entered) in &group.stopgaps {
+        let (node, roster) = (stopgap.reporter, &stopgap.roster);
+        let has_kept_seat = |&person: &Node| {
+            let mut so_far = group.reports_on(person).iter().filter(|r| r.said < stopgap.reported);
+            so_far.all(|report| report.state == SeatState::Standing)
+        };
+        let lacking = last_entered.iter().filter(|&person| !roster.lists(person));
+        for person in lacking.filter(has_kept_seat) {
+            let (id, at) = (stopgap.id, case.place(stopgap.reported));
+            let detail = format_args!("node {node}'s stopgap {id} at {at} lacks node {person}");
+            findings.broke(Clause::WrongRoster, &[node, person], detail);
+        }
     }
 }
 

@@ -80,6 +80,15 @@ fn a_stopgap_is_held_to_what_any_epoch_is() {
 }
 
 #[test]
+fn a_stopgap_may_not_leave_out_a_member() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[1, 2]);
+    let (id, roster) = (EpochId(9, Id(9)), vec![0, 1]);
+    story.tell(1, Happening::Stopgap { id, author: 1, key: Id(9), roster });
+    story.breaks(&[Clause::WrongRoster]);
+}
+
+#[test]
 fn a_message_counts_as_sent_when_it_is_sealed() {
     let mut story = Story::new();
     let message = Started { epoch: Some(story.epoch(1)), ..story.accept(1) };
