@@ -38,9 +38,11 @@ install_build_tools() {
     if ! command -v rustup >/dev/null; then
         # Debian 13 and Ubuntu 24.04 are the first to package rustup.
         missing=(rustup)
-        install_missing || true
+        (install_missing) || true
+        missing=()
     fi
-    if ! rustup toolchain install "$oldest" --profile minimal -c clippy -c rustfmt; then
+    if ! command -v rustup >/dev/null ||
+        ! rustup toolchain install "$oldest" --profile minimal -c clippy -c rustfmt; then
         echo "Install Rust $oldest or later (see https://rustup.rs), and run this again." >&2
         exit 2
     fi
