@@ -210,6 +210,14 @@ impl Forger {
         Forged { epoch: self.sign(header, roster), state, bodies: Vec::new() }
     }
 
+    /// A stopgap on its head, for these people and itself.
+    pub fn stopgap(&mut self, people: impl IntoIterator<Item = PersonId>) -> Forged {
+        let parent = self.head.epoch.id;
+        let Forged { epoch, state, bodies } = self.invent(parent.height.wrapping_add(1), people);
+        let header = Header { parent: Some(parent.hash), ..(*epoch.header).clone() };
+        Forged { epoch: self.sign(header, epoch.roster.clone()), state, bodies }
+    }
+
     /// Signs any header, and pairs it with any roster.
     pub fn sign(&self, header: Header, roster: Roster) -> Arc<Epoch> {
         Arc::new(Epoch { id: header.id(), header: Signed::new(&self.identity, header), roster })

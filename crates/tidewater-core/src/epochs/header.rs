@@ -94,7 +94,7 @@ impl Header {
 
     /// Whether it only lends a read key until a commit comes. Nobody can enter such an epoch.
     pub fn is_stopgap(&self) -> bool {
-        self.parent.is_some() && self.commit.is_none()
+        self.parent.is_some() && self.commit.is_none() && self.welcome.is_none()
     }
 
     /// The bits for those of a roster who pass a test.

@@ -241,6 +241,9 @@ impl Nonsense {
         self.forger.head = forged;
         forged = match self.forger.try_commit(&remove, &add) {
             Some(real) if !rarely(u)? => real,
+            _ if rarely(u)? => self
+                .forger
+                .stopgap(members.iter().copied().filter(|person| !remove.contains(person))),
             _ => self.forger.invent(edge(u)?, few(u, |u| self.person(u))?),
         };
         let mut header = (*forged.epoch.header).clone();

@@ -18,5 +18,6 @@ mod removed;
 mod shares;
 mod siege;
 mod stalling;
+mod stopgaps;
 mod thief;
 mod twins;
