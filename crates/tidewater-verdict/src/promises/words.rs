@@ -213,7 +213,8 @@ fn was_seated(case: &Case, update: &UpdateFacts, word: &Word, person: Node, seat
     // A node may be late to report the end of an older seat.
     let newest = case.seats.generation(person, started.at);
     // But the seat that the starter knew of may have ended while its removal waited to be signed.
-    let mut known = reports.iter().filter(|r| r.reporter == starter && r.said < word.said);
+    let is_own = |report: &&SeatReport| (report.reporter, report.life) == (starter, update.life);
+    let mut known = reports.iter().filter(is_own).filter(|report| report.said < word.said);
     let is_forestalled = known.clone().next_back().is_some_and(|last| {
         last.state == SeatState::Removed
             && last.by != starter

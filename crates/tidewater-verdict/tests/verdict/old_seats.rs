@@ -121,3 +121,16 @@ fn a_removal_is_already_done_if_the_newest_seat_that_its_starter_knows_of_has_en
         story.breaks(if knows_of_new_seat { &[Clause::UntrueWord] } else { &[] });
     }
 }
+
+#[test]
+fn a_removal_that_is_long_pending_is_not_of_the_seat_that_its_starter_ends_next() {
+    let mut story = Story::new();
+    let first = story.start(0, Command::Remove(3));
+    story.say(first, UpdateState::Pending);
+    story.seat(&MEMBERS, (3, 0), SeatState::Removed, 0);
+    story.join(1, (3, 1), &[0, 2, 3]);
+    story.unseat(0, (3, 1), &[1, 2]);
+    story.tell(3, Happening::Standing(Standing::Out));
+    story.say(first, UpdateState::Applied);
+    story.holds();
+}
