@@ -1,7 +1,5 @@
 //! Other people's updates: those that the ledger takes, and what is learned from the rest.
 
-use std::collections::BTreeSet;
-
 use super::{common::Common, hellos::Hellos};
 use crate::{
     codec::Bytes,
@@ -14,7 +12,7 @@ use crate::{
         update::{self, Action, SignedUpdate},
     },
     rations::Source,
-    repair::updates::Lead,
+    repair::updates::{self, Lead},
     time::Allowance,
     tuning,
     wire::Tone,
@@ -76,9 +74,9 @@ pub fn on_fetched(
     if !common.repair.updates.expects(peer) || !offer.updates.iter().all(is_sound) {
         return None;
     }
-    // This answers a question from before a restore. Taken for the answer to the present one, it
-    // would end the listening without the updates that the disk has lost.
-    if !follows_on(&common.keys.book, offer) {
+    // This answers a question from before a restore, or from before this node went out and dropped
+    // some updates. Taken for the answer to the present one, it would end the search for those.
+    if !updates::is_answer(&common.keys.book, offer, packages) {
         return None;
     }
     let (offered, source) = (offer.updates.len(), common.source(peer));
@@ -99,16 +97,6 @@ pub fn on_fetched(
         on_refused(cx, common, hellos, peer, &theirs);
     }
     Some(Taken { new: new.len(), is_whole })
-}
-
-/// Whether an offer begins where this ledger ends, as every answer to its landmarks does.
-fn follows_on(ledger: &Ledger, offer: &Offer) -> bool {
-    if offer.updates.is_empty() {
-        return ledger.holds_all(&offer.heads);
-    }
-    let offered: BTreeSet<_> = offer.updates.iter().map(|update| update.id()).collect();
-    let mut needed = offer.updates.iter().flat_map(|update| update.predecessors());
-    needed.all(|id| ledger.holds(id) || offered.contains(&id))
 }
 
 /// A ledger that is refused still says who else has been in the group. They may be owed

@@ -362,31 +362,48 @@ impl Ledger {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::{update::Invite, *};
     use crate::identity::{Identity, Profile, Signed};
 
+    /// A ledger's updates: `left` is concurrent with `right` and `further`, until `both`.
+    pub struct Forked {
+        pub group: GroupId,
+        pub root: SignedUpdate,
+        pub left: SignedUpdate,
+        pub right: SignedUpdate,
+        further: SignedUpdate,
+        both: SignedUpdate,
+    }
+
+    impl Forked {
+        pub fn new() -> Forked {
+            let me = Identity::from_secret(&[1; 32]);
+            let (author, address) = (me.id(), ([127, 0, 0, 1], 1).into());
+            let profile =
+                Profile { person: author, name: "Me".into(), address, version: 0, card: [0; 2] };
+            let founder = Invite { profile: Signed::new(&me, profile), generation: 0 };
+            let action = Action::Found { name: "Ops".into(), nonce: [0; 16], founder };
+            let root = SignedUpdate::new(Signed::new(
+                &me,
+                Update { author, under: None, after: Vec::new(), action },
+            ));
+            let rename = |name: &str, after: &[&SignedUpdate]| {
+                let (under, action) = (Some(root.id()), Action::Rename(name.into()));
+                let after = after.iter().map(|update| update.id()).collect();
+                SignedUpdate::new(Signed::new(&me, Update { author, under, after, action }))
+            };
+            let (left, right) = (rename("left", &[&root]), rename("right", &[&root]));
+            let further = rename("further right", &[&right]);
+            let both = rename("both", &[&left, &further]);
+            Forked { group: GroupId(root.id().0), root, left, right, further, both }
+        }
+    }
+
     #[test]
     fn an_update_has_seen_only_its_own_side_of_a_fork_until_the_sides_meet() {
-        let me = Identity::from_secret(&[1; 32]);
-        let (author, address) = (me.id(), ([127, 0, 0, 1], 1).into());
-        let profile =
-            Profile { person: author, name: "Me".into(), address, version: 0, card: [0; 2] };
-        let founder = Invite { profile: Signed::new(&me, profile), generation: 0 };
-        let action = Action::Found { name: "Ops".into(), nonce: [0; 16], founder };
-        let root = SignedUpdate::new(Signed::new(
-            &me,
-            Update { author, under: None, after: Vec::new(), action },
-        ));
-        let rename = |name: &str, after: &[&SignedUpdate]| {
-            let (under, action) = (Some(root.id()), Action::Rename(name.into()));
-            let after = after.iter().map(|update| update.id()).collect();
-            SignedUpdate::new(Signed::new(&me, Update { author, under, after, action }))
-        };
-        let (left, right) = (rename("left", &[&root]), rename("right", &[&root]));
-        let further = rename("further right", &[&right]);
-        let both = rename("both", &[&left, &further]);
-        let ledger = Ledger::of(GroupId(root.id().0), [&root, &left, &right, &further, &both]);
+        let Forked { group, root, left, right, further, both } = Forked::new();
+        let ledger = Ledger::of(group, [&root, &left, &right, &further, &both]);
 
         let unseen = |by: &SignedUpdate| ledger.beyond(&[by.id()]).cloned().collect::<Vec<_>>();
         assert_eq!(unseen(&left), [right, further.clone(), both.clone()]);

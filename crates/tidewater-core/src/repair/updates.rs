@@ -1,14 +1,17 @@
 //! Fetching the updates that a ledger lacks, and serving them to others.
 
-use std::{cmp::Reverse, collections::VecDeque};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, VecDeque},
+};
 
 use super::reluctance;
 use crate::{
-    codec,
+    codec::{self, Bytes},
     context::Context,
     epochs::{Keys, header::EpochTag, winner},
     ids::{GroupId, PersonId, UpdateId},
-    ledger::Offer,
+    ledger::{Ledger, Offer},
     link::{Class, Reach},
     time::{Instant, earliest},
     tuning,
@@ -292,4 +295,36 @@ pub fn serve(
         return Talk::Busy(Topic::Ledger);
     }
     Talk::Ledger(Offer { updates, heads: keys.book.heads(), seat }, packages)
+}
+
+/// Whether an offer can be what [`serve`] makes of this ledger's landmarks. That begins where the
+/// ledger ends, and goes on to its own heads unless the page is full.
+pub fn is_answer(ledger: &Ledger, offer: &Offer, packages: &[Bytes]) -> bool {
+    let offered: BTreeSet<_> = offer.updates.iter().map(|update| update.id()).collect();
+    let is_at_hand = |id: UpdateId| ledger.holds(id) || offered.contains(&id);
+    let is_full = || {
+        let updates = offer.updates.iter().map(|update| codec::encode(update).len());
+        let bytes: usize = updates.chain(packages.iter().map(|package| package.len())).sum();
+        bytes > tuning::LEDGER_PAGE_BYTES
+    };
+    offer.updates.iter().flat_map(|update| update.predecessors()).all(is_at_hand)
+        && (offer.heads.iter().copied().all(is_at_hand) || is_full())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::tests::Forked;
+
+    #[test]
+    fn an_offer_that_leaves_out_a_dropped_head_is_no_answer() {
+        let Forked { group, root, left, right, .. } = Forked::new();
+        let heads = vec![left.id(), right.id()];
+        let offer = Offer { updates: vec![right], heads, seat: None };
+        assert!(is_answer(&Ledger::of(group, [&root, &left]), &offer, &[]));
+        assert!(!is_answer(&Ledger::of(group, [&root]), &offer, &[]));
+
+        let full_page = [Bytes::from(vec![0; tuning::LEDGER_PAGE_BYTES])];
+        assert!(is_answer(&Ledger::of(group, [&root]), &offer, &full_page));
+    }
 }
