@@ -158,15 +158,18 @@ impl<'a> Seats<'a> {
             || (told && joins.any(|join| endings(join.starter).next().is_some()))
     }
 
-    /// Whether this is a person's own news of the newest seat that their disk knew them to have.
-    /// A restored disk can be on a seat that the group has long since replaced.
+    /// Whether this is a person's own news of the seat that their disk last knew them to have.
+    /// A restored disk can be on a seat that the group has long since replaced, and a seat can
+    /// come back when the removal that ended it is refused.
     fn was_held(&self, person: Node, report: &SeatReport) -> bool {
         let is_own = |other: &SeatReport| (other.reporter, other.life) == (person, report.life);
         let reports = self.group.reports_on(person).iter();
-        let mut earlier = reports.take_while(|other| other.said < report.said);
+        let earlier = reports.take_while(|other| other.said < report.said);
+        let held =
+            earlier.filter(|other| is_own(other) && other.state == SeatState::Standing).last();
         is_own(report)
             && !report.replayed
-            && !earlier.any(|other| is_own(other) && other.generation > report.generation)
+            && held.is_none_or(|held| held.generation <= report.generation)
     }
 }
 

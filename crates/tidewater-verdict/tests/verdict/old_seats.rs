@@ -134,3 +134,18 @@ fn a_removal_that_is_long_pending_is_not_of_the_seat_that_its_starter_ends_next(
     story.say(first, UpdateState::Applied);
     story.holds();
 }
+
+#[test]
+fn a_member_whose_old_seat_has_come_back_can_lose_it_again() {
+    for has_come_back in [false, true] {
+        let mut story = seated_again();
+        if has_come_back {
+            story.seat(&[3], (3, 0), SeatState::Standing, 1);
+        }
+        let message = story.accept(3);
+        story.seat(&[3], (3, 0), SeatState::Removed, 0);
+        story.seat(&[3], (3, 1), SeatState::Standing, 0);
+        story.report(message, DeliveryState::Unsent, &[]);
+        story.breaks(if has_come_back { &[] } else { &[Clause::NeverSent] });
+    }
+}
