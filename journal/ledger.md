@@ -117,6 +117,63 @@ and 0 in 100,000, against 55, 62 and 20 before. The work on links came in betwee
 heals that took more than ten seconds, as is one of the rosters. In the other two, sides that a cut kept apart got each other's
 ledger under half a second before the end (416216, 416251). With a longer drain none of the nine remains.
 
+## Sixteen seeds of 115,000
+
+Seeds 8000000..8115000 left sixteen runs with a wrong roster, a wrong or missing word, or no agreement for no plain reason. A run that ends at
+the tenth second makes a slow heal look like any of these, so the swarm now [runs each failure on for a minute](../docs/drill.md#the-parts). Seven
+were still wrong then, and nine were late.
+
+| seeds | after a minute | cause | what was done |
+|---|---|---|---|
+| 8018067, 8030456, 8042915, 8050628 | stuck | A removal waited to be signed, and a backup was made. Restored, the node signed it again, for the seat that its person had been given since. | A removal names the requests that waited for it. `lost_disks::a_removal_that_waits_in_a_backup_does_not_end_a_seat_given_since_it_was_signed` |
+| 8075421 | stuck | A node had found the join under which a rival would hear it. A third person's stale ledger then put the old join in its place, and the rival's own was never fetched again. | Only a peer's own ledger replaces that join. `camps::a_third_persons_stale_ledger_does_not_keep_two_rivals_from_hearing_each_other` |
+| 8049389, 8085895, 8096117 | right at 15.3, 12.9 and 21.7 s | A node with no ledger asked for one, and a hold began. Its question was dropped with the lost peer, and only groups that know a peer were told of that. So it waited out a timeout that the hold's late acks had stretched, and left all other hellos unanswered. | A prospect is told too. `links::a_joiner_who_is_cut_off_while_it_asks_for_the_ledger_asks_again` |
+| 8080351 | right at 12.0 s | A wiped node said that it lacked our session, and the one opening that followed was lost. It was then pinged again, so finding it took two round trips in a row at 29% loss in bursts. That took 8.4 s. | After such a hint the probes are openings. The test is in `link/tests.rs`. |
+| 8014593 | stuck | The checker. A restored node removed someone's second seat, and rightly. It first reported its own forgotten removal of the first, which was taken for the new one. | The checker goes by the last such report before the word. |
+| 8091973 | stuck | The checker. A removal was carried out on one side of a lasting cut, and all members there were destroyed. The starter, who was out, was then judged by the side that it could never reach. | It is judged by the last epoch of those who took the removal. |
+| 8002828 | right at 11.3 s | Across a cut, one member asked a commit's author for it three times through a stalled tunnel, 2 s each, while its neighbours had it. | Traced, and left to the work on cuts. |
+| 8095751 | right at 13.1 s | Nearly all of 18 members were wiped, at 256 kbit/s and 80 ms. Five began roots after 2.6 to 4.2 s, and the rest came in by six commits, a few tickets in each. | Only late. The radios were mostly idle, so the time is in waits and turns. Not changed. |
+| 8075723 | right at 12.1 s | 256 kbit/s and 26% loss. One author was four commits ahead, each took 2 to 4 s to reach twenty members, and tickets made three more. | Only late. Not changed. |
+| 8078053 | right at 15.3 s | The same link, and most of 22 members started together. Nobody got into the winner for 6 s, and the Welcomes, all from one author, took until the 14th second. Two more commits followed. | Only late. Not changed. |
+| 8013348 | right at 18.2 s | The same link, 22 members and a split in three. Most ledgers and branches met in 8 s. Then one member made six commits for the tickets that trickled in, faster than they spread. | Only late. Not changed. |
+
+In the last three the mean node sent 9 to 29 KB in each of those ten seconds, where its radio carries 32. Those four were read from their histories, and not
+frame by frame. We have no argument that no protocol could pass them.
+
+**Wrong guess:** that 8091973 came of keeping a removal applied when its person is removed again. Nobody was invited twice in it.
+
+For the removal that waits, we thought of doing without a new field. Taking any removal of that person by this node for the answer fails the
+restored user who asks anew (8014593 is one). Tying a request from an earlier run to the seat that it was about refuses it, as already done, after a mere
+power cut, and leaves the person in. The request's own ID is exact. We also tried signing a waiting removal even when someone else has come first,
+so that every request leaves a trace. But then "already done", which is true and tells the user more, becomes "applied". So
+[one small window](../docs/promises.md#5-order-and-nothing-silently-dropped) is left.
+
+### Fresh seeds
+
+These ran on a scratch build that skips signature checks and short-cuts the curves, to be faster. The *harsh* seeds have four to nine nodes, no cap, cut or move, and
+a batch of updates after every fault, often with another split. They are not in the swarm.
+
+| seeds | code | failed | a wrong roster or word after a minute |
+|---|---|---|---|
+| 12000000..12040000 | before | 20 | 5 |
+| 12040000..12060000 | nearly all of the above | 16 | 0 |
+| 11,800 harsh | all of the above | 13 | 6 |
+| 20,000 harsh, those among them | and all below but the last row | 9 | 1 |
+
+The other failures of the last row are lost or unsent messages. No harsh seed was late.
+
+| seeds | cause | what was done |
+|---|---|---|
+| 12006044, 12026139; 12021426 | As 8018067; as 8014593. | |
+| 12019091 | A node moved, and knew only a member whom it could not reach. | [No protocol can](../docs/promises.md#what-no-protocol-can-do). |
+| 12004405, harsh 13002447 | The checker. A waiting removal was "already done" by its starter's ledger, while a newer seat had been given out of its reach, or in its own earlier life. | That word is judged by the starter's ledger when it is said, as it already was at the call. |
+| harsh 13001480 | A node went out, and dropped its own removal with the ledger. Then came the answer to a question from before, which named that removal as a head and left it out. The group's ledger counted as fetched, and the removal stayed "refused" for good. | A short answer has to reach its own heads: `updates::is_answer`. Its test is of that function; we have none of the whole race. |
+| four more harsh ones | Our first change to the checker, for 8014593. It gave a removal that was long pending the seat that its starter's next one ended. | Only reports before that next call count. |
+| harsh 13013319, 13006997 | The checker. A node's old seat came back, since its removal was refused, and its next loss was taken for late news. | It goes by the seat that the node last had. |
+
+Seeds that are dense in lost disks gave six more wrong rosters. The three that we read are the first case under [What is left](#what-is-left), or its like: a starter
+that is out says what is true of one side of a split, and the other side has taken its removal.
+
 ## Not built
 
 The summary for joiners. They fetch the whole ledger, which grows with joins and removals.

@@ -198,3 +198,4 @@ Each follows the text of `FORMAT.md`, and each made one seed pass, so each wants
 - 114166: a removal by a starter that is out is judged by the sides in its reach. Across a cut that nobody spans, neither word
   could pass both this check and that of rosters.
 - 2078177: a join that a restored starter had forgotten, and makes again, needs no new epoch to be applied.
+- 8014593, 8091973, 12004405 and two harsh seeds: see [ledger.md](ledger.md#sixteen-seeds-of-115000).
