@@ -171,7 +171,9 @@ The other failures of the last row are lost or unsent messages. No harsh seed wa
 | four more harsh ones | Our first change to the checker, for 8014593. It gave a removal that was long pending the seat that its starter's next one ended. | Only reports before that next call count. |
 | harsh 13013319, 13006997 | The checker. A node's old seat came back, since its removal was refused, and its next loss was taken for late news. | It goes by the seat that the node last had. |
 
-Seeds that are dense in lost disks gave six more wrong rosters. The three that we read are the first case under [What is left](#what-is-left), or its like: a starter
+Seeds that are dense in lost disks gave six more wrong rosters, and none of those is mended. One was only late. In one, two members on either side of a cut were joined
+only by people who had gone out, and in a minute neither opened a tunnel to the other: that is a bug, and we have not found why. One is a schism across a cut, which we did
+not trace. The other three look like the first case under [What is left](#what-is-left), or its like: a starter
 that is out says what is true of one side of a split, and the other side has taken its removal.
 
 ## Not built
