@@ -13,10 +13,12 @@ from mesh.node import search
 
 GROUP = "river"
 A, B, C, D = PEOPLE = ["ann", "bo", "cy", "di"]
+# Stands in for a height: the stopgap is a child of epoch 1, and a rival of none.
+STOPGAP = "stopgap"
 
 
 class Story:
-    """A small sound record: Ann adds three, writes twice, removes Di, and writes again.
+    """A small sound record: Ann adds three, writes twice, removes Di, and writes under a stopgap and after it.
 
     The entries that tests tamper with have names: `story["saved m1"]`.
     """
@@ -32,12 +34,17 @@ class Story:
         for number, person in enumerate([B, C, D], 1):
             self.event(0, "seat", {"person": person, "generation": 0, "state": "standing"})
             self.update(f"j{number}", {"join": person}, 1)
+        self.add("load", "load")
         self.add("partition", "partition", sides=[])
         self.message("m1", 1, [1, 2, 3])
         self.message("m2", 1, [1, 2, 3])
         self.call("remove", "remove", {"update": "r"}, people=[D])
         for node in range(3):
             self.event(node, "seat", {"person": D, "generation": 0, "state": "removed"})
+        stopgap = {"id": epoch(STOPGAP), "author": A, "key_fingerprint": "random", "roster": [A, B, C]}
+        self.event(0, "stopgap", stopgap, "stopgap")
+        self.message("s1", STOPGAP, [1, 2])
+        for node in range(3):
             self.epoch(node, 2, removed=[D])
         self.update("r", {"remove": D}, 2)
         self.message("m3", 2, [1, 2])
@@ -72,7 +79,7 @@ class Story:
     def message(self, id_, height, readers):
         self.call(f"send {id_}", "send", {"id": id_}, body={"text": id_, "retry_key": id_})
         message = {"id": id_, "sender": A, "content": {"text": id_}, "clock": len(self.entries),
-                   "epoch": epoch(height), "after_removal": False}
+                   "epoch": epoch(height), "after_removal": False, "left_out": 0}
         self.event(0, "accepted", message, f"accepted {id_}")
         for reader in readers:
             self.event(reader, "shown", message, f"{id_} at {reader}")
@@ -97,6 +104,7 @@ class Story:
         self.add("lost_index", "lost index", node=1, files=["conversations.db"])
         self.add("old_removal", "old removal", agreed=True, read=True, leaked=False)
         self.add("death", "death", before="sent", after="saved", first="sent")
+        self.add("waiting_removal", "waiting removal", read=True, stayed=True)
         self.add("wire", "wire", largest=1200, found=[])
         self.add("exchange", "chain", node=1, trouble="chain", agreed=True, seconds=2, read=True)
         self.add("full_disk", "full disk", node=1, status=503, reply={"error": "disk_full"},
@@ -105,7 +113,7 @@ class Story:
             self.add("answers", f"answers {node}", node=node, life=0, safety_numbers={other: "12"},
                      deliveries={} if node else {"m1": {"state": "saved"}},
                      updates=[] if node else [{"id": "r", "state": "applied"}],
-                     conversations={GROUP: ["m1", "m2", "m3"]})
+                     conversations={GROUP: ["m1", "m2", "s1", "m3"]})
 
     def body(self, name):
         """What the named event says."""
@@ -131,7 +139,7 @@ class Story:
 
 
 def epoch(height):
-    return {"height": height, "hash": f"hash {height}"}
+    return {"height": 2 if height == STOPGAP else height, "hash": f"hash {height}"}
 
 
 def view(standing, height, roster):
@@ -155,6 +163,22 @@ def report_lost_in_another_group_only(story):
     story.update("l", {"remove": C}, 2)
 
 
+def join_only_a_stopgap(story):
+    story.body("j1").update(kind={"join": "eve"})
+    story.body("stopgap")["roster"].append("eve")
+
+
+def make_a_stopgap_without_a_guest(story):
+    story.add("started", node=4, life=0, person="eve")
+    story["r"]["event"]["what"] = {"seat": {"person": "eve", "generation": 0, "state": "standing"}}
+    story.event(0, "stopgap", {**story.body("stopgap"), "id": epoch(3)})
+
+
+def overlook_a_late_joiners_member(story):
+    story["load"].update(t=0)
+    story.body("stopgap").update(roster=[A, B])
+
+
 # For each check, by its number in PROMISES.md, the lies that it must catch.
 TAMPERINGS = {
     1: {
@@ -167,12 +191,15 @@ TAMPERINGS = {
     2: {
         "a member misses one": lambda s: s.drop("m2 at 1"),
         "a member since removed misses one": lambda s: s.drop("m2 at 3"),
+        "a member misses one under a stopgap": lambda s: s.drop("s1 at 1"),
+        "a stopgap that nobody announced": lambda s: s.drop("stopgap"),
         "a wiped member gets nothing back": lambda s: s.repeat("start 1", life=1),
         "an epoch that nobody entered": lambda s: s.body("saved m1").update(epoch=epoch(9)),
     },
     3: {
         "two keys": lambda s: s.body("epoch 2 at 1").update(key_fingerprint=9),
         "two rosters": lambda s: s.body("epoch 2 at 1").update(removed=[C]),
+        "a stopgap with two keys": lambda s: s.event(1, "stopgap", {**s.body("stopgap"), "key_fingerprint": 9}),
         "a view with another roster": lambda s: s.see(1, view("member", 2, [A, B])),
     },
     4: {
@@ -185,6 +212,7 @@ TAMPERINGS = {
     5: {"agreement comes late": lambda s: s.see(1, view("member", 1, PEOPLE), survey="survey")},
     6: {
         "sealed under the old epoch": lambda s: s.body("saved m3").update(epoch=epoch(1)),
+        "a stopgap lists the removed": lambda s: s.body("stopgap").update(roster=PEOPLE),
         "shown to the removed": lambda s: s.repeat("m3 at 1", node=3),
     },
     7: {
@@ -201,6 +229,8 @@ TAMPERINGS = {
         "pending for good": lambda s: s.body("r").update(state="pending"),
         "applied in an epoch that lacks it": lambda s: s.body("r").update(epoch=epoch(1)),
         "a join that no epoch lists": lambda s: s.body("j1").update(kind={"join": "eve"}),
+        "a join that only a stopgap lists": join_only_a_stopgap,
+        "applied in a stopgap": lambda s: s.body("r").update(epoch=epoch(STOPGAP)),
         "a seat that was not lost": lambda s: s.body("j1").update(state={"refused": "starter_lost_seat"}),
         "done by nobody": lambda s: s.body("j1").update(state={"refused": "already_done"}),
         "a full group of four": lambda s: s.body("j1").update(state={"refused": "group_full"}),
@@ -216,8 +246,14 @@ TAMPERINGS = {
         "the group stalls": lambda s: s["absence"].update(behind=3),
     },
     12: {"nine old states": lambda s: s["stats"].update(stats={"old_states_max": 9})},
-    13: {"shown to an outsider": lambda s: s.repeat("m3 at 1", node=3)},
-    14: {"sealed under the old epoch": lambda s: s.body("saved m3").update(epoch=epoch(1))},
+    13: {
+        "shown to an outsider": lambda s: s.repeat("m3 at 1", node=3),
+        "shown to one whom a stopgap does not list": lambda s: s.repeat("s1 at 1", node=3),
+    },
+    14: {
+        "sealed under the old epoch": lambda s: s.body("saved m3").update(epoch=epoch(1)),
+        "a stopgap lists the removed": lambda s: s.body("stopgap").update(roster=PEOPLE),
+    },
     15: {
         "settled while cut off": lambda s: s["partition"].update(sides=[[0]]),
         "settled, then refused": lambda s: s.event(
@@ -325,6 +361,35 @@ TAMPERINGS = {
         "saved too soon": lambda s: s["death"].update(before="saved"),
         "held up for good": lambda s: s["death"].update(after="sent"),
         "saved with one holder": lambda s: s["death"].update(first="saved"),
+    },
+    42: {
+        "its author omits a guest": make_a_stopgap_without_a_guest,
+        "its author omits a member": lambda s: s.body("stopgap").update(roster=[A, B]),
+        "another's omits a member": lambda s: s.body("stopgap").update(author=B, roster=[A, B]),
+        "another's lists the removed": lambda s: s.body("stopgap").update(author=B, roster=PEOPLE),
+    },
+    43: {
+        "entered": lambda s: s.body("epoch 2 at 1").update(id=epoch(STOPGAP)),
+        "in a view": lambda s: s.see(1, view("member", STOPGAP, [A, B, C])),
+        "committed on": lambda s: s.body("epoch 2 at 1").update(parent=epoch(STOPGAP)["hash"]),
+        "an update's epoch": lambda s: s.body("r").update(epoch=epoch(STOPGAP)),
+    },
+    44: {
+        "announced too late": lambda s: s.swap("stopgap", "r"),
+        "announced by another only": lambda s: s["stopgap"].update(node=1, life=1),
+        "announced by a reader": lambda s: s.repeat("stopgap", node=1),
+        "the next message is elsewhere": lambda s: s.body("saved s1").update(epoch=epoch(2)),
+        "too old": lambda s: s["stopgap"].update(t=s["send s1"]["began"] - 30.1),
+    },
+    45: {
+        "too many": lambda s: s.body("m1 at 1").update(left_out=1),
+        "the removed is counted": lambda s: s.body("m3 at 1").update(left_out=1),
+        "too few": lambda s: s.body("stopgap").update(roster=[A, B]),
+        "too few, at a late joiner": overlook_a_late_joiners_member,
+    },
+    46: {
+        "signed again": lambda s: s["waiting removal"].update(stayed=False),
+        "the message never goes": lambda s: s["waiting removal"].update(read=False),
     },
 }
 

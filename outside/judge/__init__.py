@@ -5,7 +5,7 @@ A check takes a `History` and yields (held, what to say if not) for each case th
 
 from dataclasses import dataclass
 
-from . import epochs, node, order, removal, saved, trials, updates, views
+from . import epochs, node, order, removal, saved, stopgaps, trials, updates, views
 from .history import History
 
 # In the order of PROMISES.md: the first is number 1.
@@ -51,12 +51,18 @@ CHECKS = [
     views.nobody_honest_is_accused,
     trials.a_removal_from_a_backup_undoes_nothing,
     trials.the_dead_hold_up_saving_until_removed,
+    stopgaps.stopgaps_list_those_with_seats,
+    stopgaps.nobody_enters_a_stopgap,
+    stopgaps.stopgaps_are_announced_by_their_senders,
+    stopgaps.left_out_counts_those_who_cannot_read,
+    trials.a_removal_in_a_backup_is_signed_once,
 ]
 TIMED = [
     epochs.members_converge_in_time,
     trials.troubled_members_converge_in_time,
     # A restored node listens for only 4 s.
     trials.a_removal_from_a_backup_undoes_nothing,
+    trials.a_removal_in_a_backup_is_signed_once,
 ]
 EVENTUAL = [
     saved.owed_messages_are_shown,

@@ -69,8 +69,12 @@ class History:
             [(kind, body)] = entry["event"]["what"].items()
             event = Event(entry["t"], entry["event"]["group"], kind, body)
             self.logs[entry["node"], entry["life"]].append(event)
-        self.epoch_reports = list(self._epoch_reports())
-        self.rosters = {epoch: roster for _, epoch, roster, _ in self.epoch_reports}
+        entered, stopgaps = list(self._epoch_reports()), list(self._stopgap_reports())
+        self.epoch_reports = entered + stopgaps
+        # A stopgap says who is owed a message, but is no evidence that an update was carried out.
+        self.entered = {epoch: roster for _, epoch, roster, _ in entered}
+        self.stopgaps = {epoch: roster for _, epoch, roster, _ in stopgaps}
+        self.rosters = self.stopgaps | self.entered
         self.by_text, self.by_id = {}, {}
         self._index_messages()
 
@@ -118,15 +122,17 @@ class History:
                     entry, group = event.body, event.group
                     rosters[group] = rosters[group].union(entry["added"]).difference(entry["removed"])
                     yield node, epoch_key(group, entry["id"]), rosters[group], entry["key_fingerprint"]
-                elif event.kind == "stopgap":
-                    body = event.body
-                    yield node, epoch_key(event.group, body["id"]), frozenset(body["roster"]), body["key_fingerprint"]
         for survey in self.of("survey"):
             for group, views in self.views(survey).items():
                 for node, view in views.items():
                     if epoch := view["epoch"]:
                         roster = frozenset(epoch["roster"])
                         yield node, epoch_key(group, epoch["id"]), roster, epoch["key_fingerprint"]
+
+    def _stopgap_reports(self):
+        for node, _, event in self.events("stopgap"):
+            body = event.body
+            yield node, epoch_key(event.group, body["id"]), frozenset(body["roster"]), body["key_fingerprint"]
 
     def _index_messages(self):
         for call in self.calls("send", "resend"):

@@ -43,3 +43,10 @@ def the_dead_hold_up_saving_until_removed(history):
         yield story["before"] == "sent", f"the next was {story['before']} before the removal"
         yield story["after"] == "saved", f"the next was {story['after']} after the removal"
         yield story["first"] == "sent", f"the message with one holder is {story['first']}"
+
+
+def a_removal_in_a_backup_is_signed_once(history):
+    """A removal that waited in a backup does not end a later seat when that is restored"""
+    for story in history.of("waiting_removal"):
+        yield story["read"], "the restored node's message did not reach both others"
+        yield story["stayed"], "the member who had been invited again did not stay"

@@ -1,4 +1,4 @@
-"""Two stories that need a third lost disk or a death, and so get five nodes and a relay of their own."""
+"""Stories that need a third lost disk or a death, and so get five nodes and a relay of their own."""
 
 import time
 
@@ -21,7 +21,7 @@ class Asides:
         self._relay = Relay(NODES_PER_LANE, rng, {})
 
     def play(self, loss, process_group):
-        """Plays both on links with this loss."""
+        """Plays them all on links with this loss."""
         folder = self._options.out / "asides"
         folder.mkdir()
         record = Record(folder / "record.jsonl")
@@ -34,6 +34,7 @@ class Asides:
         cast = [Responder(node, nodes, record, self._rng, pace=1) for node in nodes]
         self._removal_from_a_backup(*cast)
         self._death_in_a_trio(*cast[1:])
+        self._removal_in_a_backup(*cast[1:4])
 
     def _removal_from_a_backup(self, restored, inviter, witness, joiner, removed):
         """A backup lacks a join and the joiner's removal of a third. Its first act removes the inviter."""
@@ -75,6 +76,27 @@ class Asides:
         _remove(sender, group, dead)
         wait(lambda: state(second) == "saved")
         self._record.add("death", before=before, after=state(second), first=state(first))
+
+    def _removal_in_a_backup(self, restored, inviter, returner):
+        """A removal waits in a backup. It is carried out, its target is invited again, and the backup restored."""
+        group = _found(inviter, restored, returner)
+        # A node that has just started, and hears nobody, does not sign at once.
+        self._relay.change(sides=[{restored.node.index}])
+        restored.node.kill()
+        restored.node.start()
+        _remove(restored, group, returner)
+        restored.node.back_up()
+        self._relay.change(sides=[])
+        _set_scene(group, inviter, restored)
+        inviter.add(group, [returner.node])
+        _set_scene(group, inviter, restored, returner)
+        restored.node.lose_disk(restore=True)
+        restored.node.start()
+        # The message goes out only once the node has listened, and so after any second signature.
+        id_ = restored.send(group)
+        read = wait(lambda: id_ in inviter.node.shown and id_ in returner.node.shown)
+        stayed = read and wait(lambda: _are_the_group(group, inviter, restored, returner))
+        self._record.add("waiting_removal", read=read, stayed=stayed)
 
 
 def _found(founder, *others):

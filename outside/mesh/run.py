@@ -1,4 +1,4 @@
-"""A whole run: set-up, a long absence, trials, load with faults, quiet, a last look, and two asides."""
+"""A whole run: set-up, a long absence, trials, load with faults, quiet, a last look, and the asides."""
 
 import random
 import time
