@@ -172,7 +172,8 @@ The other failures of the last row are lost or unsent messages. No harsh seed wa
 | harsh 13013319, 13006997 | The checker. A node's old seat came back, since its removal was refused, and its next loss was taken for late news. | It goes by the seat that the node last had. |
 
 Seeds that are dense in lost disks gave six more wrong rosters, and none of those is mended. One was only late. In one, two members on either side of a cut were joined
-only by people who had gone out, and in a minute neither opened a tunnel to the other: that is a bug, and we have not found why. One is a schism across a cut, which we did
+only by people who had gone out, and in a minute neither opened a tunnel to the other: that is a bug. By the trace, one seems to have kept a fresh route through someone whom it reached only by a tunnel,
+which it could not use, and so to have sought no other. One is a schism across a cut, which we did
 not trace. The other three look like the first case under [What is left](#what-is-left), or its like: a starter
 that is out says what is true of one side of a split, and the other side has taken its removal.
 
