@@ -219,6 +219,7 @@ other failures were read one by one, four of them only in part. Signatures went 
 | 11020000 | 31,000 | 19 | 27 | 10 | 8 | 3 | 2 | 1 |
 | 11300000, each with a cut | 13,000 | 4 | 8 | 7 | 2 | 2 | 11 | 0 |
 | 11600000, with stopgaps | 11,600 | 7 | 2 | 4 | 4 | 1 | 0 | 0 |
+| 11700000, after all four fixes | 20,000 | 6 | 8 | 5 | 2 | 1 | 1 | 0 |
 | 11100000, the usual swarm, before the fixes | 25,000 | 0 | 0 | 1 | 0 | 0 | 0 | 0 |
 
 None leaked to a removed member, or showed anything out of order or twice. Nor did about 500 seeds of 27 to 36 nodes, and 400 of 50 to 110 s.
