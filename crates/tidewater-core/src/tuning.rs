@@ -542,8 +542,11 @@ pub mod link {
     pub const FIRST_WINDOW_BYTES: usize = 17_000;
     /// A few datagrams.
     pub const LEAST_WINDOW_BYTES: usize = 4_000;
-    /// Enough for a ledger in a few round trips, and little enough to unlearn when a link thins.
-    pub const MOST_WINDOW_BYTES: usize = 24_000;
+    /// What is kept of it through a pause: enough for a ledger in a few round trips, and little
+    /// enough to unlearn when a link has thinned meanwhile.
+    pub const RESTING_WINDOW_BYTES: usize = 24_000;
+    /// A commit for each of a hundred members who hear nobody else, in a few round trips.
+    pub const MOST_WINDOW_BYTES: usize = 160_000;
     /// Slow answers in a row that are put down to this node's own queue.
     pub const SLOW_ANSWERS: u32 = 4;
     /// The most that one answer makes it grow.

@@ -323,6 +323,9 @@ impl Path {
     /// Notes a datagram leaving, and guesses how long it will queue behind this node's others.
     pub fn on_send(&mut self, now: Instant, bytes: usize, peer: Option<RoundTrip>) -> Departure {
         self.sent_at = now;
+        if self.in_flight_bytes < tuning::LEAST_WINDOW_BYTES {
+            self.window_bytes = self.window_bytes.min(tuning::RESTING_WINDOW_BYTES);
+        }
         if self.period.is_some()
             && self.in_flight_bytes == 0
             && now - self.measured_at > tuning::QUEUE_MEMORY
