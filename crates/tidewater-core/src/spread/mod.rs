@@ -42,6 +42,11 @@ fn handover(item: &Item) -> (Duty, usize) {
     }
 }
 
+/// Whether this member can be handed pieces. All who are welcomed may be beyond a cut.
+fn can_help(cx: &Context, book: &Book, person: PersonId) -> bool {
+    person != cx.me && cx.links.reach(person) < Reach::Suspect && book.seats().stands(person)
+}
+
 /// Deals an item's pieces out to the nearest of its audience, who take turns to spread them.
 fn deal(cx: &mut Context, book: &Book, cargo: &Cargo, pieces: Vec<Item>) -> Vec<(Cargo, Plan)> {
     let (duty, least_helpers) = handover(&cargo.item);
@@ -57,10 +62,7 @@ fn deal(cx: &mut Context, book: &Book, cargo: &Cargo, pieces: Vec<Item>) -> Vec<
     let mut pushes = Vec::new();
     for piece in pieces {
         let mut plan = Plan::new(Scope::Whole);
-        let to = helpers
-            .iter()
-            .position(|&p| cx.links.reach(p) < Reach::Suspect && book.seats().stands(p));
-        if let Some(at) = to {
+        if let Some(at) = helpers.iter().position(|&person| can_help(cx, book, person)) {
             let spares = helpers.iter().skip(at + 1).take(tuning::SPARE_HELPERS).copied().collect();
             let detour = Some(Detour::Delegate(duty.clone(), spares));
             plan.legs.push(Leg { to: helpers[at], duty: duty.clone(), detour });
@@ -117,7 +119,10 @@ impl Spread {
                 is_body && (duty != Duty::Everyone || cargo.crowd.len() > tuning::DIRECT_MEMBERS);
             let mut pieces = Vec::new();
             // A notice is what stops rival commits, so it must not take the slow way of pieces.
-            if cargo.crowd.len() > tuning::UNCUT_CROWD && !matches!(*cargo.item, Item::Notice(..)) {
+            let is_cut = cargo.crowd.len() > tuning::UNCUT_CROWD
+                && !matches!(*cargo.item, Item::Notice(..))
+                && cargo.crowd.iter().any(|&person| can_help(cx, book, person));
+            if is_cut {
                 pieces = pieces::cut(&cargo.item);
                 pieces.extend((is_handed_over && pieces.is_empty()).then(|| (*cargo.item).clone()));
             }
