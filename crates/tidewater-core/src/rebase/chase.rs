@@ -196,6 +196,10 @@ impl Chase {
                     attempt.not_before = cx.now + cx.trips(tuning::ANSWER_TRIPS);
                     return false;
                 }
+                // A ticket for a committer beyond a cut would have to go to everyone. Each side
+                // would then commit it, and a Welcome from the other may never come.
+                let is_beyond = |named| !keys.is_large() && cx.links.reach(named) > Reach::Far;
+                let committer = committer.map(|named| if is_beyond(named) { peer } else { named });
                 (*serial, committer.map(|committer| Route { via: peer, committer }))
             }
             // Only once: if that ticket comes to nothing, it takes a member of the winner to say why.
