@@ -290,7 +290,7 @@ impl Hellos {
         let is_sought = |&person: &PersonId| {
             (is_small || !book.seats().stands(person) || mail.outbox.has_unsaved())
                 && cx.links.reach(person) == Reach::Lost
-                && !spread.routes.is_fresh(cx.now, person)
+                && !spread.routes.is_fresh(cx, person)
         };
         let sought: Vec<_> =
             repair.rounds.circle(book).filter(is_sought).map(PersonId::short).collect();

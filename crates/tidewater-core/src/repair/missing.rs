@@ -219,19 +219,19 @@ impl Missing {
         let worst = if is_cut_off { Reach::Suspect } else { Reach::Lost };
         let members = book.seats().standing().iter().chain(self.since.keys()).copied();
         let lost: BTreeSet<_> = members.filter(|&person| cx.links.reach(person) >= worst).collect();
-        let now = cx.now;
-        let is_new = |person: &PersonId| {
-            !routes.is_fresh(now, *person) && !self.entrusted.0.contains(person)
-        };
+        let is_new =
+            |person: &PersonId| !routes.is_fresh(cx, *person) && !self.entrusted.0.contains(person);
+        let unfound: Vec<_> = ties.unfound().filter(is_new).collect();
+        let unrouted: Vec<_> = lost.iter().copied().filter(is_new).collect();
         let ways: BTreeSet<_> = self.since.keys().filter_map(|&p| routes.last_via(p)).collect();
         let mut named = BTreeSet::new();
         for helper in
             in_reach.into_iter().sample(&mut cx.rng, tuning::MOST_SOUGHT).into_iter().chain(finder)
         {
-            let own = lost.iter().copied().filter(|_| is_cut_off || ways.contains(&helper));
+            let own = unrouted.iter().filter(|_| is_cut_off || ways.contains(&helper));
             let names: BTreeSet<_> = match finder {
                 Some(finder) if finder == helper => lost.clone(),
-                _ => own.chain(ties.unfound()).filter(is_new).collect(),
+                _ => own.chain(&unfound).copied().collect(),
             };
             if !names.is_empty() {
                 let shorts = names.iter().map(|person| person.short()).collect();

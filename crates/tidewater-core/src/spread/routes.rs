@@ -15,8 +15,17 @@ use crate::{
 struct Route {
     via: PersonId,
     hops: u8,
+    /// The fewest that it has had. Others may have been told of those, so a longer way that they
+    /// offer may be this node's own, come round in a circle.
+    least_hops: u8,
     since: Instant,
     until: Instant,
+}
+
+impl Route {
+    fn is_alive(&self, cx: &Context) -> bool {
+        self.until > cx.now && cx.links.reach(self.via) != Reach::Lost
+    }
 }
 
 /// A member's question about another, who has been pinged to find out.
@@ -48,8 +57,7 @@ impl Routes {
 
     /// The member through whom this one is reached.
     pub fn via(&self, cx: &Context, person: PersonId) -> Option<PersonId> {
-        let route = self.routes.get(&person).filter(|route| route.until > cx.now)?;
-        (cx.links.reach(route.via) != Reach::Lost).then_some(route.via)
+        self.routes.get(&person).filter(|route| route.is_alive(cx)).map(|route| route.via)
     }
 
     /// The same, even if that has just run out.
@@ -65,8 +73,9 @@ impl Routes {
     }
 
     /// Whether the route to this member has enough life left that it need not be confirmed.
-    pub fn is_fresh(&self, now: Instant, person: PersonId) -> bool {
-        self.routes.get(&person).is_some_and(|route| route.until - now > tuning::ROUTE_LIFE / 2)
+    pub fn is_fresh(&self, cx: &Context, person: PersonId) -> bool {
+        let route = self.routes.get(&person).filter(|route| route.is_alive(cx));
+        route.is_some_and(|route| route.until - cx.now > tuning::ROUTE_LIFE / 2)
     }
 
     /// Whether a member is in reach, directly or through others, as far as this node knows.
@@ -123,20 +132,22 @@ impl Routes {
                 true => (hops, life_s),
                 false => (tuning::MOST_HOPS, life_s.min(tuning::ROUTE_LIFE.as_secs() as u8 / 2)),
             };
-            if let Some(person) = book.complete(person).filter(|&person| person != via)
-                && self
-                    .routes
-                    .get(&person)
-                    .is_none_or(|known| known.via == via || hops < known.hops)
-            {
-                let until = cx.now + Duration::from_secs(life_s.into()).min(tuning::ROUTE_LIFE);
-                let since = self.routes.get(&person).map_or(cx.now, |known| known.since);
-                if self.routes.insert(person, Route { via, hops, since, until }).is_none() {
-                    // The usual reason is that a split has just healed.
-                    cx.links.ping(cx.now, person);
-                    is_news = true;
-                }
+            let Some(person) = book.complete(person).filter(|&person| person != via) else {
+                continue;
+            };
+            let known = self.routes.get(&person).filter(|known| known.is_alive(cx));
+            if known.is_some_and(|k| k.via != via && (hops >= k.hops || hops > k.least_hops)) {
+                continue;
             }
+            let until = cx.now + Duration::from_secs(life_s.into()).min(tuning::ROUTE_LIFE);
+            let (since, least_hops) =
+                known.map_or((cx.now, hops), |known| (known.since, known.least_hops.min(hops)));
+            if known.is_none() {
+                // The usual reason is that a split has just healed.
+                cx.links.ping(cx.now, person);
+                is_news = true;
+            }
+            self.routes.insert(person, Route { via, hops, least_hops, since, until });
         }
         is_news
     }
@@ -149,7 +160,7 @@ impl Routes {
         if let Some(person) = book.complete(origin).filter(is_unrouted) {
             // Never so fresh that a better one is not sought.
             let (hops, until) = (tuning::MOST_HOPS, cx.now + tuning::ROUTE_LIFE / 2);
-            self.routes.insert(person, Route { via, hops, since: cx.now, until });
+            self.routes.insert(person, Route { via, hops, least_hops: hops, since: cx.now, until });
         }
     }
 

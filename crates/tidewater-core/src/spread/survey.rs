@@ -36,6 +36,6 @@ impl Terrain for Survey<'_> {
     }
 
     fn route(&self, person: PersonId) -> Option<(PersonId, bool)> {
-        Some((self.routes.via(self.cx, person)?, self.routes.is_fresh(self.cx.now, person)))
+        Some((self.routes.via(self.cx, person)?, self.routes.is_fresh(self.cx, person)))
     }
 }
