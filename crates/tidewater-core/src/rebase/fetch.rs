@@ -319,16 +319,15 @@ impl Fetch {
             let share = shares.choose(&mut cx.rng).filter(|_| cx.rng.random_ratio(2, 3));
             share.or(lacks.choose(&mut cx.rng))?.holders(sources, has_sites).local(cx, lane.dry)
         });
+        let is_bridge =
+            |peer| lacks.iter().any(|lack| lack.holders(sources, has_sites).is_bridge(cx, peer));
+        let hops = if peer.is_some_and(is_bridge) { tuning::MOST_HOPS } else { 0 };
         let ask = AskPieces {
             wants: wants(sources, &lacks),
             lane: at as u8,
             lanes: lanes as u8,
             most: batch(cx) as u8,
-            hops: if peer.is_some_and(|peer| sources.repair.ties.holds(peer)) {
-                tuning::MOST_HOPS
-            } else {
-                0
-            },
+            hops,
         };
         self.requests.note(cx.now, peer, &ask);
         lane.ask(cx, self.group, peer, ask);

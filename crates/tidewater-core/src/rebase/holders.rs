@@ -132,12 +132,12 @@ impl Holders<'_> {
 
     /// One for anyone to ask, after `dry` have had nothing.
     pub fn local(&self, cx: &mut Context, dry: u32) -> Option<PersonId> {
-        // Whoever hears of an epoch through a tie may hear few others, or none who have it.
+        // Whoever hears of an epoch across a cut may hear few others, or none who have it.
         let claimants = self.claims.followed(self.keys).map(|claim| claim.person);
-        let mut tied = self.informant.into_iter().chain(claimants);
-        let tie = tied.find(|&person| self.ties.holds(person) && cx.reach(person) <= Reach::Far);
-        if tie.is_some() && dry % tuning::DRY_ASKS != tuning::DRY_ASKS - 1 {
-            return tie;
+        let mut tellers = self.informant.into_iter().chain(claimants);
+        let bridge = tellers.find(|&person| self.is_bridge(cx, person));
+        if bridge.is_some() && dry % tuning::DRY_ASKS != tuning::DRY_ASKS - 1 {
+            return bridge;
         }
         let within = |worst| -> Vec<_> {
             self.entrants()
@@ -164,6 +164,17 @@ impl Holders<'_> {
         let author =
             self.author(cx).filter(|&a| is_for_few && (!self.has_sites || cx.links.is_near(a)));
         author.filter(|_| dry.is_multiple_of(2)).or(other).or(author)
+    }
+
+    /// Whether this member may stand between this node and the author, and so is asked to
+    /// [fetch](super::proxy) what it lacks. In a large group only one who is tied, or all would.
+    pub fn is_bridge(&self, cx: &Context, person: PersonId) -> bool {
+        if self.keys.is_large() {
+            return self.ties.holds(person) && cx.reach(person) <= Reach::Far;
+        }
+        cx.links.reach(self.epoch.header.author) == Reach::Lost
+            && cx.links.reach(person) <= Reach::Far
+            && self.keys.book.seats().stands(person)
     }
 
     fn is_local(&self, cx: &Context, person: PersonId, worst: Reach) -> bool {

@@ -2,8 +2,8 @@
 //!
 //! A member has only its own share of a commit, and only those who are welcomed have a Welcome. So
 //! whoever stands between two camps may lack what one of them needs of the other. It is asked to get
-//! it, and asks the author. If that one is out of its reach too, it has the member ask who told it of
-//! the epoch: the way that a header came leads back to its author.
+//! it, and asks the author. If that one is out of its reach too, it passes the request to whoever told it
+//! of the epoch: the way that a header came leads back to its author.
 
 use std::collections::{BTreeMap, VecDeque};
 
