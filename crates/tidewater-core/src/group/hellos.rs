@@ -288,7 +288,8 @@ impl Hellos {
         // In a large group the pushes find their own routes.
         let is_small = !book.seats().is_large();
         let is_sought = |&person: &PersonId| {
-            (is_small || !book.seats().stands(person) || mail.outbox.has_unsaved())
+            !cx.is_tunnelled(peer)
+                && (is_small || !book.seats().stands(person) || mail.outbox.has_unsaved())
                 && cx.links.reach(person) == Reach::Lost
                 && !spread.routes.is_fresh(cx, person)
         };

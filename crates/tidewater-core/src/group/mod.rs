@@ -421,10 +421,13 @@ impl Group {
             }
             Talk::Reaches(reached) if is_known => {
                 repair.missing.on_reaches(cx, (&keys.book, &repair.ties), peer, &reached);
-                if spread.routes.learn(cx, &keys.book, peer, &reached) && !keys.is_large() {
+                let mut found = spread.routes.learn(cx, &keys.book, peer, &reached);
+                if !found.is_empty() && !keys.is_large() {
                     post.hurry(cx);
                     repair.rounds.quicken(cx);
                 }
+                found.retain(|&person| keys.book.seats().stands(person));
+                hellos.greet_beyond(cx, common, found);
             }
             Talk::Backlog(_) | Talk::Way(_) | Talk::Gone(..) | Talk::Pieces(..) => {}
             Talk::Reaches(_) | Talk::Entrust(_) | Talk::Tie => {}

@@ -1,4 +1,8 @@
 //! Who reaches the members that this node can't.
+//!
+//! A node names those whom it has lost, in its hellos and pushes. Whoever gets an answer from one of
+//! them, or has a route of its own, says so, and that is a *route* for a few seconds. A shorter one
+//! replaces a longer. The word of someone without a seat counts as the longest there can be.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -65,11 +69,12 @@ impl Routes {
         Some(self.routes.get(&person)?.via)
     }
 
-    /// The same, if the route has lasted so long that the direct way would have been found.
+    /// The same, if it is time for a tunnel: the route has lasted so long that the direct way would
+    /// have been found, or it is a last resort, over which no ledger or commit will come.
     pub fn lasting_via(&self, cx: &Context, person: PersonId) -> Option<PersonId> {
-        let has_lasted =
-            self.routes.get(&person)?.since + cx.trips(2 * tuning::ANSWER_TRIPS) <= cx.now;
-        self.via(cx, person).filter(|_| has_lasted)
+        let route = self.routes.get(&person).filter(|route| route.is_alive(cx))?;
+        let has_lasted = route.since + cx.trips(2 * tuning::ANSWER_TRIPS) <= cx.now;
+        (has_lasted || route.hops == tuning::MOST_HOPS).then_some(route.via)
     }
 
     /// Whether the route to this member has enough life left that it need not be confirmed.
@@ -114,16 +119,20 @@ impl Routes {
         self.routes.keys().copied()
     }
 
-    /// Notes whom a member reaches, and says whether any had no route before.
+    /// Notes whom a member reaches, and returns those who had no route before.
     pub fn learn(
         &mut self,
         cx: &mut Context,
         book: &Book,
         via: PersonId,
         reached: &[Reached],
-    ) -> bool {
+    ) -> Vec<PersonId> {
+        let mut found = Vec::new();
+        // The far end of a tunnel reaches those on its side, but can be given nothing to carry.
+        if cx.links.reach(via) == Reach::Lost {
+            return found;
+        }
         self.routes.retain(|_, route| route.until > cx.now);
-        let mut is_news = false;
         for &Reached { person, hops, life_s } in
             reached.iter().filter(|r| r.hops < tuning::MOST_HOPS - 1)
         {
@@ -145,11 +154,11 @@ impl Routes {
             if known.is_none() {
                 // The usual reason is that a split has just healed.
                 cx.links.ping(cx.now, person);
-                is_news = true;
+                found.push(person);
             }
             self.routes.insert(person, Route { via, hops, least_hops, since, until });
         }
-        is_news
+        found
     }
 
     /// Something from `origin` has come by way of a member, so an answer can go back that way.
