@@ -307,6 +307,8 @@ pub const INQUIRY_TRIPS: (u32, u32) = (2, 3 * ANSWER_TRIPS);
 pub const MOST_TUNNELS: usize = 2;
 /// and how long that is.
 pub const TUNNEL_TURN: Duration = s(1);
+/// The former members whom one round asks for a way across a cut. Most rounds ask in vain, for the dead.
+pub const FORMER_BRIDGES: usize = 2;
 /// Members sought in one hello.
 pub const MOST_SOUGHT: usize = 8;
 /// How long a duty is remembered, so that a repeated datagram does not repeat a whole row.

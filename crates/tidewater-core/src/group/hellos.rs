@@ -202,6 +202,8 @@ impl Hellos {
         self.greet(cx, common, partners.into_iter().chain(rival), tone);
         let formers = common.repair.formers.due(cx, (&common.keys.book, &common.mail.archive));
         self.greet(cx, common, formers, Tone::Ask);
+        let bridges = former_bridges(cx, common);
+        self.greet(cx, common, bridges, Tone::Tell);
         let beyond = common.spread.routes.routed().sample(&mut cx.rng, 3);
         self.greet_beyond(cx, common, beyond);
     }
@@ -308,6 +310,22 @@ impl Hellos {
             seeks: sought.into_iter().sample(&mut cx.rng, tuning::MOST_SOUGHT),
         }
     }
+}
+
+/// A few former members to ask, while a small group has news for a member whom nobody with a seat
+/// is known to reach. They are in no ring, and one of them may be the only way across a cut.
+fn former_bridges(cx: &mut Context, common: &Common) -> Vec<PersonId> {
+    let Common { keys, spread, repair, .. } = common;
+    let is_needed = !keys.is_large()
+        && common.seats(cx.me)
+        && cx.now - repair.rounds.changed_at() < tuning::FRESH_NEWS
+        && keys.book.seats().standing().iter().any(|&person| !spread.routes.reaches(cx, person));
+    if !is_needed {
+        return Vec::new();
+    }
+    let formers = repair.rounds.circle(&keys.book).filter(|&person| !common.seats(person));
+    let answering = formers.filter(|&person| cx.links.reach(person) < Reach::Suspect);
+    answering.sample(&mut cx.rng, tuning::FORMER_BRIDGES)
 }
 
 /// Notes which epoch the peer is in, and which it has heard of.
