@@ -1,0 +1,86 @@
+//! Two camps that never hear each other, and the few who hear both.
+
+use std::{ops::Range, time::Duration};
+
+use tidewater_core::GroupId;
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{LinkKeys, NodeFault},
+    sim::Script,
+};
+
+use crate::{numbered, reference_link, secs, settled_on};
+
+type Camp = Range<NodeIndex>;
+
+/// A group of all nodes up to the end of `east`, in which `west` and `east` are cut apart.
+fn camps(seed: u64, link: LinkKeys, west: Camp, east: Camp) -> (Script, GroupId) {
+    let cut = toml::from_str(&format!("a = '{west:?}'\nb = '{east:?}'\ncut = true")).unwrap();
+    settled_on(Script::start_between(seed, east.end, link, &[cut]), east.end)
+}
+
+fn commits(mesh: &Script, nodes: Camp) -> u64 {
+    nodes.filter_map(|node| mesh.node(node)).map(|(node, _)| node.stats().commits_made).sum()
+}
+
+/// How long a refresh takes to reach all of these members.
+fn time_to_spread(mesh: &mut Script, group: GroupId, members: &[NodeIndex]) -> Duration {
+    mesh.commit(members[0], group, 1);
+    let has_come = |mesh: &Script| members.iter().all(|&to| mesh.agree(group, [members[0], to]));
+    mesh.wait_for(secs(30), has_come)
+}
+
+#[test]
+fn a_wiped_camp_is_let_in_again_by_the_bridge() {
+    for seed in 1..=4 {
+        let (mut mesh, group) = camps(seed, reference_link(), 0..6, 7..12);
+        mesh.commit(0, group, 1);
+        mesh.run_for(secs(5));
+        let before = commits(&mesh, 0..6);
+        (7..12).for_each(|node| mesh.restart(node, NodeFault::Wipe));
+        mesh.converge(group, 0..12);
+
+        // Their Welcomes would have had to cross.
+        assert_eq!(commits(&mesh, 0..6), before, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_welcome_crosses_a_cut_that_has_all_its_entrants_beyond_it() {
+    for seed in 1..=4 {
+        let (mut mesh, group) = camps(seed, reference_link(), 0..2, 3..8);
+        (3..8).for_each(|node| _ = mesh.remove(0, group, node));
+        mesh.run_for(secs(3));
+        let cards: Vec<_> = (3..8).map(|node| mesh.card(node)).collect();
+        let before = commits(&mesh, 0..8);
+        mesh.command(0, |node, now| node.add(now, group, &cards));
+        mesh.converge(group, 0..8);
+
+        assert_eq!(commits(&mesh, 0..8), before + 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_former_member_takes_over_from_the_bridge_that_has_died() {
+    for seed in 1..=4 {
+        let (mut mesh, group) = camps(seed, reference_link(), 0..3, 5..8);
+        mesh.remove(0, group, 4);
+        mesh.run_for(secs(90));
+        time_to_spread(&mut mesh, group, &[0, 1, 2, 3, 5, 6, 7]);
+        mesh.inflict(3, NodeFault::Destroy);
+
+        let time = time_to_spread(&mut mesh, group, &[0, 1, 2, 5, 6, 7]);
+        assert!(time < secs(4), "seed {seed}: {time:?}");
+    }
+}
+
+#[test]
+fn a_hub_sends_as_fast_as_its_radio_can() {
+    let link = LinkKeys { delay_ms: Some(60.0), node_kbit_s: None, ..reference_link() };
+    let (mut mesh, group) = camps(1, link, 1..20, 1..20);
+    (0..6).for_each(|number| _ = mesh.send(0, group, &numbered(number, 16_000)));
+    let time = mesh.wait_for(secs(60), |mesh| (1..20).all(|to| mesh.inbox(to, group).len() == 6));
+
+    // That is 1.8 MB, which would take nine seconds at a resting window for each round trip.
+    assert!(time < secs(7), "{time:?}");
+}
