@@ -2,7 +2,9 @@
 //!
 //! A node names those whom it has lost, in its hellos and pushes. Whoever gets an answer from one of
 //! them, or has a route of its own, says so, and that is a *route* for a few seconds. A shorter one
-//! replaces a longer. The word of someone without a seat counts as the longest there can be.
+//! replaces a longer. Two kinds count as longer than any, and are never passed on: what nobody with
+//! a seat vouches for, and after that what may be this node's own word, come round in a circle. As
+//! in Babel (RFC 8966), that is whatever is longer than a route that it has lately had.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,12 +18,15 @@ use crate::{
     wire::{Reached, Short, Talk},
 };
 
+/// The hops that the two last resorts count as.
+const UNVOUCHED: u8 = tuning::MOST_HOPS;
+const CIRCULAR: u8 = UNVOUCHED + 1;
+
 struct Route {
     via: PersonId,
     hops: u8,
-    /// The fewest that it has had. Others may have been told of those, so a longer way that they
-    /// offer may be this node's own, come round in a circle.
-    least_hops: u8,
+    /// The fewest hops that others may have been told of, and until when they may believe that.
+    shortest: (u8, Instant),
     since: Instant,
     until: Instant,
 }
@@ -74,7 +79,7 @@ impl Routes {
     pub fn lasting_via(&self, cx: &Context, person: PersonId) -> Option<PersonId> {
         let route = self.routes.get(&person).filter(|route| route.is_alive(cx))?;
         let has_lasted = route.since + cx.trips(2 * tuning::ANSWER_TRIPS) <= cx.now;
-        (has_lasted || route.hops == tuning::MOST_HOPS).then_some(route.via)
+        (has_lasted || route.hops == UNVOUCHED).then_some(route.via)
     }
 
     /// Whether the route to this member has enough life left that it need not be confirmed.
@@ -132,31 +137,17 @@ impl Routes {
         if cx.links.reach(via) == Reach::Lost {
             return found;
         }
-        self.routes.retain(|_, route| route.until > cx.now);
-        for &Reached { person, hops, life_s } in
-            reached.iter().filter(|r| r.hops < tuning::MOST_HOPS - 1)
-        {
-            // The word of someone without a seat is a last resort, and never stops the search.
-            let (hops, life_s) = match book.seats().stands(via) {
-                true => (hops, life_s),
-                false => (tuning::MOST_HOPS, life_s.min(tuning::ROUTE_LIFE.as_secs() as u8 / 2)),
-            };
-            let Some(person) = book.complete(person).filter(|&person| person != via) else {
-                continue;
-            };
-            let known = self.routes.get(&person).filter(|known| known.is_alive(cx));
-            if known.is_some_and(|k| k.via != via && (hops >= k.hops || hops > k.least_hops)) {
-                continue;
-            }
-            let until = cx.now + Duration::from_secs(life_s.into()).min(tuning::ROUTE_LIFE);
-            let (since, least_hops) =
-                known.map_or((cx.now, hops), |known| (known.since, known.least_hops.min(hops)));
-            if known.is_none() {
+        self.routes.retain(|_, route| route.until.max(route.shortest.1) > cx.now);
+        for reached in reached.iter().filter(|reached| reached.hops < tuning::MOST_HOPS - 1) {
+            let hops = if book.seats().stands(via) { reached.hops } else { UNVOUCHED };
+            let life = Duration::from_secs(reached.life_s.into());
+            if let Some(person) = book.complete(reached.person)
+                && self.consider(cx, person, (via, hops), life)
+            {
                 // The usual reason is that a split has just healed.
                 cx.links.ping(cx.now, person);
                 found.push(person);
             }
-            self.routes.insert(person, Route { via, hops, least_hops, since, until });
         }
         found
     }
@@ -164,13 +155,37 @@ impl Routes {
     /// Something from `origin` has come by way of a member, so an answer can go back that way.
     pub fn on_relayed(&mut self, cx: &Context, book: &Book, origin: Short, via: PersonId) {
         let is_unrouted = |&person: &PersonId| {
-            person != via && cx.links.reach(person) == Reach::Lost && self.via(cx, person).is_none()
+            let known = self.routes.get(&person).filter(|known| known.is_alive(cx));
+            cx.links.reach(person) == Reach::Lost && known.is_none_or(|it| it.hops == CIRCULAR)
         };
         if let Some(person) = book.complete(origin).filter(is_unrouted) {
-            // Never so fresh that a better one is not sought.
-            let (hops, until) = (tuning::MOST_HOPS, cx.now + tuning::ROUTE_LIFE / 2);
-            self.routes.insert(person, Route { via, hops, least_hops: hops, since: cx.now, until });
+            self.consider(cx, person, (via, UNVOUCHED), tuning::ROUTE_LIFE);
         }
+    }
+
+    /// Takes a route, unless another is as short. Says whether it is the first of its worth.
+    fn consider(
+        &mut self,
+        cx: &Context,
+        person: PersonId,
+        (via, hops): (PersonId, u8),
+        life: Duration,
+    ) -> bool {
+        let known = self.routes.get(&person);
+        let shortest = known.map(|known| known.shortest).filter(|&(_, until)| cx.now < until);
+        let shorter = shortest.filter(|&(least, _)| least < hops);
+        let hops = if shorter.is_some() && hops != UNVOUCHED { CIRCULAR } else { hops };
+        let known = known.filter(|known| known.is_alive(cx));
+        if person == via || known.is_some_and(|known| known.via != via && known.hops <= hops) {
+            return false;
+        }
+        // A last resort is never so fresh that a better way is not sought.
+        let until = cx.now + life.min(tuning::ROUTE_LIFE / if hops < UNVOUCHED { 1 } else { 2 });
+        let since = known.map_or(cx.now, |known| known.since);
+        let is_first = known.is_none_or(|known| known.hops == CIRCULAR && hops < CIRCULAR);
+        let shortest = shorter.unwrap_or((hops, until));
+        self.routes.insert(person, Route { via, hops, shortest, since, until });
+        is_first
     }
 
     /// A member seeks these others. It is told of those who answer this node from now on.
