@@ -21,6 +21,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | the network | [links](links.md) | When to send again, and how much at once? |
 | | [sites](sites.md) | How does a group share a thin pipe? |
 | | [large meshes](large-meshes.md) | How does a large group find its bridges? |
+| | [bridges](bridges.md) | Why was news slow to cross a cut? |
 | the program | [the shape of a group](shape-of-a-group.md) | How is the core's largest struct kept from knowing everything? |
 | | [store](store.md) | How to sync often to an encrypted database? |
 | | [driver](driver.md) | How many threads? |

@@ -1,0 +1,66 @@
+# Crossing a cut
+
+Figures are simulated, most from a build with the curve arithmetic cut short. Times count from the start of the quiet phase.
+
+**The problem.** Of the seeds 8000000..8115000, 13 with a cut had not agreed after ten seconds. We had put such seeds down to
+slow tunnels. Run on for 40 s more, all 13 came right and none lost a message, but the traces showed bugs and not slowness.
+
+## Small groups
+
+| seeds | agreed after, s | cause | fix |
+|---|---|---|---|
+| 8106288, 8076016 | 11.1, 10.8 | A Welcome's pieces are dealt to its entrants. With all of those beyond the cut they were dropped, and each new ticket made another such Welcome. | It goes whole, by the bridge. |
+| 8038456, and those two | 12.1 | A ticket for a committer beyond the cut went to everyone. Both sides committed it, and the winner's Welcome was on the wrong side half of the time. | The guide commits it. |
+| 8038456, 8082503 | 12.1, 15.5 | A body was asked of its author through a stalled tunnel, while the bridge was in that epoch. | The bridge is asked first, and fetches what it lacks, as in a large group. |
+| 8040818 | 10.9 | When the bridge lost its seat, three members took each other's stale routes, and datagrams went round them. | A route longer than one lately had is the very last resort. |
+| 8024509 | 10.2 | The bridge died. The other one was a former member, whom nobody asked for 5 s. | Former members are asked. |
+| 8000254 | 12.0 | The route through a removed bridge was known at 3.0 s, and the tunnel opened at 6.8, with the next round of hellos. | It opens at once. |
+
+Reading the routes showed two more. One whose go-between was lost kept out any other as long, for up to 20 s. And the far end of a tunnel
+answered `Reaches`, which gave routes that could carry nothing. `bridges::a_former_member_takes_over_from_the_bridge_that_has_died` took 23 s.
+
+**Circles took three tries.** Refusing a longer route only while the old one lived left that test at 13 s. Telling whoever still
+counts on a route that it has gone left it at 10 s: the three went on teaching each other, faster than they withdrew. What works is to
+remember the shortest route for as long as others may believe it. Withdrawals are not in.
+
+To compare, we took 104 scenarios with cuts (those 13, and the 91 of 8200000..8230000 that took over 3.5 s), and ran each under 12 other
+draws of loss. Two are left out: 8205838 (below), and 8207908, whose messages wait for longer than these runs lasted.
+
+@TABLE@
+
+These were chosen for being slow under the old code, but not under these draws. Taken out one at a time from an earlier state, the guide's commit was
+worth 0.17 s of the mean, and the others 0.03 s or less, which is noise. They stay for the stalls that they end. Counting a silent tunnel as
+suspect, and putting tunnels off while answers are late, gained nothing and are not in.
+
+In 8205838 a restored member and the only bridge have never heard of each other, and all whom the first knows are dead or beyond the cut.
+Neither has an address to try.
+
+## Large groups
+
+@LARGE@
+
+**A hub was held to its window.** No node had more than 24 KB in flight, whatever its radio could do. A hub of 90 then sent 290 KB a
+second, nearly half of it pushes for members who were too far behind to use them, and turned away their requests as busy. They sent tickets,
+which made more commits to push. Now the window grows for as long as it is in use, and falls back to 24 KB in a pause.
+
+| eight seeds with a star or a bridge | not agreed after 25 s | agreed in 10 s |
+|---|---|---|
+| before | 4 | 0 |
+| a relay drops bulk for others once its own queue is 100 ms long | 4 | 3 |
+| or as soon as it has any | 5 | 2 |
+| **the window may grow** | 0 | 8 |
+
+A hub whose radio is really that slow was not tried, and probably still sticks.
+
+**A full pipe is still not mastered.** In 1031, two sites of 63 offered 650 to 900 KB a second to pipes of 128, and over half of that was
+retries. Their round trips were 120 and 160 ms, which is too alike to show sites. We tried a throttle for each node, on all that it
+sends to peers who answer late while most datagrams are lost, and counting such peers as far.
+
+| twelve seeds that failed, eleven with sites | not agreed after 25 s | MB |
+|---|---|---|
+| neither | 9 | 551 |
+| the throttle | 9 | 469 |
+| late peers count as far | 7 | 518 |
+| both | 9 | 459 |
+
+With one run each that is no gain, and neither is in.
