@@ -43,13 +43,19 @@ fn replaying_someones_old_rejoin_request_evicts_nobody() {
     let mut siege = Siege::start(4, 4);
     let (mut culprit, id) = (siege.turn(3), siege.id);
     // A ticket goes to everyone, the culprit too, only if it can't be handed to the head's author.
-    siege.partition([0..1, 2..3]);
+    // A guide would stand in for that one, so these are for refreshes that lose a fork.
     for _ in 0..2 {
-        siege.refresh(0, id);
-        siege.pass(MOMENT, &mut [&mut culprit]);
-        siege.inflict(2, NodeFault::Wipe);
-        siege.inflict(2, NodeFault::Start);
-        siege.endure(3 * SETTLE, &mut culprit, |_| (), |siege| siege.agree(id, 0..3));
+        siege.partition([0..2, 2..3]);
+        for by in [2, 0, 0] {
+            siege.refresh(by, id);
+            siege.pass(SETTLE, &mut [&mut culprit]);
+        }
+        siege.partition([0..1, 2..3]);
+        let is_back = |siege: &Siege| {
+            let via = siege.entries(2, id).pop().map(|entry| entry.via);
+            siege.agree(id, 0..3) && via == Some(Via::Welcomed)
+        };
+        siege.endure(3 * SETTLE, &mut culprit, |_| (), is_back);
         siege.pass(MOMENT, &mut [&mut culprit]);
     }
     let tickets: Vec<_> =
