@@ -535,6 +535,9 @@ pub mod link {
     /// and this much more.
     pub const FAR_MARGIN: Duration = ms(10);
 
+    /// A near peer who answers this many times faster than any has shows that the network has changed.
+    pub const QUICKENING: u32 = 2;
+
     /// The round trips that their scatter is judged by: a few from each near neighbour.
     pub const SCATTER_SAMPLES: usize = 32;
     /// With uniform jitter each way, a quarter of the round trips fall in the first 35% of their range.

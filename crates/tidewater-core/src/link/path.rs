@@ -154,6 +154,9 @@ pub struct Path {
     pub sites_until: Instant,
     /// Whether a peer who was surely far has just answered as a near one.
     pub is_refuted: bool,
+    /// If a near peer has just answered so much faster that its old self would seem far: the floor
+    /// up to which peers were near until then.
+    pub quickened_from: Option<Duration>,
     pub least_timeout: Duration,
 }
 
@@ -180,6 +183,7 @@ impl Path {
             strained_until: Instant::default(),
             sites_until: Instant::default(),
             is_refuted: false,
+            quickened_from: None,
             least_timeout: tuning::LEAST_TIMEOUT,
         }
     }
@@ -386,6 +390,12 @@ impl Path {
         }
         let is_stall = is_held_up && now - self.stalled_at < measured;
         let sample = if is_stall { departure.limit.max(least).min(sample) } else { sample };
+        let has_quickened = |rtt: RoundTrip| {
+            !self.seems_far(rtt) && measured * tuning::QUICKENING + self.spread() < self.nearest
+        };
+        if known.is_some_and(has_quickened) {
+            self.quickened_from = Some(self.far_limit());
+        }
         // A period in which only far peers were heard must not make them look near.
         if self.period.is_none()
             || measured < self.nearest

@@ -26,8 +26,16 @@ impl Survey {
     }
 
     /// Distance does not shrink. So if one far peer turns out to be near, it was a busy spell that
-    /// was measured, and the others are measured again.
+    /// was measured, and the others are measured again. And if a near one has become much faster,
+    /// those who were as near must not pass for another site because they have been silent since.
     pub fn review<T>(&mut self, now: Instant, peers: &mut Peers<T>) {
+        if let Some(limit) = peers.path.quickened_from.take() {
+            let is_stale = |rtt: RoundTrip| rtt.floor() <= limit && peers.path.seems_far(rtt);
+            let stale = peers.iter().filter(|(_, peer)| peer.round_trip.is_some_and(is_stale));
+            for person in stale.map(|(person, _)| person).collect::<Vec<_>>() {
+                peers.change(person, |peer, _| peer.round_trip = None);
+            }
+        }
         if !std::mem::take(&mut peers.path.is_refuted) {
             return;
         }

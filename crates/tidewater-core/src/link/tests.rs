@@ -258,3 +258,20 @@ fn a_datagram_that_a_later_one_has_overtaken_does_not_sit_out_its_timeout() {
     pair.run(100);
     assert_eq!(pair.frames, [[2], [1]]);
 }
+
+#[test]
+fn a_silent_peer_does_not_seem_far_because_the_network_has_become_faster() {
+    let mut pair = Pair::unmet();
+    pair.delay = 45 * TICK;
+    pair.ping_for(1000);
+    let [neighbour, remote] = [(3, 92), (4, 400)].map(|(byte, floor_ms)| {
+        let (person, floor) =
+            (PersonId([byte; 32]), RoundTrip::recalled(pair.now, floor_ms * TICK));
+        pair.links[0].locate(pair.now, person, address(byte.into()), 0);
+        pair.links[0].peers.change(person, |peer, _| peer.round_trip = Some(floor));
+        person
+    });
+    pair.delay = TICK;
+    pair.ping_for(1000);
+    assert!(!pair.links[0].seems_far(neighbour) && pair.links[0].seems_far(remote));
+}
