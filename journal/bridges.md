@@ -26,7 +26,14 @@ remember the shortest route for as long as others may believe it. Withdrawals ar
 To compare, we took 104 scenarios with cuts (those 13, and the 91 of 8200000..8230000 that took over 3.5 s), and ran each under 12 other
 draws of loss. Two are left out: 8205838 (below), and 8207908, whose messages wait for longer than these runs lasted.
 
-@TABLE@
+| | runs | mean, s | over 8 s | over 10 s | MB |
+|---|---|---|---|---|---|
+| better links, before | 456 | 4.74 | 60 | 36 | 487 |
+| after | 456 | 3.52 | 17 | 11 | 518 |
+| 256 kbit/s, before | 768 | 5.74 | 138 | 96 | 1,566 |
+| after | 768 | 5.62 | 141 | 103 | 1,757 |
+
+**So thin links gained nothing, and pay an eighth more bytes.** We suppose that more routes mean more tunnels.
 
 These were chosen for being slow under the old code, but not under these draws. Taken out one at a time from an earlier state, the guide's commit was
 worth 0.17 s of the mean, and the others 0.03 s or less, which is noise. They stay for the stalls that they end. Counting a silent tunnel as
@@ -37,13 +44,14 @@ Neither has an address to try.
 
 ## Large groups
 
-@LARGE@
+Of the large seeds 1040..1139, 20 failed. Eight had not agreed when the run ended, 35 s or more into the quiet, and three of those, all stars,
+had not shown every message by then.
 
 **A hub was held to its window.** No node had more than 24 KB in flight, whatever its radio could do. A hub of 90 then sent 290 KB a
 second, nearly half of it pushes for members who were too far behind to use them, and turned away their requests as busy. They sent tickets,
 which made more commits to push. Now the window grows for as long as it is in use, and falls back to 24 KB in a pause.
 
-| eight seeds with a star or a bridge | not agreed after 25 s | agreed in 10 s |
+| eight seeds with a star or a bridge | not agreed after 20 s | agreed in 10 s |
 |---|---|---|
 | before | 4 | 0 |
 | a relay drops bulk for others once its own queue is 100 ms long | 4 | 3 |
@@ -51,6 +59,9 @@ which made more commits to push. Now the window grows for as long as it is in us
 | **the window may grow** | 0 | 8 |
 
 A hub whose radio is really that slow was not tried, and probably still sticks.
+
+**A faster network looked like sites.** In 1054 the delay fell from 60 ms to 1. Whoever had not been measured since seemed far, and where there
+are sites nobody calls, so an outpost waited 51 s. Those round trips are now forgotten.
 
 **A full pipe is still not mastered.** In 1031, two sites of 63 offered 650 to 900 KB a second to pipes of 128, and over half of that was
 retries. Their round trips were 120 and 160 ms, which is too alike to show sites. We tried a throttle for each node, on all that it
@@ -64,3 +75,5 @@ sends to peers who answer late while most datagrams are lost, and counting such 
 | both | 9 | 459 |
 
 With one run each that is no gain, and neither is in.
+Dropping a frame after its second loss while a queue stands was better on the four of seven
+seeds that it could be compared on (10 to 24 s, against 15 to over 25), and left 1004 and 1031 as they were. That is the next thing to try.
