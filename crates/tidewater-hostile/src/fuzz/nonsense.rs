@@ -85,6 +85,11 @@ impl Nonsense {
                 return Some(Talk::Ledger(self.forger.offer(), Vec::new()));
             }
             // It holds something else under the same numbers, so that twins are looked for.
+            Frame::Talk(_, Talk::AskShelves(None, _)) if self.is_obliging => {
+                let mut tally = Tally::default();
+                tally.count = 3;
+                return Some(Talk::Shelves(tally, vec![(self.forger.head.tag(), tally)]));
+            }
             Frame::Talk(_, Talk::AskBacklog(..) | Talk::AskTwins(_)) if self.is_obliging => {
                 return Some(Talk::Backlog(Backlog { finished: 1, ..Backlog::default() }));
             }
