@@ -8,6 +8,12 @@ source ../scripts/needs.sh
 need "nodejs npm" command -v npm
 need chromium command -v "${CHROMIUM:-chromium}"
 install_missing
+# Playwright refuses the Node.js 18 of Debian 12 and Ubuntu 24.04, so npm fetches a later one.
+if [ "$(node -p 'parseInt(process.versions.node)')" -lt 20 ]; then
+  later=$(cd .. && realpath -m "${CARGO_TARGET_DIR:-target}/node")
+  [ -x "$later/node_modules/.bin/node" ] || npm install --silent --prefix "$later" node@20
+  PATH=$later/node_modules/.bin:$PATH
+fi
 [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --silent
 
 # TIDEWATER_BIN names a folder that already holds the programs.
