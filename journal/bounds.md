@@ -107,8 +107,10 @@ overloaded by other work. The wait is from the send to the reader's event.
 |---|--:|--:|--:|
 | random bytes | 6.9, 7.4, 7.0 ms | 15, 25, 25 ms | 18 MB, 36 KB more than before |
 | replayed openings | 7.4, 9.5, 7.4 ms | 265, 238, 413 ms | 18 MB, 32 to 36 KB more |
+| random bytes, 434cd75 | 6.9, 6.9, 2.0 ms | 15, 19, 17 ms | 19 MB, 32 to 36 KB more |
+| replayed openings, 434cd75 | 7.1, 6.9, 3.1 ms | 341, 275, 338 ms | 19 MB, 32 to 180 KB more |
 
-The long waits are probably the flood's first second, when a whole second's allowance of handshakes is answered at once.
+In the last three runs the kernel dropped an eighth of the openings before the node read them. The long waits are probably the flood's first second, when a whole second's allowance of handshakes is answered at once.
 
 ## Wrong guesses
 

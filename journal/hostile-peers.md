@@ -99,3 +99,32 @@ Each was a failing test first. [Twins](twins.md) have their own entry.
   and there were 21 commits in the second ten seconds. Now a ticket that is taken counts too. Only a serial above all earlier ones counts,
   so nobody's ration can be spent with their old tickets.
 - A share could name one key 500 times, and each was a decryption. Four are tried. This one was fixed from reading.
+
+## A third round: what the fuzzer never reached
+
+The nonsense had every kind of frame, and a test said so. But the fuzzed group had four members, so a call or a share was only ever turned
+away. `crowd` plays the same nonsense in a group of 67, at about 8 inputs a second. Lines reached, after some minutes of each:
+
+| | `member` | `crowd` |
+|---|--:|--:|
+| `repair/missing.rs`: calls | 34% | 92% |
+| `repair/ties.rs` | 94% | 98% |
+| `mls/shares.rs` | 50% | 100% |
+| `rebase/proxy.rs` | 99% | 95% |
+| `repair/prints.rs`: the search for twins | 66% | 32% |
+| the core | 85% | 86%; together 89% |
+
+Neither ever made the node search for twins, since no enemy listed a shelf that it had. Now one does, and `member` reaches 93% of that file.
+
+`crowd` stopped three times in its first minute, with "the node never rests". The fault was the harness's. It woke the node at most every
+5 ms, and a node that dials a crowd 0.16 ms apart was then overdue each time. It now wakes it on time, and the limit is the same.
+
+## Tests for what is admitted
+
+A dozen points of the threat model came from reading alone, and as many more named no test. Each has one now, and `scripts/check_docs.py`
+fails on a point that names none. All were true. Writing them found one more weakness, which is admitted and not cured: a member can
+have one reader pass over a message, by calling it a leftover. Showing it would break the promise of order for honest restored senders.
+
+[Stopgaps](stopgaps.md) were attacked as well. Each of the conditions for sealing under one was switched off in turn, and each time a test
+failed. A header with a Welcome and no commit passed for a stopgap and could be entered, so now it is none. And the verdict took a
+stopgap's roster on trust, so that a sender who left a member out would have owed them nothing.

@@ -127,3 +127,22 @@ that is on two, as [the promises](../docs/promises.md#1-saved) allow. Check 18 k
 **On 6f65f37,** on a busy machine, seeds 805 to 807 of 14 nodes and seeds 811 and 812 of `--large` failed no check. Three of the five had no case for
 one check. The large groups converged within 4.7 and 5.1 s, and their members with one link in 2.5 and 2.8 s. Two later changes to the node, on ties from people
 without a seat and on stale answers with a ledger, have been only through the short run in the tests.
+
+## A new user
+
+We made a minimal Debian 12 with debootstrap, gave it a user with `sudo`, and followed the README in a fresh clone.
+
+- `scripts/demo.sh` installed the compiler and asked for Rust, which that release does not package. **Fetching Rust was not tried**,
+  here or on a release that has rustup: we lent it a toolchain. It then built, served the demo, and left no process or file at Ctrl-C.
+- The two nodes by hand chatted as written.
+- **The browser tests failed.** The script installs Debian's Node.js, which is 18, and Playwright refuses that. Our own machines had
+  20, so the README's "run on Debian 12" had never met it. The script now has npm fetch a later one, and all 25 pass there.
+- The tests' other tools installed. The `rust` part of `scripts/test.sh` was not run there, and the other parts used the demo's build.
+
+## The protocol, as another implementation would read it
+
+A throwaway peer in Python followed [protocol.md](../docs/protocol.md) with other libraries. It shook hands with a real node, fetched the
+ledger, a proof and a message, checked every hash and signature in them and the tally, gave a receipt, and sent a brief. All of that
+worked at the first try, though its author had read the code. It did no MLS, which OpenMLS covers, and no rebase. Reading the page
+beside the code found one wrong rule, that `most` counts pieces where it counts bytes, and a dozen that were missing. The worst was whose
+index an `unknown` carries.
