@@ -559,6 +559,17 @@ pub mod link {
     /// The queueing that is put up with, as a share of the floor. Jitter has to fit in it too.
     pub const QUEUE_SHARE: f32 = 0.6;
 
+    /// How far back an ack vouches for what the radio was given: longer than any queue holds.
+    pub const RATE_SPAN: Duration = s(1);
+    /// With less than this ahead of a datagram, its delay is more likely jitter than the radio.
+    pub const RATE_QUEUE_BYTES: f32 = 2_500.0;
+    /// The acks whose best is believed. One peer of so many is likely to have answered promptly.
+    pub const RATE_PROOFS: usize = 8;
+    /// The most that is put in the radio's queue. With acks on top, it is less than radios hold.
+    pub const LONGEST_OWN_QUEUE: Duration = ms(350);
+    /// Half the thinnest link that is planned for. Busy peers must not stretch waits without end.
+    pub const LEAST_BYTES_PER_S: f32 = 16_000.0;
+
     /// About an opening, which can't be cut. A path that drops less carries no link at all.
     pub const LEAST_DATAGRAM_BYTES: usize = 160;
     /// Large datagrams that vanish where smaller ones arrive, with no large one arriving between:

@@ -8,7 +8,7 @@
 //! | `noise`, `handshakes` | A session's bytes, and how sessions come about. |
 //! | `frames`, `packet` | Frames, in and out of datagrams. |
 //! | `flights`, `peer`, `peers` | One link's acks and retries, and whose turn it is. |
-//! | `path`, `scatter`, `jam`, `mtu` | What has been learned about the network. |
+//! | `path`, `rate`, `scatter`, `jam`, `mtu` | What has been learned about the network. |
 //! | `sites` | What one peer's loss or return says about the rest of its site. |
 //! | `search`, `survey` | Pings that find lost peers, and that tell near ones from far. |
 
@@ -22,6 +22,7 @@ mod packet;
 mod path;
 mod peer;
 mod peers;
+mod rate;
 mod scatter;
 mod search;
 mod sites;

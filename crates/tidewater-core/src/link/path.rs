@@ -5,7 +5,12 @@
 
 use std::time::Duration;
 
-use super::{jam::Jam, mtu::Mtu, scatter::Scatter};
+use super::{
+    jam::Jam,
+    mtu::Mtu,
+    rate::{Mark, Rate},
+    scatter::Scatter,
+};
 use crate::{time::Instant, tuning::link as tuning};
 
 /// The round trip to one peer.
@@ -113,8 +118,8 @@ pub struct Departure {
     /// How long it was expected to queue at this node's radio.
     pub queued: Duration,
     in_flight_bytes: usize,
-    /// All that the radio had been given, up to and with it.
-    given_bytes: u64,
+    /// Where it ends, in all that the radio has been given.
+    end: Mark,
     /// An ack that takes longer than this has been held up, or the path has changed.
     limit: Duration,
 }
@@ -137,8 +142,7 @@ pub struct Path {
     delays: u32,
     /// When the radio is expected to have sent all that it has been given.
     busy_until: Instant,
-    /// How much that is, since the start.
-    given_bytes: u64,
+    rate: Rate,
     /// When the last round trip was measured, and when the last datagram left.
     measured_at: Instant,
     sent_at: Instant,
@@ -172,7 +176,7 @@ impl Path {
             window_bytes: tuning::FIRST_WINDOW_BYTES,
             delays: 0,
             busy_until: Instant::default(),
-            given_bytes: 0,
+            rate: Rate::default(),
             measured_at: Instant::default(),
             sent_at: Instant::default(),
             stalled_at: Instant::default(),
@@ -316,12 +320,18 @@ impl Path {
     /// it never waits behind bulk, and bulk always gets one datagram, so that it never starves.
     pub fn has_room(&self, live: bool) -> bool {
         let overdraft = if live { self.window_bytes / 2 } else { 0 };
-        self.in_flight_bytes < self.window_bytes + overdraft || !live && self.bulk_in_flight == 0
+        // The window shrinks only while a burst is answered, and the next would overflow the radio.
+        let airtime = self.rate.airtime(self.in_flight_bytes).unwrap_or_default();
+        let fits = airtime < self.nearest + tuning::LONGEST_OWN_QUEUE;
+        fits && self.in_flight_bytes < self.window_bytes + overdraft
+            || !live && self.bulk_in_flight == 0
     }
 
-    /// About how long the radio takes to send this much.
+    /// About how long the radio takes to send this much. Until that is measured, the window tells.
     pub fn airtime(&self, bytes: usize) -> Duration {
-        self.longest_allowed(self.nearest).mul_f32(bytes as f32 / self.window_bytes as f32)
+        self.rate.airtime(bytes).unwrap_or_else(|| {
+            self.longest_allowed(self.nearest).mul_f32(bytes as f32 / self.window_bytes as f32)
+        })
     }
 
     /// Notes a datagram leaving, and guesses how long it will queue behind this node's others.
@@ -339,7 +349,7 @@ impl Path {
             self.jitter = self.jitter.min((self.nearest / 5).max(self.spread() / 6));
         }
         self.busy_until = self.busy_until.max(now) + self.airtime(bytes + tuning::IP_HEADER_BYTES);
-        self.given_bytes += (bytes + tuning::IP_HEADER_BYTES) as u64;
+        let end = self.rate.on_send(now, bytes + tuning::IP_HEADER_BYTES);
         let queued = self.busy_until - now;
         let limit = match peer {
             Some(_) if !self.may_be_piped(peer) => {
@@ -347,8 +357,7 @@ impl Path {
             }
             _ => tuning::LONGEST_ROUND_TRIP,
         };
-        let (in_flight_bytes, given_bytes) = (self.in_flight_bytes + bytes, self.given_bytes);
-        Departure { queued, in_flight_bytes, given_bytes, limit }
+        Departure { queued, in_flight_bytes: self.in_flight_bytes + bytes, end, limit }
     }
 
     /// A datagram now waits for its ack.
@@ -373,7 +382,7 @@ impl Path {
     ) {
         // Only what came after this datagram can still be in the radio. Where that is faster than
         // was guessed, a long transfer would otherwise add seconds to every timeout.
-        let behind = (self.given_bytes - departure.given_bytes) as usize;
+        let behind = self.rate.bytes_after(departure.end);
         self.busy_until = self.busy_until.min(now + self.airtime(behind));
         if measured > tuning::LONGEST_ROUND_TRIP {
             return;
@@ -429,6 +438,8 @@ impl Path {
         if measured.saturating_sub(departure.queued) > self.late_limit(rtt) {
             self.jam.on_late(now, measured);
         }
+        let delay = measured.saturating_sub(self.nearest);
+        self.rate.on_ack(departure.end, delay, is_stall || self.seems_far(rtt));
         if self.seems_far(rtt) {
             self.note_strain(now, measured, rtt.floor, known.is_some());
         }

@@ -220,7 +220,9 @@ impl<T> Peer<T> {
                 && self.round_trip.is_some()
                 && path.may_be_piped(self.round_trip);
             let least = if is_patient { path.pipe_timeout() } else { Duration::ZERO };
-            let due_at = now + departure.queued + self.timeout(path).max(least);
+            // The peer's radio takes about as long over it as this one.
+            let radios = departure.queued + path.airtime(bytes);
+            let due_at = now + radios + self.timeout(path).max(least);
             let extents = slices.iter().map(Slice::extent).collect();
             let flight = Flight { number, sent_at: now, departure, due_at, load, slices, extents };
             self.flights.launch(flight, path);
