@@ -38,7 +38,9 @@ impl Mtu {
         let bytes = match losses {
             0 if now >= self.probe_at => self.limit * 2,
             1..tuning::LOSSES_PER_HALVING if self.is_guess() => self.proven.max(self.limit / 2),
-            _ => self.limit >> (losses / tuning::LOSSES_PER_HALVING).min(8),
+            1..tuning::LOSSES_PER_HALVING if self.is_doubted() => self.limit / 2,
+            // Most of those losses were under a limit that has come down since.
+            _ => self.limit.min(MAX_DATAGRAM_BYTES >> (losses / tuning::LOSSES_PER_HALVING).min(8)),
         };
         bytes.clamp(tuning::LEAST_DATAGRAM_BYTES, MAX_DATAGRAM_BYTES)
     }
@@ -71,6 +73,11 @@ impl Mtu {
             let probe_at = now + tuning::MTU_PROBE_WAITS.0;
             *self = Mtu { limit, proven: self.proven, probe_at, ..Mtu::new() };
         }
+    }
+
+    /// Whether enough have vanished to spare retries the risk, though not yet to lower the limit.
+    fn is_doubted(&self) -> bool {
+        self.misses.len() > tuning::MTU_MISSES.0
     }
 
     /// Whether the limit is still the one assumed at the start, and nothing has borne it out.
@@ -133,6 +140,13 @@ mod tests {
         let mut mtu = Mtu::new();
         mtu.on_acked(Instant(0), 1190);
         (0..5).for_each(|_| mtu.on_missed(Instant(0), 1190, 30));
+        assert_eq!([0, 1].map(|losses| mtu.bytes(Instant(0), losses)), [1200, 600]);
+        mtu.on_acked(Instant(0), 1190);
         assert_eq!(mtu.bytes(Instant(0), 1), 1200);
+    }
+
+    #[test]
+    fn what_was_lost_for_its_size_is_not_halved_twice() {
+        assert_eq!(halved().bytes(Instant(0), tuning::LOSSES_PER_HALVING), 600);
     }
 }
