@@ -243,12 +243,12 @@ impl Handshakes {
         peers.admit(person, address, profile_version, &mut self.rng);
         peers.indexes.insert(session.index, person);
         let life = tuning::SESSION_LIFE.mul_f32(self.rng.random_range(0.75..1.0));
-        let mut retired = Vec::new();
+        let (mut retired, mut late) = (Vec::new(), Vec::new());
         let is_news = peers.change(person, |peer, path| {
-            let has_restarted = peer.boot.replace(boot) != Some(boot);
-            if has_restarted {
-                peer.recall(path);
-                peer.reassembly = Default::default();
+            let last_boot = peer.boot.replace(boot);
+            let has_restarted = last_boot != Some(boot);
+            if has_restarted && last_boot.is_some() {
+                late = peer.on_restart(path);
             }
             let kept = if has_restarted { 0 } else { tuning::SESSIONS_KEPT - 1 };
             retired
@@ -266,6 +266,7 @@ impl Handshakes {
             is_news
         });
         retired.iter().for_each(|index| _ = peers.indexes.remove(index));
+        peers.events.extend(late.into_iter().map(Event::Late));
         if has_moved {
             peers.events.push_back(Event::Moved(person, address, profile_version));
         }

@@ -392,4 +392,16 @@ impl<T> Peer<T> {
         self.flights.recall(path).into_iter().for_each(|slice| self.queue.push(slice));
         self.owed_ack = None;
     }
+
+    /// It has forgotten what it asked for, and perhaps its groups. A pile of old news would hold up
+    /// the answers to what it asks now, so that is dropped, and its fallbacks are returned.
+    pub fn on_restart(&mut self, path: &mut Path) -> Vec<T> {
+        self.recall(path);
+        self.reassembly = Reassembly::default();
+        if self.queue.bytes() <= tuning::LEAST_WINDOW_BYTES {
+            return Vec::new();
+        }
+        self.queue = Queue::default();
+        self.fallbacks.drain(..).map(|(_, insurance)| insurance.fallback).collect()
+    }
 }

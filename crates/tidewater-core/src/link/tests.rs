@@ -275,3 +275,18 @@ fn a_silent_peer_does_not_seem_far_because_the_network_has_become_faster() {
     pair.ping_for(1000);
     assert!(!pair.links[0].seems_far(neighbour) && pair.links[0].seems_far(remote));
 }
+
+#[test]
+fn a_peer_who_has_restarted_is_not_sent_what_waited_for_its_last_run() {
+    let mut pair = Pair::new();
+    pair.mtu[0] = 0;
+    pair.send(Class::Keys, vec![1; 50_000]);
+    pair.run(50);
+    let identity = Identity::from_secret(&[2; 32]);
+    pair.links[1] = Links::new(identity, 0, ChaCha20Rng::from_seed([9; 32]));
+    pair.mtu[0] = MAX_DATAGRAM_BYTES;
+    pair.run(500);
+    pair.send(Class::Fetched, vec![2]);
+    pair.run(100);
+    assert!(pair.frames == [[2]]);
+}
