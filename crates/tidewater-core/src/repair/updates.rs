@@ -185,7 +185,8 @@ impl UpdateFetch {
 
     pub fn on_busy(&mut self, cx: &mut Context, peer: PersonId) {
         if let Some((lead, _)) = self.asking.take_if(|(lead, _)| lead.peer == peer) {
-            let wait = cx.trips(tuning::ANSWER_TRIPS);
+            // A busy peer's answers are what has made the round trip long.
+            let wait = cx.trips(tuning::ANSWER_TRIPS).min(tuning::LONGEST_BACKLOG);
             self.leads.push((lead, cx.now + wait + cx.up_to(wait)));
         }
     }
