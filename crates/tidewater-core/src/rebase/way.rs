@@ -125,7 +125,10 @@ impl Guide<'_> {
             // A rejoin leaves one more member without that epoch's commit, who would send others
             // to rejoin in turn. So a body that is lacking here is no reason, until the asker has
             // looked for it elsewhere. But a small group soon has nobody who holds a whole way.
-            let may_lack = !ask.is_stuck && (keys.is_large() || steps.len() == 1);
+            // And a Welcome that its author has lost may never have left there.
+            let is_mine = |known: &Known| known.epoch.header.author == cx.me;
+            let is_elsewhere = matches!(&steps[..], [(known, kind)] if *kind != BodyKind::Welcome || !is_mine(known));
+            let may_lack = !ask.is_stuck && (keys.is_large() || is_elsewhere);
             if may_lack
                 || steps
                     .iter()
