@@ -219,8 +219,9 @@ impl Proposer {
         }
         let difference = self.difference(cx, keys, head);
         let size = difference.len();
-        let rank =
-            if size == 0 || difference.has_my_tickets { 0 } else { self.rank(cx, keys, head) };
+        let is_author = !keys.is_large() && head.epoch.header.author == cx.me;
+        let is_first = difference.has_my_tickets || difference.has_tickets && is_author;
+        let rank = if size == 0 || is_first { 0 } else { self.rank(cx, keys, head) };
         self.wait = (size > 0).then(|| match self.wait.take() {
             Some(wait) if size <= wait.size => Wait { size, rank, ..wait },
             earlier => Wait {
@@ -233,8 +234,8 @@ impl Proposer {
     }
 
     /// This node's place in line at a head, in an order that each epoch draws anew. Place 0 is for
-    /// whoever holds tickets that nobody else does. In a small group, where most may be lost or
-    /// waiting to be let in, those take no place.
+    /// whoever holds tickets that nobody else does, and where all hold them, for the head's author.
+    /// In a small group, where most may be lost or waiting to be let in, those take no place.
     fn rank(&self, cx: &Context, keys: &Keys, head: &Foothold) -> usize {
         let place = |person: PersonId| codec::hash::<8, _>("rank", &(head.epoch.id, person));
         let is_able = |person: PersonId| {

@@ -116,7 +116,8 @@ impl Tickets {
     /// Asks for a new leaf.
     ///
     /// In a large group a new ticket goes only to the likely committer, by way of a member who
-    /// reaches them. If that comes to nothing it goes to everyone, and anyone may commit it.
+    /// reaches them. If that comes to nothing it goes to everyone, and anyone may commit it. In a
+    /// small group it does at once: there the likely committer often changes while it is on its way.
     pub fn send(&mut self, cx: &mut Context, keys: &Keys, spread: &mut Spread, request: Request) {
         let Request { serial, refreshes, target, route, is_let_down } = request;
         let last = self.made.front();
@@ -148,8 +149,13 @@ impl Tickets {
             return cx.tunnels.links.send(cx.now, via, Class::Live, frame.into(), None);
         }
         let is_early = ticket.sent_for.1 <= if is_let_down { 1 } else { 2 };
-        let route =
-            route.filter(|route| is_early && (keys.is_large() || route.via == route.committer));
+        // A guide stands in for an author beyond a cut, where each side would commit a ticket for all.
+        let head = target.or(keys.branch.tag()).and_then(|head| keys.keyring.recent(head));
+        let is_stand_in = |route: &Route| {
+            route.via == route.committer
+                && head.is_some_and(|head| head.epoch.header.author != route.via)
+        };
+        let route = route.filter(|route| is_early && (keys.is_large() || is_stand_in(route)));
         let item = Item::Ticket(ticket.package.package.clone(), route.map(|route| route.committer));
         tracing::debug!(serial, ?target, is_routed = route.is_some(), "ticket");
         let everyone = Roster::new(keys.book.seats().standing().to_vec());
