@@ -215,6 +215,8 @@ impl Proposer {
         // otherwise have run out for everyone at once.
         if std::mem::replace(&mut self.head, keys.branch.tag()) != keys.branch.tag() {
             self.leaves.on_head(cx.now, head, |person| keys.book.seats().stands(person));
+            // Whoever has made an epoch has all that its ticket asked for.
+            self.tickets.remove(&head.epoch.header.author);
             self.wait = None;
         }
         let difference = self.difference(cx, keys, head);
