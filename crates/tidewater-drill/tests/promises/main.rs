@@ -19,6 +19,7 @@ mod saved;
 mod seats;
 mod seeds;
 mod stopgaps;
+mod thin_links;
 
 use std::{collections::BTreeMap, time::Duration};
 
