@@ -364,7 +364,7 @@ pub const CROSSING_HELLO: Duration = ms(150);
 pub const FRESH_NEWS: Duration = s(8);
 /// How often the distances between sites are written: a few KB, and most are known within seconds.
 pub const DISTANCES_INTERVAL: Duration = s(10);
-/// One knock this often is half of what an idle node may send.
+/// One knock this often is a third of what an idle node may send.
 pub const KNOCK_INTERVAL: Duration = ms(700);
 /// A peer who was heard more lately than this is not knocked on: it has our session.
 pub const KNOCK_SILENCE: Duration = KNOCK_INTERVAL.saturating_mul(3);

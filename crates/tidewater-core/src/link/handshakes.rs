@@ -197,6 +197,24 @@ impl Handshakes {
         Some(())
     }
 
+    /// Tells whoever knocks if their session is unknown, or their address new. A knock proves
+    /// nothing, so a lost peer's only has that peer pinged.
+    pub fn on_knock<T>(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        index: Index,
+        peers: &mut Peers<T>,
+    ) -> Option<()> {
+        let owner = peers.indexes.get(&index).copied();
+        let is_there = |&person: &PersonId| peers.get(person).is_some_and(|p| p.source == from);
+        let Some(person) = owner.filter(is_there) else {
+            self.hint(now, from, index);
+            return None;
+        };
+        peers.change(person, |peer, _| peer.wants_ping |= peer.is_lost() && peer.is_idle())
+    }
+
     /// Opens a sealed datagram, and says whose it is. The first in a session ends its handshake.
     pub fn open<T>(
         &mut self,

@@ -427,13 +427,10 @@ impl<T> Links<T> {
     /// The smallest datagram that there is. It gets no answer, unless the peer has lost our
     /// session: that is how a node with an empty disk, which knows nobody, is found.
     pub fn knock(&mut self, now: Instant, to: PersonId) {
-        let seal = |peer: &mut Peer<T>, _: &mut Path| {
-            peer.seal(&Packet::default()).map(|(_, bytes)| Transmit { to: peer.address, bytes })
-        };
-        match self.peers.change(to, seal).flatten() {
-            Some(knock) => self.handshakes.outgoing.push_back(knock),
-            None => self.dial(now, to),
-        }
+        let Some(peer) = self.peers.get(to) else { return };
+        let Some(session) = peer.sessions.front() else { return self.dial(now, to) };
+        let knock = Transmit { to: peer.address, bytes: noise::knock(session.remote) };
+        self.handshakes.outgoing.push_back(knock);
     }
 
     /// Notes that a lost peer lacks news, so that it is looked for.
@@ -506,6 +503,9 @@ impl<T> Links<T> {
             }
             Some(Datagram::Unknown { to }) => {
                 self.handshakes.on_unknown(now, from, to, &mut self.peers)
+            }
+            Some(Datagram::Knock { to }) => {
+                self.handshakes.on_knock(now, from, to, &mut self.peers)
             }
             Some(Datagram::Sealed { to, number, ciphertext }) => {
                 self.on_sealed(now, from, (to, number), ciphertext)

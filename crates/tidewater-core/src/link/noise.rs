@@ -4,6 +4,7 @@
 //! opening   01 version from:3 noise(e, s, greeting) mac:16
 //! answer    02 to:3 from:3    noise(e, greeting)
 //! unknown   03 to:3           "I have no such session": a hint that anyone can forge
+//! knock     04 to:3           "Have you this session?": anyone can forge that too
 //! sealed    to:3 number:3     ciphertext            (the first byte of an index is 16 or more)
 //! ```
 
@@ -55,6 +56,7 @@ pub enum Datagram<'a> {
     Opening { version: u8, from: Index, noise: &'a [u8] },
     Answer { to: Index, from: Index, noise: &'a [u8] },
     Unknown { to: Index },
+    Knock { to: Index },
     Sealed { to: Index, number: u32, ciphertext: &'a [u8] },
 }
 
@@ -71,6 +73,7 @@ impl<'a> Datagram<'a> {
                 Some(Datagram::Answer { to: Index([a, b, c]), from: Index([d, e, f]), noise })
             }
             [3, a, b, c] => Some(Datagram::Unknown { to: Index([a, b, c]) }),
+            [4, a, b, c] => Some(Datagram::Knock { to: Index([a, b, c]) }),
             [a @ 16..=255, b, c, x, y, z, ref ciphertext @ ..] if ciphertext.len() >= TAG_BYTES => {
                 let number = u32::from_be_bytes([0, x, y, z]);
                 Some(Datagram::Sealed { to: Index([a, b, c]), number, ciphertext })
@@ -83,6 +86,11 @@ impl<'a> Datagram<'a> {
 /// The datagram that says "I have no such session".
 pub fn unknown(index: Index) -> Vec<u8> {
     [&[3], &index.0[..]].concat()
+}
+
+/// The datagram that asks for that, if it is so.
+pub fn knock(index: Index) -> Vec<u8> {
+    [&[4], &index.0[..]].concat()
 }
 
 fn opening_mac(responder: PersonId, covered: &[u8]) -> [u8; 16] {

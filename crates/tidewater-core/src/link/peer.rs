@@ -231,7 +231,7 @@ impl<T> Peer<T> {
     }
 
     /// Seals a packet in the newest session, under a new number.
-    pub fn seal(&mut self, packet: &Packet) -> Option<(u32, Vec<u8>)> {
+    fn seal(&mut self, packet: &Packet) -> Option<(u32, Vec<u8>)> {
         let session = self.sessions.front().filter(|_| !self.has_used_up_its_numbers())?;
         let number = self.next_number;
         self.next_number += 1;

@@ -290,3 +290,20 @@ fn a_peer_who_has_restarted_is_not_sent_what_waited_for_its_last_run() {
     pair.run(100);
     assert!(pair.frames == [[2]]);
 }
+
+#[test]
+fn a_knock_is_no_proof_of_life_but_has_a_lost_peer_tried() {
+    let mut pair = Pair::new();
+    pair.mtu[0] = 0;
+    pair.ping_for(5000);
+    pair.run(5000);
+    let heard_at = pair.links[0].heard_at(pair.ids[1]);
+    pair.links[1].knock(pair.now, pair.ids[0]);
+    pair.run(5000);
+    assert_eq!(pair.links[0].heard_at(pair.ids[1]), heard_at);
+    assert_eq!(pair.links[0].reach(pair.ids[1]), Reach::Lost);
+    pair.mtu[0] = MAX_DATAGRAM_BYTES;
+    pair.links[1].knock(pair.now, pair.ids[0]);
+    pair.run(100);
+    assert_eq!(pair.links[0].reach(pair.ids[1]), Reach::Near);
+}
