@@ -19,6 +19,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
 | | [idling](idle.md) | What does it cost to stay ready? |
 | the network | [links](links.md) | When to send again, and how much at once? |
+| | [thin links](thin-links.md) | Why do small groups still miss the ten seconds at 256 kbit/s? |
 | | [sites](sites.md) | How does a group share a thin pipe? |
 | | [large meshes](large-meshes.md) | How does a large group find its bridges? |
 | | [bridges](bridges.md) | Why was news slow to cross a cut? |

@@ -1,6 +1,6 @@
 # Idling: what does it cost to stay ready?
 
-**Nods were built and are not shipped.** They are in the history, in the commit "Knock with a bare index, and nod in place of hello in a group
+**Nods were built and are not shipped; [bare knocks](#bare-knocks-taken-alone) are.** Both are in the history, in the commit "Knock with a bare index, and nod in place of hello in a group
 at rest". [The last section](#why-it-was-taken-out) says why.
 
 ## The problem
@@ -90,3 +90,15 @@ third longer, with three waits of over ten seconds where there had been none. Th
 the history was tested on 712a79e, and only moved onto the later code. Bare knocks cost no time, and are worth taking by themselves.
 
 The calls were then cut back, as [large meshes](large-meshes.md) tells. [Performance](../docs/performance.md) has the present figure.
+
+## Bare knocks, taken alone
+
+They took the simulated air of `idle.toml` from 42.9 to 40.8 MB, and its heal took 725 ms for 873 (one run each). That is still over three times the target.
+Before them, in the quiet middle of the split, a node sent these bytes a second:
+
+| probes of lost peers | openings to peers never met | knocks | finding out that more are lost | hellos and their acks |
+|---|---|---|---|---|
+| 165 | 70 | about 70 | 30 to 85 | 20 to 60 |
+
+So half is the search for those behind the split, and that is what has a heal noticed within a second. We found no way to make it
+cheaper that does not make it slower. A probe could be as bare as a knock, for 60 bytes a second less, but its answer would prove nothing, and cost a further round trip.
