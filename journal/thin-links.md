@@ -52,7 +52,8 @@ Two mistakes in the first form were found by tests:
 Each cures something that a trace showed. Only the first can be told from noise in the mean (−188 ± 61 ms).
 
 - **Tickets go to everyone in a small group.** One that went to a single member was stuck for 2 s if that member's head had lost meanwhile.
-  This was once plainly worse. Then nobody was first in line for such a ticket.
+  This was once plainly worse, perhaps because nobody was first in line for such a ticket. A guide who stands in for an author beyond a cut still gets it
+  alone. That exception came after the figures above.
 - **A pile of frames for a peer who has restarted is dropped.** Dropping *any* queue lost the first push after a quick restart, which three attack tests noticed.
 - **`Busy` is followed up within 1.2 s.** It has no test of its own.
 - **Retries are halved while the MTU is in doubt,** and not halved again for losses that the old limit explains.
@@ -66,7 +67,7 @@ Each cures something that a trace showed. Only the first can be told from noise 
 | Serve no pieces while a push is queued | +75 ± 57 |
 | Name the committer in a ticket that goes to everyone anyway | +65 ± 61 |
 | Commit without waiting for one's own queue | +377 ± 77 |
-| Wait only for queued commits, and not for answers | +107 |
+| Wait only for queued commits, and not for answers | +108 |
 | Leave silent peers' frames out of that queue | +14 ± 49 |
 | Send a retry twice when the radio is idle | +200, and 10% more air |
 | Repeat a ticket after half the time | −25 ± 40 |
@@ -76,6 +77,10 @@ Each cures something that a trace showed. Only the first can be told from noise 
 The last is a real gain. But [its like once broke `sites.toml`](links.md#silent-peers), and it sends more to slow peers, so it waits for a trial on large meshes.
 
 ## What is left
+
+Ten of the 23 seeds still fail, and all ten come right by themselves: 8078994 after 10.5 s, 8050564 10.8, 8076274 10.9, 8108502 11.0, 8095751 11.4,
+8070936 11.6, 8043393 13.7, 8057593 13.8, 8019932 15.0 and 8041764 15.7. That the others pass proves little. Of 6,000 unseen seeds 2 failed,
+which is too few to tell from the rate before.
 
 The end of the tail is a chain: be found, fetch the ledger, ask the way, send a ticket, wait for a commit, and let that spread. At 25% loss
 each link of it can take a second or three. We have no argument that no protocol could do it in ten.
