@@ -114,7 +114,7 @@ impl<'a> Seats<'a> {
         let called =
             || later.clone().find(is_own).or(later.find(is_news)).filter(|_| update.due.is_some());
         // A removal may wait until its starter has heard from the group. A restored starter is then
-        // first reminded of its own earlier ones, so this one is the last before its outcome,
+        // first reminded of its own earlier ones, so this one is the newest before its outcome,
         // or before the starter asks for another.
         let outcome = update.words.iter().find(|word| word.state != UpdateState::Pending);
         let repeats = self.group.updates.iter().filter(|other| {
@@ -123,8 +123,9 @@ impl<'a> Seats<'a> {
         });
         let until = repeats.map(|other| other.started).chain(outcome.map(|word| word.said)).min();
         let waited = until.filter(|_| state == SeatState::Removed).and_then(|until| {
-            let mut own = effects.clone().filter(is_own);
-            own.rfind(|report| update.started < report.said && report.said < until)
+            let own = effects.clone().filter(is_own);
+            own.filter(|report| update.started < report.said && report.said < until)
+                .max_by_key(|report| report.generation)
         });
         let effect = logged.or(waited).or_else(called);
         let newest = self.generation(person, update.started.at);

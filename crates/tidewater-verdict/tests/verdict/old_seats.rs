@@ -149,3 +149,17 @@ fn a_member_whose_old_seat_has_come_back_can_lose_it_again() {
         story.breaks(if has_come_back { &[] } else { &[Clause::NeverSent] });
     }
 }
+
+#[test]
+fn a_reminder_that_comes_last_does_not_apply_a_removal_that_waited() {
+    let mut story = seated_again();
+    story.fault(Fault::Restore(vec![0]));
+    story.fault(Fault::Start(vec![0]));
+    story.enter(&[0], story.epoch(1));
+    let removal = story.start(0, Command::Remove(3));
+    story.say(removal, UpdateState::Pending);
+    story.seat(&[0], (3, 1), SeatState::Removed, 0);
+    story.seat(&[0], (3, 0), SeatState::Removed, 0);
+    story.say(removal, UpdateState::Applied);
+    story.breaks(&[Clause::WrongRoster, Clause::UntrueWord]);
+}
