@@ -9,7 +9,7 @@ use crate::{
     case::{Camp, Case},
     facts::{EpochFacts, SeatReport, UpdateFacts, Word},
     history::{Node, Refusal, SeatState, UpdateKind, UpdateState, Via},
-    limits::MAX_MEMBERS,
+    limits::{MAX_MEMBERS, SETTLE_US},
 };
 
 pub fn check(case: &Case, findings: &mut Findings) {
@@ -219,6 +219,7 @@ fn was_seated(case: &Case, update: &UpdateFacts, word: &Word, person: Node, seat
         last.state == SeatState::Removed
             && last.by != starter
             && known.all(|report| report.generation <= last.generation)
+            && !could_know_of_newer(case, update, word, person, last.generation)
     });
     own.is_some_and(|report| fits(report.state))
         || !seated && is_forestalled
@@ -230,4 +231,30 @@ fn was_seated(case: &Case, update: &UpdateFacts, word: &Word, person: Node, seat
                 && fits(report.state)
                 && (seated || report.generation >= newest)
         })
+}
+
+/// Whether a member who knew of a person's newer seat was in the starter's reach before the word:
+/// for the ten seconds that news takes, or ever since the starter's new life first ran.
+fn could_know_of_newer(
+    case: &Case,
+    update: &UpdateFacts,
+    word: &Word,
+    person: Node,
+    generation: u32,
+) -> bool {
+    let (starter, by) = (update.starter, word.said.at);
+    let born = case.run.node(starter).born(update.life);
+    let first_ran = case.run.mesh.next_start(starter, born).filter(|_| update.life > 0);
+    case.group.reports_on(person).iter().any(|report| {
+        let witness = report.reporter;
+        let since = report.said.at.max(first_ran.unwrap_or(born));
+        let first_break = || case.reach.first_break(since..by, |r| r.joins(starter, witness));
+        report.state == SeatState::Standing
+            && report.generation > generation
+            && witness != starter
+            && case.run.node(witness).life_at(by) == report.life
+            && case.seats.is_member(witness, by)
+            && (case.reach.longest(since..by, |r| r.joins(starter, witness)) >= SETTLE_US
+                || (Some(since) == first_ran && first_break().is_none()))
+    })
 }

@@ -163,3 +163,43 @@ fn a_reminder_that_comes_last_does_not_apply_a_removal_that_waited() {
     story.say(removal, UpdateState::Applied);
     story.breaks(&[Clause::WrongRoster, Clause::UntrueWord]);
 }
+
+/// Node 2 calls its removal of node 3 already done, on hearing that the old seat has ended.
+fn forestall(mut story: Story) -> Story {
+    let removal = story.start(2, Command::Remove(3));
+    story.wait(100);
+    story.seat(&[2], (3, 0), SeatState::Removed, 0);
+    story.say(removal, UpdateState::Refused(Refusal::AlreadyDone));
+    story.fault(Fault::Heal);
+    story.enter(&[2], story.epoch(0));
+    story
+}
+
+#[test]
+fn a_removal_is_not_already_done_by_a_ledger_that_has_had_ten_seconds_to_hear_of_a_new_seat() {
+    for is_apart in [true, false] {
+        let mut story = Story::new();
+        if is_apart {
+            story.split(&[0, 1, 3], &[2]);
+        }
+        story.remove(0, 3, &[1]);
+        story.wait(1);
+        story.join(0, (3, 1), &[1, 3]);
+        story.wait(10_000);
+        forestall(story).breaks(if is_apart { &[] } else { &[Clause::UntrueWord] });
+    }
+}
+
+#[test]
+fn a_restored_starter_answers_for_a_new_seat_that_those_in_its_reach_know_of() {
+    for is_apart in [true, false] {
+        let mut story = seated_again();
+        if is_apart {
+            story.split(&[0, 1, 3], &[2]);
+        }
+        story.fault(Fault::Restore(vec![2]));
+        story.fault(Fault::Start(vec![2]));
+        story.enter(&[2], EpochId(0, Id(0)));
+        forestall(story).breaks(if is_apart { &[] } else { &[Clause::UntrueWord] });
+    }
+}
