@@ -8,7 +8,7 @@ use super::{Clause, Findings, Promise};
 use crate::{
     case::{Camp, Case},
     facts::{EpochFacts, SeatReport, UpdateFacts, Word},
-    history::{Node, Refusal, SeatState, UpdateKind, UpdateState, Via},
+    history::{Micros, Node, Refusal, SeatState, UpdateKind, UpdateState, Via},
     limits::{MAX_MEMBERS, SETTLE_US},
 };
 
@@ -113,7 +113,8 @@ fn was_made_before(case: &Case, update: &UpdateFacts, person: Node, generation: 
 /// Rivals lack each other's members whatever the starter did. So where those in its reach differ,
 /// a smaller side's roster makes the word true only if the starter's removal of a seat of one of
 /// these `generations` came to that side. Where none is left in its reach, so does the last
-/// epoch of a member who took that removal and was then destroyed.
+/// epoch of a member who took that removal and was then destroyed, unless the starter has met the
+/// rest of the group since.
 fn ends_listed(
     case: &Case,
     starter: Node,
@@ -135,7 +136,9 @@ fn ends_listed(
         let last =
             case.group.views_from(taker, 0).iter().rev().nth(1).and_then(|view| view.claim());
         let last = last.and_then(|id| case.group.epochs.get(id));
-        !case.is_running(taker, case.end) && last.is_some_and(|epoch| !epoch.roster.lists(person))
+        case.run.node(taker).is_destroyed()
+            && last.is_some_and(|epoch| !epoch.roster.lists(person))
+            && !has_met_the_rest(case, starter, case.group.view(taker, case.end).since)
     };
     match (&listing[..], &lacking[..]) {
         ([_, ..], []) => true,
@@ -143,6 +146,12 @@ fn ends_listed(
         ([], []) => case.seats.prevailing.lists(person) && !takers.iter().any(died_without),
         _ => case.seats.prevailing.lists(person) && !lacking.iter().any(has_taken_it),
     }
+}
+
+/// Whether a member that the group ends with has had ten seconds on end to tell a node its news.
+fn has_met_the_rest(case: &Case, node: Node, since: Micros) -> bool {
+    let in_reach = |member| case.reach.longest(since..case.end, |reach| reach.joins(node, member));
+    case.seats.prevailing.iter().any(|member| member != node && in_reach(member) >= SETTLE_US)
 }
 
 /// A starter that is out, or joining again, is in no epoch, so its word is about the group's.

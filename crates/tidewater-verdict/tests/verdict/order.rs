@@ -251,3 +251,24 @@ fn applied_is_untrue_of_a_join_repeated_by_a_starter_who_is_out_and_forgot_nothi
     story.say(again, UpdateState::Applied);
     story.breaks(&[Clause::UntrueWord]);
 }
+
+#[test]
+fn a_destroyed_side_does_not_make_a_word_true_once_its_starter_has_reached_the_other() {
+    for (ms, broken) in [(50, &[][..]), (10_000, &[Clause::UntrueWord])] {
+        let mut story = Story::new();
+        story.split(&[0, 1], &[2, 3]);
+        let removal = story.start(3, Command::Remove(0));
+        story.seat(&[2, 3], (0, 0), SeatState::Removed, 3);
+        let ours = story.start(2, Command::Remove(3));
+        story.seat(&[2, 3], (3, 0), SeatState::Removed, 2);
+        story.commit(2, &[1, 2]);
+        story.say(ours, UpdateState::Applied);
+        story.tell(3, Happening::Standing(Standing::Out));
+        story.say(removal, UpdateState::Applied);
+        story.fault(Fault::Destroy(vec![2]));
+        story.fault(Fault::Heal);
+        story.wait(ms);
+        story.cut(&[0, 1], &[3]);
+        story.breaks(broken);
+    }
+}
