@@ -49,6 +49,8 @@ fn require(holds: bool, otherwise: &'static str) -> Truth {
 }
 
 fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
+    let is_named = |(stopgap, _): &(EpochFacts, _)| Some(stopgap.id) == word.epoch;
+    require(!case.group.stopgaps.iter().any(is_named), "a stopgap carries out no update")?;
     let Some((person, generation)) = case.seats.named_by(update) else {
         return is_refreshed(case, update, word);
     };

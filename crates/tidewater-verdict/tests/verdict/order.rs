@@ -272,3 +272,17 @@ fn a_destroyed_side_does_not_make_a_word_true_once_its_starter_has_reached_the_o
         story.breaks(broken);
     }
 }
+
+#[test]
+fn a_stopgap_carries_out_no_update() {
+    let mut story = Story::new();
+    let (join, id) = (story.start(0, Command::Join(4)), EpochId(9, Id(9)));
+    story.seat(&MEMBERS, (4, 0), SeatState::Standing, 0);
+    let roster = vec![0, 1, 2, 3, 4];
+    story.tell(0, Happening::Stopgap { id, author: 0, key: Id(9), roster: roster.clone() });
+    let (kind, state) = (UpdateKind::Join(4), UpdateState::Applied);
+    story.tell(0, Happening::Update { id: join.id, kind, state, epoch: Some(id) });
+    let epoch = story.commit(0, &roster);
+    story.enter(&[1, 2, 3, 4], epoch);
+    story.breaks(&[Clause::UntrueWord]);
+}
