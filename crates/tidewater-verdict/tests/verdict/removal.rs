@@ -89,6 +89,38 @@ fn a_stopgap_may_not_leave_out_a_member() {
 }
 
 #[test]
+fn a_stopgap_may_leave_out_only_those_whose_seat_its_sender_knows_to_be_lost() {
+    let (id, roster) = (EpochId(9, Id(9)), vec![0, 1, 2]);
+    for is_back in [false, true] {
+        let mut story = Story::new();
+        story.remove(0, 3, if is_back { &[1, 2] } else { &[2] });
+        if is_back {
+            story.join(0, (3, 1), &[1, 2, 3]);
+        }
+        story.tell(1, Happening::Stopgap { id, author: 1, key: Id(9), roster: roster.clone() });
+        story.enter(&[1], story.epoch(0));
+        story.breaks(&[Clause::WrongRoster]);
+    }
+}
+
+#[test]
+fn a_new_lifes_stopgap_may_go_by_a_removal_that_was_in_its_first_ledger() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[2]);
+    story.wipe(1);
+    story.enter(&[1], EpochId(0, Id(0)));
+    let (id, roster) = (EpochId(9, Id(9)), vec![0, 1, 2]);
+    story.tell(1, Happening::Stopgap { id, author: 0, key: Id(9), roster });
+    story.enter(&[1], story.epoch(0));
+    story.holds();
+}
+
+#[test]
+fn a_stopgap_may_not_list_a_stranger() {
+    send_under_stopgap(&[0, 1, 2, 5], &[0, 2, 5]).breaks(&[Clause::WrongRoster]);
+}
+
+#[test]
 fn a_message_counts_as_sent_when_it_is_sealed() {
     let mut story = Story::new();
     let message = Started { epoch: Some(story.epoch(1)), ..story.accept(1) };
