@@ -68,3 +68,20 @@ ended. So a person's own report counts too, unless that life knew of a newer sea
 that was a few commits newer.
 
 `ends_listed` matches the generation only for removals. For a forgotten join, that would have excused more.
+
+
+## Waiting removals and stopgaps, read again
+
+The rules for removals that wait, and for stopgaps, each mended a true word that had been called false, and each excused more than
+its reason did. Seven stories with a false word or a wrong roster passed, and now fail. No swarm seed has been seen to use one.
+
+| the rule | what passed | now |
+|---|---|---|
+| a removal that waited is of the last seat reported | a reminder of an old seat came last, so the member seemed invited again | the newest seat |
+| "already done" goes by the starter's ledger | that ledger stayed stale, with those who knew better in reach | only until it could have heard |
+| a destroyed side makes a word true | the starter had since met the survivors | only until it has, for ten seconds |
+| a stopgap is filed with the epochs | it bore out a join | never |
+| a stopgap lacks nobody whose seat is whole | it lacked someone invited again, or listed a stranger | by its sender's ledger, and no stranger |
+
+The last first took a sender's silence about a seat to mean that it stands. That failed 2 of some 3,850 runs that were dense in faults.
+In both a node with an empty disk had the removal in its first ledger, which gives no reports. So silence counts only for a first member's first life.
