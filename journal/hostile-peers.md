@@ -117,7 +117,8 @@ away. `crowd` plays the same nonsense in a group of 67, at about 8 inputs a seco
 Neither ever made the node search for twins, since no enemy listed a shelf that it had. Now one does, and `member` reaches 93% of that file.
 
 `crowd` stopped three times in its first minute, with "the node never rests". The fault was the harness's. It woke the node at most every
-5 ms, and a node that dials a crowd 0.16 ms apart was then overdue each time. It now wakes it on time, and the limit is the same.
+5 ms, and a node that dials a crowd 0.16 ms apart was then overdue each time. It now wakes it on time, and the limit is the same. A fourth
+input restarted the node every few turns, and the dialling of all its lives was counted as one spin. The count now begins again at a start.
 
 ## Tests for what is admitted
 

@@ -93,7 +93,11 @@ impl Bout {
                 let card = self.node.card_of(world::identity(input.choose_index(PEOPLE)?).id());
                 _ = self.node.add(now, group, card.as_slice());
             }
-            5 => self.node = world::open(VICTIM, &self.disk, 2 + turn, self.now),
+            5 => {
+                self.node = world::open(VICTIM, &self.disk, 2 + turn, self.now);
+                // Each start has its own neighbours to dial.
+                self.restless_steps = 0;
+            }
             23 => self.node.set_spare_bytes(*input.choose(&[0, 1 << 20, u64::MAX])?),
             kind => {
                 let enemy = self.enemy(*input.choose(&[MEMBER, MEMBER, REMOVED, STRANGER])?);
