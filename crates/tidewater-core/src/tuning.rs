@@ -552,6 +552,8 @@ pub mod link {
     pub const RESTING_WINDOW_BYTES: usize = 24_000;
     /// A commit for each of a hundred members who hear nobody else, in a few round trips.
     pub const MOST_WINDOW_BYTES: usize = 160_000;
+    /// A longer round trip may be a radio's full queue, and takes the window back to its resting size.
+    pub const PROMPT_ROUND_TRIP: Duration = ms(400);
     /// Slow answers in a row that are put down to this node's own queue.
     pub const SLOW_ANSWERS: u32 = 4;
     /// The most that one answer makes it grow.

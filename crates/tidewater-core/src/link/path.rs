@@ -553,6 +553,11 @@ impl Path {
         } else {
             window
         };
-        self.window_bytes = window.clamp(tuning::LEAST_WINDOW_BYTES, tuning::MOST_WINDOW_BYTES);
+        // A queue that lasts becomes part of every floor, which then allows a longer queue.
+        let most = match measured > tuning::PROMPT_ROUND_TRIP {
+            true => tuning::RESTING_WINDOW_BYTES,
+            false => tuning::MOST_WINDOW_BYTES,
+        };
+        self.window_bytes = window.clamp(tuning::LEAST_WINDOW_BYTES, most);
     }
 }

@@ -307,3 +307,18 @@ fn a_knock_is_no_proof_of_life_but_has_a_lost_peer_tried() {
     pair.run(100);
     assert_eq!(pair.links[0].reach(pair.ids[1]), Reach::Near);
 }
+
+#[test]
+fn the_window_outgrows_its_resting_size_only_while_answers_are_prompt() {
+    let has_outgrown = |round_trip_ms: u32| {
+        let (mut path, mut peer, mut now) = (Path::new(), None, Instant(0));
+        path.on_take_off(path::Load { bytes: tuning::RESTING_WINDOW_BYTES * 3 / 2, is_bulk: true });
+        for _ in 0..200 {
+            let departure = path.on_send(now, MAX_DATAGRAM_BYTES, peer);
+            now = now + round_trip_ms * TICK;
+            path.on_round_trip(now, &mut peer, round_trip_ms * TICK, departure);
+        }
+        path.has_room(false)
+    };
+    assert!(has_outgrown(120) && !has_outgrown(600));
+}
