@@ -60,6 +60,8 @@ Idle was 336 before that last step and before other changes to the links, which 
 
 ## What is left
 
+This is how it stood then. [Bridges](bridges.md#what-is-left) has what came of it.
+
 - Of 40 seeds that were not tuned on (1000 to 1039), 6 fail: three with sites, two with chains, and one with outposts.
 - Of 72 seeds with cuts, which the fixes were tuned on, 5 fail: stars of 67 to 92 around one or two hubs, and chains. One needs
   a tunnel to a wiped member whose only contact joined later.
