@@ -118,8 +118,10 @@ impl Spread {
             let is_handed_over =
                 is_body && (duty != Duty::Everyone || cargo.crowd.len() > tuning::DIRECT_MEMBERS);
             let mut pieces = Vec::new();
+            // Even two copies of a large group's Welcome hold up its commit for everyone.
+            let uncut = if is_body && book.seats().is_large() { 1 } else { tuning::UNCUT_CROWD };
             // A notice is what stops rival commits, so it must not take the slow way of pieces.
-            let is_cut = cargo.crowd.len() > tuning::UNCUT_CROWD
+            let is_cut = cargo.crowd.len() > uncut
                 && !matches!(*cargo.item, Item::Notice(..))
                 && cargo.crowd.iter().any(|&person| can_help(cx, book, person));
             if is_cut {
