@@ -186,9 +186,11 @@ pub const LANE_TRIPS: u32 = 12;
 pub const THRIFTY_TRIPS: u32 = 2;
 /// How many members are asked in vain before a lane slows down.
 pub const DRY_ASKS: u32 = 3;
+/// How many of those are passed over in the next guess: most of a row of the largest group.
+pub const REMEMBERED_GUESSES: usize = 25;
 /// How long a large group is searched for a body in vain before the way is asked again.
 pub const FETCH_TRIPS: u32 = 40;
-/// But on a slow link no longer than this, which leaves time to rejoin.
+/// But on a slow link no longer than this, or than three pushes take.
 pub const LONGEST_FETCH: Duration = s(4);
 /// How much longer each next member waits before it is an envoy: within one site, and between sites.
 pub const ENVOY_TRIPS: (u32, u32) = (6, 30);
@@ -280,7 +282,7 @@ pub const CROSSING_HOPS: u8 = 5;
 pub const NEAR_RELAYS: usize = 3;
 /// How long it makes do with one after members were lost: well past the end of a heal.
 pub const TROUBLE_MEMORY: Duration = s(30);
-/// For this many or fewer, an item is not cut into pieces.
+/// For this many or fewer, an item is not cut into pieces, unless it is a large group's body.
 pub const UNCUT_CROWD: usize = 3;
 /// Who else a piece may be handed to, one after another, if its helper is silent.
 pub const SPARE_HELPERS: usize = 4;

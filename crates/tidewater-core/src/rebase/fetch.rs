@@ -89,6 +89,8 @@ pub struct Fetch {
     /// The lanes that it asks in as an [envoy](super::holders), each for other epochs.
     errands: [Lane; tuning::LANES],
     pub requests: Requests,
+    /// The last few who were asked on a guess, newest first.
+    guessed: VecDeque<PersonId>,
     /// How many pieces it last asked of another site.
     far_pieces: u8,
     /// The first body that is lacking, and since when it has been overdue.
@@ -153,10 +155,15 @@ impl Fetch {
         if gained > 0 {
             self.progress_at = cx.now;
         }
+        let lane = usize::from(lane);
+        if gained > 0 && lane < tuning::LANES && cx.links.is_near(peer) {
+            let others = self.lanes.iter_mut().enumerate().filter(|(at, _)| *at != lane);
+            others.for_each(|(_, other)| other.on_tip(cx.now, peer));
+        }
         self.is_wide |= gained >= batch(cx);
-        let asked = self.lanes.iter_mut().chain(&mut self.errands).nth(lane.into());
+        let asked = self.lanes.iter_mut().chain(&mut self.errands).nth(lane);
         asked.into_iter().for_each(|asked| asked.on_answer(cx, peer, gained));
-        usize::from(lane) >= tuning::LANES
+        lane >= tuning::LANES
     }
 
     /// Asks for what is overdue, in every lane that is free.
@@ -188,7 +195,9 @@ impl Fetch {
         // Later epochs go on being pushed, whatever has become of this one.
         let is_first = |lack: &&Lack| lack.known.epoch.id == overdue[0].known.epoch.id;
         let pushes = lacks.iter().filter(is_first).filter_map(pushed_at);
-        self.progress_at = pushes.fold(self.progress_at, Instant::max);
+        // On a bad link one long answer takes as long as a whole search may.
+        let answers = self.lanes.iter().chain(&self.errands).filter_map(|lane| lane.heard_at(cx));
+        self.progress_at = pushes.chain(answers).fold(self.progress_at, Instant::max);
 
         self.is_wide &= self.lanes.iter().any(|lane| lane.dry < tuning::DRY_ASKS);
         let lanes = if self.is_wide { tuning::LANES } else { 1 };
@@ -228,14 +237,16 @@ impl Fetch {
         // Only its author is sure to have a share. A new Welcome is no larger than an old one. And
         // the push of a new epoch is more likely slow than lost.
         let Lack { known, kind, is_announced, .. } = *overdue[0];
-        let patience = match patience(cx, keys) {
+        // A rejoin takes a large group several pushes, so on slow links it is not worth hurrying to.
+        let slow = 3 * bodies::spreading_time(cx, &known.epoch);
+        let patience = match patience(cx, keys).max(slow * u32::from(keys.is_large())) {
             usual
                 if cx.reach(known.epoch.header.author) == Reach::Lost
                     && sources.repair.ties.is_empty() =>
             {
                 usual / 2
             }
-            usual if is_announced => usual.max(3 * bodies::spreading_time(cx, &known.epoch)),
+            usual if is_announced => usual.max(slow),
             usual if kind == BodyKind::Welcome => usual / 2,
             usual => usual,
         };
@@ -313,11 +324,16 @@ impl Fetch {
     ) {
         let lane = &mut self.lanes[at];
         let lacks = overdue.iter().copied().sample(&mut cx.rng, tuning::BODIES_ASKED);
-        let peer = lane.source.filter(|&source| cx.reach(source) <= Reach::Far).or_else(|| {
+        let mut likely = lane.source.into_iter().chain(lane.tip.take());
+        let peer = likely.find(|&person| cx.reach(person) <= Reach::Far).or_else(|| {
             // Whoever has a share has the rest of its commit too.
             let shares = lacks.iter().filter(|lack| matches!(lack.kind, BodyKind::Share(_)));
             let share = shares.choose(&mut cx.rng).filter(|_| cx.rng.random_ratio(2, 3));
-            share.or(lacks.choose(&mut cx.rng))?.holders(sources, has_sites).local(cx, lane.dry)
+            let holders = share.or(lacks.choose(&mut cx.rng))?.holders(sources, has_sites);
+            let guess = holders.local(cx, lane.dry, &self.guessed)?;
+            self.guessed.truncate(tuning::REMEMBERED_GUESSES - 1);
+            self.guessed.push_front(guess);
+            Some(guess)
         });
         let is_bridge =
             |peer| lacks.iter().any(|lack| lack.holders(sources, has_sites).is_bridge(cx, peer));

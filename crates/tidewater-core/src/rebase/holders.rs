@@ -5,7 +5,7 @@
 //! what it gets to the others. The lowest ID in a site is one at once, and each of the rest after
 //! twice as long a stall, in case that one is dead. It only avoids waste: any number may be envoys.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use rand::{
     RngExt,
@@ -130,8 +130,14 @@ impl Holders<'_> {
         self.informant.filter(is_fit).or_else(|| others.choose(&mut cx.rng).copied())
     }
 
-    /// One for anyone to ask, after `dry` have had nothing.
-    pub fn local(&self, cx: &mut Context, dry: u32) -> Option<PersonId> {
+    /// One for anyone to ask, after `dry` have had nothing. Those who were `guessed` lately,
+    /// newest first, are asked again only when all the rest have been.
+    pub fn local(
+        &self,
+        cx: &mut Context,
+        dry: u32,
+        guessed: &VecDeque<PersonId>,
+    ) -> Option<PersonId> {
         // Whoever hears of an epoch across a cut may hear few others, or none who have it.
         let claimants = self.claims.followed(self.keys).map(|claim| claim.person);
         let mut tellers = self.informant.into_iter().chain(claimants);
@@ -153,14 +159,24 @@ impl Holders<'_> {
         if is_wary && others.iter().any(is_heard) {
             others.retain(is_heard);
         }
+        let age =
+            |person: &PersonId| guessed.iter().position(|it| it == person).unwrap_or(usize::MAX);
+        let oldest = others.iter().map(age).max();
+        others.retain(|person| Some(age(person)) == oldest);
         // Those who are further on are the likeliest, but may be few and busy.
         let further = self.further().filter(|&person| self.is_local(cx, person, Reach::Untried));
-        let further: Vec<_> = further.collect();
-        let odds = if self.keys.is_large() { (further.len() as f64 / 8.0).min(0.5) } else { 0.5 };
+        let is_share = matches!(self.kind, BodyKind::Share(_));
+        let further: Vec<_> =
+            further.filter(|person| !is_share || !guessed.contains(person)).collect();
+        let odds = match self.keys.is_large() {
+            // No more than a row will ask.
+            _ if is_share => 1.0,
+            true => (further.len() as f64 / 8.0).min(0.5),
+            false => 0.5,
+        };
         let further = further.choose(&mut cx.rng).filter(|_| cx.rng.random_bool(odds));
         let other = further.or(others.choose(&mut cx.rng)).copied();
-        let is_for_few = !matches!(self.kind, BodyKind::Share(_))
-            && self.entrants().nth(2 * tuning::DIRECT_MEMBERS).is_none();
+        let is_for_few = !is_share && self.entrants().nth(2 * tuning::DIRECT_MEMBERS).is_none();
         let author =
             self.author(cx).filter(|&a| is_for_few && (!self.has_sites || cx.links.is_near(a)));
         author.filter(|_| dry.is_multiple_of(2)).or(other).or(author)

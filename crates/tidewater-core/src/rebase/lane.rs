@@ -16,6 +16,8 @@ pub struct Lane {
     asking: Option<(PersonId, Instant)>,
     /// Who gave plenty last time.
     pub source: Option<PersonId>,
+    /// Who to ask before guessing: they have shown the way, or given another lane something.
+    pub tip: Option<PersonId>,
     /// How many in a row have given nothing.
     pub dry: u32,
     /// How long nothing had come when it turned to its source, if it is an envoy's.
@@ -32,6 +34,12 @@ impl Lane {
         let since = cx.links.progress_at(peer).map_or(asked_at, |at| at.max(asked_at));
         let factor = if cx.links.is_far(peer) { tuning::FAR_PATIENCE } else { 1 };
         cx.answer_due(peer, asked_at).min(since + cx.patience(tuning::LANE_TRIPS * factor))
+    }
+
+    /// When a part of the answer that it awaits last came.
+    pub fn heard_at(&self, cx: &Context) -> Option<Instant> {
+        let (peer, asked_at) = self.asking?;
+        cx.links.progress_at(peer).filter(|&at| at > asked_at)
     }
 
     pub fn is_free(&mut self, cx: &mut Context) -> bool {
@@ -63,7 +71,12 @@ impl Lane {
 
     /// Goes on with this member, if any, once the answer that it awaits has come.
     pub fn begin_with(&mut self, source: Option<PersonId>) {
-        *self = Lane { asking: self.asking, source, ..Lane::default() };
+        *self = Lane { asking: self.asking, source, tip: source, ..Lane::default() };
+    }
+
+    /// A member has given another lane something, and so probably has this one's pieces too.
+    pub fn on_tip(&mut self, now: Instant, peer: PersonId) {
+        (self.tip, self.not_before) = (Some(peer), self.not_before.min(now));
     }
 
     /// Something else is wanted now, so earlier failures say nothing.
