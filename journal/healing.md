@@ -94,3 +94,84 @@ The swarm's groups are too small to split a commit, so none of this had been see
   6 seeds of 6 before, and holds on 16 of 16. That is only part of a cure: the outside check still sees 11 to 57 s.
 - **A leave stayed pending for good** if the first member seen to hold it was in no epoch. That has no test of its own
   either.
+
+## Where a heal's CPU goes
+
+late.toml keeps 32 real cores full for ten seconds. We expected MLS to be most of that. A profile of the simulator over five seconds from the
+heal (530 nodes, a hold of 20 s, 13 epochs, seed 1, one run each on a busy machine) says that nothing is most of it.
+
+| CPU seconds | before | after |
+|---|---|---|
+| MLS: turning states into bytes and back, copying and zeroing those | about 6.7 | about 3 |
+| MLS: processing the commits | 4.3 | 5.4 |
+| the rest of the chase, which runs for every datagram | about 4.5 | about 3.8 |
+| signatures outside MLS, mostly of messages | about 5.5 | about the same |
+| handshakes | about 5.5 | about 5 |
+| all | 46.7 | 41.5 |
+
+- A state's bytes were copied and zeroed four times for each commit. They are now moved, and shared between clones.
+- A new state stays *warm*: it keeps the library's group until it is left or written, so a run of commits loads none. Processing got
+  dearer meanwhile. We think that it now meets the cold caches that loading used to fill, and did not check.
+- Each datagram had a chasing node read its own key package from the disk, which the simulator hardly charges for.
+
+Not built: keeping every state as a group, which by arithmetic is 7 MB more for a node of late.toml; the library without its index of the tree,
+which makes a Welcome quadratic; and checking signatures in batches, which accepts some that the strict check refuses, so that members could
+disagree. No signature worth counting is checked twice. About 10,000 handshakes come in the first second: some were held, and some answer calls that
+were. **So this is a tenth, and not the cure.** The simulator explains less than half of what real processes spend.
+
+## Rejoins that were not needed
+
+On harsh.toml's links each commit after the first costs a heal 5 to 8 s, and we traced what they were for. Mostly it was one member who had given
+up on a body that a hundred others held, and who often got it a second after sending its ticket.
+
+| cause | cure |
+|---|---|
+| one lane had found a holder, and the other two went on guessing | a lane that gains tells the others, and so does a member who shows the way |
+| a guess fell on the same empty-handed member four times | nobody is guessed again before the rest, and a share is asked first of those who are further on |
+| a long answer was still arriving when the search ran out | its chunks count as progress |
+| four seconds of patience, where a rejoin takes ten | at least as long as three pushes take |
+| a ticket that was granted before the heal was granted again by its only holder | *not kept:* in a large group that holder forgot it once it was spent |
+| a Welcome for two or three was sent whole to each, 37 KB a time, ahead of the retries of the commit | it is dealt out in pieces |
+
+The file is harsh.toml's links with one group of 200, split 80 to 120 for 25 s with 20 updates, seeds 1 to 6. These were scratch builds that skip the
+checks of signatures, which changes no timing. One seed differs from the next by 3 to 5 s, so a mean is good to about 1.5 s, and the cures were not
+measured one by one.
+
+| | heal, s | mean | commits | searches given up |
+|---|---|---|---|---|
+| before | 14.0 to 21.3 | 17.2 | 3.2 | 1.5 |
+| the first two cures and the fifth, and no new sessions for a few pieces | 11.2 to 19.4 | 16.2 | 2.7 | 6.8 |
+| and the third | 10.3 to 19.3 | 14.9 | 1.7 | 0 |
+| *and* a commit in at least three pieces | 12.6 to 16.2 | 13.9 | 1.8 | 0.2 |
+| *that*, with a spare for every two | 9.3 to 19.8 | 14.2 | 1.7 | 0.2 |
+| *that*, but sent by the author to each row, with the usual spares (three seeds) | 15.8 to 21.8 | 19.5 | 4.0 | 4.3 |
+| the third row, with commits going as urgently as messages | 13.1 to unsettled | over 19 | 2.5 | 0.8 |
+| and shares too | 12.9 to 24.7 | 17.1 | 2.5 | 0.7 |
+| with [stopgaps](stopgaps.md), and none of this | 10.8 to 24.5 | 19.5 | 3.3 | 2.0 |
+| the third row and the last cure | 10.7 to 20.7 | 16.1 | 3.2 | 1.0 |
+| and half the wait for tickets, and three lanes for longer | 11.1 to unsettled | over 18 | 3.5 | 1.0 |
+| all six cures | 11.4 to 22.2 | 16.2 | 2.2 | 0.2 |
+
+The fifth cure was a mistake. In short storm a rival beat the commit that had granted such a ticket, its sender had to send it again, and that
+heal took 4.2 s where two others took 2.2 and 2.6. What was kept is the other five. With ordinary builds:
+
+| seeds 1 to 6 | heal, s | mean | commits | `shown_ms` p99, s |
+|---|---|---|---|---|
+| before | 22.7, 23.7, 16.2, 14.2, 21.4, 18.4 | 19.4 | 3.0 | 2.7 to 4.3, mean 3.5 |
+| after | 10.6, 11.2, 15.1, 14.2, 16.6, 11.8 | 13.2 | 1.8 | 2.9 to 5.3, mean 4.2 |
+
+The scratch rows gained about half as much, so some of that is luck. We do not know whether the longer waits for messages are. Of seeds 1000 to 1039 of
+`swarm --large`, five fail before and five after, four of them the same. None of the cures has a test of its own.
+
+**Wrong guess: smaller pieces.** They did not shorten a commit's way (2.6 to 3.4 s to the median member, whatever their size), and nor did sparing
+the relays' handshakes, so neither was kept. A hop's time is in its losses: a third of all datagrams go unacknowledged, and after two of those a
+peer gets no bulk until it has answered a ping. Urgency did bring that down to 1.8 s, but the Welcome then took longer, and it is the last to come.
+
+What is left is the wait for the losers' tickets, 6 to 8 s, and one commit with its Welcome, 5 to 6 s. A Welcome with only the changed part of the tree
+would save the 1.5 s by which it trails the commit, and was not built.
+
+## Catch-up, traced and not changed
+
+In catch-up.toml cut to 75 epochs, nine of the ten have sent their tickets after 0.3 s, share one commit at 0.9 s, and are in at 1.7 s. The p99 of 2.9 s is
+the tenth, whose disk is empty. Its ledger of 71 KB takes until 0.6 s, so its ticket just misses that commit, and the next waits 1.4 s for the first to
+spread, which it has after 0.8 s. The Welcome takes 0.6 to 0.8 s. So a smaller tree would gain less than a shorter wait for whoever holds the tickets. That was not measured.
