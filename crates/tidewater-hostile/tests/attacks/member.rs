@@ -62,13 +62,21 @@ fn replaying_someones_old_rejoin_request_evicts_nobody() {
         culprit.overheard().into_iter().filter(|item| matches!(item, Item::Ticket(..))).collect();
     assert!(tickets.len() >= 2);
 
-    let before = siege.epoch(0, id);
-    // One at a time, or the newest would hide the others.
-    for ticket in tickets {
-        siege.people(0..3).into_iter().for_each(|peer| culprit.push(peer, ticket.clone()));
-        siege.pass(SETTLE, &mut [&mut culprit]);
+    // An empty disk has forgotten which serials it used, and its new leaf must still outrank them.
+    for is_wiped in [false, true] {
+        if is_wiped {
+            siege.inflict(2, NodeFault::Wipe);
+            siege.inflict(2, NodeFault::Start);
+            siege.endure(3 * SETTLE, &mut culprit, |_| (), |siege| siege.agree(id, 0..3));
+        }
+        let before = siege.epoch(0, id);
+        // One at a time, or the newest would hide the others.
+        for ticket in &tickets {
+            siege.people(0..3).into_iter().for_each(|peer| culprit.push(peer, ticket.clone()));
+            siege.pass(SETTLE, &mut [&mut culprit]);
+        }
+        assert!((0..3).all(|node| siege.epoch(node, id) == before));
     }
-    assert!((0..3).all(|node| siege.epoch(node, id) == before));
     siege.outlast(0..3, &mut culprit, |_| ());
 }
 
