@@ -146,3 +146,48 @@ ledger, a proof and a message, checked every hash and signature in them and the 
 worked at the first try, though its author had read the code. It did no MLS, which OpenMLS covers, and no rebase. Reading the page
 beside the code found one wrong rule, that `most` counts pieces where it counts bytes, and a dozen that were missing. The worst was whose
 index an `unknown` carries.
+
+## Stopgaps, and a settled removal that fell
+
+Checks 42 to 46 are for stopgaps, `left_out`, and a removal that waits in a backup. The first four have failed only on tampered records.
+Check 46 was tried once on 3466000 and failed: the member who had been invited again never got the restored node's message.
+
+**Two holes in 1b7164a,** which took a stopgap's roster from its sender's event. That roster was held to nothing, so a node that left a member
+out would have owed them nothing. And check 9 took a stopgap for evidence that an update had been carried out. Both are closed.
+
+**My wrong guess:** that `seat` events give a node's whole ledger. The one with which it first learns of a group gives none, which the API's
+documents do not say. My first versions of 42 and 45 failed three trial runs for that reason, and the same records pass now. For late joiners and
+wiped nodes they may have only bounds; `left_out` was held to one exact number in 95% of the cases below.
+Those three trials and a large one (seeds 901 to 903 and 911), on a build from before the last changes to the link, broke nothing.
+
+**On 8edffc1,** each seed once, on 32 cores under a load of 40 to 63:
+
+| seed | nodes | loss | messages | forks | stopgaps | 400 epochs caught up in | converged within | with one link | checks |
+|---|---|---|---|---|---|---|---|---|---|
+| 921 | 14 | 5% | 484 | 17 | 12 | 1.3 s | 0.6 s | 2.3 s | all 46 held |
+| 922 | 14 | 5% | 431 | 19 | 9 | 1.2 s | 1.1 s | 1.2 s | all 46 held |
+| 923 | 14 | 5% | 499 | 27 | 7 | 0.9 s | 0.9 s | 1.6 s | 44 held; no case for 16 and 30 |
+| 931 | 80 | 5% | 487 | 23 | 81 | 0.7 s | 6.6 s | 2.3 s | **15 failed**; no case for 16 |
+| 932 | 80 | 2% | 535 | 31 | 93 | 0.8 s | 1.8 s | 3.8 s | 45 held; no case for 16 |
+
+In all: 87 kills, 56 pauses, 21 splits, 7 holds, 5 restores and 5 wipes. Of 69,748 showings, 42% had a `left_out` above 0, though everyone was honest.
+
+**Check 15 failed for 2 of 258 settled removals,** and this time the record was kept. A small group was split from 108.6 to 113.8 s,
+and one side's members were nodes 15, 25, 35 and 51.
+
+| at | what happened |
+|---|---|
+| 112.3 s | 25 removes 35, and 15 removes 51. On the other side, 65 removes 25, and 5 removes 15 |
+| 112.6 s | The removal of 35 is settled. The members 15 and 51 hold it, and 51 has entered the epoch that carries it out |
+| 112.7 s | 51 hears of its own removal, and is out. That removal is settled at 112.9 s, when the member 25 holds it |
+| 114.1 s | After the heal, both are refused with `starter_lost_seat`. 35 and 51 stand again, also in 51's own ledger |
+| 115.6 s | 51 has been asked about the removal of 35, and withdraws it. 35 is a member at the end |
+
+The removal of 51 fell as documented: its starter and its holder were removed by people who lacked it. The removal of 35 did not. Its holder 51
+was put out by someone who *held* it, and by a removal that fell too. So 51 got its seat back, having dropped a settled removal.
+That follows the rules for [a node that is put out](../docs/protocol.md#taking-updates), and breaks nothing in the brief: the removals were on the losing branch,
+and their starters were told. But the promises, the API and the threat model of that commit gave a narrower exception than the node has. By this record, a settled removal
+falls if its starter is removed by people who lack it, and every other holder is out by then, *by whichever removal*. The check is unchanged, and the seed was not run again.
+
+**An excuse that is too wide.** Checks 6 and 14 pass over a person for whom the sender ever withdrew a question, also in messages from before that.
+A search of these five records found 15 such cases for check 6 and 5 for check 14. In none did the epoch list the removed.
