@@ -199,3 +199,31 @@ Each follows the text of `FORMAT.md`, and each made one seed pass, so each wants
   could pass both this check and that of rosters.
 - 2078177: a join that a restored starter had forgotten, and makes again, needs no new epoch to be applied.
 - 8014593, 8091973, 12004405 and two harsh seeds: see [ledger.md](ledger.md#sixteen-seeds-of-115000).
+
+## The last hundred thousand
+
+At 8edffc1, 48 of the seeds 20000000..20100000 failed. None leaked to a removed member, or showed anything twice or out of order. The swarm called
+34 late and 14 stuck after a minute. We traced those 14, one of the late ones, and four seeds that earlier runs had left (marked *). *Impossible* means
+one of the cases under [What no protocol can do](../docs/promises.md#what-no-protocol-can-do). Times are seconds of the load.
+
+| seeds | what broke | what the history shows | so it is |
+|---|---|---|---|
+| 20028584 | never shown | No disk was lost. A joiner's invitation fell, and it heard of the group by a ledger that did not name it. Three holders of its message heard its hellos, asked who it was, and did not answer, since it could not say. The one node that still had the invitation had a seat, and only those without one are asked. | **A bug, open.** Answering such a hello with the tally cures this seed. |
+| 20070831 | never saved | Two readers had the messages on disk by 24.8. Both held them back for the 10 s of `LEDGER_PATIENCE`, waiting for updates that had fallen, and gave no receipt meanwhile. One was destroyed 0.08 s after it showed them. The other and the sender still have them. | **A bug, open.** |
+| 20009914 | wrong roster | Three removed each other in a ring. One of them heard first of its own removal, which the survivors never took, so it stays out and calls its own removal refused, while they list it and have carried that out. A destroyed member has a seat on both sides. | **Open**: the limit under [Agreement](../docs/promises.md#2-agreement). We have not shown that no protocol could get the word right. |
+| 15000384* | no agreement for 41 s | The only bridge overran its 256 kbit/s radio, with 63 datagrams in flight to one peer. From 45 to 68, four in five of its datagrams with frames carried a retry, and the pieces of a joiner's ledger were lost up to 45 times. | **A bug, gone** by 8edffc1: see below. |
+| 20028246, 20040582, 20061311, 20079692, 20088626, 8007046* | never shown | Every node that had been shown the message was later wiped, destroyed or restored to before it was sealed. The sender was restored to the draft, learned that it had been removed, and said *unsent*. | Impossible: only a draft is left. |
+| 20036492, 20062936, 8301813*, 15003576* | never shown | The same, but the sender kept its seat, and sealed the draft again without a reader who had been removed. Under other seeds, the file of 15003576 also gives the row above. | The same. |
+| 20071610 | never shown | The same, and the reader's join was on no disk: all four nodes had been restored to before it. | The same. |
+| 20014677, 20052654 | unsent, then sent | The sender was removed and said *unsent*. Every node that had taken the removal was then wiped or restored, and the sender was restored to the draft. | Impossible: a removal that every disk forgets. |
+| 20006924 | never saved | One of a group of three was wiped and moved, and never invited again, so there was no second holder. | Impossible: wiped and moved. |
+| 20067027 | "late, right after 0.0 s" | A node went out, got its seat back, and was joining when it was asked. It rightly answered that it was in no epoch. `Log::stand` keeps the epoch from before it went out, so the answer seemed to differ from the log. Nothing else was found. | **The checker is wrong**, and has not been changed. |
+
+So of the 14 that were stuck, 11 are impossible, two are bugs, and one is a known limit.
+
+15000384 ran on the code of a few commits earlier, just after the window was allowed to grow. In five runs of its file at 8edffc1, four of them the slowest of forty, the
+bridge had at most 23 datagrams in flight to a peer and lost nothing more than six times. We did not find out which of the changes in between did that. The file is still hard: of
+those forty runs 8 took ten seconds or more, and the worst 23 s. Before, it was 11, and 33 s.
+
+The other 33 late seeds were not traced. All but one were right within 19 s. That one, 20000152, took 45 s, at 256 kbit/s and 28% loss, across a cut
+whose only bridge had been removed.
