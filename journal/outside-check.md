@@ -188,6 +188,7 @@ was put out by someone who *held* it, and by a removal that fell too. So 51 got 
 That follows the rules for [a node that is put out](../docs/protocol.md#taking-updates), and breaks nothing in the brief: the removals were on the losing branch,
 and their starters were told. But the promises, the API and the threat model of that commit gave a narrower exception than the node has. By this record, a settled removal
 falls if its starter is removed by people who lack it, and every other holder is out by then, *by whichever removal*. The check is unchanged, and the seed was not run again.
+The three documents have been corrected since. The node has not, so the check can fail this way again.
 
 **An excuse that is too wide.** Checks 6 and 14 pass over a person for whom the sender ever withdrew a question, also in messages from before that.
 A search of these five records found 15 such cases for check 6 and 5 for check 14. In none did the epoch list the removed.
