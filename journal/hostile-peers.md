@@ -78,6 +78,7 @@ symptom that the fuzzer looks for.
 
 `fuzz/all 3` on all but 30 lines of 563cd7d ran 100.6 million more in 106 core-minutes and found nothing:
 90 million for the decoders, 9 million for MLS, 1.5 million for the links and 100,000 for the whole node.
+The same 100.6 million at ed39982, on wire version 4 and before there was a `crowd`, found nothing either.
 
 ## A second round: stalling
 
