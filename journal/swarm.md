@@ -208,7 +208,7 @@ one of the cases under [What no protocol can do](../docs/promises.md#what-no-pro
 
 | seeds | what broke | what the history shows | so it is |
 |---|---|---|---|
-| 20028584 | never shown | No disk was lost. A joiner's invitation fell, and it heard of the group by a ledger that did not name it. Three holders of its message heard its hellos, asked who it was, and did not answer, since it could not say. The one node that still had the invitation had a seat, and only those without one are asked. | **A bug, open.** Answering such a hello with the tally cures this seed. |
+| 20028584 | never shown | No disk was lost. A joiner's invitation fell, and it heard of the group by a ledger that did not name it. Three holders of its message heard its hellos, asked who it was, and did not answer, since it could not say. The one node that still had the invitation had a seat, and only those without one are asked. | **A bug, fixed** since: such a hello is answered with the tally. The test is in `saved.rs`. |
 | 20070831 | never saved | Two readers had the messages on disk by 24.8. Both held them back for the 10 s of `LEDGER_PATIENCE`, waiting for updates that had fallen, and gave no receipt meanwhile. One was destroyed 0.08 s after it showed them. The other and the sender still have them. | **A bug, open.** |
 | 20009914 | wrong roster | Three removed each other in a ring. One of them heard first of its own removal, which the survivors never took, so it stays out and calls its own removal refused, while they list it and have carried that out. A destroyed member has a seat on both sides. | **Open**: the limit under [Agreement](../docs/promises.md#2-agreement). We have not shown that no protocol could get the word right. |
 | 15000384* | no agreement for 41 s | The only bridge overran its 256 kbit/s radio, with 63 datagrams in flight to one peer. From 45 to 68, four in five of its datagrams with frames carried a retry, and the pieces of a joiner's ledger were lost up to 45 times. | **A bug, gone** by 8edffc1: see below. |

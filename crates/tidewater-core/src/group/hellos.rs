@@ -106,8 +106,10 @@ impl Hellos {
         }
         let is_further =
             is_member && keys.branch.tag().is_some_and(|head| winner::beats(head, hello.head));
-        let is_due =
-            hello.tone == Tone::Ask || hello.tone == Tone::Tell && (is_further || !has_my_ledger);
+        // A reader whose invitation fell may have no way to be named, and so is in nobody's rounds.
+        let is_owed = !common.knows(peer) && common.mail.archive.total_for(peer) != hello.tally;
+        let has_news = is_further || !has_my_ledger || is_owed;
+        let is_due = hello.tone == Tone::Ask || hello.tone == Tone::Tell && has_news;
         if is_due && has_room {
             let answer =
                 Hello { echo: hello.listening, ..self.hello(cx, common, peer, Tone::Answer) };

@@ -179,6 +179,29 @@ fn such_a_joiner_hands_on_a_message_when_no_disk_has_its_invitation() {
     mesh.wait_for(secs(60), |mesh| mesh.inbox(2, group) == ["welcome"]);
 }
 
+#[test]
+fn such_a_joiner_gets_its_message_from_holders_who_have_no_name_for_it() {
+    let (mut mesh, group) = settled(5, 3);
+    mesh.partition([vec![0], vec![1, 2, 3], vec![4]].map(NodeSet::from_iter));
+    mesh.remove(1, group, 0);
+    mesh.add(1, group, 3);
+    mesh.add(0, group, 4);
+    mesh.send(0, group, "welcome");
+    mesh.run_for(secs(5));
+    mesh.partition([0..4, 4..5]);
+    mesh.run_for(secs(60));
+    // It hears of the group from a member who holds nothing for it.
+    mesh.partition([0..3, 3..5]);
+    mesh.wait_for(secs(120), |mesh| mesh.standing(4, group) == Some(Standing::Out));
+    [0, 3].into_iter().for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+    (1..3).for_each(|node| {
+        mesh.restart(node, NodeFault::Wipe);
+        mesh.run_for(secs(30));
+    });
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| mesh.inbox(4, group) == ["welcome"]);
+}
+
 /// This is where "eventually shown" stops: see docs/promises.md.
 #[test]
 fn a_message_whose_predecessor_died_with_its_sender_is_neither_saved_nor_shown() {
