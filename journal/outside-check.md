@@ -192,3 +192,25 @@ The three documents have been corrected since. The node has not, so the check ca
 
 **An excuse that is too wide.** Checks 6 and 14 pass over a person for whom the sender ever withdrew a question, also in messages from before that.
 A search of these five records found 15 such cases for check 6 and 5 for check 14. In none did the epoch list the removed.
+
+## Repeated on 0496813
+
+One fix to the node came after 8edffc1, on the hello of a reader whom no ledger names. No check aims at it, and it is not about
+seed 931's failure, which stands. Each seed ran once, side by side on 22 cores, while the machine's load fell from about 150 to 58:
+
+| seed | nodes | loss | messages | forks | stopgaps | 400 epochs caught up in | converged within | with one link | checks |
+|---|---|---|---|---|---|---|---|---|---|
+| 941 | 14 | 2% | 460 | 26 | 10 | 1.6 s | 0.5 s | 1.3 s | all 46 held |
+| 942 | 14 | 2% | 477 | 21 | 10 | 0.6 s | 0.8 s | 2.8 s | all 46 held |
+| 943 | 14 | 2% | 486 | 22 | 6 | 0.8 s | 0.8 s | 1.9 s | 45 held; no case for 16 |
+| 951 | 80 | 5% | 528 | 23 | 72 | 0.7 s | 3.5 s | 2.2 s | 45 held; no case for 16 |
+
+In all: 44,727 showings, 69 kills, 42 pauses, 15 splits, 6 holds of 3 to 14.5 s, 4 restores and 4 wipes. No seed drew 10% loss.
+Only 951 withdrew a question, and it passes checks 6 and 14 also without their excuse for that.
+
+**An independent review of 940f872: no check was weakened.** Check 9 is stricter, and the other 40 that existed judge as before. The old judge and the new were
+given the 239 tampered records of both versions: they differ on three, which only the new check 9 catches. The new aside comes last, so the
+workload before it is the same. Two of the new checks have a gap. Check 44 counts the 30 s from the sender's own event, and not from the stopgap's making.
+Check 46 does not confirm that the removal was still unsigned when the backup was made.
+
+Reading the list beside the brief, the README and the promises found what are now its rows 56 to 58. They are not checked here.
