@@ -55,7 +55,8 @@ and found its dead relays by timeouts, one row in two.
 | its heal, s: mean and range | 20.8; 14 to 26 | 22.3; 13 to 30 |
 
 It stops as soon as answers are slow, since [a search that grew under overload](large-meshes.md#the-collapse-that-the-simulator-could-not-show) once
-brought a thousand processes down.
+brought a thousand processes down. That may not be enough:
+[late.toml has collapsed again](../docs/performance.md#late-can-collapse) since, and the muster is one of four suspects.
 
 ## Large items
 
