@@ -182,6 +182,17 @@ impl Ledger {
         &self.seats
     }
 
+    /// Everyone who stands in the past of these heads, in order of ID, if it holds them all.
+    pub fn standing_at(&self, heads: &[UpdateId]) -> Option<Vec<PersonId>> {
+        self.holds_all(heads).then_some(())?;
+        if self.heads.iter().all(|head| heads.contains(head)) {
+            return Some(self.seats.standing().to_vec());
+        }
+        let past = self.updates().zip(self.ancestry(heads.iter().copied()));
+        let past = Ledger::of(self.group, past.filter_map(|(update, is)| is.then_some(update)));
+        Some(past.seats.standing().to_vec())
+    }
+
     /// Equal for two ledgers exactly when they hold the same updates.
     pub fn digest(&self) -> [u8; 12] {
         self.digest
