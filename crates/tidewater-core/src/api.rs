@@ -129,6 +129,15 @@ pub struct Event {
 pub enum Happening {
     /// Another member's message is shown. These events, in order, are the inbox.
     Shown(Message),
+    /// A message is offered out of turn, because an earlier one from its sender is missing. If that
+    /// one comes, both are then shown in order, this one under the same ID. The sender may be this
+    /// node, when it gets its messages back after losing its disk.
+    Ahead(Message),
+    /// A message has come after later ones from its sender were shown, so it has no place in the
+    /// inbox. That takes a sender whose disk was put back to a backup.
+    Late(Message),
+    /// This person signed a message that can't be opened, which no honest node does.
+    Unreadable(PersonId),
     /// This node accepted a message of its own, or got one back after losing its disk.
     Accepted(Message),
     /// One of this node's messages changed state.

@@ -52,7 +52,12 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
             by: people.node(change.by)?,
         },
         api::Happening::Standing(place) => Happening::Standing(standing(*place)),
-        api::Happening::Named(_) => return Ok(None),
+        api::Happening::Named(_) | api::Happening::Ahead(_) | api::Happening::Late(_) => {
+            return Ok(None);
+        }
+        api::Happening::Unreadable(sender) => {
+            bail!("honest node {} sent what can't be opened", people.node(*sender)?)
+        }
         api::Happening::Twins(twins) => {
             bail!("honest node {} was accused of twins", people.node(twins.sender)?)
         }

@@ -10,7 +10,9 @@ use super::{Entry, Place, entry::stored, read_marks, search, window};
 pub(super) fn events(db: &Connection, events: &[Event]) -> Result<()> {
     for event in events {
         match &event.what {
-            Happening::Shown(shown) => message(db, event, shown, true)?,
+            Happening::Shown(shown) | Happening::Ahead(shown) | Happening::Late(shown) => {
+                message(db, event, shown, true)?
+            }
             Happening::Accepted(mine) => message(db, event, mine, false)?,
             Happening::Delivery(delivery) => {
                 db.prepare_cached("UPDATE entry SET delivery = ? WHERE id = ? AND grp = ?")?
@@ -22,9 +24,10 @@ pub(super) fn events(db: &Connection, events: &[Event]) -> Result<()> {
             Happening::Epoch(_)
             | Happening::Stopgap(_)
             | Happening::Standing(Standing::Joining) => {}
-            Happening::Standing(_) | Happening::Named(_) | Happening::Twins(_) => {
-                notice(db, event, None)?
-            }
+            Happening::Standing(_)
+            | Happening::Named(_)
+            | Happening::Twins(_)
+            | Happening::Unreadable(_) => notice(db, event, None)?,
         }
     }
     Ok(())
