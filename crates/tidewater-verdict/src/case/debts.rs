@@ -14,6 +14,13 @@ pub struct Debt {
     pub repaid: Repaid,
 }
 
+impl Debt {
+    /// Whether it counts in the figures: it was shown at some time, or is still owed.
+    pub fn stands(&self) -> bool {
+        self.repaid != Repaid::Excused || self.first_shown.is_some()
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Repaid {
     Yes,

@@ -96,7 +96,7 @@ impl Mesh {
             | Fault::Wipe(nodes)
             | Fault::Destroy(nodes)
             | Fault::Move(nodes) => return self.set_running(at, nodes, false),
-            Fault::Backup(_) | Fault::Clock { .. } => return,
+            Fault::Backup(_) | Fault::Roam { .. } | Fault::Clock { .. } => return,
         }
         self.rewire(at);
     }

@@ -20,7 +20,8 @@ pub use updates::{UpdateFacts, Word};
 
 use crate::{
     history::{
-        Entry, FORMAT, Fault, Group, Happening, Header, Micros, Mode, Node, Outcome, Phase, Record,
+        Cells, Entry, FORMAT, Fault, Group, Happening, Header, Micros, Mode, Node, Offered,
+        Outcome, Phase, Record,
     },
     limits::{EVENT_LAG_US, SECOND_US},
 };
@@ -44,6 +45,9 @@ pub struct Facts {
     pub groups: BTreeMap<Group, GroupFacts>,
     /// When, bytes and datagrams.
     pub air: Vec<(Micros, u64, u64)>,
+    pub cells: Cells,
+    /// For each cell.
+    pub offered: Vec<Offered>,
     pub old_states_max: u64,
     pub skipped: u64,
     pub rejected: BTreeMap<String, u64>,
@@ -70,6 +74,11 @@ impl Facts {
             }
             Entry::Phase(phase) => drop(self.phases.entry(*phase).or_insert(now.at)),
             Entry::Links(links) => self.mesh.set_links(now.at, links),
+            Entry::Cells(cells) if cells.is_sound(self.nodes.len()) => self.cells = cells.clone(),
+            Entry::Cells(_) => return Err("the cells are not a tree that holds every node".into()),
+            Entry::Fault(Fault::Roam { to, .. }) if *to >= self.cells.cells.len().max(1) => {
+                return Err(format!("there is no cell {to}"));
+            }
             Entry::Fault(fault) => self.fault(fault),
             Entry::Call(call) => {
                 let facts = CallFacts::new(call, now, self.node(call.node).life());
@@ -103,6 +112,7 @@ impl Facts {
                 self.nodes[*node as usize].usage = Some([*rss_mb, *cpu_ms_per_s, *disk_mb]);
             }
             Entry::Air { bytes, datagrams } => self.air.push((now.at, *bytes, *datagrams)),
+            Entry::Offered(offered) => self.add_offered(offered),
             Entry::Skipped(_) => self.skipped += 1,
             Entry::Note(note) if self.notes.contains(note) => {}
             Entry::Note(note) => self.notes.push(note.clone()),
@@ -148,6 +158,14 @@ impl Facts {
 
     fn group(&mut self, group: Group) -> Result<&mut GroupFacts, String> {
         self.groups.get_mut(&group).ok_or_else(|| format!("group {group} was never announced"))
+    }
+
+    fn add_offered(&mut self, offered: &[Offered]) {
+        self.offered.resize(self.cells.cells.len(), Offered::default());
+        for (sum, part) in self.offered.iter_mut().zip(offered) {
+            sum.air_us += part.air_us;
+            sum.uplink_us += part.uplink_us;
+        }
     }
 
     fn fault(&mut self, fault: &Fault) {

@@ -1,6 +1,7 @@
 //! The report's figures. Like the promises, each is gathered one group at a time.
 
 mod accord;
+mod airtime;
 mod distribution;
 mod heals;
 mod rejoins;
@@ -9,6 +10,7 @@ mod updates;
 mod waits;
 
 pub use accord::Accord;
+pub use airtime::{Airtime, Floors};
 pub use distribution::{Distribution, Sample};
 pub use heals::{Heal, Heals};
 pub use rejoins::Rejoins;
@@ -25,6 +27,7 @@ pub struct Figures {
     pub accord: Accord,
     pub rejoins: Rejoins,
     pub forks: Forks,
+    pub floors: Floors,
 }
 
 impl Figures {
@@ -36,6 +39,7 @@ impl Figures {
             accord: Accord::new(),
             rejoins: Rejoins::default(),
             forks: Forks::default(),
+            floors: Floors::new(run),
         }
     }
 
@@ -46,6 +50,7 @@ impl Figures {
         self.accord.measure(case);
         self.rejoins.measure(case);
         self.forks.measure(case);
+        self.floors.measure(case);
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// What the floor of the air figure allows for each owed pair, besides the text.
-const FLOOR_OVERHEAD_BYTES: u64 = 128;
+pub(super) const FLOOR_OVERHEAD_BYTES: u64 = 128;
 
 const SIZE_CLASSES: [(&str, std::ops::RangeInclusive<usize>); 3] =
     [("3-9", 3..=9), ("10-99", 10..=99), ("100-500", 100..=usize::MAX)];
@@ -118,10 +118,11 @@ impl Waits {
         let since_load = due.saturating_sub(case.run.began(Phase::Load));
         let [shown_then, backlog_then] = self.buckets.entry(since_load / BUCKET_US).or_default();
         let mut live = Vec::new();
-        for Debt { reader, first_shown, repaid } in case.debts(message) {
+        for debt in case.debts(message) {
+            let Debt { reader, first_shown, repaid } = debt;
             self.never_shown += u64::from(matches!(repaid, Repaid::No { .. }));
             self.excused += u64::from(repaid == Repaid::Excused);
-            if repaid == Repaid::Excused && first_shown.is_none() {
+            if !debt.stands() {
                 continue;
             }
             self.floor_bytes += u64::from(text.0) + FLOOR_OVERHEAD_BYTES;

@@ -19,7 +19,7 @@ pub use event::{
 };
 pub use file::{Reader, Writer, merge};
 pub use id::{Id, Text};
-pub use world::{Between, Fault, Links};
+pub use world::{Between, Cell, CellIndex, Cells, Channel, Fault, Links, Offered};
 
 /// The version of this format.
 pub const FORMAT: u32 = 1;
@@ -50,6 +50,8 @@ pub enum Entry {
         /// Its first members, the founder first.
         members: Vec<Node>,
     },
+    /// The mesh has these cells. It comes before the load.
+    Cells(Cells),
     /// A phase begins. Set-up begins with the header, with every node running on clean links.
     Phase(Phase),
     /// The links are these from now on: written when load begins, and for each `set_link`.
@@ -100,6 +102,8 @@ pub enum Entry {
         /// Lost or not.
         datagrams: u64,
     },
+    /// For each cell, what this machine's part of the mesh offered it after set-up.
+    Offered(Vec<Offered>),
     /// An action found no eligible node. The text says which action.
     Skipped(String),
     /// Something that the report must say, such as that a power loss was only a kill.

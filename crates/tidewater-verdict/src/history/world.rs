@@ -30,6 +30,59 @@ pub struct Between {
     pub cut: Option<bool>,
 }
 
+/// A cell's position in [`Cells::cells`].
+pub type CellIndex = usize;
+
+/// The tree of a scenario's `[[cells]]`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cells {
+    /// Each comes after its parent.
+    pub cells: Vec<Cell>,
+    /// Where each node is until it roams.
+    pub homes: Vec<CellIndex>,
+}
+
+impl Cells {
+    /// Whether it is a tree in which each of this many nodes has a place.
+    pub(crate) fn is_sound(&self, nodes: usize) -> bool {
+        let mut parents = self.cells.iter().map(|cell| cell.parent).enumerate();
+        parents.all(|(cell, parent)| parent.map_or(cell == 0, |parent| parent < cell))
+            && self.homes.len() == nodes
+            && self.homes.iter().all(|home| *home < self.cells.len())
+    }
+}
+
+/// An access point or a router.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cell {
+    /// The name of its `[[cells]]`.
+    pub name: String,
+    /// None for the root.
+    pub parent: Option<CellIndex>,
+    /// What its nodes share.
+    pub air: Option<Channel>,
+    /// The way to its parent.
+    pub uplink: Option<Channel>,
+}
+
+/// How long a datagram takes up a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Channel {
+    /// The rate of its bytes.
+    pub kbit_s: f64,
+    /// What it costs besides.
+    pub packet_us: f64,
+}
+
+/// How much time a cell's channels were asked for, also by datagrams that they dropped.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offered {
+    /// Of its air.
+    pub air_us: u64,
+    /// Of its uplink.
+    pub uplink_us: u64,
+}
+
 /// A scenario's event, naming only the nodes that it really acted on.
 ///
 /// A fault that stops a node is written after the last event read from that process, and one that
@@ -70,6 +123,15 @@ pub enum Fault {
     Destroy(Vec<Node>),
     /// Killed and given new addresses. A [`Fault::Start`] follows.
     Move(Vec<Node>),
+    /// They walked to another cell. Those that were running still are.
+    Roam {
+        /// The nodes.
+        nodes: Vec<Node>,
+        /// Their new cell.
+        to: CellIndex,
+        /// Whether they got new addresses there, as they do unless the mesh is bridged.
+        new_address: bool,
+    },
     /// Their wall clocks are wrong from now on.
     Clock {
         /// The nodes.
@@ -97,6 +159,7 @@ impl Fault {
             | Fault::Wipe(nodes)
             | Fault::Destroy(nodes)
             | Fault::Move(nodes)
+            | Fault::Roam { nodes, .. }
             | Fault::Clock { nodes, .. } => std::slice::from_ref(nodes),
         };
         sets.iter().flatten().copied()
@@ -119,6 +182,7 @@ impl Fault {
             Fault::Wipe(_) => "wipe",
             Fault::Destroy(_) => "destroy",
             Fault::Move(_) => "move",
+            Fault::Roam { .. } => "roam",
             Fault::Clock { .. } => "clock",
         }
     }

@@ -22,7 +22,7 @@ impl Report {
             promises::check(&case, &mut findings);
             figures.measure(&case);
         }
-        let Figures { mut waits, mut updates, heals, accord, mut rejoins, forks } = figures;
+        let Figures { mut waits, mut updates, heals, accord, mut rejoins, forks, floors } = figures;
         let usage = |figure: usize| {
             let values = run.nodes.iter().filter_map(|node| Some(node.usage?[figure]));
             values.collect::<Sample>().distribution()
@@ -31,7 +31,9 @@ impl Report {
             bytes: run.air.iter().map(|&(_, bytes, _)| bytes).sum(),
             datagrams: run.air.iter().map(|&(_, _, datagrams)| datagrams).sum(),
             floor_bytes: waits.floor_bytes,
+            by_second: air_by_second(run),
         };
+        let air_over_floor = ratio(air.bytes as f64, air.floor_bytes as f64);
         let attacks = run.groups.values().flat_map(|group| &group.attacks);
         let promises = Promise::ALL.map(|promise| (promise, findings.tally(promise))).into();
         findings.violations.sort_by_key(|violation| violation.clause);
@@ -61,6 +63,7 @@ impl Report {
             rejoin_commits_processed: rejoins.commits_processed.distribution(),
             forks: forks.count,
             air,
+            airtime: floors.finish(run),
             old_states_max: run.old_states_max,
             rss_mb: usage(0),
             cpu_ms_per_s: usage(1),
@@ -68,7 +71,7 @@ impl Report {
             notes: notes(header, run),
             diagnostics: Diagnostics {
                 broken: findings.broken,
-                air_over_floor: ratio(air.bytes as f64, air.floor_bytes as f64),
+                air_over_floor,
                 load_bytes_per_node_per_s: load_air(run),
                 rejected: run.rejected.clone(),
                 attack_tries: attacks.clone().map(|attack| attack.tried).sum(),
@@ -107,6 +110,17 @@ fn load_air(run: &Facts) -> Option<f64> {
     let quiet = run.began(Phase::Quiet);
     let bytes: u64 = run.air.iter().filter(|&&(at, ..)| at <= quiet).map(|air| air.1).sum();
     ratio(bytes as f64, run.seconds(quiet) * run.nodes.len() as f64)
+}
+
+/// A record counts what was sent before it, and is written just after a whole second of the load.
+fn air_by_second(run: &Facts) -> Vec<u64> {
+    let (load, quiet) = (run.began(Phase::Load), run.began(Phase::Quiet));
+    let nearest_second = |at: u64| ((at.saturating_sub(load) + SECOND_US / 2) / SECOND_US).max(1);
+    let mut seconds = vec![0; nearest_second(quiet) as usize];
+    for &(at, bytes, _) in run.air.iter().filter(|&&(at, ..)| at <= quiet) {
+        seconds[nearest_second(at) as usize - 1] += bytes;
+    }
+    seconds
 }
 
 fn air_over_time(run: &Facts) -> Vec<(f64, f64)> {

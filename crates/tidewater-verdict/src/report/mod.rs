@@ -12,7 +12,8 @@ use serde::Serialize;
 use crate::{Error, history::Mode};
 pub use crate::{
     figures::{
-        Bucket, Distribution, EpochTree, Heal, MessageCounts, TreeEpoch, UpdateCounts, Wait,
+        Airtime, Bucket, Distribution, EpochTree, Heal, MessageCounts, TreeEpoch, UpdateCounts,
+        Wait,
     },
     promises::{Clause, Promise, Tally, Violation},
 };
@@ -71,6 +72,8 @@ pub struct Report {
     pub forks: u64,
     /// All that nodes sent after set-up.
     pub air: Air,
+    /// With cells, the use of each kind of channel.
+    pub airtime: BTreeMap<String, Airtime>,
     /// The most superseded key states that one node held for one group at once.
     pub old_states_max: u64,
     /// Peak memory, over real processes.
@@ -86,7 +89,7 @@ pub struct Report {
 }
 
 /// What went over the air.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Air {
     /// With 28 bytes of header a datagram.
     pub bytes: u64,
@@ -94,6 +97,8 @@ pub struct Air {
     pub datagrams: u64,
     /// The text's length + 128 for each owed pair.
     pub floor_bytes: u64,
+    /// The bytes of each second of the load.
+    pub by_second: Vec<u64>,
 }
 
 /// Figures that help with tuning, and what the plots are drawn from. Times are in seconds since

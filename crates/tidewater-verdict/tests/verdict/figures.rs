@@ -1,4 +1,4 @@
-use tidewater_verdict::report::Distribution;
+use tidewater_verdict::report::{Airtime, Distribution};
 
 use crate::story::*;
 
@@ -139,4 +139,33 @@ fn a_rejoin_ends_when_the_node_has_caught_up_and_been_heard() {
     assert_eq!(summary(report.rejoin_epochs_behind), (2, 5.0, 5.0));
     assert_eq!(summary(report.rejoin_commits_processed), (2, 0.0, 5.0));
     assert_eq!(report.diagnostics.rejoins_without_probe, 1);
+}
+
+#[test]
+fn the_floor_of_the_airtime_takes_each_air_for_each_member_and_each_uplink_once() {
+    let mut story = Story::new();
+    // A datagram of 228 bytes takes 1 ms of either.
+    let air = Some(Channel { kbit_s: 2280.0, packet_us: 200.0 });
+    let uplink = Some(Channel { kbit_s: 1824.0, packet_us: 0.0 });
+    let root = Cell { name: "hill".into(), parent: None, air: None, uplink: None };
+    let ap = Cell { name: "ap".into(), parent: Some(0), air, uplink };
+    let cells = vec![root, ap.clone(), ap.clone(), ap.clone(), ap];
+    story.write(Entry::Cells(Cells { cells, homes: vec![1, 1, 2, 2, 4, 4] }));
+    for roamer in [vec![], vec![3]] {
+        story.fault(Fault::Roam { nodes: roamer, to: 3, new_address: false });
+        let message = story.send(0);
+        story.deliver(message, &[1, 2, 3]);
+        story.wait(1000);
+        story.write(Entry::Air { bytes: 700, datagrams: 1 });
+    }
+    let offered = [0, 8000, 4000, 4000, 0].map(|air_us| Offered { air_us, uplink_us: 0 });
+    story.write(Entry::Offered(offered.into()));
+    let report = story.holds();
+    assert_eq!(report.air.by_second, [700, 700]);
+    let ms = |name: &str| {
+        let Airtime { offered, most, floor } = report.airtime[name];
+        [offered, most, floor].map(|share| (share * report.diagnostics.quiet_s * 1e5).round() / 1e2)
+    };
+    assert_eq!((ms("ap.air"), ms("ap.uplink")), ([4.0, 8.0, 2.0], [0.0, 0.0, 1.25]));
+    assert_eq!(report.airtime.len(), 2);
 }

@@ -1,0 +1,114 @@
+//! How much of each channel's time the nodes asked for, and how much their messages needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+
+use super::waits::FLOOR_OVERHEAD_BYTES;
+use crate::{
+    case::Case,
+    facts::Facts,
+    history::{Cell, CellIndex, Channel, Fault, Micros, Node, Phase},
+    limits::SECOND_US,
+};
+
+/// IPv4's and UDP's.
+const HEADER_BYTES: u64 = 28;
+
+/// The use of one kind of channel. Each figure is a time after set-up, over the load's duration.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Airtime {
+    /// What the mean channel was offered, dropped or not.
+    pub offered: f64,
+    /// The same for the busiest.
+    pub most: f64,
+    /// What the mean one needs to carry each message once to all who are owed it.
+    pub floor: f64,
+}
+
+/// For each cell, the microseconds that messages need of its air and of its uplink.
+pub struct Floors {
+    air_us: Vec<f64>,
+    uplink_us: Vec<f64>,
+    /// When each node that roamed did so, and to where.
+    roams: BTreeMap<Node, Vec<(Micros, CellIndex)>>,
+}
+
+impl Floors {
+    pub fn new(run: &Facts) -> Floors {
+        let mut roams = BTreeMap::<Node, Vec<_>>::new();
+        for (at, fault) in &run.faults {
+            if let Fault::Roam { nodes, to, .. } = fault {
+                nodes.iter().for_each(|node| roams.entry(*node).or_default().push((*at, *to)));
+            }
+        }
+        let zeros = vec![0.0; run.cells.cells.len()];
+        Floors { air_us: zeros.clone(), uplink_us: zeros, roams }
+    }
+
+    pub fn measure(&mut self, case: &Case) {
+        let cells = &case.run.cells.cells;
+        for message in case.group.messages.iter().filter(|_| !cells.is_empty()) {
+            let (Some(call), Some(text)) = (message.call, message.text()) else { continue };
+            let bits = 8 * (u64::from(text.0) + FLOOR_OVERHEAD_BYTES + HEADER_BYTES);
+            let time_us = |channel: Option<Channel>| {
+                channel.map_or(0.0, |it| it.packet_us + bits as f64 * 1e3 / it.kbit_s)
+            };
+            let debts = case.debts(message).into_iter().filter(|debt| debt.stands());
+            let mut places: Vec<_> =
+                debts.map(|debt| self.cell_of(case.run, debt.reader, call.due)).collect();
+            if places.is_empty() {
+                continue;
+            }
+            places.push(self.cell_of(case.run, message.sender, call.due));
+            places.iter().for_each(|&cell| self.air_us[cell] += time_us(cells[cell].air));
+            for cell in uplinks_joining(cells, places) {
+                self.uplink_us[cell] += time_us(cells[cell].uplink);
+            }
+        }
+    }
+
+    /// The figures for `NAME.air` and `NAME.uplink`, for each name whose cells have that channel.
+    pub fn finish(self, run: &Facts) -> BTreeMap<String, Airtime> {
+        let mut channels = BTreeMap::<String, Vec<(f64, f64)>>::new();
+        for (index, cell) in run.cells.cells.iter().enumerate() {
+            let offered = run.offered.get(index).copied().unwrap_or_default();
+            for (kind, channel, offered_us, floor_us) in [
+                ("air", cell.air, offered.air_us, self.air_us[index]),
+                ("uplink", cell.uplink, offered.uplink_us, self.uplink_us[index]),
+            ] {
+                if channel.is_some() {
+                    let name = format!("{}.{kind}", cell.name);
+                    channels.entry(name).or_default().push((offered_us as f64, floor_us));
+                }
+            }
+        }
+        let load_us = run.seconds(run.began(Phase::Quiet)) * SECOND_US as f64;
+        let share = |time_us: f64| (time_us / load_us.max(1.0) * 1e6).round() / 1e6;
+        let figures = |(name, times): (String, Vec<(f64, f64)>)| {
+            let (offered, floors): (Vec<f64>, Vec<f64>) = times.into_iter().unzip();
+            let mean = |times: &[f64]| share(times.iter().sum::<f64>() / times.len() as f64);
+            let most = share(offered.iter().copied().fold(0.0, f64::max));
+            (name, Airtime { offered: mean(&offered), most, floor: mean(&floors) })
+        };
+        channels.into_iter().map(figures).collect()
+    }
+
+    fn cell_of(&self, run: &Facts, node: Node, at: Micros) -> CellIndex {
+        let mut roams = self.roams.get(&node).into_iter().flatten();
+        roams.rfind(|(when, _)| *when <= at).map_or(run.cells.homes[node as usize], |roam| roam.1)
+    }
+}
+
+/// The cells whose uplinks make up the smallest tree that joins these places.
+fn uplinks_joining(cells: &[Cell], places: Vec<CellIndex>) -> Vec<CellIndex> {
+    let (mut apart, mut uplinks) = (BTreeSet::from_iter(places), Vec::new());
+    // A parent comes before its children, so the last cell is above none of the others.
+    while apart.len() > 1
+        && let Some(cell) = apart.pop_last()
+    {
+        uplinks.push(cell);
+        apart.extend(cells[cell].parent);
+    }
+    uplinks
+}
