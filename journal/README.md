@@ -27,6 +27,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [store](store.md) | How to sync often to an encrypted database? |
 | | [driver](driver.md) | How many threads? |
 | | [local secrets](local-secrets.md) | How are the identity and the API's token kept? |
+| | [randomness](randomness.md) | What does one copy of a node's memory foretell? |
 | | [app](app.md) | What is the app made of? |
 | attacks | [hostile peers](hostile-peers.md) | What does a lying peer get away with? |
 | | [twins](twins.md) | How is a sender caught who tells two people different things? |

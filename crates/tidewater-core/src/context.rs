@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha20Rng;
+use rand::RngExt;
 
 use crate::{
     api::Stats,
     codec,
     disk::SyncMark,
+    entropy::Entropy,
     epochs::{keyring::Known, roster::Roster},
     identity::{Identity, Profile},
     ids::{GroupId, PersonId, Run},
@@ -93,7 +93,7 @@ pub struct Context {
     /// The MLS client.
     pub mls: Mls,
     /// All randomness.
-    pub rng: ChaCha20Rng,
+    pub rng: Entropy,
     /// The counts that concern epochs.
     pub stats: Stats,
     /// How many groups share the node's idle traffic.
@@ -114,7 +114,7 @@ impl Context {
         identity: Identity,
         mut records: Records,
         advertise: SocketAddr,
-        mut rng: ChaCha20Rng,
+        mut rng: Entropy,
         now: Now,
     ) -> Context {
         let mls = Mls::new(identity.clone(), &mut rng);
@@ -126,12 +126,8 @@ impl Context {
             unix_s: now.unix_s,
             me: identity.id(),
             run: rng.random(),
-            links: Links::new(
-                identity.clone(),
-                own.profile().version,
-                ChaCha20Rng::from_rng(&mut rng),
-            ),
-            tunnels: Tunnels::new(Links::new(identity.clone(), 0, ChaCha20Rng::from_rng(&mut rng))),
+            links: Links::new(identity.clone(), own.profile().version, rng.clone()),
+            tunnels: Tunnels::new(Links::new(identity.clone(), 0, rng.clone())),
             identity,
             own,
             records,

@@ -1,8 +1,8 @@
 //! Tidewater's protocol, without I/O.
 //!
 //! A [`Node`] takes datagrams, commands and the time, and gives datagrams, events and a deadline.
-//! It reads and writes a [`Disk`] that its driver syncs, and all its randomness comes from one
-//! seed. The daemon and the simulator are two thin drivers of it.
+//! It reads and writes a [`Disk`] that its driver syncs, and all its randomness comes from the
+//! driver too. The daemon and the simulator are two thin drivers of it.
 //!
 //! The three rules that the promises turn on are each one short function:
 //! [the winner](epochs::winner::beats), [the send gate](messages::gate::is_open), and the read-key
@@ -16,6 +16,7 @@ pub mod api;
 pub mod codec;
 mod context;
 mod disk;
+mod entropy;
 pub mod epochs;
 pub mod forensics;
 mod group;
@@ -39,6 +40,7 @@ mod tunnels;
 pub mod wire;
 
 pub use disk::{Disk, Row, SyncMark, SyncNeed};
+pub use entropy::Entropy;
 pub use identity::{Identity, safety_number};
 pub use ids::{
     EpochHash, GroupId, KeyFingerprint, MessageId, Number, ParseIdError, PersonId, Run, UpdateId,

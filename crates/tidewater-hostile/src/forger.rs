@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha20Rng;
+use rand::RngExt;
 use tidewater_core::{
-    Disk, GroupId, Identity, Number, PersonId,
+    Disk, Entropy, GroupId, Identity, Number, PersonId,
     api::Content,
     codec::{self, Bytes},
     epochs::{
@@ -80,13 +79,13 @@ pub struct Forger {
     pub head: Forged,
     /// Their MLS client.
     pub mls: Mls,
-    rng: ChaCha20Rng,
+    rng: Entropy,
 }
 
 impl Forger {
     /// Takes what is on a member's disk. The identity need not be that member's.
     pub fn new(identity: Identity, disk: &dyn Disk, group: GroupId) -> Forger {
-        let mut rng = ChaCha20Rng::from_seed(*identity.derive_key("forger"));
+        let mut rng = Entropy::new(*identity.derive_key("forger"));
         let (epoch, state) = forensics::head(disk, group).expect("the disk is a member's");
         Forger {
             mls: Mls::new(identity.clone(), &mut rng),

@@ -2,10 +2,8 @@
 
 use std::net::SocketAddr;
 
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
 use tidewater_core::{
-    GroupId, Identity, Instant, PersonId, Transmit, codec,
+    Entropy, GroupId, Identity, Instant, PersonId, Transmit, codec,
     link::{Class, Event, Links},
     mls::ReadKey,
     wire::{Frame, Talk},
@@ -23,7 +21,7 @@ pub struct Intruder {
 impl Intruder {
     /// To its peers, it is this person's node after a restart.
     pub fn new(identity: Identity) -> Intruder {
-        let rng = ChaCha20Rng::from_seed(*identity.derive_key("intruder"));
+        let rng = Entropy::new(*identity.derive_key("intruder"));
         let links = Links::new(identity, 0, rng);
         Intruder { links, now: Instant::default(), heard: Vec::new(), taken: 0 }
     }

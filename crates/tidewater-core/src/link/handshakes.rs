@@ -6,7 +6,6 @@
 use std::{collections::VecDeque, net::SocketAddr};
 
 use rand::RngExt;
-use rand_chacha::ChaCha20Rng;
 
 use super::{
     Event, Transmit,
@@ -16,6 +15,7 @@ use super::{
 };
 use crate::{
     codec,
+    entropy::Entropy,
     identity::Identity,
     ids::PersonId,
     time::{Allowance, Instant},
@@ -35,7 +35,7 @@ struct Answered {
 pub struct Handshakes {
     identity: Identity,
     greeting: Greeting,
-    pub rng: ChaCha20Rng,
+    pub rng: Entropy,
     answered: VecDeque<Answered>,
     answers: Allowance,
     hints: Allowance,
@@ -46,7 +46,7 @@ pub struct Handshakes {
 }
 
 impl Handshakes {
-    pub fn new(identity: Identity, profile_version: u64, mut rng: ChaCha20Rng) -> Handshakes {
+    pub fn new(identity: Identity, profile_version: u64, mut rng: Entropy) -> Handshakes {
         Handshakes {
             greeting: Greeting { person: identity.id(), boot: rng.random(), profile_version },
             identity,

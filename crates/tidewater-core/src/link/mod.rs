@@ -40,7 +40,6 @@ use path::{Path, RoundTrip};
 use peer::{Dial, Peer};
 use peers::Peers;
 use rand::RngExt;
-use rand_chacha::ChaCha20Rng;
 pub use sites::Distances;
 use sites::RollCall;
 use survey::Survey;
@@ -48,6 +47,7 @@ use survey::Survey;
 use crate::{
     MAX_DATAGRAM_BYTES, WIRE_VERSION,
     api::{self, Stats},
+    entropy::Entropy,
     identity::Identity,
     ids::PersonId,
     time::{Instant, earliest},
@@ -117,7 +117,7 @@ pub struct Links<T> {
 
 impl<T> Links<T> {
     /// No links yet.
-    pub fn new(identity: Identity, profile_version: u64, rng: ChaCha20Rng) -> Links<T> {
+    pub fn new(identity: Identity, profile_version: u64, rng: Entropy) -> Links<T> {
         Links {
             peers: Peers::new(),
             handshakes: Handshakes::new(identity, profile_version, rng),

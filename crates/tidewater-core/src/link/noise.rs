@@ -8,8 +8,7 @@
 //! sealed    to:3 number:3     ciphertext            (the first byte of an index is 16 or more)
 //! ```
 
-use rand::{Rng, RngExt, SeedableRng};
-use rand_chacha::ChaCha20Rng;
+use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 use snow::{
     HandshakeState, StatelessTransportState,
@@ -20,6 +19,7 @@ use snow::{
 
 use crate::{
     WIRE_VERSION, codec,
+    entropy::Entropy,
     identity::{Identity, link_key},
     ids::PersonId,
 };
@@ -36,7 +36,7 @@ const HANDSHAKE_BYTES: usize = 200;
 pub struct Index([u8; 3]);
 
 impl Index {
-    pub fn random(rng: &mut ChaCha20Rng) -> Index {
+    pub fn random(rng: &mut Entropy) -> Index {
         Index([rng.random_range(16..=255), rng.random(), rng.random()])
     }
 }
@@ -111,7 +111,7 @@ impl Opening {
         greeting: Greeting,
         to: PersonId,
         index: Index,
-        rng: &mut ChaCha20Rng,
+        rng: &mut Entropy,
     ) -> Option<Opening> {
         let (secret, remote) = (identity.link_secret(), link_key(to)?);
         let builder = builder(&secret[..], rng)?.remote_public_key(&remote).ok()?;
@@ -138,7 +138,7 @@ pub fn answer(
     greeting: Greeting,
     (index, remote): (Index, Index),
     noise: &[u8],
-    rng: &mut ChaCha20Rng,
+    rng: &mut Entropy,
 ) -> Option<(Greeting, Session, Vec<u8>)> {
     let secret = identity.link_secret();
     let mut state = builder(&secret[..], rng)?.build_responder().ok()?;
@@ -163,15 +163,14 @@ fn read(state: &mut HandshakeState, noise: &[u8]) -> Option<Greeting> {
     codec::decode(&payload[..length])
 }
 
-fn builder<'a>(secret: &'a [u8], rng: &mut ChaCha20Rng) -> Option<snow::Builder<'a>> {
+fn builder<'a>(secret: &'a [u8], rng: &mut Entropy) -> Option<snow::Builder<'a>> {
     let pattern = "Noise_IK_25519_ChaChaPoly_SHA256".parse().ok()?;
-    let builder =
-        snow::Builder::with_resolver(pattern, Box::new(Seeded(ChaCha20Rng::from_rng(rng))));
+    let builder = snow::Builder::with_resolver(pattern, Box::new(Seeded(rng.clone())));
     builder.prologue(b"tidewater link").ok()?.local_private_key(secret).ok()
 }
 
-/// Snow's own primitives, with randomness from the node's seed.
-struct Seeded(ChaCha20Rng);
+/// Snow's own primitives, with the node's randomness.
+struct Seeded(Entropy);
 
 impl types::Random for Seeded {
     fn try_fill_bytes(&mut self, dest: &mut [u8]) -> Result<(), snow::Error> {
@@ -182,7 +181,7 @@ impl types::Random for Seeded {
 
 impl CryptoResolver for Seeded {
     fn resolve_rng(&self) -> Option<Box<dyn types::Random>> {
-        Some(Box::new(Seeded(ChaCha20Rng::from_seed(self.0.get_seed()))))
+        Some(Box::new(Seeded(self.0.clone())))
     }
 
     fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn types::Dh>> {

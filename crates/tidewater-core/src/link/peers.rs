@@ -6,7 +6,6 @@ use std::{
 };
 
 use rand::RngExt;
-use rand_chacha::ChaCha20Rng;
 
 use super::{
     Class, Event,
@@ -15,7 +14,7 @@ use super::{
     peer::Peer,
     search::Search,
 };
-use crate::{ids::PersonId, time::Instant, tuning::link as tuning};
+use crate::{entropy::Entropy, ids::PersonId, time::Instant, tuning::link as tuning};
 
 /// Every peer, and what is kept in step with them. So a peer changes only by [`Peers::change`].
 pub struct Peers<T> {
@@ -154,7 +153,7 @@ impl<T> Peers<T> {
         person: PersonId,
         address: SocketAddr,
         version: u64,
-        rng: &mut ChaCha20Rng,
+        rng: &mut Entropy,
     ) {
         if self.table.len() >= tuning::MOST_PEERS && self.get(person).is_none() {
             let dullest = self.iter().min_by_key(|(_, peer)| (peer.is_wanted, peer.heard_at));

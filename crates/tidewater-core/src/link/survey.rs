@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 
 use rand::RngExt;
-use rand_chacha::ChaCha20Rng;
 
 use super::{path::RoundTrip, peers::Peers};
-use crate::{ids::PersonId, time::Instant, tuning::link as tuning};
+use crate::{entropy::Entropy, ids::PersonId, time::Instant, tuning::link as tuning};
 
 /// Whom to measure, and when.
 #[derive(Default)]
@@ -57,7 +56,7 @@ impl Survey {
         &mut self,
         now: Instant,
         peers: &mut Peers<T>,
-        rng: &mut ChaCha20Rng,
+        rng: &mut Entropy,
     ) -> Option<PersonId> {
         while self.deadline()? <= now {
             let (_, person) = self.due.pop_first()?;

@@ -1,7 +1,5 @@
 //! Two nodes' links, in virtual time.
 
-use rand::SeedableRng;
-
 use super::*;
 
 const TICK: Duration = Duration::from_millis(1);
@@ -38,8 +36,7 @@ impl Pair {
         let mut pair = Pair {
             now: Instant(0),
             ids: identities.each_ref().map(Identity::id),
-            links: identities
-                .map(|me| Links::new(me.clone(), 0, ChaCha20Rng::from_seed(me.id().0))),
+            links: identities.map(|me| Links::new(me.clone(), 0, Entropy::new(me.id().0))),
             delay: 10 * TICK,
             mtu: [MAX_DATAGRAM_BYTES; 2],
             loses_hints: false,
@@ -176,7 +173,7 @@ fn a_lost_peer_who_has_said_that_it_lacks_our_session_is_probed_with_openings() 
     pair.ping_for(5000);
     assert_eq!(pair.links[0].reach(pair.ids[1]), Reach::Lost);
     let restarted = Identity::from_secret(&[2; 32]);
-    pair.links[1] = Links::new(restarted, 0, ChaCha20Rng::from_seed([9; 32]));
+    pair.links[1] = Links::new(restarted, 0, Entropy::new([9; 32]));
     // A ping gets through and so does the hint, but not the opening that follows.
     pair.mtu[0] = tuning::LEAST_DATAGRAM_BYTES / 2;
     pair.ping_for(500);
@@ -283,7 +280,7 @@ fn a_peer_who_has_restarted_is_not_sent_what_waited_for_its_last_run() {
     pair.send(Class::Keys, vec![1; 50_000]);
     pair.run(50);
     let identity = Identity::from_secret(&[2; 32]);
-    pair.links[1] = Links::new(identity, 0, ChaCha20Rng::from_seed([9; 32]));
+    pair.links[1] = Links::new(identity, 0, Entropy::new([9; 32]));
     pair.mtu[0] = MAX_DATAGRAM_BYTES;
     pair.run(500);
     pair.send(Class::Fetched, vec![2]);

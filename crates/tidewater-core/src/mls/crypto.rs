@@ -7,6 +7,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
+use crate::entropy::Entropy;
 use mls_rs_core::crypto::{
     CipherSuite, CipherSuiteProvider, CryptoProvider, HpkeCiphertext, HpkePsk, HpkePublicKey,
     HpkeSecretKey, SignaturePublicKey, SignatureSecretKey,
@@ -14,8 +15,7 @@ use mls_rs_core::crypto::{
 use mls_rs_crypto_hpke::dhkem::DhKem;
 use mls_rs_crypto_rustcrypto::{RustCryptoCipherSuite, aead::Aead, ecdh::Ecdh, kdf::Kdf};
 use mls_rs_crypto_traits::{DhType, KemId, SamplingMethod};
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha20Rng;
+use rand::Rng;
 use zeroize::Zeroizing;
 
 use super::shares::PathSecret;
@@ -32,7 +32,7 @@ type Sealed = BTreeMap<HpkePublicKey, HpkeCiphertext>;
 /// The provider, and its randomness.
 #[derive(Clone)]
 pub struct Seeded {
-    rng: Arc<Mutex<ChaCha20Rng>>,
+    rng: Entropy,
     /// While a split commit is made, the ciphertexts that are left out of it.
     left_out: Arc<Mutex<Option<Sealed>>>,
     /// While one is processed, those that came with it.
@@ -40,8 +40,8 @@ pub struct Seeded {
 }
 
 impl Seeded {
-    pub fn new(rng: &mut ChaCha20Rng) -> Seeded {
-        let rng = Arc::new(Mutex::new(ChaCha20Rng::from_rng(rng)));
+    pub fn new(rng: &mut Entropy) -> Seeded {
+        let rng = rng.clone();
         Seeded { rng, left_out: Arc::default(), share: Arc::default() }
     }
 
@@ -66,7 +66,7 @@ impl Seeded {
     }
 
     fn fill(&self, out: &mut [u8]) {
-        lock(&self.rng).fill_bytes(out);
+        self.rng.clone().fill_bytes(out);
     }
 }
 

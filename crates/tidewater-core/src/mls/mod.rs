@@ -24,7 +24,6 @@ use mls_rs::{
     time::MlsTime,
 };
 use mls_rs_core::{identity::MemberValidationContext, key_package::KeyPackageData};
-use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 use shares::PathSecret;
 use snapshot::{Hatch, Snapshot, Thawed};
@@ -32,6 +31,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     codec::{self, Bytes},
+    entropy::Entropy,
     identity::Identity,
     ids::{GroupId, KeyFingerprint, PersonId},
     tuning,
@@ -155,7 +155,7 @@ pub struct Mls {
 
 impl Mls {
     /// A client whose randomness all comes from `rng`.
-    pub fn new(identity: Identity, rng: &mut ChaCha20Rng) -> Mls {
+    pub fn new(identity: Identity, rng: &mut Entropy) -> Mls {
         Mls { identity, crypto: Seeded::new(rng) }
     }
 

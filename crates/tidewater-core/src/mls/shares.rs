@@ -83,15 +83,14 @@ pub(super) fn deal(
 
 #[cfg(test)]
 mod tests {
-    use rand::SeedableRng;
-    use rand_chacha::ChaCha20Rng;
+    use crate::entropy::Entropy;
 
     use super::*;
     use crate::{identity::Identity, ids::GroupId, mls::Mls, tuning};
 
     #[test]
     fn a_split_commit_opens_with_ones_own_share_and_not_for_a_removed_member_with_all() {
-        let (group, mut rng) = (GroupId::default(), ChaCha20Rng::seed_from_u64(1));
+        let (group, mut rng) = (GroupId::default(), Entropy::new([1; 32]));
         let identities: Vec<_> =
             (0..=LEAST_SPLIT as u8).map(|n| Identity::from_secret(&[n; 32])).collect();
         let clients: Vec<_> = identities.iter().map(|me| Mls::new(me.clone(), &mut rng)).collect();

@@ -1,7 +1,6 @@
 //! Commits that MLS allows and that would make everyone's state as large as their author likes.
 
 use mls_rs::{Extension, extension::ExtensionType};
-use rand::SeedableRng;
 
 use super::*;
 
@@ -12,7 +11,7 @@ const PADDING: ExtensionType = ExtensionType::new(0xf000);
 /// Whether a member follows another's commit that sets the group's extensions, and adds a leaf with
 /// others.
 fn is_followed(of_group: Vec<Extension>, of_leaf: Vec<Extension>) -> bool {
-    let mut rng = ChaCha20Rng::from_seed([0; 32]);
+    let mut rng = Entropy::new([0; 32]);
     let [author, reader, puppet] =
         [1, 2, 3].map(|n| Mls::new(Identity::from_secret(&[n; 32]), &mut rng));
     let card = reader.package(None);
@@ -45,7 +44,7 @@ fn a_commit_that_gives_the_group_an_extension_is_not_followed() {
 
 #[test]
 fn a_state_forks_the_same_whether_it_is_warm_cold_or_read_from_a_disk() {
-    let mut rng = ChaCha20Rng::from_seed([0; 32]);
+    let mut rng = Entropy::new([0; 32]);
     let [author, reader] = [1, 2].map(|n| Mls::new(Identity::from_secret(&[n; 32]), &mut rng));
     let card = reader.package(None);
     let added = author.commit(GROUP, &author.root(GROUP).0, &[], &[&card.package]).unwrap();
@@ -63,7 +62,7 @@ fn a_state_forks_the_same_whether_it_is_warm_cold_or_read_from_a_disk() {
 
 #[test]
 fn a_key_package_that_is_too_long_is_refused() {
-    let mls = Mls::new(Identity::from_secret(&[1; 32]), &mut ChaCha20Rng::from_seed([0; 32]));
+    let mls = Mls::new(Identity::from_secret(&[1; 32]), &mut Entropy::new([0; 32]));
     let client = mls.workbench(None).client.to_builder(None).extension_type(PADDING).build();
     for (bytes, is_taken) in [(100, true), (tuning::MOST_PACKAGE_BYTES, false)] {
         let padding = vec![Extension::new(PADDING, vec![0; bytes])].into();

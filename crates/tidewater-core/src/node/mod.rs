@@ -7,14 +7,14 @@ use std::{net::SocketAddr, time::Duration};
 
 use chores::Chores;
 use groups::Groups;
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha20Rng;
+use rand::RngExt;
 
 use crate::{
     api::{self, Content, Delivery, Error, Event, MAX_RETRY_KEY_BYTES, Stats},
     codec,
     context::Context,
     disk::{Disk, SyncMark, SyncNeed},
+    entropy::Entropy,
     group::Group,
     identity::{Card, Identity, is_name},
     ids::{GroupId, MessageId, PersonId, UpdateId},
@@ -77,7 +77,7 @@ impl Node {
         seed: [u8; 32],
         now: Now,
     ) -> Result<Node, OpenError> {
-        let mut rng = ChaCha20Rng::from_seed(seed);
+        let mut rng = Entropy::new(seed);
         let mut records = Records::new(disk, rng.random_range(0..1 << 28));
         match records.get::<(u32, PersonId)>(&Key::own(Table::Stamp)) {
             Some((DISK_VERSION, owner)) if owner == identity.id() => {}
@@ -102,6 +102,12 @@ impl Node {
             node.groups.settle(&mut node.cx, id);
         }
         Ok(node)
+    }
+
+    /// Mixes fresh randomness into the node's. The driver does so whenever it wakes, before any
+    /// other input, so that no earlier copy of the node's memory foretells a key that is drawn now.
+    pub fn add_entropy(&mut self, fresh: &[u8; 32]) {
+        self.cx.rng.mix(fresh);
     }
 
     /// Takes in a datagram from anyone.

@@ -10,9 +10,8 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 use tidewater_core::{
-    Config, Disk, GroupId, Identity, Instant, Node, Now, codec,
+    Config, Disk, Entropy, GroupId, Identity, Instant, Node, Now, codec,
     epochs::header::EpochTag,
     link::{Class, Event, Links},
     mls::ReadKey,
@@ -50,7 +49,7 @@ impl Witness {
         epochs: &BTreeSet<EpochTag>,
     ) -> Result<Vec<ReadKey>> {
         let seed = codec::hash("asking", &(thief.id(), group));
-        let mut links = Links::new(thief.clone(), 0, ChaCha20Rng::from_seed(seed));
+        let mut links = Links::new(thief.clone(), 0, Entropy::new(seed));
         links.locate(self.now.instant, self.node.id(), WITNESS, 0);
         let mut keys = Vec::new();
         for &epoch in epochs {

@@ -262,6 +262,8 @@ impl Host {
         self.watch_for_spinning(at);
         let mut process = self.process.take()?;
         let now = process.clocks(at, self.clock_offset_s);
+        let index = at << 16 ^ u64::from(self.address.node);
+        process.node.add_entropy(&chance::secret(self.seed, "entropy", index));
         if process.sync_ends_by(at) {
             process.end_sync(now).into_iter().for_each(|answer| self.report(at, answer));
             self.read_new_events(at, &mut process.node);

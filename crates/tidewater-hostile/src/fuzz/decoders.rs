@@ -3,10 +3,8 @@
 use std::sync::LazyLock;
 
 use arbitrary::Unstructured;
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
 use tidewater_core::{
-    EpochHash, GroupId, PersonId,
+    Entropy, EpochHash, GroupId, PersonId,
     codec::{self, Bytes},
     epochs::{header::Proof, roster::RosterCode},
     identity::{Card, Signed},
@@ -61,7 +59,7 @@ static SPLIT: LazyLock<Split> = LazyLock::new(|| split().expect("all of it is ho
 const SHARE: u8 = 0xff;
 
 fn split() -> Option<Split> {
-    let (group, mut rng) = (WORLD.group, ChaCha20Rng::from_seed([0; 32]));
+    let (group, mut rng) = (WORLD.group, Entropy::new([0; 32]));
     let size = (1..).find(|&size| shares::section(PersonId::default(), size).is_some())?;
     let mut clients: Vec<_> = (0..size).map(|n| Mls::new(identity(n), &mut rng)).collect();
     let cards: Vec<_> = clients.iter().map(|client| client.package(None)).collect();

@@ -7,11 +7,9 @@ use std::{sync::LazyLock, time::Duration};
 
 use arbitrary::{Result, Unstructured};
 use ed25519_dalek::SigningKey;
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
 use snow::{HandshakeState, StatelessTransportState};
 use tidewater_core::{
-    Identity, Instant, MAX_DATAGRAM_BYTES, PersonId, WIRE_VERSION, codec,
+    Entropy, Identity, Instant, MAX_DATAGRAM_BYTES, PersonId, WIRE_VERSION, codec,
     link::{Class, Event, Links},
 };
 
@@ -98,7 +96,7 @@ fn play(input: &mut Unstructured) -> Result<()> {
 }
 
 fn fresh(victim: &Identity) -> Links<()> {
-    Links::new(victim.clone(), 0, ChaCha20Rng::from_seed([VICTIM as u8; 32]))
+    Links::new(victim.clone(), 0, Entropy::new([VICTIM as u8; 32]))
 }
 
 fn with_mac(responder: PersonId, mut opening: Vec<u8>) -> Vec<u8> {

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use rand::SeedableRng;
 use tidewater_core::{
-    Identity, Instant, Number, PersonId, UpdateId, codec,
+    Entropy, Identity, Instant, Number, PersonId, UpdateId, codec,
     epochs::header::{EpochTag, body_hash},
     forensics,
     identity::Signed,
@@ -363,7 +362,7 @@ fn tickets_claims_and_routes_without_end_take_one_place_for_each_person() {
     let group = codec::prefix(&siege.id.0);
     let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
         let stranger = Identity::from_secret(&codec::hash("stranger", &count));
-        let mls = Mls::new(stranger, &mut SeedableRng::seed_from_u64(1));
+        let mls = Mls::new(stranger, &mut Entropy::new([1; 32]));
         let ticket = mls.package(Some(Stamp { group, serial: 1 })).package;
         culprit.push(victim, Item::Ticket(ticket, Some(victim)));
         let (head, life_ms) = (made_up(count), u16::MAX);

@@ -2,9 +2,8 @@
 
 use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
-use rand::SeedableRng;
 use tidewater_core::{
-    Identity, Instant, Transmit, codec,
+    Entropy, Identity, Instant, Transmit, codec,
     link::Links,
     wire::{BodyKind, Item, Talk, Way},
 };
@@ -21,8 +20,8 @@ fn a_peer_that_acknowledges_late_lengthens_a_nodes_waits() {
         let identity = |end: usize| Identity::from_secret(&[end as u8; 32]);
         let address = |end: usize| SocketAddr::from(([127, 0, 0, 1], end as u16 + 1));
         // The node, an honest peer and the laggard.
-        let mut ends = [0, 1, 2]
-            .map(|end| Links::<()>::new(identity(end), 0, SeedableRng::seed_from_u64(end as u64)));
+        let mut ends =
+            [0, 1, 2].map(|end| Links::<()>::new(identity(end), 0, Entropy::new([end as u8; 32])));
         let (peers, mut on_the_air) =
             ([1, 2].map(|end| identity(end).id()), [(); 3].map(|()| VecDeque::new()));
         (1..3).for_each(|end| ends[0].locate(Instant(0), peers[end - 1], address(end), 0));

@@ -3,10 +3,8 @@
 use std::net::SocketAddr;
 
 use ed25519_dalek::SigningKey;
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
 use tidewater_core::{
-    Identity, Instant, PersonId, codec,
+    Entropy, Identity, Instant, PersonId, codec,
     link::{Class, Event, Links},
 };
 
@@ -31,7 +29,7 @@ fn say(links: &mut Links<()>, end: usize) {
 
 /// End 0 has begun to call end 1.
 fn links(end: usize, seed: u64) -> Links<()> {
-    let rng = ChaCha20Rng::seed_from_u64(2 * seed + end as u64);
+    let rng = Entropy::new(codec::hash("test", &(seed, end)));
     let mut links = Links::new(Identity::from_secret(&SECRETS[end]), 0, rng);
     (end == 0).then(|| say(&mut links, end));
     links

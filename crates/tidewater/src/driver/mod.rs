@@ -16,6 +16,8 @@ mod reserve;
 mod socket;
 mod stamps;
 mod syncer;
+#[cfg(test)]
+mod tests;
 
 use std::{
     pin::Pin,
@@ -36,6 +38,8 @@ use syncer::{Begun, Syncer};
 use tidewater_core::Node;
 use tokio::sync::mpsc;
 
+use crate::random::random_bytes;
+
 /// The pause before opening a failed disk again. It doubles while failures follow each other.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(15);
@@ -49,6 +53,14 @@ pub struct Driver {
     reserve: Reserve,
     calls: mpsc::Receiver<Call>,
     handle: NodeHandle,
+}
+
+/// What a turn begins with.
+enum Wake {
+    Datagrams,
+    Synced(Begun),
+    Call(Call),
+    Timer,
 }
 
 impl Driver {
@@ -109,25 +121,36 @@ impl Driver {
                 timer.as_mut().reset(at);
             }
 
-            tokio::select! {
-                () = self.socket.readable() => {
+            let wake = tokio::select! {
+                () = self.socket.readable() => Wake::Datagrams,
+                sync = self.syncer.finished() => Wake::Synced(sync?),
+                Some(call) = self.calls.recv() => Wake::Call(call),
+                () = &mut timer, if deadline.is_some() => Wake::Timer,
+                () = &mut stop => return Ok(()),
+            };
+            // After the wait, since the memory may have been copied during it.
+            opened.node.add_entropy(&random_bytes());
+            match wake {
+                Wake::Datagrams => {
                     // The clock is read for each datagram. An ack that came while an earlier one
                     // was being dealt with would otherwise seem faster than the link can be.
                     let (node, clock) = (&mut opened.node, &self.clock);
-                    if self.socket.receive_batch(|from, bytes| node.receive(clock.now(), from, bytes)) {
+                    if self
+                        .socket
+                        .receive_batch(|from, bytes| node.receive(clock.now(), from, bytes))
+                    {
                         // A flood never runs dry, and the API needs its turn too.
                         self.emit(node);
                         tokio::task::yield_now().await;
                     }
                 }
-                sync = self.syncer.finished() => self.synced(&mut opened.node, sync?),
-                Some(call) = self.calls.recv() => {
+                Wake::Synced(sync) => self.synced(&mut opened.node, sync),
+                Wake::Call(call) => {
                     if let Some(answer) = call(Ok(&mut opened.node), self.clock.now()) {
                         self.syncer.answer_later(answer);
                     }
                 }
-                () = &mut timer, if deadline.is_some() => {}
-                () = &mut stop => return Ok(()),
+                Wake::Timer => {}
             }
         }
     }

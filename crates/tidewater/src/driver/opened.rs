@@ -22,7 +22,7 @@ pub struct Recipe {
 pub struct Opened {
     /// The protocol.
     pub node: Node,
-    store: Store,
+    pub(super) store: Store,
 }
 
 impl Recipe {

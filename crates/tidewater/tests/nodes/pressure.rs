@@ -7,12 +7,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rand::SeedableRng;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use serde_json::{Value, json};
 use tidewater::random::random_bytes;
 use tidewater_core::{
-    Identity, MAX_DATAGRAM_BYTES, PersonId,
+    Entropy, Identity, MAX_DATAGRAM_BYTES, PersonId,
     api::{DeliveryState, Group, Stats},
     link::Links,
 };
@@ -136,12 +135,9 @@ fn chat_goes_on_under_a_flood_of_junk_and_memory_stays_bounded() {
 fn chat_goes_on_under_a_flood_of_replayed_openings() {
     chat_under_flood(|victim| {
         let (now, nowhere) = (Default::default(), ([127, 0, 0, 1], 9).into());
-        let opening = |seed| {
-            let mut links = Links::<()>::new(
-                Identity::from_secret(&[1; 32]),
-                0,
-                SeedableRng::seed_from_u64(seed),
-            );
+        let opening = |_| {
+            let mut links =
+                Links::<()>::new(Identity::from_secret(&[1; 32]), 0, Entropy::new(*random_bytes()));
             links.locate(now, victim, nowhere, 0);
             links.ping(now, victim);
             links.poll_transmit(now).unwrap().bytes
