@@ -38,6 +38,7 @@ mod time;
 mod tuning;
 mod tunnels;
 pub mod wire;
+pub mod work;
 
 pub use disk::{Disk, Row, SyncMark, SyncNeed};
 pub use entropy::Entropy;

@@ -36,13 +36,7 @@ impl Own {
             made
         });
         let mut own = Own { profile, package };
-        if own.profile.address != address {
-            own.revise(
-                identity,
-                records,
-                Profile { address, version: unix_s, ..(*own.profile).clone() },
-            );
-        }
+        own.relocate(identity, records, address, unix_s);
         own
     }
 
@@ -70,6 +64,20 @@ impl Own {
     pub fn rename(&mut self, identity: &Identity, records: &mut Records, name: &str, unix_s: u64) {
         let profile = Profile { name: name.to_owned(), version: unix_s, ..(*self.profile).clone() };
         self.revise(identity, records, profile);
+    }
+
+    /// Takes an address, which makes a new profile if it is a new one.
+    pub fn relocate(
+        &mut self,
+        identity: &Identity,
+        records: &mut Records,
+        address: SocketAddr,
+        unix_s: u64,
+    ) {
+        if self.profile.address != address {
+            let profile = Profile { address, version: unix_s, ..(*self.profile).clone() };
+            self.revise(identity, records, profile);
+        }
     }
 
     /// Compares the profile with the one that a group has, and says whether the group's is out of

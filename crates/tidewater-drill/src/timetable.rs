@@ -22,6 +22,11 @@ impl<T> Timetable<T> {
         self.heap.push(Entry { key: (at, self.pushed), item });
     }
 
+    /// How many items there are.
+    pub fn waiting(&self) -> usize {
+        self.heap.len()
+    }
+
     /// The time of the earliest item.
     pub fn next_at(&self) -> Option<Micros> {
         self.heap.peek().map(|entry| entry.key.0)

@@ -52,6 +52,19 @@ fn the_promises_hold_through_every_kind_of_event_and_nothing_is_left_behind() {
 }
 
 #[test]
+fn the_promises_hold_while_nodes_roam_between_cells() {
+    let out = TempDir::new().unwrap();
+    let run = drill(Path::new("tests/cells.toml"), out.path()).output().unwrap();
+    let said = String::from_utf8_lossy(&run.stdout) + String::from_utf8_lossy(&run.stderr);
+    assert_eq!(run.status.code(), Some(0), "{said}");
+
+    let report = fs::read(out.path().join("report.json")).unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+    let uplink = |figure| report["airtime"]["ap.uplink"][figure].as_f64().unwrap();
+    assert!(0.0 < uplink("floor") && uplink("floor") < uplink("offered"), "{report}");
+}
+
+#[test]
 fn no_node_outlives_a_drill_that_is_interrupted_or_killed() {
     for (signal, code) in [(Signal::INT, Some(2)), (Signal::KILL, None)] {
         let out = TempDir::new().unwrap();

@@ -30,6 +30,8 @@ fn an_unknown_key_is_named_wherever_it_is() {
         "",
         "[link]",
         "[[between]]\na = '0'\nb = '1'",
+        "[[cells]]\nname = 'a'",
+        "[[cells]]\nname = 'a'\n[cells.air]\nkbit_s = 1",
         "[[groups]]\nname = 'a'\nsize = 3",
         "[load]",
         "[load.update_mix]",
@@ -51,6 +53,9 @@ fn a_value_that_makes_no_sense_is_refused_by_its_key() {
         ("[link]\nloss = 1.5", "`loss`"),
         ("[[groups]]\nname = 'a'\nsize = 101", "`size`"),
         ("[[event]]\nat_s = 1\ndo = 'kill'\nnodes = '100'", "`nodes`"),
+        ("cpu_share = 0", "`cpu_share`"),
+        ("[[cells]]\nname = 'a'\nnodes = '0..99'", "`cells`"),
+        ("[[event]]\nat_s = 1\ndo = 'roam'\nnodes = '1'\nto = 'ap/0'", "`to`"),
         ("[[event]]\nat_s = 1\ndo = 'explode'", "`explode`"),
         ("[[event]]\nat_s = 1\ndo = 'updates'\ngroup = 'none'\ncount = 1", "`group`"),
         ("[[event]]\nat_s = 1\ndo = 'partition'\nsides = ['0..5', '4..9']", "`sides`"),
@@ -76,4 +81,22 @@ fn the_load_has_the_asked_mean_over_members_and_follows_zipfs_law() {
     let mut counts: Vec<f64> = sent.into_values().collect();
     counts.sort_by(|a, b| b.total_cmp(a));
     assert!((counts[0] / counts[3] - 4.0).abs() < 0.4, "{counts:?}");
+}
+
+#[test]
+fn a_local_group_is_drawn_from_the_smallest_subtree_with_twice_its_size() {
+    let cells = "cells = [
+        { name = 'hill' },
+        { name = 'camp', count = 2, parent = 'hill' },
+        { name = 'ap', count = 10, parent = 'camp', nodes = '0..100' },
+    ]";
+    for (size, subtree) in [(5, 10), (6, 50)] {
+        let groups = format!("groups = [{{ name = 'a', count = 20, size = {size}, local = 1.0 }}]");
+        let plan = Plan::draw(&parse(&format!("{cells}\n{groups}")).unwrap());
+        let all_within = |width| {
+            let together = |nodes: &[u32]| nodes.iter().all(|it| it / width == nodes[0] / width);
+            plan.groups.iter().all(|group| together(&group.members))
+        };
+        assert!(all_within(subtree) && !all_within(subtree / 5));
+    }
 }

@@ -68,11 +68,16 @@ fn explain(error: &io::Error, address: SocketAddr, flag: &str) -> anyhow::Error 
     }
 }
 
+/// Whether it names one host and one port.
+pub fn can_be_sent_to(address: SocketAddr) -> bool {
+    !address.ip().is_unspecified() && address.port() != 0
+}
+
 /// The address on this node's card.
 pub fn advertised(settings: &Settings, bound: SocketAddr) -> Result<SocketAddr> {
     if let Some(address) = settings.advertise {
         ensure!(
-            !address.ip().is_unspecified() && address.port() != 0,
+            can_be_sent_to(address),
             "nobody can send to {address}; give --advertise the address and port that others reach"
         );
         return Ok(address);

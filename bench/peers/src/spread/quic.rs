@@ -242,5 +242,5 @@ impl Line {
 }
 
 fn socket(node: NodeIndex) -> SocketAddr {
-    Address::first(node).socket(PORT)
+    (std::net::Ipv4Addr::from_bits((10 << 24) + node), PORT).into()
 }

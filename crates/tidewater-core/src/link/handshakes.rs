@@ -34,7 +34,7 @@ struct Answered {
 /// This node's side of every handshake.
 pub struct Handshakes {
     identity: Identity,
-    greeting: Greeting,
+    pub greeting: Greeting,
     pub rng: Entropy,
     answered: VecDeque<Answered>,
     answers: Allowance,

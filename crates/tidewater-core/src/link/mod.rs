@@ -294,6 +294,11 @@ impl<T> Links<T> {
         self.peers.get(person).is_some()
     }
 
+    /// Says which version of this node's profile has its present address.
+    pub fn set_profile_version(&mut self, version: u64) {
+        self.handshakes.greeting.profile_version = version;
+    }
+
     /// Says where a person is, according to a version of their profile. Newer news wins.
     pub fn locate(&mut self, now: Instant, person: PersonId, address: SocketAddr, version: u64) {
         self.peers.admit(person, address, version, &mut self.handshakes.rng);

@@ -22,6 +22,7 @@ use crate::{
     entropy::Entropy,
     identity::{Identity, link_key},
     ids::PersonId,
+    work,
 };
 
 /// What sealing adds to a plaintext.
@@ -113,6 +114,7 @@ impl Opening {
         index: Index,
         rng: &mut Entropy,
     ) -> Option<Opening> {
+        work::count(|work| work.key_agreements += 3);
         let (secret, remote) = (identity.link_secret(), link_key(to)?);
         let builder = builder(&secret[..], rng)?.remote_public_key(&remote).ok()?;
         let mut state = Box::new(builder.build_initiator().ok()?);
@@ -124,6 +126,7 @@ impl Opening {
 
     /// Reads the answer. After a forged one, the real one can still be read.
     pub fn read_answer(&mut self, noise: &[u8]) -> Option<Greeting> {
+        work::count(|work| work.key_agreements += 2);
         read(&mut self.state, noise)
     }
 
@@ -140,6 +143,7 @@ pub fn answer(
     noise: &[u8],
     rng: &mut Entropy,
 ) -> Option<(Greeting, Session, Vec<u8>)> {
+    work::count(|work| work.key_agreements += 5);
     let secret = identity.link_secret();
     let mut state = builder(&secret[..], rng)?.build_responder().ok()?;
     let theirs = read(&mut state, noise)?;

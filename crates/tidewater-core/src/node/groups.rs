@@ -12,6 +12,7 @@ use crate::{
     time::Instant,
     tuning,
     wire::{Duty, Frame, Item, Short, Talk},
+    work,
 };
 
 /// Every group, prospects too. A group changes by [`Groups::with`], and so always settles.
@@ -66,6 +67,7 @@ impl Groups {
         let weight = group.untouched_weight();
         let result = act(group, cx);
         self.timers.remove(&(*due_at, id));
+        work::count(|work| work.settlings += 1);
         *due_at = group.settle(cx);
         cx.untouched_weight = cx.untouched_weight - weight + group.untouched_weight();
         if group.is_abandoned(cx.now) {

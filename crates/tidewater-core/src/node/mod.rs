@@ -210,6 +210,19 @@ impl Node {
         Ok(())
     }
 
+    /// Where others should send to.
+    pub fn address(&self) -> SocketAddr {
+        self.cx.own.profile().address
+    }
+
+    /// Takes the address that this node has from now on, and tells its groups.
+    pub fn set_address(&mut self, now: Now, address: SocketAddr) {
+        self.set_time(now);
+        self.cx.own.relocate(&self.cx.identity, &mut self.cx.records, address, now.unix_s);
+        self.cx.links.set_profile_version(self.cx.own.profile().version);
+        self.groups.settle_all(&mut self.cx);
+    }
+
     /// Their contact card. It is valid once the first sync after [`Node::open`] has finished.
     pub fn card(&self) -> String {
         self.cx.own.card().to_text()

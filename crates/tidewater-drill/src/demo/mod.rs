@@ -20,6 +20,7 @@ use tokio::{net::TcpListener, runtime, sync::oneshot};
 use crate::{
     NodeIndex,
     director::Seen,
+    link::Layout,
     processes::{Fleet, Heard, Setup},
     scenario::LinkKeys,
 };
@@ -41,7 +42,8 @@ pub fn run(
         loss: Some(0.02),
         ..LinkKeys::default()
     };
-    let setup = Setup { link, steady_api_ports: true, ..Setup::new(nodes, folder.path().into()) };
+    let layout = Layout::flat(0, nodes, link);
+    let setup = Setup { steady_api_ports: true, ..Setup::new(layout, folder.path().into()) };
     let stage = Arc::new(Stage::new(Fleet::start(setup, &sender)?, nodes));
 
     let (ended, end) = oneshot::channel();

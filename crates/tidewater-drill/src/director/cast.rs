@@ -64,7 +64,7 @@ impl Cast {
             (Pause, Running) => Paused,
             (Resume, Paused) | (Start, Stopped) => Running,
             (Destroy, _) => Destroyed,
-            (Backup | Clock(_), unchanged) => unchanged,
+            (Backup | Roam { .. } | Clock(_), unchanged) => unchanged,
             (Kill | PowerLoss | Restore | Pause | Resume | Start, _) => return false,
         };
         if fault == Backup {

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     GroupIndex, NodeIndex, chance,
-    link::Address,
+    link::{Address, Addresses, Layout},
     scenario::{NodeFault, NodeSet},
     time::{Micros, SECOND},
 };
@@ -27,6 +27,7 @@ const CARD_PATIENCE: Micros = 30 * SECOND;
 
 pub(super) struct Clients {
     seed: u64,
+    addresses: Arc<Addresses>,
     directory: Arc<Directory>,
     group_ids: BTreeMap<GroupIndex, GroupId>,
     group_indices: FxHashMap<GroupId, GroupIndex>,
@@ -44,10 +45,11 @@ pub(super) struct Clients {
 }
 
 impl Clients {
-    pub fn new(seed: u64, nodes: NodeIndex, share: &Share) -> Clients {
+    pub fn new(layout: &Layout, share: &Share) -> Clients {
         Clients {
-            seed,
-            directory: Arc::new(Directory::new(nodes)),
+            seed: layout.seed,
+            addresses: layout.addresses.clone(),
+            directory: Arc::new(Directory::new(layout.nodes)),
             group_ids: BTreeMap::new(),
             group_indices: FxHashMap::default(),
             next_call: share.machine as u64,
@@ -86,7 +88,11 @@ impl Clients {
     /// whether it is the new one, and the time of its coming does not.
     fn review_card(&mut self, node: NodeIndex) {
         let Some(&address) = self.moved_to.get(&node) else { return };
-        if self.directory.address(node).is_none_or(|shown| shown.is_before(address)) {
+        if self
+            .directory
+            .address(node, &self.addresses)
+            .is_none_or(|shown| shown.is_before(address))
+        {
             self.movers.insert(node);
         } else {
             self.movers.remove(&node);
@@ -261,6 +267,10 @@ mod tests {
         fn take_air(&mut self) -> Air {
             Air::default()
         }
+
+        fn offered(&self) -> Vec<history::Offered> {
+            Vec::new()
+        }
     }
 
     /// Clients that hear the mover's card from after `shown` moves, then take `taken` moves, and
@@ -271,7 +281,8 @@ mod tests {
         let (mover, _) = mesh.node(MOVER).unwrap();
         let share =
             Share { nodes: [0].into_iter().collect(), machine: 0, machines: 2, clock_error: 0 };
-        let (mut clients, mut runner) = (Clients::new(1, 2, &share), Tally(0));
+        let (mut clients, mut runner) =
+            (Clients::new(&Layout::flat(1, 2, <_>::default()), &share), Tally(0));
         clients.note_card(MOVER, mover.id(), &mover.card());
         clients.note_group(0, mesh.create_group(0..1));
         (0..taken).for_each(|_| clients.note_move(&[MOVER].into_iter().collect()));

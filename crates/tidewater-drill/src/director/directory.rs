@@ -6,9 +6,12 @@ use anyhow::{Context, Result};
 use rustc_hash::FxHashMap;
 use tidewater_core::{PersonId, identity::Card};
 
-use crate::{NodeIndex, link::Address};
+use crate::{
+    NodeIndex,
+    link::{Address, Addresses},
+};
 
-/// Who each node is, and the card that it showed when it last started.
+/// Who each node is, and the card that it showed at its last start or roam.
 #[derive(Clone, Debug)]
 pub(super) struct Directory {
     people: Vec<(PersonId, Arc<str>)>,
@@ -43,9 +46,9 @@ impl Directory {
     }
 
     /// The address on a node's card.
-    pub fn address(&self, node: NodeIndex) -> Option<Address> {
+    pub fn address(&self, node: NodeIndex, addresses: &Addresses) -> Option<Address> {
         match Card::from_text(&self.people[node as usize].1).ok()?.profile.address.ip() {
-            IpAddr::V4(ip) => Address::from_ip(ip),
+            IpAddr::V4(ip) => addresses.find(ip),
             IpAddr::V6(_) => None,
         }
     }

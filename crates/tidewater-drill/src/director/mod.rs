@@ -42,7 +42,7 @@ use tidewater_verdict::history::{self, Entry, Fault, Header, Id, Mode, Phase};
 
 use crate::{
     GroupIndex, NodeIndex, chance,
-    link::{Conditions, LinkFault},
+    link::{Conditions, Layout, LinkFault},
     plan::{Deed, Plan, PlannedGroup, Starter, Step},
     scenario::{NodeFault, NodeSet, Scenario},
     time::{self, Micros, SECOND},
@@ -114,16 +114,17 @@ impl Director {
     /// The runner must start the share's nodes by itself.
     pub fn new(scenario: &Scenario, mode: Mode, share: Share, log: Log) -> Director {
         let Plan { groups, steps } = Plan::draw(scenario);
+        let layout = Layout::of(scenario);
         Director {
             stage: Stage::Starting,
             next_tick: 0,
             last_news_at: 0,
             load_at: None,
             cast: Cast::new(scenario.nodes, &groups),
-            clients: Clients::new(scenario.seed, scenario.nodes, &share),
+            clients: Clients::new(&layout, &share),
             forming: Forming::new(scenario.nodes, &groups),
             early_events: Vec::new(),
-            links: Conditions::new(scenario.link, &scenario.between),
+            links: Conditions::new(layout),
             probes_owed: BTreeSet::new(),
             removed: Removed::default(),
             scenario: scenario.clone(),
@@ -145,7 +146,7 @@ impl Director {
     ) -> Result<Micros> {
         let ticks = now >= self.next_tick;
         if ticks {
-            self.next_tick = now + TICK;
+            self.next_tick = now + TICK - (now - self.next_tick) % TICK;
             self.record_air(runner, now)?;
         }
         let next = match self.stage {
@@ -223,6 +224,7 @@ impl Director {
         let since = self.load_at.filter(|since| (*since..since + duration).contains(&now));
         let since = since.context("a machine can come back only during the load")?;
         self.stage = Stage::Load { since };
+        self.next_tick = since + TICK;
         self.clients.number_calls_after(comeback.last_call);
         self.change_links(runner, now, &LinkFault::EndSetUp)?;
         while let Some((_, step)) = self.steps.pop_front_if(|(_, step)| since + step.at <= now) {
@@ -374,6 +376,9 @@ impl Director {
             clock_error_us: self.share.clock_error,
         };
         self.log.write(0, Entry::Header(header))?;
+        if !self.scenario.cells.is_empty() {
+            self.record_once(0, Entry::Cells(translate::cells(&self.links.layout().tree)))?;
+        }
         for (group, PlannedGroup { name, members }) in (0..).zip(self.groups.clone()) {
             if self.share.nodes.contains(members[0]) {
                 runner.assign(
@@ -403,6 +408,7 @@ impl Director {
         since: Micros,
     ) -> Result<Micros> {
         self.begin(runner, now, Phase::Load, Stage::Load { since })?;
+        self.next_tick = since + TICK;
         self.change_links(runner, now, &LinkFault::EndSetUp)?;
         Ok(now)
     }
@@ -486,6 +492,9 @@ impl Director {
         nodes: &NodeSet,
     ) -> usize {
         let victims: NodeSet = nodes.iter().filter(|node| self.cast.suffer(*node, fault)).collect();
+        if let NodeFault::Roam { to, .. } = fault {
+            runner.change_links(&LinkFault::Roam(victims.clone(), to));
+        }
         for node in victims.iter().filter(|node| self.share.nodes.contains(*node)) {
             runner.inflict(node, fault);
             if fault == NodeFault::Start {
@@ -495,8 +504,10 @@ impl Director {
                 }
             }
         }
-        if fault == NodeFault::Move {
+        if fault.readdresses() {
             self.clients.note_move(&victims);
+        }
+        if fault == NodeFault::Move {
             self.inflict(runner, now, NodeFault::Start, &victims);
         }
         victims.len()
@@ -553,6 +564,9 @@ impl Director {
     fn end(&mut self, runner: &mut impl Runner, now: Micros) -> Result<Micros> {
         let nodes = self.running_here();
         self.begin(runner, now, Phase::End, Stage::End { audits: nodes.len() })?;
+        if !self.scenario.cells.is_empty() {
+            self.log.write(now, Entry::Offered(runner.offered()))?;
+        }
         for node in nodes {
             runner.assign(node, now, Errand::Snapshot);
             runner.assign(node, now, Errand::Audit);

@@ -1,8 +1,10 @@
 //! What the director needs from whatever runs the nodes, and what it hears back.
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 use tidewater_core::{GroupId, PersonId, api};
-use tidewater_verdict::history::{Call, Id, Reply};
+use tidewater_verdict::history::{Call, Id, Offered, Reply};
 
 use super::Task;
 use crate::{
@@ -27,6 +29,9 @@ pub trait Runner {
     /// What the nodes have sent since the last call.
     fn take_air(&mut self) -> Air;
 
+    /// What each cell's channels have been asked for since set-up.
+    fn offered(&self) -> Vec<Offered>;
+
     /// Passes news to the directors on the other machines, if there are any.
     fn tell(&mut self, _news: &News) {}
 }
@@ -50,6 +55,8 @@ pub enum Errand {
     },
     /// Make a call that the history records: report [`Seen::Called`], then [`Seen::Replied`].
     Call(Box<Task>),
+    /// Tell the node its new address, and report [`Seen::Up`] with its new card.
+    SetAddress(SocketAddr),
     /// Report [`Seen::Questions`], if the node knows this group.
     ReadQuestions(GroupId),
     /// Report a [`Seen::Snapshot`] for each of the node's groups.
@@ -73,7 +80,7 @@ pub struct Observation {
 #[derive(Debug)]
 #[allow(missing_docs)] // The fields are those of the history's records of the same names.
 pub enum Seen {
-    /// The node has started and answers.
+    /// The node answers with this card, after a start or at a new address.
     Up { person: PersonId, card: String },
     /// This was done to the node. No event from before a stop follows it.
     Suffered(NodeFault),

@@ -8,7 +8,7 @@ use super::directory::Directory;
 use crate::{
     NodeIndex,
     link::LinkFault,
-    scenario::{Between, LinkKeys, NodeFault, NodeSet},
+    scenario::{Between, Cell, ChannelKeys, LinkKeys, NodeFault, NodeSet, Tree},
 };
 
 /// None for an event that bears on no promise.
@@ -136,6 +136,7 @@ pub(super) fn node_fault(node: NodeIndex, fault: NodeFault) -> Fault {
         NodeFault::Wipe => Fault::Wipe(nodes),
         NodeFault::Destroy => Fault::Destroy(nodes),
         NodeFault::Move => Fault::Move(nodes),
+        NodeFault::Roam { to, new_address } => Fault::Roam { nodes, to, new_address },
         NodeFault::Clock(offset_s) => Fault::Clock { nodes, offset_s },
     }
 }
@@ -149,7 +150,7 @@ pub(super) fn link_fault(fault: &LinkFault) -> Option<Fault> {
         LinkFault::Heal => Some(Fault::Heal),
         LinkFault::Hold(nodes) => Some(Fault::Hold(list(nodes))),
         LinkFault::Release(nodes) => Some(Fault::Release(list(nodes))),
-        LinkFault::EndSetUp | LinkFault::SetLink(_) => None,
+        LinkFault::EndSetUp | LinkFault::SetLink(_) | LinkFault::Roam(..) => None,
     }
 }
 
@@ -162,6 +163,20 @@ pub(super) fn links(link: &LinkKeys, between: &[Between]) -> history::Links {
         loss: link.loss.unwrap_or(0.0),
         corrupt: link.corrupt.unwrap_or(0.0),
         between: between.iter().map(exception).collect(),
+    }
+}
+
+pub(super) fn cells(tree: &Tree) -> history::Cells {
+    let channel = |ChannelKeys { kbit_s, packet_us, .. }| history::Channel { kbit_s, packet_us };
+    let cell = |(index, cell): (usize, &Cell)| history::Cell {
+        name: tree.name(index).to_owned(),
+        parent: cell.parent,
+        air: cell.air.map(channel),
+        uplink: cell.uplink.map(channel),
+    };
+    history::Cells {
+        cells: tree.cells.iter().enumerate().map(cell).collect(),
+        homes: tree.homes.clone(),
     }
 }
 

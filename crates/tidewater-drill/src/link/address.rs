@@ -2,24 +2,29 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeIndex;
+use crate::{
+    NodeIndex, chance,
+    scenario::{CellIndex, MOST_IN_A_CELL},
+};
 
 /// The second byte of the address that a node's process really listens on.
 const PRIVATE_BLOCK: u8 = 63;
-/// The second byte of a node's first public address. Each move takes the next.
-const FIRST_PUBLIC_BLOCK: u8 = 64;
-const PUBLIC_BLOCKS: u8 = 128;
+/// The public addresses are the hosts of the /24s from here to the end of the loopback network.
+const FIRST_SUBNET: u32 = Ipv4Addr::new(127, 64, 0, 0).to_bits() >> 8;
+const HOSTS: u32 = MOST_IN_A_CELL as u32;
+/// The count of a node's addresses goes round after this many moves.
+const MOST_MOVES: u32 = 128;
 
-/// A node's public address. All are on loopback and follow from the node's number, so they mean
-/// the same on every machine of a run, and no table has to be shared.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One of a node's public addresses. [`Addresses`] has the numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Address {
     /// Whose it is.
     pub node: NodeIndex,
-    /// How often the node had moved when it got this address.
-    pub moves: u8,
+    /// How many addresses the node had before it.
+    pub moves: u32,
 }
 
 impl Address {
@@ -30,49 +35,106 @@ impl Address {
 
     /// Where it is after its next move.
     pub fn moved(self) -> Address {
-        Address { moves: (self.moves + 1) % PUBLIC_BLOCKS, ..self }
+        Address { moves: (self.moves + 1) % MOST_MOVES, ..self }
     }
 
     /// Whether the node had this address before `other`. The count of moves goes round, so the
     /// shorter way round decides.
     pub(crate) fn is_before(self, other: Address) -> bool {
-        (1..PUBLIC_BLOCKS / 2).contains(&(other.moves.wrapping_sub(self.moves) % PUBLIC_BLOCKS))
+        (1..MOST_MOVES / 2).contains(&(other.moves.wrapping_sub(self.moves) % MOST_MOVES))
+    }
+}
+
+/// The numbers of all public addresses. They are on loopback and follow from the scenario and its
+/// seed, so they mean the same on every machine of a run, and say nothing of a node's own number.
+#[derive(Clone, Debug)]
+pub struct Addresses(Numbering);
+
+#[derive(Clone, Debug)]
+enum Numbering {
+    /// One subnet. The first addresses are a shuffle of its first hosts, the second ones the same
+    /// shuffle of the next hosts, and so on.
+    Flat { host_of: Vec<u32>, node_at: Vec<NodeIndex> },
+    /// A /24 for each cell.
+    Routed { host_of: FxHashMap<Address, u32>, address_at: FxHashMap<u32, Address> },
+}
+
+impl Addresses {
+    /// For a mesh with one subnet.
+    pub(super) fn flat(seed: u64, nodes: NodeIndex) -> Addresses {
+        let node_at = shuffled(seed, "hosts", 0, nodes as usize);
+        let mut host_of = vec![0; node_at.len()];
+        (0..).zip(&node_at).for_each(|(host, node)| host_of[*node as usize] = host);
+        Addresses(Numbering::Flat { host_of, node_at })
+    }
+
+    /// For a routed mesh. `leases` has, in order, each node that is given an address and its cell.
+    pub(super) fn routed(seed: u64, cells: usize, leases: &[(NodeIndex, CellIndex)]) -> Addresses {
+        let subnets = shuffled(seed, "subnets", 0, cells);
+        let hosts = |cell| shuffled(seed, "hosts", cell as u64, MOST_IN_A_CELL);
+        let mut free: Vec<Vec<u32>> = (0..cells).map(hosts).collect();
+        let mut latest = FxHashMap::<NodeIndex, Address>::default();
+        let lease = |&(node, cell): &(NodeIndex, CellIndex)| {
+            let address = latest.entry(node).and_modify(|address| *address = address.moved());
+            let host = free[cell].pop().expect("a valid scenario leaves a cell enough addresses");
+            (*address.or_insert(Address::first(node)), subnets[cell] * HOSTS + host)
+        };
+        let leased: Vec<(Address, u32)> = leases.iter().map(lease).collect();
+        let address_at = leased.iter().map(|&(address, host)| (host, address)).collect();
+        Addresses(Numbering::Routed { host_of: leased.into_iter().collect(), address_at })
+    }
+
+    /// Whether each cell has a subnet of its own, with routers between them.
+    pub fn is_routed(&self) -> bool {
+        matches!(self.0, Numbering::Routed { .. })
     }
 
     /// As an IP address.
-    pub fn ip(self) -> Ipv4Addr {
-        in_block(FIRST_PUBLIC_BLOCK + self.moves, self.node)
+    pub fn ip(&self, address: Address) -> Ipv4Addr {
+        let host = match &self.0 {
+            Numbering::Flat { host_of, .. } => {
+                address.moves * host_of.len() as u32 + host_of[address.node as usize]
+            }
+            Numbering::Routed { host_of, .. } => host_of[&address],
+        };
+        Ipv4Addr::from_bits(((FIRST_SUBNET + host / HOSTS) << 8) + 1 + host % HOSTS)
     }
 
     /// As a socket address.
-    pub fn socket(self, port: u16) -> SocketAddr {
-        (self.ip(), port).into()
+    pub fn socket(&self, address: Address, port: u16) -> SocketAddr {
+        (self.ip(address), port).into()
     }
 
-    /// The inverse of [`Address::ip`].
-    pub fn from_ip(ip: Ipv4Addr) -> Option<Address> {
-        let (block, node) = split(ip)?;
-        let moves = block.checked_sub(FIRST_PUBLIC_BLOCK).filter(|moves| *moves < PUBLIC_BLOCKS)?;
-        Some(Address { node, moves })
+    /// The inverse of [`Addresses::ip`].
+    pub fn find(&self, ip: Ipv4Addr) -> Option<Address> {
+        let subnet = (ip.to_bits() >> 8).checked_sub(FIRST_SUBNET).filter(|_| ip.is_loopback())?;
+        let host = (ip.to_bits() & 0xff).checked_sub(1).filter(|host| *host < HOSTS)?;
+        let host = subnet * HOSTS + host;
+        match &self.0 {
+            Numbering::Flat { node_at, .. } => {
+                let moves =
+                    Some(host / node_at.len() as u32).filter(|moves| *moves < MOST_MOVES)?;
+                Some(Address { node: node_at[host as usize % node_at.len()], moves })
+            }
+            Numbering::Routed { address_at, .. } => address_at.get(&host).copied(),
+        }
     }
+}
+
+fn shuffled(seed: u64, purpose: &str, index: u64, count: usize) -> Vec<u32> {
+    let mut numbers: Vec<u32> = (0..count as u32).collect();
+    chance::stream(seed, purpose, index).shuffle(&mut numbers);
+    numbers
 }
 
 /// Where a node's process really listens. Only the relay sends there.
 pub(crate) fn private_ip(node: NodeIndex) -> Ipv4Addr {
-    in_block(PRIVATE_BLOCK, node)
+    let [_, _, high, low] = node.to_be_bytes();
+    Ipv4Addr::new(127, PRIVATE_BLOCK, high, low)
 }
 
 /// The inverse of [`private_ip`].
 pub(crate) fn private_node(ip: Ipv4Addr) -> Option<NodeIndex> {
-    split(ip).and_then(|(block, node)| (block == PRIVATE_BLOCK).then_some(node))
-}
-
-fn in_block(block: u8, node: NodeIndex) -> Ipv4Addr {
-    let [_, _, high, low] = node.to_be_bytes();
-    Ipv4Addr::new(127, block, high, low)
-}
-
-fn split(ip: Ipv4Addr) -> Option<(u8, NodeIndex)> {
-    let [_, block, high, low] = ip.octets();
-    ip.is_loopback().then_some((block, NodeIndex::from_be_bytes([0, 0, high, low])))
+    let [127, PRIVATE_BLOCK, high, low] = ip.octets() else { return None };
+    Some(NodeIndex::from_be_bytes([0, 0, high, low]))
 }

@@ -1,12 +1,16 @@
 //! What the mesh does, at this moment, to traffic between any two nodes.
 
-use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 
+use super::{ChannelId, Layout};
 use crate::{
     NodeIndex,
-    scenario::{Between, LinkKeys, NodeSet},
+    scenario::{CellIndex, ChannelKeys, LinkKeys, NodeSet},
     time::{self, Micros},
 };
+
+/// What Linux gives a datagram that it sends.
+const FIRST_TTL: usize = 64;
 
 /// A change to the links.
 #[derive(Clone, Debug)]
@@ -28,6 +32,8 @@ pub enum LinkFault {
     Release(NodeSet),
     /// Changes these figures of the default link.
     SetLink(LinkKeys),
+    /// These nodes are in this cell from now on.
+    Roam(NodeSet, CellIndex),
 }
 
 /// The state of all links.
@@ -36,7 +42,9 @@ pub(crate) struct Conditions {
     /// During set-up, links have their delay and nothing else.
     clean: bool,
     link: LinkKeys,
-    between: Vec<Between>,
+    layout: Layout,
+    /// With cells, where each node is.
+    places: Vec<CellIndex>,
     sides: Vec<NodeSet>,
     one_way: bool,
     holds: Vec<NodeSet>,
@@ -46,23 +54,26 @@ pub(crate) struct Conditions {
 #[derive(Default)]
 pub(super) struct Path {
     pub keys: LinkKeys,
-    pub pipe: Option<PipeId>,
+    pub channels: VecDeque<ChannelId>,
     pub cut: bool,
-}
-
-/// One direction of a shared pipe.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct PipeId {
-    /// The position of its `[[between]]`.
-    pub entry: usize,
-    pub from_b: bool,
 }
 
 impl Conditions {
     /// The links are clean until [`LinkFault::EndSetUp`].
-    pub fn new(link: LinkKeys, between: &[Between]) -> Conditions {
-        let between = between.to_vec();
-        Conditions { clean: true, link, between, sides: vec![], one_way: false, holds: vec![] }
+    pub fn new(layout: Layout) -> Conditions {
+        Conditions {
+            clean: true,
+            link: layout.link,
+            places: layout.tree.homes.clone(),
+            layout,
+            sides: vec![],
+            one_way: false,
+            holds: vec![],
+        }
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
     }
 
     pub fn apply(&mut self, fault: &LinkFault) {
@@ -79,6 +90,9 @@ impl Conditions {
                 }
             }
             LinkFault::SetLink(keys) => self.link = keys.over(self.link),
+            LinkFault::Roam(nodes, to) => {
+                nodes.iter().for_each(|node| self.places[node as usize] = *to)
+            }
         }
     }
 
@@ -94,32 +108,69 @@ impl Conditions {
 
     /// No datagram arrives sooner than this after it was sent.
     pub fn least_delay(&self) -> Micros {
-        let exceptions = self.between.iter().filter_map(|entry| entry.delay_ms);
+        let exceptions = self.layout.between.iter().filter_map(|entry| entry.delay_ms);
         transit(exceptions.fold(self.link.delay_ms.unwrap_or(0.0), f64::min))
     }
 
-    pub(super) fn node_kbit_s(&self) -> Option<f64> {
-        self.link.node_kbit_s.filter(|_| !self.clean)
+    /// The TTL with which a datagram arrives.
+    pub fn ttl(&self, from: NodeIndex, to: NodeIndex) -> u8 {
+        let cells = self.cells(from, to).filter(|_| self.layout.addresses.is_routed());
+        let routers = cells.map_or(0, |(from, to)| self.layout.tree.uplinks(from, to).len());
+        FIRST_TTL.saturating_sub(routers).max(1) as u8
+    }
+
+    /// The cap on what one node sends, and on what it receives.
+    pub(super) fn node_cap(&self) -> Option<ChannelKeys> {
+        let kbit_s = self.link.node_kbit_s.filter(|_| !self.clean)?;
+        Some(ChannelKeys::cap(kbit_s, self.link.queue_ms))
     }
 
     pub(super) fn path(&self, from: NodeIndex, to: NodeIndex) -> Path {
-        let mut path = Path { keys: self.link, ..Path::default() };
-        for (position, entry) in self.between.iter().enumerate() {
+        let (mut path, mut pipe) = (Path { keys: self.link, ..Path::default() }, None);
+        for (position, entry) in self.layout.between.iter().enumerate() {
             let from_a = entry.a.contains(from) && entry.b.contains(to);
             if from_a || (entry.b.contains(from) && entry.a.contains(to)) {
                 path.keys = entry.keys().over(path.keys);
                 path.cut = entry.cut.unwrap_or(path.cut);
                 if entry.shared_kbit_s.is_some() {
-                    path.pipe = Some(PipeId { entry: position, from_b: !from_a });
+                    pipe = Some(ChannelId::Pipe { entry: position, from_b: !from_a });
                 }
             }
         }
+        let cells = self.cells(from, to);
+        let uplinks = cells.map(|(from, to)| self.layout.tree.uplinks(from, to));
+        let way = (cells.map(|(from, _)| ChannelId::Air(from)).into_iter())
+            .chain(uplinks.into_iter().flatten().map(ChannelId::Uplink))
+            .chain(pipe)
+            .chain(cells.map(|(_, to)| ChannelId::Air(to)));
         if self.clean {
-            let LinkKeys { delay_ms, jitter_ms, .. } = path.keys;
-            let keys = LinkKeys { delay_ms, jitter_ms, ..LinkKeys::default() };
+            let channels_ms: f64 = way.filter_map(|id| self.delay_ms(id)).sum();
+            let delay_ms = Some(path.keys.delay_ms.unwrap_or(0.0) + channels_ms);
+            let keys = LinkKeys { delay_ms, jitter_ms: path.keys.jitter_ms, ..LinkKeys::default() };
             return Path { keys, ..Path::default() };
         }
+        path.channels = way.filter(|id| self.delay_ms(*id).is_some()).collect();
         path
+    }
+
+    /// What a node's datagrams take before anything can cut them off.
+    pub(super) fn air_of(&self, node: NodeIndex) -> Option<ChannelId> {
+        let air = ChannelId::Air(*self.places.get(node as usize)?);
+        self.delay_ms(air).and(Some(air))
+    }
+
+    fn cells(&self, from: NodeIndex, to: NodeIndex) -> Option<(CellIndex, CellIndex)> {
+        Some((*self.places.get(from as usize)?, *self.places.get(to as usize)?))
+    }
+
+    /// None for a channel that the scenario leaves out, and so is perfect.
+    fn delay_ms(&self, channel: ChannelId) -> Option<f64> {
+        let cells = &self.layout.tree.cells;
+        match channel {
+            ChannelId::Pipe { .. } => Some(0.0),
+            ChannelId::Air(cell) => cells[cell].air.map(|keys| keys.delay_ms),
+            ChannelId::Uplink(cell) => cells[cell].uplink.map(|keys| keys.delay_ms),
+        }
     }
 
     /// Whether a hold keeps back what `from` sends to `to`.
@@ -140,5 +191,5 @@ impl Conditions {
 
 /// Even a perfect link takes one tick, so that an effect always comes after its cause.
 pub(super) fn transit(delay_ms: f64) -> Micros {
-    time::from_seconds(delay_ms / 1e3).max(1)
+    time::from_millis(delay_ms).max(1)
 }

@@ -1,6 +1,6 @@
 //! The links by themselves, so that another protocol can be measured on them.
 
-use super::{Air, Conditions, Datagram, Flight, LinkFault, Radio, Stage};
+use super::{Air, Conditions, Datagram, Flight, Layout, LinkFault, Radio, Stage};
 use crate::{NodeIndex, scenario::LinkKeys, time::Micros, timetable::Timetable};
 
 /// Carries datagrams between nodes that all have the same link, in virtual time.
@@ -14,7 +14,7 @@ impl Medium {
     /// The links are clean until [`LinkFault::EndSetUp`].
     pub fn new(seed: u64, nodes: NodeIndex, link: LinkKeys) -> Medium {
         Medium {
-            links: Conditions::new(link, &[]),
+            links: Conditions::new(Layout::flat(seed, nodes, link)),
             radios: (0..nodes).map(|node| Radio::new(seed, node)).collect(),
             flights: Timetable::default(),
         }

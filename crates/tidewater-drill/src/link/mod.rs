@@ -1,25 +1,33 @@
 //! The link model, which the simulator and the relay of real datagrams share.
 //!
 //! A datagram passes, in this order: a hold, the MTU, its sender's cap, cuts and the partition,
-//! loss, duplication, corruption and delay (all in the sender's `Radio`); then a shared pipe
-//! (`Pipes`); then the partition again and its receiver's cap (the receiver's `Radio`).
+//! loss, duplication, corruption and delay (all in the sender's `Radio`); then its sender's air,
+//! the uplinks, a shared pipe and its receiver's air (`Channels`); then the partition again and
+//! its receiver's cap (the receiver's `Radio`). One that is lost still takes its turn in every
+//! channel, and one that is cut off in its sender's air.
+//!
 //! All queues but the sender's own lie behind the delay. So the simulator knows a whole delay
 //! ahead what will enter them, and on many machines the real network hides inside the delay.
 
 mod address;
+mod channels;
 mod conditions;
+mod layout;
 mod medium;
 mod queue;
 mod radio;
 #[cfg(test)]
 mod tests;
 
-pub use address::Address;
+use std::collections::VecDeque;
+
+pub use address::{Address, Addresses};
 pub(crate) use address::{private_ip, private_node};
+pub(crate) use channels::{ChannelId, Channels};
+pub(crate) use conditions::Conditions;
 pub use conditions::LinkFault;
-pub(crate) use conditions::{Conditions, PipeId};
+pub use layout::Layout;
 pub use medium::Medium;
-pub(crate) use queue::Pipes;
 pub use radio::Air;
 pub(crate) use radio::Radio;
 use serde::{Deserialize, Serialize};
@@ -56,10 +64,10 @@ pub(crate) struct Flight {
 }
 
 /// What a flight comes to next.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Stage {
-    /// A shared pipe, in which even a datagram that will be `lost` takes room.
-    Pipe { pipe: PipeId, lost: bool },
+    /// The first of some channels, in which even a datagram that will be `lost` takes its turn.
+    Channels { ahead: VecDeque<ChannelId>, lost: bool },
     /// The receiver's cap.
     Downlink,
     /// The receiver's socket.

@@ -80,8 +80,8 @@ impl Radio {
         if links.blocks(flight.datagram.from.node, flight.datagram.to.node) {
             return None;
         }
-        let at = match links.node_kbit_s() {
-            Some(cap) => self.downlink.admit(flight.at, &flight.datagram, cap)?,
+        let at = match links.node_cap() {
+            Some(cap) => self.downlink.admit(flight.at, &flight.datagram, &cap)?,
             None => flight.at,
         };
         Some(Flight { at, stage: Stage::Arrived, ..flight })
@@ -105,16 +105,21 @@ impl Radio {
         }
         // The sender can't know that nobody hears it, so even a doomed datagram takes its turn.
         let leaves =
-            links.node_kbit_s().map_or(Some(now), |cap| self.uplink.admit(now, &datagram, cap));
-        let Some(leaves) = leaves.filter(|_| !path.cut && !links.blocks(from, to)) else { return };
-        let lost = self.loses(to, &path.keys);
-        let stage = match path.pipe {
-            Some(pipe) => Stage::Pipe { pipe, lost },
-            None if lost => return,
-            None => Stage::Downlink,
+            links.node_cap().map_or(Some(now), |cap| self.uplink.admit(now, &datagram, &cap));
+        let Some(leaves) = leaves else { return };
+        if path.cut || links.blocks(from, to) {
+            let stage = |air| Stage::Channels { ahead: [air].into(), lost: true };
+            let doomed = links.air_of(from).map(stage);
+            flights.extend(doomed.map(|stage| self.fly(leaves, &path.keys, stage, datagram)));
+            return;
+        }
+        let stage = match (self.loses(to, &path.keys), path.channels) {
+            (lost, ahead) if !ahead.is_empty() => Stage::Channels { ahead, lost },
+            (true, _) => return,
+            (false, _) => Stage::Downlink,
         };
         if self.happens(path.keys.duplicate) {
-            flights.push(self.fly(leaves, &path.keys, stage, datagram.clone()));
+            flights.push(self.fly(leaves, &path.keys, stage.clone(), datagram.clone()));
         }
         flights.push(self.fly(leaves, &path.keys, stage, datagram));
     }

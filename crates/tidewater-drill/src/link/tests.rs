@@ -1,26 +1,50 @@
 use super::*;
 use crate::{
     NodeIndex,
-    scenario::{Between, LinkKeys, NodeSet},
+    scenario::NodeSet,
     time::{MILLISECOND, SECOND},
+    timetable::Timetable,
 };
+
+/// Nodes 0 and 1 are at one access point, and 2 and 3 at another. A datagram of 1,000 bytes takes
+/// 2 ms of the air, and 10 ms of an uplink before its delay.
+const TWO_CELLS: &str = "
+    [[cells]]
+    name = 'hill'
+    [[cells]]
+    name = 'ap'
+    count = 2
+    nodes = '0..4'
+    parent = 'hill'
+    air = { kbit_s = 8000, packet_us = 1000 }
+    uplink = { kbit_s = 800, delay_ms = 5, queue_ms = 45 }
+";
+
+fn layout(nodes: NodeIndex, keys: &str) -> Layout {
+    Layout::of(&format!("nodes = {nodes}\nduration_s = 1\n{keys}").parse().unwrap())
+}
 
 /// Four nodes and the whole way between them.
 struct Bench {
     links: Conditions,
     radios: Vec<Radio>,
-    pipes: Pipes,
+    channels: Channels,
     flights: Vec<Flight>,
 }
 
 impl Bench {
     fn new(link: &str, between: &[&str]) -> Bench {
-        let link: LinkKeys = toml::from_str(link).unwrap();
-        let between: Vec<Between> = between.iter().map(|b| toml::from_str(b).unwrap()).collect();
-        let mut links = Conditions::new(link, &between);
+        let between: String = between.iter().map(|keys| format!("[[between]]\n{keys}\n")).collect();
+        Bench::of(&format!("[link]\n{link}\n{between}"))
+    }
+
+    fn of(keys: &str) -> Bench {
+        let layout = layout(4, keys);
+        let channels = Channels::new(&layout, &(0..4).into());
+        let mut links = Conditions::new(layout);
         links.apply(&LinkFault::EndSetUp);
         let radios = (0..4).map(|node| Radio::new(1, node)).collect();
-        Bench { links, radios, pipes: Pipes::new(&between, &(0..4).into()), flights: vec![] }
+        Bench { links, radios, channels, flights: vec![] }
     }
 
     fn send(&mut self, now: Micros, from: NodeIndex, to: NodeIndex, bytes: Vec<u8>) {
@@ -34,10 +58,27 @@ impl Bench {
     }
 
     fn arrivals(&mut self) -> Vec<Flight> {
-        self.flights.sort_by_key(|flight| flight.at);
-        let crossed: Vec<_> = self.flights.drain(..).filter_map(|f| self.pipes.cross(f)).collect();
+        let (mut waiting, mut crossed) = (Timetable::default(), Vec::new());
+        self.flights.drain(..).for_each(|flight| waiting.push(flight.at, flight));
+        while let Some((_, flight)) = waiting.pop_due(Micros::MAX) {
+            if let Stage::Downlink = flight.stage {
+                crossed.push(flight);
+            } else if let Some(onward) = self.channels.cross(flight) {
+                waiting.push(onward.at, onward);
+            }
+        }
         let receive = |f: Flight| self.radios[f.datagram.to.node as usize].receive(&self.links, f);
         crossed.into_iter().filter_map(receive).collect()
+    }
+
+    fn arrival_ms(&mut self) -> Vec<Micros> {
+        self.arrivals().iter().map(|flight| flight.at / MILLISECOND).collect()
+    }
+
+    /// For each access point, the milliseconds asked of its air and of its uplink.
+    fn offered_ms(&self) -> Vec<[Micros; 2]> {
+        let cells = self.channels.offered().into_iter().skip(1);
+        cells.map(|cell| [cell.air_us / MILLISECOND, cell.uplink_us / MILLISECOND]).collect()
     }
 
     fn reaches(&mut self, from: NodeIndex, to: NodeIndex) -> bool {
@@ -118,4 +159,82 @@ fn overlapping_holds_keep_a_datagram_until_the_last_ends() {
     let arrivals = bench.arrivals();
     assert_eq!(arrivals.len(), 1);
     assert_eq!((arrivals[0].datagram.from.node, arrivals[0].at), (0, 2 * SECOND + 1));
+}
+
+#[test]
+fn a_set_has_one_pipe_with_itself_and_a_queue_is_as_long_as_asked() {
+    let pipe = Bench::new("", &["a = '0..4'\nb = '0..4'\nshared_kbit_s = 800\nqueue_ms = 100"]);
+    let cap = Bench::new("node_kbit_s = 800\nqueue_ms = 20", &[]);
+    for (mut bench, arrived) in [(pipe, 11), (cap, 2 * 3)] {
+        for (from, to) in [(0, 2), (2, 0)] {
+            (0..40).for_each(|_| bench.send(0, from, to, vec![0; 972]));
+        }
+        assert_eq!(bench.arrivals().len(), arrived);
+    }
+}
+
+#[test]
+fn a_datagram_takes_two_airs_and_each_uplink_between_them() {
+    for (to, ms, offered_ms) in [(1, 4, [[4, 0], [0, 0]]), (2, 34, [[2, 10], [2, 10]])] {
+        let mut bench = Bench::of(TWO_CELLS);
+        bench.send(0, 0, to, vec![0; 972]);
+        assert_eq!((bench.arrival_ms(), bench.offered_ms()), (vec![ms], offered_ms.into()));
+    }
+}
+
+#[test]
+fn what_an_uplink_drops_was_still_offered_to_it_and_to_nothing_behind_it() {
+    let mut bench = Bench::of(TWO_CELLS);
+    (0..8).for_each(|_| bench.send(0, 0, 2, vec![0; 972]));
+    assert_eq!(bench.arrival_ms(), [34, 44, 54, 64, 74, 84]);
+    assert_eq!(bench.offered_ms(), [[16, 80], [12, 60]]);
+}
+
+#[test]
+fn a_partition_drops_a_datagram_after_its_senders_air_and_loss_drops_it_last() {
+    let mut split = Bench::of(TWO_CELLS);
+    split
+        .links
+        .apply(&LinkFault::Partition { sides: vec![[0].into(), [2].into()], one_way: false });
+    let lossy = Bench::of(&format!("[link]\nloss = 1\n{TWO_CELLS}"));
+    for (mut bench, offered_ms) in [(split, [[2, 0], [0, 0]]), (lossy, [[2, 10], [2, 10]])] {
+        bench.send(0, 0, 2, vec![0; 972]);
+        assert_eq!((bench.arrival_ms(), bench.offered_ms()), (vec![], offered_ms.into()));
+    }
+}
+
+#[test]
+fn the_ttl_falls_at_each_uplink_from_where_a_node_is_now_unless_the_mesh_is_bridged() {
+    for (bridged, far) in [(false, 62), (true, 64)] {
+        let mut links = Conditions::new(layout(4, &format!("bridged = {bridged}\n{TWO_CELLS}")));
+        assert_eq!([links.ttl(0, 1), links.ttl(0, 2)], [64, far]);
+        links.apply(&LinkFault::Roam([0].into(), 2));
+        assert_eq!([links.ttl(0, 1), links.ttl(0, 2)], [far, 64]);
+    }
+}
+
+#[test]
+fn a_cell_has_a_subnet_of_its_own_where_a_roamer_gets_a_fresh_address_and_a_move_keeps_it() {
+    let events = "event = [{ at_s = 0.6, do = 'move', nodes = '0' }, { at_s = 0.5, do = 'roam', nodes = '0', to = 'ap/1' }]";
+    let addresses = layout(4, &format!("{events}\n{TWO_CELLS}")).addresses;
+    let mut all: Vec<Address> = (0..4).map(Address::first).collect();
+    all.extend([all[0].moved(), all[0].moved().moved()]);
+    all.iter()
+        .for_each(|address| assert_eq!(addresses.find(addresses.ip(*address)), Some(*address)));
+    let subnets: Vec<u32> =
+        all.iter().map(|address| addresses.ip(*address).to_bits() >> 8).collect();
+    let (here, there) = (subnets[0], subnets[2]);
+    assert!(here != there && subnets == [here, here, there, there, there, there]);
+}
+
+#[test]
+fn in_one_subnet_an_address_says_nothing_of_a_nodes_number() {
+    let addresses = layout(1000, "").addresses;
+    let all = (0..1000).map(Address::first);
+    let ips: Vec<_> = all.clone().map(|address| addresses.ip(address)).collect();
+    let ascents = ips.windows(2).filter(|pair| pair[0] < pair[1]).count();
+    assert!(ascents.abs_diff(500) < 50, "{ascents}");
+    for address in all.flat_map(|address| [address, address.moved()]) {
+        assert_eq!(addresses.find(addresses.ip(address)), Some(address));
+    }
 }

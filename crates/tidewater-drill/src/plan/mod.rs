@@ -12,7 +12,7 @@ use crate::{
     GroupIndex, NodeIndex,
     chance::{self, Weighted},
     link::LinkFault,
-    scenario::{Action, Event, Groups, Mix, NodeFault, NodeSet, Scenario, Span},
+    scenario::{Action, Event, Groups, Mix, NodeFault, NodeSet, Scenario, Span, Tree},
     time::{self, Micros},
 };
 
@@ -83,7 +83,9 @@ impl Plan {
     /// The same for the same scenario and seed, on every machine.
     pub fn draw(scenario: &Scenario) -> Plan {
         let rng = &mut chance::stream(scenario.seed, "groups", 0);
-        let groups = scenario.groups.iter().flat_map(|entry| draw_groups(rng, scenario, entry));
+        let tree = scenario.tree();
+        let groups =
+            scenario.groups.iter().flat_map(|entry| draw_groups(rng, scenario, &tree, entry));
         let mut plan = Plan { groups: groups.collect(), steps: Vec::new() };
         for (position, event) in scenario.events.iter().enumerate() {
             plan.add_event(scenario, position, event);
@@ -148,6 +150,11 @@ impl Plan {
                 self.add(at_s + for_s, Deed::Links(LinkFault::Release(nodes.clone())));
             }
             Action::SetLink(keys) => self.add(at_s, Deed::Links(LinkFault::SetLink(*keys))),
+            Action::Roam { nodes, to } => {
+                let to = scenario.tree().find(to).expect("a valid scenario has the cell");
+                let roam = NodeFault::Roam { to, new_address: scenario.is_routed() };
+                self.add(at_s, Deed::Nodes(roam, nodes.clone()));
+            }
             Action::Updates { group, count, over_s, by, mix, target } => {
                 for (at_s, starter) in
                     self.batch(position, group, by, evenly(at_s, *over_s, *count))
@@ -191,7 +198,12 @@ impl Plan {
     }
 }
 
-fn draw_groups(rng: &mut Rng, scenario: &Scenario, entry: &Groups) -> Vec<PlannedGroup> {
+fn draw_groups(
+    rng: &mut Rng,
+    scenario: &Scenario,
+    tree: &Tree,
+    entry: &Groups,
+) -> Vec<PlannedGroup> {
     let from = entry.from.clone().unwrap_or_else(|| scenario.all_nodes());
     let mut pool: Vec<NodeIndex> = from.iter().collect();
     let Span { min, max } = entry.size;
@@ -199,13 +211,33 @@ fn draw_groups(rng: &mut Rng, scenario: &Scenario, entry: &Groups) -> Vec<Planne
     let sizes = Weighted::new(sizes);
     let draw_one = |_| {
         let size = min + sizes.draw(rng);
-        for position in 0..size {
-            let other = rng.usize(position..pool.len());
-            pool.swap(position, other);
+        draw_to_front(rng, &mut pool, 1);
+        let locals = if tree.cells.is_empty() { 0.0 } else { entry.local * size as f64 };
+        let locals = (locals.round() as usize).max(1);
+        if locals > 1 {
+            let near = gather_around_first(tree, &mut pool, 2 * size);
+            draw_to_front(rng, &mut pool[1..near], locals - 1);
         }
+        draw_to_front(rng, &mut pool[locals..], size - locals);
         PlannedGroup { name: entry.name.clone(), members: pool[..size].to_vec() }
     };
     (0..entry.count).map(draw_one).collect()
+}
+
+fn draw_to_front(rng: &mut Rng, pool: &mut [NodeIndex], count: usize) {
+    (0..count).for_each(|position| pool.swap(position, rng.usize(position..pool.len())));
+}
+
+/// Finds the smallest subtree around the pool's first node that has `enough` of the pool, or else
+/// the root. Moves its nodes to the front, and returns how many they are.
+fn gather_around_first(tree: &Tree, pool: &mut [NodeIndex], enough: usize) -> usize {
+    let around = |node: NodeIndex| tree.ancestry(tree.homes[node as usize]);
+    let is_under = |node, top| around(node).any(|cell| cell == top);
+    let count = |top| pool.iter().filter(|node| is_under(**node, top)).count();
+    let top = around(pool[0]).find(|top| count(*top) >= enough).unwrap_or(0);
+    let near = count(top);
+    pool.sort_by_cached_key(|node| !is_under(*node, top));
+    near
 }
 
 fn draw_kind(rng: &mut Rng, mix: &Mix) -> UpdateChoice {

@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use tidewater_verdict::history::Offered;
 use tokio::{
     runtime::{self, Runtime},
     sync::mpsc::{UnboundedSender, unbounded_channel},
@@ -14,7 +15,7 @@ use tokio::{
 };
 
 use super::{
-    Client, Clock, Heard, Setup,
+    Client, Clock, Confession, Heard, Setup,
     keeper::{Keeper, Order, Shared},
     launch::Launcher,
     machines::Machines,
@@ -104,8 +105,8 @@ impl Fleet {
         self.shared.launcher.can_set_clocks()
     }
 
-    /// How much delay and loss the relay has added by itself, in a sentence.
-    pub fn relay_error(&self) -> Result<String> {
+    /// How much delay and loss the relay has added by itself.
+    pub fn confess(&self) -> Result<Confession> {
         Ok(self.shared.relay.confess()?)
     }
 
@@ -133,6 +134,10 @@ impl Runner for Fleet {
 
     fn take_air(&mut self) -> Air {
         self.shared.relay.take_air()
+    }
+
+    fn offered(&self) -> Vec<Offered> {
+        self.shared.relay.offered()
     }
 
     fn tell(&mut self, news: &News) {

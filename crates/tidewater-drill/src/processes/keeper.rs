@@ -133,9 +133,7 @@ impl Keeper {
 
     async fn take(&mut self, order: Order) -> Result<()> {
         match order {
-            Order::Errand(errand) => {
-                self.process.as_ref().map(|process| process.errands.send(errand));
-            }
+            Order::Errand(errand) => self.assign(errand),
             Order::Suffer(fault) => self.suffer(fault).await?,
             Order::EndSetUp => {
                 self.read_meter();
@@ -143,6 +141,11 @@ impl Keeper {
             }
         }
         Ok(())
+    }
+
+    /// A node that is stopped forgets it.
+    fn assign(&self, errand: Errand) {
+        self.process.as_ref().map(|process| process.errands.send(errand));
     }
 
     async fn session_ended(&mut self, ended: Result<()>) -> Result<()> {
@@ -180,6 +183,11 @@ impl Keeper {
             NodeFault::Restore => self.replace_disk(Home::restore).await?,
             NodeFault::Wipe | NodeFault::Destroy => self.replace_disk(Home::wipe).await?,
             NodeFault::Move => self.shared.relay.move_node(self.node),
+            NodeFault::Roam { new_address: false, .. } => {}
+            NodeFault::Roam { new_address: true, .. } => {
+                self.shared.relay.move_node(self.node);
+                self.assign(Errand::SetAddress(self.shared.relay.public_address(self.node)));
+            }
             NodeFault::Clock(offset_s) => self.home.set_clock(offset_s)?,
         }
         Ok(())

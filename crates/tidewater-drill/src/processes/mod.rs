@@ -31,6 +31,7 @@ use home::Home;
 pub use launch::{TETHER_COMMAND, tether};
 pub use machines::Cluster;
 use machines::Machines;
+pub use relay::Confession;
 pub use reporter::Heard;
 pub use setup::Setup;
 use tidewater_verdict::history::{self, Entry, Mode};
@@ -38,6 +39,7 @@ use tidewater_verdict::history::{self, Entry, Mode};
 use crate::{
     NodeIndex,
     director::{Comeback, Director, HISTORY_FILE, Log, Share},
+    link::Layout,
     scenario::{NodeFault, NodeSet, Scenario},
     time::{MILLISECOND, Micros},
 };
@@ -99,13 +101,10 @@ impl Run {
         let (comeback, log) = open_log(options, machines.as_deref(), !missed_news.is_empty())?;
         let setup = Setup {
             share: share.nodes.clone(),
-            seed: scenario.seed,
-            link: scenario.link,
-            between: scenario.between.clone(),
             relay_port: cluster.map_or(0, |cluster| cluster.relay_port),
             wrong_clocks: victims(scenario, |fault| matches!(fault, NodeFault::Clock(_))),
             cursors: comeback.as_ref().map(|comeback| comeback.cursors.clone()),
-            ..Setup::new(scenario.nodes, options.data.clone())
+            ..Setup::new(Layout::of(scenario), options.data.clone())
         };
         let mut director = Director::new(scenario, Mode::Processes, share.clone(), log);
         missed_news.into_iter().for_each(|news| director.hear(0, news));
@@ -123,7 +122,7 @@ impl Run {
                 let home = |node: NodeIndex| Home::at(options.data.join(node.to_string()));
                 let mut log = director.finish(now, |node| home(node)?.unlock())?;
                 for note in notes {
-                    log.write(now, Entry::Note(note))?;
+                    log.write(now, note)?;
                 }
                 log.close().map(drop)
             });
@@ -210,16 +209,16 @@ fn victims(scenario: &Scenario, is_such: impl Fn(NodeFault) -> bool) -> NodeSet 
 }
 
 /// Where the run fell short of the scenario.
-fn notes(scenario: &Scenario, fleet: &Fleet, machines: Option<&Machines>) -> Result<Vec<String>> {
+fn notes(scenario: &Scenario, fleet: &Fleet, machines: Option<&Machines>) -> Result<Vec<Entry>> {
     let happens = |is_such: fn(NodeFault) -> bool| !victims(scenario, is_such).is_empty();
-    let (mut notes, relay) = (Vec::new(), fleet.relay_error()?);
+    let (mut notes, relay) = (Vec::new(), fleet.confess()?);
     notes.push(match machines {
         Some(machines) => format!(
             "Machine {}: its clock was within {:.2} ms of machine 0's. {relay}",
             machines.share().machine,
             machines.clock_error() as f64 / 1e3,
         ),
-        None => relay,
+        None => relay.to_string(),
     });
     if happens(|fault| fault == NodeFault::PowerLoss) {
         notes.push("Each power_loss was only a kill: the OS kept the unsynced writes.".into());
@@ -227,7 +226,11 @@ fn notes(scenario: &Scenario, fleet: &Fleet, machines: Option<&Machines>) -> Res
     if happens(|fault| matches!(fault, NodeFault::Clock(_))) && !fleet.can_set_clocks() {
         notes.push("The clock events had no effect, because libfaketime is not installed.".into());
     }
-    Ok(notes)
+    if scenario.cpu_share.is_some() || scenario.sync_ms.is_some() {
+        notes.push("cpu_share and sync_ms were ignored: they are for the simulator.".into());
+    }
+    let excuse = || Entry::Unusable(format!("the drill's own relay did not keep up. {relay}"));
+    Ok(notes.into_iter().map(Entry::Note).chain((!relay.kept_up()).then(excuse)).collect())
 }
 
 /// Removes only what the run made. What can't be removed is no reason to withhold a verdict.

@@ -102,6 +102,12 @@ impl Session {
                         (format!("/v1/groups/{group}/members"), json!({ "cards": cards }));
                     self.client.call::<IgnoredAny>(Method::POST, &path, Some(body)).await?;
                 }
+                Errand::SetAddress(address) => {
+                    let body = Some(json!({ "address": address }));
+                    let Me { id: person, card } =
+                        self.client.call(Method::PUT, "/v1/me/address", body).await?;
+                    self.reporter.report(Seen::Up { person, card });
+                }
                 Errand::Call(task) => self.call(*task).await?,
                 Errand::ReadQuestions(id) => {
                     if let Some(group) = self.group(id).await? {

@@ -2,26 +2,17 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use crate::{
-    NodeIndex,
-    scenario::{Between, LinkKeys, NodeSet},
-};
+use crate::{NodeIndex, link::Layout, scenario::NodeSet};
 
 /// What a [`Fleet`](super::Fleet) is made of.
 #[derive(Clone, Debug)]
 pub struct Setup {
-    /// How many nodes there are, on all machines.
-    pub nodes: NodeIndex,
-    /// Those on this machine.
+    /// The mesh, on all machines. Its links are clean until [set-up ends](crate::link::LinkFault::EndSetUp).
+    pub layout: Layout,
+    /// The nodes on this machine.
     pub share: NodeSet,
     /// Each gets a folder in here, named by its number, which is emptied first.
     pub folder: PathBuf,
-    /// For the links' draws.
-    pub seed: u64,
-    /// The default link. The links are clean until [set-up ends](crate::link::LinkFault::EndSetUp).
-    pub link: LinkKeys,
-    /// Exceptions to it.
-    pub between: Vec<Between>,
     /// The port of all public addresses, or 0 for any. All machines of a run need the same.
     pub relay_port: u16,
     /// The nodes whose clocks may be set. They run under libfaketime, if it is installed.
@@ -35,15 +26,12 @@ pub struct Setup {
 }
 
 impl Setup {
-    /// All nodes on this machine, on perfect links.
-    pub fn new(nodes: NodeIndex, folder: PathBuf) -> Setup {
+    /// All nodes on this machine.
+    pub fn new(layout: Layout, folder: PathBuf) -> Setup {
         Setup {
-            nodes,
-            share: (0..nodes).into(),
+            share: (0..layout.nodes).into(),
+            layout,
             folder,
-            seed: 0,
-            link: LinkKeys::default(),
-            between: Vec::new(),
             relay_port: 0,
             wrong_clocks: NodeSet::default(),
             cursors: None,

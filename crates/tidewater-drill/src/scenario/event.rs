@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 
-use super::{LinkKeys, Mix, NodeSet, Span};
+use super::{CellIndex, LinkKeys, Mix, NodeSet, Span};
 
 /// Something that happens during the load.
 #[derive(Clone, Debug, Deserialize)]
@@ -40,6 +40,10 @@ pub enum Action {
     Wipe(Targets),
     Destroy(Targets),
     Move(Targets),
+    Roam {
+        nodes: NodeSet,
+        to: String,
+    },
     Clock {
         nodes: NodeSet,
         offset_s: f64,
@@ -94,6 +98,13 @@ pub enum NodeFault {
     Destroy,
     /// Kills the node and gives it a new address. The director starts it again at once.
     Move,
+    /// It walks to another cell, and keeps running if it was.
+    Roam {
+        /// The cell.
+        to: CellIndex,
+        /// Whether it gets a new address there.
+        new_address: bool,
+    },
     /// Its wall clock is wrong by this many seconds from now on.
     Clock(f64),
 }
@@ -104,10 +115,15 @@ impl NodeFault {
         use NodeFault::*;
         matches!(self, Kill | PowerLoss | Restore | Wipe | Destroy | Move)
     }
+
+    /// Whether it gives the node a new address.
+    pub fn readdresses(self) -> bool {
+        matches!(self, NodeFault::Move | NodeFault::Roam { new_address: true, .. })
+    }
 }
 
 impl Action {
-    /// The fault and its victims, if this is done to nodes one by one.
+    /// The fault and its victims, if this is done to nodes one by one and needs no cells.
     pub fn node_fault(&self) -> Option<(NodeFault, &NodeSet)> {
         let (fault, targets) = match self {
             Action::Kill(targets) => (NodeFault::Kill, targets),

@@ -1,16 +1,18 @@
 //! Scenario files, as scenarios/FORMAT.md describes them.
 
+mod cells;
 mod event;
 mod node_set;
 mod validate;
 
 use std::{fs, io, path::Path, str::FromStr};
 
+pub use cells::{Cell, CellIndex, Cells, ChannelKeys, MOST_IN_A_CELL, Tree};
 pub use event::{Action, Event, NodeFault, Targets};
 pub use node_set::{NodeSet, ParseNodeSetError};
 use serde::Deserialize;
 
-use crate::NodeIndex;
+use crate::{NodeIndex, time};
 
 /// Why a scenario file is unusable.
 #[derive(Debug, thiserror::Error)]
@@ -46,12 +48,22 @@ pub struct Scenario {
     /// How long the drain lasts even if nothing is owed. It may be more than `drain_s`.
     #[serde(default)]
     pub min_drain_s: f64,
+    /// In the simulator, each node's share of a server's core. With none, work takes no time.
+    pub cpu_share: Option<f64>,
+    /// In the simulator, what a disk's sync takes.
+    pub sync_ms: Option<f64>,
+    /// Whether all cells are one subnet, with no routers between them.
+    #[serde(default)]
+    pub bridged: bool,
     /// The link between every pair of nodes.
     #[serde(default)]
     pub link: LinkKeys,
     /// Exceptions to it. Later entries win, key by key.
     #[serde(default)]
     pub between: Vec<Between>,
+    /// The access points, and the backbone above them.
+    #[serde(default)]
+    pub cells: Vec<Cells>,
     /// The groups that are formed at set-up.
     #[serde(default)]
     pub groups: Vec<Groups>,
@@ -81,6 +93,8 @@ pub struct LinkKeys {
     pub corrupt: Option<f64>,
     /// The cap on what one node sends, and on what it receives.
     pub node_kbit_s: Option<f64>,
+    /// What would wait longer for that cap is dropped.
+    pub queue_ms: Option<f64>,
     /// Larger UDP payloads are dropped.
     pub mtu: Option<usize>,
 }
@@ -96,6 +110,7 @@ impl LinkKeys {
             duplicate: self.duplicate.or(base.duplicate),
             corrupt: self.corrupt.or(base.corrupt),
             node_kbit_s: self.node_kbit_s.or(base.node_kbit_s),
+            queue_ms: self.queue_ms.or(base.queue_ms),
             mtu: self.mtu.or(base.mtu),
         }
     }
@@ -114,8 +129,10 @@ pub struct Between {
     pub loss_burst: Option<f64>,
     pub duplicate: Option<f64>,
     pub corrupt: Option<f64>,
-    /// One pipe each way, shared by all of that traffic.
+    /// One pipe each way, shared by all of that traffic. If the sets are the same, one for all.
     pub shared_kbit_s: Option<f64>,
+    /// What would wait longer for that pipe is dropped.
+    pub queue_ms: Option<f64>,
     /// These never reach each other directly.
     pub cut: Option<bool>,
 }
@@ -145,6 +162,9 @@ pub struct Groups {
     pub size_skew: f64,
     /// Where the first members are drawn from; by default all nodes.
     pub from: Option<NodeSet>,
+    /// With cells, the share of the first members who are drawn from around the founder.
+    #[serde(default)]
+    pub local: f64,
 }
 
 /// The Poisson arrivals of messages and updates.
@@ -237,6 +257,38 @@ impl Scenario {
     /// Every node.
     pub fn all_nodes(&self) -> NodeSet {
         (0..self.nodes).into()
+    }
+
+    /// Every cell.
+    pub fn tree(&self) -> Tree {
+        Tree::grow(&self.cells, self.nodes)
+    }
+
+    /// Whether each cell has a subnet of its own.
+    pub fn is_routed(&self) -> bool {
+        !self.cells.is_empty() && !self.bridged
+    }
+
+    /// With cells: each time that a node may be given an address, and in which cell, in order.
+    pub(crate) fn leases(&self) -> Vec<(NodeIndex, CellIndex)> {
+        let tree = self.tree();
+        let mut places = tree.homes.clone();
+        let mut leases: Vec<_> = (0..).zip(tree.homes.iter().copied()).collect();
+        let mut events: Vec<&Event> = self.events.iter().collect();
+        events.sort_by_key(|event| time::from_seconds(event.at_s));
+        for event in events {
+            let (nodes, to) = match &event.action {
+                Action::Move(Targets { nodes }) => (nodes, None),
+                Action::Roam { nodes, to } => (nodes, tree.find(to)),
+                _ => continue,
+            };
+            for node in nodes.iter() {
+                let place = &mut places[node as usize];
+                *place = to.unwrap_or(*place);
+                leases.push((node, *place));
+            }
+        }
+        leases
     }
 }
 

@@ -28,6 +28,11 @@ pub(super) fn run(node: &mut Node, now: Now, errand: Errand) -> Done {
             .create_group(now, &name)
             .map(|id| Done { after_sync: Some(Seen::Founded(group, id)), ..Done::default() }),
         Errand::Invite { group, cards } => node.add(now, group, &cards).map(|_| Done::default()),
+        Errand::SetAddress(address) => {
+            node.set_address(now, address);
+            let up = Seen::Up { person: node.id(), card: node.card() };
+            Ok(Done { after_sync: Some(up), ..Done::default() })
+        }
         Errand::Call(task) => Ok(call(node, now, *task)),
         Errand::ReadQuestions(id) => {
             let questions = node.group(now, id).map(|group| Seen::Questions(id, group.questions));

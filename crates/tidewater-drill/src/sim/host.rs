@@ -2,14 +2,18 @@
 //!
 //! Within a window of time a host depends on nothing but its own state and the links' conditions,
 //! and all that it produces waits in its [`Output`]. That is what lets hosts run in parallel.
+//!
+//! A host does what the daemon's driver does. In one *turn* it reads all that waits, then runs the
+//! timers and sends. Each step of a turn may keep its [`Processor`] busy, and then the next waits.
 
-use std::{mem, net::SocketAddr};
+use std::{collections::VecDeque, mem, net::SocketAddr};
 
 use tidewater_core::{Config, Identity, Node, Now, Transmit};
 
 use super::{
     SimDisk, errands,
     process::{self, Process},
+    processor::{self, Hardware, Processor},
 };
 use crate::{
     NodeIndex, chance,
@@ -22,8 +26,8 @@ use crate::{
 
 /// Every simulated node has this port.
 pub(super) const PORT: u16 = 7400;
-/// About what a socket's buffer holds for a process that is paused.
-const BACKLOG_DATAGRAMS: usize = 256;
+/// What a socket's buffer holds for a process that is busy or paused.
+const SOCKET_DATAGRAMS: usize = 166;
 /// A node that takes this many turns on consecutive ticks would keep a real core busy for nothing.
 const MOST_BUSY_TURNS: u32 = 10_000;
 
@@ -40,8 +44,14 @@ pub struct Tapped {
     pub bytes: Vec<u8>,
 }
 
-pub(super) enum Input {
+/// What is on its way to a host.
+pub(super) enum Arrival {
     Flight(Flight),
+    Errand(Errand),
+}
+
+/// What a process reads.
+pub(super) enum Input {
     Received(SocketAddr, Vec<u8>),
     Errand(Errand),
 }
@@ -55,23 +65,38 @@ pub(super) struct Output {
     pub tapped: Option<Vec<Tapped>>,
 }
 
+/// How far a turn has come.
+#[derive(Clone, Copy)]
+enum Turn {
+    /// It may read this many more inputs. Without a limit, a flood would keep it from sending.
+    Reading(usize),
+    /// It runs the timers that were due at this time, and no later ones before it has read again.
+    Sending(Micros),
+}
+
 pub(super) struct Host {
     pub identity: Identity,
     pub address: Address,
     pub disk: SimDisk,
     pub radio: Radio,
-    pub inputs: Timetable<Input>,
+    pub processor: Processor,
+    pub arrivals: Timetable<Arrival>,
     pub output: Output,
     /// Strikes instead of the end of a sync, once this many more have ended.
     pub trap: Option<(u32, NodeFault)>,
     pub syncs: u64,
+    /// How many datagrams found the socket full.
+    pub overflows: u64,
     seed: u64,
     starts: u64,
     process: Option<Box<Process>>,
     /// How far the client has read the event log.
     cursor: u64,
-    /// While the process is paused, what waits for it.
-    backlog: Option<Vec<Input>>,
+    /// The datagrams and errands that the process has yet to read.
+    waiting: VecDeque<Input>,
+    waiting_datagrams: usize,
+    turn: Option<Turn>,
+    paused: bool,
     backup: SimDisk,
     clock_offset_s: f64,
     last_turn_at: Micros,
@@ -85,15 +110,20 @@ impl Host {
             address: Address::first(node),
             disk: SimDisk::default(),
             radio: Radio::new(seed, node),
-            inputs: Timetable::default(),
+            processor: Processor::new(Hardware::FAST),
+            arrivals: Timetable::default(),
             output: Output::default(),
             trap: None,
             syncs: 0,
+            overflows: 0,
             seed,
             starts: 0,
             process: None,
             cursor: 0,
-            backlog: None,
+            waiting: VecDeque::new(),
+            waiting_datagrams: 0,
+            turn: None,
+            paused: false,
             backup: SimDisk::default(),
             clock_offset_s: 0.0,
             last_turn_at: 0,
@@ -110,17 +140,19 @@ impl Host {
 
     /// When this host next has something to do.
     pub fn wakes_at(&self) -> Option<Micros> {
-        let awake = self.process.as_deref().filter(|_| self.backlog.is_none());
-        [self.inputs.next_at(), awake.and_then(Process::wakes_at)].into_iter().flatten().min()
+        [self.arrivals.next_at(), self.works_at()].into_iter().flatten().min()
     }
 
     /// Does everything up to and including `until`.
     pub fn run_until(&mut self, until: Micros, links: &Conditions) {
         while let Some(at) = self.wakes_at().filter(|at| *at <= until) {
-            match self.inputs.pop_due(at) {
-                Some((_, input)) => self.take(at, links, input),
-                None => self.wake(at, links),
+            while let Some((_, arrival)) = self.arrivals.pop_due(at) {
+                match arrival {
+                    Arrival::Flight(flight) => self.land(at, links, flight),
+                    Arrival::Errand(errand) => self.take(at, Input::Errand(errand)),
+                }
             }
+            self.work_if_due(at, links);
         }
     }
 
@@ -131,30 +163,19 @@ impl Host {
         links: &Conditions,
         call: impl FnOnce(&mut Node, Now) -> T,
     ) -> Option<T> {
-        self.turn(at, links, |process, now| call(&mut process.node, now))
+        let _span = self.span(at).entered();
+        self.begin_turn(at, links);
+        let process = self.process.as_mut()?;
+        let now = process.clocks(at, self.clock_offset_s);
+        let result = self.processor.run(at, || call(&mut process.node, now));
+        self.finish_turn(at, links);
+        Some(result)
     }
 
-    pub fn take(&mut self, at: Micros, links: &Conditions, input: Input) {
-        match (input, &mut self.backlog) {
-            (Input::Flight(flight), _) => self.land(at, links, flight),
-            (Input::Received(..), Some(backlog)) if backlog.len() >= BACKLOG_DATAGRAMS => {}
-            (input, Some(backlog)) => backlog.push(input),
-            (Input::Received(from, bytes), None) => {
-                self.call(at, links, |node, now| node.receive(now, from, &bytes));
-            }
-            (Input::Errand(errand), None) => {
-                let earlier = self.output.observations.len();
-                let seen = self.turn(at, links, |process, now| {
-                    let done = errands::run(&mut process.node, now, errand);
-                    process.answer_after_sync(done.after_sync);
-                    done.at_once
-                });
-                // A call is written down before anything that came of it.
-                let node = self.address.node;
-                let seen = seen.into_iter().flatten().map(|seen| Observation { at, node, seen });
-                self.output.observations.splice(earlier..earlier, seen);
-            }
-        }
+    /// Takes an input between two windows.
+    pub fn take_now(&mut self, at: Micros, links: &Conditions, input: Input) {
+        self.take(at, input);
+        self.work_if_due(at, links);
     }
 
     pub fn suffer(&mut self, at: Micros, links: &Conditions, fault: NodeFault) {
@@ -164,17 +185,23 @@ impl Host {
         self.report(at, Seen::Suffered(fault));
         match fault {
             NodeFault::Kill | NodeFault::PowerLoss => {}
-            NodeFault::Pause => self.backlog = Some(self.backlog.take().unwrap_or_default()),
+            NodeFault::Pause => self.paused = true,
             NodeFault::Resume => {
-                let backlog = self.backlog.take().unwrap_or_default();
-                self.wake(at, links);
-                backlog.into_iter().for_each(|input| self.take(at, links, input));
+                self.paused = false;
+                self.processor.busy_until = self.processor.busy_until.max(at);
+                self.work_if_due(at, links);
             }
             NodeFault::Start => self.start(at, links),
             NodeFault::Backup => self.backup = self.disk.durable_copy(),
             NodeFault::Restore => self.disk = self.backup.durable_copy(),
             NodeFault::Wipe | NodeFault::Destroy => self.disk = SimDisk::default(),
             NodeFault::Move => self.address = self.address.moved(),
+            NodeFault::Roam { new_address: false, .. } => {}
+            NodeFault::Roam { new_address: true, .. } => {
+                self.address = self.address.moved();
+                let errand = Errand::SetAddress(socket(links, self.address));
+                self.take_now(at, links, Input::Errand(errand));
+            }
             NodeFault::Clock(offset_s) => self.clock_offset_s = offset_s,
         }
     }
@@ -183,20 +210,22 @@ impl Host {
         assert!(self.process.is_none(), "node {} is running already", self.address.node);
         self.starts += 1;
         let index = self.starts << 32 | u64::from(self.address.node);
-        let opened = self.span(at).in_scope(|| {
+        let span = self.span(at).entered();
+        let opened = self.processor.run(at, || {
             Node::open(
                 self.identity.clone(),
                 Box::new(self.disk.clone()),
-                Config::new(self.address.socket(PORT)),
+                Config::new(socket(links, self.address)),
                 chance::secret(self.seed, "start", index),
                 process::clocks(at, at, self.clock_offset_s),
             )
         });
+        drop(span);
         match opened {
             Ok(node) => {
                 self.read_old_events(at, &node);
                 self.process = Some(Box::new(Process::new(node, self.disk.clone(), at)));
-                self.wake(at, links);
+                self.call(at, links, |_, _| ());
             }
             Err(error) => self.report(at, Seen::Failed(format!("can't start: {error}"))),
         }
@@ -218,7 +247,8 @@ impl Host {
         if let Some(process) = self.process.take() {
             self.report(at, Seen::Stats(process.node.stats()));
         }
-        self.backlog = None;
+        (self.waiting, self.waiting_datagrams) = (VecDeque::new(), 0);
+        (self.turn, self.paused, self.processor.busy_until) = (None, false, at);
         match fault {
             NodeFault::PowerLoss => self.disk.lose_power(),
             _ => self.disk.lose_process(),
@@ -234,48 +264,127 @@ impl Host {
             _ => self.radio.receive(links, flight),
         };
         match flight {
-            Some(flight) if flight.at > at => self.inputs.push(flight.at, Input::Flight(flight)),
+            Some(flight) if flight.at > at => {
+                self.arrivals.push(flight.at, Arrival::Flight(flight))
+            }
             Some(Flight { datagram: Datagram { from, to, bytes }, .. }) if to == self.address => {
-                self.take(at, links, Input::Received(from.socket(PORT), bytes));
+                self.take(at, Input::Received(socket(links, from), bytes));
             }
             _ => {}
         }
     }
 
-    fn wake(&mut self, at: Micros, links: &Conditions) {
-        self.turn(at, links, |_, _| ());
+    fn take(&mut self, at: Micros, input: Input) {
+        match input {
+            _ if self.process.is_none() => {}
+            Input::Received(..) if self.waiting_datagrams >= SOCKET_DATAGRAMS => {
+                self.overflows += 1
+            }
+            Input::Received(..) | Input::Errand(_) => {
+                self.processor.busy_until = self.processor.busy_until.max(at);
+                self.waiting_datagrams += usize::from(matches!(input, Input::Received(..)));
+                self.waiting.push_back(input);
+            }
+        }
     }
 
-    fn turn<T>(
-        &mut self,
-        at: Micros,
-        links: &Conditions,
-        input: impl FnOnce(&mut Process, Now) -> T,
-    ) -> Option<T> {
-        let _span = self.span(at).entered();
-        if self.process.as_ref()?.sync_ends_by(at) {
+    /// When the process next takes a step, if nothing more comes in.
+    fn works_at(&self) -> Option<Micros> {
+        let process = self.process.as_ref().filter(|_| !self.paused)?;
+        let has_work = self.turn.is_some() || !self.waiting.is_empty();
+        let wanted = if has_work { 0 } else { process.wakes_at()? };
+        Some(wanted.max(self.processor.busy_until))
+    }
+
+    fn work_if_due(&mut self, at: Micros, links: &Conditions) {
+        if self.works_at().is_some_and(|due| due <= at) {
+            let _span = self.span(at).entered();
+            self.begin_turn(at, links);
+            self.finish_turn(at, links);
+        }
+    }
+
+    /// Does nothing if a turn is under way.
+    fn begin_turn(&mut self, at: Micros, links: &Conditions) {
+        let Some(process) = self.process.as_ref().filter(|_| self.turn.is_none()) else { return };
+        if process.sync_ends_by(at) {
             if let Some(fault) = self.spring_trap() {
                 self.suffer(at, links, fault);
             }
             self.syncs += 1;
         }
         self.watch_for_spinning(at);
-        let mut process = self.process.take()?;
-        let now = process.clocks(at, self.clock_offset_s);
+        let Some(mut process) = self.process.take() else { return };
+        self.turn = Some(Turn::Reading(SOCKET_DATAGRAMS));
+        self.processor.charge(at, processor::WAKE_US);
         let index = at << 16 ^ u64::from(self.address.node);
         process.node.add_entropy(&chance::secret(self.seed, "entropy", index));
         if process.sync_ends_by(at) {
-            process.end_sync(now).into_iter().for_each(|answer| self.report(at, answer));
+            let now = process.clocks(at, self.clock_offset_s);
+            self.processor.charge(at, processor::SYNC_US);
+            let answers = self.processor.run(at, || process.end_sync(now));
+            answers.into_iter().for_each(|answer| self.report(at, answer));
             self.read_new_events(at, &mut process.node);
         }
-        let result = input(&mut process, now);
-        while let Some(transmit) = process.node.poll_transmit(now) {
+        self.process = Some(process);
+    }
+
+    /// Takes the turn's steps, until it is over or one of them takes time.
+    fn finish_turn(&mut self, at: Micros, links: &Conditions) {
+        let Some(mut process) = self.process.take() else { return };
+        while let Some(turn) = self.turn.filter(|_| self.processor.busy_until <= at) {
+            self.turn = match turn {
+                Turn::Reading(more @ 1..) if let Some(input) = self.waiting.pop_front() => {
+                    self.read(at, &mut process, input);
+                    Some(Turn::Reading(more - 1))
+                }
+                Turn::Reading(_) => Some(Turn::Sending(at)),
+                Turn::Sending(since) => {
+                    let now = process.clocks(since, self.clock_offset_s);
+                    self.send_next(at, links, &mut process, now).then_some(turn)
+                }
+            };
+        }
+        self.process = Some(process);
+    }
+
+    fn read(&mut self, at: Micros, process: &mut Process, input: Input) {
+        let (now, node) = (process.clocks(at, self.clock_offset_s), &mut process.node);
+        match input {
+            Input::Received(from, bytes) => {
+                self.waiting_datagrams -= 1;
+                self.processor.charge(at, processor::RECEIVE_US);
+                self.processor.run(at, || node.receive(now, from, &bytes));
+            }
+            Input::Errand(errand) => {
+                self.processor.charge(at, processor::CLIENT_US);
+                let done = self.processor.run(at, || errands::run(node, now, errand));
+                process.answer_after_sync(done.after_sync);
+                done.at_once.into_iter().for_each(|seen| self.report(at, seen));
+            }
+        }
+    }
+
+    /// Sends the datagram that the last step made, and makes the next. If there is none, it ends
+    /// the turn and returns false.
+    fn send_next(
+        &mut self,
+        at: Micros,
+        links: &Conditions,
+        process: &mut Process,
+        now: Now,
+    ) -> bool {
+        if let Some(transmit) = process.outgoing.take() {
             self.transmit(at, links, transmit);
         }
-        self.read_new_events(at, &mut process.node);
-        process.rest(at);
-        self.process = Some(process);
-        Some(result)
+        process.outgoing = self.processor.run(at, || process.node.poll_transmit(now));
+        if process.outgoing.is_some() {
+            self.processor.charge(at, processor::SEND_US);
+        } else {
+            self.read_new_events(at, &mut process.node);
+            process.rest(at, self.processor.hardware.sync_time);
+        }
+        process.outgoing.is_some()
     }
 
     fn spring_trap(&mut self) -> Option<NodeFault> {
@@ -299,6 +408,7 @@ impl Host {
 
     fn read_new_events(&mut self, at: Micros, node: &mut Node) {
         while let Some(event) = node.poll_event() {
+            self.processor.charge(at, processor::CLIENT_US);
             self.report(at, Seen::Event(event, None));
         }
     }
@@ -308,7 +418,7 @@ impl Host {
             tapped.push(Tapped { at, from: self.address.node, to, bytes: bytes.clone() });
         }
         if let SocketAddr::V4(to) = to
-            && let Some(to) = Address::from_ip(*to.ip()).filter(|_| to.port() == PORT)
+            && let Some(to) = links.layout().addresses.find(*to.ip()).filter(|_| to.port() == PORT)
         {
             let datagram = Datagram { from: self.address, to, bytes };
             self.radio.send(at, links, datagram, &mut self.output.flights);
@@ -327,4 +437,8 @@ impl Host {
         let t = format_args!("{}.{:06}", at / 1_000_000, at % 1_000_000);
         tracing::error_span!("node", n = self.address.node, t)
     }
+}
+
+fn socket(links: &Conditions, address: Address) -> SocketAddr {
+    links.layout().addresses.socket(address, PORT)
 }

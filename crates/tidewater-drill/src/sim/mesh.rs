@@ -8,17 +8,19 @@ use std::{cmp::Reverse, collections::BinaryHeap, mem, net::SocketAddr};
 
 use rayon::prelude::*;
 use tidewater_core::{Identity, Node, Now};
+use tidewater_verdict::history::Offered;
 
 use super::{
-    SimDisk, Tapped,
-    host::{Host, Input, PORT},
+    Hardware, SimDisk, Tapped,
+    host::{Arrival, Host, Input, PORT},
+    processor::Processor,
 };
 use crate::{
     NodeIndex,
     director::{Errand, Observation, Runner},
-    link::{Air, Conditions, Flight, LinkFault, Pipes, Stage},
-    scenario::{Between, LinkKeys, NodeFault},
-    time::Micros,
+    link::{Air, Channels, Conditions, Flight, Layout, LinkFault, Stage},
+    scenario::NodeFault,
+    time::{self, Micros},
     timetable::Timetable,
 };
 
@@ -32,22 +34,29 @@ pub struct Mesh {
     now: Micros,
     hosts: Vec<Host>,
     links: Conditions,
-    pipes: Pipes,
-    /// Flights that have yet to enter their pipe.
-    piped: Timetable<Flight>,
+    channels: Channels,
+    /// What the devices have once set-up is over.
+    hardware: Hardware,
+    set_up_until: Micros,
+    /// Flights that have yet to enter their next channel.
+    crossing: Timetable<Flight>,
     agenda: Agenda,
     observations: Vec<Observation>,
 }
 
 impl Mesh {
-    /// Starts the nodes at time 0. The links are clean until [`LinkFault::EndSetUp`].
-    pub fn new(seed: u64, nodes: NodeIndex, link: LinkKeys, between: &[Between]) -> Mesh {
+    /// Starts the nodes at time 0. The links are clean and the devices fast until
+    /// [`LinkFault::EndSetUp`].
+    pub fn new(layout: Layout, hardware: Hardware) -> Mesh {
+        let Layout { seed, nodes, .. } = layout;
         let mut mesh = Mesh {
             now: 0,
             hosts: (0..nodes).map(|node| Host::new(seed, node)).collect(),
-            links: Conditions::new(link, between),
-            pipes: Pipes::new(between, &(0..nodes).into()),
-            piped: Timetable::default(),
+            channels: Channels::new(&layout, &(0..nodes).into()),
+            links: Conditions::new(layout),
+            hardware,
+            set_up_until: 0,
+            crossing: Timetable::default(),
             agenda: Agenda { wakes_at: vec![Micros::MAX; nodes as usize], heap: BinaryHeap::new() },
             observations: Vec::new(),
         };
@@ -100,7 +109,7 @@ impl Mesh {
 
     /// A node's present address.
     pub fn address(&self, node: NodeIndex) -> SocketAddr {
-        self.hosts[node as usize].address.socket(PORT)
+        self.links.layout().addresses.socket(self.hosts[node as usize].address, PORT)
     }
 
     /// How many syncs a node's disk has been asked for, over all of its starts.
@@ -129,16 +138,34 @@ impl Mesh {
 
     /// Puts a datagram straight into a node's socket, from any address.
     pub fn inject(&mut self, from: SocketAddr, to: NodeIndex, bytes: Vec<u8>) {
-        self.with_host(to, |host, now, links| host.take(now, links, Input::Received(from, bytes)));
+        self.with_host(to, |host, now, links| {
+            host.take_now(now, links, Input::Received(from, bytes))
+        });
+    }
+
+    /// What the nodes were charged for syncs and work, for the report.
+    pub(super) fn bill(&self) -> String {
+        let charged_us: u64 = self.hosts.iter().map(|host| host.processor.charged_us).sum();
+        let node_seconds = time::to_seconds(self.now - self.set_up_until) * self.hosts.len() as f64;
+        let dropped: u64 = self.hosts.iter().map(|host| host.overflows).sum();
+        let work = self.hardware.cpu_share.map_or("nothing for work".to_owned(), |share| {
+            format!("work at {share} of a server's core")
+        });
+        format!(
+            "After set-up the simulator charged {} ms for a sync, and {work}. The mean node's work \
+             was worth {:.2} ms of such a core a second, and full sockets dropped {dropped} datagrams.",
+            self.hardware.sync_time as f64 / 1e3,
+            charged_us as f64 / 1e3 / node_seconds,
+        )
     }
 
     fn next_at(&mut self) -> Option<Micros> {
-        [self.agenda.next_at(), self.piped.next_at()].into_iter().flatten().min()
+        [self.agenda.next_at(), self.crossing.next_at()].into_iter().flatten().min()
     }
 
     fn run_window(&mut self, until: Micros) {
-        while let Some((_, flight)) = self.piped.pop_due(until) {
-            if let Some(flight) = self.pipes.cross(flight) {
+        while let Some((_, flight)) = self.crossing.pop_due(until) {
+            if let Some(flight) = self.channels.cross(flight) {
                 self.route(flight);
             }
         }
@@ -175,14 +202,14 @@ impl Mesh {
 
     fn route(&mut self, flight: Flight) {
         match flight.stage {
-            Stage::Pipe { .. } => self.piped.push(flight.at, flight),
-            _ => self.schedule(flight.datagram.to.node, flight.at, Input::Flight(flight)),
+            Stage::Channels { .. } => self.crossing.push(flight.at, flight),
+            _ => self.schedule(flight.datagram.to.node, flight.at, Arrival::Flight(flight)),
         }
     }
 
-    fn schedule(&mut self, node: NodeIndex, at: Micros, input: Input) {
+    fn schedule(&mut self, node: NodeIndex, at: Micros, arrival: Arrival) {
         if let Some(host) = self.hosts.get_mut(node as usize) {
-            host.inputs.push(at, input);
+            host.arrivals.push(at, arrival);
             self.agenda.wake(node, at);
         }
     }
@@ -191,9 +218,11 @@ impl Mesh {
 impl Runner for Mesh {
     fn assign(&mut self, node: NodeIndex, due: Micros, errand: Errand) {
         if due > self.now {
-            self.schedule(node, due, Input::Errand(errand));
+            self.schedule(node, due, Arrival::Errand(errand));
         } else {
-            self.with_host(node, |host, now, links| host.take(now, links, Input::Errand(errand)));
+            self.with_host(node, |host, now, links| {
+                host.take_now(now, links, Input::Errand(errand))
+            });
         }
     }
 
@@ -203,6 +232,10 @@ impl Runner for Mesh {
 
     fn change_links(&mut self, fault: &LinkFault) {
         self.links.apply(fault);
+        if let LinkFault::EndSetUp = fault {
+            self.set_up_until = self.now;
+            self.hosts.iter_mut().for_each(|host| host.processor = Processor::new(self.hardware));
+        }
         if let LinkFault::Release(nodes) = fault {
             for node in nodes.iter() {
                 self.with_host(node, |host, now, links| {
@@ -214,6 +247,10 @@ impl Runner for Mesh {
 
     fn take_air(&mut self) -> Air {
         self.hosts.iter_mut().map(|host| host.radio.take_air()).sum()
+    }
+
+    fn offered(&self) -> Vec<Offered> {
+        self.channels.offered()
     }
 }
 

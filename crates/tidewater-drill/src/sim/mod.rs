@@ -8,6 +8,7 @@ mod errands;
 mod host;
 mod mesh;
 mod process;
+mod processor;
 mod script;
 
 use std::fmt::Display;
@@ -17,12 +18,14 @@ pub use disk::SimDisk;
 pub use host::Tapped;
 pub use mesh::Mesh;
 pub use process::SYNC_TIME;
+pub use processor::Hardware;
 pub use script::Script;
-use tidewater_verdict::history::Mode;
+use tidewater_verdict::history::{Entry, Mode};
 use tracing_subscriber::EnvFilter;
 
 use crate::{
     director::{Director, Log, Share},
+    link::Layout,
     scenario::Scenario,
     time::{MILLISECOND, Micros},
 };
@@ -37,7 +40,7 @@ pub fn run(
     log: Log,
     mut show_progress: impl FnMut(&dyn Display),
 ) -> Result<(Log, Mesh)> {
-    let mut mesh = Mesh::new(scenario.seed, scenario.nodes, scenario.link, &scenario.between);
+    let mut mesh = Mesh::new(Layout::of(scenario), Hardware::of(scenario));
     let mut director = Director::new(scenario, Mode::Simulated, Share::whole(scenario), log);
     loop {
         let now = mesh.now();
@@ -47,10 +50,11 @@ pub fn run(
         if director.is_finished() {
             let device = |node| (mesh.identity(node).clone(), mesh.disk(node).clone());
             let devices: Vec<_> = (0..scenario.nodes).map(device).collect();
-            let log = director.finish(now, |node| {
+            let mut log = director.finish(now, |node| {
                 let (identity, disk) = &devices[node as usize];
                 Ok((identity.clone(), Box::new(disk.copy())))
             })?;
+            log.write(now, Entry::Note(mesh.bill()))?;
             return Ok((log, mesh));
         }
         show_progress(&director.progress(now));

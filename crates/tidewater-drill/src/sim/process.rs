@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use tidewater_core::{Instant, Node, Now, SyncMark, SyncNeed};
+use tidewater_core::{Instant, Node, Now, SyncMark, SyncNeed, Transmit};
 
 use super::SimDisk;
 use crate::{
@@ -10,7 +10,7 @@ use crate::{
     time::{MILLISECOND, Micros, SECOND},
 };
 
-/// What a sync costs. Nothing else costs any time.
+/// What a sync takes, unless the scenario says otherwise.
 pub const SYNC_TIME: Micros = 2 * MILLISECOND;
 /// How long writes that nobody waits for stay unsynced.
 const LAZY_SYNC_AFTER: Micros = 3 * SECOND;
@@ -27,6 +27,8 @@ pub(super) struct Process {
     lazy_sync_at: Option<Micros>,
     /// Answers that wait for a sync which has not begun yet.
     answers: Vec<Seen>,
+    /// A datagram that leaves once the work of making it is done.
+    pub outgoing: Option<Transmit>,
     /// Whether the client has yet to learn that the node is up.
     starting: bool,
 }
@@ -53,6 +55,7 @@ impl Process {
             sync: None,
             lazy_sync_at: None,
             answers: Vec::new(),
+            outgoing: None,
             starting: true,
         }
     }
@@ -87,7 +90,7 @@ impl Process {
     }
 
     /// Ends a turn: begins a sync if one is due, and notes the node's deadline.
-    pub fn rest(&mut self, at: Micros) {
+    pub fn rest(&mut self, at: Micros, sync_time: Micros) {
         let need = self.node.sync_need();
         if need.is_some() {
             self.lazy_sync_at.get_or_insert(at + LAZY_SYNC_AFTER);
@@ -96,8 +99,11 @@ impl Process {
         if self.sync.is_none() && (awaited || self.lazy_sync_at.is_some_and(|due| due <= at)) {
             let mark = self.node.begin_sync();
             self.disk.begin_sync();
-            self.sync =
-                Some(Sync { ends_at: at + SYNC_TIME, mark, answers: mem::take(&mut self.answers) });
+            self.sync = Some(Sync {
+                ends_at: at + sync_time.max(1),
+                mark,
+                answers: mem::take(&mut self.answers),
+            });
             self.lazy_sync_at = None;
         }
         // A deadline that has passed still takes a tick, or a node could stop virtual time.

@@ -10,11 +10,11 @@ use tidewater_core::{
     api::{self, Content, Happening},
 };
 
-use super::Mesh;
+use super::{Hardware, Mesh};
 use crate::{
     NodeIndex,
     director::{Runner, Seen},
-    link::LinkFault,
+    link::{Layout, LinkFault},
     scenario::{Between, LinkKeys, NodeFault, NodeSet},
     time::{MILLISECOND, Micros},
 };
@@ -62,7 +62,8 @@ impl Script {
         between: &[Between],
     ) -> Script {
         super::trace_if_asked();
-        let mut mesh = Mesh::new(seed, nodes, link, between);
+        let layout = Layout { between: between.to_vec(), ..Layout::flat(seed, nodes, link) };
+        let mut mesh = Mesh::new(layout, Hardware::FAST);
         mesh.change_links(&LinkFault::EndSetUp);
         let mut script = Script { mesh, cards: vec![String::new(); nodes as usize] };
         script.run_for(Duration::from_micros(10 * MILLISECOND));

@@ -113,6 +113,7 @@ impl Facts {
             }
             Entry::Air { bytes, datagrams } => self.air.push((now.at, *bytes, *datagrams)),
             Entry::Offered(offered) => self.add_offered(offered),
+            Entry::Unusable(reason) => return Err(reason.clone()),
             Entry::Skipped(_) => self.skipped += 1,
             Entry::Note(note) if self.notes.contains(note) => {}
             Entry::Note(note) => self.notes.push(note.clone()),

@@ -108,6 +108,8 @@ pub enum Entry {
     Skipped(String),
     /// Something that the report must say, such as that a power loss was only a kill.
     Note(String),
+    /// The drill itself fell so far short, for this reason, that the run says nothing of the nodes.
+    Unusable(String),
 }
 
 /// What was run.

@@ -91,15 +91,11 @@ impl Report {
 }
 
 fn notes(header: &Header, run: &Facts) -> Vec<String> {
-    let mode = match header.mode {
-        Mode::Simulated => "The simulator charges 2 ms for a sync and nothing for CPU.".to_owned(),
-        Mode::Processes => format!(
-            "A holder's event may be dated up to {} ms after the sender's \"saved\".",
-            run.tolerance_us() / 1000
-        ),
-    };
-    let others = run.notes.iter().filter(|&note| *note != mode).cloned();
-    std::iter::once(mode.clone()).chain(others).collect()
+    let tolerance = (header.mode == Mode::Processes).then(|| {
+        let ms = run.tolerance_us() / 1000;
+        format!("A holder's event may be dated up to {ms} ms after the sender's \"saved\".")
+    });
+    tolerance.into_iter().chain(run.notes.iter().cloned()).collect()
 }
 
 fn ratio(amount: f64, base: f64) -> Option<f64> {

@@ -1,5 +1,8 @@
 //! Routes about this node itself.
 
+use std::net::SocketAddr;
+
+use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     Node, PersonId,
@@ -8,10 +11,15 @@ use tidewater_core::{
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use super::{Api, Json, Reply, Routes};
+use super::{Api, Json, Problem, Reply, Routes};
+use crate::addresses;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(me, set_name)).routes(routes!(stats)).routes(routes!(peers))
+    Routes::new()
+        .routes(routes!(me, set_name))
+        .routes(routes!(set_address))
+        .routes(routes!(stats))
+        .routes(routes!(peers))
 }
 
 /// The person whose node this is.
@@ -41,6 +49,14 @@ pub struct Name {
     pub name: String,
 }
 
+/// Where others should send to.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Address {
+    /// An IP address and a port.
+    #[schema(value_type = String, example = "10.4.7.21:4747")]
+    pub address: SocketAddr,
+}
+
 /// Who this node is.
 #[utoipa::path(get, path = "/v1/me", tag = "node", responses((status = OK, body = Me)))]
 async fn me(api: Api) -> Reply<Me> {
@@ -51,6 +67,23 @@ async fn me(api: Api) -> Reply<Me> {
 #[utoipa::path(put, path = "/v1/me", tag = "node", responses((status = OK, body = Me)))]
 async fn set_name(api: Api, Json(body): Json<Name>) -> Reply<Me> {
     api.node.command(move |node, now| node.set_name(now, &body.name)).await?;
+    api.discovery.card_changed();
+    me(api).await
+}
+
+/// Tells the node the address that it has from now on, as a watcher of interfaces would.
+#[utoipa::path(put, path = "/v1/me/address", tag = "node", responses((status = OK, body = Me)))]
+async fn set_address(api: Api, Json(Address { address }): Json<Address>) -> Reply<Me> {
+    if !addresses::can_be_sent_to(address) {
+        let advice = "nobody can send there; give the address and port that others reach";
+        return Err(Problem::new(StatusCode::BAD_REQUEST, "bad_address", advice));
+    }
+    api.node
+        .command(move |node, now| {
+            node.set_address(now, address);
+            Ok(())
+        })
+        .await?;
     api.discovery.card_changed();
     me(api).await
 }

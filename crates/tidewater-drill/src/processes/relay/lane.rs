@@ -16,13 +16,20 @@ pub(super) struct Lane {
 impl Lane {
     /// How soon a waiting thread notices that the relay is closing.
     const LONGEST_WAIT: Micros = 100_000;
+    /// About 300 MB of full datagrams, and seconds of the most that a thread can deliver.
+    const MOST_FLIGHTS: usize = 1 << 18;
 
-    pub fn push(&self, flight: Flight) {
+    /// Returns whether there was room.
+    pub fn push(&self, flight: Flight) -> bool {
         let mut flights = self.flights.lock();
+        if flights.waiting() >= Lane::MOST_FLIGHTS {
+            return false;
+        }
         if flights.next_at().is_none_or(|next| flight.at < next) {
             self.sooner.notify_one();
         }
         flights.push(flight.at, flight);
+        true
     }
 
     /// The next flight if it is due. Otherwise none, after waiting until it might be.

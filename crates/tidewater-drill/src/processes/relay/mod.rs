@@ -4,6 +4,7 @@
 //! private one. The relay takes each datagram through the links, and then sends it to the
 //! receiver's private address from the sender's public one. No node can tell.
 
+mod confession;
 mod lane;
 mod socket;
 #[cfg(test)]
@@ -19,20 +20,27 @@ use std::{
     thread::{self, JoinHandle},
 };
 
+pub use confession::Confession;
 use hdrhistogram::Histogram;
 use lane::Lane;
 use parking_lot::{Mutex, RwLock};
 use socket::Everywhere;
+use thread_priority::{RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
+use tidewater_verdict::history::Offered;
 
 use super::{Clock, Setup};
 use crate::{
     NodeIndex,
-    link::{self, Address, Air, Conditions, Datagram, Flight, LinkFault, Pipes, Radio, Stage},
+    link::{
+        self, Address, Addresses, Air, ChannelId, Channels, Conditions, Datagram, Flight,
+        LinkFault, Radio, Stage,
+    },
+    scenario::Tree,
     time::Micros,
 };
 
 const LARGEST_DATAGRAM: usize = 1 << 16;
-/// Hundreds of nodes may want the processor at once, and the links must not wait behind them.
+/// For where the system grants no real-time priority.
 const NICENESS: i32 = -15;
 
 /// The way to the relays of the other machines of a run.
@@ -53,16 +61,24 @@ pub(super) struct Relay {
     clock: Clock,
     port: u16,
     links: RwLock<Conditions>,
-    pipes: Mutex<Pipes>,
+    addresses: Arc<Addresses>,
+    channels: Mutex<Channels>,
+    /// For each cell, a node whose machine has its channels.
+    wardens: Vec<NodeIndex>,
     /// None for a node on another machine.
     ends: Vec<Option<Mutex<End>>>,
     /// Each has a thread that catches datagrams, and a lane with a thread that delivers them.
     sockets: Vec<Everywhere>,
     lanes: Vec<Lane>,
+    /// All flights that come to a channel next. One thread takes them through in order of time.
+    crossing: Lane,
     trunk: Option<Trunk>,
     /// For each lane, how long after their time its datagrams were delivered.
     lateness: Vec<Mutex<Histogram<u64>>>,
-    send_failures: AtomicU64,
+    /// For want of room in a lane or a socket, since set-up.
+    dropped: AtomicU64,
+    /// What the kernel dropped at the relay during set-up.
+    dropped_in_set_up: AtomicU64,
     closing: AtomicBool,
 }
 
@@ -83,30 +99,35 @@ impl Relay {
         let width = (thread::available_parallelism()?.get() / 4).clamp(1, 8);
         let sockets = Everywhere::bind(setup.relay_port, width)?;
         let end = |node| {
-            let radio = Radio::new(setup.seed, node);
+            let radio = Radio::new(setup.layout.seed, node);
             Mutex::new(End { radio, address: Address::first(node), port: None })
         };
         let histogram = || Mutex::new(Histogram::new(2).expect("two digits are allowed"));
         let relay = Arc::new(Relay {
             clock,
             port: sockets[0].port()?,
-            links: RwLock::new(Conditions::new(setup.link, &setup.between)),
-            pipes: Mutex::new(Pipes::new(&setup.between, &setup.share)),
-            ends: (0..setup.nodes)
+            links: RwLock::new(Conditions::new(setup.layout.clone())),
+            addresses: setup.layout.addresses.clone(),
+            channels: Mutex::new(Channels::new(&setup.layout, &setup.share)),
+            wardens: wardens(&setup.layout.tree),
+            ends: (0..setup.layout.nodes)
                 .map(|node| setup.share.contains(node).then(|| end(node)))
                 .collect(),
             sockets,
             lanes: (0..width).map(|_| Lane::default()).collect(),
+            crossing: Lane::default(),
             trunk,
             lateness: (0..width).map(|_| histogram()).collect(),
-            send_failures: AtomicU64::new(0),
+            dropped: AtomicU64::new(0),
+            dropped_in_set_up: AtomicU64::new(0),
             closing: AtomicBool::new(false),
         });
         let mut threads = Threads { relay: relay.clone(), threads: Vec::new() };
         for lane in 0..width {
             threads.spawn("catch", move |relay, buffer| relay.catch(lane, buffer))?;
-            threads.spawn("deliver", move |relay, _| relay.advance(lane))?;
+            threads.spawn("deliver", move |relay, _| relay.deliver(lane))?;
         }
+        threads.spawn("cross", |relay, _| relay.cross())?;
         if let Some(trunk) = &relay.trunk {
             socket::prepare(&trunk.socket)?;
             threads.spawn("trunk", Relay::take_from_trunk)?;
@@ -116,7 +137,7 @@ impl Relay {
 
     /// What a node must advertise.
     pub fn public_address(&self, node: NodeIndex) -> SocketAddr {
-        self.own_end(node).lock().address.socket(self.port)
+        self.addresses.socket(self.own_end(node).lock().address, self.port)
     }
 
     /// Says on which port of its private address a node listens, or that it has stopped.
@@ -134,6 +155,9 @@ impl Relay {
         self.links.write().apply(fault);
         if let LinkFault::EndSetUp = fault {
             self.lateness.iter().for_each(|lane| lane.lock().reset());
+            self.dropped.store(0, Relaxed);
+            self.dropped_in_set_up
+                .store(self.kernel_drops().map_or(0, |(at_relay, _)| at_relay), Relaxed);
         }
         if let LinkFault::Release(nodes) = fault {
             let mut flights = Vec::new();
@@ -148,13 +172,26 @@ impl Relay {
         self.ends.iter().flatten().map(|end| end.lock().radio.take_air()).sum()
     }
 
-    /// How much the relay itself added to the links' delay and loss, for the report.
-    pub fn confess(&self) -> io::Result<String> {
-        let mut late = self.lateness[0].lock().clone();
-        self.lateness[1..].iter().for_each(|lane| late += &*lane.lock());
-        let ms = |quantile| late.value_at_quantile(quantile) as f64 / 1e3;
+    pub fn offered(&self) -> Vec<Offered> {
+        self.channels.lock().offered()
+    }
+
+    pub fn confess(&self) -> io::Result<Confession> {
+        let mut lateness = self.lateness[0].lock().clone();
+        self.lateness[1..].iter().for_each(|lane| lateness += &*lane.lock());
+        let (at_relay, dropped_at_nodes) = self.kernel_drops()?;
+        let at_relay = at_relay.saturating_sub(self.dropped_in_set_up.load(Relaxed));
+        Ok(Confession {
+            lateness,
+            dropped: at_relay + self.dropped.load(Relaxed),
+            dropped_at_nodes,
+        })
+    }
+
+    /// How many datagrams found a socket full: one of the relay's, and one of a running node's.
+    fn kernel_drops(&self) -> io::Result<(u64, u64)> {
         let trunk = self.trunk.as_ref().map(|trunk| trunk.socket.local_addr()).transpose()?;
-        let (mut at_relay, mut at_nodes) = (self.send_failures.load(Relaxed), 0);
+        let (mut at_relay, mut at_nodes) = (0, 0);
         for (address, drops) in socket::kernel_drops()? {
             let end = link::private_node(*address.ip()).and_then(|node| self.end(node));
             if end.is_some_and(|end| end.lock().port == Some(address.port())) {
@@ -163,15 +200,7 @@ impl Relay {
                 at_relay += drops;
             }
         }
-        Ok(format!(
-            "After set-up the relay delivered {} datagrams, late by {:.2} ms (p50), {:.2} ms (p99) \
-             and {:.1} ms at most. In the whole run the kernel dropped {at_relay} at the relay, \
-             and {at_nodes} at the nodes that still run.",
-            late.len(),
-            ms(0.5),
-            ms(0.99),
-            ms(1.0),
-        ))
+        Ok((at_relay, at_nodes))
     }
 
     fn end(&self, node: NodeIndex) -> Option<&Mutex<End>> {
@@ -186,7 +215,7 @@ impl Relay {
     fn catch(&self, lane: usize, buffer: &mut [u8]) -> Option<()> {
         let caught = self.sockets[lane].receive(buffer)?;
         let sent_at = self.clock.now().saturating_sub(caught.waited.as_micros() as Micros);
-        let (to, bytes) = (Address::from_ip(caught.to)?, buffer[..caught.len].to_vec());
+        let (to, bytes) = (self.addresses.find(caught.to)?, buffer[..caught.len].to_vec());
         let mut flights = Vec::new();
         let mut end = self.end(link::private_node(*caught.from.ip())?)?.lock();
         // A node may speak, and be answered, before it has told its keeper where it listens.
@@ -201,48 +230,91 @@ impl Relay {
     fn take_from_trunk(&self, buffer: &mut [u8]) -> Option<()> {
         let len = self.trunk.as_ref()?.socket.recv(buffer).ok()?;
         let flight: Flight = postcard::from_bytes(&buffer[..len]).ok()?;
-        self.end(flight.datagram.to.node).map(|_| self.route(flight))
+        self.end(self.warden(&flight)?).map(|_| self.route(flight))
+    }
+
+    /// The node whose machine takes a flight through its next stage.
+    fn warden(&self, flight: &Flight) -> Option<NodeIndex> {
+        match &flight.stage {
+            Stage::Channels { ahead, .. }
+                if let ChannelId::Air(cell) | ChannelId::Uplink(cell) = *ahead.front()? =>
+            {
+                self.wardens.get(cell).copied()
+            }
+            _ => Some(flight.datagram.to.node),
+        }
     }
 
     /// Puts a flight where it waits for its next stage. Each queue is fed by one lane alone, so
     /// that its flights reach it in order of time.
     fn route(&self, flight: Flight) {
-        let to = flight.datagram.to.node;
-        if self.end(to).is_some() {
-            let queue = match flight.stage {
-                Stage::Pipe { pipe, .. } => pipe.entry,
-                Stage::Downlink | Stage::Arrived => to as usize,
+        let Some(warden) = self.warden(&flight) else { return };
+        if self.end(warden).is_some() {
+            let lane = match flight.stage {
+                Stage::Channels { .. } => &self.crossing,
+                Stage::Downlink | Stage::Arrived => &self.lanes[warden as usize % self.lanes.len()],
             };
-            self.lanes[queue % self.lanes.len()].push(flight);
+            self.count_drop_unless(lane.push(flight));
         } else if let Some(trunk) = &self.trunk
-            && let Some(machine) = trunk.machine_of.get(to as usize)
+            && let Some(machine) = trunk.machine_of.get(warden as usize)
         {
             let bytes = postcard::to_stdvec(&flight).expect("a flight is plain data");
-            self.count_failure(trunk.socket.send_to(&bytes, machine));
+            self.count_drop_unless(trunk.socket.send_to(&bytes, machine).is_ok());
         }
     }
 
-    /// Takes one flight whose time has come through its stage.
-    fn advance(&self, lane: usize) -> Option<()> {
-        let flight = self.lanes[lane].next(&self.clock)?;
-        let end = self.end(flight.datagram.to.node)?;
-        let onward = match flight.stage {
-            Stage::Pipe { .. } => self.pipes.lock().cross(flight),
-            Stage::Downlink => end.lock().radio.receive(&self.links.read(), flight),
-            Stage::Arrived => {
-                let Datagram { from, to, bytes } = flight.datagram;
-                let port = Some(end.lock()).filter(|end| end.address == to)?.port?;
-                let private = SocketAddrV4::new(link::private_ip(to.node), port);
-                self.count_failure(self.sockets[lane].send(from.ip(), private, &bytes));
-                *self.lateness[lane].lock() += self.clock.now().saturating_sub(flight.at);
-                None
-            }
-        };
+    /// Takes one flight whose time has come through its next channel.
+    fn cross(&self) -> Option<()> {
+        let flight = self.crossing.next(&self.clock)?;
+        let onward = self.channels.lock().cross(flight);
         onward.map(|flight| self.route(flight))
     }
 
-    fn count_failure<T>(&self, sent: io::Result<T>) {
-        self.send_failures.fetch_add(sent.is_err().into(), Relaxed);
+    /// Takes one flight whose time has come through its receiver's cap, or to its socket.
+    fn deliver(&self, lane: usize) -> Option<()> {
+        let mut flight = self.lanes[lane].next(&self.clock)?;
+        let (end, due) = (self.end(flight.datagram.to.node)?, flight.at);
+        if let Stage::Downlink = flight.stage {
+            flight = end.lock().radio.receive(&self.links.read(), flight)?;
+            if flight.at > due {
+                self.route(flight);
+                return None;
+            }
+        }
+        let Datagram { from, to, bytes } = flight.datagram;
+        let port = Some(end.lock()).filter(|end| end.address == to)?.port?;
+        let private = SocketAddrV4::new(link::private_ip(to.node), port);
+        let ttl = self.links.read().ttl(from.node, to.node);
+        let sent = self.sockets[lane].send(self.addresses.ip(from), private, ttl, &bytes);
+        self.count_drop_unless(sent.is_ok());
+        *self.lateness[lane].lock() += self.clock.now().saturating_sub(due);
+        Some(())
+    }
+
+    fn count_drop_unless(&self, went_on: bool) {
+        if !went_on {
+            self.dropped.fetch_add(1, Relaxed);
+        }
+    }
+}
+
+/// For each cell, the first node that is under it at first, or else node 0.
+fn wardens(tree: &Tree) -> Vec<NodeIndex> {
+    let mut wardens = vec![0; tree.cells.len()];
+    for (node, home) in tree.homes.iter().enumerate().rev() {
+        tree.ancestry(*home).for_each(|cell| wardens[cell] = node as NodeIndex);
+    }
+    wardens
+}
+
+/// Hundreds of nodes may want the processor at once, and the links must not wait behind them.
+/// Only root may ask for that. For others the report's lateness shows what it costs.
+fn go_first() {
+    let policy = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::RoundRobin);
+    let thread = thread_priority::thread_native_id();
+    if thread_priority::set_thread_priority_and_policy(thread, ThreadPriority::Min, policy).is_err()
+    {
+        rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS).ok();
     }
 }
 
@@ -254,8 +326,7 @@ impl Threads {
     ) -> io::Result<()> {
         let relay = self.relay.clone();
         let thread = thread::Builder::new().name(format!("relay-{name}")).spawn(move || {
-            // Only root may. For others the report's lateness shows what it costs.
-            rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS).ok();
+            go_first();
             let mut buffer = vec![0; LARGEST_DATAGRAM];
             while !relay.closing.load(Relaxed) {
                 step(&relay, &mut buffer);

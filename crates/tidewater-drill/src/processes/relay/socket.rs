@@ -82,14 +82,15 @@ impl Everywhere {
         Some(Caught { from: message.address?.into(), to: to?, len: message.bytes, waited })
     }
 
-    pub fn send(&self, from: Ipv4Addr, to: SocketAddrV4, bytes: &[u8]) -> io::Result<()> {
+    pub fn send(&self, from: Ipv4Addr, to: SocketAddrV4, ttl: u8, bytes: &[u8]) -> io::Result<()> {
         let source = libc::in_pktinfo {
             ipi_ifindex: 0,
             ipi_spec_dst: libc::in_addr { s_addr: u32::from_ne_bytes(from.octets()) },
             ipi_addr: libc::in_addr { s_addr: 0 },
         };
-        let (control, to) = ([ControlMessage::Ipv4PacketInfo(&source)], SockaddrIn::from(to));
-        let fd = self.0.as_raw_fd();
+        let ttl = ttl.into();
+        let control = [ControlMessage::Ipv4PacketInfo(&source), ControlMessage::Ipv4Ttl(&ttl)];
+        let (fd, to) = (self.0.as_raw_fd(), SockaddrIn::from(to));
         socket::sendmsg(fd, &[IoSlice::new(bytes)], &control, MsgFlags::empty(), Some(&to))?;
         Ok(())
     }

@@ -1,13 +1,18 @@
-use std::time::{Duration, Instant};
+use std::{
+    os::fd::AsRawFd,
+    time::{Duration, Instant},
+};
+
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 
 use super::*;
-use crate::scenario::LinkKeys;
+use crate::{link::Layout, scenario::LinkKeys};
 
 const DELAY: Duration = Duration::from_millis(30);
 
 fn setup(nodes: NodeIndex) -> Setup {
     let link = LinkKeys { delay_ms: Some(DELAY.as_millis() as f64), ..LinkKeys::default() };
-    Setup { link, ..Setup::new(nodes, "unused".into()) }
+    Setup::new(Layout::flat(0, nodes, link), "unused".into())
 }
 
 /// A bare socket where a node's process would listen.
@@ -46,19 +51,58 @@ fn the_old_address_of_a_moved_node_is_dead() {
     assert_eq!(next(&b).0, b"new");
 }
 
-#[test]
-fn a_trunk_carries_datagrams_to_another_machines_relay() {
+/// The relays of two machines, with one node each.
+fn two_machines(setup: &Setup) -> [(Arc<Relay>, Threads); 2] {
     let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
     let machine_of: Vec<_> = sockets.iter().map(|socket| socket.local_addr().unwrap()).collect();
     let (clock, mut nodes) = (Clock::start(), 0..);
-    let [(here, _here_threads), (there, _there_threads)] = sockets.map(|socket| {
-        let setup = Setup { share: [nodes.next().unwrap()].into(), ..setup(2) };
+    sockets.map(|socket| {
+        let setup = Setup { share: [nodes.next().unwrap()].into(), ..setup.clone() };
         let trunk = Trunk { socket, machine_of: machine_of.clone() };
         Relay::start(&setup, clock.clone(), Some(trunk)).unwrap()
-    });
+    })
+}
+
+#[test]
+fn a_trunk_carries_datagrams_to_another_machines_relay() {
+    let [(here, _here_threads), (there, _there_threads)] = two_machines(&setup(2));
     let (a, b) = (stand_in(&here, 0), stand_in(&there, 1));
-    a.send_to(b"hello", Address::first(1).socket(here.port)).unwrap();
-    assert_eq!(next(&b), (b"hello".to_vec(), Address::first(0).socket(there.port)));
+    a.send_to(b"hello", here.addresses.socket(Address::first(1), here.port)).unwrap();
+    assert_eq!(
+        next(&b),
+        (b"hello".to_vec(), there.addresses.socket(Address::first(0), there.port))
+    );
+}
+
+#[test]
+fn a_datagram_crosses_the_channels_of_two_machines_and_loses_a_ttl_at_each_uplink() {
+    let scenario = "
+        nodes = 2
+        duration_s = 1
+        [[cells]]
+        name = 'hill'
+        [[cells]]
+        name = 'ap'
+        count = 2
+        nodes = '0..2'
+        parent = 'hill'
+        air = { kbit_s = 264, packet_us = 500 }
+        uplink = { kbit_s = 132 }
+    ";
+    let layout = Layout::of(&scenario.parse().unwrap());
+    let [(here, _here_threads), (there, _there_threads)] =
+        two_machines(&Setup::new(layout, "unused".into()));
+    [&here, &there].iter().for_each(|relay| relay.change_links(&LinkFault::EndSetUp));
+    let (a, b) = (stand_in(&here, 0), stand_in(&there, 1));
+    setsockopt(&b, sockopt::Ipv4RecvTtl, &true).unwrap();
+    a.send_to(b"hello", here.addresses.socket(Address::first(1), here.port)).unwrap();
+    let mut control = nix::cmsg_space!(i32);
+    let message =
+        recvmsg::<()>(b.as_raw_fd(), &mut [], Some(&mut control), MsgFlags::empty()).unwrap();
+    assert_eq!(message.cmsgs().unwrap().next(), Some(ControlMessageOwned::Ipv4Ttl(62)));
+    let (used, unused) = (Offered { air_us: 1500, uplink_us: 2000 }, Offered::default());
+    assert_eq!(here.offered(), [unused, used, unused]);
+    assert_eq!(there.offered(), [unused, unused, used]);
 }
 
 /// A benchmark: `cargo test --release -p tidewater-drill relay_under_load -- --ignored --nocapture`.
@@ -67,7 +111,7 @@ fn a_trunk_carries_datagrams_to_another_machines_relay() {
 fn relay_under_load() {
     for per_second in [40_000, 160_000, 400_000] {
         let mut setup = setup(1000);
-        (setup.link.jitter_ms, setup.link.node_kbit_s) = (Some(10.0), Some(20_000.0));
+        (setup.layout.link.jitter_ms, setup.layout.link.node_kbit_s) = (Some(10.0), Some(20_000.0));
         let (relay, _threads) = Relay::start(&setup, Clock::start(), None).unwrap();
         relay.change_links(&LinkFault::EndSetUp);
         let sockets: Vec<_> = (0..1000).map(|node| stand_in(&relay, node)).collect();
@@ -76,7 +120,8 @@ fn relay_under_load() {
             for ms in 0..3000 {
                 thread::sleep(Duration::from_millis(ms).saturating_sub(start.elapsed()));
                 for _ in 0..per_second / 4000 {
-                    let to = Address::first(fastrand::u32(..1000)).socket(relay.port);
+                    let to =
+                        relay.addresses.socket(Address::first(fastrand::u32(..1000)), relay.port);
                     fastrand::choice(sockets).unwrap().send_to(&[0; 300], to).unwrap();
                 }
             }
