@@ -55,6 +55,8 @@ pub enum Error {
         "this group has no open question about that person; list the group to see its questions"
     )]
     NoQuestion,
+    #[error("you are still a member of this group; leave it first")]
+    StillAMember,
 }
 
 /// What a message says.
@@ -156,6 +158,8 @@ pub enum Happening {
     Named(String),
     /// Someone has been caught telling members different things. There is one for each culprit.
     Twins(Twins),
+    /// The group has been erased from this disk, and its earlier events from the log.
+    Deleted,
 }
 
 /// Two different messages that one sender signed under one number, which no honest node does.
@@ -393,6 +397,9 @@ pub struct Group {
     pub id: GroupId,
     /// Its name.
     pub name: String,
+    /// Whether it waits to be accepted, because its inviter is in none of the groups that the user
+    /// has. Anyone can make one under any name, so show none of its messages and raise no alarm.
+    pub is_request: bool,
     /// This node's place in it.
     pub standing: Standing,
     /// The epoch that this node is in, or was last in.
@@ -421,7 +428,7 @@ pub struct Group {
 
 /// What a node can run out of. Keys and removals go on regardless.
 ///
-/// Groups in which its user has never done anything run out first, and any command in one ends that.
+/// Requests run out first, and so do other groups until the user has done anything in them.
 #[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]

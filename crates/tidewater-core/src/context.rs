@@ -84,6 +84,8 @@ pub struct Context {
     pub own: Own,
     /// Names this start of the node.
     pub run: Run,
+    /// The run that messages are numbered in, for a group that is loaded now.
+    pub fresh_run: Run,
     /// The disk.
     pub records: Records,
     /// The links.
@@ -121,11 +123,13 @@ impl Context {
         let own = Own::load(&identity, &mut records, &mls, advertise, now.unix_s);
         let moved: Vec<(PersonId, (SocketAddr, u64))> =
             records.scan(&Key::own(Table::Address), usize::MAX);
+        let run = rng.random();
         let mut cx = Context {
             now: now.instant,
             unix_s: now.unix_s,
             me: identity.id(),
-            run: rng.random(),
+            run,
+            fresh_run: run,
             links: Links::new(identity.clone(), own.profile().version, rng.clone()),
             tunnels: Tunnels::new(Links::new(identity.clone(), 0, rng.clone())),
             identity,

@@ -2,7 +2,7 @@
 //!
 //! A key is a table's byte, a group's ID (zeros for the node's own rows) and the row's name.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
@@ -10,13 +10,15 @@ use zeroize::Zeroizing;
 use crate::{
     api::{Error, Event, Happening},
     codec,
-    disk::{Disk, SyncMark, SyncNeed},
+    disk::{Disk, Row, SyncMark, SyncNeed},
     ids::GroupId,
     tuning,
 };
 
 /// The version of the disk format: this layout, the values in it, and the files that hold them.
 pub const DISK_VERSION: u32 = 4;
+
+const ROWS_PER_VISIT: usize = 256;
 
 /// Every kind of row. The order is part of the layout.
 #[derive(Clone, Copy, Debug)]
@@ -27,9 +29,9 @@ pub enum Table {
     Own,
     /// By person: where a handshake last showed them.
     Address,
-    /// By cursor.
+    /// By cursor. That of a deleted group is empty, so that its cursor can still be resumed from.
     Event,
-    /// The cursor of the last event.
+    /// The cursor of the last event. Among a group's rows: that of its first.
     Cursor,
     /// One row for each group that this node knows.
     Group,
@@ -81,6 +83,10 @@ pub enum Table {
     TwoFaced,
     /// How far away the peers were, while there are several sites.
     Distances,
+    /// By person: those whose invitations are turned down unseen.
+    Blocked,
+    /// By group: those that the user has declined or deleted.
+    Dismissed,
 }
 
 /// The key of a row, or the start of the keys of many.
@@ -142,6 +148,8 @@ pub struct Records {
     cursor_leap: u64,
     unsynced: VecDeque<(SyncMark, Event)>,
     durable: VecDeque<Event>,
+    /// The groups whose first cursor is known to be on the disk.
+    logged: BTreeSet<GroupId>,
 }
 
 impl Records {
@@ -163,6 +171,7 @@ impl Records {
             cursor_leap,
             unsynced: VecDeque::new(),
             durable: VecDeque::new(),
+            logged: BTreeSet::new(),
         };
         records.emit_deferred();
         records
@@ -226,10 +235,31 @@ impl Records {
         self.want(SyncNeed::Lazy);
     }
 
+    /// Erases every row of a group, and its events.
+    pub fn erase_group(&mut self, group: GroupId) {
+        let log = Key::own(Table::Event);
+        let first: u64 = self.get(&Key::of(Table::Cursor, group)).unwrap_or(u64::MAX);
+        self.for_each_row(&log, log.clone().and(first.to_be_bytes()), |disk, (key, value)| {
+            if codec::decode::<Event>(value).is_some_and(|event| event.group == group) {
+                disk.put(key, &[]);
+            }
+        });
+        let tables = (0..u8::MAX).map(|table| Key(vec![table]).and(group.0));
+        for rows in tables.chain([deferred_key(group, []), Key::own(Table::Group).and(group.0)]) {
+            self.for_each_row(&rows, rows.clone(), |disk, (key, _)| disk.erase(key));
+        }
+        self.logged.remove(&group);
+        self.want(SyncNeed::Now);
+    }
+
     /// Adds to the event log. Clients see the event once it is synced.
     pub fn emit(&mut self, group: GroupId, what: Happening) {
         self.cursor += 1 + std::mem::take(&mut self.cursor_leap);
         let event = Event { cursor: self.cursor, group, what };
+        let first = Key::of(Table::Cursor, group);
+        if self.logged.insert(group) && self.get::<u64>(&first).is_none() {
+            self.put(&first, &event.cursor);
+        }
         self.put(&Key::own(Table::Event).and(event.cursor.to_be_bytes()), &event);
         let mark = self.sync_soon();
         self.unsynced.push_back((mark, event));
@@ -325,14 +355,31 @@ impl Records {
     /// Durable events after a cursor that this log gave.
     pub fn events_after(&self, cursor: u64, limit: usize) -> Result<Vec<Event>, Error> {
         let log = Key::own(Table::Event);
-        let first = log.clone().and(cursor.to_be_bytes());
-        let mut events: Vec<Event> = self.scan_from(&log, &first, limit.saturating_add(1));
-        if cursor != 0 && events.first().is_none_or(|event| event.cursor != cursor) {
+        let at = |cursor: u64| log.clone().and(cursor.to_be_bytes()).0;
+        if cursor != 0 && self.disk.get(&at(cursor)).is_none() {
             return Err(Error::UnknownCursor);
         }
-        events.retain(|event| event.cursor > cursor && event.cursor <= self.durable_cursor);
-        events.truncate(limit);
+        let (mut events, mut last) = (Vec::new(), at(cursor));
+        let end = at(self.durable_cursor.max(cursor).saturating_add(1));
+        while events.len() < limit {
+            last.push(0);
+            let mut rows = self.disk.scan(&last, &end, limit - events.len());
+            events.extend(rows.iter().filter_map(|(_, value)| codec::decode::<Event>(value)));
+            let Some((key, _)) = rows.pop() else { break };
+            last = key;
+        }
         Ok(events)
+    }
+
+    /// Visits the rows under `prefix` from `first` on, with few of them in memory at a time.
+    fn for_each_row(&mut self, prefix: &Key, first: Key, visit: impl Fn(&mut dyn Disk, &Row)) {
+        let (Key(mut from), Key(end)) = (first, prefix.past());
+        loop {
+            let rows = self.disk.scan(&from, &end, ROWS_PER_VISIT);
+            rows.iter().for_each(|row| visit(&mut *self.disk, row));
+            let Some((last, _)) = rows.last() else { return };
+            from = [last, &[0][..]].concat();
+        }
     }
 
     fn want(&mut self, need: SyncNeed) {

@@ -20,6 +20,8 @@ pub const MOST_GROUPS: usize = 1000;
 /// With this many groups that its user has never touched, a node hears of more only from people
 /// whom it knows from the others. Twice what a coordinator finds again after losing a disk.
 pub const MOST_UNTOUCHED_GROUPS: usize = 200;
+/// How long a group that is to be deleted is kept, if no member has been seen to hold the leave.
+pub const LEAVE_PATIENCE: Duration = s(600);
 /// How long a group that someone has mentioned is waited for, while its ledger is fetched.
 pub const PROSPECT_LIFE: Duration = s(60);
 /// Between a group's timers, so that a deadline that is always overdue can't stop the clock.

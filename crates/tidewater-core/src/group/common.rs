@@ -37,7 +37,7 @@ impl Common {
         Common {
             id,
             repair: Repair::load(cx, id, &keys.book),
-            mail: Mail::load(id, (cx.me, cx.run), &cx.records, &keys),
+            mail: Mail::load(id, (cx.me, cx.fresh_run), &cx.records, &keys),
             keys,
             spread: Spread::new(id),
             chase: Chase::new(id),

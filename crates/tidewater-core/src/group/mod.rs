@@ -38,6 +38,7 @@ use hellos::Hellos;
 use offers::{Strangers, Taken};
 use post::Post;
 use pushes::Pushes;
+pub use quota::touch_in_advance;
 use rand::seq::IteratorRandom;
 use reports::{Carrier, Reports};
 use seen::Seen;
@@ -48,7 +49,7 @@ use crate::{
     context::{Context, Fallback},
     identity::Card,
     ids::{GroupId, MessageId, PersonId, UpdateId},
-    ledger::Offer,
+    ledger::{Offer, seats::Seat},
     messages::{
         brief::{Brief, Label},
         sealed::Receipt,
@@ -130,6 +131,17 @@ impl Group {
 
     pub fn seats(&self, person: PersonId) -> bool {
         self.common.seats(person)
+    }
+
+    pub fn seat_of(&self, person: PersonId) -> Option<Seat> {
+        self.common.keys.book.seats().get(person)
+    }
+
+    /// Whether this node is out, and others hold its leave and its messages, or nobody is left.
+    pub fn has_handed_over(&self, me: PersonId) -> bool {
+        let leave = self.reports.all().into_iter().rfind(|it| it.kind == UpdateKind::Remove(me));
+        let is_held = leave.is_none_or(|it| it.settled) && !self.common.mail.outbox.has_unsaved();
+        !self.seats(me) && (is_held || self.common.keys.book.seats().standing().is_empty())
     }
 
     pub fn knows(&self, person: PersonId) -> bool {

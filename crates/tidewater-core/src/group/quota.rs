@@ -4,7 +4,8 @@
 //! removals, so a group can always be rid of whoever is filling it.
 //!
 //! Anyone with a node's card can put it in a group. So a group is *untouched* until the node's user
-//! has done anything in it, if only looked, and the untouched ones together get only a part.
+//! has accepted it, and the untouched ones together get only a part. To accept a colleague's
+//! invitation, it is enough to look at the group.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,6 +25,15 @@ use crate::{
     tuning,
 };
 
+/// Marks a group as touched before this node has heard of it.
+pub fn touch_in_advance(records: &mut Records, group: GroupId) {
+    records.put(&touched_key(group), &true);
+}
+
+fn touched_key(group: GroupId) -> Key {
+    Key::of(Table::Told, group).and("touched")
+}
+
 /// One group's quota.
 pub struct Quota {
     key: Key,
@@ -34,7 +44,7 @@ pub struct Quota {
 
 impl Quota {
     pub fn load(group: GroupId, records: &Records) -> Quota {
-        let key = Key::of(Table::Told, group).and("touched");
+        let key = touched_key(group);
         let is_touched = records.get(&key).unwrap_or(false);
         Quota { key, is_touched, updates: Rations::new(tuning::UPDATE_RATION.per_s) }
     }

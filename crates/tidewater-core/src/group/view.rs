@@ -40,6 +40,8 @@ pub fn group(
     api::Group {
         id: *id,
         name: keys.book.name().to_owned(),
+        // Only the node can tell, which knows its other groups.
+        is_request: false,
         standing,
         epoch,
         members,

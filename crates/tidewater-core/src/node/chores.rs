@@ -1,11 +1,11 @@
 //! What a node does by itself from time to time: it knocks on its peers, notes how far away they
-//! are, and refreshes its keys.
+//! are, refreshes its keys, and gets out of unwanted groups.
 
 use std::time::Duration;
 
 use rand::RngExt;
 
-use super::groups::Groups;
+use super::{consent::Consent, groups::Groups};
 use crate::{
     api::Error,
     context::Context,
@@ -35,10 +35,11 @@ impl Chores {
         self.knock_at.min(self.refresh_at)
     }
 
-    pub fn tick(&mut self, cx: &mut Context, groups: &mut Groups) {
+    pub fn tick(&mut self, cx: &mut Context, groups: &mut Groups, consent: &mut Consent) {
         if self.knock_at <= cx.now {
             self.knock_at = cx.now + tuning::KNOCK_INTERVAL;
             self.note_distances(cx);
+            consent.poll(cx, groups);
             if let Some(peer) = groups.next_knock() {
                 knock(cx, peer);
             }

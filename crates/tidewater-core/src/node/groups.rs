@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::consent::Consent;
 use crate::{
     api::Error,
     codec,
@@ -53,6 +54,14 @@ impl Groups {
         cx.untouched_weight += group.untouched_weight();
         self.table.insert(group.id(), (group, cx.now));
         cx.group_count = self.table.len() as u32;
+    }
+
+    pub fn remove(&mut self, cx: &mut Context, id: GroupId) {
+        if let Some((group, due_at)) = self.table.remove(&id) {
+            self.timers.remove(&(due_at, id));
+            cx.untouched_weight -= group.untouched_weight();
+            cx.group_count = self.table.len() as u32;
+        }
     }
 
     /// Gives a group an input, and lets it settle.
@@ -121,7 +130,7 @@ impl Groups {
     }
 
     /// Hands a frame to its group. A hello about an unknown one begins a prospect.
-    pub fn on_frame(&mut self, cx: &mut Context, peer: PersonId, frame: Frame) {
+    pub fn on_frame(&mut self, cx: &mut Context, consent: &Consent, peer: PersonId, frame: Frame) {
         match frame {
             Frame::Push(short, push) => match self.find(short, peer) {
                 Some(id) => _ = self.with(cx, id, |group, cx| group.on_push(cx, peer, push)),
@@ -151,7 +160,7 @@ impl Groups {
                 }
             }
             Frame::Talk(id, talk) => {
-                if matches!(talk, Talk::Hello(_))
+                if matches!(&talk, Talk::Hello(hello) if consent.admits(peer, id, hello.you_stand))
                     && !self.table.contains_key(&id)
                     && self.has_room_for_prospect(peer)
                 {

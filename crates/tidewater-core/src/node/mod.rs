@@ -1,11 +1,13 @@
 //! One responder: the core's one way in and one way out.
 
 mod chores;
+mod consent;
 mod groups;
 
 use std::{net::SocketAddr, time::Duration};
 
 use chores::Chores;
+use consent::Consent;
 use groups::Groups;
 use rand::RngExt;
 
@@ -15,7 +17,7 @@ use crate::{
     context::Context,
     disk::{Disk, SyncMark, SyncNeed},
     entropy::Entropy,
-    group::Group,
+    group::{self, Group},
     identity::{Card, Identity, is_name},
     ids::{GroupId, MessageId, PersonId, UpdateId},
     link::{self, Transmit},
@@ -64,6 +66,7 @@ pub enum OpenError {
 pub struct Node {
     cx: Context,
     groups: Groups,
+    consent: Consent,
     chores: Chores,
 }
 
@@ -89,6 +92,7 @@ impl Node {
         // A receipt may speak of what an earlier run wrote and did not live to sync.
         records.sync_before_sending();
         let mut node = Node {
+            consent: Consent::load(identity.id(), &records),
             cx: Context::new(identity, records, config.advertise, rng, now),
             groups: Groups::default(),
             chores: Chores::new(now.instant, config.refresh_every),
@@ -245,6 +249,50 @@ impl Node {
         self.command(now, id, |_, _| Ok(id))
     }
 
+    /// Accepts a request, which lifts the bounds on it. Writing in a group accepts it too.
+    pub fn accept(&mut self, now: Now, group: GroupId) -> Result<(), Error> {
+        self.command(now, group, |group, cx| {
+            group.touch(cx);
+            Ok(())
+        })
+    }
+
+    /// Accepts a group whose invitation has yet to come, as when a device is provisioned.
+    pub fn accept_in_advance(&mut self, group: GroupId) {
+        group::touch_in_advance(&mut self.cx.records, group);
+    }
+
+    /// Declines a request, or deletes a group that this node is out of. It is gone from the list at
+    /// once, and from the disk when [`api::Happening::Deleted`] says so. A new invitation is heard.
+    pub fn delete(&mut self, now: Now, id: GroupId) -> Result<(), Error> {
+        self.set_time(now);
+        let group = self.listed(id)?;
+        if group.seats(self.cx.me) && group.is_touched() {
+            return Err(Error::StillAMember);
+        }
+        self.consent.dismiss(&mut self.cx.records, self.cx.now, self.groups.get(id)?);
+        self.consent.poll(&mut self.cx, &mut self.groups);
+        Ok(())
+    }
+
+    /// Declines every invitation of this person's that has not been accepted, now and in future;
+    /// or stops doing so. It changes nothing in the groups that the two already share.
+    pub fn set_blocked(&mut self, now: Now, person: PersonId, is_blocked: bool) {
+        self.set_time(now);
+        let listed = self.groups();
+        self.consent.set_blocked(&mut self.cx.records, person, is_blocked && person != self.cx.me);
+        for group in listed.into_iter().filter_map(|id| self.groups.get(id).ok()) {
+            if self.consent.hides(group) {
+                self.consent.dismiss(&mut self.cx.records, self.cx.now, group);
+            }
+        }
+    }
+
+    /// Those who are blocked.
+    pub fn blocked(&self) -> Vec<PersonId> {
+        self.consent.blocked()
+    }
+
     /// Gives a group a new name.
     pub fn rename(&mut self, now: Now, group: GroupId, name: &str) -> Result<(), Error> {
         self.command(now, group, |group, cx| group.rename(cx, checked(name)?))
@@ -304,6 +352,7 @@ impl Node {
     ) -> Result<MessageId, Error> {
         self.command(now, group, |group, cx| {
             content.check()?;
+            group.touch(cx);
             let Some(retry_key) = retry_key else { return group.send(cx, content) };
             if retry_key.len() > MAX_RETRY_KEY_BYTES {
                 return Err(Error::BadRetryKey);
@@ -317,29 +366,31 @@ impl Node {
         })
     }
 
-    /// Every group that this node is or was in.
+    /// Every group that this node is or was in, unless it has been declined or deleted.
     pub fn groups(&self) -> Vec<GroupId> {
-        self.groups.ids()
+        self.groups.ids().into_iter().filter(|&id| self.listed(id).is_ok()).collect()
     }
 
     /// A group as this node sees it.
     pub fn group(&self, now: Now, group: GroupId) -> Result<api::Group, Error> {
-        Ok(self.groups.get(group)?.view(&self.cx, now.instant))
+        let group = self.listed(group)?;
+        let is_request = self.consent.is_request(&self.groups, group);
+        Ok(api::Group { is_request, ..group.view(&self.cx, now.instant) })
     }
 
     /// How far one of this node's messages has come.
     pub fn delivery(&self, group: GroupId, id: MessageId) -> Result<Delivery, Error> {
-        self.groups.get(group)?.delivery(&self.cx, id).ok_or(Error::UnknownMessage)
+        self.listed(group)?.delivery(&self.cx, id).ok_or(Error::UnknownMessage)
     }
 
     /// This node's latest updates in a group, oldest first.
     pub fn updates(&self, group: GroupId) -> Result<Vec<api::UpdateReport>, Error> {
-        Ok(self.groups.get(group)?.reports())
+        Ok(self.listed(group)?.reports())
     }
 
     /// The epochs of a group that this node has heard of lately.
     pub fn epoch_tree(&self, group: GroupId) -> Result<Vec<api::TreeEpoch>, Error> {
-        Ok(self.groups.get(group)?.epoch_tree())
+        Ok(self.listed(group)?.epoch_tree())
     }
 
     /// Everyone whom this node has tried to talk to.
@@ -357,6 +408,10 @@ impl Node {
         (self.cx.now, self.cx.unix_s) = (now.instant.max(self.cx.now), now.unix_s);
     }
 
+    fn listed(&self, id: GroupId) -> Result<&Group, Error> {
+        self.groups.get(id).ok().filter(|it| !self.consent.hides(it)).ok_or(Error::UnknownGroup)
+    }
+
     fn command<T>(
         &mut self,
         now: Now,
@@ -364,9 +419,11 @@ impl Node {
         act: impl FnOnce(&mut Group, &mut Context) -> Result<T, Error>,
     ) -> Result<T, Error> {
         self.set_time(now);
-        self.groups.get(id)?;
+        let is_request = self.consent.is_request(&self.groups, self.listed(id)?);
         let act = |group: &mut Group, cx: &mut Context| {
-            group.touch(cx);
+            if !is_request {
+                group.touch(cx);
+            }
             act(group, cx)
         };
         self.groups.with(&mut self.cx, id, act).ok_or(Error::UnknownGroup)?
@@ -379,7 +436,7 @@ impl Node {
             self.drain_links();
         }
         self.groups.settle_due(&mut self.cx);
-        self.chores.tick(&mut self.cx, &mut self.groups);
+        self.chores.tick(&mut self.cx, &mut self.groups, &mut self.consent);
     }
 
     fn drain_links(&mut self) {
@@ -388,10 +445,10 @@ impl Node {
         while let Some(event) = (self.cx.links.poll_event())
             .or_else(|| std::iter::from_fn(|| self.cx.tunnels.links.poll_event()).find(is_talk))
         {
-            let Node { cx, groups, .. } = self;
+            let Node { cx, groups, consent, .. } = self;
             match event {
                 link::Event::Frame(peer, bytes) => {
-                    _ = codec::decode(&bytes).map(|frame| groups.on_frame(cx, peer, frame))
+                    _ = codec::decode(&bytes).map(|frame| groups.on_frame(cx, consent, peer, frame))
                 }
                 link::Event::Late(fallback) => {
                     _ = groups.with(cx, fallback.group, |group, cx| group.on_late(cx, fallback))

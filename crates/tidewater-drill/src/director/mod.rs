@@ -169,6 +169,9 @@ impl Director {
     /// Takes something that the runner saw.
     pub fn observe(&mut self, runner: &mut impl Runner, observation: Observation) -> Result<()> {
         let Observation { at, node, .. } = observation;
+        if !matches!(self.stage, Stage::End { .. }) {
+            accept_invitations(runner, &observation);
+        }
         let early = matches!(self.stage, Stage::Starting | Stage::Founding);
         if early && matches!(observation.seen, Seen::Event(..)) {
             self.early_events.push(observation);
@@ -607,5 +610,16 @@ impl Director {
     /// Records what every machine's director does alike, in the first one's history alone.
     fn record_once(&mut self, now: Micros, entry: Entry) -> Result<()> {
         if self.share.machine == 0 { self.log.write(now, entry) } else { Ok(()) }
+    }
+}
+
+/// A client accepts each group at its first event, and after a start those that it may have missed.
+fn accept_invitations(runner: &mut impl Runner, &Observation { at, node, ref seen }: &Observation) {
+    match seen {
+        Seen::Up { .. } => runner.assign(node, at, Errand::Accept(None)),
+        Seen::Event(api::Event { group, what: api::Happening::Named(_), .. }, _) => {
+            runner.assign(node, at, Errand::Accept(Some(*group)));
+        }
+        _ => {}
     }
 }

@@ -53,6 +53,8 @@ pub enum Errand {
         /// Their cards.
         cards: Vec<String>,
     },
+    /// Accept this group, or all that the node has.
+    Accept(Option<GroupId>),
     /// Make a call that the history records: report [`Seen::Called`], then [`Seen::Replied`].
     Call(Box<Task>),
     /// Tell the node its new address, and report [`Seen::Up`] with its new card.

@@ -108,6 +108,12 @@ impl Session {
                         self.client.call(Method::PUT, "/v1/me/address", body).await?;
                     self.reporter.report(Seen::Up { person, card });
                 }
+                Errand::Accept(Some(group)) => self.accept(group).await?,
+                Errand::Accept(None) => {
+                    for group in self.client.get::<Vec<api::Group>>("/v1/groups").await? {
+                        self.accept(group.id).await?;
+                    }
+                }
                 Errand::Call(task) => self.call(*task).await?,
                 Errand::ReadQuestions(id) => {
                     if let Some(group) = self.group(id).await? {
@@ -124,6 +130,15 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// The disk that told of the group may have been wiped since.
+    async fn accept(&self, group: GroupId) -> Result<()> {
+        let path = format!("/v1/groups/{group}/accept");
+        match self.client.call::<IgnoredAny>(Method::POST, &path, None).await {
+            Ok(_) | Err(CallError::Rejected { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     async fn group(&self, id: GroupId) -> Result<Option<api::Group>> {

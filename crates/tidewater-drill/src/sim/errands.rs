@@ -33,6 +33,13 @@ pub(super) fn run(node: &mut Node, now: Now, errand: Errand) -> Done {
             let up = Seen::Up { person: node.id(), card: node.card() };
             Ok(Done { after_sync: Some(up), ..Done::default() })
         }
+        Errand::Accept(group) => {
+            // The disk that told of the group may have been wiped since.
+            for group in group.map_or_else(|| node.groups(), |group| vec![group]) {
+                node.accept(now, group).ok();
+            }
+            Ok(Done::default())
+        }
         Errand::Call(task) => Ok(call(node, now, *task)),
         Errand::ReadQuestions(id) => {
             let questions = node.group(now, id).map(|group| Seen::Questions(id, group.questions));

@@ -15,6 +15,7 @@ mod links;
 mod lost_disks;
 mod old_states;
 mod out;
+mod requests;
 mod saved;
 mod seats;
 mod seeds;

@@ -242,7 +242,7 @@ fn the_last_of_the_disk_is_kept_for_groups_that_the_user_has_touched() {
     siege.run_for(SETTLE);
     assert_eq!((siege.inbox(2, id).len(), shortage(&siege, 2)), (0, Some(Shortage::Disk)));
 
-    siege.command(2, |node, now| node.watch(now, id));
+    siege.command(2, |node, now| node.accept(now, id));
     siege.wait_for(2 * SETTLE, |mesh| mesh.inbox(2, id) == ["unasked for"]);
 }
 

@@ -284,7 +284,7 @@ fn a_node_that_strangers_have_put_in_countless_groups_hears_no_other_strangers_i
 }
 
 #[test]
-fn a_real_group_that_was_never_opened_waits_behind_strangers_ledgers_until_it_is() {
+fn a_real_group_that_was_never_accepted_waits_behind_strangers_ledgers_until_it_is() {
     let mut siege = Siege::start(2, 3);
     let (group, joiner) = (siege.create_group(1..2), siege.person(2));
     siege.add(1, group, 0);
@@ -297,7 +297,7 @@ fn a_real_group_that_was_never_opened_waits_behind_strangers_ledgers_until_it_is
     assert!(!knows(siege.group(0, group).unwrap()));
     assert_eq!(siege.group(0, group).unwrap().shortage, Some(Shortage::Ledger));
 
-    siege.command(0, |node, now| node.watch(now, group));
+    siege.command(0, |node, now| node.accept(now, group));
     siege.wait_for(6 * SETTLE, |mesh| mesh.agree(group, 0..3));
 }
 

@@ -13,7 +13,8 @@ use super::{Api, Json, Path, Reply, Routes, node::Name};
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_groups, create_group))
-        .routes(routes!(show_group))
+        .routes(routes!(show_group, delete_group))
+        .routes(routes!(accept))
         .routes(routes!(rename_group))
         .routes(routes!(add_members))
         .routes(routes!(remove_member))
@@ -30,6 +31,10 @@ pub struct Created {
     /// Its ID.
     pub id: GroupId,
 }
+
+/// It is done, and on this node's disk.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Done {}
 
 /// People to add.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -75,6 +80,22 @@ async fn create_group(api: Api, Json(body): Json<Name>) -> Reply<Created> {
     params(("group" = GroupId, Path)), responses((status = OK, body = Group)))]
 async fn show_group(api: Api, Path(group): Path<GroupId>) -> Reply<Group> {
     Ok(Json(api.node.read(move |node, now| node.group(now, group)).await?))
+}
+
+/// Accepts a request, which lifts the bounds on what it may take up.
+#[utoipa::path(post, path = "/v1/groups/{group}/accept", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Done)))]
+async fn accept(api: Api, Path(group): Path<GroupId>) -> Reply<Done> {
+    api.node.command(move |node, now| node.accept(now, group)).await?;
+    Ok(Json(Done {}))
+}
+
+/// Declines a request, or deletes a group that this node is out of, with all its messages.
+#[utoipa::path(delete, path = "/v1/groups/{group}", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Done)))]
+async fn delete_group(api: Api, Path(group): Path<GroupId>) -> Reply<Done> {
+    api.node.command(move |node, now| node.delete(now, group)).await?;
+    Ok(Json(Done {}))
 }
 
 /// Renames a group for all its members.

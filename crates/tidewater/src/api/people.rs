@@ -18,6 +18,8 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(read_card))
         .routes(routes!(show_person))
         .routes(routes!(report_lost))
+        .routes(routes!(blocked))
+        .routes(routes!(block, unblock))
         .routes(routes!(nearby))
         .routes(routes!(discovery, set_discovery))
 }
@@ -101,6 +103,34 @@ async fn report_lost(api: Api, Path(person): Path<PersonId>) -> Reply<Removals> 
         Ok(updates)
     });
     Ok(Json(Removals { updates: updates.await? }))
+}
+
+/// Those whose invitations are declined unseen.
+#[utoipa::path(get, path = "/v1/blocked", tag = "people", responses((status = OK, body = [PersonId])))]
+async fn blocked(api: Api) -> Reply<Vec<PersonId>> {
+    Ok(Json(api.node.read(|node, _| Ok(node.blocked())).await?))
+}
+
+/// Declines a person's open invitations, and all that they make from now on.
+#[utoipa::path(put, path = "/v1/blocked/{person}", tag = "people",
+    params(("person" = PersonId, Path)), responses((status = OK, body = [PersonId])))]
+async fn block(api: Api, Path(person): Path<PersonId>) -> Reply<Vec<PersonId>> {
+    set_blocked(api, person, true).await
+}
+
+/// Hears a person's invitations again.
+#[utoipa::path(delete, path = "/v1/blocked/{person}", tag = "people",
+    params(("person" = PersonId, Path)), responses((status = OK, body = [PersonId])))]
+async fn unblock(api: Api, Path(person): Path<PersonId>) -> Reply<Vec<PersonId>> {
+    set_blocked(api, person, false).await
+}
+
+async fn set_blocked(api: Api, person: PersonId, is_blocked: bool) -> Reply<Vec<PersonId>> {
+    let blocked = api.node.command(move |node, now| {
+        node.set_blocked(now, person, is_blocked);
+        Ok(node.blocked())
+    });
+    Ok(Json(blocked.await?))
 }
 
 fn stranger() -> Problem {

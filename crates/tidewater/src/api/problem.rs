@@ -66,6 +66,7 @@ impl From<Error> for Problem {
             Error::UnknownPerson => (StatusCode::NOT_FOUND, "unknown_person"),
             Error::NoQuestion => (StatusCode::NOT_FOUND, "no_question"),
             Error::NotAMember => (StatusCode::CONFLICT, "not_a_member"),
+            Error::StillAMember => (StatusCode::CONFLICT, "still_a_member"),
             Error::GroupFull => (StatusCode::CONFLICT, "group_full"),
             Error::LedgerFull => (StatusCode::CONFLICT, "ledger_full"),
             Error::UnknownCursor => (StatusCode::CONFLICT, "unknown_cursor"),

@@ -2,7 +2,7 @@
 //!
 //! No network is used. Each person's node is opened once to make its card; then the first person
 //! listed in each group founds it and adds the rest, as if they were out of reach. The
-//! invitations go out when that founder's node starts.
+//! invitations go out when that founder's node starts, and each member has accepted them already.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
@@ -148,6 +148,13 @@ impl Plan {
             opened.close()?;
             let founder = self.people[founder].name.clone();
             made.groups.push(MadeGroup { name: name.clone(), id, founder, members: members.len() });
+        }
+        for (place, recipe) in recipes.iter().enumerate() {
+            let mut opened = recipe.open(clock.now())?;
+            let groups = made.groups.iter().filter(|it| self.groups[&it.name].contains(&place));
+            groups.for_each(|group| opened.node.accept_in_advance(group.id));
+            opened.sync(clock.now())?;
+            opened.close()?;
         }
         Ok(made)
     }

@@ -21,7 +21,7 @@ use tidewater_store::rusqlite::{Connection, Error, ErrorCode, Result};
 pub use window::Page;
 
 /// Raise it with any change to `schema.sql` or to what is recorded: old files are then rebuilt.
-const LAYOUT: u32 = 2;
+const LAYOUT: u32 = 3;
 
 /// An open index.
 pub struct Index(Connection);

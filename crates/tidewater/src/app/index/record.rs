@@ -1,7 +1,8 @@
 //! What each kind of event does to the index.
 
-use tidewater_core::api::{
-    Event, Happening, Message, SeatChange, SeatState, Standing, UpdateReport, UpdateState,
+use tidewater_core::{
+    GroupId,
+    api::{Event, Happening, Message, SeatChange, SeatState, Standing, UpdateReport, UpdateState},
 };
 use tidewater_store::rusqlite::{Connection, OptionalExtension, Result, params};
 
@@ -20,6 +21,7 @@ pub(super) fn events(db: &Connection, events: &[Event]) -> Result<()> {
             }
             Happening::Update(report) => update(db, event, report)?,
             Happening::Seat(change) => seat(db, event, change)?,
+            Happening::Deleted => forget(db, event.group)?,
             // Waiting for keys is a passing state, which the app shows while it lasts.
             Happening::Epoch(_)
             | Happening::Stopgap(_)
@@ -111,4 +113,13 @@ fn notice(db: &Connection, event: &Event, id: Option<[u8; 16]>) -> Result<()> {
     db.prepare_cached("INSERT INTO entry (grp, place, id, what) VALUES (?, ?, ?, ?)")?
         .execute(params![event.group.0, place, id, stored(&event.what)])
         .map(drop)
+}
+
+fn forget(db: &Connection, group: GroupId) -> Result<()> {
+    let words = "DELETE FROM words WHERE rowid IN (SELECT arrival FROM entry WHERE grp = ?)";
+    db.execute(words, [group.0])?;
+    for table in ["entry", "read_mark", "tally", "applied"] {
+        db.execute(&format!("DELETE FROM {table} WHERE grp = ?"), [group.0])?;
+    }
+    Ok(())
 }

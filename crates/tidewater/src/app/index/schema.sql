@@ -6,7 +6,7 @@ INSERT INTO progress VALUES (zeroblob(8));
 CREATE TABLE read_mark (grp BLOB PRIMARY KEY, place BLOB NOT NULL) WITHOUT ROWID;
 
 CREATE TABLE entry (
-    arrival  INTEGER PRIMARY KEY,
+    arrival  INTEGER PRIMARY KEY AUTOINCREMENT,
     grp      BLOB NOT NULL,
     place    BLOB NOT NULL,
     id       BLOB,              -- a message's or an update's
@@ -33,3 +33,4 @@ CREATE TABLE applied (grp BLOB, id BLOB, pending INTEGER NOT NULL, PRIMARY KEY (
 -- Messages' text in lower case, by arrival. Trigrams need no spaces between words, so they work
 -- in every script.
 CREATE VIRTUAL TABLE words USING fts5 (text, tokenize = 'trigram case_sensitive 1', columnsize = 0);
+INSERT INTO words (words, rank) VALUES ('secure-delete', 1);

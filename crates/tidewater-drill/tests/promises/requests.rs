@@ -1,0 +1,121 @@
+//! Groups that the user has not asked for, or wants no more.
+
+use tidewater_core::{
+    GroupId,
+    api::{Error, Happening, Standing},
+};
+use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+
+use crate::{secs, settled};
+
+fn is_request(mesh: &Script, node: NodeIndex, group: GroupId) -> bool {
+    mesh.group(node, group).unwrap().is_request
+}
+
+fn is_erased(mesh: &Script, node: NodeIndex, group: GroupId) -> bool {
+    mesh.events(node, group) == [Happening::Deleted]
+}
+
+fn invite(mesh: &mut Script, by: NodeIndex, whom: NodeIndex) -> GroupId {
+    let group = mesh.command(by, |node, now| node.create_group(now, "Everyone"));
+    mesh.add(by, group, whom);
+    mesh.run_for(secs(5));
+    group
+}
+
+#[test]
+fn a_strangers_group_is_a_request_until_accepted_and_the_node_takes_part_meanwhile() {
+    let (mut mesh, group) = settled(3, 3);
+    let message = mesh.send(0, group, "evacuate");
+    mesh.command(1, |node, now| node.watch(now, group));
+    mesh.run_for(secs(2));
+    assert_eq!([0, 1].map(|node| is_request(&mesh, node, group)), [false, true]);
+    assert_eq!(mesh.delivery(0, group, message).holders.len(), 2);
+
+    mesh.command(1, |node, now| node.accept(now, group));
+    mesh.run_for(secs(5));
+    mesh.restart(1, NodeFault::PowerLoss);
+    assert!(!is_request(&mesh, 1, group));
+}
+
+#[test]
+fn only_a_group_that_was_accepted_makes_colleagues_whose_invitations_are_no_requests() {
+    let (mut mesh, first) = settled(3, 3);
+    let second = invite(&mut mesh, 2, 1);
+    assert!(is_request(&mesh, 1, second));
+    mesh.command(1, |node, now| node.accept(now, first));
+    assert!(!is_request(&mesh, 1, second));
+
+    mesh.remove(1, first, 2);
+    mesh.run_for(secs(5));
+    assert!(is_request(&mesh, 1, second));
+}
+
+#[test]
+fn a_declined_group_is_left_and_erased_and_a_new_invitation_is_heard() {
+    let (mut mesh, group) = settled(3, 3);
+    let rows = mesh.disk(1).rows().len();
+    mesh.send(0, group, "buy sandbags here");
+    mesh.run_for(secs(2));
+    let cursor = mesh.node(1).unwrap().0.cursor();
+    mesh.command(1, |node, now| node.delete(now, group));
+    assert_eq!(mesh.group(1, group), None);
+
+    mesh.wait_for(secs(10), |mesh| is_erased(mesh, 1, group));
+    mesh.converge(group, [0, 2].into_iter().collect::<tidewater_drill::scenario::NodeSet>());
+    mesh.run_for(secs(60));
+    assert!(is_erased(&mesh, 1, group) && mesh.disk(1).rows().len() < rows);
+    assert_eq!(mesh.node(1).unwrap().0.events_after(cursor, 1).unwrap().len(), 1);
+
+    mesh.add(0, group, 1);
+    mesh.converge(group, 0..3);
+    assert!(is_request(&mesh, 1, group));
+}
+
+#[test]
+fn a_group_that_was_declined_out_of_reach_is_left_when_it_comes_back_and_is_never_listed() {
+    let (mut mesh, group) = settled(2, 2);
+    mesh.partition([0..1, 1..2]);
+    mesh.command(1, |node, now| node.delete(now, group));
+    mesh.run_for(secs(610));
+    assert!(is_erased(&mesh, 1, group));
+
+    mesh.restart(1, NodeFault::Kill);
+    mesh.heal();
+    mesh.wait_for(secs(120), |mesh| {
+        assert_eq!(mesh.group(1, group), None);
+        mesh.group(0, group).unwrap().members.len() == 1
+    });
+}
+
+#[test]
+fn a_blocked_inviter_loses_its_open_requests_and_makes_no_more_until_unblocked() {
+    let mut mesh = Script::start(2);
+    let (first, pest) = (invite(&mut mesh, 0, 1), mesh.person(0));
+    mesh.call(1, |node, now| node.set_blocked(now, pest, true));
+    mesh.wait_for(secs(10), |mesh| is_erased(mesh, 1, first));
+    mesh.restart(1, NodeFault::Kill);
+
+    let second = invite(&mut mesh, 0, 1);
+    assert_eq!((mesh.group(1, second), mesh.events(1, second)), (None, Vec::new()));
+    mesh.call(1, |node, now| node.set_blocked(now, pest, false));
+    mesh.wait_for(secs(120), |mesh| mesh.group(1, second).is_some());
+}
+
+#[test]
+fn a_group_is_deleted_only_once_left_and_whoever_returns_to_it_can_write_again() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.send(1, group, "before");
+    assert_eq!(mesh.call(1, |node, now| node.delete(now, group)), Some(Err(Error::StillAMember)));
+    mesh.run_for(secs(2));
+    mesh.remove(1, group, 1);
+    mesh.wait_for(secs(10), |mesh| mesh.standing(1, group) == Some(Standing::Out));
+    mesh.command(1, |node, now| node.delete(now, group));
+    mesh.wait_for(secs(10), |mesh| is_erased(mesh, 1, group));
+
+    mesh.add(0, group, 1);
+    mesh.converge(group, 0..3);
+    mesh.send(1, group, "after");
+    mesh.wait_for(secs(10), |mesh| mesh.inbox(0, group) == ["before", "after"]);
+    assert!(mesh.group(0, group).unwrap().two_faced.is_empty());
+}
