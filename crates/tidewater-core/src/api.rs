@@ -12,7 +12,9 @@ pub const MAX_MEMBERS: usize = 500;
 pub const MAX_TEXT_BYTES: usize = 16 * 1024;
 /// The longest name of a person or a group, in bytes of UTF-8.
 pub const MAX_NAME_BYTES: usize = 80;
-/// The longest key that makes a send safe to retry, in bytes.
+/// The most people that one message mentions.
+pub const MAX_MENTIONS: usize = 100;
+/// The longest key that makes a command safe to retry, in bytes.
 pub const MAX_RETRY_KEY_BYTES: usize = 128;
 
 /// Why a node turned a command down. Nothing was changed, and the text says what to do.
@@ -38,7 +40,7 @@ pub enum Error {
     #[error("a group holds at most {MAX_MEMBERS} members; remove someone, or start a second group")]
     GroupFull,
     #[error(
-        "a retry key has at most {MAX_RETRY_KEY_BYTES} bytes and stands for one message; use a new one"
+        "a retry key has at most {MAX_RETRY_KEY_BYTES} bytes and stands for one command; use a new one"
     )]
     BadRetryKey,
     #[error("too much of what you sent is still on its way; wait a moment and send this again")]
@@ -57,6 +59,12 @@ pub enum Error {
     NoQuestion,
     #[error("you are still a member of this group; leave it first")]
     StillAMember,
+    #[error(
+        "a message mentions at most {MAX_MENTIONS} people, and someone if they are to acknowledge it"
+    )]
+    BadMentions,
+    #[error("no message with this ID has asked you to acknowledge it; check the message's ID")]
+    NotAsked,
 }
 
 /// What a message says.
@@ -74,9 +82,32 @@ pub struct Content {
     /// Goes ahead of other senders' traffic, and alerts the reader.
     #[serde(default)]
     pub urgent: bool,
+    /// Those whom it is meant for above all. Every member can read it.
+    #[serde(default)]
+    pub mentions: Vec<PersonId>,
+    /// Who is asked to acknowledge it.
+    #[serde(default)]
+    pub acknowledge: Option<Addressees>,
+}
+
+/// Who is asked to acknowledge a message.
+#[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Addressees {
+    /// All of its readers.
+    Everyone,
+    /// Those whom it mentions.
+    Mentioned,
 }
 
 impl Content {
+    /// Whether it asks this reader for acknowledgement.
+    pub fn asks(&self, reader: PersonId) -> bool {
+        self.acknowledge
+            .is_some_and(|who| who == Addressees::Everyone || self.mentions.contains(&reader))
+    }
+
     /// Whether a message may say this.
     pub fn check(&self) -> Result<(), Error> {
         let is_on_earth = |place: Position| {
@@ -85,6 +116,11 @@ impl Content {
         };
         if self.text.len() > MAX_TEXT_BYTES {
             return Err(Error::MessageTooLong(self.text.len()));
+        }
+        let asks_nobody =
+            self.acknowledge == Some(Addressees::Mentioned) && self.mentions.is_empty();
+        if asks_nobody || self.mentions.len() > MAX_MENTIONS {
+            return Err(Error::BadMentions);
         }
         self.position.is_none_or(is_on_earth).then_some(()).ok_or(Error::BadPosition)
     }
@@ -144,6 +180,8 @@ pub enum Happening {
     Accepted(Message),
     /// One of this node's messages changed state.
     Delivery(Delivery),
+    /// A reader has acknowledged one of this node's messages, or this node's user someone else's.
+    Acknowledged(Acknowledgement),
     /// An update that this node started changed state.
     Update(UpdateReport),
     /// This node entered an epoch.
@@ -209,6 +247,32 @@ pub struct Delivery {
     pub epoch: Option<EpochId>,
     /// Other members who have said that it is synced on their disks.
     pub holders: Vec<PersonId>,
+}
+
+/// A person's word that they have read a message which asked for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Acknowledgement {
+    /// The message.
+    pub id: MessageId,
+    /// The person.
+    pub by: PersonId,
+}
+
+/// Where one of this node's messages has got to. Each other member is in one of the first three.
+#[derive(Clone, Debug, PartialEq, Default, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct RollCall {
+    /// Those whose nodes have signed that they have it.
+    pub reached: Vec<PersonId>,
+    /// Those who have not: they lack it, can't be heard, or have yet to be asked.
+    pub missing: Vec<PersonId>,
+    /// Those who can never read it, because they were not members where and when it was sealed.
+    pub left_out: Vec<PersonId>,
+    /// Those who have acknowledged it.
+    pub acknowledged: Vec<PersonId>,
+    /// Those whom it asks to, and who have not been heard to do so.
+    pub awaited: Vec<PersonId>,
 }
 
 /// The states of a message at its sender.

@@ -87,6 +87,13 @@ pub enum Table {
     Blocked,
     /// By group: those that the user has declined or deleted.
     Dismissed,
+    /// By message ID: this node's messages, and those that ask it for acknowledgement. Its own that
+    /// ask for any are here by number too.
+    Subject,
+    /// By message ID and person: who has it, and who has acknowledged it.
+    Answer,
+    /// By sender and number: the acknowledgements that have yet to be noted.
+    Owed,
 }
 
 /// The key of a row, or the start of the keys of many.

@@ -330,6 +330,20 @@ pub const RECEIPT_TRIPS: u32 = 5;
 pub const RECEIPT_WAITS: (Duration, Duration) = (s(2), s(8));
 /// How long a receipt counts towards saving a message.
 pub const RECEIPT_LIFE: Duration = s(20);
+/// A roll call asks this many members a second. With handshakes that is a tenth of a 2 Mbit/s link,
+/// and the largest group takes 20 s.
+pub const ROLL_CALL_QUERIES_PER_S: u32 = 25;
+/// It asks nobody again sooner than this.
+pub const ROLL_CALL_REST: Duration = s(5);
+/// The messages whose roll is called at a time. A screen shows one.
+pub const MOST_ROLL_CALLS: usize = 8;
+/// An acknowledgement is repeated after this part of the time for which it has gone unnoted, so it
+/// follows a heal within a quarter of the partition's length, and costs little if its sender is gone.
+pub const ACKNOWLEDGE_BACK_OFF: u32 = 4;
+/// The shortest and the longest such wait.
+pub const ACKNOWLEDGE_WAITS: (Duration, Duration) = (s(2), s(120));
+/// The acknowledgements that are read from one receipt. The rest are repeated.
+pub const ACKNOWLEDGEMENTS_PER_RECEIPT: usize = 64;
 /// The unsaved messages that receipts are sought for at a time.
 pub const RECEIPT_WINDOW: usize = 64;
 

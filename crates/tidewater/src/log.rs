@@ -42,6 +42,7 @@ pub(crate) fn event(event: &Event) {
         Happening::Unreadable(sender) => debug!(?group, ?sender, "a message can't be opened"),
         Happening::Accepted(message) => debug!(?group, id = ?message.id, "message accepted"),
         Happening::Delivery(own) => debug!(?group, id = ?own.id, state = ?own.state, "delivery"),
+        Happening::Acknowledged(it) => debug!(?group, id = ?it.id, "message acknowledged"),
         Happening::Deleted => debug!(?group, "group deleted"),
         Happening::Named(_) => debug!(?group, "group renamed"),
         Happening::Twins(twins) => {

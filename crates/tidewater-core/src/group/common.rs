@@ -50,6 +50,7 @@ impl Common {
         earliest([
             self.keys.branch.deadline(),
             self.mail.inbox.deadline(),
+            self.mail.roll_calls.deadline(),
             self.spread.deadline(),
             self.repair.deadline(cx),
             self.chase.deadline(cx),

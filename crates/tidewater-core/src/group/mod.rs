@@ -44,7 +44,7 @@ use reports::{Carrier, Reports};
 use seen::Seen;
 
 use crate::{
-    api::{self, Content, Delivery, Error, UpdateKind},
+    api::{self, Content, Delivery, Error, RollCall, UpdateKind},
     codec::Bytes,
     context::{Context, Fallback},
     identity::Card,
@@ -248,6 +248,18 @@ impl Group {
         post::accept(cx, &mut self.common, content)
     }
 
+    pub fn roll_call(&mut self, cx: &Context, id: MessageId) -> Result<RollCall, Error> {
+        post::roll_call(cx, &mut self.common, id)
+    }
+
+    pub fn call_roll(&mut self, cx: &mut Context, id: MessageId) -> Result<RollCall, Error> {
+        post::call_roll(cx, &mut self.common, id)
+    }
+
+    pub fn acknowledge(&mut self, cx: &mut Context, id: MessageId) -> Result<(), Error> {
+        self.common.mail.roll_calls.acknowledge(&mut cx.records, cx.now, id)
+    }
+
     pub fn add(&mut self, cx: &mut Context, cards: &[Card]) -> Result<Vec<UpdateId>, Error> {
         let Group { common, post, reports, .. } = self;
         common.quota.check_own_update(cx, &common.keys.book)?;
@@ -324,6 +336,7 @@ impl Group {
     pub fn on_found(&mut self, cx: &mut Context, peer: PersonId) {
         let Group { common, post, reports, hellos, .. } = self;
         post.hurry(cx);
+        common.mail.roll_calls.hurry(cx.now, peer);
         if common.repair.rounds.may_welcome(cx, &common.keys.book, peer, hellos.is_listening()) {
             hellos.greet(cx, common, [peer], hellos.tone(cx, common, reports));
         }

@@ -6,13 +6,14 @@ use rand::seq::SliceRandom;
 
 use super::{common::Common, stopgap};
 use crate::{
-    api::{Content, Error, WaitReason},
+    api::{Content, Error, RollCall, WaitReason},
     context::{Cargo, Context},
     epochs::{Keys, header::EpochTag, keyring::Known},
+    identity::Signed,
     ids::{GroupId, MessageId, PersonId, Run},
     messages::{
         Mail, gate,
-        sealed::{Body, Receipt},
+        sealed::{Body, Receipt, ReceiptKind},
     },
     spread::Spread,
     time::{Instant, earliest},
@@ -33,6 +34,7 @@ pub fn accept(cx: &mut Context, common: &mut Common, content: Content) -> Result
     let number = mail.outbox.next_number();
     let clock = mail.inbox.note_own(&mut cx.records, number);
     let body = Body { content, clock, sent_at_unix_s: cx.unix_s };
+    mail.roll_calls.on_message(&mut cx.records, cx.me, number, None, &body);
     Ok(mail.outbox.accept(&mut cx.records, number, body))
 }
 
@@ -88,13 +90,61 @@ pub fn if_young(cx: &Context, known: &Known) -> Option<Known> {
 /// Promises a sender a receipt for what has been shown of one run, once that is synced.
 pub fn promise_receipt(cx: &mut Context, group: GroupId, mail: &Mail, sender: PersonId, run: Run) {
     let counts = mail.inbox.shown(&cx.records, sender, run);
-    if counts.last().is_some() && sender != cx.me && cx.receipts.len() < tuning::MOST_PARKED {
-        let mark = cx.records.sync_soon();
-        cx.receipts.retain(|(due, old)| {
-            (*due, old.group, old.sender, old.run) != (mark, group, sender, run)
-        });
-        cx.receipts.push((mark, Receipt { group, holder: cx.me, sender, run, counts }));
+    if counts.last().is_some() && sender != cx.me {
+        promise(
+            cx,
+            Receipt { group, holder: cx.me, sender, run, counts, kind: ReceiptKind::Shown },
+        );
     }
+}
+
+/// Has a receipt signed and sent once all that has been written is synced.
+fn promise(cx: &mut Context, receipt: Receipt) {
+    if cx.receipts.len() < tuning::MOST_PARKED {
+        let mark = cx.records.sync_soon();
+        let subject = |it: &Receipt| (it.group, it.sender, it.run, it.kind);
+        cx.receipts.retain(|(due, old)| (*due, subject(old)) != (mark, subject(&receipt)));
+        cx.receipts.push((mark, receipt));
+    }
+}
+
+/// Takes in a receipt that is meant for this node.
+pub fn on_receipt(cx: &mut Context, common: &mut Common, receipt: &Signed<Receipt>) {
+    let is_answer = common.seats(receipt.holder) && common.mail.roll_calls.wants(receipt);
+    let Mail { outbox, roll_calls, .. } = &mut common.mail;
+    if !((is_answer || outbox.wants(receipt)) && receipt.is_genuine()) {
+        return;
+    }
+    if outbox.wants(receipt) {
+        outbox.on_receipt(&mut cx.records, cx.now, receipt);
+    }
+    if is_answer && let Some(noted) = roll_calls.on_receipt(&mut cx.records, receipt) {
+        promise(cx, noted);
+    }
+}
+
+/// What is known of whom one of this node's messages has reached.
+pub fn roll_call(cx: &Context, common: &mut Common, id: MessageId) -> Result<RollCall, Error> {
+    let Common { keys, mail, .. } = common;
+    let (epoch, holders) = match mail.outbox.delivery(&cx.records, id) {
+        Some(delivery) => (delivery.epoch, delivery.holders),
+        None => (mail.roll_calls.epoch_of(&cx.records, id), Vec::new()),
+    };
+    let known = epoch.and_then(|epoch| keys.keyring.get(&cx.records, cx.now, epoch.into()));
+    let readers = known.as_ref().map(|known| &known.epoch.roster);
+    mail.roll_calls.report(&cx.records, id, keys.book.seats().standing(), readers, &holders)
+}
+
+/// The same, and asks the next few of those who have not answered.
+pub fn call_roll(cx: &mut Context, common: &mut Common, id: MessageId) -> Result<RollCall, Error> {
+    let known = roll_call(cx, common, id)?;
+    let Common { keys, mail, spread, .. } = common;
+    let (run, asked) = mail.roll_calls.call(&cx.records, cx.now, id, &known)?;
+    for person in asked {
+        let query = Cargo::new(Arc::new(Item::Query(cx.me, run)), keys.members(), None);
+        spread.send(cx, &keys.book, query, &[person]);
+    }
+    Ok(known)
 }
 
 /// One group's sending.
@@ -228,6 +278,9 @@ impl Post {
         mail: &mut Mail,
         spread: &mut Spread,
     ) -> Vec<PersonId> {
+        for acknowledgement in mail.roll_calls.poll(cx.now, |it| keys.book.seats().stands(it)) {
+            promise(cx, acknowledgement);
+        }
         if self.guests_until.take_if(|until| *until <= cx.now).is_some() {
             self.guests = Vec::new();
         }

@@ -108,6 +108,7 @@ impl Pushes {
                 common.spread.routes.on_relayed(cx, &common.keys.book, sender.short(), from);
                 if common.has_room_for(cx, from) {
                     post::promise_receipt(cx, common.id, &common.mail, *sender, *run);
+                    common.mail.roll_calls.hurry(cx.now, *sender);
                 }
                 true
             }
@@ -287,11 +288,8 @@ fn on_notice(
 }
 
 fn on_receipt(cx: &mut Context, common: &mut Common, receipt: &Signed<Receipt>) -> bool {
-    if (receipt.group, receipt.sender) == (common.id, cx.me)
-        && common.mail.outbox.wants(receipt)
-        && receipt.is_genuine()
-    {
-        common.mail.outbox.on_receipt(&mut cx.records, cx.now, receipt);
+    if (receipt.group, receipt.sender) == (common.id, cx.me) {
+        post::on_receipt(cx, common, receipt);
     }
     receipt.sender != cx.me
 }

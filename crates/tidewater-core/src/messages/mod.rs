@@ -4,13 +4,15 @@
 //! that epoch's roster, whatever becomes of the branch. The [outbox] follows this node's own until
 //! they are saved. The [archive] holds everyone's for those who missed them, and the [inbox] shows
 //! each sender's in the order sent. On its last hop a message may go in [brief]. A sender who
-//! signs two under one number is found out: see [twins].
+//! signs two under one number is found out: see [twins]. A [roll_call] tells a sender whom a message
+//! has reached, and who has acknowledged it.
 
 pub(crate) mod archive;
 pub mod brief;
 pub mod gate;
 pub(crate) mod inbox;
 pub(crate) mod outbox;
+pub(crate) mod roll_call;
 pub mod sealed;
 pub mod tally;
 pub(crate) mod twins;
@@ -18,6 +20,7 @@ pub(crate) mod twins;
 use archive::Archive;
 use inbox::Inbox;
 use outbox::Outbox;
+use roll_call::RollCalls;
 use sealed::Sealed;
 
 use crate::{
@@ -35,6 +38,7 @@ pub(crate) struct Mail {
     pub archive: Archive,
     pub inbox: Inbox,
     pub outbox: Outbox,
+    pub roll_calls: RollCalls,
     /// A thief can go on writing under an old epoch, but not quickly.
     unseated: Allowance,
     /// By sender: what their messages have had this node write, and the same for marked ones.
@@ -62,6 +66,7 @@ impl Mail {
             archive: Archive::load(group, records, &keys.keyring),
             inbox: Inbox::load(group, me, records),
             outbox: Outbox::load(group, (me, run), records, &keys.keyring),
+            roll_calls: RollCalls::load(group, me, records),
             unseated: Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S),
             rations: Rations::new(tuning::MESSAGE_RATION.per_s),
             marked_rations: Rations::new(tuning::MARKED_RATION.per_s),
@@ -138,6 +143,10 @@ impl Mail {
             return Arrival::New;
         }
         self.archive.add(records, &keys.keyring, now, &known, sealed);
+        if let Some(body) = known.own_key().and_then(|key| sealed.open(key)) {
+            let (number, epoch) = (sealed.envelope.number, Some(known.epoch.id));
+            self.roll_calls.on_message(records, sender, number, epoch, &body);
+        }
         if sender == self.me {
             self.outbox.on_returned(records, &keys.keyring, &known.epoch, &sealed.envelope);
         }

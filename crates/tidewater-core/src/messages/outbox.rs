@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::sealed::{After, Body, Envelope, Receipt, Sealed};
+use super::sealed::{After, Body, Envelope, Receipt, ReceiptKind, Sealed};
 use crate::{
     api::{Delivery, DeliveryState, EpochId, Happening, Message, WaitReason},
     epochs::{
@@ -491,7 +491,8 @@ impl Sent {
     }
 
     fn is_news(&self, receipt: &Receipt) -> bool {
-        receipt.run == self.number.run
+        receipt.kind == ReceiptKind::Shown
+            && receipt.run == self.number.run
             && receipt.counts.contains(self.number.count)
             && receipt.holder != receipt.sender
             && self.roster.lists(receipt.holder)

@@ -215,6 +215,20 @@ pub struct Receipt {
     pub run: Run,
     /// Their counts.
     pub counts: Ranges,
+    /// What it says of them.
+    pub kind: ReceiptKind,
+}
+
+/// What a receipt says. In every case its holder signs it, and it goes to its `sender`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReceiptKind {
+    /// The holder has shown these messages of the sender's. Only this kind counts towards *saved*.
+    Shown,
+    /// The holder's user has acknowledged them.
+    Acknowledged,
+    /// The answer to that: the holder has on disk the sender's acknowledgements of these messages,
+    /// which are the holder's own.
+    Noted,
 }
 
 impl Statement for Receipt {

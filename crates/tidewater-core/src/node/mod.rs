@@ -10,9 +10,10 @@ use chores::Chores;
 use consent::Consent;
 use groups::Groups;
 use rand::RngExt;
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    api::{self, Content, Delivery, Error, Event, MAX_RETRY_KEY_BYTES, Stats},
+    api::{self, Content, Delivery, Error, Event, MAX_RETRY_KEY_BYTES, RollCall, Stats},
     codec,
     context::Context,
     disk::{Disk, SyncMark, SyncNeed},
@@ -350,20 +351,52 @@ impl Node {
         content: Content,
         retry_key: Option<&str>,
     ) -> Result<MessageId, Error> {
-        self.command(now, group, |group, cx| {
-            content.check()?;
-            group.touch(cx);
-            let Some(retry_key) = retry_key else { return group.send(cx, content) };
-            if retry_key.len() > MAX_RETRY_KEY_BYTES {
-                return Err(Error::BadRetryKey);
-            }
-            let key = Key::of(Table::Retry, group.id()).and(retry_key);
-            let digest: [u8; 16] = codec::hash("content", &content);
-            match cx.records.get::<(MessageId, [u8; 16])>(&key) {
-                Some((id, first)) => (first == digest).then_some(id).ok_or(Error::BadRetryKey),
-                None => group.send(cx, content).inspect(|id| cx.records.put(&key, &(id, digest))),
-            }
+        self.listed(group)?;
+        content.check()?;
+        self.retried(Key::of(Table::Retry, group), retry_key, &content.clone(), |node| {
+            node.command(now, group, |group, cx| {
+                group.touch(cx);
+                group.send(cx, content)
+            })
         })
+    }
+
+    /// Makes any other command safe to retry. A second call with the same `retry_key` returns what
+    /// the first did and changes nothing, or is refused if its `request` is another.
+    pub fn once<T: Serialize + DeserializeOwned>(
+        &mut self,
+        retry_key: Option<&str>,
+        request: &impl Serialize,
+        command: impl FnOnce(&mut Node) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.retried(Key::own(Table::Retry), retry_key, request, command)
+    }
+
+    /// Whom one of this node's messages is known to have reached, and who has acknowledged it.
+    /// Nobody is asked.
+    pub fn roll_call(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        id: MessageId,
+    ) -> Result<RollCall, Error> {
+        self.command(now, group, |group, cx| group.roll_call(cx, id))
+    }
+
+    /// The same, and asks a few of those who have not answered. A client calls this every second
+    /// for as long as someone is looking.
+    pub fn call_roll(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        id: MessageId,
+    ) -> Result<RollCall, Error> {
+        self.command(now, group, |group, cx| group.call_roll(cx, id))
+    }
+
+    /// Acknowledges a message that asks for it. Only its sender is told, however long that takes.
+    pub fn acknowledge(&mut self, now: Now, group: GroupId, id: MessageId) -> Result<(), Error> {
+        self.command(now, group, |group, cx| group.acknowledge(cx, id))
     }
 
     /// Every group that this node is or was in, unless it has been declined or deleted.
@@ -406,6 +439,27 @@ impl Node {
 
     fn set_time(&mut self, now: Now) {
         (self.cx.now, self.cx.unix_s) = (now.instant.max(self.cx.now), now.unix_s);
+    }
+
+    fn retried<T: Serialize + DeserializeOwned>(
+        &mut self,
+        among: Key,
+        retry_key: Option<&str>,
+        request: &impl Serialize,
+        command: impl FnOnce(&mut Node) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let Some(retry_key) = retry_key else { return command(self) };
+        if retry_key.len() > MAX_RETRY_KEY_BYTES {
+            return Err(Error::BadRetryKey);
+        }
+        let (key, digest) = (among.and(retry_key), codec::hash("request", request));
+        match self.cx.records.get::<([u8; 16], Vec<u8>)>(&key) {
+            Some((first, answer)) => {
+                codec::decode(&answer).filter(|_| first == digest).ok_or(Error::BadRetryKey)
+            }
+            None => command(self)
+                .inspect(|answer| self.cx.records.put(&key, &(digest, codec::encode(answer)))),
+        }
     }
 
     fn listed(&self, id: GroupId) -> Result<&Group, Error> {

@@ -52,7 +52,7 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
             by: people.node(change.by)?,
         },
         api::Happening::Standing(place) => Happening::Standing(standing(*place)),
-        api::Happening::Deleted => return Ok(None),
+        api::Happening::Acknowledged(_) | api::Happening::Deleted => return Ok(None),
         api::Happening::Named(_) | api::Happening::Ahead(_) | api::Happening::Late(_) => {
             return Ok(None);
         }

@@ -16,6 +16,7 @@ mod lost_disks;
 mod old_states;
 mod out;
 mod requests;
+mod roll_calls;
 mod saved;
 mod seats;
 mod seeds;

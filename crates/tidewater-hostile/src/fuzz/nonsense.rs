@@ -19,7 +19,7 @@ use tidewater_core::{
         update::{Action, Invite, SignedUpdate, Update},
     },
     messages::{
-        sealed::{After, Envelope, Receipt, Sealed},
+        sealed::{After, Envelope, Receipt, ReceiptKind, Sealed},
         tally::{Held, Spot, Tally},
     },
     mls::{Mls, Stamp},
@@ -191,8 +191,18 @@ impl Nonsense {
             8 => {
                 let (holder, sender, run) =
                     (self.author(u)?, self.person(u)?, latest(u, &self.runs)?);
-                let receipt =
-                    Receipt { group: self.forger.group, holder, sender, run, counts: ranges(u)? };
+                let receipt = Receipt {
+                    group: self.forger.group,
+                    holder,
+                    sender,
+                    run,
+                    counts: ranges(u)?,
+                    kind: *u.choose(&[
+                        ReceiptKind::Shown,
+                        ReceiptKind::Acknowledged,
+                        ReceiptKind::Noted,
+                    ])?,
+                };
                 Item::Receipt(Signed::new(&self.forger.identity, receipt))
             }
             9 => Item::Tunnel(self.short(u)?, self.short(u)?, junk(u)?),

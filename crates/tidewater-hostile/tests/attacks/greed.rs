@@ -8,7 +8,7 @@ use tidewater_core::{
     forensics,
     identity::Signed,
     ledger::update::{Action, Update},
-    messages::sealed::Receipt,
+    messages::sealed::{Receipt, ReceiptKind},
     mls::{Mls, Stamp},
     wire::{
         Audience, Basis, BodyKind, Duty, Hello, Item, Piece, Reached, Talk, Target, Tone, Topic,
@@ -119,7 +119,14 @@ fn a_removed_member_cannot_have_the_group_flood_itself() {
     siege.suffer(SETTLE, &mut thief, |thief| {
         count += 1;
         let counts = codec::decode(&codec::encode(&vec![(count, count); 2_000])).unwrap();
-        let receipt = Receipt { group, holder, sender: holder, run: [0; 5], counts };
+        let receipt = Receipt {
+            group,
+            holder,
+            sender: holder,
+            run: [0; 5],
+            counts,
+            kind: ReceiptKind::Shown,
+        };
         let item = Item::Receipt(Signed::new(&thief.forger.identity, receipt));
         let push = thief.forger.push(item, Duty::Everyone, None);
         pushed += codec::encode(&push).len() as u64;

@@ -7,7 +7,7 @@ use tidewater_core::{
     identity::{Card, Profile, Signed},
     ledger::update::{Action, Invite},
     messages::{
-        sealed::{Envelope, Receipt, Sealed},
+        sealed::{Envelope, Receipt, ReceiptKind, Sealed},
         tally::Tally,
     },
     mls::Stamp,
@@ -124,7 +124,14 @@ fn two_members_who_keep_nothing_can_make_a_message_saved() {
     for culprit in [&mut one, &mut other] {
         let (holder, mut counts) = (culprit.forger.id(), Ranges::default());
         counts.insert(number.count);
-        let receipt = Receipt { group: id, holder, sender, run: number.run, counts };
+        let receipt = Receipt {
+            group: id,
+            holder,
+            sender,
+            run: number.run,
+            counts,
+            kind: ReceiptKind::Shown,
+        };
         culprit.push(sender, Item::Receipt(Signed::new(&culprit.forger.identity, receipt)));
     }
     siege.pass(MOMENT, &mut [&mut one, &mut other]);

@@ -9,7 +9,7 @@ use tidewater_core::{
     },
     forensics,
     identity::Signed,
-    messages::sealed::Receipt,
+    messages::sealed::{Receipt, ReceiptKind},
     ranges::Ranges,
     wire::{Item, Talk},
 };
@@ -95,8 +95,14 @@ fn forged_acks_do_not_make_a_message_saved() {
     let (own, puppet) = (culprit.forger.identity.clone(), siege.stranger(1, 0).forger.identity);
     let forged = siege.people(0..4).into_iter().chain([own.id()]).map(|holder| (&own, holder));
     for (signer, holder) in forged.chain([(&puppet, puppet.id())]) {
-        let receipt =
-            Receipt { group: id, holder, sender, run: number.run, counts: counts.clone() };
+        let receipt = Receipt {
+            group: id,
+            holder,
+            sender,
+            run: number.run,
+            counts: counts.clone(),
+            kind: ReceiptKind::Shown,
+        };
         culprit.push(sender, Item::Receipt(Signed::new(signer, receipt)));
     }
     siege.pass(MOMENT, &mut [&mut culprit]);

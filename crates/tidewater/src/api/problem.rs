@@ -60,6 +60,8 @@ impl From<Error> for Problem {
             Error::BadCard => (StatusCode::BAD_REQUEST, "bad_card"),
             Error::BadName => (StatusCode::BAD_REQUEST, "bad_name"),
             Error::BadPosition => (StatusCode::BAD_REQUEST, "bad_position"),
+            Error::BadMentions => (StatusCode::BAD_REQUEST, "bad_mentions"),
+            Error::NotAsked => (StatusCode::NOT_FOUND, "not_asked"),
             Error::BadRetryKey => (StatusCode::BAD_REQUEST, "bad_retry_key"),
             Error::UnknownGroup => (StatusCode::NOT_FOUND, "unknown_group"),
             Error::UnknownMessage => (StatusCode::NOT_FOUND, "unknown_message"),

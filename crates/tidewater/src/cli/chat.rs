@@ -26,7 +26,10 @@ pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
         Some(text) => text,
         None => std::io::read_to_string(std::io::stdin())?.trim_end_matches('\n').to_owned(),
     };
-    let draft = Draft { content: Content { text, reply_to, position, urgent }, retry_key };
+    let draft = Draft {
+        content: Content { text, reply_to, position, urgent, ..Content::default() },
+        retry_key,
+    };
     out.show(client.post(&path, draft)?, |Accepted { id }| id.to_string())
 }
 
@@ -102,7 +105,7 @@ fn each_event(
 }
 
 fn describe(message: &Message) -> String {
-    let Content { text, reply_to, position, urgent } = &message.content;
+    let Content { text, reply_to, position, urgent, .. } = &message.content;
     let mut parts = Vec::new();
     parts.extend(message.after_removal.then(|| "(SENT AFTER THEIR REMOVAL)".to_owned()));
     let left_out = message.left_out;

@@ -24,6 +24,7 @@ pub(super) fn events(db: &Connection, events: &[Event]) -> Result<()> {
             Happening::Deleted => forget(db, event.group)?,
             // Waiting for keys is a passing state, which the app shows while it lasts.
             Happening::Epoch(_)
+            | Happening::Acknowledged(_)
             | Happening::Stopgap(_)
             | Happening::Standing(Standing::Joining) => {}
             Happening::Standing(_)

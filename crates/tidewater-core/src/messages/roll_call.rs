@@ -1,0 +1,318 @@
+//! Whom a message has reached, and who has acknowledged it.
+//!
+//! Both go between the sender and one reader at a time, so the rest of the group pays nothing.
+//!
+//! - A sender who wants to know asks each reader for an ordinary receipt. It does so only while its
+//!   user is looking, and at a pace that the largest group can bear.
+//! - A reader whose user has acknowledged a message keeps that on disk, and repeats it ever more
+//!   slowly until the sender has noted it. So it crosses a partition of any length.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use super::sealed::{Body, Receipt, ReceiptKind};
+use crate::{
+    api::{Acknowledgement, Addressees, EpochId, Error, Happening, RollCall},
+    epochs::roster::Roster,
+    ids::{GroupId, MessageId, Number, PersonId, Run},
+    ranges::Ranges,
+    records::{Key, Records, Table},
+    time::{Allowance, Instant},
+    tuning,
+};
+
+/// A message of this node's, or one that asks this node for acknowledgement.
+#[derive(Serialize, Deserialize)]
+struct Subject {
+    id: MessageId,
+    sender: PersonId,
+    number: Number,
+    /// Known here only if it came from others, as a sender's own do after it lost its disk.
+    epoch: Option<EpochId>,
+    addressees: Option<Addressees>,
+    mentions: Vec<PersonId>,
+}
+
+/// What one reader has said of a message.
+#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
+enum Answer {
+    Reached,
+    Acknowledged,
+}
+
+/// A message that the user is asking about.
+struct Call {
+    id: MessageId,
+    number: Number,
+    asked_at: BTreeMap<PersonId, Instant>,
+}
+
+/// The acknowledgements that one sender has yet to note.
+struct Owed {
+    numbers: BTreeSet<Number>,
+    since: Instant,
+    due_at: Instant,
+}
+
+/// One group's roll calls and acknowledgements.
+pub struct RollCalls {
+    group: GroupId,
+    me: PersonId,
+    calls: VecDeque<Call>,
+    pace: Allowance,
+    owed: BTreeMap<PersonId, Owed>,
+}
+
+impl RollCalls {
+    pub fn load(group: GroupId, me: PersonId, records: &Records) -> RollCalls {
+        let pace = Allowance::per_second(tuning::ROLL_CALL_QUERIES_PER_S);
+        let mut loaded =
+            RollCalls { group, me, calls: VecDeque::new(), pace, owed: BTreeMap::new() };
+        for (sender, number) in records.scan(&Key::of(Table::Owed, group), usize::MAX) {
+            loaded.owe(Instant::default(), sender, number);
+        }
+        loaded
+    }
+
+    /// Keeps what a later question about this message, or an answer to it, will need.
+    pub fn on_message(
+        &self,
+        records: &mut Records,
+        sender: PersonId,
+        number: Number,
+        epoch: Option<EpochId>,
+        body: &Body,
+    ) {
+        if sender != self.me && !body.content.asks(self.me) {
+            return;
+        }
+        let (id, addressees) = (body.id(self.group, sender, number), body.content.acknowledge);
+        let mentions = body.content.mentions.clone();
+        let subject = Subject { id, sender, number, epoch, addressees, mentions };
+        if sender == self.me && addressees.is_some() {
+            records.put(&self.number_key(number), &subject);
+        }
+        records.put(&self.subject_key(id), &subject);
+    }
+
+    /// The epoch of a message of this node's own that has come back from others.
+    pub fn epoch_of(&self, records: &Records, id: MessageId) -> Option<EpochId> {
+        self.own(records, id).ok()?.epoch
+    }
+
+    /// What is known so far. A message that is not yet sealed has no `readers`.
+    pub fn report(
+        &self,
+        records: &Records,
+        id: MessageId,
+        members: &[PersonId],
+        readers: Option<&Roster>,
+        holders: &[PersonId],
+    ) -> Result<RollCall, Error> {
+        let subject = self.own(records, id)?;
+        let answers: Vec<(PersonId, Answer)> = records.scan(&self.answers_key(id), usize::MAX);
+        let answers = BTreeMap::from_iter(answers);
+        let mut call = RollCall::default();
+        for &person in members.iter().filter(|&&person| person != self.me) {
+            let is_reader = readers.is_none_or(|readers| readers.lists(person));
+            let list = match answers.get(&person) {
+                None if !is_reader => &mut call.left_out,
+                None if !holders.contains(&person) => &mut call.missing,
+                _ => &mut call.reached,
+            };
+            list.push(person);
+            match subject.addressees {
+                Some(_) if answers.get(&person) == Some(&Answer::Acknowledged) => {
+                    call.acknowledged.push(person);
+                }
+                Some(Addressees::Everyone) if is_reader => call.awaited.push(person),
+                Some(_) if subject.mentions.contains(&person) => call.awaited.push(person),
+                _ => {}
+            }
+        }
+        Ok(call)
+    }
+
+    /// The run to ask about, and those whose turn it is to be asked: first whoever has waited longest.
+    pub fn call(
+        &mut self,
+        records: &Records,
+        now: Instant,
+        id: MessageId,
+        known: &RollCall,
+    ) -> Result<(Run, Vec<PersonId>), Error> {
+        let number = self.own(records, id)?.number;
+        let earlier = self.calls.iter().position(|call| call.id == id);
+        let earlier = earlier.and_then(|at| self.calls.remove(at));
+        let mut call = earlier.unwrap_or(Call { id, number, asked_at: BTreeMap::new() });
+        // A query also draws out an acknowledgement that has been waiting for a heal.
+        let wanted = BTreeSet::from_iter(known.missing.iter().chain(&known.awaited).copied());
+        let mut wanted = Vec::from_iter(wanted);
+        wanted.retain(|person| {
+            !known.left_out.contains(person)
+                && call.asked_at.get(person).is_none_or(|&at| now - at >= tuning::ROLL_CALL_REST)
+        });
+        wanted.sort_by_key(|person| call.asked_at.get(person).copied());
+        wanted.retain(|_| self.pace.take(now));
+        call.asked_at.extend(wanted.iter().map(|&person| (person, now)));
+        self.calls.push_front(call);
+        self.calls.truncate(tuning::MOST_ROLL_CALLS);
+        Ok((number.run, wanted))
+    }
+
+    /// The user acknowledges a message that asked for it. Doing so again changes nothing.
+    pub fn acknowledge(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        id: MessageId,
+    ) -> Result<(), Error> {
+        let subject =
+            records.get(&self.subject_key(id)).filter(|it: &Subject| it.sender != self.me);
+        let Subject { sender, number, .. } = subject.ok_or(Error::NotAsked)?;
+        if self.note(records, id, self.me, Answer::Acknowledged) {
+            records.put(&self.owed_key(sender, number), &(sender, number));
+            self.owe(now, sender, number);
+        }
+        Ok(())
+    }
+
+    /// Whether a receipt for this node bears on anything here, and so is worth verifying.
+    pub fn wants(&self, receipt: &Receipt) -> bool {
+        match receipt.kind {
+            ReceiptKind::Shown => self.answered_by(receipt).next().is_some(),
+            ReceiptKind::Acknowledged => receipt.holder != self.me,
+            ReceiptKind::Noted => self.owed.contains_key(&receipt.holder),
+        }
+    }
+
+    /// Takes in a genuine receipt from a member, and gives the one to answer with after a sync.
+    pub fn on_receipt(&mut self, records: &mut Records, receipt: &Receipt) -> Option<Receipt> {
+        let &Receipt { holder, run, .. } = receipt;
+        let none = Ranges::default();
+        let counts = receipt.counts.without(&none).take(tuning::ACKNOWLEDGEMENTS_PER_RECEIPT);
+        let numbers: Vec<_> = counts.map(|count| Number { run, count }).collect();
+        match receipt.kind {
+            ReceiptKind::Shown => {
+                for call in self.answered_by(receipt) {
+                    self.note(records, call.id, holder, Answer::Reached);
+                }
+            }
+            ReceiptKind::Acknowledged => {
+                // One that this disk lacks may yet come back from others, so it is not called noted.
+                let subjects = numbers.iter().filter_map(|&it| records.get(&self.number_key(it)));
+                let subjects: Vec<Subject> = subjects.collect();
+                for subject in &subjects {
+                    if subject.addressees == Some(Addressees::Everyone)
+                        || subject.mentions.contains(&holder)
+                    {
+                        self.note(records, subject.id, holder, Answer::Acknowledged);
+                    }
+                }
+                let noted = subjects.iter().map(|subject| subject.number);
+                return self.receipts(ReceiptKind::Noted, holder, noted).pop();
+            }
+            ReceiptKind::Noted => {
+                for number in numbers {
+                    if self.owed.get_mut(&holder)?.numbers.remove(&number) {
+                        records.delete(&self.owed_key(holder, number));
+                    }
+                }
+                self.owed.retain(|_, owed| !owed.numbers.is_empty());
+            }
+        }
+        None
+    }
+
+    /// This person seems to be in reach, so what is owed to them is worth sending now.
+    pub fn hurry(&mut self, now: Instant, person: PersonId) {
+        if let Some(owed) = self.owed.get_mut(&person) {
+            (owed.since, owed.due_at) = (now, owed.due_at.min(now + tuning::ACKNOWLEDGE_WAITS.0));
+        }
+    }
+
+    /// When [`RollCalls::poll`] next has something to send.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.owed.values().map(|owed| owed.due_at).min()
+    }
+
+    /// The acknowledgements that are due. Nothing is sent to a sender who has lost their seat.
+    pub fn poll(&mut self, now: Instant, stands: impl Fn(PersonId) -> bool) -> Vec<Receipt> {
+        let (least, most) = tuning::ACKNOWLEDGE_WAITS;
+        let mut due = Vec::new();
+        for (&sender, owed) in self.owed.iter_mut().filter(|(_, owed)| owed.due_at <= now) {
+            let wait = (now - owed.since) / tuning::ACKNOWLEDGE_BACK_OFF;
+            owed.due_at = now + wait.clamp(least, most);
+            due.extend(stands(sender).then_some(sender));
+        }
+        let receipts = |sender| {
+            let numbers = self.owed[&sender].numbers.iter().copied();
+            self.receipts(ReceiptKind::Acknowledged, sender, numbers)
+        };
+        due.into_iter().flat_map(receipts).collect()
+    }
+
+    fn owe(&mut self, now: Instant, sender: PersonId, number: Number) {
+        let mut numbers = self.owed.remove(&sender).map(|owed| owed.numbers).unwrap_or_default();
+        numbers.insert(number);
+        self.owed.insert(sender, Owed { numbers, since: now, due_at: now });
+    }
+
+    /// One for each run.
+    fn receipts(
+        &self,
+        kind: ReceiptKind,
+        to: PersonId,
+        numbers: impl Iterator<Item = Number>,
+    ) -> Vec<Receipt> {
+        let mut runs = BTreeMap::<Run, Ranges>::new();
+        numbers.for_each(|number| _ = runs.entry(number.run).or_default().insert(number.count));
+        let (group, holder) = (self.group, self.me);
+        let receipt = |(run, counts)| Receipt { group, holder, sender: to, run, counts, kind };
+        runs.into_iter().map(receipt).collect()
+    }
+
+    fn answered_by(&self, receipt: &Receipt) -> impl Iterator<Item = &Call> {
+        self.calls.iter().filter(|Call { number, asked_at, .. }| {
+            number.run == receipt.run
+                && receipt.counts.contains(number.count)
+                && asked_at.contains_key(&receipt.holder)
+        })
+    }
+
+    /// Keeps an answer if it says more than the last, and says whether it did.
+    fn note(&self, records: &mut Records, id: MessageId, by: PersonId, answer: Answer) -> bool {
+        let key = self.answers_key(id).and(by.0);
+        let is_news = records.get::<(PersonId, Answer)>(&key).is_none_or(|(_, last)| last < answer);
+        if is_news {
+            records.put(&key, &(by, answer));
+        }
+        if is_news && answer == Answer::Acknowledged {
+            records.emit(self.group, Happening::Acknowledged(Acknowledgement { id, by }));
+        }
+        is_news
+    }
+
+    fn own(&self, records: &Records, id: MessageId) -> Result<Subject, Error> {
+        let subject = records.get(&self.subject_key(id));
+        subject.filter(|it: &Subject| it.sender == self.me).ok_or(Error::UnknownMessage)
+    }
+
+    fn subject_key(&self, id: MessageId) -> Key {
+        Key::of(Table::Subject, self.group).and(id.0)
+    }
+
+    fn number_key(&self, number: Number) -> Key {
+        Key::of(Table::Subject, self.group).and(number.run).and(number.count.to_be_bytes())
+    }
+
+    fn answers_key(&self, id: MessageId) -> Key {
+        Key::of(Table::Answer, self.group).and(id.0)
+    }
+
+    fn owed_key(&self, sender: PersonId, number: Number) -> Key {
+        let key = Key::of(Table::Owed, self.group).and(sender.0);
+        key.and(number.run).and(number.count.to_be_bytes())
+    }
+}

@@ -1,0 +1,120 @@
+//! What a sender learns of whom a message has reached, and of who has acknowledged it.
+
+use tidewater_core::{
+    GroupId, MessageId, PersonId,
+    api::{Addressees, Content, DeliveryState, Error, RollCall},
+};
+use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+
+use crate::{reference_link, secs, settled, settled_on};
+
+fn people(mesh: &Script, nodes: impl IntoIterator<Item = NodeIndex>) -> Vec<PersonId> {
+    let mut people: Vec<_> = nodes.into_iter().map(|node| mesh.person(node)).collect();
+    people.sort();
+    people
+}
+
+/// Node 0 asks these nodes for acknowledgement, or everyone if it names none.
+fn order(mesh: &mut Script, group: GroupId, mentioned: &[NodeIndex]) -> MessageId {
+    let mentions = people(mesh, mentioned.iter().copied());
+    let acknowledge =
+        Some(if mentions.is_empty() { Addressees::Everyone } else { Addressees::Mentioned });
+    let content = Content { text: "evacuate".into(), mentions, acknowledge, ..Content::default() };
+    mesh.command(0, |node, now| node.send(now, group, content, None))
+}
+
+fn known(mesh: &mut Script, group: GroupId, id: MessageId) -> RollCall {
+    mesh.command(0, |node, now| node.roll_call(now, group, id))
+}
+
+/// Node 0's user looks for this many seconds.
+fn call_roll(mesh: &mut Script, group: GroupId, id: MessageId, seconds: u64) -> RollCall {
+    for _ in 0..seconds {
+        mesh.command(0, |node, now| node.call_roll(now, group, id));
+        mesh.run_for(secs(1));
+    }
+    known(mesh, group, id)
+}
+
+fn bytes_sent(mesh: &Script, nodes: std::ops::Range<NodeIndex>) -> u64 {
+    nodes.map(|node| mesh.node(node).unwrap().0.stats().bytes_sent).sum()
+}
+
+#[test]
+fn a_roll_call_tells_who_lacks_a_saved_message_and_who_can_never_read_it() {
+    let (mut mesh, group) = settled(7, 6);
+    mesh.partition([0..4, 4..7]);
+    let id = mesh.send(0, group, "evacuate");
+    mesh.add(4, group, 6);
+    let during = call_roll(&mut mesh, group, id, 3);
+    assert_eq!(mesh.delivery(0, group, id).state, DeliveryState::Saved);
+    assert_eq!((during.reached, during.missing), (people(&mesh, 1..4), people(&mesh, 4..6)));
+
+    mesh.heal();
+    mesh.converge(group, 0..7);
+    assert_eq!(known(&mut mesh, group, id).missing, people(&mesh, 4..6), "it asks only on demand");
+    let after = call_roll(&mut mesh, group, id, 2);
+    assert_eq!((after.reached, after.left_out), (people(&mesh, 1..6), people(&mesh, [6])));
+}
+
+#[test]
+fn an_acknowledgement_crosses_a_split_and_a_power_cut_unasked() {
+    let (mut mesh, group) = settled(5, 5);
+    let id = order(&mut mesh, group, &[1, 3, 4]);
+    mesh.run_for(secs(1));
+    mesh.partition([0..3, 3..5]);
+    assert_eq!(
+        mesh.call(2, |node, now| node.acknowledge(now, group, id)),
+        Some(Err(Error::NotAsked))
+    );
+    for node in [1, 3, 3] {
+        mesh.command(node, |node, now| node.acknowledge(now, group, id));
+    }
+    mesh.run_for(secs(30));
+    assert_eq!(known(&mut mesh, group, id).acknowledged, people(&mesh, [1]));
+
+    [0, 3].into_iter().for_each(|node| mesh.restart(node, NodeFault::PowerLoss));
+    mesh.run_for(secs(30));
+    mesh.heal();
+    mesh.run_for(secs(20));
+    let RollCall { acknowledged, awaited, .. } = known(&mut mesh, group, id);
+    assert_eq!((acknowledged, awaited), (people(&mesh, [1, 3]), people(&mesh, [4])));
+}
+
+#[test]
+fn a_sender_that_lost_its_disk_is_told_of_an_acknowledgement_once_it_has_the_message_back() {
+    let (mut mesh, group) = settled(3, 3);
+    let id = order(&mut mesh, group, &[]);
+    mesh.run_for(secs(1));
+    mesh.inflict(0, NodeFault::Wipe);
+    mesh.command(1, |node, now| node.acknowledge(now, group, id));
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Start);
+    mesh.run_for(secs(60));
+    let RollCall { acknowledged, awaited, .. } = known(&mut mesh, group, id);
+    assert_eq!((acknowledged, awaited), (people(&mesh, [1]), people(&mesh, [2])));
+}
+
+#[test]
+fn in_a_crowd_each_acknowledgement_and_each_answer_costs_a_few_datagrams() {
+    const CROWD: NodeIndex = 120;
+    let (mut mesh, group) = settled_on(Script::start_with(1, CROWD, reference_link()), CROWD);
+    let id = order(&mut mesh, group, &[]);
+    mesh.run_for(secs(20));
+    let start = bytes_sent(&mesh, 0..CROWD);
+    mesh.run_for(secs(20));
+    let rested = bytes_sent(&mesh, 0..CROWD);
+
+    let first_second = call_roll(&mut mesh, group, id, 1);
+    assert!(first_second.reached.len() <= 30, "it is not paced");
+    assert_eq!(call_roll(&mut mesh, group, id, 9).missing, []);
+    for node in 1..CROWD {
+        mesh.command(node, |node, now| node.acknowledge(now, group, id));
+    }
+    mesh.run_for(secs(10));
+    assert_eq!(known(&mut mesh, group, id).acknowledged, people(&mesh, 1..CROWD));
+    let beyond_idling = (bytes_sent(&mesh, 0..CROWD) - rested).saturating_sub(rested - start);
+    let each = beyond_idling / u64::from(CROWD);
+    println!("{each} bytes for each member");
+    assert!(each < 4000, "{each} bytes for each member");
+}
