@@ -438,7 +438,9 @@ impl Path {
         if measured.saturating_sub(departure.queued) > self.late_limit(rtt) {
             self.jam.on_late(now, measured);
         }
-        let delay = measured.saturating_sub(self.nearest);
+        // After a period in which every answer queued, `nearest` has that queue in it, and taking
+        // all of it off would prove a rate that the radio does not have.
+        let delay = measured.saturating_sub(self.nearest).max(departure.queued.min(measured));
         self.rate.on_ack(departure.end, delay, is_stall || self.seems_far(rtt));
         if self.seems_far(rtt) {
             self.note_strain(now, measured, rtt.floor, known.is_some());
