@@ -31,6 +31,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [app](app.md) | What is the app made of? |
 | attacks | [hostile peers](hostile-peers.md) | What does a lying peer get away with? |
 | | [twins](twins.md) | How is a sender caught who tells two people different things? |
+| | [short names](short-names.md) | Which IDs and hashes are worth grinding? |
 | | [bounds](bounds.md) | What can a peer make a node keep? |
 | evidence | [drill](drill.md) | How does one scenario run both for real and in virtual time? |
 | | [verdict](verdict.md) | How is a run judged? |

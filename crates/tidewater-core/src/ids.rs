@@ -91,7 +91,7 @@ id!(
 );
 id!(
     /// A group: the ID of the update that founded it.
-    GroupId, 16, "^[0-9a-fA-F]{32}$"
+    GroupId, 20, "^[0-9a-fA-F]{40}$"
 );
 id!(
     /// An epoch: covers its group, height, MLS context, roster and a commitment to its read key.
@@ -106,8 +106,9 @@ id!(
     MessageId, 16, "^[0-9a-fA-F]{32}$"
 );
 id!(
-    /// An update, as its starter's client knows it.
-    UpdateId, 16, "^[0-9a-fA-F]{32}$"
+    /// An update, as its starter's client knows it. In a ledger it is a hash, and so long that even
+    /// the author can't make two updates with one ID.
+    UpdateId, 20, "^[0-9a-fA-F]{40}$"
 );
 
 /// One start of a node. It is random, so a restored disk never numbers two messages alike.
@@ -137,7 +138,8 @@ impl PersonId {
 }
 
 impl GroupId {
-    /// Enough of the ID to tell one node's groups apart.
+    /// The start of the ID. Anyone can found a group that shares it, so a frame that names a group
+    /// this way goes to every group that it may mean.
     pub(crate) fn short(self) -> [u8; 4] {
         [self.0[0], self.0[1], self.0[2], self.0[3]]
     }

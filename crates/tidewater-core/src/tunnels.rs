@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// The digest of a ledger, a head, and the tally of the messages that two people share.
-type Holdings = ([u8; 12], Option<EpochTag>, Tally);
+type Holdings = (crate::ledger::LedgerDigest, Option<EpochTag>, Tally);
 
 /// A node's tunnels.
 pub struct Tunnels<T> {

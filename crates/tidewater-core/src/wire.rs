@@ -12,7 +12,7 @@ use crate::{
     },
     identity::{Profile, Signed, Statement},
     ids::{GroupId, PersonId, Run, UpdateId},
-    ledger::{Offer, update::SignedUpdate},
+    ledger::{LedgerDigest, Offer, update::SignedUpdate},
     messages::{
         brief::{Brief, Label},
         sealed::{Receipt, Sealed},
@@ -362,7 +362,7 @@ pub struct Hello {
     /// Whether the receiver has a seat in the sender's ledger.
     pub you_stand: bool,
     /// That ledger's digest.
-    pub ledger: [u8; 12],
+    pub ledger: LedgerDigest,
     /// The epoch that the sender is in.
     pub head: Option<EpochTag>,
     /// A better one that it is on its way to.

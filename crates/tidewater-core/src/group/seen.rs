@@ -10,7 +10,7 @@ use crate::{
 /// The ledger, seat and head that were last acted on.
 #[derive(Default)]
 pub struct Seen {
-    ledger: Option<[u8; 12]>,
+    ledger: Option<crate::ledger::LedgerDigest>,
     seat: Option<UpdateId>,
     generation: Option<u32>,
     head: Option<EpochTag>,

@@ -23,6 +23,9 @@ use crate::{
     tuning,
 };
 
+/// Names a ledger. Two that shared one would never be compared, so it is as long as an update's ID.
+pub type LedgerDigest = [u8; 20];
+
 /// Updates that a peer passes on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
@@ -36,12 +39,12 @@ pub struct Offer {
 
 impl Offer {
     /// The digest of the ledger that it comes from.
-    pub fn digest(&self) -> [u8; 12] {
+    pub fn digest(&self) -> LedgerDigest {
         digest(&self.heads)
     }
 }
 
-fn digest(heads: &[UpdateId]) -> [u8; 12] {
+fn digest(heads: &[UpdateId]) -> LedgerDigest {
     codec::hash("ledger", heads)
 }
 
@@ -71,7 +74,7 @@ pub struct Ledger {
     /// Likewise each person's removals, with the generation that they end.
     removals_of: BTreeMap<PersonId, Vec<(u32, usize)>>,
     heads: BTreeSet<UpdateId>,
-    digest: [u8; 12],
+    digest: LedgerDigest,
     seats: Seats,
 }
 
@@ -194,7 +197,7 @@ impl Ledger {
     }
 
     /// Equal for two ledgers exactly when they hold the same updates.
-    pub fn digest(&self) -> [u8; 12] {
+    pub fn digest(&self) -> LedgerDigest {
         self.digest
     }
 
@@ -269,7 +272,7 @@ impl Ledger {
     }
 
     /// Its length, and something that breaks a tie alike for everyone.
-    fn length(&self) -> (usize, [u8; 12]) {
+    fn length(&self) -> (usize, LedgerDigest) {
         (self.entries.len(), self.digest)
     }
 

@@ -4,7 +4,7 @@ use mls_rs::{Extension, extension::ExtensionType};
 
 use super::*;
 
-const GROUP: GroupId = GroupId([0; 16]);
+const GROUP: GroupId = GroupId([0; _]);
 /// From the range for private use.
 const PADDING: ExtensionType = ExtensionType::new(0xf000);
 

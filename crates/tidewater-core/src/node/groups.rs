@@ -132,30 +132,44 @@ impl Groups {
     /// Hands a frame to its group. A hello about an unknown one begins a prospect.
     pub fn on_frame(&mut self, cx: &mut Context, consent: &Consent, peer: PersonId, frame: Frame) {
         match frame {
-            Frame::Push(short, push) => match self.find(short, peer) {
-                Some(id) => _ = self.with(cx, id, |group, cx| group.on_push(cx, peer, push)),
+            Frame::Push(short, push) => {
+                let ids = self.matching(short, peer);
                 // With no duty to hand back, a bounce only asks to be told of the group.
-                None if push.duty == Duty::None
-                    && (matches!(*push.item, Item::Piece(_)) || self.is_fetching(short)) => {}
-                None if !cx.has_room_to_spare(codec::encode(&push).len()) => {}
-                None => cx.send(peer, Class::Live, &Frame::Bounce(short, push), None),
-            },
-            Frame::Bounce(short, push) => {
-                if let Some(id) = self.find(short, peer) {
-                    self.with(cx, id, |group, cx| group.on_bounce(cx, peer, push));
+                let is_needless = push.duty == Duty::None
+                    && (matches!(*push.item, Item::Piece(_)) || self.is_fetching(short));
+                for &id in &ids {
+                    self.with(cx, id, |group, cx| group.on_push(cx, peer, push.clone()));
+                }
+                if ids.is_empty()
+                    && !is_needless
+                    && cx.has_room_to_spare(codec::encode(&push).len())
+                {
+                    cx.send(peer, Class::Live, &Frame::Bounce(short, push), None);
+                }
+            }
+            Frame::Bounce(short, mut push) => {
+                let ids = self.matching(short, peer);
+                // A bounce is passed on unchecked, and must not reach another group's members.
+                if ids.len() > 1 {
+                    push.duty = Duty::None;
+                }
+                for id in ids {
+                    self.with(cx, id, |group, cx| group.on_bounce(cx, peer, push.clone()));
                 }
             }
             Frame::Brief(short, brief) => {
-                let is_read = match self.find(short, peer) {
-                    Some(id) => self.with(cx, id, |group, cx| group.on_brief(cx, peer, &brief)),
-                    None => self.is_fetching(short).then_some(true),
-                };
-                if is_read != Some(true) && cx.has_room_to_spare(0) {
+                let ids = self.matching(short, peer);
+                let mut is_read = ids.is_empty() && self.is_fetching(short);
+                for id in ids {
+                    is_read |= self.with(cx, id, |group, cx| group.on_brief(cx, peer, &brief))
+                        == Some(true);
+                }
+                if !is_read && cx.has_room_to_spare(0) {
                     cx.send(peer, Class::Live, &Frame::Puzzled(short, brief.label), None);
                 }
             }
             Frame::Puzzled(short, label) => {
-                if let Some(id) = self.find(short, peer) {
+                for id in self.matching(short, peer) {
                     self.with(cx, id, |group, cx| group.on_puzzled(cx, peer, label));
                 }
             }
@@ -172,11 +186,13 @@ impl Groups {
         }
     }
 
-    /// The group that a push is for. Someone who has no part in it can't push to it.
-    fn find(&self, short: Short, peer: PersonId) -> Option<GroupId> {
+    /// The groups that a push may be for. Anyone can found one whose ID starts as another's does,
+    /// so each gets the push, and takes what is its own. Someone who has no part in a group can't
+    /// push to it.
+    fn matching(&self, short: Short, peer: PersonId) -> Vec<GroupId> {
         let first = GroupId(std::array::from_fn(|at| short.get(at).copied().unwrap_or(0)));
-        let mut candidates = self.table.range(first..).take_while(|(id, _)| id.short() == short);
-        candidates.find(|(_, (group, _))| group.knows(peer)).map(|(&id, _)| id)
+        let candidates = self.table.range(first..).take_while(|(id, _)| id.short() == short);
+        candidates.filter(|(_, (group, _))| group.knows(peer)).map(|(&id, _)| id).collect()
     }
 
     fn is_fetching(&self, short: Short) -> bool {

@@ -57,7 +57,7 @@ pub struct Proposer {
     pub starters: Starters,
     pub leaves: Leaves,
     /// The ledger and head that the wait is for, unless tickets have come since.
-    looked_at: Option<([u8; 12], Option<EpochTag>)>,
+    looked_at: Option<(crate::ledger::LedgerDigest, Option<EpochTag>)>,
     head: Option<EpochTag>,
     wait: Option<Wait>,
     due_at: Option<Instant>,

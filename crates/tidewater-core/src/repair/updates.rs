@@ -18,7 +18,7 @@ use crate::{
     wire::{Talk, Topic},
 };
 
-type Digest = [u8; 12];
+type Digest = crate::ledger::LedgerDigest;
 
 /// A peer whose ledger differs.
 #[derive(Clone, Copy, PartialEq)]

@@ -51,7 +51,7 @@ pub struct Rules {
     pub ids: Vec<PersonId>,
     group: GroupId,
     ledgers: Vec<Ledger>,
-    by_digest: HashMap<[u8; 12], LedgerRef>,
+    by_digest: HashMap<tidewater_core::ledger::LedgerDigest, LedgerRef>,
     epochs: Vec<Epoch>,
     commits: HashMap<(Person, Option<EpochRef>, LedgerRef), EpochRef>,
     drafts: HashMap<(Person, LedgerRef, Change), (LedgerRef, UpdateId)>,

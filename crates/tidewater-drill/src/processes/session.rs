@@ -171,18 +171,22 @@ impl Session {
         let id = match request {
             Request::Send(text) => {
                 let body = Some(json!({ "text": text }));
-                client.call::<Created<MessageId>>(Method::POST, &path("messages"), body).await?.id.0
+                let sent: Created<MessageId> =
+                    client.call(Method::POST, &path("messages"), body).await?;
+                Id::of(&sent.id.0)
             }
             Request::Add(card) => {
                 let body = Some(json!({ "cards": [card] }));
-                client.call::<Added>(Method::POST, &path("members"), body).await?.updates[0].0
+                let added: Added = client.call(Method::POST, &path("members"), body).await?;
+                Id::of(&added.updates[0].0)
             }
             Request::Remove(person) => {
                 let path = path(&format!("members/{person}"));
-                client.call::<Started>(Method::DELETE, &path, None).await?.update.0
+                Id::of(&client.call::<Started>(Method::DELETE, &path, None).await?.update.0)
             }
             Request::Refresh => {
-                client.call::<Started>(Method::POST, &path("refresh"), None).await?.update.0
+                let started: Started = client.call(Method::POST, &path("refresh"), None).await?;
+                Id::of(&started.update.0)
             }
             Request::Withdraw(person) => {
                 let path = path(&format!("questions/{person}"));
@@ -190,7 +194,7 @@ impl Session {
                 return Ok(Outcome::Done);
             }
         };
-        Ok(Outcome::Accepted(Id::of(&id)))
+        Ok(Outcome::Accepted(id))
     }
 
     async fn audit(&self) -> Result<()> {

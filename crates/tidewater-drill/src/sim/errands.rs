@@ -64,15 +64,18 @@ fn call(node: &mut Node, now: Now, task: Task) -> Done {
     let Some((call, request)) = task.settle(view.as_ref().map_or(&[], |view| &view.members)) else {
         return Done::at_once([Seen::Skipped]);
     };
-    let accepted = |id: [u8; 16]| Outcome::Accepted(Id::of(&id));
     let outcome = match request {
         Request::Send(text) => {
             let content = Content { text, ..Content::default() };
-            node.send(now, group, content, None).map(|id| accepted(id.0))
+            node.send(now, group, content, None).map(|id| Outcome::Accepted(Id::of(&id.0)))
         }
-        Request::Add(card) => node.add(now, group, &[card]).map(|ids| accepted(ids[0].0)),
-        Request::Remove(person) => node.remove(now, group, person).map(|id| accepted(id.0)),
-        Request::Refresh => node.refresh(now, group).map(|id| accepted(id.0)),
+        Request::Add(card) => {
+            node.add(now, group, &[card]).map(|ids| Outcome::Accepted(Id::of(&ids[0].0)))
+        }
+        Request::Remove(person) => {
+            node.remove(now, group, person).map(|id| Outcome::Accepted(Id::of(&id.0)))
+        }
+        Request::Refresh => node.refresh(now, group).map(|id| Outcome::Accepted(Id::of(&id.0))),
         Request::Withdraw(person) => node.withdraw(now, group, person).map(|()| Outcome::Done),
     };
     let outcome = outcome.unwrap_or_else(|error| Outcome::Rejected(error_code(&error)));

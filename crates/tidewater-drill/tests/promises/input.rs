@@ -42,7 +42,7 @@ fn a_bad_command_changes_nothing_and_the_next_message_goes_through() {
     let off_earth = Some(Position { lat_e7: 900_000_001, lon_e7: 0 });
     let too_long = MAX_TEXT_BYTES + 1;
     for (group, content, retry_key, error) in [
-        (GroupId([7; 16]), says("hello"), None, Error::UnknownGroup),
+        (GroupId([7; _]), says("hello"), None, Error::UnknownGroup),
         (group, says(&"x".repeat(too_long)), None, Error::MessageTooLong(too_long)),
         (group, Content { position: off_earth, ..says("here") }, None, Error::BadPosition),
         (group, says("not the first"), Some("key"), Error::BadRetryKey),

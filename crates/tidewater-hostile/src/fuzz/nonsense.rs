@@ -221,7 +221,7 @@ impl Nonsense {
             you_stand: !rarely(u)?,
             listening: rarely(u)?.then(Default::default),
             echo: self.runs.last().copied(),
-            ledger: if rarely(u)? { [u.arbitrary()?; 12] } else { honest.ledger },
+            ledger: if rarely(u)? { [u.arbitrary()?; _] } else { honest.ledger },
             head: maybe(u, |u| self.tag(u))?,
             target: maybe(u, |u| Ok(Target { head: self.tag(u)?, life_ms: u.arbitrary()? }))?,
             tally: tally(u)?,

@@ -5,6 +5,7 @@ mod brief;
 mod door;
 mod frames;
 mod greed;
+mod grinding;
 mod hoarding;
 mod interop;
 mod limits;

@@ -108,7 +108,7 @@ fn update(db: &Connection, event: &Event, report: &UpdateReport) -> Result<()> {
     Ok(())
 }
 
-fn notice(db: &Connection, event: &Event, id: Option<[u8; 16]>) -> Result<()> {
+fn notice(db: &Connection, event: &Event, id: Option<[u8; 20]>) -> Result<()> {
     let last = window::last(db, event.group)?.map_or(Place::START, |entry| entry.place);
     let place = Place::of_notice(last, event.cursor);
     db.prepare_cached("INSERT INTO entry (grp, place, id, what) VALUES (?, ?, ?, ?)")?

@@ -3,7 +3,7 @@ use tidewater_store::rusqlite::Connection;
 
 use super::{search::Only, *};
 
-pub const GROUP: GroupId = GroupId([1; 16]);
+pub const GROUP: GroupId = GroupId([1; _]);
 
 pub fn message(sender: u8, clock: u64, text: &str) -> Message {
     Message {
@@ -105,7 +105,7 @@ fn joins_in_a_row_by_one_person_share_a_notice_and_removals_do_not() {
 #[test]
 fn paging_back_from_the_end_meets_every_entry_of_its_group_and_no_other() {
     let mut fixture = Fixture::with((1..=500).map(|n| shown(1, n, &n.to_string())));
-    fixture.add_in(GroupId([2; 16]), [shown(2, 250, "elsewhere")]);
+    fixture.add_in(GroupId([2; _]), [shown(2, 250, "elsewhere")]);
     let mut page = fixture.end();
     assert!(!page.more_after);
     let mut met = std::collections::BTreeMap::new();
@@ -183,7 +183,7 @@ fn a_removed_member_cannot_raise_the_alarm() {
 
 #[test]
 fn an_update_gets_one_notice_once_it_is_undone_and_none_before() {
-    let id = UpdateId([5; 16]);
+    let id = UpdateId([5; _]);
     let report = |state| {
         let kind = UpdateKind::Refresh;
         Happening::Update(UpdateReport { id, kind, state, epoch: None, settled: true })
@@ -223,7 +223,7 @@ fn nothing_in_a_search_is_syntax() {
 fn search_goes_on_from_its_last_result_and_stays_in_its_group() {
     let mut fixture =
         Fixture::with((0..=search::RESULTS as u64).map(|n| shown(1, n, &format!("fuel {n}"))));
-    fixture.add_in(GroupId([2; 16]), [shown(2, 1, "fuel elsewhere")]);
+    fixture.add_in(GroupId([2; _]), [shown(2, 1, "fuel elsewhere")]);
     let mut search = Search { text: "fuel".into(), ..Search::default() };
     let first = fixture.index.search(GROUP, &search).unwrap();
     search.before = first.entries.last().map(|entry| entry.arrival);

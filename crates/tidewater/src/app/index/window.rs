@@ -62,5 +62,5 @@ pub(super) fn place_of(
     message: MessageId,
 ) -> Result<Option<Place>> {
     let sql = "SELECT place FROM entry WHERE id = ? AND grp = ?";
-    db.query_one(sql, [message.0, group.0], |row| row.get(0)).optional()
+    db.query_one(sql, params![message.0, group.0], |row| row.get(0)).optional()
 }
