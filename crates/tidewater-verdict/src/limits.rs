@@ -12,6 +12,9 @@ pub const SETTLE_US: Micros = 10 * SECOND_US;
 /// over a connection of its own, from a process that competes for a core. The simulator gets none.
 pub const EVENT_LAG_US: Micros = 250_000;
 
+/// A link that is set to lose a greater share of its datagrams joins nobody.
+pub const MOST_LOSS: f64 = 0.5;
+
 /// The most members that a group takes.
 pub const MAX_MEMBERS: usize = 500;
 

@@ -4,7 +4,7 @@ mod chores;
 mod consent;
 mod groups;
 
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, sync::mpsc::Sender, time::Duration};
 
 use chores::Chores;
 use consent::Consent;
@@ -69,6 +69,7 @@ pub struct Node {
     groups: Groups,
     consent: Consent,
     chores: Chores,
+    tap: Option<Sender<Vec<u8>>>,
 }
 
 impl Node {
@@ -97,6 +98,7 @@ impl Node {
             cx: Context::new(identity, records, config.advertise, rng, now),
             groups: Groups::default(),
             chores: Chores::new(now.instant, config.refresh_every),
+            tap: None,
         };
         for id in node.cx.records.scan::<GroupId>(&Key::own(Table::Group), usize::MAX) {
             let group = Group::load(&mut node.cx, id);
@@ -437,6 +439,12 @@ impl Node {
         Stats { commits_made, commits_processed, old_states_max, ..self.cx.links.stats }
     }
 
+    /// From now on, copies out the plaintext of every frame that this node receives. Like
+    /// [`forensics`](crate::forensics), this changes nothing, and only the drill uses it.
+    pub fn tap_frames(&mut self, tap: Sender<Vec<u8>>) {
+        self.tap = Some(tap);
+    }
+
     fn set_time(&mut self, now: Now) {
         (self.cx.now, self.cx.unix_s) = (now.instant.max(self.cx.now), now.unix_s);
     }
@@ -499,9 +507,10 @@ impl Node {
         while let Some(event) = (self.cx.links.poll_event())
             .or_else(|| std::iter::from_fn(|| self.cx.tunnels.links.poll_event()).find(is_talk))
         {
-            let Node { cx, groups, consent, .. } = self;
+            let Node { cx, groups, consent, tap, .. } = self;
             match event {
                 link::Event::Frame(peer, bytes) => {
+                    _ = tap.as_ref().map(|tap| tap.send(bytes.to_vec()));
                     _ = codec::decode(&bytes).map(|frame| groups.on_frame(cx, consent, peer, frame))
                 }
                 link::Event::Late(fallback) => {

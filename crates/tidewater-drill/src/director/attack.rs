@@ -1,15 +1,20 @@
-//! After a run, tries every key on each removed node's disk on every message of that group.
+//! After a run, tries every key that a removed node has had on every message of that group.
 //!
+//! The keys come from its disk, from each disk that it lost, and from all that was sent to it,
+//! whether or not it kept that. It also [asks](super::asking) the peer with the most messages.
 //! The ciphertext comes from all the nodes' disks, which is all that a thief could have captured.
-//! Each removed node also [asks](super::asking) the peer with the most messages for their keys.
 //! Whatever opens goes into the history, and the verdict says whether it should have.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use tidewater_core::{
-    GroupId, Identity, PersonId, codec, forensics, messages::sealed::Sealed, mls::ReadKey,
+    Disk, GroupId, Identity, PersonId, codec, forensics, messages::sealed::Sealed, mls::ReadKey,
 };
 use tidewater_verdict::history::{Attack, Id};
 
@@ -20,6 +25,15 @@ use crate::{GroupIndex, NodeIndex};
 #[derive(Default)]
 pub(super) struct Removed(BTreeMap<GroupId, (GroupIndex, BTreeSet<NodeIndex>)>);
 
+/// What a node once had, and its present disk may lack.
+#[derive(Default)]
+pub struct Past {
+    /// The disks that a wipe, a restore or its end took from it.
+    pub disks: Vec<Box<dyn Disk>>,
+    /// The plaintext of the frames that it received. Only the simulator has those.
+    pub frames: Arc<Vec<Vec<u8>>>,
+}
+
 /// A node, in a group that it was removed from.
 type Thief = (GroupId, NodeIndex);
 
@@ -28,7 +42,10 @@ type Thief = (GroupId, NodeIndex);
 struct Loot {
     keys: BTreeMap<Thief, Vec<ReadKey>>,
     identities: BTreeMap<NodeIndex, Identity>,
-    /// For each group, the disk with the most messages, and how many that is.
+    frames: BTreeMap<NodeIndex, Arc<Vec<Vec<u8>>>>,
+    /// For each group, every key on anyone's disk, by the bytes that it would be sent as.
+    all_keys: BTreeMap<GroupId, FxHashMap<[u8; 32], ReadKey>>,
+    /// For each group, the present disk with the most messages, and how many that is.
     fullest: BTreeMap<GroupId, (usize, NodeIndex)>,
     /// By their bytes, since most are on many disks.
     messages: BTreeMap<GroupId, BTreeMap<Vec<u8>, (PersonId, Sealed)>>,
@@ -44,61 +61,90 @@ impl Removed {
         &self,
         nodes: Vec<NodeIndex>,
         open: impl Fn(NodeIndex) -> Result<Device> + Sync,
+        recall: impl Fn(NodeIndex) -> Result<Past> + Sync,
     ) -> Result<Vec<Attack>> {
         if self.0.is_empty() {
             return Ok(Vec::new());
         }
         let search = |node| {
             open(node)
-                .and_then(|device| self.search(node, device))
+                .and_then(|device| self.search(node, device, recall(node)?))
                 .with_context(|| format!("can't read node {node}'s disk"))
         };
         let mut loot =
             nodes.into_par_iter().map(search).try_reduce(Loot::default, |a, b| Ok(a.and(b)))?;
-        for (thief, keys) in loot.ask_for_keys(&open)? {
+        let overheard: Vec<_> =
+            loot.keys.par_iter().map(|(&thief, _)| (thief, loot.keys_sent_to(thief))).collect();
+        for (thief, keys) in loot.ask_for_keys(&open)?.into_iter().chain(overheard) {
             let held = loot.keys.entry(thief).or_default();
             held.extend(keys);
             held.sort_by_cached_key(ReadKey::fingerprint);
             held.dedup_by_key(|key| key.fingerprint());
         }
-        let attacks = loot.keys.par_iter().map(|(&(id, node), keys)| {
-            let messages = &loot.messages[&id];
+        let attacks = loot.keys.par_iter().filter_map(|(&(id, node), keys)| {
+            let messages = loot.messages.get(&id)?;
             let opened = messages.values().filter_map(|(sender, sealed)| {
                 let body = keys.iter().find_map(|key| sealed.open(key))?;
                 Some(Id::of(&body.id(id, *sender, sealed.envelope.number).0))
             });
             let (keys, tried) = (keys.len() as u64, messages.len() as u64);
-            Attack { node, group: self.0[&id].0, keys, tried, opened: opened.collect() }
+            Some(Attack { node, group: self.0[&id].0, keys, tried, opened: opened.collect() })
         });
         Ok(attacks.collect())
     }
 
-    fn search(&self, node: NodeIndex, (identity, disk): Device) -> Result<Loot> {
-        let (mut loot, disk) = (Loot::default(), &*disk);
+    fn search(&self, node: NodeIndex, (identity, disk): Device, past: Past) -> Result<Loot> {
+        let mut loot = Loot::default();
         for (&id, (_, removed)) in &self.0 {
-            let rosters = forensics::rosters(disk, id);
-            let mut messages = BTreeMap::new();
-            for sealed in forensics::sealed_messages(disk, id) {
-                let roster = rosters.get(&sealed.envelope.epoch);
-                let sender =
-                    roster.and_then(|roster| roster.get(usize::from(sealed.envelope.sender)));
-                let sender = *sender.context("it holds a message without its epoch's roster")?;
-                messages.insert(codec::encode(&sealed), (sender, sealed));
+            let mut keys = Vec::new();
+            let held = loot.take_from(&*disk, id, &mut keys)?;
+            loot.fullest.extend((held > 0).then_some((id, (held, node))));
+            for disk in &past.disks {
+                loot.take_from(&**disk, id, &mut keys)?;
             }
             if removed.contains(&node) {
-                loot.keys.insert((id, node), forensics::read_keys(disk, id));
+                loot.keys.insert((id, node), keys);
                 loot.identities.insert(node, identity.clone());
-            } else if messages.is_empty() {
-                continue;
+                loot.frames.insert(node, past.frames.clone());
             }
-            loot.fullest.insert(id, (messages.len(), node));
-            loot.messages.insert(id, messages);
         }
         Ok(loot)
     }
 }
 
 impl Loot {
+    /// Takes a group's messages and keys from a disk, and says how many messages it had.
+    fn take_from(
+        &mut self,
+        disk: &dyn Disk,
+        id: GroupId,
+        keys: &mut Vec<ReadKey>,
+    ) -> Result<usize> {
+        for key in forensics::read_keys(disk, id) {
+            let bytes = codec::encode(&key)[..].try_into().context("a key is not 32 bytes")?;
+            self.all_keys.entry(id).or_default().insert(bytes, key.clone());
+            keys.push(key);
+        }
+        let (rosters, messages) =
+            (forensics::rosters(disk, id), forensics::sealed_messages(disk, id));
+        let count = messages.len();
+        for sealed in messages {
+            let roster = rosters.get(&sealed.envelope.epoch);
+            let sender = roster.and_then(|roster| roster.get(usize::from(sealed.envelope.sender)));
+            let sender = *sender.context("it holds a message without its epoch's roster")?;
+            self.messages.entry(id).or_default().insert(codec::encode(&sealed), (sender, sealed));
+        }
+        Ok(count)
+    }
+
+    /// The keys that were anywhere in what a thief received. They are sought as bare bytes, so no
+    /// kind of frame, and no field of one, can be overlooked.
+    fn keys_sent_to(&self, (group, node): Thief) -> Vec<ReadKey> {
+        let Some(keys) = self.all_keys.get(&group) else { return Vec::new() };
+        let windows = self.frames[&node].iter().flat_map(|frame| frame.array_windows::<32>());
+        windows.filter_map(|bytes| keys.get(bytes)).cloned().collect()
+    }
+
     /// Has each thief ask for the key of every epoch that has a message, and returns what it got.
     fn ask_for_keys(
         &self,
@@ -106,7 +152,7 @@ impl Loot {
     ) -> Result<Vec<(Thief, Vec<ReadKey>)>> {
         let mut visits: BTreeMap<NodeIndex, Vec<Thief>> = BTreeMap::new();
         for &(group, thief) in self.keys.keys() {
-            let (_, peer) = self.fullest[&group];
+            let Some(&(_, peer)) = self.fullest.get(&group) else { continue };
             visits.entry(peer).or_default().extend((thief != peer).then_some((group, thief)));
         }
         let visit = |(peer, thieves): (NodeIndex, Vec<Thief>)| {
@@ -124,6 +170,10 @@ impl Loot {
     fn and(mut self, other: Loot) -> Loot {
         self.keys.extend(other.keys);
         self.identities.extend(other.identities);
+        self.frames.extend(other.frames);
+        for (group, keys) in other.all_keys {
+            self.all_keys.entry(group).or_default().extend(keys);
+        }
         for (group, theirs) in other.fullest {
             let mine = self.fullest.entry(group).or_insert(theirs);
             *mine = theirs.max(*mine);

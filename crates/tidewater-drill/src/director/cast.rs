@@ -55,22 +55,27 @@ impl Cast {
 
     /// Follows a fault, and says whether it does anything to a node in this state.
     pub fn suffer(&mut self, node: NodeIndex, fault: NodeFault) -> bool {
+        let Some(state) = self.state_after(node, fault) else { return false };
+        self.states[node as usize] = state;
+        if fault == NodeFault::Backup {
+            self.backed_up.insert(node);
+        }
+        true
+    }
+
+    /// None if the fault would do nothing to the node.
+    pub fn state_after(&self, node: NodeIndex, fault: NodeFault) -> Option<State> {
         use {NodeFault::*, State::*};
-        let state = &mut self.states[node as usize];
-        *state = match (fault, *state) {
-            (_, Destroyed) => return false,
+        Some(match (fault, self.state(node)) {
+            (_, Destroyed) => return None,
             (Kill | PowerLoss, Running | Paused) | (Wipe | Move, _) => Stopped,
             (Restore, _) if self.backed_up.contains(&node) => Stopped,
             (Pause, Running) => Paused,
             (Resume, Paused) | (Start, Stopped) => Running,
             (Destroy, _) => Destroyed,
             (Backup | Roam { .. } | Clock(_), unchanged) => unchanged,
-            (Kill | PowerLoss | Restore | Pause | Resume | Start, _) => return false,
-        };
-        if fault == Backup {
-            self.backed_up.insert(node);
-        }
-        true
+            (Kill | PowerLoss | Restore | Pause | Resume | Start, _) => return None,
+        })
     }
 
     pub fn is_seated(&self, node: NodeIndex, group: GroupIndex) -> bool {

@@ -15,6 +15,7 @@ mod directory;
 mod forming;
 mod log;
 mod runner;
+mod sends;
 mod share;
 mod task;
 mod translate;
@@ -26,6 +27,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 pub use asking::Device;
+pub use attack::Past;
 use attack::Removed;
 use cast::{Cast, State};
 use clients::Clients;
@@ -34,11 +36,12 @@ use forming::Forming;
 pub use log::{HISTORY_FILE, Log};
 pub(crate) use runner::digest_inbox;
 pub use runner::{Errand, News, Observation, Runner, Seen};
+pub use sends::WaitingSends;
 pub use share::Share;
 use task::Intent;
 pub use task::{Request, Task};
 use tidewater_core::api::{self, DeliveryState, Happening, Standing, Via, WaitReason};
-use tidewater_verdict::history::{self, Entry, Fault, Header, Id, Mode, Phase};
+use tidewater_verdict::history::{self, Entry, Fault, Header, Id, Mode, Phase, Recovery};
 
 use crate::{
     GroupIndex, NodeIndex, chance,
@@ -254,14 +257,15 @@ impl Director {
         self.stage == Stage::End { audits: 0 }
     }
 
-    /// Attacks with the removed nodes' keys, on the disks that the run left behind. Returns the
-    /// history, for a runner to add its notes to and close.
+    /// Attacks with the removed nodes' keys, on all that the run left behind: each node's present
+    /// device, and its past. Returns the history, for a runner to add its notes to and close.
     pub fn finish(
         mut self,
         now: Micros,
         open: impl Fn(NodeIndex) -> Result<Device> + Sync,
+        recall: impl Fn(NodeIndex) -> Result<Past> + Sync,
     ) -> Result<Log> {
-        for attack in self.removed.attack(self.running_here(), open)? {
+        for attack in self.removed.attack(self.share.nodes.iter().collect(), open, recall)? {
             self.log.write(now, Entry::Attack(attack))?;
         }
         Ok(self.log)
@@ -436,6 +440,7 @@ impl Director {
                 return Ok(self.next_tick);
             }
             let (position, step) = self.steps.pop_front().expect("it was just looked at");
+            self.announce_recovery(now, &step)?;
             self.take_step(runner, now, due, position, step.deed)?;
         }
         if now < until {
@@ -445,6 +450,25 @@ impl Director {
             return Ok(self.next_tick);
         }
         self.begin_quiet(runner, now, until)
+    }
+
+    /// Writes down an event that the groups must recover from, unless it will be skipped.
+    fn announce_recovery(&mut self, now: Micros, step: &Step) -> Result<()> {
+        let (event, nodes) = match &step.deed {
+            Deed::Links(LinkFault::SetLink(_)) => ("set_link", Vec::new()),
+            Deed::Nodes(
+                fault @ (NodeFault::Start | NodeFault::Resume | NodeFault::Roam { .. }),
+                nodes,
+            ) => {
+                let is_victim = |node: &NodeIndex| self.cast.state_after(*node, *fault).is_some();
+                let victims: Vec<NodeIndex> = nodes.iter().filter(is_victim).collect();
+                let Some(&first) = victims.first() else { return Ok(()) };
+                (translate::node_fault(first, *fault).name(), victims)
+            }
+            _ => return Ok(()),
+        };
+        let at_s = step.at as f64 / SECOND as f64;
+        self.record_once(now, Entry::Recovery(Recovery { event: event.to_owned(), at_s, nodes }))
     }
 
     fn take_step(

@@ -59,6 +59,14 @@ pub enum Errand {
     Call(Box<Task>),
     /// Tell the node its new address, and report [`Seen::Up`] with its new card.
     SetAddress(SocketAddr),
+    /// Repeat this call, which was turned away, and make those behind it. A client gives itself
+    /// this errand: see [`WaitingSends`](super::WaitingSends).
+    Repeat {
+        /// The group that it sends to.
+        group: GroupId,
+        /// Its number.
+        call: u64,
+    },
     /// Report [`Seen::Questions`], if the node knows this group.
     ReadQuestions(GroupId),
     /// Report a [`Seen::Snapshot`] for each of the node's groups.

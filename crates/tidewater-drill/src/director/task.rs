@@ -65,6 +65,11 @@ impl Task {
         matches!(self.intent, Intent::Update { kind, .. } if kind != UpdateChoice::Refresh)
     }
 
+    /// Whether it sends a message.
+    pub fn is_send(&self) -> bool {
+        matches!(self.intent, Intent::Send { .. } | Intent::Probe)
+    }
+
     /// Whether it may turn out to be a join of this node.
     pub(super) fn may_invite(&self, node: NodeIndex) -> bool {
         let Intent::Update { kind: UpdateChoice::Join, target } = &self.intent else {
@@ -74,10 +79,12 @@ impl Task {
     }
 
     /// The call for the history and for the node, or none if nobody is eligible for a removal.
-    pub fn settle(mut self, members: &[Member]) -> Option<(Call, Request)> {
+    /// A send is the same each time.
+    pub fn settle(&self, members: &[Member]) -> Option<(Call, Request)> {
+        let rng = &mut self.rng.clone();
         let (command, request) = match &self.intent {
-            Intent::Send { bytes } => message(&mut self.rng, *bytes, Command::Send),
-            Intent::Probe => message(&mut self.rng, Task::PROBE_BYTES, Command::Probe),
+            Intent::Send { bytes } => message(rng, *bytes, Command::Send),
+            Intent::Probe => message(rng, Task::PROBE_BYTES, Command::Probe),
             Intent::Withdraw(other) => {
                 (Command::Withdraw(*other), Request::Withdraw(self.directory.person(*other)))
             }
@@ -87,7 +94,7 @@ impl Task {
                 self.update(*kind, target.as_ref(), &members.collect())?
             }
         };
-        let Task { number: call, node, group, due, .. } = self;
+        let Task { number: call, node, group, due, .. } = *self;
         Some((Call { call, node, group, due, lag: None, command }, request))
     }
 

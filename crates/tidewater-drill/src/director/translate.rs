@@ -15,6 +15,8 @@ use crate::{
 pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Option<Happening>> {
     Ok(Some(match what {
         api::Happening::Shown(shown) => Happening::Shown(message(people, shown)?),
+        api::Happening::Ahead(offered) => Happening::Ahead(message(people, offered)?),
+        api::Happening::Late(offered) => Happening::Late(message(people, offered)?),
         api::Happening::Accepted(accepted) => Happening::Accepted(message(people, accepted)?),
         api::Happening::Delivery(delivery) => Happening::Delivery {
             id: Id::of(&delivery.id.0),
@@ -52,8 +54,7 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
             by: people.node(change.by)?,
         },
         api::Happening::Standing(place) => Happening::Standing(standing(*place)),
-        api::Happening::Acknowledged(_) | api::Happening::Deleted => return Ok(None),
-        api::Happening::Named(_) | api::Happening::Ahead(_) | api::Happening::Late(_) => {
+        api::Happening::Named(_) | api::Happening::Acknowledged(_) | api::Happening::Deleted => {
             return Ok(None);
         }
         api::Happening::Unreadable(sender) => {

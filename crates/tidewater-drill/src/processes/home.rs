@@ -6,10 +6,11 @@ use std::{
 };
 
 use tidewater::identity::{Passphrase, Secret};
+use tidewater_core::{Disk, Identity};
 use tidewater_store::Store;
 use walkdir::WalkDir;
 
-use crate::director::Device;
+use crate::director::{Device, Past};
 
 /// How much of a failed node's log goes into the error.
 const LAST_LINES: usize = 12;
@@ -58,18 +59,27 @@ impl Home {
     }
 
     pub fn restore(&self) -> io::Result<()> {
+        self.wipe()?;
         replace(&self.data(), &self.0.join("backup"))
     }
 
+    /// Takes the data from the node. It is kept aside, for the attack with a removed node's keys.
     pub fn wipe(&self) -> io::Result<()> {
-        remove(&self.data())
+        let aside = self.lost_data(self.all_lost_data().count());
+        if self.data().exists() { fs::rename(self.data(), aside) } else { Ok(()) }
     }
 
     /// Unlocks a stopped node's store, as a thief who has the whole device would.
     pub fn unlock(&self) -> anyhow::Result<Device> {
-        let identity = Secret::load(&self.identity(), Passphrase(None))?.identity();
-        let disk = Store::open(&self.data(), &identity.derive_key("database"))?.disk();
+        let identity = self.load_identity()?;
+        let disk = unlock(&self.data(), &identity)?;
         Ok((identity, disk))
+    }
+
+    /// Unlocks the stores that the node has lost.
+    pub fn past(&self) -> anyhow::Result<Past> {
+        let disks = self.all_lost_data().map(|data| unlock(&data, &self.load_identity()?));
+        Ok(Past { disks: disks.collect::<anyhow::Result<_>>()?, ..Past::default() })
     }
 
     pub fn data_bytes(&self) -> u64 {
@@ -83,6 +93,22 @@ impl Home {
         let lines: Vec<&str> = log.lines().collect();
         lines[lines.len().saturating_sub(LAST_LINES)..].join("\n")
     }
+
+    fn load_identity(&self) -> anyhow::Result<Identity> {
+        Ok(Secret::load(&self.identity(), Passphrase(None))?.identity())
+    }
+
+    fn lost_data(&self, number: usize) -> PathBuf {
+        self.0.join(format!("lost-{number}"))
+    }
+
+    fn all_lost_data(&self) -> impl Iterator<Item = PathBuf> {
+        (0..).map(|number| self.lost_data(number)).take_while(|data| data.exists())
+    }
+}
+
+fn unlock(data: &Path, identity: &Identity) -> anyhow::Result<Box<dyn Disk>> {
+    Ok(Store::open(data, &identity.derive_key("database"))?.disk())
 }
 
 /// Makes `target` a copy of `source`. If there is no source, there is no target afterwards.

@@ -120,7 +120,8 @@ impl Run {
                 // A store can be opened only once its process is gone.
                 drop(fleet);
                 let home = |node: NodeIndex| Home::at(options.data.join(node.to_string()));
-                let mut log = director.finish(now, |node| home(node)?.unlock())?;
+                let mut log =
+                    director.finish(now, |node| home(node)?.unlock(), |node| home(node)?.past())?;
                 for note in notes {
                     log.write(now, note)?;
                 }

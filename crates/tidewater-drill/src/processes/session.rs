@@ -1,6 +1,7 @@
 //! What a node's client does while one process of the node lives.
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -14,10 +15,13 @@ use serde::{Deserialize, de::IgnoredAny};
 use serde_json::json;
 use tidewater_core::{GroupId, MessageId, PersonId, UpdateId, api};
 use tidewater_verdict::history::{Id, Outcome, Reply};
-use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::{
+    sync::mpsc::UnboundedReceiver,
+    time::{self, Instant},
+};
 
 use super::{CallError, Client, reporter::Reporter};
-use crate::director::{Errand, Request, Seen, Task, digest_inbox};
+use crate::director::{Errand, Request, Seen, Task, WaitingSends, digest_inbox};
 
 /// The pause before following the events again, after a node has ended the stream.
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
@@ -33,6 +37,9 @@ pub(super) struct Session {
     /// Whether the node's wall clock is this machine's.
     pub has_true_clock: bool,
 }
+
+/// The errands that repeat sends, each with its time, the earliest first.
+type Repeats = VecDeque<(Instant, Errand)>;
 
 #[derive(Deserialize)]
 struct Me {
@@ -80,9 +87,7 @@ impl Session {
                 Err(CallError::Rejected { code, .. }) if code == "unknown_cursor" => {
                     self.cursor.store(0, Relaxed);
                 }
-                Ok(()) | Err(CallError::Rejected { .. }) => {
-                    tokio::time::sleep(RECONNECT_AFTER).await
-                }
+                Ok(()) | Err(CallError::Rejected { .. }) => time::sleep(RECONNECT_AFTER).await,
                 Err(error) => return Err(error.into()),
             }
         }
@@ -90,7 +95,8 @@ impl Session {
 
     /// One at a time, so that a sender's order is beyond doubt. Waits count from when each was due.
     async fn run_errands(&self, mut errands: UnboundedReceiver<Errand>) -> Result<()> {
-        while let Some(errand) = errands.recv().await {
+        let (mut waiting, mut repeats) = (WaitingSends::default(), Repeats::new());
+        while let Some(errand) = next_errand(&mut errands, &mut repeats).await {
             match errand {
                 Errand::Found { group, name } => {
                     let body = Some(json!({ "name": name }));
@@ -114,7 +120,10 @@ impl Session {
                         self.accept(group.id).await?;
                     }
                 }
-                Errand::Call(task) => self.call(*task).await?,
+                Errand::Call(task) => self.calls(vec![*task], &mut waiting, &mut repeats).await?,
+                Errand::Repeat { group, call } => {
+                    self.calls(waiting.take(group, call), &mut waiting, &mut repeats).await?;
+                }
                 Errand::ReadQuestions(id) => {
                     if let Some(group) = self.group(id).await? {
                         self.reporter.report(Seen::Questions(id, group.questions));
@@ -148,13 +157,33 @@ impl Session {
         }
     }
 
-    async fn call(&self, task: Task) -> Result<()> {
+    async fn calls(
+        &self,
+        tasks: Vec<Task>,
+        waiting: &mut WaitingSends,
+        repeats: &mut Repeats,
+    ) -> Result<()> {
+        for task in tasks {
+            let Some(task) = waiting.admit(task) else { continue };
+            let again_at = Instant::now() + Duration::from_micros(WaitingSends::REPEAT_EVERY);
+            let is_seated = |group: api::Group| group.standing != api::Standing::Out;
+            if matches!(self.call(&task).await?, Some(Outcome::Rejected(_)))
+                && task.is_send()
+                && self.group(task.group_id).await?.is_some_and(is_seated)
+            {
+                repeats.push_back((again_at, waiting.keep(task)));
+            }
+        }
+        Ok(())
+    }
+
+    async fn call(&self, task: &Task) -> Result<Option<Outcome>> {
         let group = task.group_id;
         let view = if task.needs_members() { self.group(group).await? } else { None };
         let Some((call, request)) = task.settle(view.as_ref().map_or(&[], |view| &view.members))
         else {
             self.reporter.report(Seen::Skipped);
-            return Ok(());
+            return Ok(None);
         };
         let number = call.call;
         self.reporter.report(Seen::Called(call));
@@ -162,8 +191,8 @@ impl Session {
             Err(CallError::Rejected { code, .. }) => Outcome::Rejected(code),
             outcome => outcome?,
         };
-        self.reporter.report(Seen::Replied(Reply { call: number, outcome }));
-        Ok(())
+        self.reporter.report(Seen::Replied(Reply { call: number, outcome: outcome.clone() }));
+        Ok(Some(outcome))
     }
 
     async fn request(&self, group: GroupId, request: Request) -> Result<Outcome, CallError> {
@@ -209,4 +238,14 @@ impl Session {
         self.reporter.report(Seen::Stats(self.client.get("/v1/stats").await?));
         Ok(())
     }
+}
+
+async fn next_errand(
+    errands: &mut UnboundedReceiver<Errand>,
+    repeats: &mut Repeats,
+) -> Option<Errand> {
+    let Some(&(again_at, _)) = repeats.front() else { return errands.recv().await };
+    // A waiting errand goes first, so that repeats can't keep the client from its last one.
+    let next = time::timeout_at(again_at, errands.recv()).await;
+    next.unwrap_or_else(|_| repeats.pop_front().map(|(_, errand)| errand))
 }

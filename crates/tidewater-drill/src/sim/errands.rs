@@ -2,36 +2,43 @@
 
 use tidewater_core::{
     Node, Now,
-    api::{self, Content},
+    api::{self, Content, Standing},
 };
-use tidewater_verdict::history::{Id, Outcome, Reply};
+use tidewater_verdict::history::{Call, Id, Outcome, Reply};
 
-use crate::director::{Errand, Request, Seen, Task, digest_inbox};
+use crate::director::{Errand, Request, Seen, Task, WaitingSends, digest_inbox};
 
 /// What comes of an errand.
 #[derive(Default)]
 pub(super) struct Done {
     pub at_once: Vec<Seen>,
     /// What the client learns only once the node's writes are synced.
-    pub after_sync: Option<Seen>,
+    pub after_sync: Vec<Seen>,
+    /// What it is to do once it is time to repeat a send.
+    pub repeat: Option<Errand>,
 }
 
 impl Done {
     fn at_once(seen: impl IntoIterator<Item = Seen>) -> Done {
-        Done { at_once: seen.into_iter().collect(), after_sync: None }
+        Done { at_once: seen.into_iter().collect(), ..Done::default() }
     }
 }
 
-pub(super) fn run(node: &mut Node, now: Now, errand: Errand) -> Done {
+pub(super) fn run(node: &mut Node, now: Now, waiting: &mut WaitingSends, errand: Errand) -> Done {
     let done = match errand {
         Errand::Found { group, name } => node
             .create_group(now, &name)
-            .map(|id| Done { after_sync: Some(Seen::Founded(group, id)), ..Done::default() }),
+            .map(|id| Done { after_sync: vec![Seen::Founded(group, id)], ..Done::default() }),
         Errand::Invite { group, cards } => node.add(now, group, &cards).map(|_| Done::default()),
         Errand::SetAddress(address) => {
             node.set_address(now, address);
             let up = Seen::Up { person: node.id(), card: node.card() };
-            Ok(Done { after_sync: Some(up), ..Done::default() })
+            Ok(Done { after_sync: vec![up], ..Done::default() })
+        }
+        Errand::Call(task) => Ok(calls(node, now, waiting, vec![*task])),
+        Errand::Repeat { group, call } => {
+            let tasks = waiting.take(group, call);
+            Ok(calls(node, now, waiting, tasks))
         }
         Errand::Accept(group) => {
             // The disk that told of the group may have been wiped since.
@@ -40,7 +47,6 @@ pub(super) fn run(node: &mut Node, now: Now, errand: Errand) -> Done {
             }
             Ok(Done::default())
         }
-        Errand::Call(task) => Ok(call(node, now, *task)),
         Errand::ReadQuestions(id) => {
             let questions = node.group(now, id).map(|group| Seen::Questions(id, group.questions));
             Ok(Done::at_once(questions))
@@ -58,12 +64,33 @@ pub(super) fn run(node: &mut Node, now: Now, errand: Errand) -> Done {
     done.unwrap_or_else(|error| Done::at_once([Seen::Failed(error.to_string())]))
 }
 
-fn call(node: &mut Node, now: Now, task: Task) -> Done {
+fn calls(node: &mut Node, now: Now, waiting: &mut WaitingSends, tasks: Vec<Task>) -> Done {
+    let mut done = Done::default();
+    for task in tasks {
+        let Some(task) = waiting.admit(task) else { continue };
+        let Some((call, outcome)) = call(node, now, &task) else {
+            done.at_once.push(Seen::Skipped);
+            continue;
+        };
+        let is_turned_away = task.is_send() && matches!(outcome, Outcome::Rejected(_));
+        let reply = Seen::Replied(Reply { call: call.call, outcome });
+        done.at_once.push(Seen::Called(call));
+        if !is_turned_away {
+            done.after_sync.push(reply);
+            continue;
+        }
+        done.at_once.push(reply);
+        if node.group(now, task.group_id).is_ok_and(|group| group.standing != Standing::Out) {
+            done.repeat = Some(waiting.keep(task));
+        }
+    }
+    done
+}
+
+fn call(node: &mut Node, now: Now, task: &Task) -> Option<(Call, Outcome)> {
     let group = task.group_id;
     let view = task.needs_members().then(|| node.group(now, group).ok()).flatten();
-    let Some((call, request)) = task.settle(view.as_ref().map_or(&[], |view| &view.members)) else {
-        return Done::at_once([Seen::Skipped]);
-    };
+    let (call, request) = task.settle(view.as_ref().map_or(&[], |view| &view.members))?;
     let outcome = match request {
         Request::Send(text) => {
             let content = Content { text, ..Content::default() };
@@ -78,9 +105,7 @@ fn call(node: &mut Node, now: Now, task: Task) -> Done {
         Request::Refresh => node.refresh(now, group).map(|id| Outcome::Accepted(Id::of(&id.0))),
         Request::Withdraw(person) => node.withdraw(now, group, person).map(|()| Outcome::Done),
     };
-    let outcome = outcome.unwrap_or_else(|error| Outcome::Rejected(error_code(&error)));
-    let reply = Seen::Replied(Reply { call: call.call, outcome });
-    Done { at_once: vec![Seen::Called(call)], after_sync: Some(reply) }
+    Some((call, outcome.unwrap_or_else(|error| Outcome::Rejected(error_code(&error)))))
 }
 
 /// The variant's name in snake case, as the HTTP API gives it.

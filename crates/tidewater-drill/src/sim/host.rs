@@ -12,12 +12,13 @@ use tidewater_core::{Config, Identity, Node, Now, Transmit};
 
 use super::{
     SimDisk, errands,
+    memory::Memory,
     process::{self, Process},
     processor::{self, Hardware, Processor},
 };
 use crate::{
     NodeIndex, chance,
-    director::{Errand, Observation, Seen},
+    director::{Errand, Observation, Seen, WaitingSends},
     link::{Address, Conditions, Datagram, Flight, Radio, Stage},
     scenario::NodeFault,
     time::Micros,
@@ -78,6 +79,7 @@ pub(super) struct Host {
     pub identity: Identity,
     pub address: Address,
     pub disk: SimDisk,
+    pub memory: Memory,
     pub radio: Radio,
     pub processor: Processor,
     pub arrivals: Timetable<Arrival>,
@@ -109,6 +111,7 @@ impl Host {
             identity: Identity::from_secret(&chance::secret(seed, "identity", node.into())),
             address: Address::first(node),
             disk: SimDisk::default(),
+            memory: Memory::default(),
             radio: Radio::new(seed, node),
             processor: Processor::new(Hardware::FAST),
             arrivals: Timetable::default(),
@@ -193,8 +196,8 @@ impl Host {
             }
             NodeFault::Start => self.start(at, links),
             NodeFault::Backup => self.backup = self.disk.durable_copy(),
-            NodeFault::Restore => self.disk = self.backup.durable_copy(),
-            NodeFault::Wipe | NodeFault::Destroy => self.disk = SimDisk::default(),
+            NodeFault::Restore => self.replace_disk(self.backup.durable_copy()),
+            NodeFault::Wipe | NodeFault::Destroy => self.replace_disk(SimDisk::default()),
             NodeFault::Move => self.address = self.address.moved(),
             NodeFault::Roam { new_address: false, .. } => {}
             NodeFault::Roam { new_address: true, .. } => {
@@ -222,13 +225,24 @@ impl Host {
         });
         drop(span);
         match opened {
-            Ok(node) => {
+            Ok(mut node) => {
+                self.memory.attach(&mut node);
                 self.read_old_events(at, &node);
                 self.process = Some(Box::new(Process::new(node, self.disk.clone(), at)));
                 self.call(at, links, |_, _| ());
             }
             Err(error) => self.report(at, Seen::Failed(format!("can't start: {error}"))),
         }
+    }
+
+    /// From now on, remembers all that is sent to the node.
+    pub fn suspect(&mut self) {
+        self.memory.listen();
+        self.process.iter_mut().for_each(|process| self.memory.attach(&mut process.node));
+    }
+
+    fn replace_disk(&mut self, disk: SimDisk) {
+        self.memory.keep(mem::replace(&mut self.disk, disk));
     }
 
     /// The client resumes from its cursor, which after a kill in mid-sync is behind the disk.
@@ -358,7 +372,11 @@ impl Host {
             }
             Input::Errand(errand) => {
                 self.processor.charge(at, processor::CLIENT_US);
-                let done = self.processor.run(at, || errands::run(node, now, errand));
+                let waiting = &mut process.waiting;
+                let done = self.processor.run(at, || errands::run(node, now, waiting, errand));
+                if let Some(errand) = done.repeat {
+                    self.arrivals.push(at + WaitingSends::REPEAT_EVERY, Arrival::Errand(errand));
+                }
                 process.answer_after_sync(done.after_sync);
                 done.at_once.into_iter().for_each(|seen| self.report(at, seen));
             }

@@ -8,7 +8,7 @@ use std::{cmp::Reverse, collections::BinaryHeap, mem, net::SocketAddr};
 
 use rayon::prelude::*;
 use tidewater_core::{Identity, Node, Now};
-use tidewater_verdict::history::Offered;
+use tidewater_verdict::history::{Call, Command, Offered};
 
 use super::{
     Hardware, SimDisk, Tapped,
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     NodeIndex,
-    director::{Errand, Observation, Runner},
+    director::{Errand, Observation, Past, Runner, Seen},
     link::{Air, Channels, Conditions, Flight, Layout, LinkFault, Stage},
     scenario::NodeFault,
     time::{self, Micros},
@@ -159,6 +159,11 @@ impl Mesh {
         )
     }
 
+    /// What each node has had, for the attack with a removed one's keys.
+    pub(super) fn take_pasts(&mut self) -> Vec<impl Fn() -> Past + Sync + use<>> {
+        self.hosts.iter_mut().map(|host| host.memory.take_past()).collect()
+    }
+
     fn next_at(&mut self) -> Option<Micros> {
         [self.agenda.next_at(), self.crossing.next_at()].into_iter().flatten().min()
     }
@@ -192,8 +197,17 @@ impl Mesh {
     }
 
     fn collect(&mut self, node: NodeIndex) {
+        for observation in mem::take(&mut self.hosts[node as usize].output.observations) {
+            // Until someone is invited or removed, every epoch of its groups lists it. So there is
+            // no key to keep from it, and the frames of most nodes need not be remembered.
+            if let Seen::Called(Call { command, .. }) = &observation.seen
+                && let Command::Join(person) | Command::Remove(person) = *command
+            {
+                self.hosts[person as usize].suspect();
+            }
+            self.observations.push(observation);
+        }
         let host = &mut self.hosts[node as usize];
-        self.observations.extend(mem::take(&mut host.output.observations));
         if let Some(at) = host.wakes_at() {
             self.agenda.wake(node, at);
         }

@@ -6,6 +6,7 @@
 mod disk;
 mod errands;
 mod host;
+mod memory;
 mod mesh;
 mod process;
 mod processor;
@@ -24,7 +25,8 @@ use tidewater_verdict::history::{Entry, Mode};
 use tracing_subscriber::EnvFilter;
 
 use crate::{
-    director::{Director, Log, Share},
+    NodeIndex,
+    director::{Device, Director, Log, Share},
     link::Layout,
     scenario::Scenario,
     time::{MILLISECOND, Micros},
@@ -50,10 +52,12 @@ pub fn run(
         if director.is_finished() {
             let device = |node| (mesh.identity(node).clone(), mesh.disk(node).clone());
             let devices: Vec<_> = (0..scenario.nodes).map(device).collect();
-            let mut log = director.finish(now, |node| {
+            let open = |node: NodeIndex| -> Result<Device> {
                 let (identity, disk) = &devices[node as usize];
                 Ok((identity.clone(), Box::new(disk.copy())))
-            })?;
+            };
+            let pasts = mesh.take_pasts();
+            let mut log = director.finish(now, open, |node| Ok(pasts[node as usize]()))?;
             log.write(now, Entry::Note(mesh.bill()))?;
             return Ok((log, mesh));
         }

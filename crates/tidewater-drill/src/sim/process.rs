@@ -6,7 +6,7 @@ use tidewater_core::{Instant, Node, Now, SyncMark, SyncNeed, Transmit};
 
 use super::SimDisk;
 use crate::{
-    director::Seen,
+    director::{Seen, WaitingSends},
     time::{MILLISECOND, Micros, SECOND},
 };
 
@@ -19,6 +19,7 @@ const WALL_CLOCK_S: f64 = 1_800_000_000.0;
 
 pub(super) struct Process {
     pub node: Node,
+    pub waiting: WaitingSends,
     disk: SimDisk,
     /// The node's monotonic clock counts from here, so it means nothing after a restart.
     started_at: Micros,
@@ -49,6 +50,7 @@ impl Process {
     pub fn new(node: Node, disk: SimDisk, started_at: Micros) -> Process {
         Process {
             node,
+            waiting: WaitingSends::default(),
             disk,
             started_at,
             deadline: None,
@@ -64,8 +66,8 @@ impl Process {
         clocks(at, self.started_at, offset_s)
     }
 
-    pub fn answer_after_sync(&mut self, answer: Option<Seen>) {
-        self.answers.extend(answer);
+    pub fn answer_after_sync(&mut self, answers: Vec<Seen>) {
+        self.answers.extend(answers);
     }
 
     /// When the node next needs a turn, if nothing comes in.

@@ -43,6 +43,8 @@ pub struct Trial {
     pub outlook: Option<Outlook>,
     /// Whether a group ended as two, and said so.
     pub schism: bool,
+    /// Whether it passed only because some members could not know each other's addresses.
+    pub waived: bool,
     /// How long the quiet phase took to settle, if it did.
     pub settle_ms: Option<f64>,
 }
@@ -58,6 +60,8 @@ pub struct Summary {
     pub late: u64,
     /// How many ended with a schism, which breaks no promise.
     pub schisms: u64,
+    /// How many passed only because some members could not know each other's addresses.
+    pub waived: u64,
     /// The seeds for each kind of failure, each after the length of its scenario file.
     kinds: BTreeMap<String, Vec<(usize, u64)>>,
     /// How many milliseconds each quiet phase took to settle, and its seed. Broken promises are
@@ -112,6 +116,7 @@ fn judge(scenario: &Scenario) -> Result<Trial> {
         failures: broken_promises(&report),
         outlook: (!report.held()).then(run_on).transpose()?,
         schism: report.schisms > 0,
+        waived: report.diagnostics.held_only_by_waiver,
         settle_ms: report.heals.last().and_then(|quiet| quiet.settle_ms),
     })
 }
@@ -157,6 +162,7 @@ impl Summary {
         self.failed += u64::from(!trial.failures.is_empty());
         self.late += u64::from(matches!(trial.outlook, Some(Outlook::Late { .. })));
         self.schisms += u64::from(trial.schism);
+        self.waived += u64::from(trial.waived);
         self.settled.extend(trial.settle_ms.map(|ms| (ms as u64, seed)));
         for failure in &trial.failures {
             self.kinds.entry(failure.kind.clone()).or_default().push((length, seed));
@@ -176,6 +182,7 @@ impl fmt::Display for Summary {
             writeln!(f, "settle_ms p50 {p50}, p99 {p99}, p99.9 {p999}, max {most} (seed {seed})")?;
         }
         writeln!(f, "{} seeds, of which {} ended in a schism", self.seeds, self.schisms)?;
+        writeln!(f, "{} passed only by a waiver, for want of an address", self.waived)?;
         if self.failed > 0 {
             let (late, stuck) = (self.late, self.failed - self.late);
             writeln!(f, "of the failures, {late} were late and {stuck} stuck after a minute")?;

@@ -1,17 +1,19 @@
 //! One group's facts, read in the terms that the promises use: who had a seat, who could reach
 //! whom, who agreed with whom, and what is owed.
 
+mod addresses;
 mod camps;
-mod contact;
 mod debts;
 mod reach;
 mod seats;
 
+use addresses::{Addresses, Islands};
 pub use camps::{Camp, Camps};
-use contact::Islands;
 pub use debts::{Debt, Repaid};
-pub use reach::Reach;
+pub use reach::{Reach, Span};
 pub use seats::{Seats, most_common};
+
+use std::collections::BTreeSet;
 
 use crate::{
     facts::{Facts, GroupFacts, Moment},
@@ -22,6 +24,8 @@ pub struct Case<'a> {
     pub run: &'a Facts,
     pub number: Group,
     pub group: &'a GroupFacts,
+    /// Everyone who was ever in it or invited.
+    pub people: BTreeSet<Node>,
     pub seats: Seats<'a>,
     pub reach: Reach<'a>,
     /// When the drain ended, or the present if it has not.
@@ -34,8 +38,9 @@ impl<'a> Case<'a> {
         let end = run.began(Phase::End);
         run.groups.iter().map(move |(&number, group)| {
             let seats = Seats::new(group, end);
-            let reach = Reach::new(&run.mesh, &seats, Islands::new(run, group, end), end);
-            Case { run, number, group, seats, reach, end }
+            let people = group.people();
+            let reach = Reach::new(run, number, &people, &seats);
+            Case { run, number, group, people, seats, reach, end }
         })
     }
 

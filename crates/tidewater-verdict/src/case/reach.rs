@@ -1,12 +1,19 @@
 //! Who could reach whom in a group: two running nodes that two-way links join, directly or
-//! through the group's running members.
+//! through the group's running members. A link is of no use to two nodes if neither can know the
+//! other's [address](super::addresses).
 
-use std::{ops::Range, rc::Rc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use super::{Islands, Seats};
+use rustc_hash::FxHashSet;
+
+use super::{Addresses, Islands, Seats};
 use crate::{
-    facts::{Mesh, Period},
-    history::{Micros, Node},
+    facts::{Card, Facts, Moment, Period},
+    history::{Group, Micros, Node, Phase},
+    limits::SETTLE_US,
 };
 
 pub struct Reach<'a> {
@@ -20,8 +27,15 @@ pub struct Span<'a> {
     period: &'a Period,
     /// For each two classes of node, whether a path joins them.
     paths: Vec<Vec<bool>>,
-    /// Who has lost touch for good by now.
-    islands: Option<Rc<Islands>>,
+    /// Who is apart all the same, for want of an address.
+    islands: Option<Islands>,
+}
+
+/// Something that may change a group's reach.
+enum Change<'a> {
+    Mesh(&'a Period),
+    Card(Node, Card),
+    Seats,
 }
 
 impl Span<'_> {
@@ -37,29 +51,68 @@ impl Span<'_> {
 }
 
 impl<'a> Reach<'a> {
-    /// What the drill does after `end`, such as stopping the nodes, is no part of the run.
-    pub fn new(mesh: &'a Mesh, seats: &Seats, islands: Islands, end: Micros) -> Reach<'a> {
-        let periods = &mesh.periods()[..mesh.periods().partition_point(|p| p.from <= end)];
-        let seat_changes = seats.changes();
-        let islands = Rc::new(islands);
+    pub fn new(run: &'a Facts, group: Group, people: &BTreeSet<Node>, seats: &Seats) -> Reach<'a> {
+        let mut addresses = Addresses::new(&run.groups[&group].first_members);
+        let mut period = &run.mesh.periods()[0];
         let mut spans: Vec<Span> = Vec::new();
-        for (index, period) in periods.iter().enumerate() {
-            let until = periods.get(index + 1).map_or(end, |next| next.from);
-            let from = period.from;
-            let islands = (from >= islands.since).then(|| islands.clone());
-            let span = |from, paths| Span { from, period, paths, islands: islands.clone() };
-            spans.push(span(from, paths(period, seats, from)));
-            if period.links().len() == 1 {
-                continue;
-            }
-            for &from in seat_changes.iter().filter(|&&at| from < at && at < until) {
-                let paths = paths(period, seats, from);
-                if spans.last().is_some_and(|last| last.paths != paths) {
-                    spans.push(span(from, paths));
+        for (Moment { at: from, .. }, change) in changes(run, people, seats) {
+            addresses.learn(from);
+            match change {
+                Change::Mesh(next) => {
+                    period = next;
+                    period.losses().for_each(|(node, loss)| addresses.lose(node, loss));
                 }
+                Change::Card(holder, card) => {
+                    if card.group == group {
+                        addresses.invite(card.of);
+                    }
+                    addresses.hand_card(holder, card.of);
+                }
+                Change::Seats if period.links().len() == 1 && addresses.are_all_known() => continue,
+                Change::Seats => {}
+            }
+            let islands = addresses.islands(period, |node| seats.is_member(node, from));
+            let span = Span { from, period, paths: paths(period, seats, from), islands };
+            addresses.meet(from, |a, b| span.joins(a, b));
+            let is_same = |last: &Span| last.paths == span.paths && last.islands == span.islands;
+            if matches!(change, Change::Mesh(_)) || !spans.last().is_some_and(is_same) {
+                spans.push(span);
             }
         }
         Reach { spans }
+    }
+
+    /// How many pairs of running members were kept apart, for a time, only for want of an address.
+    pub fn waived(&self, seats: &Seats, end: Micros) -> usize {
+        let mut pairs = FxHashSet::default();
+        let lasting = self.pieces(0..end).filter(|(during, _)| !during.is_empty());
+        for (Range { start, .. }, Span { period, paths, islands, .. }) in lasting {
+            let Some(islands) = islands else { continue };
+            let mut alike = BTreeMap::<_, Vec<Node>>::new();
+            for member in seats.members(start) {
+                let place = islands.of(member).map(|island| (island, period.class(member)));
+                place.into_iter().for_each(|place| alike.entry(place).or_default().push(member));
+            }
+            for (&(island, class), ours) in &alike {
+                let far = alike.range((island + 1, 0)..).filter(|(far, _)| paths[class][far.1]);
+                for &a in far.flat_map(|(_, theirs)| theirs) {
+                    pairs.extend(ours.iter().map(|&b| (a.min(b), a.max(b))));
+                }
+            }
+        }
+        pairs.len()
+    }
+
+    /// Makes it what it would have been if everyone had known every address, and says whether that
+    /// may differ.
+    pub fn forget_islands(&mut self) -> bool {
+        self.spans.iter_mut().filter_map(|span| span.islands.take()).count() > 0
+    }
+
+    /// Whether `holds` was true when `during` ended, or for ten seconds on end within it. An instant
+    /// of reach is too short for any answer.
+    pub fn gave_time(&self, during: Range<Micros>, holds: impl Fn(&Span) -> bool) -> bool {
+        holds(self.at(during.end)) || self.longest(during, holds) >= SETTLE_US
     }
 
     pub fn at(&self, at: Micros) -> &Span<'a> {
@@ -101,6 +154,28 @@ impl<'a> Reach<'a> {
     fn index(&self, at: Micros) -> usize {
         self.spans.partition_point(|span| span.from <= at) - 1
     }
+}
+
+/// In the history's order. What the drill does after the end, such as stopping the nodes, is no
+/// part of the run.
+fn changes<'a>(
+    run: &'a Facts,
+    people: &BTreeSet<Node>,
+    seats: &Seats,
+) -> Vec<(Moment, Change<'a>)> {
+    let periods = run.mesh.periods().iter().filter(|period| period.concerns(people));
+    let periods = periods.map(|period| (period.from, Change::Mesh(period)));
+    let cards = people.iter().flat_map(|&holder| {
+        let cards = run.node(holder).cards.iter().filter(|card| people.contains(&card.of));
+        cards.map(move |&card| (card.handed, Change::Card(holder, card)))
+    });
+    let seats =
+        seats.changes().into_iter().map(|at| (Moment { at, line: u64::MAX }, Change::Seats));
+    let end = run.began(Phase::End);
+    let mut changes: Vec<_> =
+        periods.chain(cards).chain(seats).filter(|(moment, _)| moment.at <= end).collect();
+    changes.sort_by_key(|&(moment, _)| moment);
+    changes
 }
 
 /// Closes the links over the classes that have a running member to forward (Warshall's algorithm).

@@ -114,6 +114,11 @@ impl View {
         self.epoch.filter(|_| matches!(self.standing, Some(Standing::Member | Standing::Schism)))
     }
 
+    /// Whether the node takes itself to have a seat, with or without an epoch.
+    pub fn is_seated(&self) -> bool {
+        self.standing.is_some() && !self.is_out()
+    }
+
     pub fn is_out(&self) -> bool {
         self.standing == Some(Standing::Out)
     }

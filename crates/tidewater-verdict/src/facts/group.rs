@@ -1,6 +1,6 @@
 //! What the history says of one group. Every promise is about one group at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 
@@ -28,6 +28,10 @@ pub struct GroupFacts {
     /// Calls that no message or update is known to have come of. Some may yet have had effect.
     pub unanswered: Vec<CallFacts>,
     pub withdrawals: Vec<CallFacts>,
+    /// The sends that were turned away, by the numbers of their calls.
+    pub turned_away: BTreeMap<u64, Rejection>,
+    /// The updates that were.
+    pub rejected_updates: Vec<Rejection>,
     pub snapshots: Vec<(Moment, Snapshot)>,
     pub attacks: Vec<Attack>,
     message_index: FxHashMap<Id, usize>,
@@ -36,6 +40,7 @@ pub struct GroupFacts {
 
 #[derive(Clone, Copy)]
 pub struct CallFacts {
+    pub number: u64,
     pub made: Moment,
     /// The same, without the time by which the drill wrote it down late.
     pub made_at: Micros,
@@ -43,6 +48,14 @@ pub struct CallFacts {
     pub node: Node,
     pub life: Life,
     pub command: Command,
+}
+
+/// A call that its node turned down.
+pub struct Rejection {
+    /// The first time that it was made.
+    pub call: CallFacts,
+    /// The API's name for the reason, or none if the node took it at a later try.
+    pub code: Option<String>,
 }
 
 /// One node's word that its ledger changed a seat.
@@ -61,7 +74,8 @@ pub struct SeatReport {
 impl CallFacts {
     pub fn new(call: &Call, made: Moment, life: Life) -> CallFacts {
         let made_at = made.at.saturating_sub(call.lag.unwrap_or(0));
-        CallFacts { made, made_at, due: call.due, node: call.node, life, command: call.command }
+        let Call { call: number, due, node, command, .. } = *call;
+        CallFacts { number, made, made_at, due, node, life, command }
     }
 
     pub fn update_kind(&self) -> Option<UpdateKind> {
@@ -73,6 +87,10 @@ impl CallFacts {
         }
     }
 
+    pub fn is_send(&self) -> bool {
+        matches!(self.command, Command::Send(_) | Command::Probe(_))
+    }
+
     fn sends(&self, text: Text) -> bool {
         matches!(self.command, Command::Send(sent) | Command::Probe(sent) if sent == text)
     }
@@ -82,6 +100,18 @@ impl GroupFacts {
     pub fn new(name: &str, members: &[Node]) -> GroupFacts {
         let first_members = members.iter().copied().collect();
         GroupFacts { name: name.to_owned(), first_members, ..GroupFacts::default() }
+    }
+
+    /// Everyone who was ever in it or invited.
+    pub fn people(&self) -> BTreeSet<Node> {
+        let kinds = self.updates.iter().map(|update| update.kind);
+        let kinds = kinds.chain(self.unanswered.iter().filter_map(CallFacts::update_kind));
+        let invited = kinds.filter_map(|kind| match kind {
+            UpdateKind::Join(person) => Some(person),
+            _ => None,
+        });
+        let named = self.logs.keys().chain(self.seat_reports.keys()).copied();
+        self.first_members.iter().chain(named).chain(invited).collect()
     }
 
     pub fn view(&self, node: Node, at: Micros) -> View {
@@ -114,8 +144,18 @@ impl GroupFacts {
             return;
         }
         self.unanswered.retain(|open| open.made != call.made);
+        if let Some(earlier) = self.turned_away.get_mut(&call.number) {
+            earlier.code = None;
+        }
         match (outcome, call.update_kind()) {
-            (Outcome::Rejected(_), _) => self.withdrawals.retain(|open| open.made != call.made),
+            (Outcome::Rejected(code), Some(_)) => {
+                self.rejected_updates.push(Rejection { call, code: Some(code.clone()) });
+            }
+            (Outcome::Rejected(code), None) if call.is_send() => {
+                let first = Rejection { call, code: None };
+                self.turned_away.entry(call.number).or_insert(first).code = Some(code.clone());
+            }
+            (Outcome::Rejected(_), None) => self.withdrawals.retain(|open| open.made != call.made),
             (&Outcome::Accepted(id), Some(kind)) => {
                 let update = self.update(id, kind, call.node, call.life, call.made);
                 (update.started, update.life) = (call.made, call.life);
@@ -135,11 +175,17 @@ impl GroupFacts {
         match event.what {
             Happening::Shown(ref shown) => {
                 let index = self.message(shown.id, shown.sender, Some(shown.text));
-                self.messages[index].show(now, node, life, shown);
-                self.messages[index]
-                    .shown_late
-                    .extend(event.lag.map(|lag| (now.at.saturating_sub(lag), node)));
+                let message = &mut self.messages[index];
+                let showing = message.read(now, event, life, shown);
+                message.showings.push(showing);
                 self.logs.entry(node).or_default().inbox.push((life, index as u32));
+            }
+            Happening::Ahead(ref offered) | Happening::Late(ref offered) => {
+                let index = self.message(offered.id, offered.sender, Some(offered.text));
+                let message = &mut self.messages[index];
+                let showing = message.read(now, event, life, offered);
+                let is_ahead = matches!(event.what, Happening::Ahead(_));
+                if is_ahead { &mut message.ahead } else { &mut message.late }.push(showing);
             }
             Happening::Accepted(ref accepted) => {
                 let index = self.message(accepted.id, node, Some(accepted.text));

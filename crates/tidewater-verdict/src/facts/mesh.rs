@@ -3,18 +3,32 @@
 //! Faults name sets, so nodes fall into a few *classes* whose links are all alike. Links are kept
 //! between classes, which makes them as cheap for 12,000 nodes as for twelve.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rustc_hash::FxHashMap;
 
-use crate::history::{Fault, Links, Micros, Node};
+use super::Moment;
+use crate::{
+    history::{Fault, Links, Micros, Node},
+    limits::MOST_LOSS,
+};
 
 /// A stretch of time without a fault. It lasts until the next one begins.
 #[derive(Clone)]
 pub struct Period {
-    pub from: Micros,
+    pub from: Moment,
+    /// The nodes whose fault began it, or none if the links changed.
+    victims: Vec<Node>,
+    loss: Option<Loss>,
     running: Arc<Vec<bool>>,
     wiring: Arc<Wiring>,
+}
+
+/// What a fault can take from a node, so that it no longer knows others or they it.
+#[derive(Clone, Copy)]
+pub enum Loss {
+    Disk,
+    Address,
 }
 
 struct Wiring {
@@ -35,6 +49,20 @@ impl Period {
     pub fn links(&self) -> &[Vec<bool>] {
         &self.wiring.linked
     }
+
+    pub fn are_linked(&self, a: Node, b: Node) -> bool {
+        self.links()[self.class(a)][self.class(b)]
+    }
+
+    /// Whether it may differ from the one before it for these nodes.
+    pub fn concerns(&self, nodes: &BTreeSet<Node>) -> bool {
+        self.victims.is_empty() || self.victims.iter().any(|node| nodes.contains(node))
+    }
+
+    /// What was lost as it began.
+    pub fn losses(&self) -> impl Iterator<Item = (Node, Loss)> {
+        self.victims.iter().filter_map(|&node| Some((node, self.loss?)))
+    }
 }
 
 #[derive(Default)]
@@ -50,7 +78,8 @@ impl Mesh {
     pub fn new(nodes: usize) -> Mesh {
         let mut mesh = Mesh { nodes, ..Mesh::default() };
         let (running, wiring) = (Arc::new(vec![true; nodes]), Arc::new(mesh.wire()));
-        mesh.periods.push(Period { from: 0, running, wiring });
+        let (from, victims, loss) = Default::default();
+        mesh.periods.push(Period { from, victims, loss, running, wiring });
         mesh
     }
 
@@ -59,7 +88,7 @@ impl Mesh {
     }
 
     pub fn at(&self, at: Micros) -> &Period {
-        &self.periods[self.periods.partition_point(|period| period.from <= at) - 1]
+        &self.periods[self.periods.partition_point(|period| period.from.at <= at) - 1]
     }
 
     /// Each time that a running node was stopped or paused.
@@ -72,12 +101,12 @@ impl Mesh {
         self.switches(node, true).find(|&at| at >= from)
     }
 
-    pub fn set_links(&mut self, at: Micros, links: &Links) {
+    pub fn set_links(&mut self, at: Moment, links: &Links) {
         self.links = links.clone();
         self.rewire(at);
     }
 
-    pub fn apply(&mut self, at: Micros, fault: &Fault) {
+    pub fn apply(&mut self, at: Moment, fault: &Fault) {
         match fault {
             // A link that works one way is no two-way link, so `one_way` changes nothing here.
             Fault::Partition { sides, .. } => self.sides = sides.clone(),
@@ -88,14 +117,21 @@ impl Mesh {
                     self.holds.remove(hold);
                 }
             }
-            Fault::Start(nodes) | Fault::Resume(nodes) => return self.set_running(at, nodes, true),
+            Fault::Start(nodes) | Fault::Resume(nodes) => {
+                return self.set_running(at, nodes, true, None);
+            }
             Fault::Kill(nodes)
             | Fault::PowerLoss(nodes)
             | Fault::Pause(nodes)
-            | Fault::Restore(nodes)
-            | Fault::Wipe(nodes)
-            | Fault::Destroy(nodes)
-            | Fault::Move(nodes) => return self.set_running(at, nodes, false),
+            | Fault::Destroy(nodes) => return self.set_running(at, nodes, false, None),
+            Fault::Restore(nodes) | Fault::Wipe(nodes) => {
+                return self.set_running(at, nodes, false, Some(Loss::Disk));
+            }
+            Fault::Move(nodes) => return self.set_running(at, nodes, false, Some(Loss::Address)),
+            Fault::Roam { nodes, new_address: true, .. } => {
+                self.open_period(at, nodes, Some(Loss::Address));
+                return;
+            }
             Fault::Backup(_) | Fault::Roam { .. } | Fault::Clock { .. } => return,
         }
         self.rewire(at);
@@ -105,22 +141,23 @@ impl Mesh {
         let pairs = self.periods.iter().zip(&self.periods[1..]);
         let switches =
             pairs.filter(move |(a, b)| a.is_running(node) != to && b.is_running(node) == to);
-        switches.map(|(_, after)| after.from)
+        switches.map(|(_, after)| after.from.at)
     }
 
-    fn set_running(&mut self, at: Micros, nodes: &[Node], running: bool) {
-        let all = Arc::make_mut(&mut self.open_period(at).running);
+    fn set_running(&mut self, at: Moment, nodes: &[Node], running: bool, loss: Option<Loss>) {
+        let all = Arc::make_mut(&mut self.open_period(at, nodes, loss).running);
         nodes.iter().for_each(|&node| all[node as usize] = running);
     }
 
-    fn rewire(&mut self, at: Micros) {
-        self.open_period(at).wiring = Arc::new(self.wire());
+    fn rewire(&mut self, at: Moment) {
+        self.open_period(at, &[], None).wiring = Arc::new(self.wire());
     }
 
     /// Always a new one, even if the last has no length: a restart in no time is still a restart.
-    fn open_period(&mut self, from: Micros) -> &mut Period {
+    fn open_period(&mut self, from: Moment, victims: &[Node], loss: Option<Loss>) -> &mut Period {
         let last = self.periods.len() - 1;
-        self.periods.push(Period { from, ..self.periods[last].clone() });
+        let victims = victims.to_vec();
+        self.periods.push(Period { from, victims, loss, ..self.periods[last].clone() });
         &mut self.periods[last + 1]
     }
 
@@ -154,7 +191,7 @@ impl Mesh {
                 cut = entry.cut.unwrap_or(cut);
             }
         }
-        !parted && !held && !cut && loss < 1.0 && corrupt < 1.0
+        !parted && !held && !cut && loss <= MOST_LOSS && corrupt < 1.0
     }
 }
 

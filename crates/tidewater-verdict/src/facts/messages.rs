@@ -1,7 +1,7 @@
 //! What the history says of one message.
 
 use super::{CallFacts, Life, Moment};
-use crate::history::{Command, DeliveryState, EpochId, Id, Message, Micros, Node, Text};
+use crate::history::{Command, DeliveryState, EpochId, Event, Id, Message, Micros, Node, Text};
 
 pub struct MessageFacts {
     pub id: Id,
@@ -12,8 +12,6 @@ pub struct MessageFacts {
     pub replied: Option<Moment>,
     /// When the sender's log first had it, in the life that sent it.
     pub logged: Option<Moment>,
-    /// The last life of the sender whose log had it.
-    pub held_in: Option<Life>,
     /// The last life of the sender that found it on a restored disk.
     pub restored_in: Option<Life>,
     /// One, unless a restored sender sealed it again.
@@ -21,6 +19,10 @@ pub struct MessageFacts {
     pub saved: Option<Saved>,
     pub unsent: Option<Moment>,
     pub showings: Vec<Showing>,
+    /// The times that it was offered while an earlier one was missing.
+    pub ahead: Vec<Showing>,
+    /// The times that it was handed over after a later one had been shown.
+    pub late: Vec<Showing>,
     /// For the showings that the drill read late: when each was durable, and whose it is.
     pub shown_late: Vec<(Micros, Node)>,
     /// Readers who were given another sender or text than the call's.
@@ -32,6 +34,8 @@ pub struct Seal {
     pub epoch: EpochId,
     /// When, and in which life, the sender said so. Its disk may have gone before it could.
     pub reported: Option<(Moment, Life)>,
+    /// The last life of the sender whose log had it sealed so.
+    pub held_in: Option<Life>,
 }
 
 /// The first report that a message is saved.
@@ -49,6 +53,8 @@ pub struct Showing {
     pub at: Micros,
     pub reader: Node,
     pub life: Life,
+    /// Which of the message's seals the reader has.
+    pub seal: u16,
 }
 
 impl MessageFacts {
@@ -59,12 +65,13 @@ impl MessageFacts {
             call,
             replied: None,
             logged: None,
-            held_in: None,
             restored_in: None,
             seals: Vec::new(),
             saved: None,
             unsent: None,
             showings: Vec::new(),
+            ahead: Vec::new(),
+            late: Vec::new(),
             shown_late: Vec::new(),
             garbled: Vec::new(),
         }
@@ -92,21 +99,29 @@ impl MessageFacts {
             || (before(self.logged, other.logged) && !before(other.replied, called(self)))
     }
 
-    pub fn show(&mut self, now: Moment, reader: Node, life: Life, message: &Message) {
-        self.showings.push(Showing { at: now.at, reader, life });
+    /// Every time that a client was given it, in its inbox or out of turn.
+    pub fn readings(&self) -> impl Iterator<Item = &Showing> + Clone {
+        self.showings.iter().chain(&self.ahead).chain(&self.late)
+    }
+
+    /// A client is given it.
+    pub fn read(&mut self, now: Moment, event: &Event, life: Life, message: &Message) -> Showing {
+        let reader = event.node;
+        self.shown_late.extend(event.lag.map(|lag| (now.at.saturating_sub(lag), reader)));
         if message.sender != self.sender || self.text().is_some_and(|text| text != message.text) {
             self.garbled.push((now, reader));
         }
-        self.seal(message.epoch, None);
+        self.seal(message.epoch, None, None);
+        let seal = self.seals.iter().position(|seal| Some(seal.epoch) == message.epoch);
+        Showing { at: now.at, reader, life, seal: seal.unwrap_or(0) as u16 }
     }
 
     pub fn accept(&mut self, now: Moment, life: Life, epoch: Option<EpochId>) {
-        self.held_in = Some(life);
         let sent_in_this_life = self.call.is_some_and(|call| call.life == life);
         if sent_in_this_life {
             self.logged.get_or_insert(now);
         }
-        self.seal(epoch, sent_in_this_life.then_some((now, life)));
+        self.seal(epoch, sent_in_this_life.then_some((now, life)), Some(life));
     }
 
     pub fn deliver(
@@ -122,7 +137,7 @@ impl MessageFacts {
         let sent_in_this_life = self.call.is_some_and(|call| call.life == life);
         let news = self.seals.iter().all(|seal| Some(seal.epoch) != epoch);
         let first_hand = sent_in_this_life || (news && !self.seals.is_empty());
-        self.seal(epoch, first_hand.then_some((now, life)));
+        self.seal(epoch, first_hand.then_some((now, life)), Some(life));
         match state {
             DeliveryState::Saved if self.saved.is_none() => {
                 let made_at = now.at.saturating_sub(lag.unwrap_or(0));
@@ -134,11 +149,19 @@ impl MessageFacts {
         }
     }
 
-    fn seal(&mut self, epoch: Option<EpochId>, reported: Option<(Moment, Life)>) {
+    fn seal(
+        &mut self,
+        epoch: Option<EpochId>,
+        reported: Option<(Moment, Life)>,
+        held_in: Option<Life>,
+    ) {
         let Some(epoch) = epoch else { return };
         match self.seals.iter_mut().find(|seal| seal.epoch == epoch) {
-            Some(seal) => seal.reported = seal.reported.or(reported),
-            None => self.seals.push(Seal { epoch, reported }),
+            Some(seal) => {
+                seal.reported = seal.reported.or(reported);
+                seal.held_in = seal.held_in.max(held_in);
+            }
+            None => self.seals.push(Seal { epoch, reported, held_in }),
         }
     }
 }

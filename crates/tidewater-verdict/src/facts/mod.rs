@@ -12,16 +12,16 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 
 pub use epochs::{EpochFacts, Log, Roster, View};
-pub use group::{CallFacts, GroupFacts, SeatReport};
-pub use mesh::{Mesh, Period};
-pub use messages::{MessageFacts, Seal};
-pub use nodes::{Life, NodeFacts};
+pub use group::{CallFacts, GroupFacts, Rejection, SeatReport};
+pub use mesh::{Loss, Mesh, Period};
+pub use messages::{MessageFacts, Seal, Showing};
+pub use nodes::{Card, Life, NodeFacts};
 pub use updates::{UpdateFacts, Word};
 
 use crate::{
     history::{
-        Cells, Entry, FORMAT, Fault, Group, Happening, Header, Micros, Mode, Node, Offered,
-        Outcome, Phase, Record,
+        Cells, Command, Entry, FORMAT, Fault, Group, Happening, Header, Micros, Mode, Node,
+        Offered, Outcome, Phase, Record, Recovery, UpdateKind,
     },
     limits::{EVENT_LAG_US, SECOND_US},
 };
@@ -41,6 +41,8 @@ pub struct Facts {
     pub phases: BTreeMap<Phase, Micros>,
     pub mesh: Mesh,
     pub faults: Vec<(Micros, Fault)>,
+    /// Each with the number of faults that came before it.
+    pub recoveries: Vec<(Micros, usize, Recovery)>,
     pub nodes: Vec<NodeFacts>,
     pub groups: BTreeMap<Group, GroupFacts>,
     /// When, bytes and datagrams.
@@ -73,23 +75,31 @@ impl Facts {
                 self.groups.entry(*group).or_insert_with(|| GroupFacts::new(name, members));
             }
             Entry::Phase(phase) => drop(self.phases.entry(*phase).or_insert(now.at)),
-            Entry::Links(links) => self.mesh.set_links(now.at, links),
+            Entry::Links(links) => self.mesh.set_links(now, links),
             Entry::Cells(cells) if cells.is_sound(self.nodes.len()) => self.cells = cells.clone(),
             Entry::Cells(_) => return Err("the cells are not a tree that holds every node".into()),
             Entry::Fault(Fault::Roam { to, .. }) if *to >= self.cells.cells.len().max(1) => {
                 return Err(format!("there is no cell {to}"));
             }
             Entry::Fault(fault) => self.fault(fault),
+            Entry::Recovery(recovery) => {
+                self.recoveries.push((now.at, self.faults.len(), recovery.clone()));
+            }
             Entry::Call(call) => {
                 let facts = CallFacts::new(call, now, self.node(call.node).life());
                 self.group(call.group)?.call(facts);
                 self.open_calls.insert(call.call, (call.group, facts));
+                if let Command::Join(of) = call.command {
+                    let card = Card { handed: now, of, group: call.group };
+                    self.nodes[call.node as usize].cards.push(card);
+                }
             }
             Entry::Reply(reply) => {
                 let (group, call) =
                     self.open_calls.remove(&reply.call).ok_or("a reply without a call")?;
                 if let Outcome::Rejected(code) = &reply.outcome {
                     *self.rejected.entry(code.clone()).or_default() += 1;
+                    self.nodes[call.node as usize].cards.retain(|card| card.handed != call.made);
                 }
                 self.group(group)?.reply(now, call, &reply.outcome);
             }
@@ -123,6 +133,13 @@ impl Facts {
 
     pub fn node(&self, node: Node) -> &NodeFacts {
         &self.nodes[node as usize]
+    }
+
+    /// Whether a node's process has ended since this moment, and before the run did.
+    pub fn was_stopped(&self, node: Node, since: Moment) -> bool {
+        let during = since.at..=self.began(Phase::End);
+        let mut faults = self.faults.iter().filter(|(at, _)| during.contains(at));
+        faults.any(|(_, fault)| fault.stops() && fault.nodes().any(|victim| victim == node))
     }
 
     /// When a phase began, or the present if it has not.
@@ -171,7 +188,7 @@ impl Facts {
 
     fn fault(&mut self, fault: &Fault) {
         let now = self.now;
-        self.mesh.apply(now.at, fault);
+        self.mesh.apply(now, fault);
         for node in fault.nodes() {
             if self.nodes[node as usize].suffer(now.at, fault) {
                 self.groups.values_mut().for_each(|group| group.forget(now.at, node));
@@ -189,13 +206,20 @@ fn highest_node(entry: &Entry) -> Option<Node> {
             links.between.iter().flat_map(|sets| sets.a.iter().chain(&sets.b)).copied().max()
         }
         Entry::Fault(fault) => fault.nodes().max(),
-        Entry::Call(call) => Some(call.node),
+        Entry::Call(call) => Some(call.node).max(match call.command {
+            Command::Join(person) | Command::Remove(person) => Some(person),
+            _ => None,
+        }),
         Entry::Event(event) => Some(event.node).max(match &event.what {
-            Happening::Shown(message) | Happening::Accepted(message) => Some(message.sender),
+            Happening::Shown(message)
+            | Happening::Ahead(message)
+            | Happening::Late(message)
+            | Happening::Accepted(message) => Some(message.sender),
             Happening::Delivery { holders, .. } => holders.iter().copied().max(),
             Happening::Epoch(epoch) => epoch.added.iter().copied().max(),
             Happening::Stopgap { roster, .. } => roster.iter().copied().max(),
             Happening::Seat { person, .. } => Some(*person),
+            Happening::Update { kind: UpdateKind::Join(person), .. } => Some(*person),
             Happening::Update { .. } | Happening::Standing(_) => None,
         }),
         Entry::Snapshot(snapshot) => Some(snapshot.node),

@@ -1,18 +1,18 @@
 //! What is known of a node apart from its groups: its lives, and its disk.
 
 use super::Moment;
-use crate::history::{Event, Fault, Happening, Id, Micros};
+use crate::history::{Event, Fault, Group, Happening, Id, Micros, Node};
 
 /// Counts a node's lives from 0. A wipe or a restore begins the next.
-pub type Life = u32;
+pub type Life = u16;
 
 #[derive(Default)]
 pub struct NodeFacts {
     /// When each life after the first began.
     rebirths: Vec<Rebirth>,
     destroyed: bool,
-    /// When it last got a new address.
-    pub moved: Option<Micros>,
+    /// The cards that it was handed.
+    pub cards: Vec<Card>,
     backup: Option<Backup>,
     cursor: u64,
     inbox: Id,
@@ -20,6 +20,14 @@ pub struct NodeFacts {
     pub rereads: Vec<(Moment, bool)>,
     /// Memory, CPU and disk.
     pub usage: Option<[f64; 3]>,
+}
+
+/// Someone's contact card, handed over with a call to invite them.
+#[derive(Clone, Copy)]
+pub struct Card {
+    pub handed: Moment,
+    pub of: Node,
+    pub group: Group,
 }
 
 struct Rebirth {
@@ -82,7 +90,6 @@ impl NodeFacts {
         match fault {
             Fault::Backup(_) => self.backup = Some(Backup { at, cursor: self.cursor }),
             Fault::Destroy(_) => self.destroyed = true,
-            Fault::Move(_) => self.moved = Some(at),
             Fault::Wipe(_) => self.be_reborn(at, None),
             Fault::Restore(_) => self.be_reborn(at, self.backup),
             _ => {}

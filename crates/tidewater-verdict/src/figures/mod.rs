@@ -24,6 +24,7 @@ pub struct Figures {
     pub waits: Waits,
     pub updates: Updates,
     pub heals: Heals,
+    pub recoveries: Heals,
     pub accord: Accord,
     pub rejoins: Rejoins,
     pub forks: Forks,
@@ -36,6 +37,7 @@ impl Figures {
             waits: Waits::default(),
             updates: Updates::default(),
             heals: Heals::new(run),
+            recoveries: Heals::recoveries(run),
             accord: Accord::new(),
             rejoins: Rejoins::default(),
             forks: Forks::default(),
@@ -47,6 +49,7 @@ impl Figures {
         self.waits.measure(case);
         self.updates.measure(case);
         self.heals.measure(case);
+        self.recoveries.measure(case);
         self.accord.measure(case);
         self.rejoins.measure(case);
         self.forks.measure(case);

@@ -119,7 +119,7 @@ impl Waits {
         let [shown_then, backlog_then] = self.buckets.entry(since_load / BUCKET_US).or_default();
         let mut live = Vec::new();
         for debt in case.debts(message) {
-            let Debt { reader, first_shown, repaid } = debt;
+            let Debt { reader, first_shown, repaid, is_ahead } = debt;
             self.never_shown += u64::from(matches!(repaid, Repaid::No { .. }));
             self.excused += u64::from(repaid == Repaid::Excused);
             if !debt.stands() {
@@ -129,7 +129,9 @@ impl Waits {
             let during = due..first_shown.unwrap_or(case.end);
             let ms = millis(case.reach.time_while(during, |r| r.joins(message.sender, reader)));
             let lately = due.saturating_sub(SETTLE_US)..due;
-            if case.reach.first_break(lately, |r| r.joins(message.sender, reader)).is_none() {
+            if !is_ahead
+                && case.reach.first_break(lately, |r| r.joins(message.sender, reader)).is_none()
+            {
                 self.shown.add(ms);
                 shown_then.add(ms);
                 class.into_iter().for_each(|class| self.by_size[class].add(ms));

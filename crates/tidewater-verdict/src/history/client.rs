@@ -7,7 +7,8 @@ use super::{EpochId, Group, Id, Micros, Node, Standing, Text};
 /// A command, written before the node can have seen it. Set-up's commands may be left out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
-    /// Unique in the history, also across machines. Retries of one command are one call.
+    /// Unique in the history, also across machines. A send that was turned away is repeated
+    /// under the same number, with the same `due`.
     pub call: u64,
     /// Whose client calls.
     pub node: Node,

@@ -32,6 +32,10 @@ pub struct Event {
 pub enum Happening {
     /// Another member's message was placed in the inbox.
     Shown(Message),
+    /// A message was offered out of turn, marked so, since an earlier one of its sender is missing.
+    Ahead(Message),
+    /// A message was handed over outside the inbox, since later ones of its sender had been shown.
+    Late(Message),
     /// The node accepted a message of its own, or got one back after losing its disk.
     Accepted(Message),
     /// One of the node's messages changed state.

@@ -19,7 +19,7 @@ pub use event::{
 };
 pub use file::{Reader, Writer, merge};
 pub use id::{Id, Text};
-pub use world::{Between, Cell, CellIndex, Cells, Channel, Fault, Links, Offered};
+pub use world::{Between, Cell, CellIndex, Cells, Channel, Fault, Links, Offered, Recovery};
 
 /// The version of this format.
 pub const FORMAT: u32 = 1;
@@ -59,6 +59,8 @@ pub enum Entry {
     /// The drill did this to the mesh or to some nodes. What the quiet phase undoes is written
     /// too, after its [`Phase::Quiet`].
     Fault(Fault),
+    /// The drill is about to take one of the scenario's events that the groups must recover from.
+    Recovery(Recovery),
     /// A client is about to ask its node for something.
     Call(Call),
     /// The answer to a call.

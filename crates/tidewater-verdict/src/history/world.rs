@@ -7,7 +7,7 @@ use super::Node;
 /// As much of the links as decides who can hear whom.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Links {
-    /// The default link's share of lost datagrams. At 1 there is no link.
+    /// The default link's share of lost datagrams. Over a half, it joins nobody.
     pub loss: f64,
     /// The default link's share of corrupted datagrams. At 1 there is no link.
     pub corrupt: f64,
@@ -187,9 +187,26 @@ impl Fault {
         }
     }
 
+    /// Whether it ends the processes of its nodes.
+    pub fn stops(&self) -> bool {
+        use Fault::{Destroy, Kill, Move, PowerLoss, Restore, Wipe};
+        matches!(self, Kill(_) | PowerLoss(_) | Restore(_) | Wipe(_) | Destroy(_) | Move(_))
+    }
+
     /// Whether it does harm, as opposed to ending some or doing none.
     pub fn harms(&self) -> bool {
         use Fault::{Backup, Heal, Release, Resume, Start};
         !matches!(self, Heal | Release(_) | Resume(_) | Start(_) | Backup(_))
     }
+}
+
+/// A `start`, `resume`, `roam` or `set_link`. What it did follows, in a record for each node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// Which of those it is.
+    pub event: String,
+    /// Its time in the scenario.
+    pub at_s: f64,
+    /// The nodes that it acts on.
+    pub nodes: Vec<Node>,
 }

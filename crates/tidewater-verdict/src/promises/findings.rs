@@ -53,7 +53,7 @@ pub enum Clause {
     ShownToRemoved,
     /// Its epoch lists the removed member.
     EpochListsRemoved,
-    /// It opens with a key that the removed node holds.
+    /// It opens with a key that the removed node holds, has held or could get.
     OpenedByRemoved,
     /// One sender's messages were shown out of send order.
     OutOfOrder,
@@ -65,6 +65,8 @@ pub enum Clause {
     Unaccounted,
     /// The last word on an update is untrue.
     UntrueWord,
+    /// An update was turned away, or a running member's send still was at the end.
+    TurnedAway,
 }
 
 impl Promise {
@@ -82,7 +84,9 @@ impl Clause {
             TwoRosters | TwoKeys | WrongRoster => Promise::Agreement,
             DifferentEpochs | SilentSchism => Promise::Convergence,
             ShownToRemoved | EpochListsRemoved | OpenedByRemoved => Promise::Removal,
-            OutOfOrder | ShownTwice | InboxChanged | Unaccounted | UntrueWord => Promise::Order,
+            OutOfOrder | ShownTwice | InboxChanged | Unaccounted | UntrueWord | TurnedAway => {
+                Promise::Order
+            }
         }
     }
 }

@@ -23,11 +23,31 @@ struct Applied {
     taken: Moment,
 }
 
+/// What the removed could read.
+struct Thieves {
+    /// The messages that the drill opened with each one's keys.
+    opened: FxHashSet<(Node, Id)>,
+    /// The key of every epoch that any life of theirs was in, though no disk may have it now.
+    keys: FxHashSet<(Node, Id)>,
+}
+
+impl Thieves {
+    fn new(case: &Case, applied: &BTreeMap<Node, Vec<Applied>>) -> Thieves {
+        let group = case.group;
+        let attacks = group.attacks.iter();
+        let opened = attacks.flat_map(|attack| attack.opened.iter().map(|&id| (attack.node, id)));
+        let removed: FxHashSet<Node> = applied.values().flatten().map(|r| r.person).collect();
+        let keys = removed.into_iter().flat_map(|person| {
+            let epochs = group.views_from(person, 0).iter().filter_map(|view| view.epoch);
+            epochs.filter_map(move |id| Some((person, group.epochs.get(id)?.key)))
+        });
+        Thieves { opened: opened.collect(), keys: keys.collect() }
+    }
+}
+
 pub fn check(case: &Case, findings: &mut Findings) {
     let applied = applied_removals(case);
-    let attacks = case.group.attacks.iter();
-    let opened: FxHashSet<(Node, Id)> =
-        attacks.flat_map(|attack| attack.opened.iter().map(|&id| (attack.node, id))).collect();
+    let thieves = Thieves::new(case, &applied);
     for message in &case.group.messages {
         let removals = applied.get(&message.sender).map_or(&[][..], Vec::as_slice);
         for seal in &message.seals {
@@ -37,7 +57,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
             let mut judged = FxHashSet::default();
             for removal in removals.iter().filter(|removal| removal.moment < sent) {
                 findings.checked(Promise::Removal, 1);
-                let leaks = leaks(case, message, seal, sent, removal, &opened);
+                let leaks = leaks(case, message, seal, sent, removal, &thieves);
                 if leaks.iter().any(Option::is_some)
                     && !was_sealed_just_before(case, message, (sent, life), removal)
                     && answers_for(case, message.sender, (sent, life), removal)
@@ -106,25 +126,28 @@ fn leaks(
     seal: &Seal,
     sent: Moment,
     removal: &Applied,
-    opened: &FxHashSet<(Node, Id)>,
+    thieves: &Thieves,
 ) -> [Option<Clause>; 3] {
     let person = removal.person;
     let lists =
         |seal: &Seal| case.group.epochs.get(seal.epoch).is_some_and(|e| e.roster.lists(person));
     let listed = lists(seal);
     // Without the sender's word, all that is known is that it sealed before anyone was shown it.
-    let shown_first = message.showings.first().map_or(case.end, |showing| showing.at);
-    let sealed_by = if seal.reported.is_some() { sent.at } else { shown_first };
+    let shown_first = || message.readings().map(|showing| showing.at).min().unwrap_or(case.end);
+    let sealed_by = if seal.reported.is_some() { sent.at } else { shown_first() };
     let rightly = listed && has_joined_again(case, removal, sealed_by);
     if rightly || (!listed && message.seals.iter().any(lists)) {
         return [None; 3];
     }
-    let mut showings = message.showings.iter().filter(|showing| showing.reader == person);
+    let mut showings = message.readings().filter(|showing| showing.reader == person);
     let shown = showings.any(|showing| !has_joined_again(case, removal, showing.at));
+    let key = case.group.epochs.get(seal.epoch).map(|epoch| (person, epoch.key));
+    let opened = thieves.opened.contains(&(person, message.id))
+        || (!listed && key.is_some_and(|key| thieves.keys.contains(&key)));
     [
         listed.then_some(Clause::EpochListsRemoved),
         shown.then_some(Clause::ShownToRemoved),
-        opened.contains(&(person, message.id)).then_some(Clause::OpenedByRemoved),
+        opened.then_some(Clause::OpenedByRemoved),
     ]
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Clause, Findings, Promise};
 use crate::{
-    case::{Case, Repaid},
+    case::{Case, Repaid, Span},
     facts::MessageFacts,
     history::{Micros, Node},
     limits::SETTLE_US,
@@ -41,7 +41,7 @@ pub fn is_drained(case: &Case) -> bool {
 
 fn check_text(case: &Case, message: &MessageFacts, findings: &mut Findings) {
     let (id, sender) = (message.id, message.sender);
-    if let (None, Some(showing)) = (message.call, message.showings.first()) {
+    if let (None, Some(showing)) = (message.call, message.readings().next()) {
         let (reader, at) = (showing.reader, case.time(showing.at));
         let detail = format_args!(
             "node {reader} was shown message {id} at {at}, and node {sender} never sent its text"
@@ -61,7 +61,7 @@ fn check_text(case: &Case, message: &MessageFacts, findings: &mut Findings) {
 fn check_holders(case: &Case, message: &MessageFacts, findings: &mut Findings) {
     let Some(saved) = &message.saved else { return };
     let by = saved.made_at + case.run.tolerance_us();
-    let seen = message.showings.iter().take_while(|showing| showing.at <= by);
+    let seen = message.readings().filter(|showing| showing.at <= by);
     // The date is the holder's own word, and one from before the message existed is no excuse.
     let called =
         message.call.map_or(0, |call| call.made_at.saturating_sub(case.run.tolerance_us()));
@@ -98,7 +98,7 @@ fn was_cut_short(case: &Case, message: &MessageFacts, holder: Node, by: Micros) 
     mesh.stops(holder).filter(|stopped| (call.made.at..=by).contains(stopped)).any(|stopped| {
         let life = node.life_at(stopped.saturating_sub(1));
         let back = mesh.next_start(holder, stopped).filter(|&back| node.life_at(back) == life);
-        let mut own = message.showings.iter().filter(|s| (s.reader, s.life) == (holder, life));
+        let mut own = message.readings().filter(|s| (s.reader, s.life) == (holder, life));
         back.is_none_or(|back| own.any(|showing| showing.at <= back + SETTLE_US))
     })
 }
@@ -107,10 +107,12 @@ fn check_sent(case: &Case, message: &MessageFacts, findings: &mut Findings) {
     let Some(call) = message.call else { return };
     let fault = match message.unsent {
         None if is_stuck(case, message) => "neither sent it nor reported it unsent",
+        None if message.epoch().is_none() && message.saved.is_none() => return,
         None if case.is_owed(message) && case.group.roster_of(message).is_none() => {
             "sealed it under an epoch that no node reported entering"
         }
-        Some(_) if !message.showings.is_empty() => "reported it unsent, yet it was shown",
+        Some(_) if !case.sender_kept(message) => return,
+        Some(_) if message.readings().next().is_some() => "reported it unsent, yet it was shown",
         Some(_) if !case.seats.was_lost(call.node, call.made.at) => {
             "reported it unsent without having lost its seat"
         }
@@ -122,7 +124,22 @@ fn check_sent(case: &Case, message: &MessageFacts, findings: &mut Findings) {
 }
 
 fn is_stuck(case: &Case, message: &MessageFacts) -> bool {
-    case.sender_kept(message) && message.epoch().is_none() && message.unsent.is_none()
+    case.sender_kept(message)
+        && message.epoch().is_none()
+        && message.unsent.is_none()
+        && message.call.is_some_and(|call| had_company(case, call.node, call.made.at))
+}
+
+/// Whether a node has had another member in reach, of the group or of its own side of a schism.
+fn had_company(case: &Case, node: Node, since: Micros) -> bool {
+    let epoch = case.group.view(node, case.end).claim();
+    let is_member = |&other: &Node| {
+        case.seats.is_member(other, case.end)
+            || epoch.is_some() && case.group.view(other, case.end).claim() == epoch
+    };
+    let others = case.people.iter().copied().filter(|&other| other != node).filter(is_member);
+    let has_one = |reach: &Span| others.clone().any(|other| reach.joins(node, other));
+    case.reach.gave_time(since..case.end, has_one)
 }
 
 fn check_debts(case: &Case, message: &MessageFacts, findings: &mut Findings) {
@@ -167,7 +184,5 @@ fn could_be_saved(case: &Case, message: &MessageFacts) -> bool {
     let sealed = message.seals.first().and_then(|seal| seal.reported);
     let since = sealed.map_or(case.end, |(moment, _)| moment.at);
     message.saved.is_some()
-        || case.has_two_in_reach(message, case.reach.at(case.end))
-        || case.reach.longest(since..case.end, |reach| case.has_two_in_reach(message, reach))
-            >= SETTLE_US
+        || case.reach.gave_time(since..case.end, |reach| case.has_two_in_reach(message, reach))
 }

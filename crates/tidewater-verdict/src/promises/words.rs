@@ -7,8 +7,8 @@ use std::{collections::BTreeSet, ops::RangeBounds};
 use super::{Clause, Findings, Promise};
 use crate::{
     case::{Camp, Case},
-    facts::{EpochFacts, SeatReport, UpdateFacts, Word},
-    history::{Micros, Node, Refusal, SeatState, UpdateKind, UpdateState, Via},
+    facts::{EpochFacts, Moment, SeatReport, UpdateFacts, Word},
+    history::{EpochId, Micros, Node, Refusal, SeatState, UpdateKind, UpdateState, Via},
     limits::{MAX_MEMBERS, SETTLE_US},
 };
 
@@ -81,9 +81,31 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
         _ if person == update.starter => Ok(()),
         _ => {
             let back = case.seats.generation(person, by) > generation;
-            require(!listed || back, "that epoch lists the member, whom nobody had invited again")
+            require(!listed || back, "that epoch lists the member, whom nobody had invited again")?;
+            let is_stale = || was_of_a_past_seat(case, update, word, person, generation);
+            require(!listed || !is_stale(), "it ended an old seat, and could know of the new one")
         }
     }
+}
+
+/// A restored starter is reminded of its own earlier removals, which is no answer to a new call. So
+/// a removal leaves someone in only if its starter had no way to know of the seat that they had
+/// when it was called for.
+fn was_of_a_past_seat(
+    case: &Case,
+    update: &UpdateFacts,
+    word: &Word,
+    person: Node,
+    generation: u32,
+) -> bool {
+    let taken = case.group.reports_on(person).iter().find(|report| {
+        (report.reporter, report.life, report.generation, report.state)
+            == (update.starter, update.life, generation, SeatState::Removed)
+            && report.said > update.started
+    });
+    let by = taken.map_or(word.said, |report| report.said.min(word.said)).at;
+    case.seats.generation(person, update.started.at) > generation
+        && could_know_of_newer(case, update, by, person, generation)
 }
 
 /// A restored starter may ask again for a join that it has forgotten. That takes no new epoch, and
@@ -187,7 +209,7 @@ fn is_refused(case: &Case, update: &UpdateFacts, word: &Word, reason: Refusal) -
             require(case.seats.was_lost(update.starter, update.started.at), "it kept its seat")
         }
         (Refusal::GroupFull, UpdateKind::Join(_)) => {
-            require(was_crowded(case, word), "the group had room")
+            require(crowd(case, word.epoch, word.said) > MAX_MEMBERS, "the group had room")
         }
         (Refusal::AlreadyDone, UpdateKind::Join(person)) => {
             require(was_seated(case, update, word, person, true), "nobody had seated the joiner")
@@ -199,16 +221,16 @@ fn is_refused(case: &Case, update: &UpdateFacts, word: &Word, reason: Refusal) -
     }
 }
 
-/// Whether the starter's roster and everyone invited so far would be too many.
-fn was_crowded(case: &Case, word: &Word) -> bool {
-    let epoch = word.epoch.and_then(|id| case.group.epochs.get(id));
+/// How many the starter's roster and everyone invited so far would be.
+pub(super) fn crowd(case: &Case, epoch: Option<EpochId>, by: Moment) -> usize {
+    let epoch = epoch.and_then(|id| case.group.epochs.get(id));
     let mut people: BTreeSet<Node> = epoch.iter().flat_map(|epoch| epoch.roster.iter()).collect();
-    for update in case.group.updates.iter().filter(|update| update.started < word.said) {
+    for update in case.group.updates.iter().filter(|update| update.started < by) {
         if let (UpdateKind::Join(person), Some(_)) = (update.kind, update.due) {
             people.insert(person);
         }
     }
-    people.len() > MAX_MEMBERS
+    people.len()
 }
 
 /// Whether, at some time between an update's start and the word on it, a person was `seated` or
@@ -230,7 +252,7 @@ fn was_seated(case: &Case, update: &UpdateFacts, word: &Word, person: Node, seat
         last.state == SeatState::Removed
             && last.by != starter
             && known.all(|report| report.generation <= last.generation)
-            && !could_know_of_newer(case, update, word, person, last.generation)
+            && !could_know_of_newer(case, update, word.said.at, person, last.generation)
     });
     own.is_some_and(|report| fits(report.state))
         || !seated && is_forestalled
@@ -244,16 +266,16 @@ fn was_seated(case: &Case, update: &UpdateFacts, word: &Word, person: Node, seat
         })
 }
 
-/// Whether a member who knew of a person's newer seat was in the starter's reach before the word:
+/// Whether a member who knew of a person's newer seat was in the starter's reach `by` some time:
 /// for the ten seconds that news takes, or ever since the starter's new life first ran.
 fn could_know_of_newer(
     case: &Case,
     update: &UpdateFacts,
-    word: &Word,
+    by: Micros,
     person: Node,
     generation: u32,
 ) -> bool {
-    let (starter, by) = (update.starter, word.said.at);
+    let starter = update.starter;
     let born = case.run.node(starter).born(update.life);
     let first_ran = case.run.mesh.next_start(starter, born).filter(|_| update.life > 0);
     case.group.reports_on(person).iter().any(|report| {

@@ -6,37 +6,51 @@ use super::{Air, Diagnostics, FaultMark, Promise, Report};
 use crate::{
     case::Case,
     facts::Facts,
-    figures::{Figures, Sample},
+    figures::{Distribution, Figures, Sample},
     history::{Header, Mode, Phase},
     limits::{BUCKET_US, SECOND_US},
     promises::{self, Findings},
 };
 
-impl Report {
-    pub(crate) fn of(header: &Header, run: &Facts) -> Report {
-        let mut findings = Findings::default();
-        let mut figures = Figures::new(run);
+/// What comes of going through all the groups.
+struct Judgement {
+    findings: Findings,
+    figures: Figures,
+    waived: usize,
+    turned_away: usize,
+    held_only_by_waiver: bool,
+}
+
+impl Judgement {
+    fn of(run: &Facts) -> Judgement {
+        let (mut findings, mut figures) = (Findings::default(), Figures::new(run));
         promises::check_inboxes(run, &mut findings);
-        for case in Case::all(run) {
+        let (mut waived, mut turned_away, mut unwaived) = (0, 0, Findings::default());
+        for mut case in Case::all(run) {
             findings.group = Some(case.number);
             promises::check(&case, &mut findings);
             figures.measure(&case);
+            turned_away += promises::turned_away(&case);
+            waived += case.reach.waived(&case.seats, case.end);
+            if case.reach.forget_islands() {
+                promises::check(&case, &mut unwaived);
+            }
         }
-        let Figures { mut waits, mut updates, heals, accord, mut rejoins, forks, floors } = figures;
-        let usage = |figure: usize| {
-            let values = run.nodes.iter().filter_map(|node| Some(node.usage?[figure]));
-            values.collect::<Sample>().distribution()
-        };
-        let air = Air {
-            bytes: run.air.iter().map(|&(_, bytes, _)| bytes).sum(),
-            datagrams: run.air.iter().map(|&(_, _, datagrams)| datagrams).sum(),
-            floor_bytes: waits.floor_bytes,
-            by_second: air_by_second(run),
-        };
+        findings.violations.sort_by_key(|violation| violation.clause);
+        let held_only_by_waiver = findings.broken.is_empty() && !unwaived.broken.is_empty();
+        Judgement { findings, figures, waived, turned_away, held_only_by_waiver }
+    }
+}
+
+impl Report {
+    pub(crate) fn of(header: &Header, run: &Facts) -> Report {
+        let Judgement { findings, figures, waived, turned_away, held_only_by_waiver } =
+            Judgement::of(run);
+        let Figures { mut waits, mut updates, mut rejoins, forks, .. } = figures;
+        let air = air(run, waits.floor_bytes);
         let air_over_floor = ratio(air.bytes as f64, air.floor_bytes as f64);
         let attacks = run.groups.values().flat_map(|group| &group.attacks);
         let promises = Promise::ALL.map(|promise| (promise, findings.tally(promise))).into();
-        findings.violations.sort_by_key(|violation| violation.clause);
         Report {
             name: header.name.clone(),
             seed: header.seed,
@@ -46,6 +60,8 @@ impl Report {
             setup_s: -run.seconds(0),
             skipped: run.skipped,
             excused: waits.excused,
+            waived,
+            turned_away,
             schisms: findings.schisms,
             promises,
             violations: findings.violations,
@@ -57,19 +73,21 @@ impl Report {
             never_shown: waits.never_shown,
             saved_ms: waits.saved.distribution(),
             update_ms: updates.spread.distribution(),
-            heals: heals.finish(run),
+            heals: figures.heals.finish(run),
+            recoveries: figures.recoveries.finish(run),
             rejoin_ms: rejoins.ms.distribution(),
             rejoin_epochs_behind: rejoins.epochs_behind.distribution(),
             rejoin_commits_processed: rejoins.commits_processed.distribution(),
             forks: forks.count,
             air,
-            airtime: floors.finish(run),
+            airtime: figures.floors.finish(run),
             old_states_max: run.old_states_max,
-            rss_mb: usage(0),
-            cpu_ms_per_s: usage(1),
-            disk_mb: usage(2),
+            rss_mb: usage(run, 0),
+            cpu_ms_per_s: usage(run, 1),
+            disk_mb: usage(run, 2),
             notes: notes(header, run),
             diagnostics: Diagnostics {
+                held_only_by_waiver,
                 broken: findings.broken,
                 air_over_floor,
                 load_bytes_per_node_per_s: load_air(run),
@@ -78,7 +96,7 @@ impl Report {
                 attack_openings: attacks.map(|attack| attack.opened.len() as u64).sum(),
                 rejoins_without_probe: rejoins.without_probe,
                 quiet_s: run.seconds(run.began(Phase::Quiet)),
-                agreed_for_good_ms: accord.after_ms(),
+                agreed_for_good_ms: figures.accord.after_ms(),
                 end_s: run.seconds(run.began(Phase::End)),
                 waits_over_time: waits.over_time(),
                 worst_waits: waits.worst,
@@ -88,6 +106,20 @@ impl Report {
             },
         }
     }
+}
+
+fn air(run: &Facts, floor_bytes: u64) -> Air {
+    Air {
+        bytes: run.air.iter().map(|&(_, bytes, _)| bytes).sum(),
+        datagrams: run.air.iter().map(|&(_, _, datagrams)| datagrams).sum(),
+        floor_bytes,
+        by_second: air_by_second(run),
+    }
+}
+
+fn usage(run: &Facts, figure: usize) -> Distribution {
+    let values = run.nodes.iter().filter_map(|node| Some(node.usage?[figure]));
+    values.collect::<Sample>().distribution()
 }
 
 fn notes(header: &Header, run: &Facts) -> Vec<String> {

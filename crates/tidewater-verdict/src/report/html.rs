@@ -80,12 +80,13 @@ fn figures(report: &Report) -> Markup {
 fn heals(report: &Report) -> Markup {
     html! {
         section {
-            h2 { "Heals, and last the quiet phase" }
+            h2 { "Heals and recoveries" }
             table {
-                tr { th { "at" } th { "settle_ms" } th { "commits" } th { "slowest group" } }
-                @for heal in &report.heals {
+                tr { th { "at" } th { "after" } th { "settle_ms" } th { "commits" } th { "slowest group" } }
+                @for heal in report.settlings() {
                     tr {
                         th { (figure(Some(heal.at_s))) " s" }
+                        td { (heal.after) }
                         td { (figure(heal.settle_ms)) }
                         td { (heal.commits) }
                         td { (figure(heal.slowest_group.map(f64::from))) }

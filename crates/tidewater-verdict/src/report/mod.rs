@@ -38,6 +38,10 @@ pub struct Report {
     pub skipped: u64,
     /// Pairs that stopped being owed, because of what the scenario did.
     pub excused: u64,
+    /// Pairs of a group's members that were kept apart, for a time, only for want of an address.
+    pub waived: usize,
+    /// Sends that were turned away at least once.
+    pub turned_away: usize,
     /// Groups that ended as two, with both sides saying so.
     pub schisms: u64,
     /// The verdict.
@@ -62,6 +66,8 @@ pub struct Report {
     pub update_ms: Distribution,
     /// Each heal and end of a hold, and last the quiet phase.
     pub heals: Vec<Heal>,
+    /// The same for each `start`, `resume`, `roam` and `set_link`.
+    pub recoveries: Vec<Heal>,
     /// From a node's start until it is back in a group.
     pub rejoin_ms: Distribution,
     /// How far behind it was.
@@ -107,6 +113,8 @@ pub struct Air {
 pub struct Diagnostics {
     /// All violations, counted by clause.
     pub broken: BTreeMap<Clause, u64>,
+    /// Whether a promise would have been broken if a link needed no address, and none was.
+    pub held_only_by_waiver: bool,
     /// Air bytes over the floor.
     pub air_over_floor: Option<f64>,
     /// What the mean node sent while the load lasted.

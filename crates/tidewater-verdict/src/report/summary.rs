@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Distribution, Report};
+use super::{Distribution, Heal, Report};
 use crate::history::Mode;
 
 /// Violations printed for each clause. The report's files have more.
@@ -30,6 +30,13 @@ impl Report {
         all.filter(|(_, values)| values.n > 0).collect()
     }
 
+    /// The heals and the recoveries, in order of time.
+    pub(super) fn settlings(&self) -> Vec<&Heal> {
+        let mut all: Vec<&Heal> = self.recoveries.iter().chain(&self.heals).collect();
+        all.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        all
+    }
+
     /// What was run, in a line.
     pub(super) fn setting(&self) -> String {
         let Report { seed, nodes, groups, setup_s, .. } = self;
@@ -46,8 +53,11 @@ impl Report {
         let (sent, saved) = (messages.sent, messages.saved);
         let (started, applied, refused) = (updates.started, updates.applied, updates.refused);
         let (unaccounted, skipped) = (updates.unaccounted, self.skipped);
-        let messages =
-            format!("{sent} sent, {saved} saved; {never_shown} never shown, {excused} excused");
+        let Report { turned_away, waived, .. } = self;
+        let messages = format!(
+            "{sent} sent, {saved} saved, {turned_away} turned away; {never_shown} never shown, \
+             {excused} excused, {waived} pairs of members waived"
+        );
         let updates = format!(
             "{started} started, {applied} applied, {refused} refused, {unaccounted} unaccounted; \
              {skipped} actions skipped"
@@ -86,8 +96,8 @@ impl fmt::Display for Report {
         for (subject, counts) in self.counts() {
             writeln!(f, "{subject:<13}{counts}")?;
         }
-        for (index, heal) in self.heals.iter().enumerate() {
-            let what = if index + 1 == self.heals.len() { "quiet" } else { "heal" };
+        for heal in self.settlings() {
+            let what = &heal.after;
             let settled = heal.settle_ms.map(|ms| format!("settled in {ms:.0} ms"));
             let settled = settled.unwrap_or("did not settle".into());
             writeln!(f, "{what:<13}at {:.1} s: {settled}, {} commits", heal.at_s, heal.commits)?;

@@ -169,3 +169,29 @@ fn the_floor_of_the_airtime_takes_each_air_for_each_member_and_each_uplink_once(
     assert_eq!((ms("ap.air"), ms("ap.uplink")), ([4.0, 8.0, 2.0], [0.0, 0.0, 1.25]));
     assert_eq!(report.airtime.len(), 2);
 }
+
+#[test]
+fn a_recovery_is_timed_from_its_event_unless_the_next_fault_comes_first() {
+    for (is_cut_short, settle_ms) in [(false, Some(300.0)), (true, None)] {
+        let mut story = Story::new();
+        story.fault(Fault::Kill(vec![2, 3]));
+        let epoch = story.commit(0, &MEMBERS);
+        story.enter(&[1], epoch);
+        story.wait(2000);
+        let (event, nodes) = ("start".to_owned(), vec![2, 3]);
+        story.write(Entry::Recovery(Recovery { event, at_s: 2.0, nodes }));
+        for node in [2, 3] {
+            story.wait(100);
+            story.fault(Fault::Start(vec![node]));
+        }
+        story.wait(50);
+        if is_cut_short {
+            story.fault(Fault::Kill(vec![5]));
+        }
+        story.wait(50);
+        story.enter(&[2, 3], epoch);
+        let recoveries = story.holds().recoveries;
+        assert_eq!(recoveries.len(), 1);
+        assert_eq!((recoveries[0].at_s, recoveries[0].settle_ms), (2.0, settle_ms));
+    }
+}

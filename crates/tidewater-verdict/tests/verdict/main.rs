@@ -1,6 +1,7 @@
 //! Small histories written by hand. Each breaks one clause, or comes as near as it may.
 
 mod agreement;
+mod ahead;
 mod convergence;
 mod figures;
 mod files;
@@ -10,3 +11,4 @@ mod order;
 mod removal;
 mod saved;
 mod story;
+mod turned_away;

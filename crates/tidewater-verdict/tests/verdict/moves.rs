@@ -43,13 +43,13 @@ fn a_node_wiped_after_a_move_is_in_reach_if_it_had_time_to_call() {
 }
 
 #[test]
-fn a_node_wiped_after_a_move_is_in_reach_if_it_was_heard() {
+fn one_message_from_a_new_address_does_not_stand_for_the_ten_seconds() {
     let mut story = Story::new();
     relocate(&mut story, &[3]);
     let message = story.send(3);
     story.show(message, &[1]);
     story.wipe(3);
-    story.breaks(LEFT_BEHIND);
+    assert_eq!(story.holds().waived, 3);
 }
 
 #[test]
@@ -69,5 +69,36 @@ fn nodes_that_move_at_once_are_in_reach_if_one_member_stays() {
         let mut story = Story::new();
         relocate(&mut story, movers);
         leave_behind(story).breaks(broken);
+    }
+}
+
+#[test]
+fn a_run_that_holds_only_for_want_of_an_address_says_so() {
+    for is_back in [false, true] {
+        let mut story = Story::new();
+        story.wipe(3);
+        relocate(&mut story, &[3]);
+        story.enter(if is_back { &[3] } else { &[] }, story.epoch(0));
+        let report = story.holds();
+        assert_eq!((report.waived, report.diagnostics.held_only_by_waiver), (3, !is_back));
+    }
+    assert_eq!(Story::new().holds().waived, 0);
+}
+
+#[test]
+fn nodes_that_all_roam_at_once_lose_each_other_unless_their_addresses_stay() {
+    for (new_address, broken) in [(true, &[][..]), (false, LEFT_BEHIND)] {
+        let mut story = Story::new();
+        story.fault(Fault::Roam { nodes: MEMBERS.into(), to: 0, new_address });
+        leave_behind(story).breaks(broken);
+    }
+}
+
+#[test]
+fn a_link_that_loses_over_half_joins_nobody() {
+    for (loss, broken) in [(0.51, &[][..]), (0.5, LEFT_BEHIND)] {
+        let mut story = Story::new();
+        story.write(Entry::Links(Links { loss, ..Links::default() }));
+        assert_eq!(leave_behind(story).breaks(broken).waived, 0);
     }
 }

@@ -290,3 +290,18 @@ fn a_removal_that_every_witness_dropped_before_the_restore_does_not_bind_the_new
     story.enter(&[1], story.epoch(0));
     story.holds();
 }
+
+#[test]
+fn a_later_message_may_not_be_under_a_key_that_the_removed_node_once_held() {
+    for reuses_the_key in [false, true] {
+        let mut story = Story::new();
+        let old_key = story.epoch(3).1;
+        story.remove(0, 3, &[1, 2]);
+        story.wipe(3);
+        let (id, key) = (EpochId(9, Id(9)), if reuses_the_key { old_key } else { Id(9) });
+        story.tell(1, Happening::Stopgap { id, author: 1, key, roster: vec![0, 1, 2] });
+        let message = Started { epoch: Some(id), ..story.accept(1) };
+        story.deliver(message, &[0, 2]);
+        story.breaks(if reuses_the_key { &[Clause::OpenedByRemoved] } else { &[] });
+    }
+}

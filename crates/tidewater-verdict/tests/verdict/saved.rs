@@ -263,3 +263,46 @@ fn a_message_whose_whole_story_was_written_down_late_is_judged_by_its_dates() {
     // Three nodes who agree on a date from before the call are not believed.
     story(0, 600).breaks(&[Clause::SavedTooEarly]);
 }
+
+#[test]
+fn a_message_may_wait_for_as_long_as_no_member_is_in_reach() {
+    for (far_side, broken) in [(&[1, 2, 3][..], &[][..]), (&[1, 2], &[Clause::NeverSent])] {
+        let mut story = Story::new();
+        story.cut(&[0], far_side);
+        story.accept(0);
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn text_that_was_not_yet_sealed_is_no_copy() {
+    for is_sealed in [false, true] {
+        let mut story = Story::new();
+        let epoch = story.epoch(0);
+        let draft = story.accept(0);
+        story.fault(Fault::Backup(vec![0]));
+        let message = Started { epoch: Some(epoch), ..draft };
+        story.deliver(message, &[1, 2]);
+        story.fault(Fault::Destroy(vec![1, 2]));
+        story.fault(Fault::Restore(vec![0]));
+        story.fault(Fault::Start(vec![0]));
+        story.enter(&[0], epoch);
+        story.tell(0, Happening::Accepted(if is_sealed { message } else { draft }.message()));
+        story.breaks(if is_sealed { &[Clause::NeverShown] } else { &[] });
+    }
+}
+
+#[test]
+fn unsent_binds_only_a_life_that_kept_its_disk() {
+    for keeps_its_disk in [false, true] {
+        let mut story = Story::new();
+        let message = Started { epoch: Some(story.epoch(3)), ..story.accept(3) };
+        story.remove(0, 3, &[1, 2]);
+        story.report(message, DeliveryState::Unsent, &[]);
+        if !keeps_its_disk {
+            story.wipe(3);
+        }
+        story.show(message, &[0, 1, 2]);
+        story.breaks(if keeps_its_disk { &[Clause::NeverSent] } else { &[] });
+    }
+}

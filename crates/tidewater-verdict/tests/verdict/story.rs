@@ -180,6 +180,10 @@ impl Story {
         readers.iter().for_each(|&node| self.tell(node, Happening::Shown(message.message())));
     }
 
+    pub fn offer_ahead(&mut self, message: Started, reader: Node) {
+        self.tell(reader, Happening::Ahead(message.message()));
+    }
+
     pub fn report(&mut self, message: Started, state: DeliveryState, holders: &[Node]) {
         let (Started { id, node, epoch, .. }, holders) = (message, holders.into());
         self.tell(node, Happening::Delivery { id, state, epoch, holders });

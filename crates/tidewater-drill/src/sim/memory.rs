@@ -1,0 +1,46 @@
+//! All that a node would still have if it were a thief's, and threw nothing away.
+
+use std::sync::{
+    Arc,
+    mpsc::{self, Receiver, Sender},
+};
+
+use tidewater_core::{Disk, Node};
+
+use super::SimDisk;
+use crate::director::Past;
+
+#[derive(Default)]
+pub(super) struct Memory {
+    disks: Vec<SimDisk>,
+    /// The two ends of the tap on its frames, once it is on.
+    tap: Option<(Sender<Vec<u8>>, Receiver<Vec<u8>>)>,
+}
+
+impl Memory {
+    /// Keeps a disk that the node has lost.
+    pub fn keep(&mut self, disk: SimDisk) {
+        self.disks.push(disk);
+    }
+
+    pub fn listen(&mut self) {
+        self.tap.get_or_insert_with(mpsc::channel);
+    }
+
+    /// Taps a run of the node, if it is being listened to.
+    pub fn attach(&self, node: &mut Node) {
+        if let Some((tap, _)) = &self.tap {
+            node.tap_frames(tap.clone());
+        }
+    }
+
+    /// Hands over the frames so far, in a form that any thread can make a [`Past`] of.
+    pub fn take_past(&mut self) -> impl Fn() -> Past + Sync + use<> {
+        let frames = self.tap.iter().flat_map(|(_, frames)| frames.try_iter());
+        let (frames, disks) = (Arc::new(frames.collect::<Vec<_>>()), self.disks.clone());
+        move || Past {
+            disks: disks.iter().map(|disk| Box::new(disk.clone()) as Box<dyn Disk>).collect(),
+            frames: frames.clone(),
+        }
+    }
+}
