@@ -10,11 +10,13 @@ use tidewater_core::{Disk, Node};
 use super::SimDisk;
 use crate::director::Past;
 
+type Frame = Vec<u8>;
+
 #[derive(Default)]
 pub(super) struct Memory {
     disks: Vec<SimDisk>,
     /// The two ends of the tap on its frames, once it is on.
-    tap: Option<(Sender<Vec<u8>>, Receiver<Vec<u8>>)>,
+    tap: Option<(Sender<Frame>, Receiver<Frame>)>,
 }
 
 impl Memory {
