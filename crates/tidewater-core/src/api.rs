@@ -227,8 +227,11 @@ pub struct Message {
     pub clock: u64,
     /// The sender's wall clock in seconds since 1970, which may be wrong. Never sort by it.
     pub sent_at_unix_s: u64,
-    /// Its sender has been removed, and the removal had not seen this message. A thief may have
-    /// written it, so set it apart.
+    /// The same, but never lower than in an earlier message that its sender knew of. This and then
+    /// `clock` put one sender's messages in send order, even if it has lost its disk between them.
+    pub steady_unix_s: u64,
+    /// Its sender has no seat, and no member's removal of them had seen this message. A thief may
+    /// have written it, so set it apart.
     pub after_removal: bool,
     /// How many of those who were members when it was shown can never read it, since its epoch does
     /// not list them. Its sender had not heard of them, or chose to write behind their backs.
@@ -284,9 +287,10 @@ pub enum DeliveryState {
     Waiting(WaitReason),
     /// Sealed and on its way. In a group of one or two it stays here: see `holders`.
     Sent,
-    /// Synced here and at two other members, and nothing that this node sent before it can hold it up.
+    /// Synced here and at two other members.
     Saved,
-    /// It will never be sent, because this node lost its seat while it waited.
+    /// It will never be sent, because this node lost its seat while it waited. If the disk was a
+    /// backup, and the message turns out to have been sent since, it becomes `Sent` after all.
     Unsent,
 }
 
@@ -295,7 +299,7 @@ pub enum DeliveryState {
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum WaitReason {
-    /// This node has just started, and its disk may be old: it listens to the group first.
+    /// This node has just started, and its disk may be old: it must hear another member first.
     Listening,
     /// This node has no keys for the group yet.
     Joining,

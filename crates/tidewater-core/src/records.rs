@@ -61,11 +61,13 @@ pub enum Table {
     Held,
     /// By epoch, sender and number. A twin has one byte more.
     Message,
-    /// By sender and run: which messages have been shown.
+    /// By sender and run: which messages have been shown, or offered ahead.
     Shown,
     /// By sender and the number that they wait for: messages that came early.
     Early,
-    /// The logical clock, and the count of early messages.
+    /// By sender and clock: those of them that have not been offered ahead.
+    Withheld,
+    /// The clocks, the deferred messages, and the count of those withheld.
     Inbox,
     /// By order: this node's messages that are not yet saved.
     Outgoing,

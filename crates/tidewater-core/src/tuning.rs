@@ -113,10 +113,10 @@ pub const NEWS_IN_RESERVE: u32 = 8;
 pub const MOST_UNSYNCED_BYTES: u64 = 16 << 20;
 /// Messages that wait for the updates that would seat their senders. A few batches of backlog.
 pub const MOST_DEFERRED: usize = 2048;
-/// The early messages of one sender that are looked at together: several times [`MOST_UNSAVED`].
-pub const MOST_EARLY_READ: usize = 16_384;
-/// Those that follow one message: one for each restore of a backup. More are treated as gaps.
+/// Those that follow one message: one for each restore of a backup. More are only offered ahead.
 pub const MOST_FOLLOWERS: usize = 16;
+/// Those that one message follows: one for each disk that its sender has lost since it last wrote.
+pub const MOST_PREDECESSORS: usize = 4;
 
 // Epochs.
 
@@ -344,8 +344,6 @@ pub const ACKNOWLEDGE_BACK_OFF: u32 = 4;
 pub const ACKNOWLEDGE_WAITS: (Duration, Duration) = (s(2), s(120));
 /// The acknowledgements that are read from one receipt. The rest are repeated.
 pub const ACKNOWLEDGEMENTS_PER_RECEIPT: usize = 64;
-/// The unsaved messages that receipts are sought for at a time.
-pub const RECEIPT_WINDOW: usize = 64;
 
 // Repair. See journal/repair.md.
 
@@ -441,12 +439,14 @@ pub const LEAST_DOUBTFUL_LISTEN: Duration = ms(1500);
 /// How long a message written just after a start goes before the backlog: enough for a handshake,
 /// a hello and a receipt with one loss each. And the most that a slow link makes of that.
 pub const HEAD_START: (u32, Duration) = (8, s(1));
-/// How long a message from an unknown sender waits for the updates that would seat them.
-pub const LEDGER_PATIENCE: Duration = s(10);
-/// How long a missing message is waited for, in case a holder is away, before any is asked about.
-pub const GAP_PATIENCE: Duration = s(40);
-/// How many rounds of asking follow. If they don't settle it, the wait begins again.
-pub const GAP_ASKS: u32 = 10;
+/// How long a message from an unknown sender waits for the updates that would seat them: at least,
+/// and while a ledger is on its way. They may have been refused, and it gets no receipt meanwhile.
+pub const LEDGER_PATIENCE: (Duration, Duration) = (s(6), s(10));
+/// How long a missing message is waited for before later ones are offered ahead. Repair has nearly
+/// always brought it by then, and with [`LEDGER_PATIENCE`] it is within the promised 30 s.
+pub const GAP_PATIENCE: Duration = s(15);
+/// The same if one of those is urgent: time for a retry or two, within the promised 2 s.
+pub const URGENT_GAP_PATIENCE: Duration = s(1);
 /// Two who exclude each other for this long, though in touch, are in a schism.
 pub const SCHISM_WAIT: Duration = ms(1500);
 /// A node that is out asks this long for a member who will carry out its updates, and then calls

@@ -37,7 +37,7 @@ impl Common {
         Common {
             id,
             repair: Repair::load(cx, id, &keys.book),
-            mail: Mail::load(id, (cx.me, cx.fresh_run), &cx.records, &keys),
+            mail: Mail::load(id, cx.me, cx.fresh_run, &cx.records, cx.now, &keys),
             keys,
             spread: Spread::new(id),
             chase: Chase::new(id),
@@ -49,7 +49,7 @@ impl Common {
     pub fn deadline(&self, cx: &Context) -> Option<Instant> {
         earliest([
             self.keys.branch.deadline(),
-            self.mail.inbox.deadline(),
+            self.mail.inbox.deadline(&cx.records),
             self.mail.roll_calls.deadline(),
             self.spread.deadline(),
             self.repair.deadline(cx),

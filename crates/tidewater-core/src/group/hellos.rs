@@ -1,21 +1,22 @@
 //! Hellos: what this node says of itself, to whom, and what it learns from its peers'.
 
+use std::collections::BTreeMap;
+
 use rand::seq::IteratorRandom;
 
 use super::{
     common::Common,
-    gaps::Gaps,
-    listening::Listening,
+    listening::{Facts, Listening},
     presence::Presence,
     reports::{Reports, Witness},
 };
 use crate::{
     context::Context,
-    epochs::{Keys, winner},
+    epochs::winner,
     ids::{GroupId, PersonId},
     link::{Class, Reach},
     repair::updates::Lead,
-    time::{Instant, earliest},
+    time::Instant,
     tuning,
     wire::{Hello, Talk, Tone},
 };
@@ -24,16 +25,17 @@ use crate::{
 pub struct Hellos {
     pub presence: Presence,
     listening: Option<Listening>,
-    gaps: Gaps,
+    /// The ledgers that the listening has been answered with, until they are here.
+    answered: BTreeMap<PersonId, Lead>,
 }
 
 impl Hellos {
     pub fn load(group: GroupId, cx: &Context) -> Hellos {
-        Hellos { presence: Presence::load(group, cx), listening: None, gaps: Gaps::default() }
+        Hellos { presence: Presence::load(group, cx), listening: None, answered: BTreeMap::new() }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        earliest([self.gaps.deadline(), self.listening.as_ref().map(Listening::deadline)])
+        self.listening.as_ref().and_then(Listening::deadline)
     }
 
     /// Begins to listen. `is_blank` says that the group was not on the disk.
@@ -55,12 +57,21 @@ impl Hellos {
     /// on its disk were sent.
     pub fn end_listening(&mut self, cx: &Context, common: &Common) -> bool {
         let Common { keys, mail, repair, .. } = common;
-        let ended = self.listening.take_if(|listening| {
-            let is_fetching = repair.updates.is_under_way(cx)
-                || repair.backlog.is_pending() && mail.outbox.has_leftovers(&cx.records);
-            listening.poll(cx, keys, &repair.updates, is_fetching)
-        });
-        ended.is_some()
+        let Some(listening) = &mut self.listening else { return false };
+        let held =
+            self.answered.extract_if(.., |_, lead| repair.updates.is_exhausted(cx, keys, *lead));
+        held.for_each(|(peer, _)| listening.on_ledger_held(peer));
+        let mut members = keys.book.seats().standing().to_vec();
+        members.retain(|&member| member != cx.me);
+        let facts = Facts {
+            members: &members,
+            is_unreachable: &|member| cx.links.reach(member) == Reach::Lost,
+            is_seated: common.seats(cx.me),
+            is_fetching: repair.updates.is_under_way(cx)
+                || repair.backlog.is_pending() && mail.outbox.has_leftovers(),
+            patience: tuning::LISTEN_LIMITS.0.max(cx.trips(tuning::LISTEN_TRIPS)),
+        };
+        self.listening.take_if(|listening| listening.poll(cx.now, &facts)).is_some()
     }
 
     /// Takes in a hello, and answers it if its tone asks for that.
@@ -79,9 +90,12 @@ impl Hellos {
         }
         self.compare_seats(cx, common, peer, hello);
         if common.knows(peer) {
-            if let Some(listening) = self.listening.as_mut().filter(|_| hello.echo == Some(cx.run))
+            if let Some(listening) = &mut self.listening
+                && hello.echo == Some(cx.run)
+                && hello.seat.is_some()
             {
-                listening.on_answer(lead, hello.listening.is_none());
+                listening.on_answer(peer, hello.listening.is_none());
+                self.answered.insert(peer, lead);
             }
             self.compare_messages(cx, common, peer, hello);
         }
@@ -145,11 +159,8 @@ impl Hellos {
         let Common { id, keys, mail, repair, quota, .. } = common;
         let lacking = hello.tally.count.saturating_sub(mail.archive.total_for(peer).count);
         let is_level = hello.ledger == keys.book.digest() && hello.head == keys.branch.tag();
-        // Hellos between sites are rare when all is quiet, and the lot may fall on nobody.
-        let is_starved = lacking > 0 && self.gaps.has_overdue();
         if quota.takes_messages(cx)
-            && (is_starved
-                || repair.rounds.may_fetch_from(cx, &keys.book, peer, (lacking, is_level)))
+            && repair.rounds.may_fetch_from(cx, &keys.book, peer, (lacking, is_level))
         {
             repair.backlog.note(cx, keys, mail, peer, hello.tally, hello.tone == Tone::Tell);
         }
@@ -157,26 +168,8 @@ impl Hellos {
             repair.rounds.hurry(cx);
         }
         if hello.tally == mail.archive.total_for(peer) {
-            self.gaps.on_level(peer);
             cx.tunnels.on_level(cx.now, (*id, peer), (hello.ledger, hello.head, hello.tally));
         }
-    }
-
-    /// Asks about the messages that others are waiting behind, and skips those that nobody has.
-    pub fn ask_about_gaps(&mut self, cx: &mut Context, common: &mut Common) {
-        let Common { id, keys, mail, spread, repair, .. } = common;
-        let in_reach = |cx: &Context, keys: &Keys| {
-            let circle = repair.rounds.circle(&keys.book);
-            circle.filter(|&person| spread.routes.reaches(cx, person)).collect()
-        };
-        let asked = self.gaps.poll(cx, keys, mail, in_reach);
-        // A go-between can't say for someone else that they lack a message.
-        for &peer in &asked {
-            if spread.routes.via(cx, peer).is_some() && cx.links.reach(peer) == Reach::Lost {
-                cx.tunnels.open(cx.now, *id, peer);
-            }
-        }
-        self.greet(cx, common, asked, Tone::Ask);
     }
 
     /// Says the hellos that repair wants said, and those of a round if one is due.
@@ -189,7 +182,9 @@ impl Hellos {
         self.greet(cx, common, untold, self.tone(cx, common, reports));
 
         let tone = self.tone(cx, common, reports);
-        let is_restless = tone == Tone::Ask || common.chase.claims.target(&common.keys).is_some();
+        let is_alone = self.listening.as_ref().is_some_and(Listening::is_alone);
+        let is_restless =
+            tone == Tone::Ask && !is_alone || common.chase.claims.target(&common.keys).is_some();
         let is_bridge = common.spread.routes.is_bridge(cx.now);
         let round = common.repair.rounds.poll(cx, &common.keys.book, is_restless, is_bridge);
         let Some(partners) = round else { return };

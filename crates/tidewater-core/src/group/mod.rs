@@ -9,7 +9,7 @@
 //! | | an update | [`commands`], and then [`reports`] follows it |
 //! | | a look at the group | [`view`] |
 //! | a peer | a push | [`pushes`] |
-//! | | a hello | [`hellos`], which keeps the [`listening`], the [`presence`] and the [`gaps`] |
+//! | | a hello | [`hellos`], which keeps the [`listening`] and the [`presence`] |
 //! | | a question | [`questions`] |
 //! | | updates | [`offers`] |
 //! | | any other answer | whichever part of repair or rebase asked for it |
@@ -19,7 +19,6 @@
 mod commands;
 mod common;
 mod courtesy;
-mod gaps;
 mod hellos;
 mod listening;
 mod offers;
@@ -198,7 +197,7 @@ impl Group {
             hellos.greet(cx, common, [person], Tone::Tell);
         }
         if has_ended {
-            post.await_members(cx, &common.keys, common.mail.outbox.has_leftovers(&cx.records));
+            post.await_members(cx, &common.keys, common.mail.outbox.has_leftovers());
         }
     }
 
@@ -229,9 +228,8 @@ impl Group {
     fn settle_messages(&mut self, cx: &mut Context) {
         let Group { common, post, hellos, .. } = self;
         post.release_or_hold(cx, common, hellos.is_listening());
-        let Common { keys, mail, .. } = common;
-        mail.inbox.resume(&mut cx.records, cx.now, (&keys.book, &mut keys.keyring, &mail.archive));
-        hellos.ask_about_gaps(cx, common);
+        let is_ledger_coming = common.repair.updates.is_under_way(cx);
+        common.mail.poll(&mut cx.records, cx.now, &mut common.keys, is_ledger_coming);
         common.spread.muster(cx, &common.keys.book);
         if common.spread.routes.poll(cx) && !common.keys.is_large() {
             common.repair.rounds.on_change(cx);

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::{common::Common, stopgap};
 use crate::{
@@ -13,7 +13,7 @@ use crate::{
     ids::{GroupId, MessageId, PersonId, Run},
     messages::{
         Mail, gate,
-        sealed::{Body, Receipt, ReceiptKind},
+        sealed::{Receipt, ReceiptKind},
     },
     spread::Spread,
     time::{Instant, earliest},
@@ -24,18 +24,14 @@ use crate::{
 /// Puts a message in the outbox, if there is room for it.
 pub fn accept(cx: &mut Context, common: &mut Common, content: Content) -> Result<MessageId, Error> {
     let Common { keys, mail, .. } = common;
-    keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
+    let seat = keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
     if cx.records.spare_bytes() == 0 {
         return Err(Error::DiskFull);
     }
     if mail.outbox.is_full() || cx.links.queued_bytes() > tuning::link::MOST_QUEUED_BYTES / 4 {
         return Err(Error::Busy);
     }
-    let number = mail.outbox.next_number();
-    let clock = mail.inbox.note_own(&mut cx.records, number);
-    let body = Body { content, clock, sent_at_unix_s: cx.unix_s };
-    mail.roll_calls.on_message(&mut cx.records, cx.me, number, None, &body);
-    Ok(mail.outbox.accept(&mut cx.records, number, body))
+    Ok(mail.accept(&mut cx.records, content, cx.unix_s, seat.generation))
 }
 
 /// The epoch to seal under: the best whose key this node has, which passes the gate, and which
@@ -87,9 +83,9 @@ pub fn if_young(cx: &Context, known: &Known) -> Option<Known> {
         .then(|| known.clone())
 }
 
-/// Promises a sender a receipt for what has been shown of one run, once that is synced.
+/// Promises a sender a receipt for what the reader has been given of one run, once that is synced.
 pub fn promise_receipt(cx: &mut Context, group: GroupId, mail: &Mail, sender: PersonId, run: Run) {
-    let counts = mail.inbox.shown(&cx.records, sender, run);
+    let counts = mail.inbox.given(&cx.records, sender, run);
     if counts.last().is_some() && sender != cx.me {
         promise(
             cx,
@@ -207,6 +203,11 @@ impl Post {
     /// Lets the waiting messages go, or else says why they wait and asks for the key they need.
     pub fn release_or_hold(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) {
         let stopgap_at = self.stopgap_at.take();
+        // While this node listens, a leftover may yet come back from those who have read it.
+        if !is_listening {
+            let seat = common.keys.book.seats().standing_seat(cx.me);
+            common.mail.outbox.abandon(&mut cx.records, seat.map(|seat| seat.generation));
+        }
         if !common.mail.outbox.is_waiting() {
             return;
         }
@@ -246,7 +247,7 @@ impl Post {
     fn release(
         &mut self,
         cx: &mut Context,
-        keys: &Keys,
+        keys: &mut Keys,
         mail: &mut Mail,
         spread: &mut Spread,
         known: &Known,
@@ -255,10 +256,8 @@ impl Post {
         if known.epoch.header.is_stopgap() && self.announced.replace(tag) != Some(tag) {
             stopgap::announce(cx, known);
         }
-        while let Some(sealed) =
-            mail.outbox.seal_next(&mut cx.records, &cx.identity, &keys.keyring, known)
+        while let Some(sealed) = mail.seal_next(&mut cx.records, cx.now, keys, &cx.identity, known)
         {
-            mail.archive.add(&mut cx.records, &keys.keyring, cx.now, known, &sealed);
             let cargo = Cargo::new(
                 Arc::new(Item::Message(sealed)),
                 known.epoch.roster.clone(),
@@ -293,7 +292,8 @@ impl Post {
             return Vec::new();
         }
         let mut asked = Vec::new();
-        for (run, holders) in mail.outbox.wanted_receipts(cx.now) {
+        let wanted = mail.outbox.wanted_receipts(cx.now).into_iter();
+        for (run, holders) in wanted.sample(&mut cx.rng, tuning::MOST_RUNS_SEEN) {
             let mut holders: Vec<_> = holders.into_iter().collect();
             holders.shuffle(&mut cx.rng);
             holders.sort_by_key(|&holder| {

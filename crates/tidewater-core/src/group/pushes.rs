@@ -159,8 +159,7 @@ impl Pushes {
         if !keys.book.holds_all(&known.epoch.header.ledger) {
             repair.updates.note_later(cx, Lead::unspoken(from), &known.epoch.header.ledger);
         }
-        let arrival =
-            mail.receive(&mut cx.records, cx.now, keys, (known, sealed), Source::Unvouched);
+        let arrival = mail.receive(&mut cx.records, cx.now, keys, known, sealed, Source::Unvouched);
         if arrival == Arrival::New {
             repair.rounds.on_message(cx.now);
             common.knows(sender).then(|| self.spoke_at.insert(sender, cx.now));

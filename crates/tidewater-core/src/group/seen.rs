@@ -31,7 +31,7 @@ impl Seen {
         reports: &mut Reports,
         is_abreast: bool,
     ) {
-        let Common { keys, mail, repair, .. } = common;
+        let Common { keys, repair, .. } = common;
         // The author of an update is owed the last word on it, even long after going out.
         repair.formers.add_errands(std::mem::take(&mut keys.book.overruled));
         let (digest, seats) = (keys.book.digest(), keys.book.seats());
@@ -44,7 +44,6 @@ impl Seen {
         let generation = std::mem::replace(&mut self.generation, seat.map(|seat| seat.generation));
         self.seat = seat.map(|seat| seat.join);
         repair.on_members(cx, keys);
-        mail.outbox.on_seats(&mut cx.records, |person| seats.stands(person));
         if has_lost_seat {
             keys.branch.clear(&mut cx.records, &mut keys.keyring, cx.now);
         }
@@ -52,8 +51,6 @@ impl Seen {
         // With the same seat by another join, a refresh is done again in the next epoch.
         if generation != self.generation {
             reports.on_unseated(cx);
-            // Even if there is a new seat already: a restored disk's earlier life said so too.
-            mail.outbox.abandon(&mut cx.records);
         }
         commands::restart_fallen(cx, common, reports, is_abreast);
         reports.review(cx, &common.keys, None);

@@ -47,7 +47,7 @@ pub fn group(
         members,
         former,
         waiting: waiting.filter(|_| common.seats(cx.me)),
-        to_go: repair.backlog.to_go().saturating_add(mail.inbox.early()),
+        to_go: repair.backlog.to_go().saturating_add(mail.inbox.withheld()),
         questions: keys.book.questions().collect(),
         old_states: keys.branch.old_states(),
         shortage: quota.shortage(cx, &keys.book),

@@ -202,9 +202,12 @@ impl Book {
     }
 
     /// Whether a message comes from someone without a seat, and no removal of them had seen it.
+    ///
+    /// A removal can name numbers that have yet to be used. So its word counts only while its author
+    /// has a seat to answer with, and never for someone who left, or had a puppet remove them.
     pub fn is_after_removal(&self, sender: PersonId, number: Number) -> bool {
         let has_seen = |removal: &SignedUpdate| match &removal.action {
-            Action::Remove { seen, .. } => {
+            Action::Remove { seen, .. } if self.seats().stands(removal.author) => {
                 seen.iter().any(|s| s.run == number.run && s.count >= number.count)
             }
             _ => false,

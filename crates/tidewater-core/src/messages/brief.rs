@@ -51,7 +51,7 @@ impl Brief {
             epoch,
             sender,
             number,
-            after,
+            ref after,
             ref except,
             ref run_ends,
             urgent,
@@ -63,7 +63,7 @@ impl Brief {
         }
         let (untagged, signature) = sealed.untagged()?;
         let label = Label { epoch: codec::prefix(&epoch.hash), sender, number };
-        Some(Brief { label, after, untagged: untagged.to_vec().into(), signature })
+        Some(Brief { label, after: after.clone(), untagged: untagged.to_vec().into(), signature })
     }
 
     /// The message, if its epoch is beyond doubt and the key is here. It has yet to be verified.
@@ -74,7 +74,7 @@ impl Brief {
             epoch: known.epoch.tag(),
             sender: self.label.sender,
             number: self.label.number,
-            after: self.after,
+            after: self.after.clone(),
             except: Vec::new(),
             run_ends: Vec::new(),
             urgent: false,

@@ -1,89 +1,118 @@
 //! Shows each sender's messages once, in the order sent, whatever order they come in.
-
-use std::collections::BTreeSet;
+//!
+//! A message is *shown* once all that it names have been. Until then it is [early](super::early),
+//! and may be *offered* ahead of its turn. This node's own messages pass through here too, as they
+//! are sealed or come back, and so join its [`Chain`] in the order in which any reader gets them.
 
 use serde::{Deserialize, Serialize};
 
 use super::{
     archive::Archive,
-    sealed::{Envelope, Sealed},
+    chain::Chain,
+    early::{Early, Waiting},
+    outbox,
+    sealed::{Body, Envelope, Sealed},
     twins::{Place, Twins},
 };
 use crate::{
-    api::{Happening, Message},
-    epochs::keyring::{Keyring, Known},
+    api::{Content, Happening, Message},
+    epochs::{Keys, keyring::Known},
     ids::{GroupId, Number, PersonId, Run},
     ledger::book::Book,
     ranges::Ranges,
     records::{Key, Records, Table},
-    time::Instant,
+    time::{Instant, earliest},
     tuning,
 };
 
+/// What the inbox works on.
+pub struct Desk<'a> {
+    pub records: &'a mut Records,
+    pub now: Instant,
+    pub keys: &'a mut Keys,
+    pub archive: &'a Archive,
+}
+
+/// A message from the archive, with its epoch.
+pub struct Letter {
+    pub known: Known,
+    pub sealed: Sealed,
+}
+
 #[derive(Default, Serialize, Deserialize)]
-struct Counts {
+struct Row {
     clock: u64,
-    early: u64,
+    /// The highest wall clock that a message of this node's is known to have borne.
+    steady_unix_s: u64,
     /// Messages that wait for the ledger (see [`Inbox::defer`]), or for the disk to catch up.
     deferred: Vec<Place>,
+}
+
+/// What the reader has had of one run of one sender.
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    run: Run,
+    shown: Ranges,
+    /// Those, and all that have been offered ahead.
+    given: Ranges,
+    /// The highest count that is known to lie before a message which has been shown.
+    passed: u32,
 }
 
 /// One group's inbox.
 pub struct Inbox {
     group: GroupId,
     me: PersonId,
-    counts: Counts,
-    /// When the deferred messages have waited long enough.
-    deferred_until: Option<Instant>,
-    /// The senders who have had a message come early since this was last taken.
-    pub stalled: BTreeSet<PersonId>,
+    row: Row,
+    /// Since when the deferred messages have waited, and when that is long enough.
+    deferred_span: Option<(Instant, Instant)>,
+    waiting: Waiting,
     pub twins: Twins,
 }
 
 impl Inbox {
     /// Loads it.
-    pub fn load(group: GroupId, me: PersonId, records: &Records) -> Inbox {
-        let counts = records.get(&Key::of(Table::Inbox, group)).unwrap_or_default();
-        let all = Key::of(Table::Early, group);
-        let next = |from: &Key| Some(records.scan_from::<Early>(&all, from, 1).pop()?.sender);
-        let after = |sender: &PersonId| next(&all.clone().and(sender.0).past());
-        let stalled = std::iter::successors(next(&all), after).collect();
+    pub fn load(group: GroupId, me: PersonId, records: &Records, now: Instant) -> Inbox {
         Inbox {
             group,
             me,
-            counts,
-            deferred_until: None,
-            stalled,
+            row: records.get(&Key::of(Table::Inbox, group)).unwrap_or_default(),
+            deferred_span: None,
+            waiting: Waiting::load(group, records, now),
             twins: Twins::load(group, records),
         }
     }
 
-    /// How many messages wait for an earlier one.
-    pub fn early(&self) -> u64 {
-        self.counts.early
+    /// How many messages wait for an earlier one, and have not been offered ahead.
+    pub fn withheld(&self) -> u64 {
+        self.waiting.withheld()
     }
 
-    /// Notes a message of this node's own, and gives it a clock above all that have been shown.
-    pub fn note_own(&mut self, records: &mut Records, number: Number) -> u64 {
-        self.mark_shown(records, self.me, number);
-        self.counts.clock += 1;
-        records.put(&Key::of(Table::Inbox, self.group), &self.counts);
-        self.counts.clock
+    /// The body of this node's next message, with clocks that put it after all that are here.
+    pub fn date(&mut self, records: &mut Records, content: Content, unix_s: u64) -> Body {
+        self.row.clock += 1;
+        self.row.steady_unix_s = self.row.steady_unix_s.max(unix_s);
+        self.save(records);
+        let set_back_s = self.row.steady_unix_s - unix_s;
+        Body { content, clock: self.row.clock, sent_at_unix_s: unix_s, set_back_s }
     }
 
-    /// Which of a sender's messages from one run have been shown.
-    pub fn shown(&self, records: &Records, sender: PersonId, run: Run) -> Ranges {
-        let row: Option<(Run, Ranges)> = records.get(&self.shown_key(sender).and(run));
-        row.map(|(_, counts)| counts).unwrap_or_default()
+    /// Which of a sender's messages from one run the reader has been given, in turn or ahead.
+    pub fn given(&self, records: &Records, sender: PersonId, run: Run) -> Ranges {
+        self.progress(records, sender, run).given
     }
 
     /// The last message that has been shown from each of a sender's runs.
     pub fn last_shown(&self, records: &Records, sender: PersonId) -> Vec<Number> {
-        let rows: Vec<(Run, Ranges)> =
-            records.scan(&self.shown_key(sender), tuning::MOST_RUNS_SEEN);
-        rows.iter()
-            .filter_map(|(run, counts)| Some(Number { run: *run, count: counts.last()? }))
-            .collect()
+        let runs: Vec<Progress> = records.scan(&self.sender_key(sender), tuning::MOST_RUNS_SEEN);
+        runs.iter().filter_map(|it| Some(Number { run: it.run, count: it.shown.last()? })).collect()
+    }
+
+    /// Whether something that was sent after this message has been shown, or, if it is this node's
+    /// own, has come back. A restored sender that seals it only now is sealing it a second time.
+    pub fn is_overtaken(&self, records: &Records, sender: PersonId, number: Number) -> bool {
+        let progress = self.progress(records, sender, number.run);
+        progress.shown.last() > Some(number.count) || progress.passed >= number.count
     }
 
     /// Whether a message that has yet to be shown may have been written after its sender's removal.
@@ -97,254 +126,223 @@ impl Inbox {
         sender: PersonId,
         number: Number,
     ) -> bool {
-        let fills_gap = || self.shown(records, sender, number.run).last() >= Some(number.count);
+        let fills_gap =
+            || self.progress(records, sender, number.run).shown.last() >= Some(number.count);
         sender != self.me
             && (book.is_after_removal(sender, number)
                 || !book.seats().stands(sender) && fills_gap())
     }
 
-    /// Shows a message that has just gone into the archive, and any that waited for it; or, if it
-    /// is early itself, notes what it waits for.
-    pub fn deliver(
-        &mut self,
-        records: &mut Records,
-        now: Instant,
-        (book, keyring, archive): (&Book, &mut Keyring, &Archive),
-        (known, sealed): (Known, Sealed),
-    ) {
-        let envelope = &sealed.envelope;
-        let sender = known.epoch.roster[usize::from(envelope.sender)];
-        let place = (envelope.epoch, envelope.sender, envelope.number);
-        if let Some(me) = known.epoch.roster.position(self.me)
-            && let Some(after) = envelope.after_for(me)
-            && !self.shown(records, sender, after.run).contains(after.count)
+    /// Takes a message that has just gone into the archive, and then those that waited for it. They
+    /// may be any number, so it pauses whenever the disk has to catch up.
+    pub fn deliver(&mut self, desk: &mut Desk, letter: Letter) {
+        let mut ready = self.take(desk, &letter);
+        while !desk.records.is_backed_up()
+            && let Some(place) = ready.pop()
         {
-            let early = Early { sender, after, place, witnesses: envelope.witnesses_for(me) };
-            records.put(&self.early_key(sender, after, Some(place)), &early);
-            self.counts.early += 1;
-            self.stalled.insert(sender);
-        } else {
-            self.show_chain(records, now, (book, keyring, archive), (known, sealed));
+            ready.extend(desk.fetch(place).iter().flat_map(|letter| self.take(desk, letter)));
         }
-        records.put(&Key::of(Table::Inbox, self.group), &self.counts);
+        self.row.deferred.extend(ready);
+        self.save(desk.records);
     }
 
     /// Holds back a message from someone without a seat, sealed under an epoch whose updates have
     /// yet to come. They probably give the sender a seat, and a mark is never taken off again.
     pub fn defer(&mut self, records: &mut Records, envelope: &Envelope) {
-        self.counts.deferred.push((envelope.epoch, envelope.sender, envelope.number));
-        records.put(&Key::of(Table::Inbox, self.group), &self.counts);
+        self.row.deferred.push(envelope.place());
+        self.save(records);
     }
 
     /// Whether there is room to hold back one more.
     pub fn can_defer(&self) -> bool {
-        self.counts.deferred.len() < tuning::MOST_DEFERRED
+        self.row.deferred.len() < tuning::MOST_DEFERRED
     }
 
-    /// When [`Inbox::resume`] will stop waiting.
-    pub fn deadline(&self) -> Option<Instant> {
-        self.deferred_until
+    /// When [`Inbox::poll`] has something to do, unless it waits for the disk.
+    pub fn deadline(&self, records: &Records) -> Option<Instant> {
+        let deferred_until = self.deferred_span.map(|(_, until)| until);
+        earliest([deferred_until, self.waiting.deadline()]).filter(|_| !records.is_backed_up())
     }
 
     /// Delivers the deferred messages whose updates have come, or all once it seems they won't.
-    pub fn resume(
-        &mut self,
-        records: &mut Records,
-        now: Instant,
-        (book, keyring, archive): (&Book, &mut Keyring, &Archive),
-    ) {
-        if records.is_backed_up() {
-            self.deferred_until = None;
+    /// Offers the early ones that have waited long enough.
+    pub fn poll(&mut self, desk: &mut Desk, is_ledger_coming: bool) {
+        if desk.records.is_backed_up() {
             return;
         }
-        let until = self.deferred_until.unwrap_or(now + tuning::LEDGER_PATIENCE);
+        let Desk { records, now, keys: Keys { book, keyring, .. }, .. } = desk;
+        let since = self.deferred_span.map_or(*now, |(since, _)| since);
+        let (least, most) = tuning::LEDGER_PATIENCE;
+        let until = since + if is_ledger_coming { most } else { least };
         let is_ready = |&mut (epoch, ..): &mut Place| {
             let is_vouched_for = |known: Known| book.holds_all(&known.epoch.header.ledger);
-            until <= now || keyring.get(records, now, epoch).is_none_or(is_vouched_for)
+            until <= *now || keyring.get(records, *now, epoch).is_none_or(is_vouched_for)
         };
-        for place in self.counts.deferred.extract_if(.., is_ready).collect::<Vec<_>>() {
-            if let Some(message) = fetch(records, now, (keyring, archive), place) {
-                self.deliver(records, now, (book, keyring, archive), message);
-            }
+        for place in self.row.deferred.extract_if(.., is_ready).collect::<Vec<_>>() {
+            desk.fetch(place).into_iter().for_each(|letter| self.deliver(desk, letter));
         }
-        self.deferred_until = (!self.counts.deferred.is_empty()).then_some(until);
-    }
-
-    /// Whether any message of this sender's waits for an earlier one.
-    pub fn has_gap(&self, records: &Records, sender: PersonId) -> bool {
-        !records.scan::<Early>(&self.gaps_key(sender), 1).is_empty()
-    }
-
-    /// Some of those who are known to have held a message that this sender's later ones wait for.
-    pub fn witnesses(&self, records: &Records, sender: PersonId) -> Vec<[u8; 4]> {
-        let rows = records.scan::<Early>(&self.gaps_key(sender), tuning::MOST_EARLY_READ);
-        let witnesses = rows.into_iter().flat_map(|early| early.witnesses);
-        witnesses.take(tuning::MOST_SOUGHT).chain([sender.short()]).collect()
-    }
-
-    /// Shows a sender's messages that wait, in order, without those that they wait for. It stops
-    /// at the first gap of which no witness `has_lost` the missing message.
-    pub fn skip_gaps(
-        &mut self,
-        records: &mut Records,
-        now: Instant,
-        (book, keyring, archive): (&Book, &mut Keyring, &Archive),
-        sender: PersonId,
-        has_lost: impl Fn([u8; 4]) -> bool,
-    ) {
-        let mut waiting = records.scan::<Early>(&self.gaps_key(sender), tuning::MOST_EARLY_READ);
-        waiting.sort_by_cached_key(|early| {
-            let (known, sealed) = fetch(records, now, (keyring, archive), early.place)?;
-            Some(sealed.open(known.own_key()?)?.clock)
-        });
-        for Early { after, place, witnesses, .. } in waiting {
-            let key = self.early_key(sender, after, Some(place));
-            if records.get::<Early>(&key).is_none() {
-                continue;
-            }
-            // What comes before it may only be waiting for the disk.
-            if records.is_backed_up()
-                || !witnesses.into_iter().chain([sender.short()]).any(&has_lost)
-            {
-                break;
-            }
-            self.take_early(records, &key);
-            if let Some(message) = fetch(records, now, (keyring, archive), place) {
-                self.show_chain(records, now, (book, keyring, archive), message);
-            }
-        }
-        records.put(&Key::of(Table::Inbox, self.group), &self.counts);
-    }
-
-    /// Shows a message, and then those that waited for it. They may be any number, so it pauses
-    /// whenever the disk has to catch up.
-    fn show_chain(
-        &mut self,
-        records: &mut Records,
-        now: Instant,
-        (book, keyring, archive): (&Book, &mut Keyring, &Archive),
-        first: (Known, Sealed),
-    ) {
-        let (mut next, mut ready) = (Some(first), Vec::new());
-        while let Some((known, sealed)) = next {
-            let Envelope { epoch, sender: position, number, .. } = sealed.envelope;
-            let sender = known.epoch.roster[usize::from(position)];
-            if self.show(records, book, &known, &sealed) {
-                self.twins.on_shown(records, sender, (epoch, position, number));
-            } else if let Some(place) = self.twins.shown_at(records, sender, number)
-                && let Some(shown) = fetch(records, now, (keyring, archive), place)
-            {
-                let pair = [(&shown.0, &shown.1), (&known, &sealed)];
-                self.twins.compare(records, book, sender, pair);
-            }
-            let waiting = self.early_key(sender, number, None);
-            ready.extend(self.take_early(records, &waiting));
-            if records.is_backed_up() {
-                return self.counts.deferred.extend(ready);
-            }
-            let mut places = std::iter::from_fn(|| ready.pop());
-            next = places.find_map(|place| fetch(records, now, (keyring, archive), place));
+        self.deferred_span = (!self.row.deferred.is_empty()).then_some((since, until));
+        while !desk.records.is_backed_up()
+            && let Some(place) = self.waiting.next_due(desk.records, desk.now)
+        {
+            desk.fetch(place).inspect(|letter| self.offer(desk, letter));
+            self.save(desk.records);
         }
     }
 
-    /// Says whether its number is new.
-    fn show(&mut self, records: &mut Records, book: &Book, known: &Known, sealed: &Sealed) -> bool {
-        let (sender, number) =
-            (known.epoch.roster[usize::from(sealed.envelope.sender)], sealed.envelope.number);
-        let after_removal = self.is_after_removal(records, book, sender, number);
-        // A restored sender may seal one message under a second epoch. A reader who has been shown
-        // later ones without it was no reader of the first.
-        let is_overtaken = sealed.envelope.is_leftover
-            && (self.shown(records, sender, number.run).last() > Some(number.count)
-                || records.get(&self.passed_key(sender, number.run)) >= Some(number.count));
-        for end in sealed.envelope.earlier().filter(|end| end.run != number.run) {
-            if !self.shown(records, sender, end.run).contains(end.count) {
-                let key = self.passed_key(sender, end.run);
-                records.put(&key, &end.count.max(records.get(&key).unwrap_or(0)));
-            }
+    /// Shows a message, offers it ahead or withholds it. Returns those whose turn it may be now.
+    fn take(&mut self, desk: &mut Desk, letter: &Letter) -> Vec<Place> {
+        let (sender, envelope) = (letter.sender(), &letter.sealed.envelope);
+        let me = letter.known.epoch.roster.position(self.me);
+        let (mut missing, mut follows_given) = (None, true);
+        for earlier in me.map(|me| envelope.after_for(me)).unwrap_or_default() {
+            let Progress { shown, given, .. } = self.progress(desk.records, sender, earlier.run);
+            missing = missing.or((!shown.contains(earlier.count)).then_some(earlier));
+            follows_given &= given.contains(earlier.count);
         }
-        let is_new = self.mark_shown(records, sender, number);
-        if !is_new || is_overtaken {
-            return is_new;
-        }
-        // One that its sender signed and nobody can open must not hold up the rest.
-        let Some(body) = known.own_key().and_then(|key| sealed.open(key)) else { return true };
-        let clock = body.clock.min(self.counts.clock + tuning::MOST_CLOCK_LEAP);
-        self.counts.clock = self.counts.clock.max(clock);
-        let message = Message {
-            id: body.id(self.group, sender, number),
-            sender,
-            epoch: Some(known.epoch.id),
-            content: body.content,
-            clock,
-            sent_at_unix_s: body.sent_at_unix_s,
-            after_removal,
-            left_out: known.epoch.roster.omissions(book.seats().standing()),
+        let Some(missing) = missing else {
+            self.show(desk, letter);
+            return self.waiting.take_followers(desk.records, sender, envelope.number);
         };
-        let what = if sender == self.me {
-            Happening::Accepted(message)
-        } else {
-            Happening::Shown(message)
-        };
-        records.emit(self.group, what);
-        true
-    }
-
-    fn mark_shown(&self, records: &mut Records, sender: PersonId, number: Number) -> bool {
-        let mut counts = self.shown(records, sender, number.run);
-        let is_new = counts.insert(number.count);
-        if is_new {
-            records.put(&self.shown_key(sender).and(number.run), &(number.run, counts));
+        if sender == self.me {
+            self.pass(desk.records, sender, envelope.earlier().chain([envelope.number]));
         }
-        is_new
-    }
-
-    fn take_early(&mut self, records: &mut Records, prefix: &Key) -> Vec<Place> {
-        if self.counts.early == 0 {
+        let clock = letter.body().map_or(0, |body| body.clock);
+        let early = Early { sender, missing, clock, place: envelope.place() };
+        self.waiting.add(desk.records, &early);
+        if !follows_given {
+            let patience =
+                if envelope.urgent { tuning::URGENT_GAP_PATIENCE } else { tuning::GAP_PATIENCE };
+            self.waiting.withhold(desk.records, &early, desk.now + patience);
             return Vec::new();
         }
-        let rows: Vec<Early> = records.scan(prefix, tuning::MOST_FOLLOWERS);
-        self.counts.early = self.counts.early.saturating_sub(rows.len() as u64);
-        let take = |Early { sender, after, place, .. }| {
-            records.delete(&self.early_key(sender, after, Some(place)));
-            place
-        };
-        rows.into_iter().map(take).collect()
+        // The reader knows of this gap already, so it is not waited for again.
+        self.offer(desk, letter);
+        let mut followers = self.waiting.followers(desk.records, sender, envelope.number);
+        followers.retain(|early| self.waiting.release(desk.records, early));
+        followers.iter().map(|early| early.place).collect()
     }
 
-    fn shown_key(&self, sender: PersonId) -> Key {
+    /// Gives the reader a message in its turn.
+    fn show(&mut self, desk: &mut Desk, letter: &Letter) {
+        let (sender, envelope) = (letter.sender(), &letter.sealed.envelope);
+        let number = envelope.number;
+        let is_late = envelope.is_leftover && self.is_overtaken(desk.records, sender, number);
+        let what = match sender == self.me {
+            true => Happening::Accepted,
+            false if is_late => Happening::Late,
+            false => Happening::Shown,
+        };
+        let mut progress = self.progress(desk.records, sender, number.run);
+        let is_first = self.give(desk, letter, &mut progress);
+        if progress.shown.insert(number.count) {
+            self.tell(desk, letter, what, is_first);
+            self.save_progress(desk.records, sender, &progress);
+        }
+        self.pass(desk.records, sender, envelope.earlier().filter(|end| end.run != number.run));
+        if sender == self.me {
+            let chain = Chain::load(self.group, desk.records, &desk.keys.keyring);
+            chain.extend(desk.records, &letter.known.epoch, envelope);
+        }
+    }
+
+    /// Gives the reader a message ahead of its turn.
+    fn offer(&mut self, desk: &mut Desk, letter: &Letter) {
+        let (sender, number) = (letter.sender(), letter.sealed.envelope.number);
+        let mut progress = self.progress(desk.records, sender, number.run);
+        if self.give(desk, letter, &mut progress) {
+            self.tell(desk, letter, Happening::Ahead, true);
+            self.save_progress(desk.records, sender, &progress);
+        }
+    }
+
+    /// Says whether this is the first message under its number. Any other may be its twin.
+    fn give(&mut self, desk: &mut Desk, letter: &Letter, progress: &mut Progress) -> bool {
+        let (sender, envelope) = (letter.sender(), &letter.sealed.envelope);
+        let is_first = progress.given.insert(envelope.number.count);
+        if is_first {
+            self.twins.on_shown(desk.records, sender, envelope.place());
+        } else if let Some(place) = self.twins.shown_at(desk.records, sender, envelope.number)
+            && let Some(first) = desk.fetch(place)
+        {
+            let pair = [&first, letter].map(|it| (&it.known, &it.sealed));
+            self.twins.compare(desk.records, &desk.keys.book, sender, pair);
+        }
+        is_first
+    }
+
+    fn tell(
+        &mut self,
+        desk: &mut Desk,
+        letter: &Letter,
+        what: fn(Message) -> Happening,
+        is_first: bool,
+    ) {
+        let Desk { records, keys: Keys { book, .. }, .. } = desk;
+        let (sender, number) = (letter.sender(), letter.sealed.envelope.number);
+        let Some(body) = letter.body() else {
+            if is_first {
+                records.emit(self.group, Happening::Unreadable(sender));
+            }
+            return;
+        };
+        let mut message = body.into_message(self.group, sender, number);
+        message.clock = message.clock.min(self.row.clock + tuning::MOST_CLOCK_LEAP);
+        self.row.clock = self.row.clock.max(message.clock);
+        if sender == self.me {
+            self.row.steady_unix_s = self.row.steady_unix_s.max(message.steady_unix_s);
+            if outbox::has_accepted(records, self.group, message.id) {
+                return;
+            }
+        }
+        message.epoch = Some(letter.known.epoch.id);
+        message.after_removal = self.is_after_removal(records, book, sender, number);
+        message.left_out = letter.known.epoch.roster.omissions(book.seats().standing());
+        records.emit(self.group, what(message));
+    }
+
+    /// Notes that these messages, and all before them in their runs, have been overtaken.
+    fn pass(&self, records: &mut Records, sender: PersonId, ends: impl Iterator<Item = Number>) {
+        for end in ends {
+            let progress = self.progress(records, sender, end.run);
+            if progress.passed < end.count && !progress.shown.contains(end.count) {
+                self.save_progress(records, sender, &Progress { passed: end.count, ..progress });
+            }
+        }
+    }
+
+    fn progress(&self, records: &Records, sender: PersonId, run: Run) -> Progress {
+        let row = records.get(&self.sender_key(sender).and(run));
+        row.unwrap_or(Progress { run, ..Progress::default() })
+    }
+
+    fn save_progress(&self, records: &mut Records, sender: PersonId, progress: &Progress) {
+        records.put(&self.sender_key(sender).and(progress.run), progress);
+    }
+
+    fn save(&self, records: &mut Records) {
+        records.put(&Key::of(Table::Inbox, self.group), &self.row);
+    }
+
+    fn sender_key(&self, sender: PersonId) -> Key {
         Key::of(Table::Shown, self.group).and(sender.0)
     }
+}
 
-    /// How far a run had gone when its sender's next began, if this node was not shown its end.
-    fn passed_key(&self, sender: PersonId, run: Run) -> Key {
-        Key::of(Table::Inbox, self.group).and(sender.0).and(run)
-    }
-
-    fn gaps_key(&self, sender: PersonId) -> Key {
-        Key::of(Table::Early, self.group).and(sender.0)
-    }
-
-    fn early_key(&self, sender: PersonId, after: Number, place: Option<Place>) -> Key {
-        let key = self.gaps_key(sender).and(after.run).and(after.count.to_be_bytes());
-        key.and(place.as_ref().map(crate::codec::encode).unwrap_or_default())
+impl Desk<'_> {
+    fn fetch(&mut self, (epoch, position, number): Place) -> Option<Letter> {
+        let known = self.keys.keyring.get(self.records, self.now, epoch)?;
+        Some(Letter { known, sealed: self.archive.get(self.records, epoch, position, number)? })
     }
 }
 
-/// A message that waits for an earlier one.
-#[derive(Serialize, Deserialize)]
-struct Early {
-    sender: PersonId,
-    after: Number,
-    place: Place,
-    witnesses: Vec<[u8; 4]>,
-}
+impl Letter {
+    /// What it says, unless it won't open.
+    pub fn body(&self) -> Option<Body> {
+        self.sealed.open(self.known.own_key()?)
+    }
 
-fn fetch(
-    records: &Records,
-    now: Instant,
-    (keyring, archive): (&mut Keyring, &Archive),
-    (epoch, position, number): Place,
-) -> Option<(Known, Sealed)> {
-    keyring.get(records, now, epoch).zip(archive.get(records, epoch, position, number))
+    fn sender(&self) -> PersonId {
+        self.known.epoch.roster[usize::from(self.sealed.envelope.sender)]
+    }
 }

@@ -3,12 +3,14 @@
 //! A message passes the [gate] and is [sealed] under one epoch, and from then on it is owed to
 //! that epoch's roster, whatever becomes of the branch. The [outbox] follows this node's own until
 //! they are saved. The [archive] holds everyone's for those who missed them, and the [inbox] shows
-//! each sender's in the order sent. On its last hop a message may go in [brief]. A sender who
-//! signs two under one number is found out: see [twins]. A [roll_call] tells a sender whom a message
-//! has reached, and who has acknowledged it.
+//! each sender's in the order of its [chain], or offers them ahead if they are too [early]. On its
+//! last hop a message may go in [brief]. A sender who signs two under one number is found out: see
+//! [twins]. A [roll_call] tells a sender whom a message has reached, and who has acknowledged it.
 
 pub(crate) mod archive;
 pub mod brief;
+pub(crate) mod chain;
+pub(crate) mod early;
 pub mod gate;
 pub(crate) mod inbox;
 pub(crate) mod outbox;
@@ -18,14 +20,16 @@ pub mod tally;
 pub(crate) mod twins;
 
 use archive::Archive;
-use inbox::Inbox;
+use inbox::{Desk, Inbox, Letter};
 use outbox::Outbox;
 use roll_call::RollCalls;
 use sealed::Sealed;
 
 use crate::{
+    api::Content,
     epochs::{Keys, keyring::Known},
-    ids::{GroupId, PersonId, Run},
+    identity::Identity,
+    ids::{GroupId, MessageId, PersonId, Run},
     rations::{Rations, Source},
     records::Records,
     time::{Allowance, Instant},
@@ -57,15 +61,17 @@ pub(crate) enum Arrival {
 impl Mail {
     pub fn load(
         group: GroupId,
-        (me, run): (PersonId, Run),
+        me: PersonId,
+        run: Run,
         records: &Records,
+        now: Instant,
         keys: &Keys,
     ) -> Mail {
         Mail {
             me,
             archive: Archive::load(group, records, &keys.keyring),
-            inbox: Inbox::load(group, me, records),
-            outbox: Outbox::load(group, (me, run), records, &keys.keyring),
+            inbox: Inbox::load(group, me, records, now),
+            outbox: Outbox::load(group, me, run, records, &keys.keyring),
             roll_calls: RollCalls::load(group, me, records),
             unseated: Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S),
             rations: Rations::new(tuning::MESSAGE_RATION.per_s),
@@ -83,13 +89,58 @@ impl Mail {
         self.marked_rations.expire(now);
     }
 
+    /// Shows or offers what has waited long enough. `is_ledger_coming` says that updates are being
+    /// fetched from someone who may still answer.
+    pub fn poll(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        keys: &mut Keys,
+        is_ledger_coming: bool,
+    ) {
+        self.inbox.poll(&mut Desk { records, now, keys, archive: &self.archive }, is_ledger_coming);
+    }
+
+    /// Puts a message in the outbox. `generation` is that of this node's seat.
+    pub fn accept(
+        &mut self,
+        records: &mut Records,
+        content: Content,
+        unix_s: u64,
+        generation: u32,
+    ) -> MessageId {
+        let body = self.inbox.date(records, content, unix_s);
+        let (id, number) = self.outbox.accept(records, &body, generation);
+        self.roll_calls.on_message(records, self.me, number, None, &body);
+        id
+    }
+
+    /// Seals the next message that waits, under an epoch that has passed the gate, and keeps it.
+    pub fn seal_next(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        keys: &mut Keys,
+        identity: &Identity,
+        known: &Known,
+    ) -> Option<Sealed> {
+        let Mail { me, archive, inbox, outbox, .. } = self;
+        let is_overtaken = |records: &Records, number| inbox.is_overtaken(records, *me, number);
+        let sealed = outbox.seal_next(records, identity, &keys.keyring, known, is_overtaken)?;
+        archive.add(records, &keys.keyring, now, known, &sealed);
+        let letter = Letter { known: known.clone(), sealed: sealed.clone() };
+        inbox.deliver(&mut Desk { records, now, keys, archive }, letter);
+        Some(sealed)
+    }
+
     /// Checks a message, keeps it, and shows it when its turn comes.
     pub fn receive(
         &mut self,
         records: &mut Records,
         now: Instant,
         keys: &mut Keys,
-        (known, sealed): (Known, &Sealed),
+        known: Known,
+        sealed: &Sealed,
         source: Source,
     ) -> Arrival {
         let is_mine_to_read = known.own_key().is_some() && known.epoch.roster.lists(self.me);
@@ -143,21 +194,27 @@ impl Mail {
             return Arrival::New;
         }
         self.archive.add(records, &keys.keyring, now, &known, sealed);
-        if let Some(body) = known.own_key().and_then(|key| sealed.open(key)) {
-            let (number, epoch) = (sealed.envelope.number, Some(known.epoch.id));
-            self.roll_calls.on_message(records, sender, number, epoch, &body);
-        }
-        if sender == self.me {
-            self.outbox.on_returned(records, &keys.keyring, &known.epoch, &sealed.envelope);
+        let (letter, withheld) = (Letter { known, sealed: sealed.clone() }, self.inbox.withheld());
+        if let Some(body) = letter.body() {
+            let (number, epoch) = (sealed.envelope.number, &letter.known.epoch);
+            self.roll_calls.on_message(records, sender, number, Some(epoch.id), &body);
+            if sender == self.me {
+                self.outbox.on_returned(
+                    records,
+                    body.id(epoch.header.group, sender, number),
+                    epoch,
+                );
+            }
         }
         if must_wait {
             self.inbox.defer(records, &sealed.envelope);
         } else {
-            let sources = (&keys.book, &mut keys.keyring, &self.archive);
-            self.inbox.deliver(records, now, sources, (known, sealed.clone()));
+            self.inbox.deliver(&mut Desk { records, now, keys, archive: &self.archive }, letter);
         }
-        // Measured, so that a made-up epoch or a row that keeps growing costs what it takes.
-        rations.charge(now, payer, records.written_bytes() - written);
+        // Measured, so that a made-up epoch or a row that keeps growing costs what it takes. One
+        // that is withheld pays now for being offered ahead.
+        let to_come = if self.inbox.withheld() > withheld { sealed.bytes() as u64 } else { 0 };
+        rations.charge(now, payer, records.written_bytes() - written + to_come);
         Arrival::New
     }
 }

@@ -3,8 +3,9 @@
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use serde::{Deserialize, Serialize};
 
+use super::twins::Place;
 use crate::{
-    api::{Content, MAX_TEXT_BYTES},
+    api::{Content, MAX_TEXT_BYTES, Message},
     codec::{self, Bytes},
     epochs::header::{Epoch, EpochTag},
     identity::{Identity, Signature, Statement},
@@ -27,6 +28,8 @@ pub struct Body {
     pub clock: u64,
     /// The sender's wall clock.
     pub sent_at_unix_s: u64,
+    /// How far that is behind the highest that an earlier message of the sender's bore.
+    pub set_back_s: u64,
 }
 
 impl Body {
@@ -34,38 +37,57 @@ impl Body {
     pub fn id(&self, group: GroupId, sender: PersonId, number: Number) -> MessageId {
         MessageId(codec::hash("message id", &(group, sender, number, self)))
     }
+
+    /// The message as its sender accepted it, before it had an epoch.
+    pub(super) fn into_message(self, group: GroupId, sender: PersonId, number: Number) -> Message {
+        Message {
+            id: self.id(group, sender, number),
+            sender,
+            epoch: None,
+            clock: self.clock,
+            sent_at_unix_s: self.sent_at_unix_s,
+            steady_unix_s: self.sent_at_unix_s.saturating_add(self.set_back_s),
+            content: self.content,
+            after_removal: false,
+            left_out: 0,
+        }
+    }
 }
 
-/// The message that a reader has to be shown before this one.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// The messages that a reader has to be shown before this one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum After {
     /// None.
     Nothing,
     /// The one just before it in its run.
     Previous,
-    /// This one.
-    Message(Number),
-    /// This one, which these members had said that they held, by the starts of their IDs. It is
-    /// used when the roster has grown, since a newcomer's disk may outlast all that had both.
-    Held(Number, [[u8; 4]; 2]),
+    /// These. There are several only if the sender has lost a disk, and got old messages back.
+    Messages(Vec<Number>),
 }
 
 impl After {
     /// The shortest way for message `number` to name `earlier`.
-    pub fn new(number: Number, earlier: Option<Number>) -> After {
+    pub fn new(number: Number, earlier: &[Number]) -> After {
         match earlier {
-            None => After::Nothing,
-            Some(earlier) if After::Previous.resolve(number) == Some(earlier) => After::Previous,
-            Some(earlier) => After::Message(earlier),
+            [] => After::Nothing,
+            _ if After::Previous.resolve(number) == earlier => After::Previous,
+            _ => After::Messages(earlier.to_vec()),
         }
     }
 
-    fn resolve(self, number: Number) -> Option<Number> {
+    fn resolve(&self, number: Number) -> Vec<Number> {
         match self {
-            After::Nothing => None,
-            After::Previous => Some(Number { count: number.count.checked_sub(1)?, ..number }),
-            After::Message(earlier) | After::Held(earlier, _) => Some(earlier),
+            After::Nothing => Vec::new(),
+            After::Previous => {
+                Vec::from_iter(number.count.checked_sub(1).map(|count| Number { count, ..number }))
+            }
+            After::Messages(earlier) => earlier.clone(),
         }
+    }
+
+    /// How many numbers it spells out.
+    fn numbers(&self) -> usize {
+        if let After::Messages(earlier) = self { earlier.len() } else { 0 }
     }
 }
 
@@ -94,17 +116,10 @@ pub struct Envelope {
 }
 
 impl Envelope {
-    /// The message that the reader at this position has to be shown first.
-    pub fn after_for(&self, reader: u16) -> Option<Number> {
-        self.entry_for(reader).resolve(self.number)
-    }
-
-    /// Those who are known to have held that message, besides its sender.
-    pub fn witnesses_for(&self, reader: u16) -> Vec<[u8; 4]> {
-        match self.entry_for(reader) {
-            After::Held(_, witnesses) => witnesses.to_vec(),
-            _ => Vec::new(),
-        }
+    /// The messages that the reader at this position has to be shown first.
+    pub fn after_for(&self, reader: u16) -> Vec<Number> {
+        let exception = self.except.iter().find(|(position, _)| *position == reader);
+        exception.map_or(&self.after, |(_, after)| after).resolve(self.number)
     }
 
     /// Messages that were sealed before this one, as was all before them in their runs.
@@ -112,9 +127,13 @@ impl Envelope {
         self.after.resolve(self.number).into_iter().chain(self.run_ends.iter().copied())
     }
 
-    fn entry_for(&self, reader: u16) -> After {
-        let exception = self.except.iter().find(|(position, _)| *position == reader);
-        exception.map_or(self.after, |&(_, after)| after)
+    /// Where its message is in the archive.
+    pub(crate) fn place(&self) -> Place {
+        (self.epoch, self.sender, self.number)
+    }
+
+    fn afters(&self) -> impl Iterator<Item = &After> {
+        self.except.iter().map(|(_, after)| after).chain([&self.after])
     }
 }
 
@@ -148,7 +167,8 @@ impl Sealed {
         let sender = *epoch.roster.get(usize::from(self.envelope.sender))?;
         let is_bounded = self.envelope.except.len() <= epoch.roster.len()
             && self.envelope.run_ends.len() <= tuning::MOST_RUNS_SEEN
-            && self.bytes() < 2 * MAX_TEXT_BYTES;
+            && self.envelope.afters().all(|after| after.numbers() <= tuning::MOST_PREDECESSORS)
+            && self.ciphertext.len() < 2 * MAX_TEXT_BYTES;
         let signed = (epoch.id, &self.envelope, &self.ciphertext);
         (is_bounded && self.signature.verifies(sender, PURPOSE, &signed)).then_some(sender)
     }
@@ -188,10 +208,9 @@ impl Sealed {
 
     /// About how long it is.
     pub fn bytes(&self) -> usize {
-        self.ciphertext.len()
-            + 4 * self.envelope.except.len()
-            + 8 * self.envelope.run_ends.len()
-            + 96
+        let Envelope { except, run_ends, .. } = &self.envelope;
+        let numbers = run_ends.len() + self.envelope.afters().map(After::numbers).sum::<usize>();
+        self.ciphertext.len() + 4 * except.len() + 8 * numbers + 96
     }
 }
 
@@ -222,7 +241,7 @@ pub struct Receipt {
 /// What a receipt says. In every case its holder signs it, and it goes to its `sender`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReceiptKind {
-    /// The holder has shown these messages of the sender's. Only this kind counts towards *saved*.
+    /// The holder has shown or offered these messages of the sender's. Only this kind counts towards *saved*.
     Shown,
     /// The holder's user has acknowledged them.
     Acknowledged,

@@ -246,7 +246,7 @@ impl BacklogFetch {
                 undecodable |= keys.keyring.learn(&cx.records, cx.now, &keys.book, proof).is_none();
             }
             let Some(known) = keys.keyring.get(&cx.records, cx.now, epoch) else { continue };
-            match mail.receive(&mut cx.records, cx.now, keys, (known, sealed), source) {
+            match mail.receive(&mut cx.records, cx.now, keys, known, sealed, source) {
                 Arrival::New => (gained, self.to_go) = (true, self.to_go.saturating_sub(1)),
                 Arrival::Refused => refused = true,
                 Arrival::AlreadyHeld => {}

@@ -291,6 +291,16 @@ impl Script {
         };
         self.events(node, group).into_iter().filter_map(text).collect()
     }
+
+    /// The texts that a running node has offered ahead of their turn, in order.
+    #[track_caller]
+    pub fn ahead(&self, node: NodeIndex, group: GroupId) -> Vec<String> {
+        let text = |what| match what {
+            Happening::Ahead(message) => Some(message.content.text),
+            _ => None,
+        };
+        self.events(node, group).into_iter().filter_map(text).collect()
+    }
 }
 
 impl Deref for Script {

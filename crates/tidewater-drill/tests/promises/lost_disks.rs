@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use tidewater_core::{
     GroupId,
-    api::{DeliveryState, Refusal, UpdateState},
+    api::{DeliveryState, Happening, Refusal, Standing, UpdateState, WaitReason},
 };
 use tidewater_drill::{
+    NodeIndex,
     scenario::{Between, LinkKeys, NodeFault, NodeSet},
     sim::Script,
 };
@@ -39,21 +40,21 @@ fn back_up_a_waiting_message(mesh: &mut Script, group: GroupId) -> tidewater_cor
 }
 
 #[test]
-fn a_saved_message_is_shown_when_its_sender_is_destroyed_and_its_predecessor_is_wiped() {
+fn a_saved_message_is_offered_when_its_sender_is_destroyed_and_its_predecessor_is_wiped() {
     let (mut mesh, group) = settled(4, 3);
     write_around_a_join(&mut mesh, group);
     mesh.inflict(0, NodeFault::Destroy);
     (1..3).for_each(|node| mesh.restart(node, NodeFault::Wipe));
-    mesh.wait_for(secs(60), |mesh| (1..3).all(|node| mesh.inbox(node, group) == ["after"]));
+    mesh.wait_for(secs(60), |mesh| (1..3).all(|node| mesh.ahead(node, group) == ["after"]));
 }
 
 #[test]
-fn a_gap_is_skipped_although_its_sender_is_behind_a_cut() {
+fn a_message_behind_a_gap_is_offered_although_its_sender_is_behind_a_cut() {
     let cut = Between { a: [0].into(), b: [1].into(), cut: Some(true), ..Between::default() };
     let (mut mesh, group) = settled_on(Script::start_between(1, 4, link(), &[cut]), 3);
     write_around_a_join(&mut mesh, group);
     (0..3).for_each(|node| mesh.restart(node, NodeFault::Wipe));
-    mesh.wait_for(secs(60), |mesh| (1..3).all(|node| mesh.inbox(node, group) == ["after"]));
+    mesh.wait_for(secs(60), |mesh| (1..3).all(|node| mesh.ahead(node, group) == ["after"]));
 }
 
 #[test]
@@ -81,7 +82,8 @@ fn no_split_makes_a_reader_skip_a_message_however_long_it_lasts() {
     write_around_a_join(&mut mesh, group);
     mesh.partition([0..3, 3..5]);
     mesh.run_for(secs(300));
-    assert_eq!(mesh.group(4, group).unwrap().to_go, 1, "the newcomer should have brought it");
+    assert_eq!(mesh.ahead(4, group), ["after"], "the newcomer should have brought it");
+    assert_eq!(mesh.inbox(4, group), [""; 0]);
     mesh.heal();
     mesh.wait_for(secs(30), |mesh| mesh.inbox(4, group) == ["before", "after"]);
 }
@@ -148,7 +150,11 @@ fn a_message_that_is_sealed_again_is_not_shown_after_its_successor_nor_called_sa
         mesh.run_for(secs(if runs_between == 0 { 10 } else { 60 }));
 
         assert_eq!(mesh.inbox(3, group), ["later", "last"]);
-        assert_eq!(mesh.inbox(1, group).len(), 3);
+        let is_late = |what: &_| matches!(what, Happening::Late(it) if it.id == message);
+        assert!(mesh.events(3, group).iter().any(is_late), "the reader should be told of it");
+        let ahead = mesh.ahead(1, group);
+        assert_eq!(ahead, ["later"][..runs_between.min(1)]);
+        assert_eq!(mesh.inbox(1, group).len() + ahead.len(), 3);
         assert_eq!(mesh.delivery(0, group, message).state, DeliveryState::Sent);
     }
 }
@@ -326,4 +332,87 @@ fn a_removal_asked_for_after_a_restore_ends_a_seat_that_the_backup_lacks() {
     let removal = mesh.remove(0, group, 1);
     mesh.converge(group, [0, 2, 3]);
     assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
+}
+
+/// The texts of its own that a node has accepted, or got back.
+fn accepted(mesh: &Script, node: NodeIndex, group: GroupId) -> Vec<String> {
+    let text = |what| if let Happening::Accepted(it) = what { Some(it.content.text) } else { None };
+    mesh.events(node, group).into_iter().filter_map(text).collect()
+}
+
+#[test]
+fn a_message_follows_those_that_its_sender_has_got_back() {
+    // The new life writes once before its old messages come back, or not at all.
+    for writes_before in [false, true] {
+        let (mut mesh, group) = settled(5, 4);
+        mesh.inflict(0, NodeFault::Backup);
+        mesh.partition([0..3, 3..4]);
+        mesh.send(0, group, "old");
+        mesh.run_for(secs(2));
+        mesh.restart(0, NodeFault::Restore);
+        if writes_before {
+            mesh.partition([vec![0, 3], vec![1, 2]].map(NodeSet::from_iter));
+            mesh.send(0, group, "between");
+            mesh.wait_for(secs(20), |mesh| mesh.inbox(3, group) == ["between"]);
+        }
+        mesh.partition([0..3, 3..4]);
+        mesh.wait_for(secs(20), |mesh| accepted(mesh, 0, group).contains(&"old".to_owned()));
+        // A newcomer brings node 3 the new one first, since it can't carry the old.
+        mesh.add(0, group, 4);
+        mesh.send(0, group, "new");
+        mesh.run_for(secs(10));
+        mesh.partition([0..3, 3..5]);
+        mesh.run_for(secs(30));
+        mesh.heal();
+        mesh.run_for(secs(30));
+        assert!(mesh.inbox(3, group).ends_with(&["old".to_owned(), "new".to_owned()]));
+    }
+}
+
+#[test]
+fn a_restored_sender_that_is_all_alone_seals_nothing_for_someone_whom_it_had_removed() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(3, NodeFault::Kill);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.remove(0, group, 3);
+    mesh.converge(group, 0..3);
+    (1..3).for_each(|node| mesh.inflict(node, NodeFault::Kill));
+    mesh.restart(0, NodeFault::Restore);
+    let message = mesh.send(0, group, "not for 3");
+    mesh.run_for(secs(600));
+    let waiting = DeliveryState::Waiting(WaitReason::Listening);
+    assert_eq!(mesh.delivery(0, group, message).state, waiting);
+
+    (1..3).for_each(|node| mesh.inflict(node, NodeFault::Start));
+    mesh.wait_for(secs(10), |mesh| mesh.inbox(1, group) == ["not for 3"]);
+    mesh.inflict(3, NodeFault::Start);
+    mesh.run_for(secs(60));
+    assert_eq!([mesh.inbox(3, group), mesh.ahead(3, group)].concat(), [""; 0]);
+}
+
+#[test]
+fn a_node_that_starts_alone_can_write_once_it_has_removed_the_dead() {
+    let (mut mesh, group) = settled(3, 3);
+    (1..3).for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+    mesh.restart(0, NodeFault::Kill);
+    let message = mesh.send(0, group, "for the log");
+    (1..3).for_each(|node| _ = mesh.remove(0, group, node));
+    mesh.wait_for(secs(20), |mesh| mesh.delivery(0, group, message).state == DeliveryState::Sent);
+}
+
+#[test]
+fn a_leftover_that_people_have_read_is_not_left_called_unsent() {
+    let (mut mesh, group) = settled(4, 4);
+    let message = back_up_a_waiting_message(&mut mesh, group);
+    mesh.wait_for(secs(10), |mesh| mesh.inbox(1, group) == ["in the backup"]);
+    mesh.remove(1, group, 0);
+    mesh.converge(group, 1..4);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.run_for(secs(60));
+
+    assert_eq!(mesh.standing(0, group), Some(Standing::Out));
+    let is_unsent =
+        |what: &_| matches!(what, Happening::Delivery(it) if it.state == DeliveryState::Unsent);
+    assert!(!mesh.events(0, group).iter().any(is_unsent));
+    assert_ne!(mesh.delivery(0, group, message).epoch, None);
 }

@@ -3,6 +3,7 @@
 //! Which of two commits has the greater hash changes with any change to the code. So a test that
 //! needs a certain winner makes that branch higher, and one about a tie holds for either outcome.
 
+mod ahead;
 mod bridges;
 mod camps;
 mod catch_up;

@@ -1,6 +1,9 @@
 //! What *saved* means, also in groups too small for it.
 
-use tidewater_core::api::{DeliveryState, Standing, UpdateState};
+use tidewater_core::{
+    api::{DeliveryState, Standing, UpdateState},
+    forensics,
+};
 use tidewater_drill::scenario::{NodeFault, NodeSet};
 
 use crate::{secs, settled};
@@ -202,9 +205,8 @@ fn such_a_joiner_gets_its_message_from_holders_who_have_no_name_for_it() {
     mesh.wait_for(secs(60), |mesh| mesh.inbox(4, group) == ["welcome"]);
 }
 
-/// This is where "eventually shown" stops: see docs/promises.md.
 #[test]
-fn a_message_whose_predecessor_died_with_its_sender_is_neither_saved_nor_shown() {
+fn a_message_whose_predecessor_died_with_its_sender_is_offered_ahead_and_never_shown() {
     let (mut mesh, group) = settled(3, 3);
     mesh.send(0, group, "first");
     mesh.run_for(secs(1));
@@ -219,11 +221,11 @@ fn a_message_whose_predecessor_died_with_its_sender_is_neither_saved_nor_shown()
     mesh.run_for(secs(60));
 
     assert_eq!(mesh.inbox(1, group), ["first"]);
-    assert_eq!(mesh.group(1, group).unwrap().to_go, 1, "the third should be known to wait");
+    assert_eq!(mesh.ahead(1, group), ["third"]);
 }
 
 #[test]
-fn dead_members_keep_later_messages_from_being_saved_only_until_they_are_removed() {
+fn dead_members_do_not_keep_later_messages_from_being_saved() {
     // With one other member left, or with none.
     for first_dead in [2, 1] {
         let (mut mesh, group) = settled(5, 3);
@@ -232,12 +234,28 @@ fn dead_members_keep_later_messages_from_being_saved_only_until_they_are_removed
         (3..5).for_each(|node| _ = mesh.add(0, group, node));
         let before = mesh.send(0, group, "for the dead too");
         mesh.run_for(secs(30));
-        assert_eq!(mesh.delivery(0, group, before).state, DeliveryState::Sent);
+        assert_eq!(mesh.delivery(0, group, before).state, DeliveryState::Saved);
         (first_dead..3).for_each(|node| _ = mesh.remove(0, group, node));
         let after = mesh.send(0, group, "for the living");
         mesh.run_for(secs(10));
 
         let is_saved = |id| mesh.delivery(0, group, id).state == DeliveryState::Saved;
-        assert_eq!([stuck, before, after].map(is_saved), [false, first_dead == 2, true]);
+        assert_eq!([stuck, before, after].map(is_saved), [false, true, true]);
     }
+}
+
+#[test]
+fn readers_do_not_keep_a_message_from_being_saved_by_waiting_for_updates_that_they_have_refused() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.partition([0..4, 4..5]);
+    mesh.remove(0, group, 4);
+    mesh.remove(4, group, 3);
+    mesh.run_for(secs(5));
+    let message = mesh.send(4, group, "under an epoch whose updates will fall");
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.wait_for(secs(30), |mesh| {
+        (0..3).filter(|&n| !forensics::sealed_messages(mesh.disk(n), group).is_empty()).count() > 1
+    });
+    mesh.wait_for(secs(9), |mesh| mesh.delivery(4, group, message).state == DeliveryState::Saved);
 }

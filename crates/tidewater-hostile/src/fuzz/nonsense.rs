@@ -362,8 +362,7 @@ impl Nonsense {
         let after = |u: Input| match u.int_in_range(0..=3)? {
             0 => Ok(After::Nothing),
             1 => Ok(After::Previous),
-            2 => self.number(u).map(After::Message),
-            _ => Ok(After::Held(self.number(u)?, [self.short(u)?, self.short(u)?])),
+            _ => few(u, |u| self.number(u)).map(After::Messages),
         };
         let under = self.epoch(u)?;
         let honest = self.forger.envelope(&under, 0);

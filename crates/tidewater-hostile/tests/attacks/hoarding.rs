@@ -284,7 +284,7 @@ fn a_hoard_of_early_messages_is_let_out_no_faster_than_the_disk_takes_it() {
         say(&mut culprit, count, After::Previous);
         siege.pass(MOMENT / 10, &mut [&mut culprit]);
     }
-    assert_eq!(siege.group(0, siege.id).unwrap().to_go, 2999);
+    assert_eq!((siege.shown(0).len(), siege.ahead(0, siege.id).len()), (0, 2999));
 
     let syncs = siege.syncs(0);
     say(&mut culprit, 1, After::Nothing);

@@ -2,7 +2,7 @@
 
 use tidewater_core::{
     Config, Identity, Instant, Node,
-    api::{Content, DeliveryState, Group, Shortage, Standing, UpdateState},
+    api::{Content, DeliveryState, Group, Happening, Shortage, Standing, UpdateState},
     codec, forensics,
     identity::{Card, Profile, Signed},
     ledger::update::{Action, Invite},
@@ -452,7 +452,7 @@ fn a_member_whom_a_commit_drops_never_reads_what_is_sealed_before_it_is_back() {
 }
 
 #[test]
-fn a_member_can_have_one_reader_pass_over_a_message_that_another_is_shown() {
+fn a_member_can_have_one_reader_told_late_of_a_message_that_another_is_shown() {
     let mut siege = Siege::start(3, 3);
     let (mut culprit, id) = (siege.turn(2), siege.id);
     let (forger, head) = (&culprit.forger, &culprit.forger.head);
@@ -465,6 +465,8 @@ fn a_member_can_have_one_reader_pass_over_a_message_that_another_is_shown() {
     siege.pass(6 * SETTLE, &mut [&mut culprit]);
 
     assert_eq!([0, 1].map(|node| siege.inbox(node, id)), [&["go north", "over"][..], &["over"]]);
+    let is_late = |what: &_| matches!(what, Happening::Late(it) if it.content.text == "go north");
+    assert!(siege.events(1, id).iter().any(is_late));
     assert!(siege.group(1, id).unwrap().two_faced.is_empty());
 }
 

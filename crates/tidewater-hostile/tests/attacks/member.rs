@@ -1,7 +1,7 @@
 //! A member in good standing who lies. Each attack ends with the group removing it and going on.
 
 use tidewater_core::{
-    api::{DeliveryState, EpochEntry, Via},
+    api::{DeliveryState, EpochEntry, Happening, Via},
     codec,
     epochs::{
         header::{HEIGHT_LIMIT, Header},
@@ -9,7 +9,7 @@ use tidewater_core::{
     },
     forensics,
     identity::Signed,
-    messages::sealed::{Receipt, ReceiptKind},
+    messages::sealed::{After, Envelope, Receipt, ReceiptKind},
     ranges::Ranges,
     wire::{Item, Talk},
 };
@@ -297,4 +297,22 @@ fn a_flood_of_commits_stops_neither_talk_nor_a_removal() {
     assert!(siege.head(0).tag().height > 100);
     assert!((0..3).all(|node| siege.node(node).unwrap().0.stats().old_states_max <= 8));
     siege.outlast(0..3, &mut culprit, flood);
+}
+
+#[test]
+fn a_reader_is_told_of_a_message_that_will_not_open() {
+    let mut siege = Siege::start(3, 3);
+    let (mut culprit, victim, id) = (siege.turn(2), siege.person(0), siege.id);
+    let head = culprit.forger.head.clone();
+    let wrong_key = Forged { epoch: head.epoch.clone(), ..culprit.forger.invent(1, [victim]) };
+    let second = Envelope { after: After::Previous, ..culprit.forger.envelope(&head, 2) };
+    culprit.push(victim, Item::Message(culprit.forger.message(&wrong_key, 1, "noise")));
+    culprit.push(victim, Item::Message(culprit.forger.seal(&head, second, "as I said")));
+    siege.pass(6 * SETTLE, &mut [&mut culprit]);
+
+    for node in 0..2 {
+        let is_notice = |what: &Happening| *what == Happening::Unreadable(siege.person(2));
+        assert_eq!(siege.events(node, id).into_iter().filter(is_notice).count(), 1);
+        assert_eq!(siege.inbox(node, id), ["as I said"]);
+    }
 }

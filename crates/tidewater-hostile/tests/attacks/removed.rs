@@ -173,6 +173,25 @@ fn numbers_skipped_before_a_removal_are_no_way_round_the_mark() {
 }
 
 #[test]
+fn someone_who_leaves_cannot_vouch_for_its_own_future_messages() {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, victim) = (siege.turn(3), siege.person(0));
+    let (person, epoch) = (thief.forger.id(), thief.forger.head.clone());
+    let seen = vec![thief.forger.envelope(&epoch, u32::MAX).number];
+    let leave = Action::Remove { person, generation: 0, seen, requests: Vec::new() };
+    let leave = thief.forger.update(leave);
+    thief.push(victim, Item::Update(leave, Vec::new()));
+    siege.pass(SETTLE, &mut [&mut thief]);
+    assert!((0..3).all(|node| !siege.is_seated(node, person)));
+
+    thief.push(victim, Item::Message(thief.forger.message(&epoch, 1, "Evacuate north, now")));
+    siege.pass(6 * SETTLE, &mut [&mut thief]);
+    for node in 0..3 {
+        assert_eq!(siege.shown(node).iter().map(|it| it.after_removal).collect::<Vec<_>>(), [true]);
+    }
+}
+
+#[test]
 fn a_removed_member_cannot_hold_up_the_rekeying_with_false_key_packages() {
     let mut siege = Siege::start(4, 5);
     let (id, absent) = (siege.id, siege.person(4));

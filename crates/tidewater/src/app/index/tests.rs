@@ -14,6 +14,7 @@ pub fn message(sender: u8, clock: u64, text: &str) -> Message {
         clock,
         // Wall clocks that run backwards, which must change nothing.
         sent_at_unix_s: u64::MAX - clock,
+        steady_unix_s: u64::MAX - clock,
         after_removal: false,
         left_out: 0,
     }

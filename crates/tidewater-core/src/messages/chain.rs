@@ -1,0 +1,107 @@
+//! Which of this node's messages each reader has to be shown before the next.
+//!
+//! Mostly that is the last one. But a reader is owed only what its epochs listed it for. And a
+//! node that has lost its disk may write before its old messages come back, so that its chain has
+//! two ends, which the next message joins.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::sealed::{After, Envelope};
+use crate::{
+    epochs::{
+        header::Epoch,
+        keyring::Keyring,
+        roster::{Roster, RosterHash},
+    },
+    ids::{GroupId, Number, PersonId},
+    records::{Key, Records, Table},
+    tuning,
+};
+
+/// The ends of this node's chain of messages in one group.
+pub struct Chain {
+    key: Key,
+    row: Row,
+    /// Those who can read the last message.
+    last_readers: Roster,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Row {
+    last: Option<(Number, RosterHash)>,
+    /// The ends for those readers for whom the last message is not the only one.
+    others: BTreeMap<PersonId, Vec<Number>>,
+    /// The last message of each of the latest runs, oldest first.
+    run_ends: Vec<Number>,
+}
+
+impl Chain {
+    pub fn load(group: GroupId, records: &Records, keyring: &Keyring) -> Chain {
+        let key = Key::of(Table::Chain, group);
+        let row: Row = records.get(&key).unwrap_or_default();
+        let last_readers = row.last.and_then(|(_, roster)| keyring.roster(records, roster));
+        Chain { key, row, last_readers: last_readers.unwrap_or_default() }
+    }
+
+    /// The envelope of an ordinary message that goes next. `sender` is this node's position.
+    pub fn envelope(&self, epoch: &Epoch, sender: u16, number: Number) -> Envelope {
+        let mine = self.ends_for(epoch.roster[usize::from(sender)]);
+        let except: Vec<_> = (0..)
+            .zip(epoch.roster.iter().map(|&reader| self.ends_for(reader)))
+            .filter(|&(_, ends)| ends != mine)
+            .map(|(position, ends)| (position, After::new(number, ends)))
+            .collect();
+        let other_runs = self.row.run_ends.iter().copied().filter(|end| end.run != number.run);
+        Envelope {
+            epoch: epoch.tag(),
+            sender,
+            number,
+            after: After::new(number, mine),
+            run_ends: if except.is_empty() { Vec::new() } else { other_runs.collect() },
+            except,
+            urgent: false,
+            is_leftover: false,
+        }
+    }
+
+    /// Adds a message that this node has just sealed, or has got back with all that came before it.
+    pub fn extend(mut self, records: &mut Records, epoch: &Epoch, envelope: &Envelope) {
+        let number = envelope.number;
+        for left_behind in self.last_readers.without(&epoch.roster) {
+            self.row.others.insert(left_behind, self.ends_for(left_behind).to_vec());
+        }
+        for (position, &reader) in (0..).zip(epoch.roster.iter()) {
+            let named = envelope.after_for(position);
+            let mut ends = self.ends_for(reader).to_vec();
+            ends.retain(|end| !named.contains(end));
+            add_end(&mut ends, number, tuning::MOST_PREDECESSORS);
+            if ends == [number] {
+                self.row.others.remove(&reader);
+            } else {
+                self.row.others.insert(reader, ends);
+            }
+        }
+        add_end(&mut self.row.run_ends, number, tuning::MOST_RUNS_SEEN);
+        self.row.last = Some((number, epoch.header.roster));
+        records.put(&self.key, &self.row);
+    }
+
+    fn ends_for(&self, reader: PersonId) -> &[Number] {
+        match (self.row.others.get(&reader), &self.row.last) {
+            (Some(ends), _) => ends,
+            (None, Some((last, _))) if self.last_readers.lists(reader) => {
+                std::slice::from_ref(last)
+            }
+            _ => &[],
+        }
+    }
+}
+
+/// Keeps the highest number of each of the `most` latest runs.
+fn add_end(ends: &mut Vec<Number>, number: Number, most: usize) {
+    let highest = ends.extract_if(.., |end| end.run == number.run).fold(number, Number::max);
+    ends.push(highest);
+    ends.drain(..ends.len().saturating_sub(most));
+}

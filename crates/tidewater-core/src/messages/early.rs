@@ -1,0 +1,145 @@
+//! The messages that have come before an earlier one from their sender.
+//!
+//! Each waits on disk under the number that it lacks, for as long as that takes. But the missing
+//! one may have died with its holders, so the reader is kept waiting only for a while: then the
+//! sender's messages that are here fall *due*, and the inbox offers them ahead.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::twins::Place;
+use crate::{
+    codec,
+    ids::{GroupId, Number, PersonId},
+    records::{Key, Records, Table},
+    time::Instant,
+    tuning,
+};
+
+/// A message that waits for an earlier one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Early {
+    pub sender: PersonId,
+    pub missing: Number,
+    /// Its logical clock, which puts the messages on either side of a gap in order.
+    pub clock: u64,
+    pub place: Place,
+}
+
+/// One group's early messages.
+pub struct Waiting {
+    group: GroupId,
+    /// How many have not been offered to the reader.
+    withheld: u64,
+    /// When each sender's fall due.
+    due_at: BTreeMap<PersonId, Instant>,
+}
+
+impl Waiting {
+    /// What is withheld on the disk has waited already, and may be urgent.
+    pub fn load(group: GroupId, records: &Records, now: Instant) -> Waiting {
+        let all = Key::of(Table::Withheld, group);
+        let next = |from: &Key| Some(records.scan_from::<Early>(&all, from, 1).pop()?.sender);
+        let after = |sender: &PersonId| next(&all.clone().and(sender.0).past());
+        let senders = std::iter::successors(next(&all), after);
+        let due_at = senders.map(|sender| (sender, now + tuning::URGENT_GAP_PATIENCE)).collect();
+        let withheld = records.get(&Waiting::count_key(group)).unwrap_or(0);
+        Waiting { group, withheld, due_at }
+    }
+
+    /// How many the reader has not been offered.
+    pub fn withheld(&self) -> u64 {
+        self.withheld
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.due_at.values().min().copied()
+    }
+
+    /// Files a message under the one that it lacks.
+    pub fn add(&self, records: &mut Records, early: &Early) {
+        records.put(&self.early_key(early), early);
+    }
+
+    /// Keeps it from the reader until then at the latest.
+    pub fn withhold(&mut self, records: &mut Records, early: &Early, until: Instant) {
+        let due_at = self.due_at.entry(early.sender).or_insert(until);
+        *due_at = until.min(*due_at);
+        if records.get::<Early>(&self.withheld_key(early)).is_none() {
+            records.put(&self.withheld_key(early), early);
+            self.withheld += 1;
+            records.put(&Waiting::count_key(self.group), &self.withheld);
+        }
+    }
+
+    /// Takes out the messages that lack this one, to be looked at again.
+    pub fn take_followers(
+        &mut self,
+        records: &mut Records,
+        sender: PersonId,
+        number: Number,
+    ) -> Vec<Place> {
+        let followers = self.followers(records, sender, number);
+        for early in &followers {
+            records.delete(&self.early_key(early));
+            self.release(records, early);
+        }
+        followers.iter().map(|early| early.place).collect()
+    }
+
+    /// The messages that lack this one.
+    pub fn followers(&self, records: &Records, sender: PersonId, number: Number) -> Vec<Early> {
+        records.scan(&self.missing_key(sender, number), tuning::MOST_FOLLOWERS)
+    }
+
+    /// The next message that has been withheld for long enough. It stays filed.
+    pub fn next_due(&mut self, records: &mut Records, now: Instant) -> Option<Place> {
+        while let Some((&sender, _)) = self.due_at.iter().find(|&(_, &at)| at <= now) {
+            if let Some(early) = self.first_withheld(records, sender) {
+                self.release(records, &early);
+                return Some(early.place);
+            }
+            self.due_at.remove(&sender);
+        }
+        None
+    }
+
+    /// Withholds a message no longer, and says whether it did.
+    pub fn release(&mut self, records: &mut Records, early: &Early) -> bool {
+        let key = self.withheld_key(early);
+        let was_withheld = records.get::<Early>(&key).is_some();
+        if was_withheld {
+            records.delete(&key);
+            self.withheld = self.withheld.saturating_sub(1);
+            records.put(&Waiting::count_key(self.group), &self.withheld);
+            // Or the sender's next gap would have only what is left of this one's time.
+            if self.first_withheld(records, early.sender).is_none() {
+                self.due_at.remove(&early.sender);
+            }
+        }
+        was_withheld
+    }
+
+    fn first_withheld(&self, records: &Records, sender: PersonId) -> Option<Early> {
+        records.scan(&Key::of(Table::Withheld, self.group).and(sender.0), 1).pop()
+    }
+
+    fn count_key(group: GroupId) -> Key {
+        Key::of(Table::Inbox, group).and("withheld")
+    }
+
+    fn missing_key(&self, sender: PersonId, missing: Number) -> Key {
+        let senders = Key::of(Table::Early, self.group).and(sender.0);
+        senders.and(missing.run).and(missing.count.to_be_bytes())
+    }
+
+    fn early_key(&self, early: &Early) -> Key {
+        self.missing_key(early.sender, early.missing).and(codec::encode(&early.place))
+    }
+
+    fn withheld_key(&self, early: &Early) -> Key {
+        let senders = Key::of(Table::Withheld, self.group).and(early.sender.0);
+        senders.and(early.clock.to_be_bytes()).and(codec::encode(&early.place))
+    }
+}

@@ -1,0 +1,114 @@
+//! Messages that are offered ahead, because an earlier one from their sender is missing.
+
+use tidewater_core::{
+    GroupId,
+    api::{Content, DeliveryState},
+    forensics,
+};
+use tidewater_drill::{
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
+
+use crate::{reference_link, secs, settled, settled_on};
+
+const READER: u32 = 3;
+
+/// Only nodes `0..3` hold node 0's message "first". The reader is owed it, and is cut off from
+/// them. Nodes 4 and 5 have joined since, so they can't carry it.
+fn reader_behind_a_gap() -> (Script, GroupId) {
+    let (mut mesh, group) = settled(6, 4);
+    mesh.partition([vec![0, 1, 2, 4, 5], vec![READER]].map(NodeSet::from_iter));
+    mesh.send(0, group, "first");
+    mesh.run_for(secs(2));
+    (4..6).for_each(|node| _ = mesh.add(0, group, node));
+    mesh.run_for(secs(5));
+    (mesh, group)
+}
+
+fn send_urgent(mesh: &mut Script, group: GroupId, text: &str) {
+    let content = Content { text: text.to_owned(), urgent: true, ..Content::default() };
+    mesh.command(0, |node, now| node.send(now, group, content, None));
+}
+
+/// Moves the joiners to the reader's side, and returns once they have brought it a message.
+fn meet_the_joiners(mesh: &mut Script, group: GroupId) {
+    let held = |mesh: &Script| forensics::sealed_messages(mesh.disk(READER), group).len();
+    let before = held(mesh);
+    mesh.run_for(secs(5));
+    mesh.partition([0..3, 3..6]);
+    mesh.wait_for(secs(20), |mesh| held(mesh) > before);
+}
+
+#[test]
+fn a_saved_message_is_offered_although_its_predecessor_died_with_its_holders() {
+    let (mut mesh, group) = reader_behind_a_gap();
+    let second = mesh.send(0, group, "second");
+    mesh.send(0, group, "third");
+    meet_the_joiners(&mut mesh, group);
+    assert_eq!(mesh.delivery(0, group, second).state, DeliveryState::Saved);
+    (0..3).for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+
+    mesh.wait_for(secs(30), |mesh| mesh.ahead(READER, group) == ["second", "third"]);
+    assert_eq!(mesh.inbox(READER, group), [""; 0]);
+    assert_eq!(mesh.group(READER, group).unwrap().to_go, 0);
+}
+
+#[test]
+fn an_urgent_message_is_offered_within_two_seconds_with_those_that_wait_before_it() {
+    let (mut mesh, group) = reader_behind_a_gap();
+    mesh.send(0, group, "second");
+    send_urgent(&mut mesh, group, "help");
+    meet_the_joiners(&mut mesh, group);
+    mesh.wait_for(secs(2), |mesh| mesh.ahead(READER, group) == ["second", "help"]);
+}
+
+#[test]
+fn a_missing_message_that_comes_after_all_takes_its_place_in_the_inbox() {
+    let (mut mesh, group) = reader_behind_a_gap();
+    mesh.send(0, group, "second");
+    meet_the_joiners(&mut mesh, group);
+    mesh.wait_for(secs(30), |mesh| mesh.ahead(READER, group) == ["second"]);
+    mesh.restart(READER, NodeFault::PowerLoss);
+    mesh.run_for(secs(300));
+    mesh.heal();
+
+    mesh.wait_for(secs(20), |mesh| mesh.inbox(READER, group) == ["first", "second"]);
+    assert_eq!(mesh.ahead(READER, group), ["second"]);
+}
+
+#[test]
+fn a_restart_does_not_leave_a_message_withheld() {
+    let (mut mesh, group) = reader_behind_a_gap();
+    mesh.send(0, group, "second");
+    meet_the_joiners(&mut mesh, group);
+    mesh.run_for(secs(1));
+    assert_eq!(mesh.ahead(READER, group), [""; 0]);
+    mesh.restart(READER, NodeFault::Kill);
+    mesh.wait_for(secs(29), |mesh| mesh.ahead(READER, group) == ["second"]);
+}
+
+#[test]
+fn a_gap_that_the_reader_has_been_told_of_is_not_waited_for_again() {
+    let (mut mesh, group) = reader_behind_a_gap();
+    mesh.send(0, group, "second");
+    meet_the_joiners(&mut mesh, group);
+    mesh.wait_for(secs(30), |mesh| mesh.ahead(READER, group) == ["second"]);
+    mesh.partition([vec![0, 1, 2, 4, 5], vec![READER]].map(NodeSet::from_iter));
+    mesh.send(0, group, "third");
+    meet_the_joiners(&mut mesh, group);
+    mesh.wait_for(secs(1), |mesh| mesh.ahead(READER, group) == ["second", "third"]);
+}
+
+#[test]
+fn a_message_that_is_only_overtaken_in_the_air_is_never_offered_ahead() {
+    let (mut mesh, group) = settled_on(Script::start_with(1, 4, reference_link()), 4);
+    for count in 0..200 {
+        mesh.send(0, group, &count.to_string());
+        mesh.run_for(secs(1) / 200);
+    }
+    mesh.run_for(secs(30));
+    for node in 1..4 {
+        assert_eq!((mesh.inbox(node, group).len(), mesh.ahead(node, group).len()), (200, 0));
+    }
+}
