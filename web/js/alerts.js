@@ -2,18 +2,24 @@
 // urgent one.
 
 import { change, groupById, state } from "./state.js";
-import { gist } from "./words/entries.js";
-import { nameOf } from "./words/people.js";
+import { gist, messageOf } from "./words/entries.js";
+import { isMe, nameOf } from "./words/people.js";
 
 const MOST_ALERTS = 20;
 const BEEPS = 3;
 const BEEP_EVERY_S = 0.22;
 
+/** These messages come a second time, in their turn, and are no news then. */
+const offeredAhead = new Set();
+
 /** Looks at one event of the node's log. */
-export function watchForAlerts({ group: groupId, what: { shown: message } }) {
+export function watchForAlerts({ group: groupId, what }) {
+  const message = messageOf({ what });
+  if (!message || isMe(message.sender) || offeredAhead.delete(message.id)) return;
+  if (what.ahead) offeredAhead.add(message.id);
   const group = groupById(groupId);
   // A thief with a removed member's device must not be able to ring anyone.
-  if (!message || message.after_removal) return;
+  if (message.after_removal) return;
   const line = `${nameOf(group, message.sender)}: ${gist(message.content)}`;
   if (message.content.urgent) {
     change({ alerts: [...state.alerts, { group: groupId, message }].slice(-MOST_ALERTS) });

@@ -42,7 +42,7 @@ test("a lost device is removed from every group, and what it sent since is set a
   await medic.reads("Everyone to the pier");
 
   await mesh.heal();
-  await base.sees("Sent after Radio was removed");
+  await base.sees("Perhaps sent after Radio was removed");
   assert.equal(await base.text("Everyone to the pier").count(), 0, "neither shown nor an alarm");
   await medic.openGroup("Medical");
   await medic.sees("Base removed Radio.");

@@ -200,6 +200,19 @@ pub enum Happening {
     Deleted,
 }
 
+impl Happening {
+    /// The message that it brings, in its turn or not.
+    pub fn message(&self) -> Option<&Message> {
+        match self {
+            Happening::Shown(message)
+            | Happening::Ahead(message)
+            | Happening::Late(message)
+            | Happening::Accepted(message) => Some(message),
+            _ => None,
+        }
+    }
+}
+
 /// Two different messages that one sender signed under one number, which no honest node does.
 /// Each member was shown only the one that reached it first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

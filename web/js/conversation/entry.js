@@ -8,7 +8,7 @@ import { hue } from "../widgets/avatar.js";
 import { Icon, IconButton } from "../widgets/icon.js";
 import { gist, messageOf, notice } from "../words/entries.js";
 import { deliveryMark, hasSeat } from "../words/network.js";
-import { isMe, nameOf, who } from "../words/people.js";
+import { isMe, nameOf, who, whom } from "../words/people.js";
 import { coordinates, wayTo } from "../words/position.js";
 import { ago, count, sentAt } from "../words/text.js";
 
@@ -20,11 +20,12 @@ export class Entry extends Component {
 
   render(props) {
     this.drawn = looks(props);
-    const { entry, group, continues, startsUnread, found } = props;
+    const { entry, group, continues, followsGap, startsUnread, found } = props;
     const message = messageOf(entry);
     return html`
       <li data-place=${entry.place} class=${classes({ continues, found })}>
         ${startsUnread && html`<p class="divider">New</p>`}
+        ${followsGap && html`<p class="gap"><${Icon} name="warning" />An earlier message from ${whom(group, message.sender)} is missing.</p>`}
         ${message ? html`<${Message} message=${message} ...${props} />` : html`<p class="notice">${notice(group, entry)}</p>`}
       </li>
     `;
@@ -32,7 +33,7 @@ export class Entry extends Component {
 }
 
 /** All that can change in how an entry looks. What a message says never does. */
-function looks({ group, entry, continues, startsUnread, found }) {
+function looks({ group, entry, continues, followsGap, startsUnread, found }) {
   const message = messageOf(entry);
   if (!message) return notice(group, entry);
   const { quoted, delivery } = entry;
@@ -45,6 +46,7 @@ function looks({ group, entry, continues, startsUnread, found }) {
     new Date().getDate(),
     hasSeat(group),
     continues,
+    followsGap,
     startsUnread,
     found,
   ].join();
@@ -74,8 +76,8 @@ function Message({ group, entry, message, continues, onReply, onShow }) {
         ${
           after_removal
             ? html`<p>
-                Sent after ${nameOf(group, sender)} was removed, perhaps by someone else. Open it to
-                read.
+                Perhaps sent after ${nameOf(group, sender)} was removed or left, and by someone
+                else. Open it to read.
               </p>`
             : html`
                 ${content.reply_to && html`<${Quote} group=${group} quoted=${entry.quoted} onShow=${onShow} />`}
@@ -84,7 +86,7 @@ function Message({ group, entry, message, continues, onReply, onShow }) {
               `
         }
         <p class="meta">
-          ${entry.late && html`<span class="tag">Arrived late</span>`}
+          ${(entry.late || entry.what.late) && html`<span class="tag">Arrived late</span>`}
           ${message.left_out > 0 && html`<span class="tag">Not sent to ${count(message.left_out, "member")}</span>`}
           <span>${sentAt(message.sent_at_unix_s)}</span>
           ${mark && html`<span class="mark"><${Icon} name=${mark.icon} />${mark.short}</span>`}
@@ -100,7 +102,7 @@ function Quote({ group, quoted, onShow }) {
   return html`
     <button class="quote lines" tabindex="-1" onClick=${() => onShow(quoted.id)}>
       <b>${who(group, quoted.sender)}</b>
-      <span>${quoted.after_removal ? "Sent after their removal" : gist(quoted.content)}</span>
+      <span>${quoted.after_removal ? "From a former member" : gist(quoted.content)}</span>
     </button>
   `;
 }

@@ -137,12 +137,16 @@ export class Timeline extends Component {
       each.place !== this.firstUnread &&
       messageOf(each) &&
       messageOf(each).sender === messageOf(previous)?.sender;
+    // One mark does for a row of messages from one sender.
+    const followsGap = (each, previous) =>
+      Boolean(each.what.ahead) && each.what.ahead.sender !== previous?.what.ahead?.sender;
     const entry = (each, index) => html`
       <${Entry}
         key=${each.place}
         group=${group}
         entry=${each}
         continues=${continues(each, page.entries[index - 1])}
+        followsGap=${followsGap(each, page.entries[index - 1])}
         startsUnread=${each.place === this.firstUnread}
         found=${found && messageOf(each)?.id === found}
         onReply=${onReply}

@@ -28,7 +28,7 @@ function MessageDialog({ groupId, entry, onReply, onShow }) {
   };
   return html`
     <${Dialog} title="From ${whom(group, sender)}">
-      ${after_removal && html`<p class="problem">Whoever removed the sender had not seen this message. If the device was lost, someone else may have written it.</p>`}
+      ${after_removal && html`<p class="problem">The sender is no longer a member, and no member has vouched that this message came before that. If the device was lost, someone else may have written it.</p>`}
       <p class="quoted-in-full" dir="auto" tabindex="0">${content.text || gist(content)}</p>
       ${entry.delivery && html`<${Delivery} group=${group} known=${entry.delivery} />`}
       <dl>
@@ -45,6 +45,21 @@ function MessageDialog({ groupId, entry, onReply, onShow }) {
             <dd>
               ${count(message.left_out, "member")} can't read it. They may have joined since it was
               written, or the sender may have left them out on purpose.
+            </dd>`
+        }
+        ${
+          entry.what.ahead &&
+          html`<dt>An earlier message is missing</dt>
+            <dd>
+              No one in reach has it, and it may change what this one means. If it comes, it will
+              appear above this one.
+            </dd>`
+        }
+        ${
+          entry.what.late &&
+          html`<dt>Out of order</dt>
+            <dd>
+              It came after later ones, because the sender's device was restored from a backup.
             </dd>`
         }
         ${

@@ -4,6 +4,7 @@
 // nothing that can drift, and reconnecting is the same as starting.
 
 import { change, onChange, state } from "../state.js";
+import { messageOf } from "../words/entries.js";
 import { api, coalesced, request, sleep } from "./api.js";
 
 const RECONNECT_MS = 1000;
@@ -64,8 +65,7 @@ export async function followNode(onEvent) {
       for await (const { id, data } of serverSentEvents(stream)) {
         cursor = id;
         const event = JSON.parse(data);
-        const { shown, accepted, delivery } = event.what;
-        groupsChanged ||= !(shown || accepted || delivery);
+        groupsChanged ||= !(messageOf(event) || event.what.delivery);
         onEvent(event);
         refresh();
       }

@@ -94,7 +94,7 @@ function Result({ group, entry, word, onPick }) {
         <span class="lines">
           <small
             ><b>${who(group, sender)}</b> ·
-            ${after_removal ? "after their removal" : sentAt(sent_at_unix_s)}</small
+            ${after_removal ? "a former member" : sentAt(sent_at_unix_s)}</small
           >
           <span class="excerpt" dir="auto">${excerpt}</span>
         </span>

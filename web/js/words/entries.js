@@ -8,7 +8,7 @@ import { isolated } from "./text.js";
 const GIST_LENGTH = 160;
 
 /** The message that an entry holds, or undefined if it is a notice. */
-export const messageOf = ({ what }) => what.shown ?? what.accepted;
+export const messageOf = ({ what }) => what.shown ?? what.ahead ?? what.late ?? what.accepted;
 
 /** The start of what a message says. */
 export function gist({ text, position }) {
@@ -34,7 +34,10 @@ function twinsSentence(group, { sender, contents }) {
   return `${who(group, sender)} told members different things: some were shown ${one}, and others ${other}.`;
 }
 
-export function notice(group, { what: { seat, standing, named, update, twins }, also }) {
+export function notice(group, { what, also }) {
+  const { seat, standing, named, update, twins, unreadable } = what;
+  if (unreadable)
+    return `${who(group, unreadable)} sent a message that can't be opened. Their device is faulty, or has been tampered with.`;
   if (twins) return twinsSentence(group, twins);
   if (seat) return seatSentence(group, seat, also);
   if (standing) return STANDINGS[standing];
@@ -47,7 +50,7 @@ export function notice(group, { what: { seat, standing, named, update, twins }, 
 export function preview(group, entry) {
   const message = messageOf(entry);
   if (!message) return notice(group, entry);
-  if (message.after_removal) return "A message from a removed member";
+  if (message.after_removal) return "A message from a former member";
   const unsent = isMe(message.sender) && entry.delivery?.state === "unsent";
   return `${unsent ? "Not sent" : who(group, message.sender)}: ${gist(message.content)}`;
 }

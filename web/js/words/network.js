@@ -33,8 +33,8 @@ export function lastHeard({ last_heard_ms_ago: ms, in_reach }) {
 /** Why the send gate is shut: a few words for a message, and a sentence. */
 export const WAITING = {
   listening: {
-    short: "checking for news",
-    long: "This device has just started, and checks the group for news before it sends.",
+    short: "for another member",
+    long: "This device has just started, and has to hear another member before it sends, in case someone has been removed. If the others are gone for good, remove them.",
   },
   joining: {
     short: "no keys yet",
@@ -73,7 +73,7 @@ export function deliveryMark(group, { state, holders }) {
   const long =
     group.members.length < 3
       ? "A message is called saved once two others hold it, and this group is too small for that."
-      : "It will be saved once two others hold it and all that you sent before it.";
+      : "It will be saved once two others hold it.";
   return { icon: "check", short: `Held by ${listOf(group, holders, 2)}`, long };
 }
 

@@ -72,12 +72,9 @@ async fn export(
 
 impl Format {
     fn write(self, entry: &Entry, names: &Names) -> Option<String> {
-        match (self, &entry.what) {
-            (Format::Json, _) => Some(serde_json::to_string(entry).ok()? + "\n"),
-            (Format::Text, Happening::Shown(message) | Happening::Accepted(message)) => {
-                Some(paragraph(entry, message, names))
-            }
-            (Format::Text, _) => None,
+        match self {
+            Format::Json => Some(serde_json::to_string(entry).ok()? + "\n"),
+            Format::Text => Some(paragraph(entry, entry.what.message()?, names)),
         }
     }
 }
@@ -92,7 +89,8 @@ fn paragraph(entry: &Entry, message: &Message, names: &Names) -> String {
     let state = entry.delivery.as_ref().map(|delivery| delivery.state);
     let flags = [
         (content.urgent, " [urgent]"),
-        (message.after_removal, " [sent after the sender's removal]"),
+        (matches!(entry.what, Happening::Ahead(_)), " [an earlier message is missing]"),
+        (message.after_removal, " [perhaps sent after the sender's removal]"),
         (message.left_out > 0, " [not sent to all members]"),
         (matches!(state, Some(DeliveryState::Waiting(_) | DeliveryState::Unsent)), " [not sent]"),
     ];

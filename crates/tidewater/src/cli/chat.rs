@@ -1,6 +1,6 @@
 //! Sending and reading messages at the command line.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, bail};
 use tidewater_core::{
@@ -54,10 +54,19 @@ pub fn events(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
 }
 
 pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
-    let mut names = Names::default();
+    let (mut names, mut ahead) = (Names::default(), HashSet::new());
     each_event(args, client, |event| {
         let (sender, line) = match &event.what {
+            Happening::Shown(it) | Happening::Accepted(it) if ahead.remove(&it.id) => {
+                (it.sender, format!("(again, now in its turn) {}", describe(it)))
+            }
             Happening::Shown(it) | Happening::Accepted(it) => (it.sender, describe(it)),
+            Happening::Ahead(it) => {
+                ahead.insert(it.id);
+                (it.sender, format!("(AN EARLIER MESSAGE IS MISSING) {}", describe(it)))
+            }
+            Happening::Late(it) => (it.sender, format!("(OUT OF ORDER) {}", describe(it))),
+            Happening::Unreadable(sender) => (*sender, "(A MESSAGE THAT CAN'T BE OPENED)".into()),
             Happening::Twins(twins) => (twins.sender, describe_twins(twins)),
             other => {
                 if matches!(other, Happening::Named(_)) {
@@ -107,7 +116,7 @@ fn each_event(
 fn describe(message: &Message) -> String {
     let Content { text, reply_to, position, urgent, .. } = &message.content;
     let mut parts = Vec::new();
-    parts.extend(message.after_removal.then(|| "(SENT AFTER THEIR REMOVAL)".to_owned()));
+    parts.extend(message.after_removal.then(|| "(PERHAPS SENT AFTER THEIR REMOVAL)".to_owned()));
     let left_out = message.left_out;
     parts.extend((left_out > 0).then(|| format!("(not sent to {left_out} of the members)")));
     parts.extend(urgent.then(|| "(URGENT)".to_owned()));

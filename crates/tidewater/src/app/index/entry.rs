@@ -21,7 +21,8 @@ pub struct Entry {
     /// Counts the entries of all conversations in the order in which this node got them.
     pub arrival: i64,
     /// The event behind it. An update has an entry only if it was refused or had to be applied
-    /// again, and that entry holds the latest report.
+    /// again, and that entry holds the latest report. A message that was offered `ahead` keeps its
+    /// entry, which holds the `shown` event once the missing ones have come.
     pub what: Happening,
     /// Whether it is another's message that the user has not seen.
     pub unread: bool,
@@ -53,10 +54,7 @@ fn read(row: &Row<'_>) -> Result<Entry> {
         unread: row.get(3)?,
         late: row.get(4)?,
         delivery: row.get::<_, Option<Stored<_>>>(5)?.map(|stored| stored.0),
-        quoted: match row.get(6)? {
-            Some(Stored(Happening::Shown(message) | Happening::Accepted(message))) => Some(message),
-            _ => None,
-        },
+        quoted: row.get::<_, Option<Stored<Happening>>>(6)?.and_then(|it| it.0.message().cloned()),
         also: row.get::<_, Stored<_>>(7)?.0,
     })
 }

@@ -8,6 +8,7 @@ mod place;
 mod read_marks;
 mod record;
 mod search;
+mod send_order;
 #[cfg(test)]
 pub mod tests;
 mod window;

@@ -6,7 +6,7 @@ use tidewater_core::{
 };
 use tidewater_store::rusqlite::{Connection, OptionalExtension, Result, params};
 
-use super::{Entry, Place, entry::stored, read_marks, search, window};
+use super::{Entry, Place, entry::stored, place::turn, read_marks, search, send_order, window};
 
 pub(super) fn events(db: &Connection, events: &[Event]) -> Result<()> {
     for event in events {
@@ -37,32 +37,36 @@ pub(super) fn events(db: &Connection, events: &[Event]) -> Result<()> {
 }
 
 fn message(db: &Connection, event: &Event, message: &Message, unread: bool) -> Result<()> {
-    let (place, content) = (Place::of(message), &message.content);
+    let (what, content) = (stored(&event.what), &message.content);
+    let was_ahead = db
+        .prepare_cached("UPDATE entry SET what = ? WHERE id = ? AND grp = ?")?
+        .execute(params![what, message.id.0, event.group.0])?
+        > 0;
+    if was_ahead {
+        return Ok(());
+    }
+    let place = send_order::make_room(db, event.group, message)?;
     let late = unread && read_marks::is_late(db, event.group, place)?;
     // A thief with a removed member's device does not get to raise the alarm.
     let urgent = content.urgent && !message.after_removal;
     let reply_to = content.reply_to.map(|id| id.0);
-    let what = stored(&event.what);
-    let inserted = db
-        .prepare_cached(
-            "INSERT OR IGNORE INTO entry (grp, place, id, unread, late, urgent, reply_to, what)
-            VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
-        )?
-        .execute(params![
-            event.group.0,
-            place,
-            message.id.0,
-            unread,
-            late,
-            urgent,
-            reply_to,
-            what
-        ])?;
-    if inserted > 0 {
-        search::add(db, db.last_insert_rowid(), &content.text)?;
-        read_marks::count_unread(db, event.group, unread.into())?;
-    }
-    Ok(())
+    db.prepare_cached(
+        "INSERT INTO entry (grp, place, id, turn, unread, late, urgent, reply_to, what)
+        VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
+    )?
+    .execute(params![
+        event.group.0,
+        place,
+        message.id.0,
+        turn(message),
+        unread,
+        late,
+        urgent,
+        reply_to,
+        what
+    ])?;
+    search::add(db, db.last_insert_rowid(), &content.text)?;
+    read_marks::count_unread(db, event.group, unread.into())
 }
 
 /// Adding three hundred people makes one notice. Each removal keeps its own.

@@ -10,6 +10,7 @@ CREATE TABLE entry (
     grp      BLOB NOT NULL,
     place    BLOB NOT NULL,
     id       BLOB,              -- a message's or an update's
+    turn     BLOB,              -- a message's sender, and where it comes in their send order
     unread   INTEGER NOT NULL DEFAULT 0,
     late     INTEGER NOT NULL DEFAULT 0,
     urgent   INTEGER NOT NULL DEFAULT 0,
@@ -20,6 +21,7 @@ CREATE TABLE entry (
 );
 CREATE UNIQUE INDEX in_order ON entry (grp, place);
 CREATE UNIQUE INDEX by_id ON entry (id, grp);
+CREATE INDEX in_send_order ON entry (grp, turn) WHERE turn IS NOT NULL;
 CREATE INDEX unread_on_time ON entry (grp, place) WHERE unread AND NOT late;
 CREATE INDEX unread_late ON entry (grp, place) WHERE unread AND late;
 CREATE INDEX unread_urgent ON entry (grp) WHERE unread AND urgent;

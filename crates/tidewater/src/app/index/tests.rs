@@ -14,7 +14,7 @@ pub fn message(sender: u8, clock: u64, text: &str) -> Message {
         clock,
         // Wall clocks that run backwards, which must change nothing.
         sent_at_unix_s: u64::MAX - clock,
-        steady_unix_s: u64::MAX - clock,
+        steady_unix_s: u64::MAX,
         after_removal: false,
         left_out: 0,
     }
@@ -67,9 +67,8 @@ impl Fixture {
 
 fn texts(entries: &[Entry]) -> Vec<String> {
     let text = |entry: &Entry| match &entry.what {
-        Happening::Shown(message) | Happening::Accepted(message) => message.content.text.clone(),
         Happening::Named(name) => name.clone(),
-        other => panic!("{other:?} has no text"),
+        other => other.message().expect("it has a text").content.text.clone(),
     };
     entries.iter().map(text).collect()
 }
@@ -231,4 +230,35 @@ fn search_goes_on_from_its_last_result_and_stays_in_its_group() {
     let second = fixture.index.search(GROUP, &search).unwrap();
     assert_eq!((first.more, second.more), (true, false));
     assert_eq!(texts(&second.entries), ["fuel 0"]);
+}
+
+#[test]
+fn a_message_that_was_ahead_loses_its_mark_when_the_missing_one_takes_its_place_above_it() {
+    let second = message(1, 7, "second");
+    let mut fixture = Fixture::with([Happening::Ahead(second.clone())]);
+    assert_eq!(fixture.end().entries[0].what, Happening::Ahead(second.clone()));
+    fixture.see(&fixture.end(), 0);
+    fixture.add([shown(1, 2, "first"), Happening::Shown(second.clone())]);
+
+    let entries = fixture.end().entries;
+    assert_eq!(texts(&entries), ["first", "second"]);
+    assert_eq!(entries[1].what, Happening::Shown(second));
+    assert_eq!((fixture.unread_and_late(), fixture.find("second").len()), ((1, 1), 1));
+}
+
+#[test]
+fn a_sender_who_has_lost_its_disk_is_listed_in_send_order_whatever_the_order_of_arrival() {
+    let written = |(steady_unix_s, clock, text)| {
+        Happening::Shown(Message { steady_unix_s, ..message(1, clock, text) })
+    };
+    let mut all = [(100, 5, "a"), (100, 40, "c"), (200, 1, "d"), (200, 2, "e"), (300, 50, "g")]
+        .map(written)
+        .to_vec();
+    all.extend([shown(2, 20, "b"), shown(2, 45, "f")]);
+    for stride in 1..all.len() {
+        for first in 0..all.len() {
+            let arrivals = (0..all.len()).map(|n| all[(first + n * stride) % all.len()].clone());
+            assert_eq!(texts(&Fixture::with(arrivals).end().entries).concat(), "abcdefg");
+        }
+    }
 }
