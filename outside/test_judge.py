@@ -79,7 +79,7 @@ class Story:
     def message(self, id_, height, readers):
         self.call(f"send {id_}", "send", {"id": id_}, body={"text": id_, "retry_key": id_})
         message = {"id": id_, "sender": A, "content": {"text": id_}, "clock": len(self.entries),
-                   "epoch": epoch(height), "after_removal": False, "left_out": 0}
+                   "epoch": epoch(height), "steady_unix_s": 1, "after_removal": False, "left_out": 0}
         self.event(0, "accepted", message, f"accepted {id_}")
         for reader in readers:
             self.event(reader, "shown", message, f"{id_} at {reader}")
@@ -103,7 +103,7 @@ class Story:
         self.add("file", "index", node=1, name="conversations.db", found=[])
         self.add("lost_index", "lost index", node=1, files=["conversations.db"])
         self.add("old_removal", "old removal", agreed=True, read=True, leaked=False)
-        self.add("death", "death", before="sent", after="saved", first="sent")
+        self.add("death", "death", before="saved", after="saved", first="sent")
         self.add("waiting_removal", "waiting removal", read=True, stayed=True)
         self.add("wire", "wire", largest=1200, found=[])
         self.add("exchange", "chain", node=1, trouble="chain", agreed=True, seconds=2, read=True)
@@ -262,7 +262,6 @@ TAMPERINGS = {
     16: {"a restored node writes to the removed": restore_and_write_to_the_removed},
     17: {"a member is marked": lambda s: s.body("m1 at 1").update(after_removal=True)},
     18: {
-        "an earlier one is not saved": lambda s: s.body("saved m1").update(state="sent"),
         "saved is taken back": lambda s: s.event(0, "delivery", {**s.body("saved m3"), "state": "sent"}),
     },
     19: {
@@ -358,7 +357,7 @@ TAMPERINGS = {
         "the removed reads it": lambda s: s["old removal"].update(leaked=True),
     },
     41: {
-        "saved too soon": lambda s: s["death"].update(before="saved"),
+        "held up by the dead": lambda s: s["death"].update(before="sent"),
         "held up for good": lambda s: s["death"].update(after="sent"),
         "saved with one holder": lambda s: s["death"].update(first="saved"),
     },

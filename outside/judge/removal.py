@@ -11,7 +11,8 @@ IN_REACH_S = 10
 
 def removed_members_are_shut_out(history):
     """What a node seals after it knows of a removal neither lists nor reaches the removed"""
-    shown = {(node, event.body["id"]) for node, _, event in history.events("shown")}
+    shown = {(node, event.body["id"])
+             for kind in ("shown", "ahead", "late") for node, _, event in history.events(kind)}
     withdrawn = {(call["node"], call["group"], *call["people"]) for call in history.calls("withdraw")}
     for (node, life), log in history.logs.items():
         for id_, epoch, removed in _sealings(log):

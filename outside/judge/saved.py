@@ -1,7 +1,5 @@
 """The first promise: what "saved" means, and that nothing saved or accepted is lost."""
 
-from collections import defaultdict
-
 from .reach import could_have_reached
 
 
@@ -52,16 +50,11 @@ def accepted_messages_end_well(history):
         yield fine, f"the last word on {message} is {message.state}"
 
 
-def saved_covers_earlier_messages(history):
-    """"Saved" is final, and holds for all that the sender sent before in that group"""
-    behind = defaultdict(list)
+def saved_is_final(history):
+    """"Saved" is never taken back"""
     for message in history.by_id.values():
-        earlier = behind[message.node, message.life, message.group]
         if message.saved:
             yield message.state == "saved", f"{message} went from saved to {message.state}"
-            yield not earlier, f"{message} is saved, but not the earlier {earlier and earlier[0]}"
-        elif message.state == "sent" and len(history.rosters.get(message.epoch, ())) >= 3:
-            earlier.append(message)
 
 
 def own_messages_come_back(history):

@@ -37,10 +37,10 @@ def a_removal_from_a_backup_undoes_nothing(history):
         yield not story["leaked"], "someone who had been removed read it"
 
 
-def the_dead_hold_up_saving_until_removed(history):
-    """A message with one holder keeps the next from being saved, until the dead member is removed"""
+def the_dead_do_not_hold_up_saving(history):
+    """A message with one holder is not saved, and does not keep the next from being saved"""
     for story in history.of("death"):
-        yield story["before"] == "sent", f"the next was {story['before']} before the removal"
+        yield story["before"] == "saved", f"the next was {story['before']} before the removal"
         yield story["after"] == "saved", f"the next was {story['after']} after the removal"
         yield story["first"] == "sent", f"the message with one holder is {story['first']}"
 

@@ -30,4 +30,4 @@ def _conversation(get, group):
             break
         entries = earlier + entries
     return [body["id"] for entry in entries for kind, body in entry["what"].items()
-            if kind in ("shown", "accepted")]
+            if kind in ("shown", "ahead", "late", "accepted")]

@@ -72,6 +72,7 @@ class Asides:
 
         wait(lambda: second in holder.node.shown and second in joiner.node.shown)
         time.sleep(RECEIPTS_S)
+        wait(lambda: state(second) == "saved")
         before = state(second)
         _remove(sender, group, dead)
         wait(lambda: state(second) == "saved")
