@@ -1,18 +1,26 @@
 //! `tidewater-drill FILE --out DIR`.
 
-use std::{fs, path::PathBuf, process};
+use std::{
+    fs,
+    ops::Range,
+    panic::{self, AssertUnwindSafe},
+    path::PathBuf,
+    process,
+};
 
 use anyhow::{Context, Result};
 use clap::Args;
 use tidewater_drill::{
+    GroupIndex,
     director::{HISTORY_FILE, Log},
     processes::{Cluster, Heard, Options, Run},
     scenario::{NodeSet, Scenario},
-    sim,
+    sim::{self, Focus, Trace},
 };
 
 use super::{judge, progress::Progress};
 
+const TRACING: &str = "Tracing";
 const MANY_MACHINES: &str = "Many machines";
 
 #[derive(Args)]
@@ -28,6 +36,18 @@ pub struct Play {
     /// Overrides the file's seed.
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// Writes what these nodes do and suffer to trace.txt, in the folder of --out.
+    #[arg(long, value_name = "SET", requires = "simulated", help_heading = TRACING)]
+    trace: Option<NodeSet>,
+    /// Leaves out what is only about other groups. The first group is 0.
+    #[arg(long, value_name = "N", requires = "trace", help_heading = TRACING)]
+    group: Option<GroupIndex>,
+    /// Only these seconds of the load, such as 12..14.5, or ..0 for the set-up.
+    #[arg(long, value_name = "FROM..TO", value_parser = seconds, default_value = "0..", help_heading = TRACING)]
+    seconds: Range<f64>,
+    /// Adds each frame, and what became of each datagram.
+    #[arg(long, requires = "trace", help_heading = TRACING)]
+    wire: bool,
     /// The folder for the nodes' disks and logs [default: nodes, in the folder of --out].
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
@@ -60,8 +80,11 @@ impl Play {
         for report in ["report.json", "report.html"] {
             fs::remove_file(self.out.join(report)).ok();
         }
-        let history =
-            if self.simulated { Some(self.simulate(&scenario)?) } else { self.launch(&scenario)? };
+        let history = match &self.trace {
+            Some(nodes) => Some(self.follow(&scenario, nodes.clone())?),
+            None if self.simulated => Some(self.simulate(&scenario)?),
+            None => self.launch(&scenario)?,
+        };
         let Some(history) = history else {
             println!("This machine's part is done. Machine 0 gives the verdict.");
             return Ok(true);
@@ -75,6 +98,16 @@ impl Play {
         let (log, _) = sim::run(scenario, Log::create(&history)?, |line| progress.show(line))?;
         log.close()?;
         Ok(history)
+    }
+
+    /// The trace is written also if the run fails or panics, when it is wanted most.
+    fn follow(&self, scenario: &Scenario, nodes: NodeSet) -> Result<PathBuf> {
+        let Play { group, wire, .. } = *self;
+        let trace = Trace::new(Focus { nodes, group, seconds: self.seconds.clone(), wire });
+        let run = AssertUnwindSafe(|| self.simulate(scenario));
+        let ran = trace.follow(|| panic::catch_unwind(run));
+        fs::write(self.out.join("trace.txt"), trace.to_string())?;
+        ran.unwrap_or_else(|panic| panic::resume_unwind(panic))
     }
 
     fn launch(&self, scenario: &Scenario) -> Result<Option<PathBuf>> {
@@ -102,4 +135,10 @@ impl Play {
         })?;
         run.play(scenario, &options, |line| progress.show(line))
     }
+}
+
+fn seconds(text: &str) -> Result<Range<f64>> {
+    let (from, to) = text.split_once("..").context("expected a range, such as 12..14.5")?;
+    let or = |end: &str, open: f64| if end.is_empty() { Ok(open) } else { end.parse() };
+    Ok(or(from, f64::NEG_INFINITY)?..or(to, f64::INFINITY)?)
 }

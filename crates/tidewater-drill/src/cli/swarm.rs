@@ -65,9 +65,9 @@ impl Swarm {
     }
 }
 
-/// How a seed failed, and what a longer wait made of it.
+/// How a seed failed, what a longer wait made of it, and on what network.
 fn headline(seed: u64, trial: &Trial) -> String {
     let kinds: Vec<&str> = trial.failures.iter().map(|failure| failure.kind.as_str()).collect();
     let outlook = trial.outlook.as_ref().map(|outlook| format!(" ({outlook})"));
-    format!("seed {seed}: {}{}", kinds.join(", "), outlook.unwrap_or_default())
+    format!("seed {seed}: {}{} | {}", kinds.join(", "), outlook.unwrap_or_default(), trial.traits)
 }

@@ -52,8 +52,9 @@ impl Channels {
     /// Takes a flight through the next channel on its way. Flights must come in order of time.
     pub fn cross(&mut self, mut flight: Flight) -> Option<Flight> {
         let Stage::Channels { ahead, lost } = &mut flight.stage else { return Some(flight) };
-        let Channel { keys, queue } = self.get(ahead.pop_front()?)?;
-        flight.at = queue.admit(flight.at, &flight.datagram, keys)?;
+        let id = ahead.pop_front()?;
+        let Channel { keys, queue } = self.get(id)?;
+        flight.at = queue.admit(flight.at, &flight.datagram, keys, format_args!("{id:?}"))?;
         if ahead.is_empty() {
             flight.stage = (!*lost).then_some(Stage::Downlink)?;
         }

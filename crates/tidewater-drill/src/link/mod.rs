@@ -19,7 +19,7 @@ mod radio;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, fmt};
 
 pub use address::{Address, Addresses};
 pub(crate) use address::{private_ip, private_node};
@@ -49,6 +49,14 @@ pub struct Datagram {
 }
 
 impl Datagram {
+    /// Says in a trace what became of it. Its last two bytes tell it from the others.
+    pub(crate) fn trace(&self, at: Micros, fate: impl fmt::Display) {
+        let (n, to, len) = (self.from.node, self.to.node, self.bytes.len());
+        let mark = self.bytes.last_chunk().map_or(0, |last| u16::from_be_bytes(*last));
+        let to = format_args!("n{to}");
+        tracing::trace!(n, t = at, to, "datagram {mark:04x} of {len} bytes {fate}");
+    }
+
     fn air_bytes(&self) -> u64 {
         self.bytes.len() as u64 + HEADER_BYTES
     }

@@ -1,5 +1,7 @@
 //! Caps on bandwidth.
 
+use std::fmt::Display;
+
 use super::Datagram;
 use crate::{
     scenario::ChannelKeys,
@@ -18,18 +20,21 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    /// When the datagram reaches the other end, or none if the queue is full.
+    /// When the datagram reaches the other end, or none if the queue is full. A trace calls the
+    /// queue by `name`.
     pub fn admit(
         &mut self,
         now: Micros,
         datagram: &Datagram,
         keys: &ChannelKeys,
+        name: impl Display,
     ) -> Option<Micros> {
         let turn_ns = keys.packet_us * 1e3 + datagram.air_bytes() as f64 * 8e6 / keys.kbit_s;
         self.offered_ns += turn_ns as u64;
         let starts_ns = self.busy_until_ns.max(now * 1000);
         let longest_wait = time::from_millis(keys.queue_ms.unwrap_or(DEFAULT_QUEUE_MS));
         if starts_ns > (now + longest_wait) * 1000 {
+            datagram.trace(now, format_args!("is dropped by the full queue of {name}"));
             return None;
         }
         self.busy_until_ns = starts_ns + turn_ns as u64;

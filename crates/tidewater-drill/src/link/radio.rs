@@ -64,6 +64,7 @@ impl Radio {
     ) {
         self.air.bytes += datagram.air_bytes();
         self.air.datagrams += 1;
+        datagram.trace(now, "is sent");
         self.launch(now, links, datagram, flights);
     }
 
@@ -78,10 +79,11 @@ impl Radio {
     /// time.
     pub fn receive(&mut self, links: &Conditions, flight: Flight) -> Option<Flight> {
         if links.blocks(flight.datagram.from.node, flight.datagram.to.node) {
+            flight.datagram.trace(flight.at, "is cut off");
             return None;
         }
         let at = match links.node_cap() {
-            Some(cap) => self.downlink.admit(flight.at, &flight.datagram, &cap)?,
+            Some(cap) => self.downlink.admit(flight.at, &flight.datagram, &cap, "its receiver")?,
             None => flight.at,
         };
         Some(Flight { at, stage: Stage::Arrived, ..flight })
@@ -96,25 +98,32 @@ impl Radio {
     ) {
         let (from, to) = (datagram.from.node, datagram.to.node);
         if links.keeps_back(from, to) {
+            datagram.trace(now, "is kept back by a hold");
             self.kept_back.push(datagram);
             return;
         }
         let path = links.path(from, to);
         if path.keys.mtu.is_some_and(|mtu| datagram.bytes.len() > mtu) {
-            return;
+            return datagram.trace(now, "is over the MTU");
         }
         // The sender can't know that nobody hears it, so even a doomed datagram takes its turn.
-        let leaves =
-            links.node_cap().map_or(Some(now), |cap| self.uplink.admit(now, &datagram, &cap));
+        let leaves = links
+            .node_cap()
+            .map_or(Some(now), |cap| self.uplink.admit(now, &datagram, &cap, "its sender"));
         let Some(leaves) = leaves else { return };
         if path.cut || links.blocks(from, to) {
+            datagram.trace(now, "is cut off");
             let stage = |air| Stage::Channels { ahead: [air].into(), lost: true };
             let doomed = links.air_of(from).map(stage);
             flights.extend(doomed.map(|stage| self.fly(leaves, &path.keys, stage, datagram)));
             return;
         }
-        let stage = match (self.loses(to, &path.keys), path.channels) {
-            (lost, ahead) if !ahead.is_empty() => Stage::Channels { ahead, lost },
+        let lost = self.loses(to, &path.keys);
+        if lost {
+            datagram.trace(now, "is lost");
+        }
+        let stage = match (lost, path.channels) {
+            (_, ahead) if !ahead.is_empty() => Stage::Channels { ahead, lost },
             (true, _) => return,
             (false, _) => Stage::Downlink,
         };

@@ -15,6 +15,7 @@ use super::{
     memory::Memory,
     process::{self, Process},
     processor::{self, Hardware, Processor},
+    trace,
 };
 use crate::{
     NodeIndex, chance,
@@ -281,10 +282,15 @@ impl Host {
             Some(flight) if flight.at > at => {
                 self.arrivals.push(flight.at, Arrival::Flight(flight))
             }
-            Some(Flight { datagram: Datagram { from, to, bytes }, .. }) if to == self.address => {
-                self.take(at, Input::Received(socket(links, from), bytes));
+            Some(Flight { datagram, .. }) if datagram.to != self.address => {
+                datagram.trace(at, "finds nobody at an old address");
             }
-            _ => {}
+            Some(Flight { datagram, .. }) => {
+                let is_full = self.waiting_datagrams >= SOCKET_DATAGRAMS;
+                datagram.trace(at, if is_full { "finds the socket full" } else { "arrives" });
+                self.take(at, Input::Received(socket(links, datagram.from), datagram.bytes));
+            }
+            None => {}
         }
     }
 
@@ -447,13 +453,14 @@ impl Host {
         if let Seen::Event(event, _) = &seen {
             self.cursor = event.cursor;
         }
-        self.output.observations.push(Observation { at, node: self.address.node, seen });
+        let observation = Observation { at, node: self.address.node, seen };
+        trace::observation(&observation);
+        self.output.observations.push(observation);
     }
 
     /// At the highest level, so that it shows whichever level is asked for.
     fn span(&self, at: Micros) -> tracing::Span {
-        let t = format_args!("{}.{:06}", at / 1_000_000, at % 1_000_000);
-        tracing::error_span!("node", n = self.address.node, t)
+        tracing::error_span!("node", n = self.address.node, t = at)
     }
 }
 

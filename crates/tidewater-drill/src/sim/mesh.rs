@@ -14,6 +14,7 @@ use super::{
     Hardware, SimDisk, Tapped,
     host::{Arrival, Host, Input, PORT},
     processor::Processor,
+    trace,
 };
 use crate::{
     NodeIndex,
@@ -246,6 +247,7 @@ impl Runner for Mesh {
 
     fn change_links(&mut self, fault: &LinkFault) {
         self.links.apply(fault);
+        trace::link_fault(self.now, fault);
         if let LinkFault::EndSetUp = fault {
             self.set_up_until = self.now;
             self.hosts.iter_mut().for_each(|host| host.processor = Processor::new(self.hardware));

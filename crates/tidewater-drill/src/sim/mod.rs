@@ -11,6 +11,7 @@ mod mesh;
 mod process;
 mod processor;
 mod script;
+mod trace;
 
 use std::fmt::Display;
 
@@ -22,6 +23,7 @@ pub use process::SYNC_TIME;
 pub use processor::Hardware;
 pub use script::Script;
 use tidewater_verdict::history::{Entry, Mode};
+pub use trace::{Focus, Trace};
 use tracing_subscriber::EnvFilter;
 
 use crate::{

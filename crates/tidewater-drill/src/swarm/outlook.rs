@@ -20,8 +20,10 @@ pub enum Outlook {
         /// When the last disagreement ended, in the quiet.
         right_after_ms: f64,
     },
-    /// These clauses were still broken.
+    /// These clauses were still broken, and each says that something has yet to happen.
     Stuck(BTreeSet<Clause>),
+    /// These were broken in a way that no wait can mend.
+    Wrong(BTreeSet<Clause>),
 }
 
 impl Outlook {
@@ -32,13 +34,23 @@ impl Outlook {
 
     /// Reads the report of a prolonged run.
     pub(super) fn of(report: &Report) -> Outlook {
+        use Clause::*;
         let agreed = report.diagnostics.agreed_for_good_ms;
-        let only_late = |clause: &Clause| {
-            agreed.is_some() && matches!(clause, Clause::DifferentEpochs | Clause::SilentSchism)
-        };
+        let only_late =
+            |clause: &Clause| agreed.is_some() && matches!(clause, DifferentEpochs | SilentSchism);
         let broken = report.diagnostics.broken.keys().copied();
         let lasting: BTreeSet<Clause> = broken.filter(|clause| !only_late(clause)).collect();
+        let is_wrong = |clause: &Clause| match clause {
+            NeverShown | NeverSaved | NeverSent | Unaccounted | TurnedAway => false,
+            DifferentEpochs | SilentSchism => false,
+            // While members disagree, some of them lack an update.
+            WrongRoster | UntrueWord => agreed.is_some(),
+            SavedTooEarly | OtherText | TwoRosters | TwoKeys => true,
+            ShownToRemoved | EpochListsRemoved | OpenedByRemoved => true,
+            OutOfOrder | ShownTwice | InboxChanged => true,
+        };
         match agreed {
+            _ if lasting.iter().any(is_wrong) => Outlook::Wrong(lasting),
             Some(right_after_ms) if lasting.is_empty() => Outlook::Late { right_after_ms },
             _ => Outlook::Stuck(lasting),
         }
@@ -52,6 +64,7 @@ impl fmt::Display for Outlook {
                 write!(f, "late: right after {:.1} s", right_after_ms / 1000.0)
             }
             Outlook::Stuck(clauses) => write!(f, "stuck: {clauses:?}"),
+            Outlook::Wrong(clauses) => write!(f, "wrong: {clauses:?}"),
         }
     }
 }

@@ -39,7 +39,8 @@ fn a_file_gets_the_same_verdict_as_its_records_and_a_report_with_every_key() {
     let cells = rows.filter_map(|row| row.split('|').nth(1));
     let keys: Vec<&str> = cells.flat_map(|cell| cell.split('`').skip(1).step_by(2)).collect();
     assert!(keys.len() > 20);
-    keys.iter().for_each(|key| assert!(json.get(key).is_some(), "the report lacks {key}"));
+    let has = |key: &str| json.pointer(&format!("/{}", key.replace('.', "/"))).is_some();
+    keys.iter().for_each(|key| assert!(has(key), "the report lacks {key}"));
     assert_eq!(json["promises"]["saved"]["broken"], 1);
 
     let page = read("report.html");
