@@ -186,8 +186,6 @@ pub enum Happening {
     Update(UpdateReport),
     /// This node entered an epoch.
     Epoch(EpochEntry),
-    /// This node is about to seal a message under a stopgap, and not under an epoch that it enters.
-    Stopgap(Stopgap),
     /// This node's ledger changed someone's seat.
     Seat(SeatChange),
     /// This node's own place in the group changed.
@@ -379,21 +377,6 @@ pub enum Refusal {
     AlreadyDone,
 }
 
-/// An epoch that only lends a read key, between a change of members and the commit that carries it out.
-/// Messages name it as they do any other, but no node ever enters it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
-pub struct Stopgap {
-    /// The epoch.
-    pub id: EpochId,
-    /// Who made it.
-    pub author: PersonId,
-    /// Of the read key that this node holds.
-    pub key_fingerprint: KeyFingerprint,
-    /// Who may read what is sealed under it.
-    pub roster: Vec<PersonId>,
-}
-
 /// A node's entry into an epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
@@ -406,6 +389,8 @@ pub struct EpochEntry {
     pub author: PersonId,
     /// Computed from the read key that this node holds.
     pub key_fingerprint: KeyFingerprint,
+    /// The serial that the epoch lists for this node's leaf. Only a refresh changes it.
+    pub leaf_serial: u64,
     /// How this node got in.
     pub via: Via,
     /// Whom the roster lists that the one in this group's previous such event did not.
@@ -421,10 +406,10 @@ pub struct EpochEntry {
 pub enum Via {
     /// This node made the commit.
     Committed,
-    /// It processed this many commits, from its last epoch or from a kept state.
-    Processed(u32),
-    /// It opened a Welcome: a join or a rejoin.
-    Welcomed,
+    /// It moved there from another epoch, in one step however far that was.
+    Followed,
+    /// It was in none: it is new, has been invited again, or has lost its disk.
+    Joined,
 }
 
 /// A change to a seat in this node's ledger.

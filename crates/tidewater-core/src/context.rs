@@ -9,12 +9,11 @@ use crate::{
     codec,
     disk::SyncMark,
     entropy::Entropy,
-    epochs::{keyring::Known, roster::Roster},
+    epochs::{Local, roster::Roster},
     identity::{Identity, Profile},
     ids::{GroupId, PersonId, Run},
     link::{Class, Insurance, Links, Reach},
     messages::sealed::Receipt,
-    mls::Mls,
     own::Own,
     records::{Key, Records, Table},
     time::{Instant, Now},
@@ -34,21 +33,19 @@ pub struct Cargo {
     pub scope: Scope,
     /// Its priority.
     pub class: Class,
-    /// The epoch whose read key goes with it, to those whom the door allows.
-    pub keyed: Option<Known>,
 }
 
 impl Cargo {
-    /// An item for this audience. If `keyed` is given, its read key goes along.
-    pub fn new(item: Arc<Item>, crowd: Roster, keyed: Option<Known>) -> Cargo {
+    /// An item for this audience.
+    pub fn new(item: Arc<Item>, crowd: Roster) -> Cargo {
         let class = match &*item {
             Item::Message(sealed) if sealed.envelope.urgent => Class::Urgent,
             Item::Piece(piece) if matches!(piece.audience, Audience::Readers(_)) => Class::Long,
-            Item::Body(..) | Item::Piece(_) => Class::Keys,
+            Item::Piece(_) => Class::Keys,
             Item::Tunnel(..) => Class::Backlog,
             _ => Class::Live,
         };
-        Cargo { item, crowd, scope: Scope::Whole, class, keyed }
+        Cargo { item, crowd, scope: Scope::Whole, class }
     }
 }
 
@@ -92,8 +89,6 @@ pub struct Context {
     pub links: Links<Fallback>,
     /// The links that run through other members.
     pub tunnels: Tunnels<Fallback>,
-    /// The MLS client.
-    pub mls: Mls,
     /// All randomness.
     pub rng: Entropy,
     /// The counts that concern epochs.
@@ -119,8 +114,7 @@ impl Context {
         mut rng: Entropy,
         now: Now,
     ) -> Context {
-        let mls = Mls::new(identity.clone(), &mut rng);
-        let own = Own::load(&identity, &mut records, &mls, advertise, now.unix_s);
+        let own = Own::load(&identity, &mut records, rng.random(), advertise, now.unix_s);
         let moved: Vec<(PersonId, (SocketAddr, u64))> =
             records.scan(&Key::own(Table::Address), usize::MAX);
         let run = rng.random();
@@ -135,7 +129,6 @@ impl Context {
             identity,
             own,
             records,
-            mls,
             rng,
             stats: Stats::default(),
             group_count: 0,
@@ -148,6 +141,12 @@ impl Context {
             cx.links.recall(cx.now, distances);
         }
         cx
+    }
+
+    /// What a group's epochs borrow.
+    pub fn local(&mut self) -> Local<'_> {
+        let Context { now, identity, records, rng, links, .. } = self;
+        Local { now: *now, trip: links.round_trip(), identity, records, rng }
     }
 
     /// This many of the usual round trips.
@@ -183,11 +182,6 @@ impl Context {
     /// Whether a group of this size is served site by site.
     pub fn spans_sites(&self, members: usize) -> bool {
         members > tuning::DIRECT_MEMBERS && self.links.has_sites()
-    }
-
-    /// By how much to multiply a wait in a group of this size: `factor` if it spans sites.
-    pub fn across_sites(&self, members: usize, factor: u32) -> u32 {
-        if self.spans_sites(members) { factor } else { 1 }
     }
 
     /// When to stop waiting for the answer to a request. A long answer may take as long as it
@@ -282,9 +276,9 @@ impl Context {
         let is_longer_than = |pieces| codec::encode(&talk).len() > pieces * tuning::PIECE_BYTES;
         let class = match talk {
             // Whoever lacks a ledger can use nothing that is pushed, so a short one goes first.
-            Talk::Ledger(..) if is_longer_than(tuning::SHORT_LEDGER_PIECES) => Class::Fetched,
-            Talk::Way(crate::wire::Way::Steps(_)) if is_longer_than(1) => Class::Fetched,
-            Talk::Pieces(_, ref parts) if !parts.is_empty() => Class::Fetched,
+            Talk::Ledger(_) | Talk::Leaves(_) if is_longer_than(tuning::SHORT_LEDGER_PIECES) => {
+                Class::Fetched
+            }
             Talk::AskBacklog(..) | Talk::AskTwins(_) | Talk::Backlog(_) | Talk::Shelves(..) => {
                 Class::Backlog
             }

@@ -1,28 +1,57 @@
-//! What a thief would find on a disk. This is for testing the removal promise from outside: it
-//! only reads, and a node never calls it.
+//! What a thief would find on a disk or in a frame. This is for testing the promises from outside: it only
+//! reads, and a node never calls it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use crate::{
     disk::Disk,
     epochs::{
-        branch::Stored,
-        header::{Epoch, EpochTag, Header},
+        door::SealedKey,
+        head,
+        header::{Epoch, EpochTag},
+        key::ReadKey,
+        keyring::Stored,
+        leaf::{LeafSecret, SignedLeaf},
+        leaves::Own,
+        proof::Proof,
         roster::Roster,
     },
-    identity::Signed,
-    ids::GroupId,
+    ids::{EpochHash, GroupId},
     ledger::{Ledger, book},
     messages::sealed::Sealed,
-    mls::{ReadKey, State},
     records::{Key, Table},
+    wire::{Frame, Item, Talk},
 };
 
-/// Every read key of a group that is on a disk: with messages, and in the MLS state.
+/// Every read key of a group that is on a disk: with messages, and the head's.
 pub fn read_keys(disk: &dyn Disk, group: GroupId) -> Vec<ReadKey> {
-    let with_messages = Key::of(Table::Epoch, group).read_all::<(Signed<Header>, ReadKey)>(disk);
-    let in_state = Key::of(Table::State, group).read_all::<Stored>(disk);
-    with_messages.map(|(_, key)| key).chain(in_state.map(|stored| stored.state.read_key)).collect()
+    keys_by_epoch(disk, group).map(|(_, key)| key).collect()
+}
+
+/// The same, each with its epoch.
+pub fn keys_by_epoch(
+    disk: &dyn Disk,
+    group: GroupId,
+) -> impl Iterator<Item = (EpochHash, ReadKey)> {
+    let with_messages = Key::of(Table::Epoch, group).read_all::<Stored>(disk);
+    let head = Key::of(Table::Head, group).read_all::<head::Row>(disk).map(|row| row.epoch);
+    with_messages.chain(head).map(|stored| (stored.header.id().hash, stored.key))
+}
+
+/// Every sealed key in a frame, with the epoch that it is for.
+pub fn sealed_keys(frame: &Frame) -> Vec<(EpochHash, SealedKey)> {
+    let of = |proof: &Proof| Some((proof.header.id().hash, proof.key.clone()?));
+    match frame {
+        Frame::Push(_, push) | Frame::Bounce(_, push) => match &*push.item {
+            Item::Commit(commit) => Vec::from_iter(of(&commit.proof(push.key.clone()))),
+            _ => Vec::new(),
+        },
+        Frame::Talk(_, Talk::Proof(_, Some(proof)) | Talk::Listed(_, proof)) => {
+            Vec::from_iter(of(proof))
+        }
+        Frame::Talk(_, Talk::Backlog(backlog)) => backlog.proofs.iter().filter_map(of).collect(),
+        _ => Vec::new(),
+    }
 }
 
 /// Every sealed message of a group that is on a disk. Try [`Sealed::open`] on them.
@@ -30,9 +59,22 @@ pub fn sealed_messages(disk: &dyn Disk, group: GroupId) -> Vec<Sealed> {
     Key::of(Table::Message, group).read_all(disk).collect()
 }
 
-/// The epoch that a disk's owner was in, and their secrets there.
-pub fn head(disk: &dyn Disk, group: GroupId) -> Option<(Epoch, State)> {
-    Key::of(Table::State, group).read_all(disk).next().map(Stored::into_parts)
+/// The epoch that a disk's owner was in, and its key.
+pub fn head(disk: &dyn Disk, group: GroupId) -> Option<(Arc<Epoch>, ReadKey)> {
+    let head::Row { epoch, .. } = Key::of(Table::Head, group).read_all(disk).next()?;
+    let roster = roster_of(disk, &epoch)?;
+    Some(epoch.with(roster))
+}
+
+/// Their leaf, and its secret.
+pub fn own_leaf(disk: &dyn Disk, group: GroupId) -> Option<(SignedLeaf, LeafSecret)> {
+    let Own { leaf, secret, .. } = Key::of(Table::LeafSecret, group).read_all(disk).next()?;
+    Some((leaf, secret))
+}
+
+/// The leaves of everyone else.
+pub fn leaves(disk: &dyn Disk, group: GroupId) -> Vec<SignedLeaf> {
+    Key::of(Table::Leaf, group).read_all(disk).collect()
 }
 
 /// The ledger of a group that is on a disk.
@@ -42,10 +84,10 @@ pub fn ledger(disk: &dyn Disk, group: GroupId) -> Ledger {
 
 /// The roster of each epoch that has a message on a disk. An envelope names its sender by these.
 pub fn rosters(disk: &dyn Disk, group: GroupId) -> BTreeMap<EpochTag, Roster> {
-    let epochs = Key::of(Table::Epoch, group).read_all::<(Signed<Header>, ReadKey)>(disk);
-    let with_roster = |(header, _): (Signed<Header>, _)| {
-        let roster = Key::of(Table::Roster, group).and(header.roster).read_all(disk).next()?;
-        Some((header.id().into(), roster))
-    };
-    epochs.filter_map(with_roster).collect()
+    let epochs = Key::of(Table::Epoch, group).read_all::<Stored>(disk);
+    epochs.filter_map(|it| Some((it.header.id().into(), roster_of(disk, &it)?))).collect()
+}
+
+fn roster_of(disk: &dyn Disk, Stored { header, .. }: &Stored) -> Option<Roster> {
+    Key::of(Table::Roster, header.group).and(header.roster).read_all(disk).next()
 }

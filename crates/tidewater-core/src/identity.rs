@@ -9,7 +9,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     api::{Error, MAX_NAME_BYTES},
-    codec::{self, Bytes},
+    codec,
     ids::PersonId,
     work,
 };
@@ -42,10 +42,6 @@ impl Identity {
 
     pub(crate) fn link_secret(&self) -> Zeroizing<[u8; 32]> {
         Zeroizing::new(self.0.to_scalar_bytes())
-    }
-
-    pub(crate) fn mls_secret(&self) -> Zeroizing<[u8; 64]> {
-        Zeroizing::new(self.0.to_keypair_bytes())
     }
 }
 
@@ -116,7 +112,7 @@ pub struct Profile {
     pub address: SocketAddr,
     /// Of two profiles, the higher version is the newer.
     pub version: u64,
-    /// The start of the hash of their card's key package. An empty disk makes a new one.
+    /// Tells the cards of two disks apart. An empty disk draws a new one.
     pub card: [u8; 2],
 }
 
@@ -138,8 +134,6 @@ pub(crate) fn is_name(name: &str) -> bool {
 pub struct Card {
     /// Who they are.
     pub profile: Signed<Profile>,
-    /// Their MLS key package. Without it they get a seat at once, and keys when they are in reach.
-    pub package: Option<Bytes>,
 }
 
 impl Card {

@@ -94,7 +94,7 @@ id!(
     GroupId, 20, "^[0-9a-fA-F]{40}$"
 );
 id!(
-    /// An epoch: covers its group, height, MLS context, roster and a commitment to its read key.
+    /// An epoch: covers its group, height, roster, leaves and a commitment to its read key.
     EpochHash, 32, "^[0-9a-fA-F]{64}$"
 );
 id!(

@@ -5,8 +5,8 @@
 //! driver too. The daemon and the simulator are two thin drivers of it.
 //!
 //! The three rules that the promises turn on are each one short function:
-//! [the winner](epochs::winner::beats), [the send gate](messages::gate::is_open), and the read-key
-//! `door` in `epochs/keyring.rs`. `ARCHITECTURE.md` shows the parts, and `docs/protocol.md` what
+//! [the winner](epochs::winner::beats), [the send gate](epochs::gate::is_open), and
+//! [the door](epochs::door::admits). `ARCHITECTURE.md` shows the parts, and `docs/protocol.md` what
 //! they say to each other.
 //!
 //! The public modules other than [`api`] are the protocol's own vocabulary. A driver needs none of
@@ -25,12 +25,10 @@ mod ids;
 pub mod ledger;
 pub mod link;
 pub mod messages;
-pub mod mls;
 mod node;
 mod own;
 pub mod ranges;
 mod rations;
-mod rebase;
 mod records;
 mod repair;
 mod spread;

@@ -3,39 +3,33 @@
 use std::net::SocketAddr;
 
 use crate::{
-    codec,
     identity::{Card, Identity, Profile, Signed},
     ids::PersonId,
-    mls::{Mls, OwnPackage},
     records::{Key, Records, Table},
 };
 
 /// Who this node says that it is.
 pub struct Own {
     profile: Signed<Profile>,
-    /// The card's key package. Anyone may use it for any group, so its secrets are kept for good.
-    package: OwnPackage,
 }
 
 impl Own {
-    /// Loads them, or makes them on an empty disk. A new address makes a new profile.
+    /// Loads it, or makes it with this `card` tag on an empty disk. A new address makes a new profile.
     pub fn load(
         identity: &Identity,
         records: &mut Records,
-        mls: &Mls,
+        card: [u8; 2],
         address: SocketAddr,
         unix_s: u64,
     ) -> Own {
-        let (profile, package) = records.get(&Key::own(Table::Own)).unwrap_or_else(|| {
-            let person = identity.id();
-            let (name, package) = (placeholder(person), mls.package(None));
-            let card = codec::hash("card", &package.package);
-            let profile = Profile { person, name, address, version: unix_s, card };
-            let made = (Signed::new(identity, profile), package);
+        let profile = records.get(&Key::own(Table::Own)).unwrap_or_else(|| {
+            let (person, name) = (identity.id(), placeholder(identity.id()));
+            let made =
+                Signed::new(identity, Profile { person, name, address, version: unix_s, card });
             records.put(&Key::own(Table::Own), &made);
             made
         });
-        let mut own = Own { profile, package };
+        let mut own = Own { profile };
         own.relocate(identity, records, address, unix_s);
         own
     }
@@ -50,14 +44,9 @@ impl Own {
         Some(&*self.profile.name).filter(|name| *name != placeholder(self.profile.person))
     }
 
-    /// The card's key package.
-    pub fn package(&self) -> &OwnPackage {
-        &self.package
-    }
-
     /// The card.
     pub fn card(&self) -> Card {
-        Card { profile: self.profile.clone(), package: Some(self.package.package.clone()) }
+        Card { profile: self.profile.clone() }
     }
 
     /// Takes a new name.
@@ -100,7 +89,7 @@ impl Own {
     fn revise(&mut self, identity: &Identity, records: &mut Records, profile: Profile) {
         let version = profile.version.max(self.profile.version.saturating_add(1));
         self.profile = Signed::new(identity, Profile { version, ..profile });
-        records.put(&Key::own(Table::Own), &(&self.profile, &self.package));
+        records.put(&Key::own(Table::Own), &self.profile);
     }
 }
 

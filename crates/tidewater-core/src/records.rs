@@ -25,7 +25,7 @@ const ROWS_PER_VISIT: usize = 256;
 pub enum Table {
     /// The layout's version and whose disk this is.
     Stamp,
-    /// This node's profile, card and the card's secrets.
+    /// This node's profile.
     Own,
     /// By person: where a handshake last showed them.
     Address,
@@ -39,17 +39,19 @@ pub enum Table {
     Update,
     /// What the ledger has dropped and must not be forgotten.
     Aside,
-    /// By person: the key package of their card.
-    Package,
+    /// By person: their latest leaf.
+    Leaf,
+    /// This node's own leaf, and its secret.
+    LeafSecret,
     /// By order: this node's own updates, and the last word on each.
     Report,
-    /// The MLS state of the head.
-    State,
+    /// The epoch that this node is in, with its key.
+    Head,
     /// What the client was last told of the group. Among the node's own rows: what it has yet to be told.
     Told,
     /// By hash.
     Roster,
-    /// By epoch: its header and read key. Only for epochs with a message on this disk.
+    /// By epoch: its header, serials and read key. Only for epochs with a message on this disk.
     Epoch,
     /// By epoch, highest first: the tally of its messages.
     Shelf,

@@ -56,15 +56,8 @@ pub const MOST_UNNAMED_READERS: usize = 1000;
 pub const MOST_STRANGERS: usize = 1000;
 /// Strangers whose fallen joins are checked each second. Those who are put off say hello again.
 pub const STRANGERS_PER_S: u32 = 2;
-/// What waits for its epoch's proof, counted in pieces: a few Welcomes' worth.
+/// What waits for its epoch's proof, counted in pieces: a second of the busiest group.
 pub const MOST_PARKED: usize = 512;
-/// Three times our own. A larger one would stay in the tree, and so in every Welcome.
-pub const MOST_PACKAGE_BYTES: usize = 1000;
-/// An MLS state. The largest group's is a third of this, and fits even with the largest packages.
-pub const MOST_STATE_BYTES: usize = 800_000;
-/// The ciphertexts of one share that are tried on one key. They name it by two bytes, which five
-/// of an honest share's have in common less than once in 10^13 commits.
-pub const MOST_SECRETS_TRIED: usize = 4;
 
 // Rations and quotas. See journal/bounds.md.
 
@@ -86,9 +79,11 @@ pub const DISK_SHARES: u64 = 16;
 pub const MARKED_RATION: Ration = Ration { at_once: 12 << 20, per_s: 100 };
 /// The weight of one member's updates: thousands at once, and then twenty times a busy group's.
 pub const UPDATE_RATION: Ration = Ration { at_once: 4 << 20, per_s: 256 };
-/// One member's new leaves, each counted as [`MOST_PACKAGE_BYTES`], since each costs everyone a
+/// One member's new leaves, each counted as [`LEAF_WEIGHT`], since each costs everyone a
 /// commit. Thirty-two at once is several storms' worth, and then there is one every four seconds.
 pub const LEAF_RATION: Ration = Ration { at_once: 32_000, per_s: 250 };
+/// About what a leaf and the commit that lists it have a node write.
+pub const LEAF_WEIGHT: u64 = 1000;
 /// How long someone whose ration has turned something away is shown as flooding.
 pub const FLOOD_MEMORY: Duration = s(300);
 /// How soon a ledger that was cut short for want of room or ration may be fetched again.
@@ -118,154 +113,75 @@ pub const MOST_FOLLOWERS: usize = 16;
 /// Those that one message follows: one for each disk that its sender has lost since it last wrote.
 pub const MOST_PREDECESSORS: usize = 4;
 
-// Epochs.
+// Epochs. See journal/flat-commits.md.
 
-/// Superseded MLS states for one group.
-pub const MOST_OLD_STATES: usize = 8;
+/// A wait that follows the round trip, within limits. The ten seconds in which members have to
+/// agree do not grow with a slow link, and a disk or a processor is no quicker on a fast one.
+pub struct Wait {
+    trips: u32,
+    least: Duration,
+    most: Duration,
+}
+
+impl Wait {
+    /// How long it is at this round trip.
+    pub fn at(&self, trip: Duration) -> Duration {
+        (trip * self.trips).clamp(self.least, self.most)
+    }
+}
+
+/// Keys of one group that its head has beaten, and that no message on disk needs.
+pub const MOST_OLD_KEYS: usize = 8;
 /// Just under the fifteen minutes that are promised.
-pub const OLD_STATE_LIFE: Duration = s(14 * 60);
-/// A longer way to the winner is never replayed: in a small group, where a rejoin is cheap, and in
-/// a large one. See journal/healing.md.
-pub const MOST_REPLAYED: (usize, usize) = (12, 64);
-/// What a rejoin moves for each member of the group.
-pub const REJOIN_BYTES_PER_MEMBER: usize = 400;
-/// A rejoin also costs everyone a commit, and makes the next ones longer. So a replay is worth it
-/// up to this much,
-pub const REPLAY_BASE_BYTES: usize = 24_000;
-/// and this much more for each member.
-pub const REPLAY_BYTES_PER_MEMBER: usize = 1_200;
-/// In a large group, bodies that go with the way to them. It saves a round trip.
-pub const ENCLOSED_BYTES: usize = 4_000;
-/// Epochs in memory: a storm's rivals and the way to the winner.
+pub const OLD_KEY_LIFE: Duration = s(14 * 60);
+/// Epochs in memory: a storm's rivals, and those that messages are still arriving under.
 pub const RECENT_EPOCHS: usize = 160;
-/// Commits and Welcomes that are kept for others to fetch.
-pub const KEPT_BODIES: usize = 1024;
-/// And their bytes: a few Welcomes of the largest group.
-pub const KEPT_BODY_BYTES: usize = 1 << 20;
-/// A state of about thirty members. Larger ones are written after a lag.
-pub const LARGE_STATE_BYTES: usize = 16_000;
-/// The longest such lag.
-pub const STATE_LAG: Duration = s(4);
-/// For this long a message may overtake its epoch's commit, so it takes the key along.
-pub const YOUNG_EPOCH_TRIPS: u32 = 20;
+/// The updates that go with a commit, and likewise the leaves: a join or two, within one datagram.
+pub const CARRIED_BYTES: usize = 600;
+/// A proof spells out this many new names, which costs less than a walk through the ledger.
+pub const FEW_NAMES: usize = 4;
+/// Up to this many who join together each push their first leaf. More are cheaper to fetch at once.
+pub const FEW_JOINERS: usize = 8;
+/// The most that a refresh raises a serial by. Two draws agree once in a million times.
+pub const MOST_SERIAL_STEP: u64 = 1 << 20;
+/// How often an epoch by someone without a seat can make a node replace its leaf.
+pub const UNSEATED_LEAF_WAIT: Duration = s(4);
 /// A daily refresh that is overdue waits this long after a start, when clocks are least reliable.
 pub const LEAST_REFRESH_WAIT: Duration = s(600);
+/// How long a member's word on its head counts without being repeated.
+pub const CLAIM_LIFE: Duration = s(8);
+/// How long commits wait for a claimed head that does not come. Two fit in the ten seconds.
+pub const GIVE_UP: Wait = Wait { trips: 50, least: s(2), most: s(4) };
+/// How long only its claimants are asked for a head's key: a push, and a few requests.
+pub const KEY_DOUBT: Wait = Wait { trips: 16, least: ms(500), most: s(2) };
+/// How many must say that they lack it too. One may simply have been missed.
+pub const KEYLESS_WITNESSES: usize = 2;
+/// A difference is committed once it has not changed for this long,
+pub const STILLNESS: Wait = Wait { trips: 2, least: ms(50), most: ms(500) };
+/// or has gone on changing for this long.
+pub const LONGEST_GATHER: Wait = Wait { trips: 16, least: ms(400), most: s(2) };
+/// The further wait each time that a rank doubles: a sync, and a push of two hops with one loss.
+pub const RANK_STEP: Wait = Wait { trips: 4, least: ms(100), most: ms(480) };
+/// A member who is in no epoch, and hears of none, begins a new root after this and its rank.
+pub const ROOT_WAIT: Duration = s(2);
 
-// Getting onto the winner.
+// Spreading and repair.
 
 /// How many neighbours are told at once of news that came by repair. Each tells as many, which
 /// reaches all but one in twenty; the ring has those.
 pub const RUMOURS: usize = 3;
-/// How long a member's word on its head counts without being repeated.
-pub const CLAIM_LIFE: Duration = s(8);
-/// How long word of a higher head, at second hand, keeps a node from committing.
-pub const HEARSAY_TRIPS: u32 = 20;
-/// How long the push of a commit takes, besides the time for its bytes.
-pub const BODY_TRIPS: u32 = 7;
-/// How long its pieces may pause before the rest are asked for.
-pub const PIECE_TRIPS: u32 = 3;
-/// How many bodies one request names.
-pub const BODIES_ASKED: usize = 24;
-/// How many members are asked at once, so that the radio stays busy while one answer is lost.
-pub const LANES: usize = 3;
-/// Requests for pieces whose answers still count: the last few of every lane.
-pub const OPEN_REQUESTS: usize = 64;
-/// And for how long: more than an answer takes through the queue of a thin pipe.
-pub const REQUEST_LIFE: Duration = s(20);
-/// All lanes together ask for what the radio takes in this long,
-pub const BATCH_TRIPS: u32 = 4;
-/// but each for at least and at most this many pieces.
-pub const PIECES_ASKED: (usize, usize) = (2, 32);
-/// The most that are asked of another site at a time, after a run of prompt answers.
-pub const FAR_PIECES: u8 = 8;
-/// An envoy pauses for up to this many times what a pipe's queue is too long by.
-pub const FAR_PAUSES: u32 = 4;
-/// How many holders in other sites an envoy tries to be in touch with.
-pub const FAR_PINGS: usize = 4;
-/// After this long another member is asked for pieces, whether or not the first may yet answer.
-pub const LANE_TRIPS: u32 = 12;
-/// A node with this much to send gives out no piece a second time.
-pub const THRIFTY_TRIPS: u32 = 2;
-/// How many members are asked in vain before a lane slows down.
-pub const DRY_ASKS: u32 = 3;
-/// How many of those are passed over in the next guess: most of a row of the largest group.
-pub const REMEMBERED_GUESSES: usize = 25;
-/// How long a large group is searched for a body in vain before the way is asked again.
-pub const FETCH_TRIPS: u32 = 40;
-/// But on a slow link no longer than this, or than three pushes take.
-pub const LONGEST_FETCH: Duration = s(4);
-/// How much longer each next member waits before it is an envoy: within one site, and between sites.
-pub const ENVOY_TRIPS: (u32, u32) = (6, 30);
 /// How long an answer may take, or pause.
 pub const ANSWER_TRIPS: u32 = 8;
-/// How long a joiner in a large group waits to be added by its card before it sends a ticket.
-pub const CARD_TRIPS: u32 = 60;
-/// How long a ticket is given before it is sent to everyone.
-pub const TICKET_TRIPS: u32 = 30;
-/// The longest that a ticket or an answer is waited for, unless one answer takes longer.
+/// How long news is fresh on a slow link.
+pub const FRESH_TRIPS: u32 = 30;
+/// The longest that an answer is waited for, unless one answer takes longer.
 pub const LONGEST_PATIENCE: Duration = s(2);
-/// How long others keep a ticket.
-pub const TICKET_LIFE: Duration = s(20);
-/// A node's own tickets whose Welcomes it can still open.
-pub const OWN_TICKETS: usize = 4;
-/// A node that can't get into the winner for this long may commit on its own branch again.
-pub const GIVE_UP_TRIPS: u32 = 160;
-/// How many times longer that is if it has nothing of its own waiting. Then the commit is for
-/// others, and many would make it at once.
-pub const UNPRESSED_PATIENCE: u32 = 4;
-/// Or, in a large group, after this long with no sign that anyone is in the winner.
-pub const DESERTED_WAIT: Duration = s(3);
-/// With no state and nobody who has one, a new root is begun after this and a ranked wait.
-pub const ROOT_WAIT: Duration = s(3);
-/// Or after this, once all in reach have said that they have none: a Welcome may be on its way.
-pub const SURE_ROOT_WAIT: Duration = s(1);
-/// How many times longer that is in a large group.
-pub const LARGE_ROOT_CAUTION: u32 = 10;
-/// How often the wait between tickets, or between commits of tickets, doubles.
-pub const MOST_SLOWDOWNS: usize = 3;
-
-// Re-proposal. See journal/re-proposal.md.
-
-/// The member who is first in line commits once the difference has stopped growing for this long.
-pub const GATHER_TRIPS: u32 = 2;
-/// But a difference that keeps growing delays it by no more than this, in a small group and a large.
-pub const MOST_GATHER_TRIPS: (u32, u32) = (12, 24);
-/// In a small group these round trips count for no more than this. At 60 ms, commits collided.
-pub const LONGEST_SMALL_BEAT: Duration = ms(100);
-/// The others wait this long, for the first one's notice to arrive,
-pub const STANDBY_TRIPS: u32 = 8;
-/// and this much more each time that their rank doubles.
-pub const RANK_TRIPS: f32 = 4.0;
-/// And one more for this many members, since a commit takes longer to make, sync and announce.
-pub const MEMBERS_PER_RANK_TRIP: usize = 110;
-/// How long a message waits for a commit before its sender makes a stopgap. A starter commits at
-/// once if it can, and then its notice is right behind its update.
-pub const STOPGAP_TRIPS: u32 = 1;
-/// How long a stopgap is sealed under. The slowest heals take about this long to commit.
-pub const STOPGAP_LIFE: Duration = s(30);
 /// Between a muster's rounds: long enough for a silent relay to become suspect.
 pub const MUSTER_TRIPS: u32 = 4;
 /// With half of the members gone, six rounds leave one row in 64 without a proven relay.
 pub const MUSTER_ROUNDS: u32 = 6;
 /// Members are found lost one by one, long after they went. That must not begin it again each time.
 pub const MUSTER_REST: Duration = s(30);
-/// How long messages wait for a commit to let in those whom their sender has just added.
-pub const GUEST_TRIPS: u32 = 40;
-/// The least time between the commits of a member who is cut off. It doubles, up to ten seconds.
-pub const UNHEARD_WAIT: Duration = ms(1250);
-/// How long the tickets of a losing side take to gather.
-pub const LOSERS_TRIPS: u32 = 8;
-
-/// How long a starter in a large group listens for others: about as long as a push takes.
-pub const STARTER_TRIPS: u32 = 2;
-/// A starter whom too few answer for this long is cut off, and has nobody to listen for.
-pub const LONGEST_ECHO: Duration = ms(700);
-/// How many others make a burst. Fewer fork, which costs less than waiting for a slow one.
-pub const BURST_STARTERS: usize = 3;
-/// How long a push takes to reach nearly everyone, or to reach one whose ticket then comes back.
-pub const TICKETS_IN_TRIPS: u32 = 5;
-/// A new update that had to wait is still committed by its starter for this long.
-pub const EAGER_TRIPS: u32 = 40;
 
 // Spreading. See journal/spreading.md.
 
@@ -290,10 +206,6 @@ pub const UNCUT_CROWD: usize = 3;
 pub const SPARE_HELPERS: usize = 4;
 /// A piece and its headers fill one datagram.
 pub const PIECE_BYTES: usize = 1090;
-/// One spare piece for this many, and one more.
-pub const PIECES_PER_SPARE: usize = 5;
-/// Decoding more takes longer than fetching what is lacking.
-pub const MOST_CODED_PIECES: usize = 96;
 /// The bytes of half-finished items for one group.
 pub const MOST_PIECE_BYTES: usize = 2 << 20;
 /// How many members a detour may pass through.
@@ -417,8 +329,6 @@ pub const REMEMBERED_LEDGERS: usize = 32;
 pub const SHORT_LEDGER_PIECES: usize = 4;
 /// One page of a ledger. The largest update fits.
 pub const LEDGER_PAGE_BYTES: usize = 500_000;
-/// Up to this many members, key packages always go with their joins.
-pub const ALWAYS_PACKAGED_MEMBERS: usize = 32;
 /// A node with this much to send turns large requests away, so that they go to someone else.
 pub const BUSY_TRIPS: u32 = 8;
 /// However long a round trip is.
@@ -481,8 +391,6 @@ pub const TELL_TIES_PER_MEMBER: Duration = ms(4);
 pub const MESSAGES_TOLD_LATER: u32 = 6;
 /// With more than this many who reach a missing member, their rings are enough.
 pub const MOST_FINDERS: usize = 6;
-/// How long a body is fetched for another member: well past the longest pause between its requests.
-pub const ORDER_TRIPS: u32 = 24;
 
 /// The links. See journal/links.md.
 pub mod link {

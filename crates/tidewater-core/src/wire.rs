@@ -7,10 +7,13 @@ use serde::{Deserialize, Serialize};
 use crate::{
     codec::Bytes,
     epochs::{
-        header::{Epoch, EpochTag, Header, Proof},
-        roster::{RosterCode, RosterHash},
+        door::SealedKey,
+        header::EpochTag,
+        leaf::SignedLeaf,
+        leaves::{LeavesDigest, Summary},
+        proof::{Asker, Commit, Proof},
     },
-    identity::{Profile, Signed, Statement},
+    identity::{Profile, Signed},
     ids::{GroupId, PersonId, Run, UpdateId},
     ledger::{LedgerDigest, Offer, update::SignedUpdate},
     messages::{
@@ -18,11 +21,6 @@ use crate::{
         sealed::{Receipt, Sealed},
         tally::{Held, Spot, Tally},
     },
-    mls::{
-        ReadKey,
-        shares::{self, PathSecret},
-    },
-    ranges::Ranges,
     tuning,
 };
 
@@ -77,8 +75,8 @@ pub struct Push {
     pub scope: Scope,
     /// Whether the message's sender would like a receipt from this receiver.
     pub wants_receipt: bool,
-    /// The read key of the item's epoch, when the receiver may not have it yet.
-    pub key: Option<ReadKey>,
+    /// With a commit: its read key, sealed to the receiver's leaf.
+    pub key: Option<SealedKey>,
     /// The news.
     pub item: Arc<Item>,
 }
@@ -126,17 +124,16 @@ pub enum Duty {
 
 /// News.
 #[derive(Clone, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "it is held behind an `Arc`")]
 pub enum Item {
     /// A message.
     Message(Sealed),
-    /// An update, with the key packages of those whom it invites.
-    Update(SignedUpdate, Vec<Bytes>),
-    /// A new epoch. It travels ahead of its bodies, so that a loser's never have to.
-    Notice(Signed<Header>, RosterCode),
-    /// An epoch's MLS commit, a share of that, or its Welcome.
-    Body(EpochTag, BodyKind, Bytes),
-    /// A member's request for a new leaf, for one committer or for whoever is first.
-    Ticket(Bytes, Option<PersonId>),
+    /// An update.
+    Update(SignedUpdate),
+    /// A new epoch.
+    Commit(Commit),
+    /// A member's new leaf.
+    Leaf(SignedLeaf),
     /// A sender's request for a receipt.
     Query(PersonId, Run),
     /// A receipt.
@@ -145,63 +142,8 @@ pub enum Item {
     Piece(Piece),
     /// A datagram of a link, from one member to another who is out of its direct reach.
     Tunnel(Short, Short, Bytes),
-    /// A member of a large group is about to commit a refresh.
-    Intent(Short),
     /// A member asks who reaches these others.
     Call(Short, Vec<Short>),
-}
-
-/// What it takes to enter an epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum BodyKind {
-    /// For those who keep their leaves.
-    Commit,
-    /// For those who get new ones.
-    Welcome,
-    /// What this section of the first needs besides, if the commit is split: a signed [`Share`].
-    Share(u8),
-}
-
-impl BodyKind {
-    /// The bodies that a member of an epoch needs to enter it.
-    pub fn needed(epoch: &Epoch, person: PersonId) -> impl Iterator<Item = BodyKind> + use<> {
-        let (first, section) = match epoch.welcomes(person) {
-            true => (BodyKind::Welcome, None),
-            false => (BodyKind::Commit, shares::section(person, epoch.roster.len())),
-        };
-        [first].into_iter().chain(section.map(BodyKind::Share))
-    }
-
-    /// Those who need this body, in order of ID.
-    pub fn entrants(self, epoch: &Epoch) -> impl Iterator<Item = PersonId> {
-        epoch.members(self == BodyKind::Welcome).filter(move |&person| match self {
-            BodyKind::Share(section) => {
-                shares::section(person, epoch.roster.len()) == Some(section)
-            }
-            _ => true,
-        })
-    }
-}
-
-/// The path secrets of a split commit that one section of the roster can open.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Share {
-    /// The commit's author.
-    pub author: PersonId,
-    /// The epoch that it begins.
-    pub epoch: EpochTag,
-    /// The section.
-    pub section: u8,
-    /// The secrets.
-    pub secrets: Vec<PathSecret>,
-}
-
-impl Statement for Share {
-    const PURPOSE: &'static str = "share";
-
-    fn signer(&self) -> PersonId {
-        self.author
-    }
 }
 
 /// Whom an item is for. Each member works out the list for itself.
@@ -211,8 +153,6 @@ pub enum Audience {
     Members,
     /// An epoch's roster.
     Readers(EpochTag),
-    /// Those in an epoch's roster who come in by this body.
-    Entrants(EpochTag, BodyKind),
 }
 
 impl Item {
@@ -220,7 +160,6 @@ impl Item {
     pub fn audience(&self) -> Audience {
         match self {
             Item::Message(sealed) => Audience::Readers(sealed.envelope.epoch),
-            Item::Body(epoch, kind, _) => Audience::Entrants(*epoch, *kind),
             Item::Piece(piece) => piece.audience,
             _ => Audience::Members,
         }
@@ -236,7 +175,7 @@ pub struct Piece {
     pub whole: [u8; 12],
     /// Which part this is,
     pub index: u16,
-    /// and how many it takes. Those past that are Reed-Solomon spares.
+    /// and how many it takes.
     pub count: u16,
     /// The part.
     pub bytes: Bytes,
@@ -252,36 +191,30 @@ pub enum Talk {
     Reaches(Vec<Reached>),
     /// "Ask someone else, or later."
     Busy(Topic),
-    /// "Send the updates beyond these landmarks. This is my head."
-    AskLedger(Vec<UpdateId>, Option<EpochTag>),
-    /// Updates, and the key packages that the asker may need.
-    Ledger(Offer, Vec<Bytes>),
-    /// "Prove this epoch."
-    AskProof(EpochTag, Basis),
-    /// An epoch's proof.
-    Proof(Proof),
-    /// "Send me some pieces of these bodies."
-    AskPieces(AskPieces),
-    /// "How do I get to your head?"
-    AskWay(AskWay),
+    /// "Send the updates beyond these landmarks."
+    AskLedger(Vec<UpdateId>),
     /// The answer.
-    Way(Way),
+    Ledger(Offer),
+    /// "Prove this epoch."
+    AskProof(EpochTag, Asker),
+    /// The answer, which is empty if the sender has no such epoch to show.
+    Proof(EpochTag, Option<Proof>),
+    /// "Send the leaves that are not among these."
+    AskLeaves(Summary),
+    /// The answer.
+    Leaves(Vec<SignedLeaf>),
     /// "List this many of the shelves that we share, below this epoch."
     AskShelves(Option<EpochTag>, u16),
     /// The tally of all shared shelves, and a page of them.
     Shelves(Tally, Vec<(EpochTag, Tally)>),
     /// "Send what I lack on these shelves."
-    AskBacklog(Vec<Want>, Basis),
+    AskBacklog(Vec<Want>, Asker),
     /// The answer.
     Backlog(Backlog),
     /// "My ledger does not name you, or a reader of a message. What did you drop?"
     AskFallen,
     /// Joins that the group never took, with their past.
     Fallen(Offer),
-    /// The answer to a request for pieces in this lane: pieces, and whole bodies that are too small to cut.
-    Pieces(u8, Vec<Item>),
-    /// "I made that body and no longer have it", or of a share, "I have given it up."
-    Gone(EpochTag, BodyKind),
     /// "Our numbers agree and our tallies don't. Send what else you have here." It gets a backlog.
     AskTwins(AskTwins),
     /// Members whom the sender can't reach, and whom the receiver is to stand between if it can.
@@ -300,8 +233,6 @@ impl Talk {
             Talk::Hello(hello) => Some(("hello", Some(hello.tone))),
             Talk::AskLedger(..) => Some(("ask ledger", None)),
             Talk::Ledger(..) => Some(("ledger", None)),
-            Talk::AskWay(_) => Some(("ask way", None)),
-            Talk::Way(_) => Some(("way", None)),
             _ => None,
         }
     }
@@ -331,21 +262,8 @@ impl Reached {
 pub enum Topic {
     /// A ledger.
     Ledger,
-    /// A way to its head.
-    Way,
     /// Backlog.
     Backlog,
-}
-
-/// What an asker has that a roster can be coded against.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum Basis {
-    /// This roster, and a ledger that names everyone.
-    Roster(RosterHash),
-    /// Only such a ledger.
-    Ledger,
-    /// Nothing: a shorter code has failed.
-    Nothing,
 }
 
 /// All that two members compare.
@@ -365,36 +283,12 @@ pub struct Hello {
     pub ledger: LedgerDigest,
     /// The epoch that the sender is in.
     pub head: Option<EpochTag>,
-    /// A better one that it is on its way to.
-    pub target: Option<Target>,
+    /// The digest of the leaves that it holds.
+    pub leaves: LeavesDigest,
     /// The messages that it holds and the receiver is owed.
     pub tally: Tally,
     /// Members whom it can't reach.
     pub seeks: Vec<Short>,
-}
-
-/// A head that a member is on its way to.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Target {
-    /// The head.
-    pub head: EpochTag,
-    /// For how much longer the member believes in it.
-    pub life_ms: u16,
-}
-
-/// A request for pieces.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct AskPieces {
-    /// Bodies, and the pieces that the asker has of each.
-    pub wants: Vec<(EpochTag, BodyKind, Ranges)>,
-    /// Only the pieces of this lane,
-    pub lane: u8,
-    /// out of so many,
-    pub lanes: u8,
-    /// and no more than this.
-    pub most: u8,
-    /// What the server lacks it is to get, by way of at most this many members, itself included.
-    pub hops: u8,
 }
 
 /// Whether a hello is answered with another.
@@ -406,51 +300,6 @@ pub enum Tone {
     Tell,
     /// Never.
     Answer,
-}
-
-/// A request for the way to a member's head.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct AskWay {
-    /// The epochs in which the asker has a state.
-    pub footholds: Vec<EpochTag>,
-    /// Those whose bodies it has tried and could not open.
-    pub spoiled: Vec<EpochTag>,
-    /// No Welcome below this height can be for a key package that it still has.
-    pub lowest_welcome: u64,
-    /// Whether it knows the steps, and has looked for their bodies in vain.
-    pub is_stuck: bool,
-    /// For the rosters.
-    pub basis: Basis,
-}
-
-/// The way to a member's head.
-#[derive(Clone, Serialize, Deserialize)]
-#[allow(clippy::large_enum_variant, reason = "it lives only until it is encoded or handled")]
-pub enum Way {
-    /// "I am no further than you."
-    None(Option<EpochTag>),
-    /// Open these bodies in turn, and fetch those that are left empty. The last is the head's.
-    Steps(Vec<(Proof, BodyKind, Bytes)>),
-    /// "These are your steps to where I am going myself."
-    Onward(Vec<Proof>),
-    /// "I am where you are, and was told to rejoin. Do as I did."
-    Likewise {
-        /// The serial of the asker's leaf in the epoch that both are in.
-        serial: u64,
-        /// The member to send a ticket by,
-        via: PersonId,
-        /// and the one that it is for.
-        committer: PersonId,
-    },
-    /// Send a ticket.
-    Rejoin {
-        /// The head.
-        head: Proof,
-        /// The serial of the asker's leaf there.
-        serial: u64,
-        /// Who is first in line to commit, if they are in reach.
-        committer: Option<PersonId>,
-    },
 }
 
 /// What an asker has of one shelf.
@@ -495,14 +344,9 @@ impl fmt::Debug for Frame {
             Frame::Push(_, push) => match *push.item {
                 Item::Message(_) => "message",
                 Item::Update(..) => "update",
-                Item::Notice(..) => "notice",
-                Item::Body(epoch, kind, _) => return write!(f, "body {}/{kind:?}", epoch.height),
-                Item::Piece(Piece { audience: Audience::Entrants(epoch, kind), index, .. }) => {
-                    return write!(f, "piece {}/{kind:?} {index}", epoch.height);
-                }
-                Item::Ticket(..) => "ticket",
+                Item::Commit(_) => "commit",
+                Item::Leaf(_) => "leaf",
                 Item::Query(..) => "query",
-                Item::Intent(_) => "intent",
                 Item::Receipt(_) => "receipt",
                 Item::Piece(_) => "piece",
                 Item::Tunnel(..) => "tunnel",
@@ -521,20 +365,9 @@ impl fmt::Debug for Frame {
                 Talk::AskLedger(..) => "ask-ledger",
                 Talk::Ledger(..) => "ledger",
                 Talk::AskProof(..) => "ask-proof",
-                Talk::Proof(_) => "proof",
-                Talk::AskPieces(AskPieces { wants, lane, .. }) => {
-                    write!(f, "ask-pieces lane={lane}")?;
-                    let mut names = wants.iter().map(|(epoch, kind, _)| (epoch.height, kind));
-                    return names.try_for_each(|(height, kind)| write!(f, " {height}/{kind:?}"));
-                }
-                Talk::Pieces(_, parts) => return write!(f, "pieces {}", parts.len()),
-                Talk::Gone(..) => "gone",
-                Talk::AskWay(_) => "ask-way",
-                Talk::Way(Way::None(_)) => "no-way",
-                Talk::Way(Way::Steps(_)) => "steps",
-                Talk::Way(Way::Onward(_)) => "onward",
-                Talk::Way(Way::Rejoin { .. }) => "rejoin",
-                Talk::Way(Way::Likewise { .. }) => "likewise",
+                Talk::Proof(..) => "proof",
+                Talk::AskLeaves(_) => "ask-leaves",
+                Talk::Leaves(_) => "leaves",
                 Talk::AskShelves(..) => "ask-shelves",
                 Talk::Shelves(..) => "shelves",
                 Talk::AskBacklog(..) => "ask-backlog",

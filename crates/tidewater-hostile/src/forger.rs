@@ -1,15 +1,18 @@
 //! All that can be made with a person's key and disk: well signed, and as false as one likes.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use rand::RngExt;
 use tidewater_core::{
     Disk, Entropy, GroupId, Identity, Number, PersonId,
-    api::Content,
-    codec::{self, Bytes},
+    api::{Content, EpochId},
+    codec,
     epochs::{
-        header::{Epoch, EpochTag, Header, Proof, body_hash},
-        roster::{Roster, RosterCode},
+        door::SealedKey,
+        header::{Draft, Epoch, EpochTag, Header},
+        key::ReadKey,
+        leaf::{Leaf, LeafSecret, Serial, SignedLeaf},
+        proof::{Asker, Commit, Proof},
+        roster::Roster,
     },
     forensics,
     identity::{Profile, Signed},
@@ -21,8 +24,7 @@ use tidewater_core::{
         sealed::{After, Body, Envelope, Sealed},
         tally::Tally,
     },
-    mls::{Committed, Mls, ReadKey, State},
-    wire::{Backlog, BodyKind, Duty, Frame, Hello, Item, Push, Share, Tone},
+    wire::{Backlog, Duty, Frame, Hello, Item, Push, Tone},
 };
 
 /// An epoch in a forger's hands.
@@ -30,13 +32,21 @@ use tidewater_core::{
 pub struct Forged {
     /// Its header and roster.
     pub epoch: Arc<Epoch>,
-    /// The forger's secrets in it.
-    pub state: State,
-    /// The ways in.
-    pub bodies: Vec<(BodyKind, Bytes)>,
+    /// The key that the forger gives for it.
+    pub key: ReadKey,
+    /// The leaves that it seals that to.
+    pub leaves: BTreeMap<PersonId, SignedLeaf>,
 }
 
 impl Forged {
+    /// The head on a member's disk.
+    pub fn stolen(disk: &dyn Disk, group: GroupId) -> Forged {
+        let (epoch, key) = forensics::head(disk, group).expect("the disk is a member's");
+        let own = forensics::own_leaf(disk, group).map(|(leaf, _)| leaf);
+        let leaves = forensics::leaves(disk, group).into_iter().chain(own);
+        Forged { epoch, key, leaves: leaves.map(|leaf| (leaf.person, leaf)).collect() }
+    }
+
     /// Its name on the wire.
     pub fn tag(&self) -> EpochTag {
         self.epoch.tag()
@@ -44,26 +54,29 @@ impl Forged {
 
     /// Its read key.
     pub fn key(&self) -> &ReadKey {
-        &self.state.read_key
+        &self.key
     }
 
-    /// Its proof, with the key.
-    pub fn proof(&self) -> Proof {
-        let roster = RosterCode::Full(self.epoch.roster.to_vec());
-        Proof { header: self.epoch.header.clone(), roster, key: Some(self.key().clone()) }
+    /// Its key for one reader, if it lists them and their leaf is known.
+    pub fn seal(&self, reader: PersonId) -> Option<SealedKey> {
+        let rng = Entropy::new(codec::hash("forged", &(self.epoch.id, reader)));
+        SealedKey::new(&self.epoch, &self.key, self.leaves.get(&reader)?, rng)
     }
 
-    /// Its notice and its bodies.
-    pub fn items(&self) -> Vec<Item> {
-        let Proof { header, roster, .. } = self.proof();
-        let bodies =
-            self.bodies.iter().map(|(kind, body)| Item::Body(self.tag(), *kind, body.clone()));
-        [Item::Notice(header, roster)].into_iter().chain(bodies).collect()
+    /// Its proof, with that.
+    pub fn proof(&self, reader: PersonId) -> Proof {
+        Proof { key: self.seal(reader), ..Proof::keyless(&self.epoch) }
     }
 
-    /// These messages as backlog, which needs nothing else in order to be read.
-    pub fn backlog(&self, messages: Vec<Sealed>) -> Backlog {
-        Backlog { proofs: vec![self.proof()], messages, finished: 1 }
+    /// Its commit.
+    pub fn item(&self) -> Item {
+        let Proof { header, roster, .. } = Proof::keyless(&self.epoch);
+        Item::Commit(Commit { header, roster, updates: Vec::new(), leaves: Vec::new() })
+    }
+
+    /// These messages as backlog, which one reader needs nothing else to read.
+    pub fn backlog(&self, reader: PersonId, messages: Vec<Sealed>) -> Backlog {
+        Backlog { proofs: vec![self.proof(reader)], messages, finished: 1 }
     }
 }
 
@@ -77,23 +90,28 @@ pub struct Forger {
     pub ledger: Ledger,
     /// The epoch that it builds on.
     pub head: Forged,
-    /// Their MLS client.
-    pub mls: Mls,
+    /// The leaf that it asks for keys with.
+    pub leaf: SignedLeaf,
+    /// The secret of every leaf that it makes, which is the stolen one.
+    pub secret: LeafSecret,
     rng: Entropy,
 }
 
 impl Forger {
     /// Takes what is on a member's disk. The identity need not be that member's.
     pub fn new(identity: Identity, disk: &dyn Disk, group: GroupId) -> Forger {
-        let mut rng = Entropy::new(*identity.derive_key("forger"));
-        let (epoch, state) = forensics::head(disk, group).expect("the disk is a member's");
+        let (leaf, secret) = forensics::own_leaf(disk, group).expect("the disk is a member's");
         Forger {
-            mls: Mls::new(identity.clone(), &mut rng),
             ledger: forensics::ledger(disk, group),
-            head: Forged { epoch: Arc::new(epoch), state, bodies: Vec::new() },
+            head: Forged::stolen(disk, group),
+            leaf: Arc::new(Signed::new(
+                &identity,
+                Leaf { person: identity.id(), ..(**leaf).clone() },
+            )),
+            rng: Entropy::new(*identity.derive_key("forger")),
             identity,
             group,
-            rng,
+            secret,
         }
     }
 
@@ -153,73 +171,71 @@ impl Forger {
             echo: None,
             ledger: self.ledger.digest(),
             head: Some(self.head.tag()),
-            target: None,
+            leaves: [0; 16],
             tally: Tally::default(),
             seeks: Vec::new(),
         }
     }
 
-    /// Makes a real MLS commit on its head, and moves to the new epoch.
-    pub fn commit(&mut self, remove: &[PersonId], add: &[Bytes]) -> Forged {
-        self.try_commit(remove, add).expect("a sound commit")
+    /// A leaf of its own with another serial.
+    pub fn leaf_at(&self, serial: Serial) -> SignedLeaf {
+        Arc::new(Signed::new(&self.identity, Leaf { serial, ..(**self.leaf).clone() }))
     }
 
-    /// The same, if MLS will have it.
-    pub fn try_commit(&mut self, remove: &[PersonId], add: &[Bytes]) -> Option<Forged> {
-        let (parent, packages) = (&self.head.epoch, add.iter().collect::<Vec<_>>());
-        let Committed { entered: (state, members), commit, shares, welcome } =
-            self.mls.commit(self.group, &self.head.state, remove, &packages)?;
-        let roster = Roster::new(members);
-        let added: Vec<_> = add.iter().filter_map(|package| Some(Mls::peek(package)?.0)).collect();
-        let header = Header {
-            height: parent.id.height.wrapping_add(1),
-            parent: Some(parent.id.hash),
-            context: state.context,
-            commit: Some(body_hash(&commit)),
-            welcome: welcome.as_ref().map(body_hash),
-            welcomed: Header::bits(&roster, |person| added.contains(&person)),
-            ..self.header(&roster, &state.read_key)
-        };
-        let welcome = welcome.map(|welcome| (BodyKind::Welcome, welcome));
-        let epoch = self.sign(header, roster);
-        let share = |(section, secrets)| {
-            let share = Share { author: self.id(), epoch: epoch.tag(), section, secrets };
-            (BodyKind::Share(section), codec::encode(&Signed::new(&self.identity, share)).into())
-        };
-        let bodies = [(BodyKind::Commit, commit)].into_iter().chain(welcome);
-        let bodies = bodies.chain(shares.into_iter().map(share)).collect();
-        self.head = Forged { epoch, state, bodies };
-        Some(self.head.clone())
+    /// What goes with its requests for keys.
+    pub fn asker(&self) -> Asker {
+        Asker { leaf: self.leaf.clone(), base: None, is_explicit: false }
     }
 
-    /// Tells a lie in its head's header, and signs that again.
-    pub fn falsify(&mut self, lie: impl FnOnce(&mut Header)) -> Forged {
-        let mut header = (*self.head.epoch.header).clone();
-        lie(&mut header);
-        self.head.epoch = self.sign(header, self.head.epoch.roster.clone());
+    /// Makes a sound commit of its ledger on its head, and moves to the new epoch.
+    pub fn commit(&mut self) -> Forged {
+        self.commit_for(self.ledger.seats().standing().to_vec())
+    }
+
+    /// The same for itself and these people, whatever its ledger says.
+    pub fn commit_for(&mut self, people: impl IntoIterator<Item = PersonId>) -> Forged {
+        self.head = self.invent(self.head.epoch.id.height.wrapping_add(1), people);
         self.head.clone()
     }
 
-    /// An epoch out of thin air: a header, a roster and a key, and no way in.
+    /// A sound commit, but for the serial that it lists for one person.
+    pub fn commit_with_serial(&mut self, person: PersonId, serial: Serial) -> Forged {
+        let Forged { epoch, .. } = self.commit();
+        let listed = epoch.members().map(|(it, listed)| if it == person { serial } else { listed });
+        let (id, header, roster) = (epoch.id, epoch.header.clone(), epoch.roster.clone());
+        self.head.epoch = Arc::new(Epoch { id, header, roster, serials: listed.collect() });
+        let serials = self.head.epoch.serials.hash();
+        self.falsify(|header| header.serials = serials)
+    }
+
+    /// Tells a lie in its head's header, and signs that again. The commitment follows, unless
+    /// that is the lie.
+    pub fn falsify(&mut self, lie: impl FnOnce(&mut Header)) -> Forged {
+        let Epoch { header: truth, roster, serials, .. } = &*self.head.epoch;
+        let mut header = (**truth).clone();
+        lie(&mut header);
+        if header.commitment == truth.commitment {
+            header.commitment = header.commitment_for(&self.head.key);
+        }
+        let (id, header) = (header.id(), Signed::new(&self.identity, header));
+        self.head.epoch =
+            Arc::new(Epoch { id, header, roster: roster.clone(), serials: serials.clone() });
+        self.head.clone()
+    }
+
+    /// An epoch at any height, for itself and these people. It does not move there.
     pub fn invent(&mut self, height: u64, people: impl IntoIterator<Item = PersonId>) -> Forged {
         let roster = Roster::new(people.into_iter().chain([self.id()]).collect());
-        let mut state = self.head.state.clone();
-        state.read_key = codec::decode(&self.rng.random::<[u8; 32]>()).expect("any 32 bytes");
-        let header = Header { height, ..self.header(&roster, &state.read_key) };
-        Forged { epoch: self.sign(header, roster), state, bodies: Vec::new() }
-    }
-
-    /// A stopgap on its head, for these people and itself.
-    pub fn stopgap(&mut self, people: impl IntoIterator<Item = PersonId>) -> Forged {
-        let parent = self.head.epoch.id;
-        let Forged { epoch, state, bodies } = self.invent(parent.height.wrapping_add(1), people);
-        let header = Header { parent: Some(parent.hash), ..(*epoch.header).clone() };
-        Forged { epoch: self.sign(header, epoch.roster.clone()), state, bodies }
-    }
-
-    /// Signs any header, and pairs it with any roster.
-    pub fn sign(&self, header: Header, roster: Roster) -> Arc<Epoch> {
-        Arc::new(Epoch { id: header.id(), header: Signed::new(&self.identity, header), roster })
+        let Forged { epoch: head, leaves, .. } = self.head.clone();
+        let draft = Draft {
+            group: self.group,
+            parent: height.checked_sub(1).map(|height| EpochId { height, ..head.id }),
+            ledger: self.ledger.heads(),
+            serials: roster.iter().map(|it| leaves.get(it).map_or(0, |leaf| leaf.serial)).collect(),
+            roster,
+        };
+        let key = ReadKey::from(*self.rng.secret());
+        Forged { epoch: Arc::new(Epoch::new(&self.identity, draft, &key)), key, leaves }
     }
 
     /// The envelope of a message of its own that waits for no other.
@@ -249,30 +265,14 @@ impl Forger {
     }
 
     /// The frame that pushes an item in its group.
-    pub fn push(&self, item: Item, duty: Duty, key: Option<&ReadKey>) -> Frame {
+    pub fn push(&self, item: Item, duty: Duty, key: Option<SealedKey>) -> Frame {
         let push = Push {
             duty,
             scope: tidewater_core::wire::Scope::Whole,
             wants_receipt: false,
-            key: key.cloned(),
+            key,
             item: Arc::new(item),
         };
         Frame::Push(codec::prefix(&self.group.0), push)
-    }
-
-    fn header(&self, roster: &Roster, key: &ReadKey) -> Header {
-        Header {
-            group: self.group,
-            height: 0,
-            parent: None,
-            author: self.id(),
-            ledger: self.ledger.heads(),
-            context: [0; 16],
-            roster: roster.hash(),
-            key: key.fingerprint(),
-            commit: None,
-            welcome: None,
-            welcomed: Bytes::new(),
-        }
     }
 }

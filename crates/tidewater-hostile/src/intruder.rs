@@ -3,9 +3,14 @@
 use std::net::SocketAddr;
 
 use tidewater_core::{
-    Entropy, GroupId, Identity, Instant, PersonId, Transmit, codec,
+    Entropy, EpochHash, GroupId, Identity, Instant, PersonId, Transmit, codec,
+    epochs::{
+        door::SealedKey,
+        key::ReadKey,
+        leaf::{LeafSecret, SignedLeaf},
+    },
+    forensics,
     link::{Class, Event, Links},
-    mls::ReadKey,
     wire::{Frame, Talk},
 };
 
@@ -16,6 +21,8 @@ pub struct Intruder {
     /// Every frame that has come, and how many of them [`Intruder::take_news`] has returned.
     heard: Vec<(PersonId, Vec<u8>)>,
     taken: usize,
+    /// The leaves whose secrets it has.
+    leaves: Vec<(SignedLeaf, LeafSecret)>,
 }
 
 impl Intruder {
@@ -23,7 +30,7 @@ impl Intruder {
     pub fn new(identity: Identity) -> Intruder {
         let rng = Entropy::new(*identity.derive_key("intruder"));
         let links = Links::new(identity, 0, rng);
-        Intruder { links, now: Instant::default(), heard: Vec::new(), taken: 0 }
+        Intruder { links, now: Instant::default(), heard: Vec::new(), taken: 0, leaves: Vec::new() }
     }
 
     /// Tells it where someone is.
@@ -78,9 +85,29 @@ impl Intruder {
         decoded(&self.heard[first..]).collect()
     }
 
-    /// Whether this key is anywhere in anything that has come. It looks at the bytes, so it would
-    /// also find a key in a field that was never meant for one.
+    /// Gives it a leaf's secret to try on what it hears, and has heard.
+    pub fn hold(&mut self, leaf: SignedLeaf, secret: LeafSecret) {
+        self.leaves.push((leaf, secret));
+    }
+
+    /// Every sealed key that has come, with the epoch that it came for.
+    pub fn sealed_keys(&self) -> impl Iterator<Item = (EpochHash, SealedKey)> + '_ {
+        self.heard().flat_map(|(_, frame)| forensics::sealed_keys(&frame))
+    }
+
+    /// Whether it can open this key with a secret that it holds, or has heard it bare.
     pub fn has_heard_key(&self, key: &ReadKey) -> bool {
+        self.has_heard_bare(key) || self.leaves.iter().any(|leaf| self.opens_with(leaf, key))
+    }
+
+    /// Whether this leaf's secret gets this key out of anything that has come.
+    pub fn opens_with(&self, (leaf, secret): &(SignedLeaf, LeafSecret), key: &ReadKey) -> bool {
+        let mut opened = self.sealed_keys().filter_map(|(epoch, it)| it.open(epoch, leaf, secret));
+        opened.any(|opened| opened.fingerprint() == key.fingerprint())
+    }
+
+    /// Whether this key is among the bytes that have come, even in a field never meant for one.
+    pub fn has_heard_bare(&self, key: &ReadKey) -> bool {
         let key = codec::encode(key);
         self.heard.iter().any(|(_, frame)| frame.windows(key.len()).any(|bytes| bytes == key))
     }

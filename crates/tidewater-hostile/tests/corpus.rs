@@ -7,7 +7,7 @@ use data_encoding::BASE64;
 use serde::de::DeserializeOwned;
 use tidewater_core::{
     codec,
-    wire::{Duty, Frame, Item, Talk, Way},
+    wire::{Duty, Frame, Item, Talk},
 };
 use tidewater_hostile::fuzz;
 
@@ -25,11 +25,6 @@ fn no_bytes_break_a_decoder() {
 #[test]
 fn no_datagram_or_plaintext_breaks_a_link() {
     replay("links", fuzz::links);
-}
-
-#[test]
-fn no_commit_welcome_or_key_package_breaks_mls() {
-    replay("mls", fuzz::mls);
 }
 
 #[test]
@@ -55,8 +50,8 @@ fn variants<T: DeserializeOwned>() -> BTreeSet<u8> {
 
 /// So that a new kind of frame can't be added and go unfuzzed.
 #[test]
-fn the_nonsense_has_every_kind_of_talk_way_item_and_duty() {
-    let [mut talks, mut ways, mut items, mut duties] = [(); 4].map(|()| BTreeSet::new());
+fn the_nonsense_has_every_kind_of_talk_item_and_duty() {
+    let [mut talks, mut items, mut duties] = [(); 3].map(|()| BTreeSet::new());
     for frame in fuzz::sample_frames() {
         match frame {
             Frame::Push(_, push) | Frame::Bounce(_, push) => {
@@ -66,14 +61,9 @@ fn the_nonsense_has_every_kind_of_talk_way_item_and_duty() {
             Frame::Brief(..) | Frame::Puzzled(..) => {}
             Frame::Talk(_, talk) => {
                 talks.insert(codec::encode(&talk)[0]);
-                ways.extend(if let Talk::Way(way) = talk {
-                    Some(codec::encode(&way)[0])
-                } else {
-                    None
-                });
             }
         }
     }
-    let all = [variants::<Talk>(), variants::<Way>(), variants::<Item>(), variants::<Duty>()];
-    assert_eq!([talks, ways, items, duties], all);
+    let all = [variants::<Talk>(), variants::<Item>(), variants::<Duty>()];
+    assert_eq!([talks, items, duties], all);
 }

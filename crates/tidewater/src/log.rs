@@ -34,7 +34,6 @@ pub(crate) fn event(event: &Event) {
             info!(?group, id = ?update.id, kind = ?update.kind, state = ?update.state, "update");
         }
         Happening::Epoch(epoch) => debug!(?group, id = ?epoch.id, via = ?epoch.via, "new epoch"),
-        Happening::Stopgap(stopgap) => debug!(?group, id = ?stopgap.id, "sealing under a stopgap"),
         Happening::Seat(seat) => debug!(?group, person = ?seat.person, state = ?seat.state, "seat"),
         Happening::Shown(message) => debug!(?group, id = ?message.id, "message shown"),
         Happening::Ahead(message) => debug!(?group, id = ?message.id, "message offered ahead"),

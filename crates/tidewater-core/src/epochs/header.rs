@@ -2,26 +2,29 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::roster::{Roster, RosterCode, RosterHash};
+use super::{
+    key::ReadKey,
+    leaf::Serial,
+    roster::{Roster, RosterHash, Serials},
+};
 use crate::{
     api::EpochId,
-    codec::{self, Bytes},
-    identity::{Signed, Statement},
-    ids::{EpochHash, GroupId, KeyFingerprint, PersonId, UpdateId},
-    mls::ReadKey,
+    codec,
+    identity::{Identity, Signed, Statement},
+    ids::{EpochHash, GroupId, PersonId, UpdateId},
     tuning,
 };
 
 /// Heights stay below this, so that JSON can carry them.
 pub const HEIGHT_LIMIT: u64 = 1 << 53;
 
-/// An epoch's height and the start of its hash: its name on the wire. It sorts as [`EpochId`].
+/// An epoch's height and most of its hash: its name on the wire. It sorts as [`EpochId`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EpochTag {
     /// The height.
     pub height: u64,
-    /// The start of the hash.
-    pub hash: [u8; 12],
+    /// So much of the hash that even an author can't make two headers with one tag.
+    pub hash: [u8; 20],
 }
 
 impl From<EpochId> for EpochTag {
@@ -35,14 +38,6 @@ impl EpochTag {
     pub(crate) fn key(self) -> Vec<u8> {
         self.height.to_be_bytes().iter().chain(&self.hash).map(|byte| !byte).collect()
     }
-}
-
-/// Names a commit or a Welcome.
-pub type BodyHash = [u8; 16];
-
-/// The hash that a header has for a body.
-pub fn body_hash(body: &Bytes) -> BodyHash {
-    codec::hash("body", body)
 }
 
 /// What the author of a commit says of the epoch that it begins.
@@ -59,18 +54,12 @@ pub struct Header {
     /// The heads of the author's ledger. Nobody enters the epoch without them, so nobody undoes a
     /// removal for not having heard of it.
     pub ledger: Vec<UpdateId>,
-    /// The hash of the MLS group context.
-    pub context: [u8; 16],
     /// Who belongs.
     pub roster: RosterHash,
-    /// A commitment to the read key.
-    pub key: KeyFingerprint,
-    /// The MLS commit. A root has none, and nor has a stopgap.
-    pub commit: Option<BodyHash>,
-    /// The Welcome, if anyone got a new leaf.
-    pub welcome: Option<BodyHash>,
-    /// A bit for each position in the roster: who did.
-    pub welcomed: Bytes,
+    /// The hash of their leaves' serials.
+    pub serials: [u8; 20],
+    /// Covers the read key and all of the above, so it is of no use in another header.
+    pub commitment: [u8; 32],
 }
 
 impl Statement for Header {
@@ -92,19 +81,9 @@ impl Header {
         Some(EpochId { height: self.height.checked_sub(1)?, hash: self.parent? }.into())
     }
 
-    /// Whether it only lends a read key until a commit comes. Nobody can enter such an epoch.
-    pub fn is_stopgap(&self) -> bool {
-        self.parent.is_some() && self.commit.is_none() && self.welcome.is_none()
-    }
-
-    /// The bits for those of a roster who pass a test.
-    pub fn bits(roster: &Roster, test: impl Fn(PersonId) -> bool) -> Bytes {
-        let mut bits = Vec::new();
-        for (at, _) in roster.iter().enumerate().filter(|(_, person)| test(**person)) {
-            bits.resize(at / 8 + 1, 0);
-            bits[at / 8] |= 1 << (at % 8);
-        }
-        bits.into()
+    /// The commitment that it has if this is its key.
+    pub fn commitment_for(&self, key: &ReadKey) -> [u8; 32] {
+        key.commit_to(&codec::encode(&Header { commitment: [0; 32], ..self.clone() }))
     }
 }
 
@@ -112,12 +91,12 @@ impl Header {
 pub fn is_well_formed(header: &Signed<Header>, group: GroupId) -> bool {
     header.group == group
         && header.height < HEIGHT_LIMIT
+        && header.parent.is_none() == (header.height == 0)
         && header.ledger.len() <= tuning::MOST_HEADS
-        && header.welcomed.len() <= 64
         && header.is_genuine()
 }
 
-/// An epoch whose header and roster have been checked.
+/// An epoch whose roster and serials are those that its header names.
 #[derive(Debug)]
 pub struct Epoch {
     /// Its ID.
@@ -126,41 +105,54 @@ pub struct Epoch {
     pub header: Signed<Header>,
     /// Its roster.
     pub roster: Roster,
+    /// The serial of each member's leaf, in the roster's order.
+    pub serials: Serials,
+}
+
+/// What an author chooses about an epoch.
+pub struct Draft {
+    /// The group.
+    pub group: GroupId,
+    /// The epoch to commit on.
+    pub parent: Option<EpochId>,
+    /// The heads of the ledger.
+    pub ledger: Vec<UpdateId>,
+    /// Those who stand in the past of those heads.
+    pub roster: Roster,
+    /// Their leaves' serials.
+    pub serials: Serials,
 }
 
 impl Epoch {
+    /// Signs the header of a new epoch with this key.
+    pub fn new(author: &Identity, draft: Draft, key: &ReadKey) -> Epoch {
+        let Draft { group, parent, ledger, roster, serials } = draft;
+        let mut header = Header {
+            group,
+            height: parent.map_or(0, |parent| parent.height + 1),
+            parent: parent.map(|parent| parent.hash),
+            author: author.id(),
+            ledger,
+            roster: roster.hash(),
+            serials: serials.hash(),
+            commitment: [0; 32],
+        };
+        header.commitment = header.commitment_for(key);
+        Epoch { id: header.id(), header: Signed::new(author, header), roster, serials }
+    }
+
     /// Its name on the wire.
     pub fn tag(&self) -> EpochTag {
         self.id.into()
     }
 
-    /// Whether this person comes in by the Welcome rather than by the commit.
-    pub fn welcomes(&self, person: PersonId) -> bool {
-        self.roster.position(person).is_some_and(|at| self.welcomes_position(at.into()))
+    /// The serial that it lists for a person, if it lists them.
+    pub fn serial_of(&self, person: PersonId) -> Option<Serial> {
+        self.serials.get(usize::from(self.roster.position(person)?)).copied()
     }
 
-    /// Those who come in by the Welcome, or else those who don't.
-    pub fn members(&self, welcomed: bool) -> impl Iterator<Item = PersonId> {
-        let chosen = self
-            .roster
-            .iter()
-            .enumerate()
-            .filter(move |(at, _)| self.welcomes_position(*at) == welcomed);
-        chosen.map(|(_, &person)| person)
+    /// Everyone whom it lists, with their serial.
+    pub fn members(&self) -> impl Iterator<Item = (PersonId, Serial)> {
+        self.roster.iter().copied().zip(self.serials.iter().copied())
     }
-
-    fn welcomes_position(&self, at: usize) -> bool {
-        self.header.welcomed.get(at / 8).is_some_and(|bits| bits >> (at % 8) & 1 == 1)
-    }
-}
-
-/// Proof of who belonged to an epoch, for a peer who may never have been in it.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Proof {
-    /// The header.
-    pub header: Signed<Header>,
-    /// The roster.
-    pub roster: RosterCode,
-    /// The read key, if the door let it through.
-    pub key: Option<ReadKey>,
 }

@@ -1,32 +1,27 @@
-//! The epochs that a node knows, their read keys, and the one door that those keys leave by.
+//! The epochs that a node knows, and their read keys.
 //!
 //! Recent epochs are in memory. An epoch goes to disk, with its key, only when a message that was
-//! sealed under it does; any other key is forgotten with the epoch's state.
+//! sealed under it does. Of the other keys that the head has beaten, a few are kept for a while:
+//! whoever has a message under one can give it again, so no epoch ever has to be called final.
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use serde::{Deserialize, Serialize};
+
 use super::{
-    header::{self, Epoch, EpochTag, Header, Proof},
-    roster::{Roster, RosterCode, RosterHash},
+    header::{Epoch, EpochTag, Header},
+    key::ReadKey,
+    roster::{Roster, RosterHash, Serials},
+    winner,
 };
 use crate::{
-    codec,
     identity::Signed,
-    ids::{GroupId, PersonId},
-    ledger::book::Book,
-    mls::ReadKey,
+    ids::GroupId,
+    ledger::Ledger,
     records::{Key, Records, Table},
     time::Instant,
     tuning,
 };
-
-/// The read-key door: a key goes to a member of its epoch's roster, and to nobody else.
-///
-/// That includes members who have since been removed or who were on another branch, and excludes
-/// later joiners. `peer` is whom the link has authenticated.
-fn door<'a>(epoch: &Epoch, key: Option<&'a ReadKey>, peer: PersonId) -> Option<&'a ReadKey> {
-    key.filter(|_| epoch.roster.lists(peer))
-}
 
 /// An epoch, and its read key if this node has it.
 #[derive(Clone)]
@@ -34,8 +29,10 @@ pub struct Known {
     /// The epoch.
     pub epoch: Arc<Epoch>,
     key: Option<ReadKey>,
-    /// When this node first heard of it, unless it was read from disk.
-    pub learned_at: Option<Instant>,
+    /// Whether the key is known to be on disk, with a message.
+    is_kept: bool,
+    /// Whether its roster is the ledger's, once that has been worked out.
+    is_sound: Option<bool>,
     used_at: Instant,
 }
 
@@ -44,15 +41,29 @@ impl Known {
     pub fn own_key(&self) -> Option<&ReadKey> {
         self.key.as_ref()
     }
+}
 
-    /// The read key, if it may be sent to `peer`.
-    pub fn key_for(&self, peer: PersonId) -> Option<ReadKey> {
-        door(&self.epoch, self.key.as_ref(), peer).cloned()
+/// An epoch on disk, but for its roster, which epochs share.
+#[derive(Serialize, Deserialize)]
+pub struct Stored {
+    /// Its header.
+    pub header: Signed<Header>,
+    /// Its serials.
+    pub serials: Serials,
+    /// Its key.
+    pub key: ReadKey,
+}
+
+impl Stored {
+    /// The row for an epoch and its key.
+    pub fn new(epoch: &Epoch, key: &ReadKey) -> Stored {
+        Stored { header: epoch.header.clone(), serials: epoch.serials.clone(), key: key.clone() }
     }
 
-    /// The proof of this epoch for `peer`, with the key if the door allows.
-    pub fn proof_for(&self, peer: PersonId, roster: RosterCode) -> Proof {
-        Proof { header: self.epoch.header.clone(), roster, key: self.key_for(peer) }
+    /// The reverse.
+    pub fn with(self, roster: Roster) -> (Arc<Epoch>, ReadKey) {
+        let Stored { header, serials, key } = self;
+        (Arc::new(Epoch { id: header.id(), header, roster, serials }), key)
     }
 }
 
@@ -80,11 +91,6 @@ impl Keyring {
         self.known.values()
     }
 
-    /// The same, but for stopgaps.
-    pub fn tree(&self) -> impl Iterator<Item = &Known> {
-        self.all_recent().filter(|known| !known.epoch.header.is_stopgap())
-    }
-
     /// An epoch and its ancestors, as far as they are in memory.
     pub fn ancestry(&self, tag: EpochTag) -> impl Iterator<Item = &Known> {
         std::iter::successors(self.recent(tag), |known| {
@@ -95,87 +101,68 @@ impl Keyring {
     /// An epoch, from memory or from disk.
     pub fn get(&mut self, records: &Records, now: Instant, tag: EpochTag) -> Option<Known> {
         if self.recent(tag).is_none_or(|known| known.key.is_none())
-            && let Some((header, key)) =
-                records.get::<(Signed<Header>, ReadKey)>(&self.epoch_key(tag))
+            && let Some(stored) = records.get::<Stored>(&self.epoch_key(tag))
         {
-            let roster = self.roster(records, header.roster)?;
-            let epoch = Arc::new(Epoch { id: header.id(), header, roster });
-            self.remember(Known { epoch, key: Some(key), learned_at: None, used_at: now });
+            let roster = self.roster(records, stored.header.roster)?;
+            let (epoch, key) = stored.with(roster);
+            let known = self.add(now, epoch);
+            (known.key, known.is_kept) = (Some(key), true);
         }
         let known = self.known.get_mut(&tag)?;
         known.used_at = now;
         Some(known.clone())
     }
 
-    /// Checks a proof, and remembers its epoch and key. Fails if the proof is false, or if its
-    /// roster is coded against something that this node lacks.
-    pub fn learn(
-        &mut self,
-        records: &Records,
-        now: Instant,
-        book: &Book,
-        proof: &Proof,
-    ) -> Option<Known> {
-        let id = proof.header.id();
-        if self.get(records, now, id.into()).is_none() {
-            let find_base = |start: [u8; 4]| {
-                let mut recent = self.known.values().map(|known| &known.epoch);
-                let found = recent.find(|epoch| codec::prefix(&epoch.header.roster) == start);
-                let on_disk =
-                    || records.scan(&Key::of(Table::Roster, self.group).and(start), 1).pop();
-                found.map(|epoch| epoch.roster.clone()).or_else(on_disk)
+    /// Remembers an epoch that has been checked.
+    pub(super) fn add(&mut self, now: Instant, epoch: Arc<Epoch>) -> &mut Known {
+        let tag = epoch.tag();
+        if self.known.len() >= tuning::RECENT_EPOCHS && !self.known.contains_key(&tag) {
+            // Backlog is read from disk epoch by epoch, and must not push out the live ones.
+            let others = self.known.iter().filter(|(other, _)| Some(**other) != self.head);
+            let is_young = |other: &EpochTag| {
+                let lag = self.head.map(|head| other.height.abs_diff(head.height));
+                lag.is_some_and(|lag| lag < tuning::RECENT_EPOCHS as u64 / 2)
             };
-            // A base from another branch may be unknown, but most rosters are everyone with a seat.
-            let seated = || {
-                let seated = Roster::new(book.seats().standing().to_vec());
-                (seated.hash() == proof.header.roster).then_some(seated)
-            };
-            let decoded =
-                proof.roster.decode(proof.header.roster, find_base, |start| book.complete(start));
-            let roster = decoded.or_else(seated)?;
-            if !roster.lists(proof.header.author)
-                || !header::is_well_formed(&proof.header, self.group)
-            {
-                return None;
-            }
-            let epoch = Arc::new(Epoch { id, header: proof.header.clone(), roster });
-            self.remember(Known { epoch, key: None, learned_at: Some(now), used_at: now });
+            let stalest = others.min_by_key(|(other, known)| (is_young(other), known.used_at));
+            stalest.map(|(&other, _)| other).map(|other| self.known.remove(&other));
         }
-        proof.key.as_ref().inspect(|key| self.learn_key(id.into(), key));
-        self.known.get(&id.into()).cloned()
+        let new = Known { epoch, key: None, is_kept: false, is_sound: None, used_at: now };
+        self.known.entry(tag).or_insert(new)
     }
 
-    /// Keeps a read key, if it is the one that its epoch's header commits to.
-    pub fn learn_key(&mut self, tag: EpochTag, key: &ReadKey) {
-        if let Some(known) = self.known.get_mut(&tag)
-            && known.key.is_none()
-            && known.epoch.header.key == key.fingerprint()
-        {
-            known.key = Some(key.clone());
-        }
+    /// Remembers an epoch and the key that its header commits to.
+    pub(super) fn add_key(&mut self, now: Instant, epoch: &Arc<Epoch>, key: &ReadKey) {
+        debug_assert_eq!(epoch.header.commitment_for(key), epoch.header.commitment);
+        let known = self.add(now, epoch.clone());
+        (known.key, known.used_at) = (Some(key.clone()), now);
+    }
+
+    /// Whether an epoch lists exactly those who stand in the past of its ledger heads. That can't
+    /// be told without its header and those updates.
+    pub(super) fn is_sound(&mut self, ledger: &Ledger, tag: EpochTag) -> Option<bool> {
+        let Known { epoch, is_sound, .. } = self.known.get_mut(&tag)?;
+        ledger.holds_all(&epoch.header.ledger).then_some(())?;
+        let standing = || ledger.standing_at(&epoch.header.ledger);
+        Some(*is_sound.get_or_insert_with(|| standing().is_some_and(|it| it == epoch.roster[..])))
+    }
+
+    /// Saves working that out, for a roster that was taken from the ledger.
+    pub(super) fn note_sound(&mut self, tag: EpochTag) {
+        self.known.entry(tag).and_modify(|known| known.is_sound = Some(true));
     }
 
     /// This node has entered an epoch, or is in none.
-    pub fn set_head(&mut self, now: Instant, head: Option<(&Arc<Epoch>, &ReadKey)>) {
+    pub(super) fn set_head(&mut self, now: Instant, head: Option<EpochTag>) {
         if let Some(left) = self.head.and_then(|tag| self.known.get_mut(&tag)) {
             left.used_at = now;
         }
-        self.head = head.map(|(epoch, _)| epoch.tag());
-        if let Some((epoch, key)) = head {
-            let learned_at = self.recent(epoch.tag()).map_or(Some(now), |known| known.learned_at);
-            self.remember(Known {
-                epoch: epoch.clone(),
-                key: Some(key.clone()),
-                learned_at,
-                used_at: now,
-            });
-        }
+        self.head = head;
     }
 
     /// Puts an epoch on disk, because a message that was sealed under it is going there.
     pub fn persist(&self, records: &mut Records, known: &Known) {
         let Some(key) = &known.key else { return };
-        records.put(&self.epoch_key(known.epoch.tag()), &(&known.epoch.header, key));
+        records.put(&self.epoch_key(known.epoch.tag()), &Stored::new(&known.epoch, key));
         self.persist_roster(records, &known.epoch);
     }
 
@@ -194,30 +181,40 @@ impl Keyring {
         recent.map(|known| known.epoch.roster.clone()).or_else(on_disk)
     }
 
-    /// Forgets the epochs that have not been used for as long as an old state is kept.
-    pub fn expire(&mut self, now: Instant) {
-        let is_kept = |known: &Known| now - known.used_at < tuning::OLD_STATE_LIFE;
-        self.known.retain(|&tag, known| Some(tag) == self.head || is_kept(known));
+    /// How many keys it holds that the head has beaten, and that no message on disk needs.
+    pub fn old_keys(&self) -> usize {
+        self.known.values().filter(|known| self.is_old(known)).count()
     }
 
-    fn remember(&mut self, known: Known) {
-        let tag = known.epoch.tag();
-        self.known.insert(tag, known);
-        if self.known.len() > tuning::RECENT_EPOCHS {
-            // Backlog is read from disk epoch by epoch, and must not push out the live ones.
-            let others = self
-                .known
-                .iter()
-                .filter(|(other, _)| ![Some(tag), self.head].contains(&Some(**other)));
-            let is_young = |other: &EpochTag| {
-                self.head.is_some_and(|head| {
-                    other.height.abs_diff(head.height) < tuning::MOST_REPLAYED.1 as u64
-                })
-            };
-            let stalest =
-                others.min_by_key(|(other, known)| (is_young(other), known.used_at, **other));
-            stalest.map(|(&other, _)| other).map(|other| self.known.remove(&other));
+    /// When [`Keyring::expire`] next has one of those to forget.
+    pub(super) fn deadline(&self) -> Option<Instant> {
+        let old = self.known.values().filter(|known| self.is_old(known));
+        old.map(|known| known.used_at + tuning::OLD_KEY_LIFE).min()
+    }
+
+    /// Forgets the epochs that have long been unused, and the old keys that are too many.
+    pub(super) fn expire(&mut self, records: &Records, now: Instant) {
+        let is_recent = |known: &Known| now - known.used_at < tuning::OLD_KEY_LIFE;
+        self.known.retain(|&tag, known| Some(tag) == self.head || is_recent(known));
+        let old = self.known.iter().filter(|(_, known)| self.is_old(known));
+        let mut old: Vec<_> = old.map(|(&tag, known)| (known.used_at, tag)).collect();
+        old.sort_unstable();
+        let mut room = tuning::MOST_OLD_KEYS;
+        for (_, tag) in old.into_iter().rev() {
+            let is_kept = records.get::<Stored>(&self.epoch_key(tag)).is_some();
+            let Some(known) = self.known.get_mut(&tag) else { continue };
+            known.is_kept = is_kept;
+            known.key.take_if(|_| !is_kept && room == 0);
+            room = room.saturating_sub(usize::from(!is_kept));
         }
+        debug_assert!(self.old_keys() <= tuning::MOST_OLD_KEYS);
+    }
+
+    fn is_old(&self, known: &Known) -> bool {
+        let tag = known.epoch.tag();
+        let is_live =
+            self.head.is_some() && (Some(tag) == self.head || winner::beats(tag, self.head));
+        known.key.is_some() && !known.is_kept && !is_live
     }
 
     fn epoch_key(&self, tag: EpochTag) -> Key {

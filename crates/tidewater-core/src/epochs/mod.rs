@@ -1,45 +1,48 @@
 //! The epoch tree: which key is in force.
 //!
-//! Anyone commits at once on the epoch that they are in, so epochs form a tree. Each has a signed
-//! [header], which proves its [roster] to someone who never entered it, and the [winner] rule
-//! picks the tip that everyone moves to. The [keyring] is what a node knows of epochs and who may
-//! be told their keys; the [branch] is the MLS states that it holds itself.
+//! A commit is a signed [header] and a fresh [key]. Anyone may make one on any epoch, so epochs
+//! form a tree, and the [winner] rule picks the tip that everyone moves to. A key leaves a node
+//! only through the [door], sealed to a member's [leaf]. So a join, a rebase and a catch-up are one
+//! step: get the winner's [proof] and ledger from any member. The [gate] says whether an epoch is
+//! fit to write under, and if the winner is not, the `committer` says who makes the next.
+//!
+//! Nothing here knows of links or frames. `Keys` is told what has come, and is polled.
 
-pub(crate) mod branch;
+pub(crate) mod claims;
+pub(crate) mod committer;
+pub mod door;
+pub mod gate;
+pub(crate) mod head;
 pub mod header;
+pub mod key;
 pub(crate) mod keyring;
+mod keys;
+pub mod leaf;
+pub mod leaves;
+pub mod proof;
+pub(crate) mod prover;
 pub mod roster;
 pub mod winner;
 
-use branch::Branch;
-use keyring::Keyring;
-use roster::Roster;
+use std::time::Duration;
 
-use crate::{ids::GroupId, ledger::book::Book, records::Records, time::Instant};
+pub(crate) use keys::{Keys, News, Situation};
+use rand::CryptoRng;
 
-/// What a node knows of who belongs to a group and of its keys. Everything else reads these three.
-pub(crate) struct Keys {
-    pub book: Book,
-    pub keyring: Keyring,
-    pub branch: Branch,
+use crate::{identity::Identity, ids::PersonId, records::Records, time::Instant};
+
+/// What a node lends to its epochs for the length of one call.
+pub(crate) struct Local<'a> {
+    pub now: Instant,
+    /// The usual round trip to a member.
+    pub trip: Duration,
+    pub identity: &'a Identity,
+    pub records: &'a mut Records,
+    pub rng: &'a mut dyn CryptoRng,
 }
 
-impl Keys {
-    pub fn load(group: GroupId, records: &mut Records, now: Instant) -> Keys {
-        let mut keyring = Keyring::new(group);
-        let branch = Branch::load(group, records, &mut keyring, now);
-        Keys { book: Book::load(group, records), keyring, branch }
-    }
-
-    /// Whether the group is too large for everyone to talk to everyone.
-    pub fn is_large(&self) -> bool {
-        self.book.seats().is_large()
-    }
-
-    /// Those whom the group's news is pushed to: who has a seat, and has been let in.
-    pub fn members(&self) -> Roster {
-        let is_in =
-            |&person: &_| self.branch.head().is_none_or(|head| head.epoch.roster.lists(person));
-        Roster::new(self.book.seats().standing().iter().copied().filter(is_in).collect())
+impl Local<'_> {
+    fn me(&self) -> PersonId {
+        self.identity.id()
     }
 }

@@ -1,10 +1,11 @@
-//! An epoch's members, and short ways of telling a peer who they are.
+//! An epoch's members, and the serials of their leaves.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{api::MAX_MEMBERS, codec, ids::PersonId};
+use super::leaf::Serial;
+use crate::{codec, ids::PersonId};
 
 /// Names a roster.
 pub type RosterHash = [u8; 20];
@@ -60,62 +61,27 @@ impl Roster {
     }
 }
 
-/// A roster on the wire. Whatever it decodes to is checked against the header's hash.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum RosterCode {
-    /// Everyone in full.
-    Full(Vec<PersonId>),
-    /// The start of everyone's ID, for a peer whose ledger names them all.
-    Short(Vec<[u8; 4]>),
-    /// The changes to a roster that the peer has.
-    Changes {
-        /// The start of that roster's hash.
-        base: [u8; 4],
-        /// Positions in it.
-        removed: Vec<u16>,
-        /// Who is new.
-        added: Vec<PersonId>,
-    },
+/// A serial for each position in a roster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Serials(Arc<[Serial]>);
+
+impl std::ops::Deref for Serials {
+    type Target = [Serial];
+
+    fn deref(&self) -> &[Serial] {
+        &self.0
+    }
 }
 
-impl RosterCode {
-    /// The shortest code for a peer who has `base`, or who knows only the people.
-    pub fn new(roster: &Roster, base: Option<&Roster>) -> RosterCode {
-        let changes = base.map(|base| (base, roster.without(base).collect::<Vec<_>>()));
-        match changes {
-            Some((base, added)) if added.len() * 8 <= roster.len() + 32 => RosterCode::Changes {
-                base: codec::prefix(&base.hash()),
-                removed: base.without(roster).filter_map(|person| base.position(person)).collect(),
-                added,
-            },
-            _ => RosterCode::Short(roster.iter().map(|person| person.short()).collect()),
-        }
+impl FromIterator<Serial> for Serials {
+    fn from_iter<I: IntoIterator<Item = Serial>>(serials: I) -> Serials {
+        Serials(serials.into_iter().collect())
     }
+}
 
-    /// The roster with this hash, given a way to find a base and a way to complete an ID.
-    pub fn decode(
-        &self,
-        hash: RosterHash,
-        find_base: impl FnOnce([u8; 4]) -> Option<Roster>,
-        complete: impl Fn([u8; 4]) -> Option<PersonId>,
-    ) -> Option<Roster> {
-        let roster = match self {
-            RosterCode::Full(people) => Roster::new(people.clone()),
-            RosterCode::Short(starts) => {
-                Roster::new(starts.iter().map(|&start| complete(start)).collect::<Option<_>>()?)
-            }
-            RosterCode::Changes { base, removed, added }
-                if removed.is_empty() && added.is_empty() =>
-            {
-                find_base(*base)?
-            }
-            RosterCode::Changes { base, removed, added } => {
-                let (base, removed) =
-                    (find_base(*base)?, removed.get(..removed.len().min(MAX_MEMBERS))?);
-                let kept = (0..).zip(base.iter()).filter(|(at, _)| !removed.contains(at));
-                Roster::new(kept.map(|(_, &person)| person).chain(added.iter().copied()).collect())
-            }
-        };
-        (roster.len() <= MAX_MEMBERS && roster.hash() == hash).then_some(roster)
+impl Serials {
+    /// The hash that an epoch's header has for them.
+    pub fn hash(&self) -> [u8; 20] {
+        codec::hash("serials", self)
     }
 }

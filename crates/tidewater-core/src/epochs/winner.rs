@@ -3,7 +3,7 @@
 use super::header::EpochTag;
 
 /// No honest group makes this many commits while one of its members is away.
-const ABSURD_LEAD: u64 = 1 << 32;
+pub(super) const ABSURD_LEAD: u64 = 1 << 32;
 
 /// Whether a member in `mine` moves to `theirs`: the higher wins, and of two at one height, the
 /// greater hash.
@@ -33,7 +33,7 @@ mod tests {
     use crate::epochs::header::HEIGHT_LIMIT;
 
     fn tag(height: u64, hash: u8) -> EpochTag {
-        EpochTag { height, hash: [hash; 12] }
+        EpochTag { height, hash: [hash; 20] }
     }
 
     #[test]

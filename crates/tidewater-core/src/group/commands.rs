@@ -10,8 +10,7 @@ use super::{
 };
 use crate::{
     api::{Error, MAX_MEMBERS, Refusal, SeatState, UpdateKind, UpdateState},
-    codec::Bytes,
-    context::{Cargo, Context},
+    context::Context,
     identity::{Card, Signed},
     ids::{GroupId, PersonId, UpdateId},
     ledger::{
@@ -21,7 +20,6 @@ use crate::{
     },
     records::{Key, Table},
     tuning,
-    wire::Item,
 };
 
 /// Founds a group of one.
@@ -32,10 +30,8 @@ pub fn found(cx: &mut Context, name: &str) -> Common {
     let mut common = Common::load(cx, GroupId(founding.id().0));
     let founding = Arc::new(Signed::new(&cx.identity, founding));
     common.keys.book.add(&mut cx.records, &founding);
-    let package = cx.own.package().package.clone();
-    common.keys.book.keep_packages(&mut cx.records, &[founding], &[package]);
     cx.records.put(&Key::own(Table::Group).and(common.id.0), &common.id);
-    common.proposer.begin_root(cx, &mut common.keys, 0);
+    common.keys.found(&mut cx.local());
     common
 }
 
@@ -60,24 +56,17 @@ pub fn invite(
     if invites.is_empty() {
         return Ok(BTreeMap::new());
     }
-    let packages = new.values().filter_map(|card| card.package.clone()).collect();
-    let id = start(cx, common, Action::Join(invites.clone()), packages)?;
+    let id = start(cx, common, Action::Join(invites.clone()))?;
     let carrier =
         |Invite { profile, generation }| (profile.person, Carrier::Ledger { id, generation });
     Ok(invites.into_iter().map(carrier).collect())
 }
 
-/// Starts a refresh of this node's keys. It is no update of the ledger, so it is announced instead.
-pub fn refresh(cx: &mut Context, common: &mut Common) -> Result<(), Error> {
-    let Common { keys, proposer, spread, .. } = common;
-    keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
-    proposer.starters.on_start(cx, cx.me);
+/// Starts a refresh of this node's leaf. It is no update of the ledger.
+pub fn refresh(cx: &mut Context, common: &mut Common) -> Result<Carrier, Error> {
+    common.keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
     cx.links.renew_sessions();
-    if keys.is_large() {
-        let intent = Cargo::new(Arc::new(Item::Intent(cx.me.short())), keys.members(), None);
-        spread.broadcast(cx, &keys.book, [intent]);
-    }
-    Ok(())
+    Ok(Carrier::Leaf(common.keys.refresh(&mut cx.local())))
 }
 
 /// Starts the removal of this person, if they have a seat. It stays unsigned until this node
@@ -101,7 +90,7 @@ pub fn unseat(
         return Ok(Carrier::Unsigned);
     }
     let seen = common.mail.inbox.last_shown(&cx.records, person);
-    let id = start(cx, common, Action::Remove { person, generation, seen, requests }, Vec::new())?;
+    let id = start(cx, common, Action::Remove { person, generation, seen, requests })?;
     Ok(Carrier::Ledger { id, generation })
 }
 
@@ -154,7 +143,7 @@ pub fn restart_fallen(
     while let Some((at, kind)) = reports.next_fallen(cx, &common.keys) {
         let carrier = match kind {
             UpdateKind::Join(person) => {
-                let card = common.keys.book.card(&cx.records, person);
+                let card = common.keys.book.card(person);
                 invite(cx, common, card.as_slice()).map(|mut carriers| carriers.remove(&person))
             }
             UpdateKind::Remove(person) => {
@@ -172,7 +161,7 @@ pub fn restart_fallen(
 
 pub fn rename(cx: &mut Context, common: &mut Common, name: &str) -> Result<(), Error> {
     common.quota.check_own_update(cx, &common.keys.book)?;
-    start(cx, common, Action::Rename(name.to_owned()), Vec::new()).map(|_| ())
+    start(cx, common, Action::Rename(name.to_owned())).map(|_| ())
 }
 
 /// Tells the group this node's name and address if it has old ones, and says whether it did.
@@ -182,24 +171,17 @@ pub fn introduce(cx: &mut Context, common: &mut Common) -> bool {
         known != cx.own.profile() && cx.own.supersedes(&cx.identity, &mut cx.records, known)
     });
     if is_outdated {
-        _ = start(cx, common, Action::Introduce(cx.own.profile().clone()), Vec::new());
+        _ = start(cx, common, Action::Introduce(cx.own.profile().clone()));
     }
     is_outdated
 }
 
-/// Signs an update, takes it and pushes it.
-fn start(
-    cx: &mut Context,
-    common: &mut Common,
-    action: Action,
-    packages: Vec<Bytes>,
-) -> Result<UpdateId, Error> {
+/// Signs an update, and takes it. It is pushed when the group settles, in a commit if it can be.
+fn start(cx: &mut Context, common: &mut Common, action: Action) -> Result<UpdateId, Error> {
     let update = common.keys.book.draft(cx.me, action).ok_or(Error::NotAMember)?;
     let (id, update) = (update.id(), Arc::new(Signed::new(&cx.identity, update)));
     common.keys.book.add(&mut cx.records, &update);
-    common.on_updates(cx, std::slice::from_ref(&update), &packages);
-    common.proposer.starters.on_start(cx, cx.me);
-    let cargo = Cargo::new(Arc::new(Item::Update(update, packages)), common.keys.members(), None);
-    common.spread.broadcast(cx, &common.keys.book, [cargo]);
+    common.on_updates(cx, std::slice::from_ref(&update));
+    common.keys.on_start(update);
     Ok(id)
 }

@@ -4,14 +4,12 @@ use std::collections::BTreeMap;
 
 use super::quota::Quota;
 use crate::{
-    codec::Bytes,
     context::Context,
     epochs::Keys,
     ids::{GroupId, PersonId},
     ledger::update::SignedUpdate,
     messages::Mail,
     rations::Source,
-    rebase::{chase::Chase, proposer::Proposer},
     repair::Repair,
     spread::Spread,
     time::{Instant, earliest},
@@ -25,14 +23,12 @@ pub struct Common {
     pub mail: Mail,
     pub spread: Spread,
     pub repair: Repair,
-    pub chase: Chase,
-    pub proposer: Proposer,
     pub quota: Quota,
 }
 
 impl Common {
     pub fn load(cx: &mut Context, id: GroupId) -> Common {
-        let keys = Keys::load(id, &mut cx.records, cx.now);
+        let keys = Keys::load(id, &mut cx.local());
         keys.book.profiles().for_each(|profile| cx.learn_address(profile));
         Common {
             id,
@@ -40,27 +36,22 @@ impl Common {
             mail: Mail::load(id, cx.me, cx.fresh_run, &cx.records, cx.now, &keys),
             keys,
             spread: Spread::new(id),
-            chase: Chase::new(id),
-            proposer: Proposer::new(id),
             quota: Quota::load(id, &cx.records),
         }
     }
 
     pub fn deadline(&self, cx: &Context) -> Option<Instant> {
         earliest([
-            self.keys.branch.deadline(),
+            self.keys.deadline(cx.now, cx.trips(1)),
             self.mail.inbox.deadline(&cx.records),
             self.mail.roll_calls.deadline(),
             self.spread.deadline(),
             self.repair.deadline(cx),
-            self.chase.deadline(cx),
-            self.proposer.deadline(),
         ])
     }
 
     /// Forgets what is kept only for a while.
     pub fn expire(&mut self, now: Instant) {
-        self.keys.keyring.expire(now);
         self.mail.expire(now);
         self.quota.updates.expire(now);
     }
@@ -95,10 +86,9 @@ impl Common {
         !self.knows(peer) || self.mail.archive.has_reader(|reader| !self.knows(reader))
     }
 
-    /// The ledger has taken these updates, which came with these key packages.
-    pub fn on_updates(&mut self, cx: &mut Context, new: &[SignedUpdate], packages: &[Bytes]) {
+    /// The ledger has taken these updates.
+    pub fn on_updates(&mut self, cx: &mut Context, new: &[SignedUpdate]) {
         self.quota.charge(cx.now, &self.keys, new);
-        self.keys.book.keep_packages(&mut cx.records, new, packages);
         let mut latest = BTreeMap::new();
         for profile in new.iter().flat_map(|update| update.profiles()) {
             cx.learn_address(profile);

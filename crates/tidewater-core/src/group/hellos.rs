@@ -119,10 +119,11 @@ impl Hellos {
             common.repair.rounds.on_aware(peer);
         }
         let is_further =
-            is_member && keys.branch.tag().is_some_and(|head| winner::beats(head, hello.head));
+            is_member && keys.head.tag().is_some_and(|head| winner::beats(head, hello.head));
         // A reader whose invitation fell may have no way to be named, and so is in nobody's rounds.
         let is_owed = !common.knows(peer) && common.mail.archive.total_for(peer) != hello.tally;
-        let has_news = is_further || !has_my_ledger || is_owed;
+        let has_other_leaves = is_member && hello.leaves != keys.leaves.digest(&keys.book);
+        let has_news = is_further || has_other_leaves || !has_my_ledger || is_owed;
         let is_due = hello.tone == Tone::Ask || hello.tone == Tone::Tell && has_news;
         if is_due && has_room {
             let answer =
@@ -158,7 +159,7 @@ impl Hellos {
     ) {
         let Common { id, keys, mail, repair, quota, .. } = common;
         let lacking = hello.tally.count.saturating_sub(mail.archive.total_for(peer).count);
-        let is_level = hello.ledger == keys.book.digest() && hello.head == keys.branch.tag();
+        let is_level = hello.ledger == keys.book.digest() && hello.head == keys.head.tag();
         if quota.takes_messages(cx)
             && repair.rounds.may_fetch_from(cx, &keys.book, peer, (lacking, is_level))
         {
@@ -184,7 +185,7 @@ impl Hellos {
         let tone = self.tone(cx, common, reports);
         let is_alone = self.listening.as_ref().is_some_and(Listening::is_alone);
         let is_restless =
-            tone == Tone::Ask && !is_alone || common.chase.claims.target(&common.keys).is_some();
+            tone == Tone::Ask && !is_alone || common.keys.claims.all().next().is_some();
         let is_bridge = common.spread.routes.is_bridge(cx.now);
         let round = common.repair.rounds.poll(cx, &common.keys.book, is_restless, is_bridge);
         let Some(partners) = round else { return };
@@ -207,7 +208,7 @@ impl Hellos {
 
     /// Whether this node needs answers to its hellos even when nothing differs.
     pub fn tone(&self, cx: &Context, common: &Common, reports: &Reports) -> Tone {
-        let is_joining = common.seats(cx.me) && common.keys.branch.head().is_none();
+        let is_joining = common.seats(cx.me) && common.keys.head.epoch().is_none();
         let needs_answers =
             self.is_listening() || reports.needs_witness() || self.presence.rivals().len() > 0;
         if is_joining || needs_answers { Tone::Ask } else { Tone::Tell }
@@ -268,7 +269,7 @@ impl Hellos {
             let is_level = cx.tunnels.is_level(
                 cx.now,
                 (common.id, peer),
-                (keys.book.digest(), keys.branch.tag(), archive.total_for(peer)),
+                (keys.book.digest(), keys.head.tag(), archive.total_for(peer)),
             );
             if is_needed
                 && !is_level
@@ -282,7 +283,7 @@ impl Hellos {
     }
 
     fn hello(&self, cx: &mut Context, common: &Common, peer: PersonId, tone: Tone) -> Hello {
-        let Common { keys, mail, spread, repair, chase, .. } = common;
+        let Common { keys, mail, spread, repair, .. } = common;
         let book = &keys.book;
         // In a large group the pushes find their own routes.
         let is_small = !book.seats().is_large();
@@ -301,8 +302,8 @@ impl Hellos {
             echo: None,
             you_stand: book.seats().stands(peer),
             ledger: book.digest(),
-            head: keys.branch.tag(),
-            target: chase.claims.to_pass_on(cx, keys),
+            head: keys.head.tag(),
+            leaves: keys.leaves.digest(book),
             tally: mail.archive.total_for(peer),
             seeks: sought.into_iter().sample(&mut cx.rng, tuning::MOST_SOUGHT),
         }
@@ -325,24 +326,16 @@ fn former_bridges(cx: &mut Context, common: &Common) -> Vec<PersonId> {
     answering.sample(&mut cx.rng, tuning::FORMER_BRIDGES)
 }
 
-/// Notes which epoch the peer is in, and which it has heard of.
+/// Notes which epoch the peer is in, and which leaves it holds.
 fn compare_heads(cx: &mut Context, common: &mut Common, peer: PersonId, hello: &Hello) {
     let is_member = common.seats(peer);
-    let Common { keys, spread, chase, proposer, .. } = common;
+    let Common { keys, repair, .. } = common;
     // Someone who was invited again and has yet to hear of it is still in an epoch of old.
     let is_current = hello.seat.is_none_or(|seat| {
         !keys.book.holds(seat) || keys.book.seats().stands_under(peer, Some(seat))
     });
-    chase.claims.on_head(cx, keys, peer, hello.head.filter(|_| is_current));
-    if is_member && hello.head.is_none() {
-        spread.stateless.insert(peer);
-    } else {
-        spread.stateless.remove(&peer);
-    }
-    if is_member {
-        chase.claims.on_hearsay(cx, keys, peer, hello.target);
-        if keys.is_large() && hello.head.is_some_and(|head| chase.claims.is_beaten(keys, head)) {
-            proposer.on_loser(cx);
-        }
+    if is_member && keys.book.seats().stands(cx.me) {
+        keys.claims.on_head(cx.now, peer, hello.head.filter(|_| is_current));
+        repair.leaves.note(cx, keys, peer, hello.leaves);
     }
 }

@@ -5,14 +5,14 @@
 //!
 //! | from | comes | and goes to |
 //! |---|---|---|
-//! | the client | a message | [`post`], under a [`stopgap`] if need be |
+//! | the client | a message | [`post`] |
 //! | | an update | [`commands`], and then [`reports`] follows it |
 //! | | a look at the group | [`view`] |
 //! | a peer | a push | [`pushes`] |
 //! | | a hello | [`hellos`], which keeps the [`listening`] and the [`presence`] |
 //! | | a question | [`questions`] |
 //! | | updates | [`offers`] |
-//! | | any other answer | whichever part of repair or rebase asked for it |
+//! | | any other answer | whichever part of repair asked for it |
 //!
 //! Each part keeps its own state, and is lent the [`common`] state while it works.
 
@@ -29,7 +29,6 @@ mod questions;
 mod quota;
 mod reports;
 mod seen;
-mod stopgap;
 mod view;
 
 use common::Common;
@@ -44,19 +43,21 @@ use seen::Seen;
 
 use crate::{
     api::{self, Content, Delivery, Error, RollCall, UpdateKind},
-    codec::Bytes,
     context::{Context, Fallback},
+    epochs::{Local, Situation},
     identity::Card,
     ids::{GroupId, MessageId, PersonId, UpdateId},
     ledger::{Offer, seats::Seat},
+    link::Reach,
     messages::{
         brief::{Brief, Label},
         sealed::Receipt,
     },
+    rations::Source,
     records::{Key, Table},
     time::{Instant, earliest},
     tuning,
-    wire::{Audience, Backlog, Item, Push, Scope, Short, Talk, Tone, Topic},
+    wire::{Backlog, Item, Push, Scope, Short, Talk, Tone, Topic},
 };
 
 /// One group.
@@ -69,6 +70,7 @@ pub struct Group {
     strangers: Strangers,
     seen: Seen,
     opened_at: Instant,
+    has_fetched_head: bool,
 }
 
 /// Its life, and what the node needs to know of it.
@@ -96,6 +98,7 @@ impl Group {
             strangers: Strangers::new(),
             seen: Seen::new(&common.keys, cx.me),
             opened_at: cx.now,
+            has_fetched_head: false,
             common,
         }
     }
@@ -165,12 +168,10 @@ impl Group {
             return common.repair.updates.deadline(cx).unwrap_or(cx.now + tuning::PROSPECT_LIFE);
         }
         seen.follow_ledger(cx, common, reports, hellos.is_abreast());
-        common.keys.branch.tick(&mut cx.records, &mut common.keys.keyring, cx.now);
-        for (from, push) in common.repair.parking.poll(cx, &common.keys) {
+        for (from, push) in common.repair.parking.poll(cx, &mut common.keys) {
             pushes.on_push(cx, common, from, push);
         }
-        let Common { keys, spread, repair, chase, .. } = common;
-        chase.poll(cx, keys, (spread, repair), reports.refreshes());
+        common.repair.leaves.poll(cx, common.id, &common.keys);
         if hellos.is_listening() {
             self.settle_listening(cx);
         }
@@ -187,7 +188,7 @@ impl Group {
 
     /// Does what has waited for word from the group since this node's start.
     fn settle_listening(&mut self, cx: &mut Context) {
-        let Group { common, post, reports, hellos, seen, .. } = self;
+        let Group { common, reports, hellos, seen, .. } = self;
         let has_ended = hellos.end_listening(cx, common);
         while hellos.is_abreast()
             && let Some(person) = commands::sign_waiting_removal(cx, common, reports)
@@ -196,31 +197,53 @@ impl Group {
             reports.review(cx, &common.keys, None);
             hellos.greet(cx, common, [person], Tone::Tell);
         }
-        if has_ended {
-            post.await_members(cx, &common.keys, common.mail.outbox.has_leftovers());
+        // A leftover may be the last trace of a message that was saved for a joiner.
+        let Common { keys, mail, .. } = common;
+        if has_ended && mail.outbox.has_leftovers() {
+            keys.head.await_readers(&mut cx.records, keys.book.seats().standing().iter().copied());
         }
     }
 
-    /// Commits what the head lacks, and tells the client what has come of that.
+    /// Enters the best head, commits what it lacks, and tells the client what has come of that.
     fn settle_epoch(&mut self, cx: &mut Context) {
-        let Group { common, post, reports, hellos, seen, .. } = self;
-        let Common { keys, mail, spread, chase, proposer, .. } = common;
+        let Group { common, reports, hellos, seen, .. } = self;
+        if !hellos.is_listening() && commands::introduce(cx, common) {
+            seen.follow_ledger(cx, common, reports, hellos.is_abreast());
+        }
+        let Common { id, keys, mail, repair, .. } = common;
         hellos.presence.poll(cx, keys);
-        let is_pressed = mail.outbox.is_waiting() || reports.has_pending();
-        // A commit gives nothing away, so it waits only for the ledgers in reach, however old those
-        // are. A root lists nobody else, so the wait for one need not even do that.
-        let must_wait = !hellos.is_abreast() && keys.branch.head().is_some()
-            || chase.must_wait(cx, keys, is_pressed);
-        proposer.poll(cx, keys, chase, spread, reports.refreshes(), must_wait);
+        let (head, is_fetching) =
+            (keys.head.tag(), repair.updates.is_under_way(cx) || repair.leaves.is_pending());
+        let Context { now, identity, records, rng, links, tunnels, .. } = cx;
+        let situation = Situation {
+            // A commit gives nothing away, so it waits only for the ledgers in reach, however old.
+            may_commit: hellos.is_abreast(),
+            is_fetching,
+            has_message: mail.outbox.is_waiting(),
+            is_lost: &|it| {
+                let is_heard = |at| *now - at < links.round_trip() * tuning::ANSWER_TRIPS;
+                links.reach(it) == Reach::Lost
+                    && !links.heard_at(it).is_some_and(is_heard)
+                    && !tunnels.is_in_use(*now, it, links.heard_at(it))
+            },
+        };
+        let mut local = Local { now: *now, trip: links.round_trip(), identity, records, rng };
+        let news = keys.poll(&mut local, &situation);
+        let has_moved = keys.head.tag() != head;
+        cx.stats.commits_made += u64::from(news.commit.is_some());
+        cx.stats.commits_processed += u64::from(has_moved && news.commit.is_none());
+        cx.stats.old_states_max = cx.stats.old_states_max.max(keys.keyring.old_keys() as u64);
+        repair.heads.poll(cx, *id, keys, &mut repair.updates);
+        pushes::tell(cx, common, news);
+        common.spread.send_commits(cx, &common.keys);
         if seen.follow_head(cx, common, reports) {
             hellos.presence.poll(cx, &common.keys);
-            post.await_members(cx, &common.keys, false);
+            if std::mem::take(&mut self.has_fetched_head) {
+                hellos.spread_rumour(cx, common);
+            }
         }
         if reports.deadline().is_some_and(|at| at <= cx.now) {
             reports.review(cx, &common.keys, None);
-        }
-        if !hellos.is_listening() && commands::introduce(cx, common) {
-            seen.follow_ledger(cx, common, reports, hellos.is_abreast());
         }
     }
 
@@ -259,10 +282,11 @@ impl Group {
     }
 
     pub fn add(&mut self, cx: &mut Context, cards: &[Card]) -> Result<Vec<UpdateId>, Error> {
-        let Group { common, post, reports, .. } = self;
+        let Group { common, reports, .. } = self;
         common.quota.check_own_update(cx, &common.keys.book)?;
         let mut carriers = commands::invite(cx, common, cards)?;
-        post.await_guests(cx, carriers.keys().copied());
+        // Whoever adds someone and then writes means them to read it.
+        common.keys.head.await_readers(&mut cx.records, carriers.keys().copied());
         // The joiners tell their neighbours, so a few are enough to begin with.
         let first: Vec<_> = carriers.keys().copied().sample(&mut cx.rng, tuning::MOST_SOUGHT);
         let report = |card: &Card| {
@@ -285,10 +309,8 @@ impl Group {
     }
 
     pub fn refresh(&mut self, cx: &mut Context) -> Result<UpdateId, Error> {
-        commands::refresh(cx, &mut self.common)?;
-        let keys = &self.common.keys;
-        let carrier = self.reports.next_refresh(keys);
-        Ok(self.reports.start(cx, keys, UpdateKind::Refresh, carrier))
+        let carrier = commands::refresh(cx, &mut self.common)?;
+        Ok(self.reports.start(cx, &self.common.keys, UpdateKind::Refresh, carrier))
     }
 
     pub fn rename(&mut self, cx: &mut Context, name: &str) -> Result<(), Error> {
@@ -304,7 +326,7 @@ impl Group {
 
     pub fn view(&self, cx: &Context, now: Instant) -> api::Group {
         let standing = self.hellos.presence.standing(cx, &self.common.keys);
-        let waiting = self.post.sealing_epoch(cx, &self.common, self.hellos.is_listening()).err();
+        let waiting = post::sealing_epoch(&self.common.keys, self.hellos.is_listening()).err();
         view::group(cx, &self.common, &self.pushes, now, standing, waiting)
     }
 
@@ -324,8 +346,8 @@ impl Group {
         self.reports.all()
     }
 
-    pub fn card_of(&self, cx: &Context, person: PersonId) -> Option<Card> {
-        self.common.keys.book.card(&cx.records, person)
+    pub fn card_of(&self, person: PersonId) -> Option<Card> {
+        self.common.keys.book.card(person)
     }
 }
 
@@ -392,9 +414,9 @@ impl Group {
         let (is_member, is_known) = (common.seats(peer), common.knows(peer));
         let is_prospect = common.is_prospect();
         let is_heeded = common.has_room_for(cx, peer) || is_known || is_prospect;
-        let Common { keys, mail, spread, repair, chase, .. } = common;
+        let Common { keys, mail, spread, repair, .. } = common;
         match talk {
-            Talk::Ledger(offer, packages) => self.on_offer(cx, peer, &offer, &packages),
+            Talk::Ledger(offer) => self.on_offer(cx, peer, &offer),
             Talk::Busy(Topic::Ledger) => repair.updates.on_busy(cx, peer),
             _ if !is_heeded => {}
             Talk::Hello(hello) => hellos.on_hello(cx, common, reports, peer, &hello),
@@ -402,14 +424,16 @@ impl Group {
             Talk::AskLedger(..)
             | Talk::AskFallen
             | Talk::AskProof(..)
-            | Talk::AskWay(_)
-            | Talk::AskPieces(_)
+            | Talk::AskLeaves(_)
             | Talk::AskShelves(..)
             | Talk::AskTwins(_)
             | Talk::AskBacklog(..) => questions::answer(cx, common, &hellos.presence, peer, talk),
-            Talk::Busy(Topic::Way) => chase.on_busy(cx, peer),
             Talk::Busy(Topic::Backlog) => repair.backlog.on_busy(cx, peer),
-            Talk::Proof(proof) => repair.parking.on_proof(cx, keys, &proof),
+            Talk::Proof(epoch, proof) => {
+                repair.heads.on_proof(cx, keys, &mut repair.updates, (peer, epoch), proof.as_ref());
+                proof.inspect(|proof| repair.parking.on_proof(cx, keys, proof));
+                self.has_fetched_head |= keys.claims.all().any(|(_, head)| head == epoch);
+            }
             Talk::Shelves(total, page) => {
                 repair.backlog.on_shelves(cx, keys, mail, peer, (total, &page));
             }
@@ -423,16 +447,11 @@ impl Group {
                 let is_met = strangers.look_up(cx, common, peer, (&profile, &proof));
                 hellos.greet(cx, common, is_met.then_some(peer), Tone::Ask);
             }
-            Talk::Way(way) if is_member => {
-                if chase.on_way(cx, keys, spread, (peer, &way), reports.refreshes()) {
-                    hellos.spread_rumour(cx, common);
+            Talk::Leaves(leaves) if is_member => {
+                repair.leaves.on_answer(cx, keys, peer);
+                if keys.take_leaves(&mut cx.local(), &leaves, Source::Member(peer)) > 0 {
+                    repair.rounds.on_change(cx);
                 }
-            }
-            Talk::Gone(epoch, kind) if is_member => {
-                chase.fetch.on_gone(Audience::Entrants(epoch, kind));
-            }
-            Talk::Pieces(lane, parts) if is_known => {
-                chase.on_pieces(cx, keys, spread, peer, (lane, parts));
             }
             Talk::Entrust(names) if is_member => {
                 repair.ties.on_entrusted(cx, (&keys.book, &spread.routes), peer, &names);
@@ -452,15 +471,14 @@ impl Group {
                 found.retain(|&person| keys.book.seats().stands(person));
                 hellos.greet_beyond(cx, common, found);
             }
-            Talk::Backlog(_) | Talk::Way(_) | Talk::Gone(..) | Talk::Pieces(..) => {}
+            Talk::Backlog(_) | Talk::Leaves(_) => {}
             Talk::Reaches(_) | Talk::Entrust(_) | Talk::Tie => {}
         }
     }
 
-    fn on_offer(&mut self, cx: &mut Context, peer: PersonId, offer: &Offer, packages: &[Bytes]) {
+    fn on_offer(&mut self, cx: &mut Context, peer: PersonId, offer: &Offer) {
         let was_prospect = self.is_prospect();
-        let taken =
-            offers::on_fetched(cx, &mut self.common, &mut self.hellos, peer, offer, packages);
+        let taken = offers::on_fetched(cx, &mut self.common, &mut self.hellos, peer, offer);
         let Some(Taken { new, is_whole }) = taken else { return };
         if was_prospect && !self.is_prospect() {
             cx.records.put(&Key::own(Table::Group).and(self.id().0), &self.id());

@@ -2,14 +2,13 @@
 
 use super::{common::Common, hellos::Hellos};
 use crate::{
-    codec::Bytes,
     context::Context,
-    epochs::{Keys, header::Proof},
+    epochs::proof::Proof,
     identity::{Profile, Signed, is_name},
     ids::PersonId,
     ledger::{
         Ledger, Offer,
-        update::{self, Action, SignedUpdate},
+        update::{self, SignedUpdate},
     },
     rations::Source,
     repair::updates::{self, Lead},
@@ -32,7 +31,6 @@ pub fn on_pushed(
     common: &mut Common,
     from: PersonId,
     update: &SignedUpdate,
-    packages: &[Bytes],
 ) -> bool {
     let id = update.id();
     if !update::is_well_formed(update) {
@@ -47,11 +45,7 @@ pub fn on_pushed(
             return false;
         }
         let new = common.keys.book.take(&mut cx.records, cx.me, from, &offer);
-        let needs_commit = matches!(update.action, Action::Join(_) | Action::Remove { .. });
-        if needs_commit && !new.is_empty() && update.author != cx.me {
-            common.proposer.starters.on_start(cx, update.author);
-        }
-        common.on_updates(cx, &new, packages);
+        common.on_updates(cx, &new);
     }
     if !common.keys.book.holds(id) {
         common.repair.updates.note(cx, &common.keys, Lead::unspoken(from));
@@ -66,7 +60,6 @@ pub fn on_fetched(
     hellos: &mut Hellos,
     peer: PersonId,
     offer: &Offer,
-    packages: &[Bytes],
 ) -> Option<Taken> {
     let is_sound = |update: &SignedUpdate| {
         common.keys.book.holds(update.id()) || update::is_well_formed(update)
@@ -76,7 +69,7 @@ pub fn on_fetched(
     }
     // This answers a question from before a restore, or from before this node went out and dropped
     // some updates. Taken for the answer to the present one, it would end the search for those.
-    if !updates::is_answer(&common.keys.book, offer, packages) {
+    if !updates::is_answer(&common.keys.book, offer) {
         return None;
     }
     let (offered, source) = (offer.updates.len(), common.source(peer));
@@ -88,7 +81,7 @@ pub fn on_fetched(
     if hellos.presence.is_stranded_with(cx, &common.keys, peer) {
         new.extend(common.keys.book.cross_over(&mut cx.records, cx.me, peer, offer));
     }
-    common.on_updates(cx, &new, packages);
+    common.on_updates(cx, &new);
     let is_whole = common.keys.book.holds_all(&offer.heads);
     common.repair.updates.on_offer(cx, &common.keys, (peer, offer), !is_whole && !new.is_empty());
     if (!is_whole || hellos.presence.has_alias(peer))
@@ -162,10 +155,14 @@ impl Strangers {
             && profile.person == peer
             && is_name(&profile.name)
             && profile.is_genuine();
-        let Keys { book, keyring, .. } = &mut common.keys;
-        let known = is_heard.then(|| keyring.learn(&cx.records, cx.now, book, proof)).flatten();
-        let listed = known.filter(|known| known.epoch.roster.lists(peer)).map(|_| profile);
-        let met = book.meet_all(&mut cx.records, listed);
+        let keys = &mut common.keys;
+        let known = is_heard.then(|| {
+            _ = keys.learn(&mut cx.local(), proof);
+            keys.keyring.recent(proof.header.id().into())
+        });
+        let listed =
+            known.flatten().filter(|known| known.epoch.roster.lists(peer)).map(|_| profile);
+        let met = keys.book.meet_all(&mut cx.records, listed);
         met.iter().for_each(|profile| cx.learn_address(profile));
         !met.is_empty()
     }

@@ -4,19 +4,19 @@ use std::{sync::Arc, time::Duration};
 
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::{common::Common, stopgap};
+use super::common::Common;
 use crate::{
     api::{Content, Error, RollCall, WaitReason},
     context::{Cargo, Context},
-    epochs::{Keys, header::EpochTag, keyring::Known},
+    epochs::{Keys, keyring::Known},
     identity::Signed,
     ids::{GroupId, MessageId, PersonId, Run},
     messages::{
-        Mail, gate,
+        Mail,
         sealed::{Receipt, ReceiptKind},
     },
     spread::Spread,
-    time::{Instant, earliest},
+    time::Instant,
     tuning,
     wire::Item,
 };
@@ -34,53 +34,16 @@ pub fn accept(cx: &mut Context, common: &mut Common, content: Content) -> Result
     Ok(mail.accept(&mut cx.records, content, cx.unix_s, seat.generation))
 }
 
-/// The epoch to seal under: the best whose key this node has, which passes the gate, and which
-/// lists the `guests`.
-///
-/// That may be a `target` that it has not entered yet, whose key came ahead of its commit. So a
-/// sender never waits for a commit's many pieces, or for its own rejoin. Failing both, it is a
-/// [`stopgap`].
-fn sealing_epoch(
-    cx: &Context,
-    keys: &Keys,
-    target: Option<EpochTag>,
-    is_listening: bool,
-    guests: &[PersonId],
-) -> Result<Known, WaitReason> {
+/// The epoch that a message would be sealed under now, or why it would have to wait.
+pub fn sealing_epoch(keys: &Keys, is_listening: bool) -> Result<Known, WaitReason> {
     if is_listening {
         return Err(WaitReason::Listening);
     }
     if keys.book.questions().next().is_some() {
         return Err(WaitReason::Question);
     }
-    let candidates =
-        target.into_iter().chain(keys.branch.tag()).filter_map(|tag| keys.keyring.recent(tag));
-    let open = candidates.filter(|known| {
-        let is_left_out =
-            |&guest: &PersonId| keys.book.seats().stands(guest) && !known.epoch.roster.lists(guest);
-        known.own_key().is_some()
-            && gate::is_open(&keys.book, &known.epoch, cx.me)
-            && !guests.iter().any(is_left_out)
-    });
-    // A target is only its author's word. One that nobody can enter must not cut members off.
-    let omits_a_member = |known: &&Known| {
-        keys.branch.head().is_some_and(|head| {
-            head.epoch.roster.without(&known.epoch.roster).any(|p| keys.book.seats().stands(p))
-        })
-    };
-    if let Some(known) = open.min_by_key(omits_a_member) {
-        return Ok(known.clone());
-    }
-    let reason = keys.branch.head().map_or(WaitReason::Joining, |_| WaitReason::Rekeying);
-    stopgap::find(cx, keys, guests).ok_or(reason)
-}
-
-/// The epoch, if it is so new that readers may not have its key.
-pub fn if_young(cx: &Context, known: &Known) -> Option<Known> {
-    known
-        .learned_at
-        .is_some_and(|at| cx.now - at < cx.trips(tuning::YOUNG_EPOCH_TRIPS))
-        .then(|| known.clone())
+    let reason = keys.head.epoch().map_or(WaitReason::Joining, |_| WaitReason::Rekeying);
+    keys.sealing_epoch().cloned().ok_or(reason)
 }
 
 /// Promises a sender a receipt for what the reader has been given of one run, once that is synced.
@@ -137,7 +100,7 @@ pub fn call_roll(cx: &mut Context, common: &mut Common, id: MessageId) -> Result
     let Common { keys, mail, spread, .. } = common;
     let (run, asked) = mail.roll_calls.call(&cx.records, cx.now, id, &known)?;
     for person in asked {
-        let query = Cargo::new(Arc::new(Item::Query(cx.me, run)), keys.members(), None);
+        let query = Cargo::new(Arc::new(Item::Query(cx.me, run)), keys.members());
         spread.send(cx, &keys.book, query, &[person]);
     }
     Ok(known)
@@ -148,38 +111,11 @@ pub fn call_roll(cx: &mut Context, common: &mut Common, id: MessageId) -> Result
 pub struct Post {
     query_at: Option<Instant>,
     wait: Duration,
-    /// Those whom this node has just added, and until when its messages wait for them.
-    guests: Vec<PersonId>,
-    guests_until: Option<Instant>,
-    /// When to stop waiting for a commit.
-    stopgap_at: Option<Instant>,
-    /// The last stopgap that the client was told of.
-    announced: Option<EpochTag>,
 }
 
 impl Post {
     pub fn deadline(&self) -> Option<Instant> {
-        earliest([self.query_at, self.guests_until, self.stopgap_at])
-    }
-
-    /// Whoever adds someone and then writes means them to read it. The join may have to wait for
-    /// a commit, so messages do too, but not for long: it may be one that nobody can carry out.
-    pub fn await_guests(&mut self, cx: &Context, guests: impl Iterator<Item = PersonId>) {
-        self.guests.extend(guests);
-        self.guests_until = Some(cx.now + cx.trips(tuning::GUEST_TRIPS));
-    }
-
-    /// Has messages wait for an epoch that lists every member. A new root lists nobody else, and a
-    /// leftover may be the last trace of a message that was saved for a joiner.
-    pub fn await_members(&mut self, cx: &Context, keys: &Keys, has_leftovers: bool) {
-        if has_leftovers || keys.branch.tag().is_some_and(|head| head.height == 0) {
-            self.await_guests(cx, keys.book.seats().standing().iter().copied());
-        }
-    }
-
-    /// Those whom a message sealed now has to be readable by.
-    fn guests(&self, now: Instant) -> &[PersonId] {
-        if self.guests_until.is_some_and(|until| now < until) { &self.guests } else { &[] }
+        self.query_at
     }
 
     /// Someone has come into reach, or has been sent something new: ask for receipts soon.
@@ -189,20 +125,8 @@ impl Post {
             Some(self.query_at.map_or(cx.now + self.wait, |at| at.min(cx.now + self.wait)));
     }
 
-    /// The epoch that a message would be sealed under now, or why it would have to wait.
-    pub fn sealing_epoch(
-        &self,
-        cx: &Context,
-        common: &Common,
-        is_listening: bool,
-    ) -> Result<Known, WaitReason> {
-        let target = common.chase.claims.target(&common.keys);
-        sealing_epoch(cx, &common.keys, target, is_listening, self.guests(cx.now))
-    }
-
-    /// Lets the waiting messages go, or else says why they wait and asks for the key they need.
+    /// Lets the waiting messages go, or else says why they wait .
     pub fn release_or_hold(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) {
-        let stopgap_at = self.stopgap_at.take();
         // While this node listens, a leftover may yet come back from those who have read it.
         if !is_listening {
             let seat = common.keys.book.seats().standing_seat(cx.me);
@@ -211,17 +135,8 @@ impl Post {
         if !common.mail.outbox.is_waiting() {
             return;
         }
-        let mut epoch = self.sealing_epoch(cx, common, is_listening);
-        if matches!(epoch, Err(WaitReason::Rekeying | WaitReason::Joining)) {
-            let due_at = stopgap_at.unwrap_or(cx.now + cx.trips(tuning::STOPGAP_TRIPS));
-            if cx.now < due_at {
-                self.stopgap_at = Some(due_at);
-            } else if stopgap::make(cx, common).is_some() {
-                epoch = self.sealing_epoch(cx, common, is_listening);
-            }
-        }
-        let Common { keys, mail, spread, repair, chase, .. } = common;
-        match epoch {
+        let Common { keys, mail, spread, repair, .. } = common;
+        match sealing_epoch(keys, is_listening) {
             Ok(known) => {
                 self.release(cx, keys, mail, spread, &known);
                 repair.rounds.on_message(cx.now);
@@ -231,14 +146,6 @@ impl Post {
                     cx.pressed_at.get_or_insert(cx.now);
                 }
                 mail.outbox.hold(&mut cx.records, reason);
-                let is_keyless = |&target: &EpochTag| {
-                    keys.keyring.recent(target).is_none_or(|known| known.own_key().is_none())
-                };
-                if let Some(target) = chase.claims.target(keys).filter(is_keyless)
-                    && let Some(witness) = chase.claims.witness(cx, target)
-                {
-                    repair.parking.want(cx, target, true, witness, None);
-                }
             }
         }
     }
@@ -252,17 +159,9 @@ impl Post {
         spread: &mut Spread,
         known: &Known,
     ) {
-        let tag = known.epoch.tag();
-        if known.epoch.header.is_stopgap() && self.announced.replace(tag) != Some(tag) {
-            stopgap::announce(cx, known);
-        }
         while let Some(sealed) = mail.seal_next(&mut cx.records, cx.now, keys, &cx.identity, known)
         {
-            let cargo = Cargo::new(
-                Arc::new(Item::Message(sealed)),
-                known.epoch.roster.clone(),
-                if_young(cx, known),
-            );
+            let cargo = Cargo::new(Arc::new(Item::Message(sealed)), known.epoch.roster.clone());
             spread.broadcast(cx, &keys.book, [cargo]);
             self.hurry(cx);
         }
@@ -279,9 +178,6 @@ impl Post {
     ) -> Vec<PersonId> {
         for acknowledgement in mail.roll_calls.poll(cx.now, |it| keys.book.seats().stands(it)) {
             promise(cx, acknowledgement);
-        }
-        if self.guests_until.take_if(|until| *until <= cx.now).is_some() {
-            self.guests = Vec::new();
         }
         if !mail.outbox.has_unsaved() {
             self.query_at = None;
@@ -303,7 +199,7 @@ impl Post {
             spread.send(
                 cx,
                 &keys.book,
-                Cargo::new(Arc::new(Item::Query(cx.me, run)), keys.members(), None),
+                Cargo::new(Arc::new(Item::Query(cx.me, run)), keys.members()),
                 &holders,
             );
             asked.extend(holders.into_iter().filter(|&holder| spread.routes.reaches(cx, holder)));

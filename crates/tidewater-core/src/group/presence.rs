@@ -114,7 +114,7 @@ impl Presence {
     pub fn standing(&self, cx: &Context, keys: &Keys) -> Standing {
         if !keys.book.seats().stands(cx.me) {
             Standing::Out
-        } else if keys.branch.head().is_none() {
+        } else if keys.head.epoch().is_none() {
             Standing::Joining
         } else if self.rivals.values().any(|&(_, has_lasted)| has_lasted) {
             Standing::Schism

@@ -6,10 +6,10 @@ use super::{common::Common, courtesy::Courtesy, offers, post};
 use crate::{
     context::{Cargo, Context, Fallback},
     epochs::{
-        Keys,
-        header::{self, EpochTag, Header, Proof},
+        Keys, News,
         keyring::Known,
-        roster::{Roster, RosterCode},
+        proof::{Commit, Missing},
+        roster::Roster,
     },
     identity::Signed,
     ids::PersonId,
@@ -44,33 +44,21 @@ impl Pushes {
     /// Checks an item, takes it in, and passes it on as its duty says. One that is about an epoch
     /// is parked until that is known.
     pub fn on_push(&mut self, cx: &mut Context, common: &mut Common, from: PersonId, push: Push) {
-        let (keyring, mut known) = (&mut common.keys.keyring, None);
-        if let Audience::Readers(epoch) | Audience::Entrants(epoch, _) = push.item.audience() {
-            let needs_key = matches!(push.item.audience(), Audience::Readers(_));
-            push.key.as_ref().inspect(|key| keyring.learn_key(epoch, key));
-            known = keyring
+        let mut known = None;
+        if let Audience::Readers(epoch) = push.item.audience() {
+            known = common
+                .keys
+                .keyring
                 .get(&cx.records, cx.now, epoch)
-                .filter(|known| !needs_key || known.own_key().is_some());
+                .filter(|it| it.own_key().is_some());
             if known.is_none() {
-                // A key that came with it will do once the proof is here, and if not, it is false.
-                let may_have_key = push.key.is_some() && keyring.recent(epoch).is_none();
-                let parking = &mut common.repair.parking;
-                return parking.want(cx, epoch, needs_key && !may_have_key, from, Some(push));
+                return common.repair.parking.want(cx, epoch, from, Some(push));
             }
         }
         let is_member = common.seats(from);
-        let young = (known.as_ref().filter(|_| push.key.is_some()))
-            .and_then(|known| post::if_young(cx, known));
-        if !self.take(cx, common, from, &push, known) {
-            return;
+        if self.take(cx, common, from, &push, known) {
+            self.carry(cx, common, (from, is_member), push);
         }
-        let keyed = match &*push.item {
-            Item::Notice(header, _) if push.key.is_some() => {
-                common.keys.keyring.recent(header.id().into()).cloned()
-            }
-            _ => young,
-        };
-        self.carry(cx, common, (from, is_member), push, keyed);
     }
 
     /// Gives an item to the part that it is for, and says whether it is worth passing on.
@@ -87,22 +75,13 @@ impl Pushes {
             (Item::Message(sealed), Some(known)) => {
                 self.on_message(cx, common, from, (known, sealed), push.wants_receipt)
             }
-            (Item::Update(update, packages), _) => {
-                offers::on_pushed(cx, common, from, update, packages)
-            }
-            (Item::Notice(header, roster), _) => on_notice(cx, common, from, header, roster, push),
-            (Item::Body(epoch, kind, body), Some(known)) => {
-                (is_member || common.seats(known.epoch.header.author))
-                    && !common.chase.claims.is_beaten(&common.keys, *epoch)
-                    && common.chase.bodies.add(cx.now, &known.epoch, *kind, body)
-            }
-            (Item::Ticket(package, committer), _) => {
-                common.proposer.on_ticket(cx, &common.keys, package, *committer, push.scope)
-            }
-            (Item::Intent(starter), _) => {
-                let starter = common.keys.book.complete(*starter);
-                let starter = starter.filter(|&starter| starter != cx.me && common.seats(from));
-                starter.inspect(|&starter| common.proposer.starters.on_start(cx, starter)).is_some()
+            (Item::Update(update), _) => offers::on_pushed(cx, common, from, update),
+            (Item::Commit(commit), _) => on_commit(cx, common, from, commit, push),
+            (Item::Leaf(leaf), _) => {
+                let keys = &mut common.keys;
+                keys.take_leaves(&mut cx.local(), [leaf], Source::Unvouched);
+                keys.leaves.get(leaf.person) == Some(leaf)
+                    || is_member && !common.knows(leaf.person)
             }
             (Item::Query(sender, run), _) => {
                 common.spread.routes.on_relayed(cx, &common.keys.book, sender.short(), from);
@@ -114,14 +93,13 @@ impl Pushes {
             }
             (Item::Receipt(receipt), _) => on_receipt(cx, common, receipt),
             (Item::Piece(piece), _) => {
-                let is_beaten = is_for_a_loser(common, piece.audience);
                 if let Some(item) = common.spread.assembly.add(cx.now, piece).map(Arc::new) {
                     let whole =
                         Push { duty: Duty::None, scope: Scope::Whole, item, ..push.clone() };
                     self.on_push(cx, common, from, whole);
                 }
                 // A piece can't be checked by itself, so only a member's word is taken for it.
-                is_member && !is_beaten
+                is_member
             }
             (Item::Tunnel(sender, to, datagram), _) => {
                 common.spread.routes.on_relayed(cx, &common.keys.book, *sender, from);
@@ -137,7 +115,7 @@ impl Pushes {
                 is_member
                     && repair.missing.on_call(cx, (&keys.book, &mut repair.ties), *seeker, names)
             }
-            (Item::Message(_) | Item::Body(..), None) => false,
+            (Item::Message(_), None) => false,
         }
     }
 
@@ -179,12 +157,11 @@ impl Pushes {
         common: &mut Common,
         (from, is_member): (PersonId, bool),
         push: Push,
-        keyed: Option<Known>,
     ) {
         if push.duty == Duty::None && push.scope == Scope::Whole {
             return;
         }
-        let Some(crowd) = crowd(&common.keys, push.item.audience()) else { return };
+        let Some(crowd) = crowd(&common.keys, &push.item) else { return };
         if !is_member && !self.courtesy.carries(cx.now, &push, crowd.len()) {
             return;
         }
@@ -199,16 +176,14 @@ impl Pushes {
             return;
         }
         let scope = if is_whole { Scope::Whole } else { push.scope };
-        let cargo = Cargo { scope, ..Cargo::new(push.item, crowd, keyed) };
+        let cargo = Cargo { scope, ..Cargo::new(push.item, crowd) };
         common.spread.carry(cx, book, cargo, from, &push.duty);
     }
 }
 
 /// A push has gone unacknowledged.
 pub fn on_late(cx: &mut Context, common: &mut Common, fallback: Fallback) {
-    if !is_for_a_loser(common, fallback.cargo.item.audience()) {
-        common.spread.on_late(cx, &common.keys.book, fallback);
-    }
+    common.spread.on_late(cx, &common.keys.book, fallback);
 }
 
 /// A member does not know the group yet, so its duty falls back to this node.
@@ -216,11 +191,8 @@ pub fn on_bounce(cx: &mut Context, common: &mut Common, peer: PersonId, push: Pu
     if !common.seats(peer) {
         return;
     }
-    if push.scope != Scope::Site {
-        common.spread.stateless.insert(peer);
-    }
-    if let Some(crowd) = crowd(&common.keys, push.item.audience()) {
-        let cargo = Cargo { scope: push.scope, ..Cargo::new(push.item, crowd, None) };
+    if let Some(crowd) = crowd(&common.keys, &push.item) {
+        let cargo = Cargo { scope: push.scope, ..Cargo::new(push.item, crowd) };
         common.spread.on_bounce(cx, &common.keys.book, cargo, peer, push.duty);
     }
 }
@@ -242,48 +214,39 @@ pub fn on_puzzled(cx: &mut Context, common: &Common, peer: PersonId, label: Labe
 /// Signs a receipt that a sync has made true, and sends it.
 pub fn send_receipt(cx: &mut Context, common: &mut Common, receipt: Receipt) {
     let (sender, item) = (receipt.sender, Item::Receipt(Signed::new(&cx.identity, receipt)));
-    let cargo = Cargo::new(Arc::new(item), common.keys.members(), None);
+    let cargo = Cargo::new(Arc::new(item), common.keys.members());
     common.spread.send(cx, &common.keys.book, cargo, &[sender]);
 }
 
 /// Carries a tunnel's datagram.
 pub fn send_through(cx: &mut Context, common: &mut Common, peer: Short, datagram: Vec<u8>) {
     let item = Item::Tunnel(cx.me.short(), peer, datagram.into());
-    let (book, cargo) =
-        (&common.keys.book, Cargo::new(Arc::new(item), common.keys.members(), None));
+    let (book, cargo) = (&common.keys.book, Cargo::new(Arc::new(item), common.keys.members()));
     common.spread.send(cx, book, cargo, book.complete(peer).as_slice());
 }
 
-fn on_notice(
+fn on_commit(
     cx: &mut Context,
     common: &mut Common,
     from: PersonId,
-    header: &Signed<Header>,
-    roster: &RosterCode,
+    commit: &Commit,
     push: &Push,
 ) -> bool {
-    let Common { id, keys, spread, repair, chase, .. } = common;
-    let tag = EpochTag::from(header.id());
-    if !keys.book.seats().stands(header.author) {
-        return false;
+    commit.updates.iter().for_each(|update| _ = offers::on_pushed(cx, common, from, update));
+    let missing = common.keys.learn_commit(&mut cx.local(), from, commit, push.key.clone()).err();
+    if missing == Some(Missing::Ledger) {
+        common.repair.updates.note_later(cx, Lead::unspoken(from), &commit.header.ledger);
     }
-    let proof = Proof { header: header.clone(), roster: roster.clone(), key: push.key.clone() };
-    // On another branch the roster can't be decoded, and the notice is news all the same.
-    let is_learned = keys.keyring.learn(&cx.records, cx.now, &keys.book, &proof).is_some();
-    if !(is_learned && push.duty == Duty::None || header::is_well_formed(header, *id)) {
-        return false;
+    missing != Some(Missing::Truth) && (common.seats(from) || common.seats(commit.header.author))
+}
+
+/// Pushes this node's own news.
+pub fn tell(cx: &mut Context, common: &mut Common, News { commit, updates, leaf }: News) {
+    let items = updates.into_iter().map(Item::Update).chain(leaf.map(Item::Leaf));
+    for item in items.chain(commit.map(Item::Commit)) {
+        let cargo = crowd(&common.keys, &item).map(|crowd| Cargo::new(Arc::new(item), crowd));
+        common.spread.broadcast(cx, &common.keys.book, cargo);
     }
-    if header.is_stopgap() {
-        return true;
-    }
-    chase.on_notice(cx, keys, (from, header.author), tag);
-    if let Some(known) = keys.keyring.recent(tag) {
-        spread.stateless.retain(|&person| !known.epoch.welcomes(person));
-    }
-    if !keys.book.holds_all(&header.ledger) {
-        repair.updates.note_later(cx, Lead::unspoken(from), &header.ledger);
-    }
-    !chase.claims.is_beaten(keys, tag)
 }
 
 fn on_receipt(cx: &mut Context, common: &mut Common, receipt: &Signed<Receipt>) -> bool {
@@ -293,18 +256,11 @@ fn on_receipt(cx: &mut Context, common: &mut Common, receipt: &Signed<Receipt>) 
     receipt.sender != cx.me
 }
 
-/// Whether these are the entrants of an epoch that another branch has beaten.
-fn is_for_a_loser(common: &Common, audience: Audience) -> bool {
-    let Audience::Entrants(epoch, _) = audience else { return false };
-    common.chase.claims.is_beaten(&common.keys, epoch)
-}
-
-/// The people who make up an audience.
-fn crowd(keys: &Keys, audience: Audience) -> Option<Roster> {
-    let epoch = |tag| keys.keyring.recent(tag).map(|known| &known.epoch);
-    match audience {
-        Audience::Members => Some(keys.members()),
-        Audience::Readers(tag) => Some(epoch(tag)?.roster.clone()),
-        Audience::Entrants(tag, kind) => Some(Roster::new(kind.entrants(epoch(tag)?).collect())),
+/// The people who make up an item's audience.
+fn crowd(keys: &Keys, item: &Item) -> Option<Roster> {
+    match (item, item.audience()) {
+        (Item::Commit(_), _) => Some(Roster::new(keys.book.seats().standing().to_vec())),
+        (_, Audience::Members) => Some(keys.members()),
+        (_, Audience::Readers(tag)) => Some(keys.keyring.recent(tag)?.epoch.roster.clone()),
     }
 }

@@ -1,14 +1,14 @@
-//! What a peer may ask about a group, and who is answered. A question changes nothing here.
+//! What a peer may ask about a group, and who is answered.
 
 use super::{common::Common, presence::Presence};
 use crate::{
     context::Context,
-    epochs::{Keys, header::Proof, keyring::Known},
+    epochs::{Keys, keyring::Known, proof::Proof, prover::Prover},
     ids::PersonId,
     link::Class,
     messages::Mail,
-    repair::{backlog, prints, proofs::Prover, updates},
-    wire::{Basis, Talk, Topic},
+    repair::{backlog, prints, updates},
+    wire::{Talk, Topic},
 };
 
 /// Answers a question, if this peer is to have an answer.
@@ -36,29 +36,34 @@ fn reply(
 ) -> Option<Talk> {
     let (is_member, is_known) = (common.seats(peer), common.knows(peer));
     let has_room = common.has_room_for(cx, peer);
-    let Common { keys, mail, spread, repair, chase, .. } = common;
+    let Common { keys, mail, .. } = common;
     Some(match question {
         Talk::AskLedger(..) if !has_room => Talk::Busy(Topic::Ledger),
         Talk::AskShelves(..) | Talk::AskBacklog(..) | Talk::AskTwins(_) if !has_room => {
             Talk::Busy(Topic::Backlog)
         }
-        Talk::AskLedger(landmarks, head) => {
-            updates::serve(cx, keys, presence.seat_for(cx, keys, peer), &landmarks, head)
+        Talk::AskLedger(landmarks) => {
+            updates::serve(cx, keys, presence.seat_for(cx, keys, peer), &landmarks)
         }
         Talk::AskShelves(above, count) => {
             backlog::serve_shelves(cx, keys, mail, peer, above, count)
         }
-        Talk::AskBacklog(wants, basis) => {
-            backlog::serve_backlog(cx, keys, mail, peer, &wants, basis)
+        Talk::AskBacklog(wants, asker) => {
+            backlog::serve_backlog(cx, keys, mail, peer, &wants, &asker)
         }
         Talk::AskTwins(ask) => prints::serve(cx, keys, &mail.archive, peer, &ask),
-        Talk::AskProof(epoch, basis) if has_room => {
+        Talk::AskProof(epoch, asker) if has_room => {
             let may_know = |known: &Known| known.epoch.roster.lists(peer) || is_member;
-            let known = keys.keyring.get(&cx.records, cx.now, epoch).filter(may_know)?;
-            Talk::Proof(Prover::new(cx, keys, peer, basis).prove(&known))
+            let known = keys.keyring.get(&cx.records, cx.now, epoch).filter(may_know);
+            let local = &mut cx.local();
+            Talk::Proof(
+                epoch,
+                known.map(|it| Prover::new(local, keys, peer, &asker).prove(local, keys, &it)),
+            )
         }
-        Talk::AskWay(ask) if has_room => chase.serve(cx, (keys, &repair.ties), peer, &ask),
-        Talk::AskPieces(ask) if is_member => chase.serve_pieces(cx, (keys, spread), peer, &ask),
+        Talk::AskLeaves(summary) if is_member => {
+            Talk::Leaves(keys.leaves.beyond(&keys.book, &summary))
+        }
         Talk::AskFallen if is_known => match keys.book.fallen(&cx.records) {
             Some(fallen) => Talk::Fallen(fallen),
             None => Talk::Listed(cx.own.profile().clone(), listing(cx, keys, mail, peer)?),
@@ -73,5 +78,5 @@ fn listing(cx: &Context, keys: &mut Keys, mail: &Mail, peer: PersonId) -> Option
     keys.book.seats().get(cx.me).is_none().then_some(())?;
     let shelf = mail.archive.shelves_for((&cx.records, &keys.keyring), peer, None).last()?;
     let known = keys.keyring.get(&cx.records, cx.now, shelf.epoch)?;
-    Some(Prover::new(cx, keys, peer, Basis::Nothing).prove(&known))
+    Some(Proof::keyless(&known.epoch))
 }

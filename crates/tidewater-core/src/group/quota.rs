@@ -122,7 +122,7 @@ impl Quota {
 
     /// Charges updates to their authors. The history that a joiner fetches is nobody's flood.
     pub fn charge(&mut self, now: Instant, keys: &Keys, new: &[SignedUpdate]) {
-        for update in new.iter().filter(|_| keys.branch.head().is_some()) {
+        for update in new.iter().filter(|_| keys.head.epoch().is_some()) {
             self.updates.charge(now, update.author, update.weight());
         }
     }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     api::{Happening, Refusal, UpdateKind, UpdateReport, UpdateState},
     context::Context,
-    epochs::{Keys, header::EpochTag},
+    epochs::{Keys, header::EpochTag, leaf::Serial},
     ids::{GroupId, PersonId, UpdateId},
     ledger::{Ledger, seats::Outcome},
     records::{Key, Records, Table},
@@ -38,8 +38,8 @@ pub enum Carrier {
     },
     /// Nothing yet: a removal that waits for the members' ledgers.
     Unsigned,
-    /// A leaf key made after this many refreshes had been asked for.
-    Leaf(u64),
+    /// The leaf with this serial, or a later one.
+    Leaf(Serial),
     /// Nothing any more: the word on it is final.
     Closed(UpdateState),
 }
@@ -71,8 +71,6 @@ struct Row {
 pub struct Reports {
     group: GroupId,
     rows: VecDeque<Row>,
-    /// How many refreshes have been asked for under the present seat.
-    refreshes: u64,
     unsettled: usize,
     /// Whether this node is out, and has yet to hear that a member will carry its updates out.
     is_in_doubt: bool,
@@ -83,22 +81,8 @@ pub struct Reports {
 impl Reports {
     pub fn load(group: GroupId, records: &Records) -> Reports {
         let rows: VecDeque<Row> = records.scan(&Key::of(Table::Report, group), usize::MAX).into();
-        let counts = rows
-            .iter()
-            .filter_map(|row| if let Carrier::Leaf(n) = row.carrier { Some(n) } else { None });
         let unsettled = rows.iter().filter(|row| !row.report.settled).count();
-        Reports {
-            group,
-            refreshes: counts.max().unwrap_or(0),
-            rows,
-            unsettled,
-            is_in_doubt: false,
-            hopes_until: None,
-        }
-    }
-
-    pub fn refreshes(&self) -> u64 {
-        self.refreshes
+        Reports { group, rows, unsettled, is_in_doubt: false, hopes_until: None }
     }
 
     /// Whether the word on some update waits for a member's hello.
@@ -111,18 +95,8 @@ impl Reports {
         self.hopes_until
     }
 
-    /// Whether one of the latest updates has yet to be carried out.
-    pub fn has_pending(&self) -> bool {
-        self.rows.iter().rev().take(16).any(|row| row.report.state == UpdateState::Pending)
-    }
-
     pub fn all(&self) -> Vec<UpdateReport> {
         self.rows.iter().map(|row| row.report.clone()).collect()
-    }
-
-    /// The carrier for a new refresh.
-    pub fn next_refresh(&self, keys: &Keys) -> Carrier {
-        Carrier::Leaf(self.refreshes.max(keys.branch.head().map_or(0, |head| head.refreshes)) + 1)
     }
 
     /// Begins to follow an update.
@@ -137,10 +111,7 @@ impl Reports {
             Carrier::Closed(state) => (state, true),
             _ => (UpdateState::Pending, false),
         };
-        if let Carrier::Leaf(count) = carrier {
-            self.refreshes = count;
-        }
-        let epoch = keys.branch.head().map(|head| head.epoch.id);
+        let epoch = keys.head.epoch().map(|head| head.id);
         let report = UpdateReport { id: UpdateId(cx.rng.random()), kind, state, epoch, settled };
         let order = self.rows.back().map_or(0, |last| last.order + 1);
         let row = Row { order, carrier, fallen: Vec::new(), is_forfeit: false, report };
@@ -199,7 +170,6 @@ impl Reports {
 
     /// This node has lost its seat, and its keys with it. Being invited again revives nothing.
     pub fn on_unseated(&mut self, cx: &mut Context) {
-        self.refreshes = 0;
         for row in self.rows.iter_mut().filter(|row| !row.is_forfeit) {
             row.is_forfeit = true;
             if let Carrier::Leaf(_) | Carrier::Unsigned = row.carrier {
@@ -213,7 +183,7 @@ impl Reports {
 
     /// Works out the word on every update, and tells the client of those that have changed.
     pub fn review(&mut self, cx: &mut Context, keys: &Keys, witness: Option<Witness>) {
-        let (seats, head) = (keys.book.seats(), keys.branch.head());
+        let (seats, head) = (keys.book.seats(), keys.head.epoch());
         let is_alone = seats.standing().iter().all(|&person| person == cx.me);
         let hopes_until = self.hopes_until.take().filter(|_| witness.is_none());
         let hopes_until = hopes_until.unwrap_or(cx.now + tuning::WITNESS_WAIT);
@@ -226,9 +196,9 @@ impl Reports {
                         || !keys.book.holds(id)
                         || keys.book.is_seen_by_another(id, cx.me)
                 }
-                Carrier::Leaf(count) => {
-                    witness.is_some_and(|witness| witness.head == keys.branch.tag())
-                        && head.is_some_and(|head| head.refreshes >= count)
+                Carrier::Leaf(serial) => {
+                    witness.is_some_and(|witness| witness.head == keys.head.tag())
+                        && keys.is_refreshed(serial) == Some(true)
                 }
                 Carrier::Unsigned => false,
                 Carrier::Closed(_) => true,
@@ -260,7 +230,7 @@ impl Reports {
             };
             if (state, settled) != (said, row.report.settled) {
                 let earlier = row.report.epoch.filter(|_| state == said);
-                let epoch = head.map(|head| head.epoch.id).or(earlier);
+                let epoch = head.map(|head| head.id).or(earlier);
                 row.report = UpdateReport { state, settled, epoch, ..row.report.clone() };
                 write(&mut cx.records, self.group, row);
             }
@@ -271,21 +241,19 @@ impl Reports {
 
 /// The word on an update, unless that takes an epoch and this node is in none.
 fn judge(keys: &Keys, row: &Row) -> Option<UpdateState> {
-    let (seats, head) = (keys.book.seats(), keys.branch.head());
+    let (seats, head) = (keys.book.seats(), keys.head.epoch());
     let is_applied = match (row.carrier, fate(&keys.book, row)) {
         (Carrier::Closed(state), _) => return Some(state),
-        (Carrier::Leaf(count), _) => head?.refreshes >= count,
-        (_, Some(Fate::Seated(person))) => head?.epoch.roster.lists(person),
-        // A leaf of someone who has been back and is out again is the later removal's business.
+        (Carrier::Leaf(serial), _) => keys.is_refreshed(serial)?,
+        (_, Some(Fate::Seated(person))) => head?.roster.lists(person),
+        // The listing of someone who has been back and is out again is the later removal's business.
         (Carrier::Ledger { generation, .. }, Some(Fate::Unseated(person)))
             if row.report.state == UpdateState::Applied
                 && seats.has_ended(person, generation.saturating_add(1)) =>
         {
             true
         }
-        (_, Some(Fate::Unseated(person))) => {
-            !head?.epoch.roster.lists(person) || seats.stands(person)
-        }
+        (_, Some(Fate::Unseated(person))) => !head?.roster.lists(person) || seats.stands(person),
         (_, Some(Fate::Outlived)) => true,
         (_, Some(Fate::NoRoom)) => return Some(UpdateState::Refused(Refusal::GroupFull)),
         (_, Some(Fate::Fallen)) => return Some(LOST_SEAT),

@@ -45,10 +45,9 @@ impl Seen {
         self.seat = seat.map(|seat| seat.join);
         repair.on_members(cx, keys);
         if has_lost_seat {
-            keys.branch.clear(&mut cx.records, &mut keys.keyring, cx.now);
+            keys.leave(&mut cx.local());
         }
         commands::recognise_signed(cx, &keys.book, reports);
-        // With the same seat by another join, a refresh is done again in the next epoch.
         if generation != self.generation {
             reports.on_unseated(cx);
         }
@@ -64,10 +63,9 @@ impl Seen {
         common: &mut Common,
         reports: &mut Reports,
     ) -> bool {
-        let branch = &common.keys.branch;
-        let is_new = std::mem::replace(&mut self.head, branch.tag()) != branch.tag();
+        let head = common.keys.head.tag();
+        let is_new = std::mem::replace(&mut self.head, head) != head;
         if is_new {
-            cx.stats.old_states_max = cx.stats.old_states_max.max(branch.old_states() as u64);
             common.repair.rounds.on_change(cx);
             reports.review(cx, &common.keys, None);
         }

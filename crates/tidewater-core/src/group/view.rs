@@ -24,19 +24,16 @@ pub fn group(
     standing: Standing,
     waiting: Option<WaitReason>,
 ) -> api::Group {
-    let Common { id, keys, mail, repair, quota, proposer, .. } = common;
+    let Common { id, keys, mail, repair, quota, .. } = common;
     let (members, former) =
         people(cx, common, pushes, now).partition(|member| member.seat == SeatState::Standing);
-    let epoch = keys.branch.head().map(|head| api::Epoch {
-        id: head.epoch.id,
-        key_fingerprint: head.state.read_key.fingerprint(),
-        roster: head.epoch.roster.to_vec(),
+    let epoch = keys.head.epoch().zip(keys.head.key()).map(|(head, key)| api::Epoch {
+        id: head.id,
+        key_fingerprint: key.fingerprint(),
+        roster: head.roster.to_vec(),
     });
-    let flooding: BTreeSet<_> = quota
-        .flooding(now)
-        .chain(mail.flooding(now))
-        .chain(proposer.leaves.flooding(now))
-        .collect();
+    let flooding: BTreeSet<_> =
+        quota.flooding(now).chain(mail.flooding(now)).chain(keys.leaves.flooding(now)).collect();
     api::Group {
         id: *id,
         name: keys.book.name().to_owned(),
@@ -49,7 +46,7 @@ pub fn group(
         waiting: waiting.filter(|_| common.seats(cx.me)),
         to_go: repair.backlog.to_go().saturating_add(mail.inbox.withheld()),
         questions: keys.book.questions().collect(),
-        old_states: keys.branch.old_states(),
+        old_states: keys.keyring.old_keys(),
         shortage: quota.shortage(cx, &keys.book),
         flooding: flooding.into_iter().filter(|&person| common.knows(person)).collect(),
         two_faced: mail.inbox.twins.two_faced().filter(|&person| common.seats(person)).collect(),
@@ -83,7 +80,7 @@ fn people(
 }
 
 pub fn epoch_tree(keys: &Keys) -> Vec<api::TreeEpoch> {
-    let mine = keys.branch.tag().into_iter().flat_map(|head| keys.keyring.ancestry(head));
+    let mine = keys.head.tag().into_iter().flat_map(|head| keys.keyring.ancestry(head));
     let mine: Vec<_> = mine.map(|known| known.epoch.id).collect();
     let vertex = |Known { epoch, .. }: &Known| api::TreeEpoch {
         id: epoch.id,
@@ -91,7 +88,7 @@ pub fn epoch_tree(keys: &Keys) -> Vec<api::TreeEpoch> {
         author: epoch.header.author,
         on_my_branch: mine.contains(&epoch.id),
     };
-    keys.keyring.tree().map(vertex).collect()
+    keys.keyring.all_recent().map(vertex).collect()
 }
 
 /// Pings a few of the members who have been silent, and one who is lost and may be back.

@@ -1,4 +1,4 @@
-//! A ledger on disk, with what belongs beside it: profiles, key packages and open questions.
+//! A ledger on disk, with what belongs beside it: profiles and open questions.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,10 +11,8 @@ use super::{
 };
 use crate::{
     api::{Happening, SeatChange, SeatState},
-    codec::Bytes,
     identity::{Card, Profile, Signed},
     ids::{GroupId, Number, PersonId, UpdateId},
-    mls::Mls,
     records::{Key, Records, Table},
     tuning,
 };
@@ -156,35 +154,9 @@ impl Book {
         (person.short() == start).then_some(person)
     }
 
-    /// The key package from a person's card.
-    pub fn package(&self, records: &Records, person: PersonId) -> Option<Bytes> {
-        records.get(&self.package_key(person))
-    }
-
-    /// A person's card, as far as it is known.
-    pub fn card(&self, records: &Records, person: PersonId) -> Option<Card> {
-        let profile = self.profile(person)?.clone();
-        Some(Card { profile, package: self.package(records, person) })
-    }
-
-    /// Keeps the key packages that came with some joins: those for the new joins, and any that
-    /// fill a gap.
-    pub fn keep_packages(&self, records: &mut Records, new: &[SignedUpdate], packages: &[Bytes]) {
-        let invited: BTreeSet<_> =
-            new.iter().flat_map(|u| u.invites()).map(|i| i.profile.person).collect();
-        for package in packages {
-            if let Some((person, None)) = Mls::peek(package)
-                && self.profiles.contains_key(&person)
-                && (invited.contains(&person) || self.package(records, person).is_none())
-            {
-                records.put(&self.package_key(person), package);
-            }
-        }
-    }
-
-    /// Forgets a key package that MLS would not take. Its owner will send a ticket instead.
-    pub fn discard_package(&self, records: &mut Records, person: PersonId) {
-        records.delete(&self.package_key(person));
+    /// A person's card.
+    pub fn card(&self, person: PersonId) -> Option<Card> {
+        Some(Card { profile: self.profile(person)?.clone() })
     }
 
     /// The members whose removal this node had applied before it was invited again.
@@ -223,10 +195,6 @@ impl Book {
 
     fn fallen_key(&self) -> Key {
         Key::of(Table::Aside, self.group).and("fallen")
-    }
-
-    fn package_key(&self, person: PersonId) -> Key {
-        Key::of(Table::Package, self.group).and(person.0)
     }
 
     /// Changes the ledger, and brings the disk and the client into step with it.

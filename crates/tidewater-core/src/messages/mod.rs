@@ -1,6 +1,6 @@
 //! Messages: sealed once, signed, and never rewritten.
 //!
-//! A message passes the [gate] and is [sealed] under one epoch, and from then on it is owed to
+//! A message passes the [gate](crate::epochs::gate) and is [sealed] under one epoch, and from then on it is owed to
 //! that epoch's roster, whatever becomes of the branch. The [outbox] follows this node's own until
 //! they are saved. The [archive] holds everyone's for those who missed them, and the [inbox] shows
 //! each sender's in the order of its [chain], or offers them ahead if they are too [early]. On its
@@ -11,7 +11,6 @@ pub(crate) mod archive;
 pub mod brief;
 pub(crate) mod chain;
 pub(crate) mod early;
-pub mod gate;
 pub(crate) mod inbox;
 pub(crate) mod outbox;
 pub(crate) mod roll_call;

@@ -8,9 +8,9 @@ use crate::{
     api::{Content, MAX_TEXT_BYTES, Message},
     codec::{self, Bytes},
     epochs::header::{Epoch, EpochTag},
+    epochs::key::ReadKey,
     identity::{Identity, Signature, Statement},
     ids::{GroupId, MessageId, Number, PersonId, Run},
-    mls::ReadKey,
     ranges::Ranges,
     tuning,
 };

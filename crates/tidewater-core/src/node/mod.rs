@@ -22,7 +22,6 @@ use crate::{
     identity::{Card, Identity, is_name},
     ids::{GroupId, MessageId, PersonId, UpdateId},
     link::{self, Transmit},
-    mls::Mls,
     records::{DISK_VERSION, Key, Records, Table},
     time::{Instant, Now, earliest},
 };
@@ -237,10 +236,8 @@ impl Node {
 
     /// The card of someone who has been in one of this node's groups, to invite them again.
     pub fn card_of(&self, person: PersonId) -> Option<String> {
-        let cards = self.groups.iter().filter_map(|group| group.card_of(&self.cx, person));
-        cards
-            .max_by_key(|card| (card.package.is_some(), card.profile.version))
-            .map(|card| card.to_text())
+        let cards = self.groups.iter().filter_map(|group| group.card_of(person));
+        cards.max_by_key(|card| card.profile.version).map(|card| card.to_text())
     }
 
     /// Founds a group of one.
@@ -309,7 +306,7 @@ impl Node {
         cards: &[String],
     ) -> Result<Vec<UpdateId>, Error> {
         self.command(now, group, |group, cx| {
-            let cards = cards.iter().map(|text| sound_card(&cx.mls, text).ok_or(Error::BadCard));
+            let cards = cards.iter().map(|text| Card::from_text(text));
             let cards: Vec<Card> = cards.collect::<Result<_, _>>()?;
             group.add(cx, &cards)
         })
@@ -532,14 +529,4 @@ impl Node {
 
 fn checked(name: &str) -> Result<&str, Error> {
     is_name(name).then_some(name).ok_or(Error::BadName)
-}
-
-/// A card whose key package, if it has one, is its owner's and is no ticket.
-fn sound_card(mls: &Mls, text: &str) -> Option<Card> {
-    let card = Card::from_text(text).ok()?;
-    let is_sound = |package: &codec::Bytes| {
-        matches!(Mls::peek(package), Some((owner, None)) if owner == card.profile.person)
-            && mls.is_genuine(package)
-    };
-    card.package.as_ref().is_none_or(is_sound).then_some(card)
 }

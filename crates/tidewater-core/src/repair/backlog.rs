@@ -10,14 +10,10 @@ use std::collections::VecDeque;
 
 use rand::seq::IteratorRandom;
 
-use super::{
-    prints,
-    proofs::{self, Prover},
-    reluctance,
-};
+use super::{prints, reluctance};
 use crate::{
     context::Context,
-    epochs::{Keys, header::EpochTag},
+    epochs::{Keys, header::EpochTag, proof::Asker, prover::Prover},
     ids::{GroupId, PersonId},
     link::Class,
     messages::{
@@ -27,7 +23,7 @@ use crate::{
     rations::Source,
     time::Instant,
     tuning,
-    wire::{Backlog, Basis, Talk, Topic, Want},
+    wire::{Backlog, Talk, Topic, Want},
 };
 
 struct Doubt {
@@ -182,7 +178,7 @@ impl BacklogFetch {
     pub fn on_shelves(
         &mut self,
         cx: &mut Context,
-        keys: &Keys,
+        keys: &mut Keys,
         mail: &Mail,
         peer: PersonId,
         (total, page): (Tally, &[(EpochTag, Tally)]),
@@ -243,7 +239,7 @@ impl BacklogFetch {
             let epoch = sealed.envelope.epoch;
             if let Some(proof) = proofs.next_if(|proof| EpochTag::from(proof.header.id()) == epoch)
             {
-                undecodable |= keys.keyring.learn(&cx.records, cx.now, &keys.book, proof).is_none();
+                undecodable |= keys.learn(&mut cx.local(), proof).is_err();
             }
             let Some(known) = keys.keyring.get(&cx.records, cx.now, epoch) else { continue };
             match mail.receive(&mut cx.records, cx.now, keys, known, sealed, source) {
@@ -289,7 +285,7 @@ impl BacklogFetch {
         ready.max_by_key(|(_, doubt)| doubt.weight(keys)).map(|(at, _)| at)
     }
 
-    fn fetch(&mut self, cx: &mut Context, keys: &Keys, mail: &Mail, in_full: bool) {
+    fn fetch(&mut self, cx: &mut Context, keys: &mut Keys, mail: &Mail, in_full: bool) {
         let Some(pull) = &mut self.pull else { return };
         if pull.wanted.is_empty() {
             // After a split both sides gain, and still differ. But if that were always an excuse, a
@@ -309,8 +305,8 @@ impl BacklogFetch {
             }
         }
         (pull.stage, pull.asked_at) = (Stage::Fetching(in_full), cx.now);
-        let basis = if in_full { Basis::Nothing } else { proofs::basis(keys) };
-        cx.talk(self.group, pull.peer, Talk::AskBacklog(wants, basis));
+        let asker = keys.asker(&mut cx.local(), in_full);
+        cx.talk(self.group, pull.peer, Talk::AskBacklog(wants, asker));
     }
 
     /// Asks for the twins on a stretch of a shelf, or with none, ends the pull.
@@ -354,32 +350,33 @@ pub fn serve_shelves(
 
 /// The answer to a request for messages. Only the shelves that list the peer are theirs to read.
 pub fn serve_backlog(
-    cx: &Context,
+    cx: &mut Context,
     keys: &mut Keys,
     mail: &Mail,
     peer: PersonId,
     wants: &[Want],
-    basis: Basis,
+    asker: &Asker,
 ) -> Talk {
     if cx.is_too_busy_for(Class::Backlog, tuning::BACKLOG_BATCH_BYTES) {
         return Talk::Busy(Topic::Backlog);
     }
-    let mut prover = Prover::new(cx, keys, peer, basis);
+    let mut prover = Prover::new(&mut cx.local(), keys, peer, asker);
     let (mut backlog, mut bytes) = (Backlog::default(), 0);
     for want in wants.iter().take(tuning::MOST_WANTED.1) {
         let known = keys
             .keyring
             .get(&cx.records, cx.now, want.epoch)
             .filter(|known| known.epoch.roster.lists(peer));
-        let mut unproven = known.as_ref().filter(|_| want.held.is_empty());
+        let mut unproven = (known.as_ref().filter(|_| want.held.is_empty()))
+            .map(|known| prover.prove(&mut cx.local(), keys, known));
         for sealed in
             known.iter().flat_map(|_| mail.archive.lacking(&cx.records, want.epoch, &want.held))
         {
             if bytes > tuning::BACKLOG_BATCH_BYTES {
                 return Talk::Backlog(backlog);
             }
-            if let Some(known) = unproven.take() {
-                backlog.proofs.push(prover.prove(known));
+            if let Some(proof) = unproven.take() {
+                backlog.proofs.push(proof);
                 bytes += backlog.proofs.last().map_or(0, |proof| crate::codec::encode(proof).len());
             }
             bytes += sealed.bytes();

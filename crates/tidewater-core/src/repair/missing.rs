@@ -285,7 +285,7 @@ impl Missing {
         self.awaited.retain(|person| self.since.contains_key(person));
         self.awaited.extend(&names);
         let call = Item::Call(cx.me.short(), names.into_iter().map(PersonId::short).collect());
-        spread.broadcast(cx, &keys.book, [Cargo::new(Arc::new(call), keys.members(), None)]);
+        spread.broadcast(cx, &keys.book, [Cargo::new(Arc::new(call), keys.members())]);
         Some(cx.now + least)
     }
 

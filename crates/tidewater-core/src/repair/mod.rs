@@ -3,11 +3,12 @@
 //! This alone is enough for every promise. A [hello](crate::wire::Hello) carries a digest of the
 //! ledger, the head, and a tally of messages; [`rounds`] decides when one is sent and to whom. A
 //! difference in the first has [`updates`] fetched, in the last [`backlog`], and a better head is
-//! a matter for [rebase](crate::rebase). Everything is pulled, from one peer at a time, so however
+//! a matter for [`chase`]. Everything is pulled, from one peer at a time, so however
 //! many members have what a node lacks, it is sent once. Where not all hear each other,
 //! [`missing`] and [`ties`] see to it that the hellos still join them all.
 
 pub mod backlog;
+pub mod chase;
 pub mod formers;
 pub mod missing;
 pub mod prints;
@@ -46,6 +47,8 @@ pub struct Repair {
     pub updates: UpdateFetch,
     pub backlog: BacklogFetch,
     pub parking: Parking,
+    pub heads: chase::HeadFetch,
+    pub leaves: chase::LeafFetch,
 }
 
 impl Repair {
@@ -64,6 +67,8 @@ impl Repair {
             updates: UpdateFetch::new(group),
             backlog: BacklogFetch::new(group),
             parking: Parking::new(group),
+            heads: Default::default(),
+            leaves: Default::default(),
         }
     }
 
@@ -73,6 +78,8 @@ impl Repair {
             self.updates.deadline(cx),
             self.backlog.deadline(cx),
             self.parking.deadline(),
+            self.heads.deadline(cx),
+            self.leaves.deadline(cx),
             self.missing.deadline(),
             self.ties.deadline(),
         ])
@@ -93,7 +100,7 @@ impl Repair {
     /// The ledger has changed. Those who have lost their seats by it have to be told.
     pub fn on_members(&mut self, cx: &mut Context, keys: &Keys) {
         let neighbours = self.rounds.neighbours().to_vec();
-        let listed = keys.branch.head().into_iter().flat_map(|head| head.epoch.roster.iter());
+        let listed = keys.head.epoch().into_iter().flat_map(|head| head.roster.iter());
         let unseated = listed.copied().chain(neighbours).filter(|&p| !keys.book.seats().stands(p));
         self.rounds.on_members(cx, &keys.book, unseated);
         self.rounds.on_change(cx);

@@ -91,7 +91,7 @@ impl Rounds {
 
     /// Older news has been round the ring, and whoever lacked it then is being looked for.
     pub fn has_fresh_news(&self, cx: &Context) -> bool {
-        cx.now - self.news_at < tuning::FRESH_NEWS.max(cx.trips(tuning::TICKET_TRIPS))
+        cx.now - self.news_at < tuning::FRESH_NEWS.max(cx.trips(tuning::FRESH_TRIPS))
     }
 
     /// When there was last anything new to tell.

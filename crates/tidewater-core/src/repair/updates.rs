@@ -7,9 +7,9 @@ use std::{
 
 use super::reluctance;
 use crate::{
-    codec::{self, Bytes},
+    codec,
     context::Context,
-    epochs::{Keys, header::EpochTag, winner},
+    epochs::Keys,
     ids::{GroupId, PersonId, UpdateId},
     ledger::{Ledger, Offer},
     link::{Class, Reach},
@@ -223,7 +223,7 @@ impl UpdateFetch {
             if let Some(at) = due.min_by_key(|&at| rank(&self.leads[at].0)) {
                 let (lead, _) = self.leads.remove(at);
                 self.asking = Some((lead, cx.now));
-                let ask = Talk::AskLedger(keys.book.landmarks(), keys.branch.tag());
+                let ask = Talk::AskLedger(keys.book.landmarks());
                 cx.talk(self.group, lead.peer, ask);
             }
         }
@@ -260,34 +260,11 @@ impl UpdateFetch {
 }
 
 /// The answer to a request for updates.
-///
-/// Key packages are most of a join's bytes, and only someone who may have to commit that join
-/// needs them. So they stay behind for members of an epoch that the asker is about to move to.
-pub fn serve(
-    cx: &Context,
-    keys: &Keys,
-    seat: Option<UpdateId>,
-    landmarks: &[UpdateId],
-    head: Option<EpochTag>,
-) -> Talk {
-    let is_large = keys.book.seats().standing().len() > tuning::ALWAYS_PACKAGED_MEMBERS;
-    let winning =
-        keys.branch.head().filter(|mine| is_large && winner::beats(mine.epoch.tag(), head));
-    let (mut updates, mut packages, mut bytes) = (Vec::new(), Vec::new(), 0);
+pub fn serve(cx: &Context, keys: &Keys, seat: Option<UpdateId>, landmarks: &[UpdateId]) -> Talk {
+    let (mut updates, mut bytes) = (Vec::new(), 0);
     for update in keys.book.beyond(landmarks) {
         if bytes > tuning::LEDGER_PAGE_BYTES {
             break;
-        }
-        for person in update.invites().iter().map(|invite| invite.profile.person) {
-            if (!is_large || keys.book.seats().stands(person))
-                && winning.is_none_or(|mine| !mine.epoch.roster.lists(person))
-            {
-                packages.extend(
-                    keys.book
-                        .package(&cx.records, person)
-                        .inspect(|package| bytes += package.len()),
-                );
-            }
         }
         bytes += codec::encode(update).len();
         updates.push(update.clone());
@@ -295,17 +272,17 @@ pub fn serve(
     if cx.is_too_busy_for(Class::Fetched, bytes) {
         return Talk::Busy(Topic::Ledger);
     }
-    Talk::Ledger(Offer { updates, heads: keys.book.heads(), seat }, packages)
+    Talk::Ledger(Offer { updates, heads: keys.book.heads(), seat })
 }
 
 /// Whether an offer can be what [`serve`] makes of this ledger's landmarks. That begins where the
 /// ledger ends, and goes on to its own heads unless the page is full.
-pub fn is_answer(ledger: &Ledger, offer: &Offer, packages: &[Bytes]) -> bool {
+pub fn is_answer(ledger: &Ledger, offer: &Offer) -> bool {
     let offered: BTreeSet<_> = offer.updates.iter().map(|update| update.id()).collect();
     let is_at_hand = |id: UpdateId| ledger.holds(id) || offered.contains(&id);
     let is_full = || {
         let updates = offer.updates.iter().map(|update| codec::encode(update).len());
-        let bytes: usize = updates.chain(packages.iter().map(|package| package.len())).sum();
+        let bytes: usize = updates.sum();
         bytes > tuning::LEDGER_PAGE_BYTES
     };
     offer.updates.iter().flat_map(|update| update.predecessors()).all(is_at_hand)
@@ -322,10 +299,11 @@ mod tests {
         let Forked { group, root, left, right, .. } = Forked::new();
         let heads = vec![left.id(), right.id()];
         let offer = Offer { updates: vec![right], heads, seat: None };
-        assert!(is_answer(&Ledger::of(group, [&root, &left]), &offer, &[]));
-        assert!(!is_answer(&Ledger::of(group, [&root]), &offer, &[]));
+        assert!(is_answer(&Ledger::of(group, [&root, &left]), &offer));
+        assert!(!is_answer(&Ledger::of(group, [&root]), &offer));
 
-        let full_page = [Bytes::from(vec![0; tuning::LEDGER_PAGE_BYTES])];
-        assert!(is_answer(&Ledger::of(group, [&root]), &offer, &full_page));
+        let size = codec::encode(&offer.updates[0]).len();
+        let updates = vec![offer.updates[0].clone(); tuning::LEDGER_PAGE_BYTES / size + 1];
+        assert!(is_answer(&Ledger::of(group, [&root]), &Offer { updates, ..offer }));
     }
 }

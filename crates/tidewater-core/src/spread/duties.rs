@@ -23,15 +23,8 @@ impl Duties {
         let hash = codec::hash("duty", &(item, duty));
         let memory = cx.trips(tuning::DUTY_TRIPS);
         // These are rightly repeated when they have come to nothing.
-        let is_repeatable = matches!(
-            item,
-            Item::Query(..)
-                | Item::Intent(_)
-                | Item::Call(..)
-                | Item::Receipt(_)
-                | Item::Ticket(..)
-                | Item::Tunnel(..)
-        );
+        let is_repeatable =
+            matches!(item, Item::Query(..) | Item::Call(..) | Item::Receipt(_) | Item::Tunnel(..));
         self.done.truncate(tuning::REMEMBERED_DUTIES);
         let is_new = self
             .done

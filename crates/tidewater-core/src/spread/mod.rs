@@ -10,7 +10,7 @@ pub mod routes;
 mod survey;
 pub mod tree;
 
-use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
+use std::{cmp::Reverse, sync::Arc};
 
 use duties::Duties;
 use muster::Muster;
@@ -23,24 +23,14 @@ use tree::{Leg, Plan, Terrain};
 use crate::{
     codec,
     context::{Cargo, Context, Detour, Fallback},
-    epochs::roster::Roster,
+    epochs::Keys,
     ids::{GroupId, PersonId},
     ledger::book::Book,
     link::{Class, Reach},
     time::{Instant, earliest},
     tuning,
-    wire::{Audience, BodyKind, Duty, Frame, Item, Push, Scope},
+    wire::{Audience, Duty, Frame, Item, Push, Scope},
 };
-
-/// The duty of a member who is handed part of a large item to spread, and how many should take
-/// turns at that, even if some are not known to be in reach.
-fn handover(item: &Item) -> (Duty, usize) {
-    match item.audience() {
-        // A share's crowd is no more than a row.
-        Audience::Entrants(_, BodyKind::Share(_)) => (Duty::Row(0), 1),
-        _ => (Duty::Everyone, tuning::DIRECT_MEMBERS / 2),
-    }
-}
 
 /// Whether this member can be handed pieces. All who are welcomed may be beyond a cut.
 fn can_help(cx: &Context, book: &Book, person: PersonId) -> bool {
@@ -49,7 +39,7 @@ fn can_help(cx: &Context, book: &Book, person: PersonId) -> bool {
 
 /// Deals an item's pieces out to the nearest of its audience, who take turns to spread them.
 fn deal(cx: &mut Context, book: &Book, cargo: &Cargo, pieces: Vec<Item>) -> Vec<(Cargo, Plan)> {
-    let (duty, least_helpers) = handover(&cargo.item);
+    let (duty, least_helpers) = (Duty::Everyone, tuning::DIRECT_MEMBERS / 2);
     let mut helpers: Vec<_> =
         cargo.crowd.iter().copied().filter(|&person| person != cx.me).collect();
     helpers.shuffle(&mut cx.rng);
@@ -68,7 +58,7 @@ fn deal(cx: &mut Context, book: &Book, cargo: &Cargo, pieces: Vec<Item>) -> Vec<
             plan.legs.push(Leg { to: helpers[at], duty: duty.clone(), detour });
         }
         helpers[..takers].rotate_left(1);
-        let mut piece = Cargo::new(Arc::new(piece), cargo.crowd.clone(), cargo.keyed.clone());
+        let mut piece = Cargo::new(Arc::new(piece), cargo.crowd.clone());
         piece.class = if cargo.class == Class::Urgent { cargo.class } else { piece.class };
         pushes.push((Cargo { scope: cargo.scope, ..piece }, plan));
     }
@@ -79,12 +69,12 @@ fn deal(cx: &mut Context, book: &Book, cargo: &Cargo, pieces: Vec<Item>) -> Vec<
 pub struct Spread {
     group: GroupId,
     pub routes: Routes,
-    /// Members who were last known to be in no epoch.
-    pub stateless: BTreeSet<PersonId>,
     duties: Duties,
     muster: Muster,
     pub assembly: Assembly,
     troubled_until: Instant,
+    /// Commits that wait for [`Spread::send_commits`].
+    commits: Vec<(PersonId, Push, Option<Fallback>)>,
 }
 
 impl Spread {
@@ -92,11 +82,11 @@ impl Spread {
         Spread {
             group,
             routes: Routes::new(group),
-            stateless: BTreeSet::new(),
             duties: Duties::default(),
             muster: Muster::default(),
             assembly: Assembly::default(),
             troubled_until: Instant::default(),
+            commits: Vec::new(),
         }
     }
 
@@ -112,22 +102,11 @@ impl Spread {
     ) {
         let mut pushes = Vec::new();
         for cargo in cargoes {
-            let cargo = self.narrow(cargo);
-            let (duty, _) = handover(&cargo.item);
-            let is_body = matches!(*cargo.item, Item::Body(..));
-            let is_handed_over =
-                is_body && (duty != Duty::Everyone || cargo.crowd.len() > tuning::DIRECT_MEMBERS);
-            let mut pieces = Vec::new();
-            // Even two copies of a large group's Welcome hold up its commit for everyone.
-            let uncut = if is_body && book.seats().is_large() { 1 } else { tuning::UNCUT_CROWD };
-            // A notice is what stops rival commits, so it must not take the slow way of pieces.
-            let is_cut = cargo.crowd.len() > uncut
-                && !matches!(*cargo.item, Item::Notice(..))
+            // A commit is what stops rival commits, so it must not take the slow way of pieces.
+            let is_cut = cargo.crowd.len() > tuning::UNCUT_CROWD
+                && !matches!(*cargo.item, Item::Commit(_))
                 && cargo.crowd.iter().any(|&person| can_help(cx, book, person));
-            if is_cut {
-                pieces = pieces::cut(&cargo.item);
-                pieces.extend((is_handed_over && pieces.is_empty()).then(|| (*cargo.item).clone()));
-            }
+            let pieces = if is_cut { pieces::cut(&cargo.item) } else { Vec::new() };
             if pieces.is_empty() {
                 let receipts = if matches!(*cargo.item, Item::Message(_)) {
                     tuning::RECEIPTS_ASKED
@@ -146,17 +125,6 @@ impl Spread {
         }
     }
 
-    /// Spreads in this site an item that was fetched from another. A neighbour does the work, or
-    /// whoever fetches for a site would send everything once for every row.
-    pub fn hand_round(&mut self, cx: &mut Context, book: &Book, cargo: Cargo) {
-        let mut helpers: Vec<_> =
-            cargo.crowd.iter().copied().filter(|&p| cx.links.is_near(p)).collect();
-        helpers.shuffle(&mut cx.rng);
-        let mut plan = Plan::new(Scope::Site);
-        plan.delegate(&self.survey(cx, book), handover(&cargo.item).0, helpers, false);
-        self.dispatch(cx, book, Arc::new(Cargo { scope: Scope::Site, ..cargo }), plan, 0);
-    }
-
     /// Sends an item to some members, through others if need be.
     pub fn send(&mut self, cx: &mut Context, book: &Book, cargo: Cargo, targets: &[PersonId]) {
         let mut plan = Plan::new(Scope::Whole);
@@ -164,22 +132,6 @@ impl Spread {
         if plan.legs.is_empty() && cargo.class.is_live() {
             self.plan_detour(cx, book, &mut plan, &cargo, targets.to_vec(), tuning::MOST_HOPS);
         }
-        self.dispatch(cx, book, Arc::new(cargo), plan, 0);
-    }
-
-    /// Sends an item to one member by way of another.
-    pub fn send_via(
-        &mut self,
-        cx: &mut Context,
-        book: &Book,
-        cargo: Cargo,
-        via: PersonId,
-        target: PersonId,
-    ) {
-        let duty = Duty::These { reachable: vec![target.short()], lost: Vec::new(), hops: 2 };
-        let leg =
-            Leg { to: via, duty: if via == target { Duty::None } else { duty }, detour: None };
-        let plan = Plan { legs: vec![leg], ..Plan::new(Scope::Whole) };
         self.dispatch(cx, book, Arc::new(cargo), plan, 0);
     }
 
@@ -192,7 +144,6 @@ impl Spread {
         from: PersonId,
         duty: &Duty,
     ) {
-        let cargo = self.narrow(cargo);
         let has_crossed = cargo.scope == Scope::Crossed;
         let cargo = if has_crossed { Cargo { scope: Scope::Crossing, ..cargo } } else { cargo };
         if cargo.scope == Scope::Site && cx.links.is_far(from) && *duty != Duty::None {
@@ -449,17 +400,6 @@ impl Spread {
         self.dispatch(cx, book, cargo, plan, 0);
     }
 
-    /// Leaves out of a small group's commit those who could neither use it nor pass it on. One who
-    /// has got in meanwhile fetches it.
-    fn narrow(&self, cargo: Cargo) -> Cargo {
-        let is_commit = matches!(cargo.item.audience(), Audience::Entrants(_, BodyKind::Commit));
-        if !is_commit || cargo.crowd.len() > tuning::DIRECT_MEMBERS {
-            return cargo;
-        }
-        let users = cargo.crowd.iter().copied().filter(|person| !self.stateless.contains(person));
-        Cargo { crowd: Roster::new(users.collect()), ..cargo }
-    }
-
     fn survey<'a>(&'a self, cx: &'a Context, book: &'a Book) -> Survey<'a> {
         Survey { cx, book, routes: &self.routes }
     }
@@ -517,8 +457,18 @@ impl Spread {
         cx.spans_sites(members.len()) && tree::has_sites(&self.survey(cx, book), members, cx.me)
     }
 
+    /// Sends the commits that have been planned, each with its key sealed for its receiver.
+    pub fn send_commits(&mut self, cx: &mut Context, keys: &Keys) {
+        for (to, mut push, fallback) in self.commits.drain(..) {
+            if let Item::Commit(commit) = &*push.item {
+                push.key = keys.seal_for(&mut cx.local(), commit.header.id().into(), to);
+            }
+            cx.send(to, Class::Live, &Frame::Push(self.group.short(), push), fallback);
+        }
+    }
+
     fn dispatch(
-        &self,
+        &mut self,
         cx: &mut Context,
         book: &Book,
         cargo: Arc<Cargo>,
@@ -536,12 +486,15 @@ impl Spread {
             let wants_receipt =
                 receipts > 0 && (is_short_of_answers || cx.links.reach(to) <= Reach::Far);
             receipts -= usize::from(wants_receipt);
-            let key = cargo.keyed.as_ref().and_then(|known| known.key_for(to));
             let has_crossed = cargo.scope == Scope::Crossing && cx.links.seems_far(to);
             let scope = if has_crossed { Scope::Crossed } else { cargo.scope };
-            let push = Push { duty, scope, wants_receipt, key, item: cargo.item.clone() };
+            let push = Push { duty, scope, wants_receipt, key: None, item: cargo.item.clone() };
             let fallback =
                 detour.map(|detour| Fallback { group: self.group, cargo: cargo.clone(), detour });
+            if let Item::Commit(_) = *cargo.item {
+                self.commits.push((to, push, fallback));
+                continue;
+            }
             // Only a reader can restore a brief.
             let frame = if cargo.crowd.lists(to) { Frame::push } else { Frame::Push };
             cx.send(to, cargo.class, &frame(self.group.short(), push), fallback);

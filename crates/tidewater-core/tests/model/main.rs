@@ -3,7 +3,7 @@
 //! A few people make a few updates, and exchange ledgers and heads in every possible order, which
 //! covers every split, delay and loss. What each does with what it hears is decided by the shipped
 //! [`Ledger`](tidewater_core::ledger::Ledger), [`winner`](tidewater_core::epochs::winner) and
-//! [`gate`](tidewater_core::messages::gate). There is no MLS, no disk and no time here, and anyone
+//! [`gate`](tidewater_core::epochs::gate). There are no keys, no disk and no time here, and anyone
 //! may commit a difference at any moment, as if every wait had run out at once.
 
 mod group;

@@ -6,11 +6,11 @@
 use tidewater_core::{
     PersonId,
     api::SeatState,
+    epochs::gate,
     ledger::{
         Ledger,
         update::{Action, SignedUpdate},
     },
-    messages::gate,
 };
 
 use crate::{
@@ -177,7 +177,9 @@ fn members<'a>(rules: &'a Rules, state: &'a State) -> impl Iterator<Item = (Pers
 
 fn is_gate_open(rules: &Rules, state: &State, me: Person) -> bool {
     let Node { ledger, head, .. } = state.nodes[me];
-    head.is_some_and(|head| gate::is_open(rules.ledger(ledger), rules.epoch(head), rules.ids[me]))
+    head.is_some_and(|head| {
+        gate::is_open(rules.ledger(ledger), rules.epoch(head), |_| 0, [rules.ids[me]].into_iter())
+    })
 }
 
 fn any_ledger(group: &Group, state: &State, test: impl Fn(&Ledger) -> bool) -> bool {

@@ -3,9 +3,9 @@
 use std::{collections::HashMap, sync::Arc};
 
 use tidewater_core::{
-    GroupId, Identity, KeyFingerprint, PersonId, UpdateId,
+    GroupId, Identity, PersonId, UpdateId,
     epochs::{
-        header::{Epoch, Header},
+        header::{Draft, Epoch},
         roster::Roster,
     },
     identity::{Profile, Signed},
@@ -143,22 +143,15 @@ impl Rules {
             return known;
         }
         let roster = Roster::new(self.ledger(ledger).seats().standing().to_vec());
-        let header = Header {
+        let draft = Draft {
             group: self.group,
-            height: parent.map_or(0, |parent| self.epoch(parent).id.height + 1),
-            parent: parent.map(|parent| self.epoch(parent).id.hash),
-            author: self.ids[by],
+            parent: parent.map(|parent| self.epoch(parent).id),
             ledger: self.ledger(ledger).heads(),
-            context: [0; 16],
-            roster: roster.hash(),
-            key: KeyFingerprint::default(),
-            commit: None,
-            welcome: None,
-            welcomed: Default::default(),
+            serials: roster.iter().map(|_| 0).collect(),
+            roster,
         };
-        let (id, header) = (header.id(), Signed::new(&self.identities[by], header));
         let epoch = EpochRef(self.epochs.len() as u32);
-        self.epochs.push(Epoch { id, header, roster });
+        self.epochs.push(Epoch::new(&self.identities[by], draft, &[0; 32].into()));
         *self.commits.entry((by, parent, ledger)).or_insert(epoch)
     }
 

@@ -6,16 +6,24 @@
 use std::{
     collections::BTreeSet,
     net::{IpAddr, Ipv4Addr, SocketAddr},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Result, ensure};
 use tidewater_core::{
     Config, Disk, Entropy, GroupId, Identity, Instant, Node, Now, codec,
-    epochs::header::EpochTag,
+    epochs::{
+        door::SealedKey,
+        header::EpochTag,
+        key::ReadKey,
+        leaf::{Leaf, LeafSecret, Serial},
+        proof::Asker,
+    },
+    forensics,
+    identity::Signed,
     link::{Class, Event, Links},
-    mls::ReadKey,
-    wire::{Basis, Frame, Talk, Want},
+    wire::{Frame, Talk, Want},
 };
 
 const WITNESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 1);
@@ -24,6 +32,9 @@ const TURN: Duration = Duration::from_millis(2);
 /// Far more than a handshake and the longest answer take.
 const MOST_TURNS: usize = 5000;
 const TURNS_BETWEEN_ASKS: usize = 1000;
+
+/// Later than any that a drill reaches, so that no key is refused for the age of the thief's leaf.
+const THIEFS_SERIAL: Serial = (1 << 32) - 1;
 
 /// All that a thief gets with a stopped node.
 pub type Device = (Identity, Box<dyn Disk>);
@@ -51,6 +62,17 @@ impl Witness {
         let seed = codec::hash("asking", &(thief.id(), group));
         let mut links = Links::new(thief.clone(), 0, Entropy::new(seed));
         links.locate(self.now.instant, self.node.id(), WITNESS, 0);
+        let secret = LeafSecret::from(seed);
+        let leaf = Leaf {
+            group,
+            person: thief.id(),
+            serial: THIEFS_SERIAL,
+            revision: 0,
+            key: secret.public(),
+        };
+        let asker =
+            Asker { leaf: Arc::new(Signed::new(thief, leaf)), base: None, is_explicit: false };
+        let open = |(epoch, key): (_, SealedKey)| key.open(epoch, &asker.leaf, &secret);
         let mut keys = Vec::new();
         for &epoch in epochs {
             // A request for a proof may rightly go unanswered, but one for backlog never does,
@@ -60,14 +82,14 @@ impl Witness {
                 if turn.is_multiple_of(TURNS_BETWEEN_ASKS) {
                     asks += 1;
                     let wants = vec![Want { epoch, held: Vec::new() }];
-                    let backlog = Talk::AskBacklog(wants, Basis::Ledger);
-                    for talk in [Talk::AskProof(epoch, Basis::Ledger), backlog] {
+                    let backlog = Talk::AskBacklog(wants, asker.clone());
+                    for talk in [Talk::AskProof(epoch, asker.clone()), backlog] {
                         let frame = codec::encode(&Frame::Talk(group, talk)).into();
                         links.send(self.now.instant, self.node.id(), Class::Live, frame, None);
                     }
                 }
                 let frames = self.turn(&mut links);
-                keys.extend(frames.iter().flat_map(keys_in).cloned());
+                keys.extend(frames.iter().flat_map(forensics::sealed_keys).filter_map(open));
                 busy += frames
                     .iter()
                     .filter(|frame| matches!(frame, Frame::Talk(_, Talk::Busy(_))))
@@ -81,7 +103,9 @@ impl Witness {
             );
             // A second answer must not be taken for the next epoch's.
             for _ in (0..MOST_TURNS).filter(|_| asks > 1) {
-                keys.extend(self.turn(&mut links).iter().flat_map(keys_in).cloned());
+                keys.extend(
+                    self.turn(&mut links).iter().flat_map(forensics::sealed_keys).filter_map(open),
+                );
             }
         }
         Ok(keys)
@@ -108,16 +132,5 @@ impl Witness {
             _ => None,
         };
         std::iter::from_fn(|| thief.poll_event()).filter_map(frame).collect()
-    }
-}
-
-fn keys_in(frame: &Frame) -> Vec<&ReadKey> {
-    match frame {
-        Frame::Push(_, push) => push.key.iter().collect(),
-        Frame::Talk(_, Talk::Proof(proof)) => proof.key.iter().collect(),
-        Frame::Talk(_, Talk::Backlog(backlog)) => {
-            backlog.proofs.iter().filter_map(|proof| proof.key.as_ref()).collect()
-        }
-        _ => Vec::new(),
     }
 }

@@ -14,7 +14,8 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use tidewater_core::{
-    Disk, GroupId, Identity, PersonId, codec, forensics, messages::sealed::Sealed, mls::ReadKey,
+    Disk, GroupId, Identity, PersonId, codec, epochs::key::ReadKey, forensics,
+    messages::sealed::Sealed,
 };
 use tidewater_verdict::history::{Attack, Id};
 
@@ -43,7 +44,7 @@ struct Loot {
     keys: BTreeMap<Thief, Vec<ReadKey>>,
     identities: BTreeMap<NodeIndex, Identity>,
     frames: BTreeMap<NodeIndex, Arc<Vec<Vec<u8>>>>,
-    /// For each group, every key on anyone's disk, by the bytes that it would be sent as.
+    /// For each group, every key on anyone's disk, by its bytes and by its epoch's hash.
     all_keys: BTreeMap<GroupId, FxHashMap<[u8; 32], ReadKey>>,
     /// For each group, the present disk with the most messages, and how many that is.
     fullest: BTreeMap<GroupId, (usize, NodeIndex)>,
@@ -120,9 +121,12 @@ impl Loot {
         id: GroupId,
         keys: &mut Vec<ReadKey>,
     ) -> Result<usize> {
-        for key in forensics::read_keys(disk, id) {
+        for (epoch, key) in forensics::keys_by_epoch(disk, id) {
             let bytes = codec::encode(&key)[..].try_into().context("a key is not 32 bytes")?;
-            self.all_keys.entry(id).or_default().insert(bytes, key.clone());
+            self.all_keys
+                .entry(id)
+                .or_default()
+                .extend([bytes, epoch.0].map(|it| (it, key.clone())));
             keys.push(key);
         }
         let (rosters, messages) =
@@ -137,12 +141,19 @@ impl Loot {
         Ok(count)
     }
 
-    /// The keys that were anywhere in what a thief received. They are sought as bare bytes, so no
-    /// kind of frame, and no field of one, can be overlooked.
+    /// The keys that were anywhere in what a thief received. Bare ones are sought as bytes, so that no
+    /// field can be overlooked. A sealed one counts as opened, since the thief may have had a leaf
+    /// whose secret is on no disk any more.
     fn keys_sent_to(&self, (group, node): Thief) -> Vec<ReadKey> {
         let Some(keys) = self.all_keys.get(&group) else { return Vec::new() };
-        let windows = self.frames[&node].iter().flat_map(|frame| frame.array_windows::<32>());
-        windows.filter_map(|bytes| keys.get(bytes)).cloned().collect()
+        let frames = self.frames[&node].iter();
+        let windows = frames.clone().flat_map(|frame| frame.array_windows::<32>());
+        let bare =
+            windows.filter_map(|bytes| keys.get(bytes).filter(|key| codec::encode(key) == bytes));
+        let sealed = frames
+            .filter_map(|frame| codec::decode(frame))
+            .flat_map(|it| forensics::sealed_keys(&it));
+        bare.chain(sealed.filter_map(|(epoch, _)| keys.get(&epoch.0))).cloned().collect()
     }
 
     /// Has each thief ask for the key of every epoch that has a message, and returns what it got.

@@ -14,7 +14,7 @@ pub(super) struct Forming {
     agreed: usize,
     /// The seats of groups that are invited and don't agree yet.
     seats_in_flight: usize,
-    /// Thousands of Welcomes at once would measure nothing but the machine's memory.
+    /// Thousands of joins at once would measure nothing but the machine's memory.
     most_seats_in_flight: usize,
     roster_sizes: FxHashMap<(NodeIndex, GroupIndex), usize>,
 }

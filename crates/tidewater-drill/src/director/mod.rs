@@ -315,7 +315,7 @@ impl Director {
                 }
                 false
             }
-            Happening::Epoch(epoch) => epoch.via == Via::Welcomed,
+            Happening::Epoch(epoch) => epoch.via == Via::Joined,
             Happening::Delivery(delivery) => {
                 delivery.state == DeliveryState::Waiting(WaitReason::Question)
             }

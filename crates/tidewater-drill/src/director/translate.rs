@@ -37,12 +37,6 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
             epoch: report.epoch.map(epoch_id),
         },
         api::Happening::Epoch(entry) => Happening::Epoch(epoch(people, entry)?),
-        api::Happening::Stopgap(stopgap) => Happening::Stopgap {
-            id: epoch_id(stopgap.id),
-            author: people.node(stopgap.author)?,
-            key: Id::of(&stopgap.key_fingerprint.0),
-            roster: people.nodes(&stopgap.roster)?,
-        },
         api::Happening::Seat(change) => Happening::Seat {
             person: people.node(change.person)?,
             generation: change.generation,
@@ -81,10 +75,11 @@ fn epoch(people: &Directory, entry: &api::EpochEntry) -> Result<history::Epoch> 
         parent: entry.parent.map(|hash| Id::of(&hash.0)),
         author: people.node(entry.author)?,
         key: Id::of(&entry.key_fingerprint.0),
+        leaf_serial: entry.leaf_serial,
         via: match entry.via {
             api::Via::Committed => history::Via::Committed,
-            api::Via::Processed(commits) => history::Via::Processed(commits),
-            api::Via::Welcomed => history::Via::Welcomed,
+            api::Via::Followed => history::Via::Followed,
+            api::Via::Joined => history::Via::Joined,
         },
         added: people.nodes(&entry.added)?,
         removed: people.nodes(&entry.removed)?,

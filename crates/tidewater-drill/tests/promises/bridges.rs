@@ -40,7 +40,7 @@ fn a_wiped_camp_is_let_in_again_by_the_bridge() {
         (7..12).for_each(|node| mesh.restart(node, NodeFault::Wipe));
         mesh.converge(group, 0..12);
 
-        // Their Welcomes would have had to cross.
+        // Their keys would have had to cross.
         assert_eq!(commits(&mesh, 0..6), before, "seed {seed}");
     }
 }

@@ -31,6 +31,7 @@ fn returns_from_400_epochs_behind(fault: NodeFault) {
     }
     assert!(head(&mesh, 0, group).height >= left_in.height + 400);
 
+    let before = head(&mesh, 0, group);
     mesh.inflict(AWAY, NodeFault::Start);
     for _ in 0..50 {
         texts.push(format!("meanwhile, {}", texts.len()));
@@ -39,7 +40,8 @@ fn returns_from_400_epochs_behind(fault: NodeFault) {
         assert_eq!(mesh.inbox(1, group).last(), texts.last(), "the group had to wait");
     }
     assert!(mesh.agree(group, 0..4));
-    assert!(mesh.node(AWAY).unwrap().0.stats().commits_processed <= 16);
+    assert_eq!(mesh.node(AWAY).unwrap().0.stats().commits_processed, 1);
+    assert_eq!(head(&mesh, 0, group), before, "the group committed for a mere return");
     mesh.run_for(secs(10));
     assert_eq!(mesh.inbox(AWAY, group), texts);
 }

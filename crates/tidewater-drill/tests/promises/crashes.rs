@@ -97,14 +97,14 @@ fn way_in(winning_commits: u32) -> Via {
 }
 
 #[test]
-fn a_crash_at_any_sync_of_a_rebase_by_replay_loses_nothing() {
-    assert!(matches!(way_in(5), Via::Processed(_)));
+fn a_crash_at_any_sync_of_a_short_rebase_loses_nothing() {
+    assert_eq!(way_in(5), Via::Followed);
     crash_at_every_sync(5);
 }
 
 #[test]
-fn a_crash_at_any_sync_of_a_rebase_by_rejoining_loses_nothing() {
-    assert_eq!(way_in(20), Via::Welcomed);
+fn a_crash_at_any_sync_of_a_long_rebase_loses_nothing() {
+    assert_eq!(way_in(20), Via::Followed);
     crash_at_every_sync(20);
 }
 
@@ -165,4 +165,18 @@ fn members_who_all_restart_together_commit_at_once_and_seal_only_after_listening
     assert!(mesh.agree(group, 0..3));
     assert_eq!(mesh.inbox(1, group), [""; 0]);
     mesh.wait_for(secs(5), |mesh| mesh.inbox(1, group) == ["anyone there?"]);
+}
+
+#[test]
+fn a_node_that_keeps_its_disk_never_restarts_in_an_earlier_epoch_than_it_has_reported() {
+    for fault in [NodeFault::Kill, NodeFault::PowerLoss] {
+        let (mut mesh, group) = settled(40, 40);
+        for node in 20..40 {
+            (0..3).for_each(|turn| _ = mesh.refresh((node + turn) % 20, group));
+            mesh.run_for(secs(1) / 200 * (node - 19));
+            let reported = mesh.entries(node, group).pop().unwrap().id;
+            mesh.restart(node, fault);
+            assert!(head(&mesh, node, group) >= reported, "node {node} after {fault:?}");
+        }
+    }
 }

@@ -9,7 +9,7 @@ use tidewater_drill::{
 
 use crate::{head, reference_link, secs, settled_on};
 
-/// Enough for commits to be split.
+/// Enough for pushes to go by relays.
 const MEMBERS: NodeIndex = 70;
 
 fn crowd(link: LinkKeys) -> (Script, GroupId) {
@@ -21,7 +21,8 @@ fn commits(mesh: &Script) -> u64 {
     running.map(|(node, _)| node.stats().commits_made).sum()
 }
 
-/// Twelve refreshes, eight joins and two removals in one instant. Returns the commits that they took.
+/// Twelve refreshes, eight joins and two removals in one instant. A starter's commit is the push
+/// that its update needs anyway, so this returns how many more there were.
 fn all_at_once(link: LinkKeys) -> u64 {
     let (mut mesh, group) = crowd(link);
     let before = commits(&mesh);
@@ -31,23 +32,23 @@ fn all_at_once(link: LinkKeys) -> u64 {
     mesh.run_for(secs(10));
 
     assert!(mesh.agree(group, 2..MEMBERS + 8));
-    for (by, update) in updates {
+    for &(by, update) in &updates {
         assert_eq!(mesh.update(by, group, update), UpdateState::Applied);
     }
-    commits(&mesh) - before
+    commits(&mesh) - before - updates.len() as u64
 }
 
 #[test]
-fn starters_who_hear_each_other_share_a_few_commits() {
+fn a_burst_of_updates_is_put_together_by_a_few_more_commits() {
     let commits = all_at_once(reference_link());
-    assert!(commits <= 4, "{commits} commits");
+    assert!(commits <= 3, "{commits} commits");
 }
 
 #[test]
 fn jitter_that_exceeds_the_delay_is_not_taken_for_distance() {
     let link = LinkKeys { delay_ms: Some(1.0), jitter_ms: Some(50.0), ..reference_link() };
     let commits = all_at_once(link);
-    assert!(commits <= 4, "{commits} commits");
+    assert!(commits <= 3, "{commits} commits");
 }
 
 #[test]
@@ -63,17 +64,16 @@ fn a_removed_author_still_gives_out_the_shares_that_only_it_holds() {
     mesh.run_for(secs(10));
 
     assert!(mesh.agree(group, 1..MEMBERS));
-    let has_replayed = |&node: &_| mesh.entries(node, group).iter().any(|entry| entry.id == winner);
-    assert!((3..MEMBERS).filter(has_replayed).count() > MEMBERS as usize / 2);
+    let has_entered = |&node: &_| mesh.entries(node, group).iter().any(|entry| entry.id == winner);
+    assert!((3..MEMBERS).filter(has_entered).count() > MEMBERS as usize / 2);
 }
 
 #[test]
-fn a_wiped_member_does_not_look_for_the_welcome_that_its_old_card_had() {
+fn a_wiped_member_fetches_little_more_than_the_ledger_and_the_leaves() {
     let (mut mesh, group) = crowd(reference_link());
     mesh.restart(5, NodeFault::Wipe);
     mesh.converge(group, 0..MEMBERS);
 
-    // The ledger, and one Welcome with its tree.
     let bytes = mesh.node(5).unwrap().0.stats().bytes_received;
     assert!(bytes < 50_000, "{bytes} bytes");
 }

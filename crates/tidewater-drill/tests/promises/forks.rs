@@ -1,7 +1,13 @@
 //! Concurrent commits fork, one branch wins, and nothing of the other is lost.
 
-use tidewater_core::api::{DeliveryState, Happening, UpdateState, Via, WaitReason};
-use tidewater_drill::{scenario::NodeSet, sim::Script};
+use tidewater_core::{
+    api::{DeliveryState, Happening, UpdateState, WaitReason},
+    forensics,
+};
+use tidewater_drill::{
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
 
 use crate::{descends, head, reference_link, secs, settled, settled_on};
 
@@ -36,7 +42,7 @@ fn a_losing_update_is_proposed_again_and_a_losing_message_is_read_on_the_other_s
 #[test]
 fn of_two_commits_at_one_height_the_greater_hash_wins_whichever_came_first() {
     let mut firsts_won = Vec::new();
-    for seed in 1..=12 {
+    for seed in 1..=100 {
         let (mut mesh, group) = settled_on(Script::start_with(seed, 4, reference_link()), 4);
         mesh.partition([0..2, 2..4]);
         mesh.commit(0, group, 1);
@@ -61,9 +67,27 @@ fn a_refresh_that_lost_is_done_again_on_the_winner() {
     mesh.converge(group, 0..4);
 
     assert_eq!(mesh.update(0, group, refresh), UpdateState::Applied);
-    let gave_a_new_leaf = |via| matches!(via, Via::Committed | Via::Welcomed);
     let entries = mesh.entries(0, group);
-    assert!(entries.iter().any(|entry| entry.id > winner && gave_a_new_leaf(entry.via)));
+    let (on_the_loser, last) = (entries.iter().find(|entry| entry.leaf_serial > 0), entries.last());
+    assert!(on_the_loser.is_some_and(|entry| entry.id < winner));
+    assert!(last.is_some_and(|entry| entry.id > winner && entry.leaf_serial > 0));
+}
+
+#[test]
+fn a_refresh_is_done_again_by_another_if_its_starter_has_died_and_never_grows_the_ledger() {
+    let (mut mesh, group) = settled(4, 4);
+    let ledger = |mesh: &Script| forensics::ledger(mesh.disk(3), group).digest();
+    let before = ledger(&mesh);
+    mesh.partition([0..2, 2..4]);
+    mesh.commit(0, group, 1);
+    mesh.commit(2, group, 3);
+    let (leaf, _) = forensics::own_leaf(mesh.disk(0), group).unwrap();
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.heal();
+    mesh.run_for(secs(10));
+
+    let (epoch, _) = forensics::head(mesh.disk(3), group).unwrap();
+    assert_eq!((epoch.serial_of(leaf.person), ledger(&mesh)), (Some(leaf.serial), before));
 }
 
 #[test]
@@ -111,26 +135,27 @@ fn storm(seed: u64) {
     mesh.converge(group, (0..50).chain(60..70).collect::<NodeSet>());
 
     let made = commits(&mesh) - before;
-    assert!((1..=10).contains(&made), "seed {seed}: {made} commits");
+    assert!((1..=5).contains(&made), "seed {seed}: {made} commits");
     for (starter, update) in updates {
         assert_eq!(mesh.update(starter, group, update), UpdateState::Applied);
     }
 }
 
 #[test]
-fn the_losers_of_a_long_fork_in_a_large_group_replay_the_winner_and_keep_their_leaves() {
+fn the_losers_of_a_long_fork_in_a_large_group_enter_the_winner_in_one_step() {
     let (mut mesh, group) = settled(70, 70);
     mesh.partition([0..20, 20..70]);
-    // More commits than there are old states, and the winners are too few to have every share.
+    // More commits than there are old keys.
     (0..18).for_each(|turn| mesh.commit(turn, group, 1));
     (0..12).for_each(|turn| mesh.commit(69 - turn % 2, group, 1));
-    let winner = head(&mesh, 0, group);
+    let (winner, loser) = (head(&mesh, 0, group), head(&mesh, 69, group));
     mesh.heal();
     let end = mesh.converge(group, 0..70);
 
     assert!(descends(&mesh, (group, 0..70), end, winner));
-    for loser in 20..68 {
-        let welcomes = mesh.entries(loser, group).into_iter().filter(|e| e.via == Via::Welcomed);
-        assert_eq!(welcomes.count(), 1, "node {loser} rejoined");
+    for node in 20..70 {
+        let entries = mesh.entries(node, group);
+        let since = entries.iter().skip_while(|entry| entry.id != loser).skip(1);
+        assert!(since.map(|entry| entry.id).min() >= Some(winner), "node {node} replayed");
     }
 }

@@ -1,8 +1,8 @@
 //! Small groups on slow links, where each needless wait or commit is much of the ten seconds.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use tidewater_core::api::{Standing, Via};
+use tidewater_core::api::Standing;
 use tidewater_drill::{
     scenario::{LinkKeys, NodeFault},
     sim::Script,
@@ -14,16 +14,6 @@ const TRIP: Duration = Duration::from_millis(200);
 
 fn slow_link() -> LinkKeys {
     LinkKeys { delay_ms: Some(100.0), node_kbit_s: Some(256.0), ..LinkKeys::default() }
-}
-
-/// Nothing else that a wiped member and its guide send is of that size.
-fn run_until_a_ticket_leaves(mesh: &mut Script) {
-    mesh.tap();
-    let has_left = (0..1000).any(|_| {
-        mesh.run_for(TRIP / 20);
-        mesh.take_tapped().iter().any(|sent| (310..360).contains(&sent.bytes.len()))
-    });
-    assert!(has_left);
 }
 
 #[test]
@@ -47,20 +37,20 @@ fn a_radio_that_has_become_thin_is_not_sent_its_own_queue_again() {
 }
 
 #[test]
-fn a_ticket_outlives_the_member_who_was_to_commit_it() {
-    // Whom the wiped member asks the way is chance.
+fn a_wiped_member_gets_in_though_the_author_of_the_head_dies_meanwhile() {
+    // Whom the wiped member asks is chance.
     for seed in 1..=6 {
         let (mut mesh, group) = settled_on(Script::start_with(seed, 3, slow_link()), 3);
         mesh.restart(2, NodeFault::Wipe);
         mesh.wait_for(secs(10), |mesh| mesh.standing(2, group) == Some(Standing::Joining));
-        run_until_a_ticket_leaves(&mut mesh);
+
         mesh.inflict(0, NodeFault::Destroy);
         mesh.wait_for(TRIP * 10, |mesh| mesh.agree(group, 1..3));
     }
 }
 
 #[test]
-fn whoever_begins_a_root_is_not_let_in_again_by_a_ticket_from_before() {
+fn wiped_members_who_lose_the_last_holder_of_a_key_go_on_after_few_commits() {
     for seed in 1..=3 {
         let (mut mesh, group) = settled_on(Script::start_with(seed, 3, slow_link()), 3);
         mesh.partition([0..1, 1..3]);
@@ -68,18 +58,19 @@ fn whoever_begins_a_root_is_not_let_in_again_by_a_ticket_from_before() {
         mesh.run_for(secs(20));
         mesh.heal();
         mesh.wait_for(secs(10), |mesh| (1..3).all(|node| mesh.group(node, group).is_some()));
-        run_until_a_ticket_leaves(&mut mesh);
+
         mesh.inflict(0, NodeFault::Destroy);
         mesh.run_for(secs(20));
         assert!(mesh.agree(group, 1..3));
         let entries = (1..3).flat_map(|node| mesh.entries(node, group));
-        let welcomes = entries.filter(|entry| entry.via == Via::Welcomed);
-        assert!(welcomes.filter(|entry| entry.author != mesh.person(0)).count() <= 1);
+        let own: BTreeSet<_> =
+            entries.filter(|it| it.author != mesh.person(0)).map(|it| it.id).collect();
+        assert!(own.len() <= 2, "{own:?}");
     }
 }
 
 #[test]
-fn a_joiner_does_not_search_for_a_welcome_that_its_author_has_lost() {
+fn a_joiner_gets_in_promptly_though_its_inviter_has_restarted() {
     let (mut mesh, group) = settled_on(Script::start_with(1, 3, slow_link()), 2);
     mesh.partition([0..1, 1..3]);
     mesh.add(0, group, 2);

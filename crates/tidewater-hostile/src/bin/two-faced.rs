@@ -58,7 +58,9 @@ fn main() -> std::io::Result<()> {
     let (head, private) = (forger.head.clone(), forger.invent(0, [victim.person]));
     let twins = ["Go north", "Go south"].map(|text| forger.message(&head, 1, text));
     let whisper = forger.message(&private, 2, "Between us");
-    for backlog in [head.backlog(twins.into()), private.backlog(vec![whisper])] {
+    for backlog in
+        [head.backlog(victim.person, twins.into()), private.backlog(victim.person, vec![whisper])]
+    {
         intruder.say(victim.person, &Frame::Talk(group, Talk::Backlog(backlog)));
     }
     loop {

@@ -55,7 +55,7 @@ pub fn member(input: &[u8]) {
     play(&WORLD, input);
 }
 
-/// The same in a large group, where ties, calls, proxies and shares come into play.
+/// The same in a large group, where rows and relays come into play.
 pub fn crowd(input: &[u8]) {
     play(&CROWD, input);
 }
@@ -161,18 +161,18 @@ impl Bout {
         was_quiet
     }
 
-    fn check_keys(&self) {
+    fn check_keys(&mut self) {
+        for Enemy { intruder, nonsense, .. } in &mut self.enemies {
+            nonsense.secrets().for_each(|(leaf, secret)| intruder.hold(leaf, secret));
+        }
         let heads = [&self.world.disks[VICTIM], &self.disk]
             .map(|disk| forensics::head(disk, self.world.group));
-        for (epoch, state) in
+        for (epoch, key) in
             heads.iter().flatten().filter(|(epoch, _)| epoch.header.author == self.victim)
         {
             for enemy in &self.enemies {
                 let is_listed = epoch.roster.lists(world::identity(enemy.person).id());
-                assert!(
-                    is_listed || !enemy.intruder.has_heard_key(&state.read_key),
-                    "a key leaked"
-                );
+                assert!(is_listed || !enemy.intruder.has_heard_key(key), "a key leaked");
             }
         }
     }

@@ -12,7 +12,7 @@ mod world;
 use std::{fs, path::Path};
 
 use data_encoding::BASE64;
-pub use decoders::{decoders, mls, sample_frames};
+pub use decoders::{decoders, sample_frames};
 pub use links::links;
 pub use member::{crowd, member};
 

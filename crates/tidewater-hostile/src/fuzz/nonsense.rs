@@ -10,8 +10,10 @@ use tidewater_core::{
     Number, PersonId, Run, UpdateId,
     codec::{self, Bytes},
     epochs::{
-        header::{EpochTag, HEIGHT_LIMIT, Header, Proof, body_hash},
-        roster::RosterCode,
+        header::{EpochTag, HEIGHT_LIMIT, Header},
+        leaf::{Leaf, LeafSecret, SignedLeaf},
+        leaves::Summary,
+        proof::{Asker, Commit, People, Proof, RosterCode},
     },
     identity::{Profile, Signed},
     ledger::{
@@ -22,15 +24,14 @@ use tidewater_core::{
         sealed::{After, Envelope, Receipt, ReceiptKind, Sealed},
         tally::{Held, Spot, Tally},
     },
-    mls::{Mls, Stamp},
     ranges::Ranges,
     wire::{
-        AskPieces, AskTwins, AskWay, Backlog, Basis, BodyKind, Duty, Frame, Hello, Item, Piece,
-        Push, Reached, Scope, Share, Short, Talk, Target, Tone, Topic, Want, Way,
+        AskTwins, Backlog, Duty, Frame, Hello, Item, Piece, Push, Reached, Scope, Short, Talk,
+        Tone, Topic, Want,
     },
 };
 
-use super::world::{self, MEMBER, PEOPLE, REMOVED, STRANGER, WORLD};
+use super::world::{self, MEMBER, PEOPLE, REMOVED, STRANGER, VICTIM};
 use crate::{Forged, Forger};
 
 type Input<'a, 'b> = &'a mut Unstructured<'b>;
@@ -42,7 +43,7 @@ pub struct Nonsense {
     epochs: Vec<Forged>,
     tags: Vec<EpochTag>,
     runs: Vec<Run>,
-    packages: Vec<Bytes>,
+    leaves: Vec<SignedLeaf>,
     overheard: Vec<Arc<Item>>,
     /// Whether it answers requests for its ledger.
     is_obliging: bool,
@@ -60,11 +61,17 @@ impl Nonsense {
             epochs: vec![forger.head.clone()],
             tags: vec![forger.head.tag()],
             runs: vec![[7; 5], [0xff; 5]],
-            packages: WORLD.packages.clone(),
+            leaves: forger.head.leaves.values().chain([&forger.leaf]).cloned().collect(),
             overheard: Vec::new(),
             is_obliging: true,
             forger,
         }
+    }
+
+    /// Its own leaves, with their secret.
+    pub fn secrets(&self) -> impl Iterator<Item = (SignedLeaf, LeafSecret)> {
+        let own = self.leaves.iter().filter(|leaf| leaf.person == self.forger.id());
+        own.map(|leaf| (leaf.clone(), self.forger.secret.clone()))
     }
 
     /// Notes what can be reused of a frame, and gives the answer to it if there is one.
@@ -73,16 +80,19 @@ impl Nonsense {
             Frame::Push(_, Push { item, .. }) => {
                 match &*item {
                     Item::Message(sealed) => self.runs.push(sealed.envelope.number.run),
-                    Item::Notice(header, _) => self.tags.push(header.id().into()),
-                    Item::Ticket(package, _) => self.packages.push(package.clone()),
-                    Item::Update(update, _) => _ = self.forger.ledger.insert_all([update]),
+                    Item::Commit(commit) => {
+                        self.tags.push(commit.header.id().into());
+                        self.leaves.extend(commit.leaves.iter().cloned());
+                    }
+                    Item::Leaf(leaf) => self.leaves.push(leaf.clone()),
+                    Item::Update(update) => _ = self.forger.ledger.insert_all([update]),
                     _ => {}
                 }
                 self.overheard.push(item);
             }
             Frame::Talk(_, Talk::Hello(hello)) => self.tags.extend(hello.head),
             Frame::Talk(_, Talk::AskLedger(..)) if self.is_obliging => {
-                return Some(Talk::Ledger(self.forger.offer(), Vec::new()));
+                return Some(Talk::Ledger(self.forger.offer()));
             }
             // It holds something else under the same numbers, so that twins are looked for.
             Frame::Talk(_, Talk::AskShelves(None, _)) if self.is_obliging => {
@@ -102,12 +112,12 @@ impl Nonsense {
     pub fn frames(&mut self, u: Input) -> Result<Vec<Frame>> {
         let items = match u.int_in_range(0..=9)? {
             0..=3 => return Ok(vec![Frame::Talk(self.forger.group, self.talk(u)?)]),
-            4 | 5 => self.new_epoch(u)?.items(),
+            4 | 5 => vec![self.new_epoch(u)?.item()],
             6 => pieces(&self.item(u)?, u)?,
             _ => vec![self.item(u)?],
         };
         let group = codec::prefix(&self.forger.group.0);
-        let key = maybe(u, |u| Ok(self.epoch(u)?.key().clone()))?;
+        let key = maybe(u, |u| Ok(self.epoch(u)?.seal(self.people[VICTIM])))?.flatten();
         let (duty, wants_receipt, is_bounce) = (self.duty(u)?, u.arbitrary()?, rarely(u)?);
         let scope = *u.choose(&[Scope::Whole, Scope::Site, Scope::Crossing, Scope::Crossed])?;
         let frame = |item| {
@@ -133,19 +143,13 @@ impl Nonsense {
             3 => Talk::Reaches(few(u, |u| {
                 Ok(Reached { person: self.short(u)?, hops: u.arbitrary()?, life_s: u.arbitrary()? })
             })?),
-            4 => Talk::Busy(*u.choose(&[Topic::Ledger, Topic::Way, Topic::Backlog])?),
-            5 => Talk::AskLedger(few(u, |u| self.update_id(u))?, maybe(u, |u| self.tag(u))?),
-            6 => Talk::Ledger(self.offer(u)?, few(u, |u| self.package(u))?),
-            7 => Talk::AskProof(self.tag(u)?, self.basis(u)?),
-            8 => Talk::Proof(self.proof(u)?),
-            9 => Talk::AskWay(AskWay {
-                footholds: few(u, |u| self.tag(u))?,
-                spoiled: few(u, |u| self.tag(u))?,
-                lowest_welcome: u.arbitrary()?,
-                is_stuck: u.arbitrary()?,
-                basis: self.basis(u)?,
-            }),
-            10 => Talk::Way(self.way(u)?),
+            4 => Talk::Busy(*u.choose(&[Topic::Ledger, Topic::Backlog])?),
+            5 => Talk::AskLedger(few(u, |u| self.update_id(u))?),
+            6 => Talk::Ledger(self.offer(u)?),
+            7 => Talk::AskProof(self.tag(u)?, self.asker(u)?),
+            8 | 14 => Talk::Proof(self.tag(u)?, maybe(u, |u| self.proof(u))?),
+            9 => Talk::AskLeaves(Summary { salt: [0; 8], prints: few(u, |u| u.arbitrary())? }),
+            10 => Talk::Leaves(few(u, |u| self.leaf(u))?),
             11 => Talk::AskShelves(maybe(u, |u| self.tag(u))?, edge(u)? as u16),
             12 => Talk::Shelves(tally(u)?, few(u, |u| Ok((self.tag(u)?, tally(u)?)))?),
             13 if rarely(u)? => Talk::AskTwins(AskTwins {
@@ -155,16 +159,7 @@ impl Nonsense {
                 salt: [0; 8],
                 prints: few(u, |u| u.arbitrary())?,
             }),
-            13 => Talk::AskBacklog(few(u, |u| self.want(u))?, self.basis(u)?),
-            14 => Talk::AskPieces(AskPieces {
-                wants: few(u, |u| Ok((self.tag(u)?, body_kind(u)?, ranges(u)?)))?,
-                lane: u.arbitrary()?,
-                lanes: u.arbitrary()?,
-                most: u.arbitrary()?,
-                hops: u.arbitrary()?,
-            }),
-            18 => Talk::Pieces(u.arbitrary()?, few(u, |u| self.item(u))?),
-            19 => Talk::Gone(self.tag(u)?, body_kind(u)?),
+            13 => Talk::AskBacklog(few(u, |u| self.want(u))?, self.asker(u)?),
             20 => Talk::Entrust(few(u, |u| self.short(u))?),
             21 => Talk::Tie,
             22 => Talk::Listed(self.profile(u)?, self.proof(u)?),
@@ -181,12 +176,13 @@ impl Nonsense {
     fn item(&mut self, u: Input) -> Result<Item> {
         Ok(match u.int_in_range(0..=12)? {
             0 | 1 => Item::Message(self.message(u)?),
-            2 | 3 => Item::Update(self.update(u)?, few(u, |u| self.package(u))?),
-            4 => self.proof(u).map(|proof| Item::Notice(proof.header, proof.roster))?,
-            5 => self
-                .step(u)
-                .map(|(proof, kind, body)| Item::Body(proof.header.id().into(), kind, body))?,
-            6 => Item::Ticket(self.package(u)?, maybe(u, |u| self.person(u))?),
+            2 | 3 => Item::Update(self.update(u)?),
+            4 | 5 => {
+                let Proof { header, roster, .. } = self.proof(u)?;
+                let (updates, leaves) = (few(u, |u| self.update(u))?, few(u, |u| self.leaf(u))?);
+                Item::Commit(Commit { header, roster, updates, leaves })
+            }
+            6 | 11 => Item::Leaf(self.leaf(u)?),
             7 => Item::Query(self.person(u)?, latest(u, &self.runs)?),
             8 => {
                 let (holder, sender, run) =
@@ -207,7 +203,6 @@ impl Nonsense {
             }
             9 => Item::Tunnel(self.short(u)?, self.short(u)?, junk(u)?),
             12 => Item::Call(self.short(u)?, few(u, |u| self.short(u))?),
-            11 => Item::Intent(self.short(u)?),
             _ => (*latest(u, &self.overheard)?).clone(),
         })
     }
@@ -223,74 +218,40 @@ impl Nonsense {
             echo: self.runs.last().copied(),
             ledger: if rarely(u)? { [u.arbitrary()?; _] } else { honest.ledger },
             head: maybe(u, |u| self.tag(u))?,
-            target: maybe(u, |u| Ok(Target { head: self.tag(u)?, life_ms: u.arbitrary()? }))?,
+            leaves: [u.arbitrary()?; 16],
             tally: tally(u)?,
             seeks: few(u, |u| self.short(u))?,
         })
     }
 
-    fn way(&mut self, u: Input) -> Result<Way> {
-        Ok(match u.int_in_range(0..=4)? {
-            0 => Way::None(maybe(u, |u| self.tag(u))?),
-            1 => Way::Steps(few(u, |u| self.step(u))?),
-            2 => Way::Onward(few(u, |u| self.proof(u))?),
-            3 => {
-                Way::Likewise { serial: edge(u)?, via: self.person(u)?, committer: self.person(u)? }
-            }
-            _ => Way::Rejoin {
-                head: self.proof(u)?,
-                serial: edge(u)?,
-                committer: maybe(u, |u| self.person(u))?,
-            },
-        })
-    }
-
-    /// A real commit or a made-up epoch, with a few lies in its header.
+    /// A sound commit or a made-up epoch, with a few lies in its header.
     fn new_epoch(&mut self, u: Input) -> Result<Forged> {
-        let mut forged = self.epoch(u)?;
-        let members = forged.epoch.roster.clone();
-        let add = few(u, |u| latest(u, &self.packages))?;
-        let mut remove = few(u, |u| self.person(u))?;
-        remove.extend(add.iter().filter_map(|package| Some(Mls::peek(package)?.0)));
-        remove.retain(|&person| person != self.forger.id() && members.lists(person));
-        self.forger.head = forged;
-        forged = match self.forger.try_commit(&remove, &add) {
-            Some(real) if !rarely(u)? => real,
-            _ if rarely(u)? => self
-                .forger
-                .stopgap(members.iter().copied().filter(|person| !remove.contains(person))),
-            _ => self.forger.invent(edge(u)?, few(u, |u| self.person(u))?),
-        };
-        let mut header = (*forged.epoch.header).clone();
-        for _ in 0..u.int_in_range(0..=2)? {
-            self.lie(u, &mut header, &mut forged.bodies)?;
+        self.forger.head = self.epoch(u)?;
+        self.forger.head.leaves.extend(self.leaves.iter().map(|leaf| (leaf.person, leaf.clone())));
+        match u.int_in_range(0..=4)? {
+            0 => self.forger.head = self.forger.invent(edge(u)?, few(u, |u| self.person(u))?),
+            1 => _ = self.forger.commit_with_serial(self.person(u)?, edge(u)?),
+            _ => _ = self.forger.commit(),
         }
-        self.forger.head = forged;
+        let mut header = (*self.forger.head.epoch.header).clone();
+        for _ in 0..u.int_in_range(0..=2)? {
+            self.lie(u, &mut header)?;
+        }
         let forged = self.forger.falsify(|true_header| *true_header = header);
         self.tags.push(forged.tag());
         self.epochs.push(forged.clone());
         Ok(forged)
     }
 
-    fn lie(&self, u: Input, header: &mut Header, bodies: &mut [(BodyKind, Bytes)]) -> Result<()> {
+    fn lie(&self, u: Input, header: &mut Header) -> Result<()> {
         match u.int_in_range(0..=6)? {
             0 => header.height = edge(u)?,
             1 => header.height = header.height.wrapping_add(edge(u)?),
             2 => header.parent = maybe(u, |u| Ok(self.epoch(u)?.epoch.id.hash))?,
             3 => header.author = self.person(u)?,
             4 => header.ledger = few(u, |u| self.update_id(u))?,
-            5 => header.welcomed = junk(u)?,
-            _ => {
-                let (kind, body) = &mut bodies[u.choose_index(bodies.len())?];
-                let at = u.choose_index(body.len())?;
-                body[at] = u.arbitrary()?;
-                let named = if *kind == BodyKind::Commit {
-                    &mut header.commit
-                } else {
-                    &mut header.welcome
-                };
-                *named = Some(body_hash(body));
-            }
+            5 => header.serials = self.epoch(u)?.epoch.header.serials,
+            _ => header.commitment = self.epoch(u)?.epoch.header.commitment,
         }
         Ok(())
     }
@@ -380,43 +341,34 @@ impl Nonsense {
     }
 
     fn proof(&self, u: Input) -> Result<Proof> {
-        let forged = self.epoch(u)?;
-        let (mut proof, roster) = (forged.proof(), &forged.epoch.roster);
-        match u.int_in_range(0..=4)? {
+        let (forged, other, victim) = (self.epoch(u)?, self.epoch(u)?, self.people[VICTIM]);
+        let mut proof = forged.proof(victim);
+        match u.int_in_range(0..=7)? {
             0 => {}
-            1 => proof.key = maybe(u, |u| Ok(self.epoch(u)?.key().clone()))?,
-            2 => proof.roster = RosterCode::new(roster, None),
-            3 => proof.roster = RosterCode::new(roster, Some(&self.epoch(u)?.epoch.roster)),
-            _ => proof.roster = RosterCode::Full(few(u, |u| self.person(u))?),
+            1 => proof.key = Forged { key: other.key, ..forged }.seal(victim),
+            2 => proof.key = None,
+            3 => proof.roster = RosterCode::implicit(&forged.epoch, Some(&other.epoch)),
+            4 => proof.roster = RosterCode::explicit(&forged.epoch, Some(&other.epoch)),
+            5 => proof.roster.serials = few(u, |u| Ok((edge(u)? as u16, edge(u)?)))?,
+            6 => proof.newer_leaf = Some(latest(u, &self.leaves)?),
+            _ => {
+                let (removed, added) =
+                    (few(u, |u| Ok(edge(u)? as u16))?, few(u, |u| self.person(u))?);
+                proof.roster.people = People::Explicit { removed, added };
+            }
         }
         Ok(proof)
     }
 
-    fn step(&self, u: Input) -> Result<(Proof, BodyKind, Bytes)> {
-        let forged = self.epoch(u)?;
-        if rarely(u)? {
-            let secrets = few(u, |u| Ok(([u.arbitrary::<u8>()?; 2], junk(u)?, junk(u)?)))?;
-            let secrets = codec::decode(&codec::encode(&secrets)).expect("those are their fields");
-            let (author, epoch, section) = (self.author(u)?, forged.tag(), u.arbitrary()?);
-            let share =
-                Signed::new(&self.forger.identity, Share { author, epoch, section, secrets });
-            return Ok((forged.proof(), BodyKind::Share(section), codec::encode(&share).into()));
-        }
-        let (kind, body) = latest(u, &forged.bodies).unwrap_or((BodyKind::Commit, Bytes::new()));
-        Ok((forged.proof(), kind, body))
-    }
-
-    fn package(&mut self, u: Input) -> Result<Bytes> {
+    /// A leaf that it has heard or made. A new one may be in another's name, or of low order.
+    fn leaf(&mut self, u: Input) -> Result<SignedLeaf> {
         if u.arbitrary()? {
-            let stamp = Stamp { group: codec::prefix(&self.forger.group.0), serial: edge(u)? };
-            self.packages.push(self.forger.mls.package(Some(stamp)).package);
+            let key = if rarely(u)? { [0; 32] } else { self.forger.leaf.key };
+            let (group, person) = (self.forger.group, self.author(u)?);
+            let leaf = Leaf { group, person, serial: edge(u)?, revision: edge(u)?, key };
+            self.leaves.push(Arc::new(Signed::new(&self.forger.identity, leaf)));
         }
-        let mut package = latest(u, &self.packages)?;
-        if rarely(u)? {
-            let at = u.choose_index(package.len())?;
-            package[at] = u.arbitrary()?;
-        }
-        Ok(package)
+        latest(u, &self.leaves)
     }
 
     fn want(&self, u: Input) -> Result<Want> {
@@ -443,9 +395,12 @@ impl Nonsense {
         })
     }
 
-    fn basis(&self, u: Input) -> Result<Basis> {
-        let roster = Basis::Roster(self.epoch(u)?.epoch.header.roster);
-        u.choose(&[Basis::Nothing, Basis::Ledger, roster]).copied()
+    fn asker(&mut self, u: Input) -> Result<Asker> {
+        Ok(Asker {
+            leaf: self.leaf(u)?,
+            base: maybe(u, |u| self.tag(u))?,
+            is_explicit: u.arbitrary()?,
+        })
     }
 
     fn tag(&self, u: Input) -> Result<EpochTag> {
@@ -499,11 +454,6 @@ fn pieces(item: &Item, u: Input) -> Result<Vec<Item>> {
 fn edge(u: Input) -> Result<u64> {
     let limit = *u.choose(&[0, 0, 0, 0, 1 << 16, 1 << 32, 1 << 33, HEIGHT_LIMIT])?;
     Ok(limit.wrapping_add_signed(*u.choose(&[0, 1, 2, 3, 4, 5, -1, -2])?))
-}
-
-fn body_kind(u: Input) -> Result<BodyKind> {
-    let share = BodyKind::Share(u.arbitrary()?);
-    u.choose(&[BodyKind::Commit, BodyKind::Welcome, share]).copied()
 }
 
 fn ranges(u: Input) -> Result<Ranges> {

@@ -2,9 +2,7 @@
 
 use std::{net::SocketAddr, sync::LazyLock};
 
-use tidewater_core::{
-    Config, GroupId, Identity, Instant, Node, Transmit, api::Content, codec::Bytes, identity::Card,
-};
+use tidewater_core::{Config, GroupId, Identity, Instant, Node, Transmit, api::Content};
 
 use crate::{
     Forger,
@@ -45,13 +43,11 @@ pub struct World {
     pub group: GroupId,
     /// Everyone's disk. The removed member's is from before its removal.
     pub disks: Vec<Memory>,
-    /// The key packages on their cards.
-    pub packages: Vec<Bytes>,
 }
 
 /// One of four.
 pub static WORLD: LazyLock<World> = LazyLock::new(|| World::new(0));
-/// One with enough others, all away, for the rules of large groups and for split commits.
+/// One with enough others, all away, for the rules of large groups .
 pub static CROWD: LazyLock<World> = LazyLock::new(|| World::new(64));
 
 impl World {
@@ -77,8 +73,7 @@ impl World {
         let epoch = |n: usize| nodes[n].group(at(now), group).ok()?.epoch;
         assert!(epoch(MEMBER) == epoch(VICTIM));
         assert_eq!(epoch(VICTIM).map(|epoch| epoch.roster.len()), Some(guests.len()));
-        let package = |card: &String| Card::from_text(card).ok()?.package;
-        World { group, disks, packages: cards.iter().filter_map(package).collect() }
+        World { group, disks }
     }
 
     /// The stranger has been shown the removed member's disk.

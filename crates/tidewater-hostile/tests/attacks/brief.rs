@@ -49,7 +49,7 @@ fn a_brief_message_is_kept_as_it_was_signed_and_not_at_all_if_one_bit_differs() 
 fn a_reader_who_lacks_the_epoch_of_a_brief_message_asks_for_it_in_full() {
     let mut siege = Siege::start(3, 3);
     let (mut culprit, id, peer) = (siege.turn(2), siege.id, siege.person(0));
-    let unheard_of = culprit.forger.commit(&[], &[]);
+    let unheard_of = culprit.forger.commit();
     let sealed = culprit.forger.message(&unheard_of, 1, "moved on");
     culprit.intruder.say(peer, &Frame::Brief(codec::prefix(&id.0), brief(&sealed)));
     siege.pass(MOMENT, &mut [&mut culprit]);

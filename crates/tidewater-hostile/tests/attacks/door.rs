@@ -2,10 +2,13 @@
 
 use tidewater_core::{
     PersonId, codec,
-    epochs::{header::EpochTag, roster::RosterCode},
+    epochs::{
+        header::EpochTag,
+        proof::{Asker, Proof},
+    },
     forensics,
     identity::Signed,
-    wire::{AskWay, Backlog, Basis, Duty, Frame, Item, Talk, Want, Way},
+    wire::{Backlog, Duty, Frame, Item, Talk, Want},
 };
 use tidewater_hostile::Forged;
 
@@ -13,38 +16,34 @@ use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
 
 /// Makes every request whose answer has room for a key.
 fn ask_for(enemy: &mut Enemy, peer: PersonId, epoch: EpochTag) {
-    let mine = enemy.forger.head.clone();
-    for basis in [Basis::Nothing, Basis::Ledger, Basis::Roster(mine.epoch.header.roster)] {
-        enemy.talk(peer, Talk::AskProof(epoch, basis));
-        enemy.talk(peer, Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], basis));
-        for footholds in [Vec::new(), vec![mine.tag()]] {
-            let ask =
-                AskWay { footholds, spoiled: Vec::new(), lowest_welcome: 0, is_stuck: true, basis };
-            enemy.talk(peer, Talk::AskWay(ask));
-        }
+    let (newest, base) = (enemy.forger.leaf_at(1 << 31), Some(enemy.forger.head.tag()));
+    enemy.intruder.hold(newest.clone(), enemy.forger.secret.clone());
+    for asker in [enemy.forger.asker(), Asker { leaf: newest, base, is_explicit: true }] {
+        enemy.talk(peer, Talk::AskProof(epoch, asker.clone()));
+        enemy.talk(peer, Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], asker));
     }
     enemy.talk(peer, Talk::AskShelves(None, u16::MAX));
     enemy.talk(peer, Talk::Hello(enemy.forger.hello()));
 }
 
-/// A peer that passes on an item which came with a key attaches the real key. So this hands it
+/// A peer that passes on a commit attaches the real key. So this hands it
 /// items of a young epoch with a false one, to be carried to an accomplice.
 fn have_carried(enemy: &mut Enemy, peer: PersonId, items: &[Item], accomplice: PersonId) {
     let reachable = vec![codec::prefix(&accomplice.0)];
     let these = Duty::These { reachable, lost: Vec::new(), hops: 2 };
     for (item, duty) in items.iter().flat_map(|item| [(item, &these), (item, &Duty::Everyone)]) {
-        let push = enemy.forger.push(item.clone(), duty.clone(), Some(enemy.forger.head.key()));
+        let push = enemy.forger.push(item.clone(), duty.clone(), enemy.forger.head.seal(peer));
         let Frame::Push(group, handed_back) = push.clone() else { unreachable!() };
         enemy.intruder.say(peer, &push);
         enemy.intruder.say(peer, &Frame::Bounce(group, handed_back));
     }
 }
 
-/// The notice and the messages of a node's epoch, as if someone had leaked them.
+/// The commit and the messages of a node's epoch, as if someone had leaked them.
 fn leaked(siege: &Siege, head: &Forged) -> Vec<Item> {
     let messages = forensics::sealed_messages(siege.disk(0), siege.id).into_iter();
     let messages = messages.filter(|sealed| sealed.envelope.epoch == head.tag());
-    head.items().into_iter().chain(messages.map(Item::Message)).collect()
+    [head.item()].into_iter().chain(messages.map(Item::Message)).collect()
 }
 
 #[test]
@@ -99,14 +98,16 @@ fn a_member_gets_no_key_from_before_it_joined() {
     let mut newcomer = siege.turn(3);
     siege.refresh(0, id);
     siege.pass(MOMENT, &mut [&mut newcomer]);
+    let own = siege.key(0);
     for peer in siege.people(0..3) {
         ask_for(&mut newcomer, peer, earlier.tag());
     }
     siege.pass(MOMENT, &mut [&mut newcomer]);
 
-    assert!(newcomer.was_told(|talk| matches!(talk, Talk::Proof(_))));
-    assert!(newcomer.was_told(|talk| matches!(talk, Talk::Way(Way::Steps(_)))));
-    assert!(newcomer.intruder.has_heard_key(&siege.key(0)), "its own epoch's key is its due");
+    assert!(
+        newcomer.was_told(|talk| matches!(talk, Talk::Proof(it, Some(_)) if *it == earlier.tag()))
+    );
+    assert!(newcomer.intruder.has_heard_key(&own), "its own epoch's key is its due");
     assert!(!newcomer.intruder.has_heard_key(earlier.key()));
     assert!(!newcomer.was_told(|talk| matches!(talk, Talk::Backlog(b) if !b.messages.is_empty())));
 }
@@ -123,23 +124,22 @@ fn a_forged_roster_opens_no_door() {
     let (real, everyone) = (siege.head(0), siege.people(0..4));
 
     // The real header with another roster, and a header of its own that names the real key.
-    let mut relabelled = real.proof();
-    (relabelled.roster, relabelled.key) = (RosterCode::Full(everyone.clone()), None);
     thief.forger.head = thief.forger.invent(real.tag().height, everyone);
-    let own = thief.forger.falsify(|header| header.key = real.key().fingerprint());
+    let own = thief.forger.falsify(|header| header.commitment = real.epoch.header.commitment);
+    let relabelled = Proof { header: real.epoch.header.clone(), ..Proof::keyless(&own.epoch) };
     let mut resigned = relabelled.clone();
     let mut header = (*real.epoch.header).clone();
-    header.roster = own.epoch.header.roster;
+    (header.roster, header.serials) = (own.epoch.header.roster, own.epoch.header.serials);
     resigned.header = Signed::new(&thief.forger.identity, header);
 
     for round in 0..2 {
         for peer in siege.people(0..3) {
-            for proof in [&relabelled, &own.proof(), &resigned] {
+            for proof in [&relabelled, &own.proof(peer), &resigned] {
                 let epoch = proof.header.id().into();
                 let mut bait = thief.forger.message(&own, 1, "bait");
                 bait.envelope.epoch = epoch;
                 thief.push(peer, Item::Message(bait.clone()));
-                thief.talk(peer, Talk::Proof(proof.clone()));
+                thief.talk(peer, Talk::Proof(epoch, Some(proof.clone())));
                 let (proofs, messages) = (vec![proof.clone()], vec![bait]);
                 thief.talk(peer, Talk::Backlog(Backlog { proofs, messages, finished: 1 }));
                 ask_for(&mut thief, peer, epoch);

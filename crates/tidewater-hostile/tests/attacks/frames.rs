@@ -1,15 +1,13 @@
-//! Calls, ties, intents and word that a body is gone. None is signed, and each sets others to work.
+//! Calls and ties. Neither is signed, and each sets others to work.
 
 use tidewater_core::{
-    PersonId,
-    api::UpdateState,
-    codec,
-    wire::{AskPieces, BodyKind, Duty, Frame, Item, Short, Talk},
+    PersonId, codec,
+    wire::{Duty, Frame, Item, Short, Talk},
 };
 use tidewater_drill::NodeIndex;
 
 use crate::{
-    greed::{MB, growth, made_up},
+    greed::{MB, growth},
     siege::{Enemy, MOMENT, SETTLE, Siege},
 };
 
@@ -50,18 +48,12 @@ fn floods_of_calls_and_ties_stop_neither_a_removal_nor_talk() {
 }
 
 #[test]
-fn made_up_names_and_bodies_in_calls_ties_intents_and_orders_take_no_room() {
+fn made_up_names_in_calls_and_ties_take_no_room() {
     let mut siege = Siege::start(4, 4);
     let (mut culprit, victim) = (siege.turn(3), siege.person(0));
     let seeker = short(&culprit.forger.id());
     let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
         let names: Vec<Short> = (0..40u32).map(|n| codec::hash("name", &(count, n))).collect();
-        let bodies = (0..20).map(|n| (made_up(20 * count + n), BodyKind::Commit));
-        let wants = bodies.clone().map(|(epoch, kind)| (epoch, kind, Default::default())).collect();
-        let order = AskPieces { wants, lane: 0, lanes: 1, most: 1, hops: 3 };
-        culprit.talk(victim, Talk::AskPieces(order));
-        bodies.for_each(|(epoch, kind)| culprit.talk(victim, Talk::Gone(epoch, kind)));
-        names.iter().take(20).for_each(|&name| culprit.push(victim, Item::Intent(name)));
         culprit.push(victim, Item::Call(seeker, names.clone()));
         culprit.talk(victim, Talk::Entrust(names));
     });
@@ -100,77 +92,17 @@ fn only_a_member_can_entrust_a_node_with_others() {
 }
 
 #[test]
-fn a_removed_members_calls_and_intents_are_not_passed_on() {
+fn a_removed_members_calls_are_not_passed_on() {
     let mut siege = Siege::start(5, 5);
     let (mut thief, victim) = (siege.expel(4), siege.person(0));
     let (mut member, mut witness) = (siege.turn(3), siege.turn(2));
     let names: Vec<_> = siege.people(0..4).iter().map(short).collect();
-    for (enemy, passed_on) in [(&mut thief, 0), (&mut member, 2)] {
-        broadcast(enemy, victim, Item::Intent(names[1]));
+    for (enemy, passed_on) in [(&mut thief, 0), (&mut member, 1)] {
         broadcast(enemy, victim, Item::Call(names[1], vec![names[3]]));
         siege.pass(4 * MOMENT, &mut [enemy, &mut witness]);
-        let is_one = |frame: &Frame| matches!(frame, Frame::Push(_, push) if matches!(*push.item, Item::Intent(_) | Item::Call(..)));
+        let is_one = |frame: &Frame| matches!(frame, Frame::Push(_, push) if matches!(*push.item,  Item::Call(..)));
         let news = witness.intruder.take_news();
         assert_eq!(news.iter().filter(|(_, frame)| is_one(frame)).count(), passed_on);
-    }
-}
-
-#[test]
-fn forged_intents_delay_a_commit_and_stop_neither_a_refresh_nor_a_removal() {
-    let waits = [false, true].map(|is_forging| {
-        let mut siege = Siege::start(LARGE + 1, LARGE + 1);
-        let (mut culprit, id, mut people) = (siege.turn(LARGE), siege.id, siege.people(0..LARGE));
-        people.sort();
-        // In a burst the lowest ID commits for all, so everyone else stands down.
-        let starter = (0..LARGE).max_by_key(|&node| siege.person(node)).unwrap();
-        let mut forge = |culprit: &mut Enemy| {
-            for name in people.iter().take(4).map(short).filter(|_| is_forging) {
-                people.iter().for_each(|&peer| culprit.push(peer, Item::Intent(name)));
-            }
-        };
-        siege.suffer(MOMENT, &mut culprit, &mut forge);
-        let (began, refresh) = (siege.now(), siege.refresh(starter, id));
-        siege.endure(SETTLE, &mut culprit, &mut forge, |siege| {
-            siege.update(starter, id, refresh) == UpdateState::Applied
-        });
-        let wait = siege.now() - began;
-        siege.outlast(0..LARGE, &mut culprit, forge);
-        wait
-    });
-    assert!(waits[0] < waits[1], "the intents were not heeded: {waits:?}");
-}
-
-#[test]
-fn false_word_that_a_body_is_gone_keeps_nobody_out_of_an_epoch() {
-    for honest in [3 as NodeIndex, 63] {
-        let mut siege = Siege::start(honest + 1, honest + 1);
-        let (mut culprit, id, people) = (siege.turn(honest), siege.id, siege.people(0..honest));
-        // Node 0 misses a commit, and has its notice from the culprit.
-        siege.partition([0..1, 1..honest]);
-        siege.refresh(1, id);
-        siege.pass(2 * SETTLE, &mut [&mut culprit]);
-        let (head, mut steps) = (siege.head(1), 0);
-        let mut epoch = head.tag();
-        let mut deny = |culprit: &mut Enemy| {
-            steps += 1;
-            for (_, frame) in culprit.intruder.take_news() {
-                if let Frame::Push(_, push) = frame
-                    && let Item::Notice(header, _) = &*push.item
-                {
-                    epoch = epoch.max(header.id().into());
-                }
-            }
-            culprit.push(people[0], head.items().remove(0));
-            for peer in [people[0], people[steps % people.len()]] {
-                let kinds = BodyKind::needed(&head.epoch, peer).chain([BodyKind::Welcome]);
-                kinds.for_each(|kind| culprit.talk(peer, Talk::Gone(epoch, kind)));
-            }
-        };
-        siege.suffer(MOMENT, &mut culprit, &mut deny);
-        siege.heal();
-        siege.endure(SETTLE, &mut culprit, &mut deny, |siege| siege.agree(id, 0..honest));
-
-        siege.outlast(0..honest, &mut culprit, deny);
     }
 }
 

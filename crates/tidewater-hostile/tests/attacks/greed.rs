@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use tidewater_core::{
-    Entropy, Identity, Instant, Number, PersonId, UpdateId, codec,
-    epochs::header::{EpochTag, body_hash},
+    Identity, Instant, Number, PersonId, UpdateId, codec,
+    epochs::{
+        header::EpochTag,
+        leaf::Leaf,
+        proof::{Asker, Proof},
+    },
     forensics,
     identity::Signed,
     ledger::update::{Action, Update},
     messages::sealed::{Receipt, ReceiptKind},
-    mls::{Mls, Stamp},
-    wire::{
-        Audience, Basis, BodyKind, Duty, Hello, Item, Piece, Reached, Talk, Target, Tone, Topic,
-        Want,
-    },
+    wire::{Audience, Duty, Hello, Item, Piece, Reached, Talk, Tone, Topic, Want},
 };
 use tidewater_drill::scenario::NodeFault;
 use tidewater_hostile::Intruder;
@@ -49,18 +49,17 @@ fn pushes_for_epochs_that_never_come_are_bounded() {
     let (mut thief, victim) = (siege.expel(3), siege.person(0));
     // With the epoch known and its key false, the push waits for something that seems to be there.
     let epoch = thief.forger.invent(5, [victim]);
-    let mut keyless = epoch.proof();
-    keyless.key = None;
     let message = thief.forger.message(&epoch, 1, &"x".repeat(100_000));
-    thief.push(victim, Item::Body(epoch.tag(), BodyKind::Commit, codec::Bytes::new()));
-    thief.talk(victim, Talk::Proof(keyless));
+    thief.push(victim, Item::Message(thief.forger.message(&epoch, 1, "")));
+    thief.talk(victim, Talk::Proof(epoch.tag(), Some(Proof::keyless(&epoch.epoch))));
     let grown = growth(&mut siege, &mut thief, 1000, |thief, count| {
         if count % 5 == 0 {
-            let false_key = Some(thief.forger.head.key());
+            let false_key = thief.forger.head.seal(victim);
             let push = thief.forger.push(Item::Message(message.clone()), Duty::None, false_key);
             thief.intruder.say(victim, &push);
-            thief
-                .push(victim, Item::Body(made_up(count), BodyKind::Commit, vec![0; 10_000].into()));
+            let mut astray = thief.forger.message(&epoch, 1, &"x".repeat(10_000));
+            astray.envelope.epoch = made_up(count);
+            thief.push(victim, Item::Message(astray));
         }
     });
     assert!(grown < 4 * MB, "{grown}");
@@ -74,7 +73,7 @@ fn pieces_that_never_add_up_are_bounded() {
     let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
         for index in 0..20 {
             let (audience, whole, bytes) =
-                (Audience::Members, made_up(count).hash, vec![0; 1000].into());
+                (Audience::Members, codec::prefix(&made_up(count).hash), vec![0; 1000].into());
             culprit.push(victim, Item::Piece(Piece { audience, whole, index, count: 21, bytes }));
         }
     });
@@ -89,7 +88,7 @@ fn made_up_epochs_are_bounded() {
     let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
         let crowd = (0..400u32).map(|n| PersonId(codec::hash("crowd", &(count, n))));
         let epoch = culprit.forger.invent(0, crowd);
-        epoch.items().into_iter().for_each(|item| culprit.push(victim, item));
+        culprit.push(victim, epoch.item());
     });
     assert!(grown < 4 * MB, "{grown}");
     siege.outlast(0..3, &mut culprit, |_| ());
@@ -103,7 +102,7 @@ fn made_up_readers_are_bounded() {
         let crowd = (0..400u32).map(|n| PersonId(codec::hash("crowd", &(count, n))));
         let epoch = thief.forger.invent(1, crowd.chain([victim]));
         let message = thief.forger.message(&epoch, count, "x");
-        thief.talk(victim, Talk::Backlog(epoch.backlog(vec![message])));
+        thief.talk(victim, Talk::Backlog(epoch.backlog(victim, vec![message])));
     });
     assert!(grown < 8 * MB, "{grown}");
     siege.outlast(0..3, &mut thief, |_| ());
@@ -195,7 +194,7 @@ fn a_removed_member_who_asks_without_end_does_not_keep_a_node_busy() {
     let (victim, id) = (siege.person(0), siege.id);
     siege.inflict(1, NodeFault::Kill);
     let mut nag = |thief: &mut Enemy| {
-        (0..50).for_each(|_| thief.talk(victim, Talk::AskLedger(Vec::new(), None)));
+        (0..50).for_each(|_| thief.talk(victim, Talk::AskLedger(Vec::new())));
     };
     siege.suffer(4 * MOMENT, &mut thief, &mut nag);
     siege.heal();
@@ -213,10 +212,11 @@ fn a_removed_member_is_told_to_wait_when_there_is_no_room_for_its_answer() {
     former.talk(victim, Talk::AskShelves(None, 1));
     siege.pass(SETTLE, &mut [&mut former]);
 
-    for basis in [Basis::Ledger, Basis::Nothing] {
-        former.talk(victim, Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], basis));
+    for is_explicit in [false, true] {
+        let asker = Asker { is_explicit, ..former.forger.asker() };
+        former.talk(victim, Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], asker));
     }
-    former.talk(victim, Talk::AskLedger(Vec::new(), None));
+    former.talk(victim, Talk::AskLedger(Vec::new()));
     siege.pass(SETTLE, &mut [&mut former]);
     assert!(former.was_told(|talk| matches!(talk, Talk::Busy(Topic::Ledger))));
 }
@@ -229,7 +229,7 @@ fn a_member_who_forks_the_ledger_a_thousand_ways_can_still_be_removed() {
     for count in 0..1100 {
         culprit.forger.ledger = ledger.clone();
         let update = culprit.forger.update(Action::Rename(format!("name {count}")));
-        culprit.push(victim, Item::Update(update, Vec::new()));
+        culprit.push(victim, Item::Update(update));
     }
     siege.pass(SETTLE, &mut [&mut culprit]);
     siege.outlast(0..3, &mut culprit, |_| ());
@@ -247,7 +247,7 @@ fn forks_of_the_ledger_that_fill_several_pages_do_not_hide_a_removal_from_a_late
         let (after, action) = (ledger.heads().repeat(30), Action::Rename(format!("name {count}")));
         let update = Update { after, action, ..(**model).clone() };
         let update = Signed::new(&culprit.forger.identity, update).into();
-        culprit.push(victim, Item::Update(update, Vec::new()));
+        culprit.push(victim, Item::Update(update));
         if count % 100 == 0 {
             siege.pass(MOMENT / 5, &mut [&mut culprit]);
         }
@@ -346,35 +346,25 @@ fn answers_that_are_never_collected_are_bounded() {
 fn commits_that_nobody_can_open_are_not_kept_without_end() {
     let mut siege = Siege::start(4, 4);
     let (mut culprit, victim) = (siege.turn(3), siege.person(0));
-    let author = culprit.forger.id();
-    let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
-        if count % 10 == 0 {
-            let body = codec::Bytes::from(count.to_be_bytes().repeat(20_000));
-            let mut epoch = culprit.forger.falsify(|header| {
-                (header.author, header.height) = (author, header.height + 1);
-                header.commit = Some(body_hash(&body));
-            });
-            epoch.bodies = vec![(BodyKind::Commit, body)];
-            epoch.items().into_iter().for_each(|item| culprit.push(victim, item));
-        }
+    let grown = growth(&mut siege, &mut culprit, 1000, |culprit, _| {
+        culprit.forger.commit();
+        let bloated = culprit.forger.falsify(|header| header.ledger = vec![header.ledger[0]; 1024]);
+        culprit.push(victim, bloated.item());
     });
     assert!((MB..4 * MB).contains(&grown), "{grown}");
     siege.outlast(0..3, &mut culprit, |_| ());
 }
 
 #[test]
-fn tickets_claims_and_routes_without_end_take_one_place_for_each_person() {
+fn leaves_claims_and_routes_without_end_take_one_place_for_each_person() {
     let mut siege = Siege::start(4, 4);
     let (mut culprit, victim) = (siege.turn(3), siege.person(0));
-    let group = codec::prefix(&siege.id.0);
     let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
         let stranger = Identity::from_secret(&codec::hash("stranger", &count));
-        let mls = Mls::new(stranger, &mut Entropy::new([1; 32]));
-        let ticket = mls.package(Some(Stamp { group, serial: 1 })).package;
-        culprit.push(victim, Item::Ticket(ticket, Some(victim)));
-        let (head, life_ms) = (made_up(count), u16::MAX);
-        let (head, target) = (Some(head), Some(Target { head, life_ms }));
-        let hello = Hello { tone: Tone::Answer, head, target, ..culprit.forger.hello() };
+        let leaf = Leaf { person: stranger.id(), ..(**culprit.forger.leaf).clone() };
+        culprit.push(victim, Item::Leaf(Signed::new(&stranger, leaf).into()));
+        let (head, leaves) = (Some(made_up(count)), codec::hash("leaves", &count));
+        let hello = Hello { tone: Tone::Answer, head, leaves, ..culprit.forger.hello() };
         culprit.talk(victim, Talk::Hello(hello));
         let reached =
             |n: u32| Reached { person: codec::hash("far", &(count, n)), hops: 0, life_s: 99 };
@@ -429,13 +419,13 @@ fn messages_that_wait_for_updates_that_never_come_are_bounded() {
         seen,
         requests: Vec::new(),
     });
-    accomplice.push(victim, Item::Update(removal, Vec::new()));
+    accomplice.push(victim, Item::Update(removal));
     siege.pass(4 * MOMENT, &mut [&mut thief, &mut accomplice]);
     let unknown = vec![UpdateId::default()];
     let epoch = thief.forger.falsify(|header| (header.author, header.ledger) = (person, unknown));
     for batch in 0..30u32 {
         let message = |n: u32| thief.forger.message(&epoch, 100 * batch + n, "x");
-        thief.talk(victim, Talk::Backlog(epoch.backlog((1..=100).map(message).collect())));
+        thief.talk(victim, Talk::Backlog(epoch.backlog(victim, (1..=100).map(message).collect())));
         // Without a sync, the bound on what waits for one would stop them sooner.
         let id = siege.id;
         siege.send(0, id, "synced");

@@ -7,7 +7,7 @@ use tidewater_core::{
     api::{
         Content, DeliveryState, Error, Happening, MAX_TEXT_BYTES, Shortage, Standing, UpdateState,
     },
-    codec,
+    codec, forensics,
     identity::{Profile, Signed},
     ledger::{
         Offer,
@@ -38,8 +38,8 @@ pub fn flood(victims: Vec<PersonId>) -> impl FnMut(&mut Enemy) {
         count += 1;
         let epoch = &enemy.forger.head;
         let message = enemy.forger.message(epoch, count, &"x".repeat(MAX_TEXT_BYTES));
-        let backlog = Talk::Backlog(epoch.backlog(vec![message]));
-        enemy.talk(victims[count as usize % victims.len()], backlog);
+        let victim = victims[count as usize % victims.len()];
+        enemy.talk(victim, Talk::Backlog(epoch.backlog(victim, vec![message])));
     }
 }
 
@@ -93,7 +93,10 @@ fn made_up_senders_and_epochs_share_one_ration() {
         // The message is short, and what is kept beside it is not.
         let epoch = alias.falsify(|header| header.ledger = vec![header.ledger[0]; 1024]);
         let message = alias.message(&epoch, count as u32, "x");
-        thief.talk(people[count % 3], Talk::Backlog(epoch.backlog(vec![message])));
+        thief.talk(
+            people[count % 3],
+            Talk::Backlog(epoch.backlog(people[count % 3], vec![message])),
+        );
     };
     assert_rationed(&mut siege, &mut thief, 12 * MIB, &mut flood);
     siege.outlast(0..3, &mut thief, flood);
@@ -155,7 +158,7 @@ fn a_member_who_commits_without_end_does_not_fill_the_reserve_and_is_removed_the
     let mut flood = |culprit: &mut Enemy| {
         steps += 1;
         if steps.is_multiple_of(10) {
-            let epoch = culprit.forger.commit(&[], &[]);
+            let epoch = culprit.forger.commit();
             peers.iter().for_each(|&peer| culprit.announce(peer, &epoch));
         }
     };
@@ -178,18 +181,22 @@ fn a_member_who_commits_without_end_does_not_fill_the_reserve_and_is_removed_the
 
 #[test]
 fn a_member_who_keeps_undoing_a_join_does_not_fill_its_starters_reserve() {
-    let mut siege = Siege::start(4, 4);
-    let (mut culprit, id, victim) = (siege.turn(3), siege.id, siege.person(0));
-    let (dropped, package) = (siege.person(2), siege.package(2));
-    [1, 2].into_iter().for_each(|node| siege.inflict(node, NodeFault::Kill));
+    let mut siege = Siege::start(2, 3);
+    let (id, stale) = (siege.id, forensics::ledger(siege.disk(0), siege.id));
+    siege.add(0, id, 2);
+    siege.converge(id, 0..3);
+    let (mut culprit, victim) = (siege.turn(1), siege.person(0));
+    let whole = culprit.forger.ledger.clone();
+    siege.inflict(2, NodeFault::Kill);
     let mut steps = 0u32;
     let mut flood = |culprit: &mut Enemy| {
         steps += 1;
-        let epoch = match steps % 4 {
-            0 => culprit.forger.commit(&[], std::slice::from_ref(&package)),
-            2 => culprit.forger.commit(&[dropped], &[]),
+        culprit.forger.ledger = match steps % 4 {
+            0 => whole.clone(),
+            2 => stale.clone(),
             _ => return,
         };
+        let epoch = culprit.forger.commit();
         culprit.announce(victim, &epoch);
     };
     assert_reserve_holds(&mut siege, &mut culprit, &mut flood);
@@ -312,9 +319,9 @@ fn a_member_with_countless_runs_hides_nobody_elses_message_from_repair() {
                 "",
             )
         };
-        let backlog = epoch.backlog((0..100).map(message).collect());
-        for victim in [writer, holder] {
-            culprit.talk(siege.person(victim), Talk::Backlog(backlog.clone()));
+        let messages: Vec<_> = (0..100).map(message).collect();
+        for victim in [writer, holder].map(|node| siege.person(node)) {
+            culprit.talk(victim, Talk::Backlog(epoch.backlog(victim, messages.clone())));
         }
         siege.pass(MOMENT / 10, &mut [&mut culprit]);
     }
@@ -363,7 +370,7 @@ impl Endless {
             for (_, talk) in enemy.talks().into_iter().filter(|(peer, _)| *peer == victim) {
                 if matches!(talk, Talk::AskLedger(..)) {
                     let offer = Offer { updates: self.page(), heads: vec![self.last.id()], seat };
-                    enemy.talk(victim, Talk::Ledger(offer, Vec::new()));
+                    enemy.talk(victim, Talk::Ledger(offer));
                 }
             }
         }
@@ -431,7 +438,7 @@ pub fn press_groups(siege: &mut Siege, stranger: &mut Enemy, count: u32, pages: 
             let hello = Hello { ledger: codec::hash("", &heads), seat, ..stranger.forger.hello() };
             stranger.intruder.talk(victim, group, Talk::Hello(hello));
             siege.pass(MOMENT / 5, &mut [stranger]);
-            let offer = Talk::Ledger(Offer { updates, heads, seat }, Vec::new());
+            let offer = Talk::Ledger(Offer { updates, heads, seat });
             stranger.intruder.talk(victim, group, offer);
             siege.pass(span, &mut [stranger]);
         }

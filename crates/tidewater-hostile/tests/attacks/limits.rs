@@ -10,9 +10,8 @@ use tidewater_core::{
         sealed::{Envelope, Receipt, ReceiptKind, Sealed},
         tally::Tally,
     },
-    mls::Stamp,
     ranges::Ranges,
-    wire::{Audience, Basis, Frame, Hello, Item, Piece, Push, Reached, Talk, Want},
+    wire::{Audience, Frame, Hello, Item, Piece, Push, Reached, Talk, Want},
 };
 use tidewater_drill::scenario::{NodeFault, NodeSet};
 use tidewater_hostile::{
@@ -51,7 +50,7 @@ fn a_removed_member_can_remove_people_through_a_member_who_has_not_heard() {
     siege.partition([0..2, 2..4]);
     let mut thief = siege.expel(3);
     let (removal, target) = (thief.forger.remove(siege.person(1)), siege.person(1));
-    thief.push(siege.person(2), Item::Update(removal, Vec::new()));
+    thief.push(siege.person(2), Item::Update(removal));
     siege.pass(MOMENT, &mut [&mut thief]);
     siege.heal();
     siege.endure(SETTLE, &mut thief, |_| (), |siege| !siege.is_seated(0, target));
@@ -106,7 +105,7 @@ fn a_thief_who_speaks_with_a_members_key_is_that_member_even_after_a_refresh() {
     siege.run_for(MOMENT);
     let (mut thief, epoch) = (siege.turn(2), siege.head(0).tag());
     let wants = vec![Want { epoch, held: Vec::new() }];
-    thief.talk(siege.person(0), Talk::AskBacklog(wants, Basis::Nothing));
+    thief.talk(siege.person(0), Talk::AskBacklog(wants, thief.forger.asker()));
     siege.pass(MOMENT, &mut [&mut thief]);
 
     assert!(thief.intruder.has_heard_key(&siege.key(0)));
@@ -192,7 +191,7 @@ fn anyone_with_a_card_can_put_a_node_in_a_group_and_have_it_keep_calling_any_add
     let (puppet, address) = (Identity::from_secret(&[9; 32]), ([127, 0, 9, 9], 53).into());
     let profile =
         Profile { person: puppet.id(), name: "x".into(), address, version: 0, card: [0; 2] };
-    let card = Card { profile: Signed::new(&puppet, profile), package: None };
+    let card = Card { profile: Signed::new(&puppet, profile) };
     let (group, cards) = (siege.create_group(2..3), [siege.card(0), card.to_text()]);
     siege.command(2, |node, now| node.add(now, group, &cards));
     siege.wait_for(SETTLE, |mesh| mesh.standing(0, group) == Some(Standing::Member));
@@ -220,7 +219,7 @@ fn a_removed_members_guests_can_write_and_once_they_are_a_thousand_nobody_elses_
         bring(siege, host, vec![guest.forger.identity.clone()]);
         let epoch = guest.forger.invent(1, [victim]);
         let message = guest.forger.message(&epoch, 1, &format!("guest {number}"));
-        guest.talk(victim, Talk::Backlog(epoch.backlog(vec![message])));
+        guest.talk(victim, Talk::Backlog(epoch.backlog(victim, vec![message])));
         siege.pass(2 * SETTLE, &mut [&mut guest, host]);
     };
     write(&mut siege, &mut thief, 1);
@@ -243,7 +242,7 @@ fn a_removed_member_writes_under_a_made_up_name_and_crowds_out_another_former_me
     let epoch = alias.invent(1, [victim]);
     for count in 1..=200 {
         let spam = (0..5).map(|n| alias.message(&epoch, 5 * count + n, "spam")).collect();
-        thief.talk(victim, Talk::Backlog(epoch.backlog(spam)));
+        thief.talk(victim, Talk::Backlog(epoch.backlog(victim, spam)));
         if count % 10 == 0 {
             let late = honest.forger.message(&honest.forger.head, count, "late");
             honest.push(victim, Item::Message(late));
@@ -319,7 +318,7 @@ fn what_a_peer_can_have_a_node_hold_for_each_group_adds_up() {
         growth(&mut siege, &mut stranger, 1000, |stranger, step| {
             let group = codec::prefix(&groups[step as usize % groups.len()].0);
             for index in 0..20 {
-                let (audience, whole) = (Audience::Members, made_up(step).hash);
+                let (audience, whole) = (Audience::Members, codec::prefix(&made_up(step).hash));
                 let piece =
                     Piece { audience, whole, index, count: 21, bytes: vec![0; 1000].into() };
                 stranger.intruder.say(victim, &Frame::Push(group, Push::plain(Item::Piece(piece))));
@@ -392,7 +391,7 @@ fn a_removed_member_learns_whom_a_member_reaches_by_asking() {
 }
 
 #[test]
-fn a_removed_member_who_is_the_only_route_sees_receipts_tickets_and_tunnels_and_no_key() {
+fn a_removed_member_who_is_the_only_route_sees_receipts_leaves_and_tunnels_and_no_key() {
     let mut siege = Siege::start(4, 4);
     let (mut thief, id, people) = (siege.expel(3), siege.id, siege.people(0..3));
     siege.send(2, id, "to be receipted");
@@ -406,18 +405,16 @@ fn a_removed_member_who_is_the_only_route_sees_receipts_tickets_and_tunnels_and_
     };
     siege.send(0, id, "to learn that node 2 is absent");
     siege.suffer(2 * SETTLE, &mut thief, &mut offer);
-    // A ticket goes to everyone only when the direct way has failed, so a member is made to do that.
     let mut member = siege.turn(1);
-    let stamp = Stamp { group: codec::prefix(&id.0), serial: 1 };
-    let ticket = Item::Ticket(member.forger.mls.package(Some(stamp)).package, None);
-    broadcast(&mut member, people[0], ticket);
+    let leaf = Item::Leaf(member.forger.leaf_at(1));
+    broadcast(&mut member, people[0], leaf);
     siege.pass(MOMENT, &mut [&mut member, &mut thief]);
     siege.suffer(SETTLE, &mut thief, &mut offer);
 
     let overheard = thief.overheard();
     let kinds = [
         overheard.iter().any(|item| matches!(item, Item::Receipt(_))),
-        overheard.iter().any(|item| matches!(item, Item::Ticket(..))),
+        overheard.iter().any(|item| matches!(item, Item::Leaf(_))),
         overheard.iter().any(|item| matches!(item, Item::Tunnel(..))),
     ];
     assert_eq!(kinds, [true; 3]);
@@ -435,20 +432,6 @@ fn a_puppet_that_was_invited_before_a_removal_keeps_its_seat_and_its_inviters_na
 
     let mut members = siege.group(0, id).unwrap().members.into_iter();
     assert_eq!(members.find(|it| it.id == siege.person(3)).unwrap().added_by, siege.person(2));
-}
-
-#[test]
-fn a_member_whom_a_commit_drops_never_reads_what_is_sealed_before_it_is_back() {
-    let mut siege = Siege::start(4, 4);
-    let (mut culprit, id, victim) = (siege.turn(3), siege.id, siege.person(2));
-    let epoch = culprit.forger.commit(&[victim], &[]);
-    culprit.announce(siege.person(0), &epoch);
-    siege.endure(SETTLE, &mut culprit, |_| (), |siege| siege.head(0).tag() == epoch.tag());
-    siege.send(0, id, "meanwhile");
-    siege.pass(SETTLE, &mut [&mut culprit]);
-
-    assert!(siege.agree(id, 0..3) && siege.inbox(2, id).is_empty());
-    assert_eq!(siege.shown(1).iter().map(|it| it.left_out).collect::<Vec<_>>(), [1]);
 }
 
 #[test]

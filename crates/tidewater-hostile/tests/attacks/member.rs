@@ -1,12 +1,8 @@
 //! A member in good standing who lies. Each attack ends with the group removing it and going on.
 
 use tidewater_core::{
-    api::{DeliveryState, EpochEntry, Happening, Via},
-    codec,
-    epochs::{
-        header::{HEIGHT_LIMIT, Header},
-        roster::Roster,
-    },
+    api::{DeliveryState, Happening},
+    epochs::header::HEIGHT_LIMIT,
     forensics,
     identity::Signed,
     messages::sealed::{After, Envelope, Receipt, ReceiptKind},
@@ -18,16 +14,14 @@ use tidewater_hostile::Forged;
 
 use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
 
-/// A new MLS group with every honest member in it by their cards, so any height can be claimed.
-fn welcome_at(height: u64, siege: &Siege, culprit: &mut Enemy) -> Forged {
-    let forger = &mut culprit.forger;
-    forger.head.state = forger.mls.root(forger.group).0;
-    forger.commit(&[], &[0, 1, 2].map(|node| siege.package(node)));
-    forger.falsify(|header| header.height = height)
+/// A sound commit at any height.
+fn commit_at(height: u64, culprit: &mut Enemy) -> Forged {
+    culprit.forger.commit();
+    culprit.forger.falsify(|header| header.height = height)
 }
 
 /// Mischief: goes on claiming to be in its head.
-fn insist(siege: &Siege) -> impl FnMut(&mut Enemy) + use<> {
+pub fn insist(siege: &Siege) -> impl FnMut(&mut Enemy) + use<> {
     let (peers, mut steps) = (siege.people(0..3), 0);
     move |culprit| {
         steps += 1;
@@ -36,48 +30,6 @@ fn insist(siege: &Siege) -> impl FnMut(&mut Enemy) + use<> {
             peers.iter().for_each(|&peer| culprit.announce(peer, &head));
         }
     }
-}
-
-#[test]
-fn replaying_someones_old_rejoin_request_evicts_nobody() {
-    let mut siege = Siege::start(4, 4);
-    let (mut culprit, id) = (siege.turn(3), siege.id);
-    // A ticket goes to everyone, the culprit too, only if it can't be handed to the head's author.
-    // A guide would stand in for that one, so these are for refreshes that lose a fork.
-    for _ in 0..2 {
-        siege.partition([0..2, 2..3]);
-        for by in [2, 0, 0] {
-            siege.refresh(by, id);
-            siege.pass(SETTLE, &mut [&mut culprit]);
-        }
-        siege.partition([0..1, 2..3]);
-        let is_back = |siege: &Siege| {
-            let via = siege.entries(2, id).pop().map(|entry| entry.via);
-            siege.agree(id, 0..3) && via == Some(Via::Welcomed)
-        };
-        siege.endure(3 * SETTLE, &mut culprit, |_| (), is_back);
-        siege.pass(MOMENT, &mut [&mut culprit]);
-    }
-    let tickets: Vec<_> =
-        culprit.overheard().into_iter().filter(|item| matches!(item, Item::Ticket(..))).collect();
-    assert!(tickets.len() >= 2);
-
-    // An empty disk has forgotten which serials it used, and its new leaf must still outrank them.
-    for is_wiped in [false, true] {
-        if is_wiped {
-            siege.inflict(2, NodeFault::Wipe);
-            siege.inflict(2, NodeFault::Start);
-            siege.endure(3 * SETTLE, &mut culprit, |_| (), |siege| siege.agree(id, 0..3));
-        }
-        let before = siege.epoch(0, id);
-        // One at a time, or the newest would hide the others.
-        for ticket in &tickets {
-            siege.people(0..3).into_iter().for_each(|peer| culprit.push(peer, ticket.clone()));
-            siege.pass(SETTLE, &mut [&mut culprit]);
-        }
-        assert!((0..3).all(|node| siege.epoch(node, id) == before));
-    }
-    siege.outlast(0..3, &mut culprit, |_| ());
 }
 
 #[test]
@@ -126,7 +78,7 @@ fn a_message_in_anothers_name_is_not_shown_and_does_not_block_the_real_one() {
     renumbered.envelope.number.count += 1;
     for peer in siege.people(1..3) {
         culprit.push(peer, Item::Message(forged.clone()));
-        let backlog = culprit.forger.head.backlog(vec![forged.clone(), renumbered.clone()]);
+        let backlog = culprit.forger.head.backlog(peer, vec![forged.clone(), renumbered.clone()]);
         culprit.talk(peer, Talk::Backlog(backlog));
     }
     siege.pass(MOMENT, &mut [&mut culprit]);
@@ -142,7 +94,7 @@ fn an_absurd_height_is_not_followed() {
     for height in [1 << 33, HEIGHT_LIMIT - 1, u64::MAX] {
         let mut siege = Siege::start(4, 4);
         let (mut culprit, before) = (siege.turn(3), siege.epoch(0, siege.id));
-        welcome_at(height, &siege, &mut culprit);
+        commit_at(height, &mut culprit);
         let mut mischief = insist(&siege);
         siege.suffer(SETTLE, &mut culprit, &mut mischief);
 
@@ -157,7 +109,7 @@ fn members_led_to_heights_that_beat_each_other_in_a_circle_come_together() {
     let (mut culprit, step) = (siege.turn(3), (1 << 32) - 100);
     siege.partition([0..1, 1..2, 2..3]);
     for (node, height) in [(1, step), (2, step), (2, 2 * step)] {
-        let epoch = welcome_at(height, &siege, &mut culprit);
+        let epoch = commit_at(height, &mut culprit);
         culprit.announce(siege.person(node), &epoch);
         siege.endure(SETTLE, &mut culprit, |_| (), |siege| siege.head(node).tag() == epoch.tag());
     }
@@ -177,49 +129,22 @@ fn a_group_that_was_led_to_the_last_height_can_still_remove_someone() {
         siege.inflict(node, NodeFault::Start);
     }
     siege.run_for(MOMENT);
-    let epoch = welcome_at(HEIGHT_LIMIT - 1, &siege, &mut culprit);
+    let epoch = commit_at(HEIGHT_LIMIT - 1, &mut culprit);
     let mut claim = insist(&siege);
     let mischief = |culprit: &mut Enemy| {
         claim(culprit);
-        culprit.listen();
+        for (peer, talk) in culprit.listen() {
+            if let Talk::AskProof(tag, asker) = talk {
+                culprit.forger.head.leaves.insert(peer, asker.leaf);
+                culprit.talk(peer, Talk::Proof(tag, Some(culprit.forger.head.proof(peer))));
+            }
+        }
     };
     let is_there =
         |siege: &Siege, node| siege.epoch(node, id).is_some_and(|e| e.id == epoch.epoch.id);
     siege.endure(SETTLE, &mut culprit, mischief, |siege| (0..3).all(|node| is_there(siege, node)));
 
     siege.outlast(0..3, &mut culprit, |_| ());
-}
-
-#[test]
-fn a_member_who_cannot_open_a_commit_rejoins() {
-    let mut siege = Siege::start(4, 4);
-    let (mut culprit, id, victim) = (siege.turn(3), siege.id, siege.person(2));
-    // The commit gives node 2 a new leaf, and the header says that it keeps its old one.
-    culprit.forger.commit(&[victim], &[siege.package(2)]);
-    let epoch = culprit.forger.falsify(|header| header.welcomed.clear());
-    siege.people(0..3).into_iter().for_each(|peer| culprit.announce(peer, &epoch));
-    siege.pass(MOMENT / 5, &mut [&mut culprit]);
-    siege.send(0, id, "meanwhile");
-    siege.endure(SETTLE, &mut culprit, |_| (), |siege| siege.agree(id, 0..3));
-
-    assert!(siege.entered(0).iter().any(|entry| entry.id == epoch.epoch.id));
-    assert!(siege.entered(2).iter().all(|entry| entry.id != epoch.epoch.id));
-    assert_eq!(siege.entered(2).last().unwrap().via, Via::Welcomed);
-    assert_eq!(siege.inbox(2, id), ["meanwhile"]);
-    siege.outlast(0..3, &mut culprit, |_| ());
-}
-
-#[test]
-fn a_winner_that_nobody_can_open_stops_neither_talk_nor_a_removal() {
-    let mut siege = Siege::start(4, 4);
-    let (mut culprit, id) = (siege.turn(3), siege.id);
-    culprit.forger.head = culprit.forger.invent(1000, siege.people(0..4));
-    let mut mischief = insist(&siege);
-    siege.suffer(MOMENT, &mut culprit, &mut mischief);
-    siege.send(0, id, "meanwhile");
-    siege.endure(SETTLE, &mut culprit, &mut mischief, |siege| siege.inbox(2, id) == ["meanwhile"]);
-
-    siege.outlast(0..3, &mut culprit, mischief);
 }
 
 #[test]
@@ -238,56 +163,11 @@ fn a_made_up_winner_that_leaves_someone_out_does_not_cut_them_off() {
 }
 
 #[test]
-fn a_commit_that_drops_a_member_without_a_removal_is_seen_and_undone() {
-    let mut siege = Siege::start(4, 4);
-    let (mut culprit, id, victim) = (siege.turn(3), siege.id, siege.person(2));
-    let epoch = culprit.forger.commit(&[victim], &[]);
-    siege.people(0..3).into_iter().for_each(|peer| culprit.announce(peer, &epoch));
-    siege.pass(MOMENT / 5, &mut [&mut culprit]);
-    siege.endure(SETTLE, &mut culprit, |_| (), |siege| siege.agree(id, 0..3));
-
-    let blames =
-        |entry: &EpochEntry| entry.author == culprit.forger.id() && entry.removed == [victim];
-    assert!(siege.entered(0).iter().any(blames));
-    siege.outlast(0..3, &mut culprit, |_| ());
-}
-
-#[test]
-fn a_commit_that_slips_in_a_reader_without_a_seat_is_never_written_under() {
-    for is_hidden in [false, true] {
-        let mut siege = Siege::start(4, 5);
-        let (mut culprit, id) = (siege.turn(3), siege.id);
-        let mut epoch = culprit.forger.commit(&[], &[siege.package(4)]);
-        if is_hidden {
-            let roster = Roster::new(siege.people(0..4));
-            let (hash, welcomed) = (roster.hash(), codec::Bytes::new());
-            let header = Header { roster: hash, welcomed, ..(*epoch.epoch.header).clone() };
-            epoch.epoch = culprit.forger.sign(header, roster);
-        }
-        for (peer, item) in siege
-            .people(0..3)
-            .into_iter()
-            .flat_map(|p| epoch.items().into_iter().map(move |i| (p, i)))
-        {
-            culprit.push(peer, item);
-        }
-        siege.pass(MOMENT / 10, &mut [&mut culprit]);
-        siege.send(0, id, "members only");
-        siege.endure(SETTLE, &mut culprit, |_| (), |siege| !siege.shown(1).is_empty());
-
-        let was_entered = siege.entered(0).iter().any(|entry| entry.id == epoch.epoch.id);
-        assert_eq!(was_entered, !is_hidden);
-        assert!(is_hidden || siege.shown(1)[0].epoch != Some(epoch.epoch.id));
-        siege.outlast(0..3, &mut culprit, |_| ());
-    }
-}
-
-#[test]
 fn a_flood_of_commits_stops_neither_talk_nor_a_removal() {
     let mut siege = Siege::start(4, 4);
     let (mut culprit, id, peers) = (siege.turn(3), siege.id, siege.people(0..3));
     let mut flood = |culprit: &mut Enemy| {
-        let epoch = culprit.forger.commit(&[], &[]);
+        let epoch = culprit.forger.commit();
         peers.iter().for_each(|&peer| culprit.announce(peer, &epoch));
     };
     siege.suffer(4 * MOMENT, &mut culprit, &mut flood);

@@ -3,9 +3,9 @@
 use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
 use tidewater_core::{
-    Entropy, Identity, Instant, Transmit, codec,
+    Entropy, Identity, Instant, Transmit,
     link::Links,
-    wire::{BodyKind, Item, Talk, Way},
+    wire::{Item, Talk},
 };
 
 use crate::{
@@ -53,7 +53,7 @@ fn false_signatures_are_checked_without_limit_and_name_nobody() {
     let genuine = forger.message(&head, 1, "last");
     let mut forged = genuine.clone();
     forged.envelope.urgent = true;
-    let backlog = head.backlog([vec![forged; 5000], vec![genuine]].concat());
+    let backlog = head.backlog(siege.person(0), [vec![forged; 5000], vec![genuine]].concat());
     culprit.talk(siege.person(0), Talk::Backlog(backlog));
     siege.pass(SETTLE, &mut [&mut culprit]);
 
@@ -86,41 +86,11 @@ fn forged_calls_cost_every_member_some_airtime_and_a_flood_of_them_no_more_than_
 }
 
 #[test]
-fn false_word_that_a_body_is_gone_makes_a_node_that_finds_no_holder_give_up_sooner() {
-    let waits = [false, true].map(|is_lying| {
-        let mut siege = Siege::start(4, 4);
-        let (mut culprit, victim) = (siege.turn(3), siege.person(0));
-        let epoch = culprit.forger.commit(&[], &[]);
-        let (began, mut has_given_up) = (siege.now(), false);
-        culprit.push(victim, epoch.items().remove(0));
-        while !has_given_up {
-            assert!(siege.now() - began < SETTLE.as_micros() as u64);
-            is_lying.then(|| culprit.talk(victim, Talk::Gone(epoch.tag(), BodyKind::Commit)));
-            for (_, talk) in culprit.talks().into_iter().filter(|(peer, _)| *peer == victim) {
-                match talk {
-                    Talk::AskPieces(ask) => culprit.talk(victim, Talk::Pieces(ask.lane, vec![])),
-                    Talk::AskWay(ask) => {
-                        has_given_up = ask.is_stuck;
-                        let step = (epoch.proof(), BodyKind::Commit, codec::Bytes::new());
-                        culprit.talk(victim, Talk::Way(Way::Steps(vec![step])));
-                    }
-                    _ => {}
-                }
-            }
-            siege.pass(MOMENT / 50, &mut [&mut culprit]);
-        }
-        Duration::from_micros(siege.now() - began)
-    });
-    println!("it gave up after {waits:?}");
-    assert!(waits[1] < waits[0], "{waits:?}");
-}
-
-#[test]
 fn word_of_a_head_that_does_not_exist_delays_anothers_commit_and_names_nobody() {
-    let waits = [(0, 0), (10, 0)].map(|rhythm| {
+    let waits = [0, 10].map(|claims| {
         let mut siege = Siege::start(5, 5);
         let (mut culprit, id) = (siege.turn(3), siege.id);
-        let mut mischief = rumour(siege.people(0..3), rhythm);
+        let mut mischief = rumour(siege.people(0..3), claims);
         siege.suffer(MOMENT, &mut culprit, &mut mischief);
         let began = siege.now();
         siege.remove(0, id, 4);

@@ -16,7 +16,7 @@ use tidewater_core::{
         Offer,
         update::{Action, Invite, Update},
     },
-    wire::{AskWay, Basis, Item, Talk, Want},
+    wire::{Item, Talk, Want},
 };
 use tidewater_drill::{
     scenario::NodeFault,
@@ -141,20 +141,12 @@ fn a_stranger_who_knows_a_groups_id_gets_its_ledger_and_no_key_or_message() {
     let (id, victim) = (siege.id, siege.person(0));
     siege.send(1, id, TEXT);
     siege.run_for(MOMENT);
-    let (mut stranger, epoch, basis) = (siege.stranger(1, 2), siege.head(0).tag(), Basis::Nothing);
-    let way = AskWay {
-        footholds: Vec::new(),
-        spoiled: Vec::new(),
-        lowest_welcome: 0,
-        is_stuck: true,
-        basis,
-    };
+    let (mut stranger, epoch) = (siege.stranger(1, 2), siege.head(0).tag());
     for ask in [
         Talk::Hello(stranger.forger.hello()),
-        Talk::AskLedger(Vec::new(), None),
-        Talk::AskProof(epoch, basis),
-        Talk::AskWay(way),
-        Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], basis),
+        Talk::AskLedger(Vec::new()),
+        Talk::AskProof(epoch, stranger.forger.asker()),
+        Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], stranger.forger.asker()),
     ] {
         stranger.talk(victim, ask);
     }
@@ -173,7 +165,7 @@ fn a_stranger_who_knows_a_groups_id_cannot_write_in_it() {
     let message = stranger.forger.message(&epoch, 1, "evacuate now");
     stranger.announce(victim, &epoch);
     stranger.push(victim, Item::Message(message.clone()));
-    stranger.talk(victim, Talk::Backlog(epoch.backlog(vec![message])));
+    stranger.talk(victim, Talk::Backlog(epoch.backlog(victim, vec![message])));
     siege.pass(SETTLE, &mut [&mut stranger]);
 
     assert!((0..3).all(|node| siege.shown(node).is_empty()));
@@ -192,11 +184,11 @@ fn a_stranger_is_heard_only_if_someone_known_has_listed_it_in_an_epoch() {
         let profile = Profile { person, name: "new".into(), address, version: 1, card: [0; 2] };
         let author = if is_by_a_former_member { &mut former } else { &mut stranger };
         let listing = author.forger.invent(1, is_listed.then_some(person));
-        stranger.talk(victim, Talk::Listed(Signed::new(&identity, profile), listing.proof()));
+        stranger.talk(victim, Talk::Listed(Signed::new(&identity, profile), listing.proof(victim)));
         siege.pass(SETTLE, &mut [&mut stranger]);
         let epoch = stranger.forger.invent(1, siege.people(0..2));
         let message = stranger.forger.message(&epoch, 1, "evacuate now");
-        stranger.talk(victim, Talk::Backlog(epoch.backlog(vec![message])));
+        stranger.talk(victim, Talk::Backlog(epoch.backlog(victim, vec![message])));
         siege.pass(2 * SETTLE, &mut [&mut stranger]);
 
         assert_eq!(siege.shown(0).len(), usize::from(is_by_a_former_member && is_listed));
@@ -231,7 +223,7 @@ fn a_stranger_cannot_pass_for_a_joiner_whose_join_fell() {
         siege.pass(SETTLE, &mut [&mut stranger]);
         let epoch = stranger.forger.invent(1, siege.people(0..2));
         let message = stranger.forger.message(&epoch, 1, "evacuate now");
-        stranger.talk(victim, Talk::Backlog(epoch.backlog(vec![message])));
+        stranger.talk(victim, Talk::Backlog(epoch.backlog(victim, vec![message])));
         siege.pass(2 * SETTLE, &mut [&mut stranger]);
 
         assert_eq!(siege.shown(0).len(), usize::from(is_signed_by_a_former_member));
@@ -240,16 +232,14 @@ fn a_stranger_cannot_pass_for_a_joiner_whose_join_fell() {
 }
 
 #[test]
-fn a_card_with_someone_elses_key_package_or_a_changed_address_is_refused() {
-    let mut siege = Siege::start(1, 3);
+fn a_card_with_a_changed_address_is_refused() {
+    let mut siege = Siege::start(1, 2);
     let (id, card) = (siege.id, Card::from_text(&siege.card(1)).unwrap());
-    let swapped = Card { package: Some(siege.package(2)), ..card.clone() };
     let mut bytes = codec::encode(&card);
     let address = codec::encode(&card.profile.address);
     let at = bytes.windows(address.len()).position(|found| found == address).unwrap();
     bytes[at + 1] ^= 1;
-    for card in [swapped, codec::decode(&bytes).unwrap()] {
-        let added = siege.call(0, |node, now| node.add(now, id, &[card.to_text()]));
-        assert_eq!(added, Some(Err(Error::BadCard)));
-    }
+    let card: Card = codec::decode(&bytes).unwrap();
+    let added = siege.call(0, |node, now| node.add(now, id, &[card.to_text()]));
+    assert_eq!(added, Some(Err(Error::BadCard)));
 }

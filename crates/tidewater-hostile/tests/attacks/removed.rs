@@ -3,14 +3,14 @@
 use tidewater_core::{
     Identity,
     api::{DeliveryState, Standing},
-    codec, forensics,
-    identity::Card,
+    codec,
+    epochs::leaf::Leaf,
+    forensics,
+    identity::{Card, Signed},
     ledger::update::{Action, Invite},
-    mls::Stamp,
-    wire::{Basis, BodyKind, Frame, Item, Reached, Talk, Want},
+    wire::{Frame, Item, Reached, Talk, Want},
 };
 use tidewater_drill::scenario::NodeFault;
-use tidewater_hostile::Forger;
 
 use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
 
@@ -18,7 +18,7 @@ use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
 fn press_ledger(siege: &mut Siege, enemy: &mut Enemy) {
     for peer in siege.people(enemy.reaches.clone()) {
         for update in enemy.forger.offer().updates {
-            enemy.push(peer, Item::Update(update, Vec::new()));
+            enemy.push(peer, Item::Update(update));
         }
         enemy.talk(peer, Talk::Hello(enemy.forger.hello()));
     }
@@ -31,7 +31,7 @@ fn a_longer_branch_from_before_a_removal_wins_nothing() {
     let mut thief = siege.expel(3);
     let before = siege.epoch(0, siege.id);
     for _ in 0..10 {
-        let epoch = thief.forger.commit(&[], &[]);
+        let epoch = thief.forger.commit();
         siege.people(0..3).into_iter().for_each(|peer| thief.announce(peer, &epoch));
     }
     siege.pass(SETTLE, &mut [&mut thief]);
@@ -49,7 +49,7 @@ fn a_longer_branch_that_a_member_was_led_onto_does_not_undo_the_removal() {
     thief.reaches = (2..3).into();
     siege.remove(0, id, 3);
     for _ in 0..10 {
-        let epoch = thief.forger.commit(&[], &[]);
+        let epoch = thief.forger.commit();
         thief.announce(siege.person(2), &epoch);
         siege.pass(MOMENT / 2, &mut [&mut thief]);
     }
@@ -74,11 +74,12 @@ fn a_removed_member_cannot_rejoin() {
     let mut siege = Siege::start(4, 4);
     let mut thief = siege.expel(3);
     let before = siege.epoch(0, siege.id);
-    let stamp = Stamp { group: codec::prefix(&siege.id.0), serial: 1 };
-    let ticket = thief.forger.mls.package(Some(stamp)).package;
+    let (leaf, epoch) = (thief.forger.leaf_at(1), siege.head(0).tag());
+    thief.intruder.hold(leaf.clone(), thief.forger.secret.clone());
+    thief.forger.leaf = leaf.clone();
     for peer in siege.people(0..3) {
-        thief.push(peer, Item::Ticket(ticket.clone(), None));
-        thief.push(peer, Item::Ticket(ticket.clone(), Some(peer)));
+        thief.push(peer, Item::Leaf(leaf.clone()));
+        thief.talk(peer, Talk::AskProof(epoch, thief.forger.asker()));
     }
     siege.pass(SETTLE, &mut [&mut thief]);
 
@@ -124,7 +125,7 @@ fn a_puppet_invited_through_a_member_who_has_not_heard_is_overturned() {
     siege.remove(0, id, 3);
     let (identity, person): (Identity, _) = (puppet.forger.identity.clone(), puppet.forger.id());
     let join = thief.forger.invite(&identity, 0);
-    thief.push(siege.person(2), Item::Update(join, vec![puppet.forger.mls.package(None).package]));
+    thief.push(siege.person(2), Item::Update(join));
     siege.endure(SETTLE, &mut thief, |_| (), |siege| siege.head(2).epoch.roster.lists(person));
 
     siege.heal();
@@ -180,7 +181,7 @@ fn someone_who_leaves_cannot_vouch_for_its_own_future_messages() {
     let seen = vec![thief.forger.envelope(&epoch, u32::MAX).number];
     let leave = Action::Remove { person, generation: 0, seen, requests: Vec::new() };
     let leave = thief.forger.update(leave);
-    thief.push(victim, Item::Update(leave, Vec::new()));
+    thief.push(victim, Item::Update(leave));
     siege.pass(SETTLE, &mut [&mut thief]);
     assert!((0..3).all(|node| !siege.is_seated(node, person)));
 
@@ -192,26 +193,22 @@ fn someone_who_leaves_cannot_vouch_for_its_own_future_messages() {
 }
 
 #[test]
-fn a_removed_member_cannot_hold_up_the_rekeying_with_false_key_packages() {
-    let mut siege = Siege::start(4, 5);
-    let (id, absent) = (siege.id, siege.person(4));
-    siege.inflict(4, NodeFault::Kill);
-    let mut card = Card::from_text(&siege.card(4)).unwrap();
-    let mut package = card.package.take().unwrap();
-    *package.last_mut().unwrap() ^= 1;
-    siege.command(0, |node, now| node.add(now, id, &[card.to_text()]));
-    siege.run_for(MOMENT);
+fn a_removed_member_cannot_hold_up_the_rekeying_with_false_leaves() {
+    let mut siege = Siege::start(4, 4);
     let (mut thief, peers) = (siege.turn(3), siege.people(0..3));
-    let by_a_member = thief.forger.offer().updates.pop().unwrap();
+    let mut serial = 0;
     let mut poison = |thief: &mut Enemy| {
-        for &peer in &peers {
-            thief.push(peer, Item::Update(by_a_member.clone(), vec![package.clone()]));
+        serial += 1;
+        for (&peer, &person) in peers.iter().zip(peers.iter().cycle().skip(serial as usize % 3)) {
+            let leaf = Leaf { person, serial, ..(**thief.forger.leaf).clone() };
+            thief.push(peer, Item::Leaf(Signed::new(&thief.forger.identity, leaf).into()));
         }
     };
+    let before = siege.epoch(0, siege.id);
     siege.suffer(MOMENT, &mut thief, &mut poison);
 
+    assert_eq!(siege.epoch(0, siege.id), before);
     siege.outlast(0..3, &mut thief, &mut poison);
-    assert!(siege.is_seated(0, absent));
 }
 
 #[test]
@@ -259,7 +256,7 @@ fn a_removed_member_who_offers_a_route_and_drops_all_does_not_cut_two_members_of
 }
 
 #[test]
-fn a_removed_member_who_is_a_route_sees_notices_and_commits_and_gets_no_key_from_them() {
+fn a_removed_member_who_is_a_route_sees_commits_and_gets_no_key_from_them() {
     let mut siege = Siege::start(5, 5);
     let (mut thief, id, people) = (siege.turn(4), siege.id, siege.people(0..2));
     let (absent, mut keys) = (siege.person(2), Vec::new());
@@ -270,7 +267,6 @@ fn a_removed_member_who_is_a_route_sees_notices_and_commits_and_gets_no_key_from
     };
     siege.send(0, id, "to learn that node 2 is absent");
     siege.suffer(SETTLE, &mut thief, &mut offer);
-    // A removal's notice carries the new key to members, and so does a young epoch's message.
     for removed in [Some(4), Some(3), None] {
         match removed {
             Some(node) => siege.remove(0, id, node),
@@ -281,16 +277,8 @@ fn a_removed_member_who_is_a_route_sees_notices_and_commits_and_gets_no_key_from
         keys.push(siege.key(0));
     }
 
-    let (overheard, Forger { mls, head, .. }) = (thief.overheard(), &thief.forger);
-    let commits = overheard.iter().filter_map(|item| match item {
-        Item::Body(_, BodyKind::Commit, commit) => Some(commit),
-        _ => None,
-    });
-    assert!(overheard.iter().any(|item| matches!(item, Item::Notice(..))));
-    assert!(commits.clone().count() >= 3, "{}", commits.count());
-    for commit in commits {
-        assert!(people.iter().all(|&by| mls.process(id, &head.state, by, commit, &[]).is_none()));
-    }
+    let commits = thief.overheard().iter().filter(|item| matches!(item, Item::Commit(_))).count();
+    assert!(commits >= 3, "{commits}");
     assert!(!keys.iter().any(|key| thief.intruder.has_heard_key(key)));
     let member = siege.group(0, id).unwrap().members.into_iter().find(|it| it.id == absent);
     assert!(member.unwrap().in_reach, "the absent member was not made to show as in reach");
@@ -319,16 +307,15 @@ fn someone_who_is_out_takes_a_removed_members_invitation_and_gives_it_no_key_of_
     let ask = |thief: &mut Enemy| {
         for epoch in [before.tag(), between.tag()] {
             let wants = vec![Want { epoch, held: Vec::new() }];
-            thief.talk(guest, Talk::AskProof(epoch, Basis::Nothing));
-            thief.talk(guest, Talk::AskBacklog(wants, Basis::Nothing));
+            thief.talk(guest, Talk::AskProof(epoch, thief.forger.asker()));
+            thief.talk(guest, Talk::AskBacklog(wants, thief.forger.asker()));
         }
         thief.listen();
     };
     siege.suffer(SETTLE, &mut thief, ask);
     siege.heal();
     siege.suffer(SETTLE, &mut thief, ask);
-    let is_proof =
-        |talk: &Talk| matches!(talk, Talk::Proof(it) if it.header.id() == between.epoch.id);
+    let is_proof = |talk: &Talk| matches!(talk, Talk::Proof(_, Some(it)) if it.header.id() == between.epoch.id);
     assert!(thief.was_told(is_proof), "it was not answered as a member is");
     assert!(
         thief.was_told(|talk| matches!(talk, Talk::Backlog(_))),

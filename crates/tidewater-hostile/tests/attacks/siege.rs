@@ -9,10 +9,11 @@ use std::{
 use tidewater_core::{
     GroupId, Identity, Instant, PersonId,
     api::{EpochEntry, Happening, Message, Standing},
-    codec::Bytes,
+    epochs::{
+        key::ReadKey,
+        leaf::{LeafSecret, SignedLeaf},
+    },
     forensics,
-    identity::Card,
-    mls::ReadKey,
     wire::{Duty, Frame, Item, Talk},
 };
 use tidewater_drill::{
@@ -36,8 +37,6 @@ pub struct Enemy {
     pub address: SocketAddr,
     /// The nodes that it hears and that hear it.
     pub reaches: NodeSet,
-    /// Whether it has only the sessions that it has, and can begin no more.
-    pub is_deaf_to_handshakes: bool,
 }
 
 impl Enemy {
@@ -49,11 +48,9 @@ impl Enemy {
         self.intruder.say(to, &self.forger.push(item, Duty::None, None));
     }
 
-    /// Pushes an epoch's notice, key and bodies, and claims to be in it.
+    /// Pushes an epoch's commit and key, and claims to be in it.
     pub fn announce(&mut self, to: PersonId, epoch: &Forged) {
-        for item in epoch.items() {
-            self.intruder.say(to, &self.forger.push(item, Duty::None, Some(epoch.key())));
-        }
+        self.intruder.say(to, &self.forger.push(epoch.item(), Duty::None, epoch.seal(to)));
         let mut hello = self.forger.hello();
         hello.head = Some(epoch.tag());
         self.talk(to, Talk::Hello(hello));
@@ -72,7 +69,7 @@ impl Enemy {
     pub fn listen(&mut self) -> Vec<(PersonId, Talk)> {
         let talks = self.talks();
         for (peer, _) in talks.iter().filter(|(_, talk)| matches!(talk, Talk::AskLedger(..))) {
-            self.talk(*peer, Talk::Ledger(self.forger.offer(), Vec::new()));
+            self.talk(*peer, Talk::Ledger(self.forger.offer()));
         }
         talks
     }
@@ -216,8 +213,7 @@ impl Siege {
 
     /// The epoch that a node is in, and its secrets, read from its disk.
     pub fn head(&self, node: NodeIndex) -> Forged {
-        let (epoch, state) = forensics::head(self.disk(node), self.id).expect("it has an epoch");
-        Forged { epoch: epoch.into(), state, bodies: Vec::new() }
+        Forged::stolen(self.disk(node), self.id)
     }
 
     /// That epoch's read key.
@@ -225,9 +221,9 @@ impl Siege {
         self.head(node).key().clone()
     }
 
-    /// The key package on a node's card.
-    pub fn package(&self, node: NodeIndex) -> Bytes {
-        Card::from_text(&self.card(node)).ok().and_then(|card| card.package).expect("a full card")
+    /// A node's leaf and its secret.
+    pub fn leaf(&self, node: NodeIndex) -> (SignedLeaf, LeafSecret) {
+        forensics::own_leaf(self.disk(node), self.id).expect("it has a leaf")
     }
 
     /// The epochs that a node has entered.
@@ -247,24 +243,17 @@ impl Siege {
         let mut intruder = Intruder::new(identity.clone());
         (0..self.nodes).for_each(|node| intruder.locate(self.person(node), self.address(node)));
         let forger = Forger::new(identity, self.disk(disk_of), self.id);
-        Enemy {
-            intruder,
-            forger,
-            address,
-            reaches: (0..self.nodes).into(),
-            is_deaf_to_handshakes: false,
-        }
+        intruder.hold(forger.leaf.clone(), forger.secret.clone());
+        Enemy { intruder, forger, address, reaches: (0..self.nodes).into() }
     }
 
     fn step(&mut self, enemies: &mut [&mut Enemy]) {
         self.script.run_for(STEP);
         let (now, tapped) = (Instant(self.now()), self.take_tapped());
         for enemy in enemies {
-            let Enemy { intruder, address, reaches, is_deaf_to_handshakes, .. } = &mut **enemy;
+            let Enemy { intruder, address, reaches, .. } = &mut **enemy;
             for datagram in tapped.iter().filter(|d| d.to == *address && reaches.contains(d.from)) {
-                if !(*is_deaf_to_handshakes && matches!(datagram.bytes[0], 1 | 2)) {
-                    intruder.receive(now, self.address(datagram.from), &datagram.bytes);
-                }
+                intruder.receive(now, self.address(datagram.from), &datagram.bytes);
             }
             while let Some(transmit) = intruder.poll_transmit(now) {
                 if let Some(node) = reaches.iter().find(|&node| self.address(node) == transmit.to) {

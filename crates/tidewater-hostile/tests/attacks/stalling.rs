@@ -1,35 +1,28 @@
 //! A member who tries to keep the others from committing, or to keep them at it.
 
 use tidewater_core::{
-    PersonId, codec,
+    PersonId,
     epochs::header::EpochTag,
-    mls::Stamp,
-    wire::{Hello, Item, Talk, Target},
+    wire::{Hello, Item, Talk},
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault};
 
 use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
 
 /// Mischief: speaks of a better head that does not exist. It says that it is in it for `claims`
-/// steps of every ten, and that it is on its way there for `hints` more.
-pub fn rumour(peers: Vec<PersonId>, (claims, hints): (u32, u32)) -> impl FnMut(&mut Enemy) {
-    let (head, mut steps) = (EpochTag { height: 1000, hash: [1; 12] }, 0);
+/// steps of every ten.
+pub fn rumour(peers: Vec<PersonId>, claims: u32) -> impl FnMut(&mut Enemy) {
+    let (head, mut steps) = (EpochTag { height: 1000, hash: [1; 20] }, 0);
     move |culprit| {
         let honest = culprit.forger.hello();
-        let hello = match steps % 10 {
-            step if step < claims => Hello { head: Some(head), ..honest },
-            step if step < claims + hints => {
-                Hello { target: Some(Target { head, life_ms: u16::MAX }), ..honest }
-            }
-            _ => honest,
-        };
+        let hello = if steps % 10 < claims { Hello { head: Some(head), ..honest } } else { honest };
         peers.iter().for_each(|&peer| culprit.talk(peer, Talk::Hello(hello.clone())));
         steps += 1;
     }
 }
 
-/// Steadily at second hand and at first, by turns, and with pauses too short to commit in.
-const RHYTHMS: [(u32, u32); 4] = [(0, 10), (10, 0), (5, 5), (4, 4)];
+/// Steadily, and with pauses too short to commit in.
+const RHYTHMS: [u32; 3] = [10, 8, 5];
 
 #[test]
 fn word_of_a_head_that_does_not_exist_holds_up_no_removal() {
@@ -62,21 +55,20 @@ fn word_of_a_head_that_does_not_exist_keeps_no_member_from_rejoining() {
     }
 }
 
-/// Mischief: asks three members for a new leaf at every step, alone or with everyone.
+/// Mischief: tells three members of a refresh at every step.
 fn pester(peers: Vec<PersonId>) -> impl FnMut(&mut Enemy) {
     let mut serial = 0;
     move |culprit| {
         serial += 1;
-        let stamp = Stamp { group: codec::prefix(&culprit.forger.group.0), serial };
-        let ticket = culprit.forger.mls.package(Some(stamp)).package;
+        let leaf = culprit.forger.leaf_at(serial);
         for &peer in peers.iter().cycle().skip(3 * serial as usize % peers.len()).take(3) {
-            culprit.push(peer, Item::Ticket(ticket.clone(), (serial % 2 == 0).then_some(peer)));
+            culprit.push(peer, Item::Leaf(leaf.clone()));
         }
     }
 }
 
 #[test]
-fn a_flood_of_tickets_is_held_back_and_named_and_stops_neither_talk_nor_a_rejoin_nor_a_removal() {
+fn a_flood_of_refreshes_is_held_back_and_named_and_stops_neither_talk_nor_a_rejoin_nor_a_removal() {
     for honest in [3 as NodeIndex, 31] {
         let mut siege = Siege::start(honest + 1, honest + 1);
         let (mut culprit, id) = (siege.turn(honest), siege.id);
@@ -84,7 +76,7 @@ fn a_flood_of_tickets_is_held_back_and_named_and_stops_neither_talk_nor_a_rejoin
         let height = |siege: &Siege| siege.epoch(0, id).unwrap().id.height;
         siege.suffer(SETTLE, &mut culprit, &mut flood);
         let before = height(&siege);
-        assert!(before > 1, "no ticket was granted");
+        assert!(before > 1, "no refresh was committed");
 
         siege.send(0, id, "meanwhile");
         siege.endure(2 * MOMENT, &mut culprit, &mut flood, |it| it.inbox(1, id) == ["meanwhile"]);

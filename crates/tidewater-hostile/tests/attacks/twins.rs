@@ -84,7 +84,7 @@ fn two_messages_under_one_number_name_their_sender_to_everyone() {
 fn twins_under_two_epochs_are_noticed() {
     let mut siege = Siege::start(4, 4);
     let mut culprit = siege.turn(3);
-    let (first, second) = (culprit.forger.head.clone(), culprit.forger.commit(&[], &[]));
+    let (first, second) = (culprit.forger.head.clone(), culprit.forger.commit());
     siege.people(0..3).into_iter().for_each(|peer| culprit.announce(peer, &second));
     for (node, epoch, text) in [(0, &first, "go north"), (1, &second, "go south")] {
         // The same words under both come first, as if they had been sealed again.
@@ -105,7 +105,7 @@ fn a_text_for_some_and_noise_for_others_is_noticed() {
     let mut culprit = siege.turn(3);
     tell(&siege, &mut culprit, 0, 1, "go north");
     let mut under = culprit.forger.head.clone();
-    under.state = culprit.forger.invent(0, []).state;
+    under.key = culprit.forger.invent(0, []).key;
     culprit.push(siege.person(1), Item::Message(culprit.forger.message(&under, 1, "")));
     await_exposure(&mut siege, 0..3, &mut culprit, |_| ());
 
@@ -195,7 +195,7 @@ fn twins_under_epochs_that_each_list_one_reader_are_marked_as_not_sent_to_the_re
         let readers = [siege.person(node), PersonId([8; 32]), PersonId([9; 32])];
         let epoch = culprit.forger.invent(0, readers);
         let message = culprit.forger.message(&epoch, 1, text);
-        culprit.talk(readers[0], Talk::Backlog(epoch.backlog(vec![message])));
+        culprit.talk(readers[0], Talk::Backlog(epoch.backlog(readers[0], vec![message])));
         tell(&siege, &mut culprit, node, 2, "for all");
     }
     siege.pass(SETTLE, &mut [&mut culprit]);
@@ -238,7 +238,8 @@ fn nobody_can_be_framed_with_a_twin_that_they_did_not_sign() {
     envelope.number = real.envelope.number;
     let own = culprit.forger.seal(&culprit.forger.head, envelope, "fall back");
     for peer in siege.people(0..3) {
-        let backlog = culprit.forger.head.backlog(vec![forged.clone(), own.clone(), real.clone()]);
+        let backlog =
+            culprit.forger.head.backlog(peer, vec![forged.clone(), own.clone(), real.clone()]);
         culprit.talk(peer, Talk::Backlog(backlog));
     }
     siege.pass(SETTLE, &mut [&mut culprit]);

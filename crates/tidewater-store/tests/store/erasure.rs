@@ -110,7 +110,7 @@ fn the_key_of_an_epoch_that_a_node_has_left_goes_from_all_files() {
         let mark = node.begin_sync();
         store.commit().wait().unwrap();
         node.synced(now, mark);
-        codec::encode(&forensics::head(&*store.disk(), group).unwrap().1.read_key)
+        codec::encode(&forensics::head(&*store.disk(), group).unwrap().1)
     };
     let is_found =
         |key: &[u8]| plaintexts(dir.path()).any(|file| file.windows(key.len()).any(|at| at == key));

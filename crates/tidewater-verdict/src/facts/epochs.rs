@@ -1,9 +1,6 @@
 //! A group's epochs, and each node's way through them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use super::{Life, Moment};
 use crate::history::{Epoch, EpochId, Id, Micros, Node, Standing, Via};
@@ -51,8 +48,6 @@ pub struct EpochFacts {
 pub struct Epochs {
     /// The first account of each.
     known: BTreeMap<EpochId, EpochFacts>,
-    /// Those that someone entered. The others are stopgaps, which only messages name.
-    entered: BTreeSet<EpochId>,
     /// Later accounts that differ from the first in roster or key.
     pub dissent: Vec<EpochFacts>,
     /// How many accounts there were.
@@ -64,9 +59,9 @@ impl Epochs {
         self.known.get(&id)
     }
 
-    /// Those that someone entered, lowest first.
+    /// All of them, lowest first.
     pub fn iter(&self) -> impl Iterator<Item = &EpochFacts> {
-        self.entered.iter().map(|id| &self.known[id])
+        self.known.values()
     }
 
     pub fn parent(&self, id: EpochId) -> Option<EpochId> {
@@ -104,6 +99,8 @@ pub struct View {
     pub standing: Option<Standing>,
     /// How it entered the epoch, if that is what began this view.
     pub via: Option<Via>,
+    /// The serial that the last epoch which it entered lists for its own leaf.
+    pub leaf_serial: u64,
     /// Whether that entry was read again from a restored log, and not made just now.
     pub replayed: bool,
 }
@@ -158,10 +155,9 @@ impl Log {
     ) {
         let kept = self.roster.iter().filter(|member| !entry.removed.contains(member));
         let roster = kept.chain(entry.added.iter().copied()).collect();
-        let Epoch { id, parent, author, key, via, .. } = *entry;
+        let Epoch { id, parent, author, key, via, leaf_serial, .. } = *entry;
         let account = EpochFacts { id, parent, author, key, roster, reporter: node, reported: now };
         self.roster = epochs.file(account);
-        epochs.entered.insert(id);
         let standing = match self.view_at(now.at).standing {
             None | Some(Standing::Joining) => Some(Standing::Member),
             other => other,
@@ -171,13 +167,20 @@ impl Log {
             epoch: Some(id),
             standing,
             via: Some(via),
+            leaf_serial,
             replayed,
         });
     }
 
     pub fn stand(&mut self, at: Micros, standing: Standing) {
-        let epoch = self.view_at(at).epoch;
-        self.views.push(View { since: at, epoch, standing: Some(standing), ..View::default() });
+        let View { epoch, leaf_serial, .. } = self.view_at(at);
+        self.views.push(View {
+            since: at,
+            epoch,
+            standing: Some(standing),
+            leaf_serial,
+            ..View::default()
+        });
     }
 
     pub fn forget(&mut self, at: Micros) {

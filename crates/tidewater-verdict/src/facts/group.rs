@@ -4,10 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 
-use super::{
-    Life, Log, MessageFacts, Moment, Roster, UpdateFacts, View, Word,
-    epochs::{EpochFacts, Epochs},
-};
+use super::{Life, Log, MessageFacts, Moment, Roster, UpdateFacts, View, Word, epochs::Epochs};
 use crate::history::{
     Attack, Call, Command, Event, Happening, Id, Micros, Node, Outcome, SeatState, Snapshot, Text,
     UpdateKind,
@@ -18,8 +15,6 @@ pub struct GroupFacts {
     pub name: String,
     pub first_members: Roster,
     pub epochs: Epochs,
-    /// Each account of a stopgap, with the roster of the epoch that its reporter last entered.
-    pub stopgaps: Vec<(EpochFacts, Roster)>,
     pub logs: BTreeMap<Node, Log>,
     pub messages: Vec<MessageFacts>,
     pub updates: Vec<UpdateFacts>,
@@ -217,14 +212,6 @@ impl GroupFacts {
                     replayed,
                     &mut self.epochs,
                 );
-            }
-            Happening::Stopgap { id, author, key, ref roster } => {
-                let (parent, roster) = (None, roster.iter().copied().collect());
-                let (reporter, reported) = (node, now);
-                let account = EpochFacts { id, parent, author, key, roster, reporter, reported };
-                let last_entered = self.logs.entry(node).or_default().roster.clone();
-                self.epochs.file(account.clone());
-                self.stopgaps.push((account, last_entered));
             }
             Happening::Seat { person, generation, state, by } => {
                 let report =

@@ -217,7 +217,6 @@ fn highest_node(entry: &Entry) -> Option<Node> {
             | Happening::Accepted(message) => Some(message.sender),
             Happening::Delivery { holders, .. } => holders.iter().copied().max(),
             Happening::Epoch(epoch) => epoch.added.iter().copied().max(),
-            Happening::Stopgap { roster, .. } => roster.iter().copied().max(),
             Happening::Seat { person, .. } => Some(*person),
             Happening::Update { kind: UpdateKind::Join(person), .. } => Some(*person),
             Happening::Update { .. } | Happening::Standing(_) => None,

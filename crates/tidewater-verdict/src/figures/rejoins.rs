@@ -56,19 +56,14 @@ impl Rejoins {
         }
 
         let views = case.group.views_from(node, started).iter();
+        let entries =
+            views.filter(|view| !view.replayed && (started..=caught_up).contains(&view.since));
+        // Each entry is one step, which takes in one commit.
         let processed =
-            views.filter(|view| !view.replayed && (started..=caught_up).contains(&view.since)).map(
-                |view| {
-                    if let Some(Via::Processed(commits)) = view.via {
-                        u64::from(commits)
-                    } else {
-                        0
-                    }
-                },
-            );
+            entries.filter(|view| matches!(view.via, Some(Via::Followed | Via::Joined)));
         self.ms.add(millis(back - started));
         self.epochs_behind.add(goal.0.saturating_sub(last_height(case, node, started)) as f64);
-        self.commits_processed.add(processed.sum::<u64>() as f64);
+        self.commits_processed.add(processed.count() as f64);
         self.without_probe += u64::from(probe.is_none());
         Some(())
     }

@@ -62,17 +62,6 @@ pub enum Happening {
     },
     /// The node entered an epoch.
     Epoch(Epoch),
-    /// The node is about to seal under an epoch that no commit began, and that nobody enters.
-    Stopgap {
-        /// The epoch.
-        id: EpochId,
-        /// Who made it.
-        author: Node,
-        /// The fingerprint of the read key that the node holds.
-        key: Id,
-        /// Its members.
-        roster: Vec<Node>,
-    },
     /// The node's ledger changed someone's seat.
     Seat {
         /// Whose seat.
@@ -124,6 +113,8 @@ pub struct Epoch {
     pub author: Node,
     /// The fingerprint of the read key that the node holds.
     pub key: Id,
+    /// The serial that the epoch lists for the node's leaf, which each refresh raises.
+    pub leaf_serial: u64,
     /// How the node got in.
     pub via: Via,
     /// Whom the roster lists that the one in the log's previous such event did not.
@@ -138,10 +129,10 @@ pub struct Epoch {
 pub enum Via {
     /// The node made the commit.
     Committed,
-    /// It processed this many commits.
-    Processed(u32),
-    /// It opened a Welcome.
-    Welcomed,
+    /// It moved there from another epoch.
+    Followed,
+    /// It was in none.
+    Joined,
 }
 
 /// The states of a message at its sender.

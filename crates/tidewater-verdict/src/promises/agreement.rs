@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Clause, Findings, Promise};
 use crate::{
     case::{Camp, Case},
-    facts::{EpochFacts, Moment, Roster, SeatReport, UpdateFacts},
+    facts::{Moment, Roster, UpdateFacts},
     history::{EpochId, Id, Node, SeatState, UpdateKind, UpdateState},
 };
 
@@ -21,7 +21,6 @@ pub fn check(case: &Case, findings: &mut Findings) {
         let roster = snapshot.roster.iter().copied().collect();
         compare(case, snapshot.node, *moment, (epoch, key, &roster), findings);
     }
-    check_stopgaps(case, findings);
 
     let camps = case.camps(case.end);
     let reach = case.reach.at(case.end);
@@ -63,48 +62,6 @@ fn compare(
         );
         findings.broke(Clause::TwoKeys, &nodes, detail);
     }
-}
-
-/// No later roster follows from a stopgap's, so a wrong one would show nowhere else: whoever it
-/// left out would just be owed nothing, and a stranger whom it listed would read unnoticed.
-fn check_stopgaps(case: &Case, findings: &mut Findings) {
-    let group = case.group;
-    findings.checked(Promise::Agreement, group.stopgaps.len());
-    for (stopgap, last_entered) in &group.stopgaps {
-        let (node, roster) = (stopgap.reporter, &stopgap.roster);
-        let lacking = last_entered.iter().filter(|&person| !roster.lists(person));
-        let lacking = lacking.filter(|&person| has_kept_seat(case, person, stopgap));
-        let strangers = roster.iter().filter(|&person| is_stranger(case, person, stopgap));
-        let lacking = lacking.map(|person| ("lacks", person));
-        for (fault, person) in lacking.chain(strangers.map(|person| ("lists", person))) {
-            let (id, at) = (stopgap.id, case.place(stopgap.reported));
-            let detail = format_args!("node {node}'s stopgap {id} at {at} {fault} node {person}");
-            findings.broke(Clause::WrongRoster, &[node, person], detail);
-        }
-    }
-}
-
-/// Whether a person stands in the ledger of a stopgap's sender. The ledger that a late joiner or a
-/// new life starts from gives no reports, so there any node's word of an ending may be in it.
-fn has_kept_seat(case: &Case, person: Node, stopgap: &EpochFacts) -> bool {
-    let (sender, now) = (stopgap.reporter, stopgap.reported);
-    let life = case.run.node(sender).life_at(now.at);
-    let mut so_far = case.group.reports_on(person).iter().filter(|report| report.said < now);
-    let stands = |report: &SeatReport| report.state == SeatState::Standing;
-    match so_far.clone().rfind(|report| (report.reporter, report.life) == (sender, life)) {
-        Some(own) => stands(own),
-        None => (life == 0 && case.group.first_members.lists(sender)) || so_far.all(stands),
-    }
-}
-
-/// Whether nobody had so much as asked to invite a person. An inviter can die before it reports.
-fn is_stranger(case: &Case, person: Node, stopgap: &EpochFacts) -> bool {
-    let (group, join) = (case.group, UpdateKind::Join(person));
-    let updates = group.updates.iter().filter(|update| update.kind == join);
-    let calls = group.unanswered.iter().filter(|call| call.update_kind() == Some(join));
-    let mut asked = updates.map(|update| update.started).chain(calls.map(|call| call.made));
-    let by = stopgap.reported.at + case.run.tolerance_us();
-    !group.first_members.lists(person) && !asked.any(|moment| moment.at <= by)
 }
 
 /// How sure the history is that an update took effect.

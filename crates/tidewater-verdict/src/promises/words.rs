@@ -8,7 +8,7 @@ use super::{Clause, Findings, Promise};
 use crate::{
     case::{Camp, Case},
     facts::{EpochFacts, Moment, SeatReport, UpdateFacts, Word},
-    history::{EpochId, Micros, Node, Refusal, SeatState, UpdateKind, UpdateState, Via},
+    history::{EpochId, Micros, Node, Refusal, SeatState, UpdateKind, UpdateState},
     limits::{MAX_MEMBERS, SETTLE_US},
 };
 
@@ -49,10 +49,8 @@ fn require(holds: bool, otherwise: &'static str) -> Truth {
 }
 
 fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
-    let is_named = |(stopgap, _): &(EpochFacts, _)| Some(stopgap.id) == word.epoch;
-    require(!case.group.stopgaps.iter().any(is_named), "a stopgap carries out no update")?;
     let Some((person, generation)) = case.seats.named_by(update) else {
-        return is_refreshed(case, update, word);
+        return is_refreshed(case, update);
     };
     let lists = |epoch: &EpochFacts| epoch.roster.lists(person);
     let mut since = case.group.epochs.iter().filter(|epoch| epoch.reported > update.started);
@@ -184,23 +182,18 @@ fn had_no_epoch(case: &Case, update: &UpdateFacts, word: &Word) -> bool {
     lacked(word.said.at) || lacked(word.said.at + case.run.tolerance_us())
 }
 
-/// A refresh takes a new epoch, and counts only on the branch that its starter ended on.
-fn is_refreshed(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
-    let epochs = &case.group.epochs;
+/// A refresh counts only if the epoch that its starter ended in lists a newer leaf for it.
+fn is_refreshed(case: &Case, update: &UpdateFacts) -> Truth {
     let views = case.group.views_from(update.starter, update.started.at);
-    let mut entries = views.iter().filter(|view| view.since >= update.started.at);
-    require(entries.clone().any(|view| view.via.is_some()), "it has entered no epoch since")?;
-    let Some(last) = case.group.view(update.starter, case.end).claim() else { return Ok(()) };
-    let kept = |epoch| {
-        let mut branch = epochs.branch(last);
-        let unknown = branch.any(|id| id > epoch && epochs.get(id).is_none());
-        unknown || epochs.descends(last, epoch)
-    };
-    // A commit of its own or a Welcome replaces a member's key as well.
-    let rekeyed = entries.any(|view| {
-        matches!(view.via, Some(Via::Committed | Via::Welcomed)) && view.epoch.is_some_and(kept)
-    });
-    require(rekeyed || word.epoch.is_some_and(kept), "that epoch lost")
+    let mut entries =
+        views.iter().filter(|view| view.via.is_some() && view.since >= update.started.at);
+    let old = case.group.view(update.starter, update.started.at.saturating_sub(1)).leaf_serial;
+    require(
+        entries.any(|view| view.leaf_serial > old),
+        "it has entered no epoch with a newer leaf",
+    )?;
+    let last = case.group.view(update.starter, case.end);
+    require(last.claim().is_none() || last.leaf_serial > old, "the final epoch has no newer leaf")
 }
 
 fn is_refused(case: &Case, update: &UpdateFacts, word: &Word, reason: Refusal) -> Truth {

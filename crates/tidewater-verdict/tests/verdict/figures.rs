@@ -94,10 +94,11 @@ fn a_heal_settles_once_the_losers_update_is_applied_again() {
     story.enter(&[0], winner);
     story.say(refresh, UpdateState::Pending);
     story.wait(100);
-    let again = story.commit(0, &MEMBERS);
+    let again = story.commit(1, &MEMBERS);
+    story.enter_with(0, again, |entry| entry.leaf_serial = 1);
     story.say(refresh, UpdateState::Applied);
     story.wait(50);
-    story.enter(&[1, 2, 3], again);
+    story.enter(&[2, 3], again);
     let report = story.holds();
     let heals: Vec<_> = report.heals.iter().map(|h| (h.at_s, h.settle_ms, h.commits)).collect();
     assert_eq!(heals, [(1.0, Some(250.0), 1), (1.251, Some(0.0), 0)]);
@@ -130,14 +131,14 @@ fn a_rejoin_ends_when_the_node_has_caught_up_and_been_heard() {
     let text = story.text();
     let probe = story.start(3, Command::Probe(text));
     story.wait(200);
-    story.enter_with(2, story.epoch(0), |entry| entry.via = Via::Welcomed);
-    story.enter_with(3, story.epoch(0), |entry| entry.via = Via::Processed(5));
+    story.enter_with(2, story.epoch(0), |entry| entry.via = Via::Joined);
+    story.enter(&[3], story.epoch(0));
     story.wait(100);
     story.deliver(probe, &[0, 1, 2]);
     let report = story.holds();
     assert_eq!(summary(report.rejoin_ms), (2, 200.0, 300.0));
     assert_eq!(summary(report.rejoin_epochs_behind), (2, 5.0, 5.0));
-    assert_eq!(summary(report.rejoin_commits_processed), (2, 0.0, 5.0));
+    assert_eq!(summary(report.rejoin_commits_processed), (2, 1.0, 1.0));
     assert_eq!(report.diagnostics.rejoins_without_probe, 1);
 }
 

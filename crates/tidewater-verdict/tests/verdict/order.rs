@@ -98,19 +98,18 @@ fn an_update_that_changed_nothing_was_not_applied() {
 }
 
 #[test]
-fn a_refresh_counts_only_on_the_winning_branch() {
-    for proposed_again in [false, true] {
+fn a_refresh_counts_only_if_the_final_epoch_lists_a_newer_leaf() {
+    for (serial_on_loser, serial_on_winner) in [(0, 0), (7, 0), (7, 7), (0, 7)] {
         let mut story = Story::new();
         let refresh = story.start(0, Command::Refresh);
-        story.commit(0, &MEMBERS);
-        story.say(refresh, UpdateState::Applied);
+        let loser = story.commit(2, &MEMBERS);
+        story.enter_with(0, loser, |entry| entry.leaf_serial = serial_on_loser);
         story.commit(1, &MEMBERS);
         let winner = story.commit(1, &MEMBERS);
-        story.enter(&[0, 2, 3], winner);
-        if proposed_again {
-            story.say(refresh, UpdateState::Applied);
-        }
-        story.breaks(if proposed_again { &[] } else { &[Clause::UntrueWord] });
+        story.enter(&[2, 3], winner);
+        story.enter_with(0, winner, |entry| entry.leaf_serial = serial_on_winner);
+        story.say(refresh, UpdateState::Applied);
+        story.breaks(if serial_on_winner > 0 { &[] } else { &[Clause::UntrueWord] });
     }
 }
 
@@ -271,18 +270,4 @@ fn a_destroyed_side_does_not_make_a_word_true_once_its_starter_has_reached_the_o
         story.cut(&[0, 1], &[3]);
         story.breaks(broken);
     }
-}
-
-#[test]
-fn a_stopgap_carries_out_no_update() {
-    let mut story = Story::new();
-    let (join, id) = (story.start(0, Command::Join(4)), EpochId(9, Id(9)));
-    story.seat(&MEMBERS, (4, 0), SeatState::Standing, 0);
-    let roster = vec![0, 1, 2, 3, 4];
-    story.tell(0, Happening::Stopgap { id, author: 0, key: Id(9), roster: roster.clone() });
-    let (kind, state) = (UpdateKind::Join(4), UpdateState::Applied);
-    story.tell(0, Happening::Update { id: join.id, kind, state, epoch: Some(id) });
-    let epoch = story.commit(0, &roster);
-    story.enter(&[1, 2, 3, 4], epoch);
-    story.breaks(&[Clause::UntrueWord]);
 }

@@ -60,66 +60,6 @@ fn a_later_message_may_not_be_sealed_under_an_epoch_that_lists_the_removed_membe
     story.breaks(LEAK);
 }
 
-/// Has node 1 send under a stopgap for this roster, after node 3's removal.
-fn send_under_stopgap(roster: &[Node], readers: &[Node]) -> Story {
-    let mut story = Story::new();
-    story.remove(0, 3, &[1, 2]);
-    let (id, roster) = (EpochId(9, Id(9)), roster.to_vec());
-    story.tell(1, Happening::Stopgap { id, author: 1, key: Id(9), roster });
-    let message = Started { epoch: Some(id), ..story.accept(1) };
-    story.report(message, DeliveryState::Sent, &[]);
-    story.deliver(message, readers);
-    story
-}
-
-#[test]
-fn a_stopgap_is_held_to_what_any_epoch_is() {
-    send_under_stopgap(&[0, 1, 2], &[0, 2]).holds();
-    send_under_stopgap(&[0, 1, 2, 3], &[0, 2, 3]).breaks(LEAK);
-    send_under_stopgap(&[0, 1, 2], &[0, 2, 3]).breaks(&[Clause::ShownToRemoved]);
-}
-
-#[test]
-fn a_stopgap_may_not_leave_out_a_member() {
-    let mut story = Story::new();
-    story.remove(0, 3, &[1, 2]);
-    let (id, roster) = (EpochId(9, Id(9)), vec![0, 1]);
-    story.tell(1, Happening::Stopgap { id, author: 1, key: Id(9), roster });
-    story.breaks(&[Clause::WrongRoster]);
-}
-
-#[test]
-fn a_stopgap_may_leave_out_only_those_whose_seat_its_sender_knows_to_be_lost() {
-    let (id, roster) = (EpochId(9, Id(9)), vec![0, 1, 2]);
-    for is_back in [false, true] {
-        let mut story = Story::new();
-        story.remove(0, 3, if is_back { &[1, 2] } else { &[2] });
-        if is_back {
-            story.join(0, (3, 1), &[1, 2, 3]);
-        }
-        story.tell(1, Happening::Stopgap { id, author: 1, key: Id(9), roster: roster.clone() });
-        story.enter(&[1], story.epoch(0));
-        story.breaks(&[Clause::WrongRoster]);
-    }
-}
-
-#[test]
-fn a_new_lifes_stopgap_may_go_by_a_removal_that_was_in_its_first_ledger() {
-    let mut story = Story::new();
-    story.remove(0, 3, &[2]);
-    story.wipe(1);
-    story.enter(&[1], EpochId(0, Id(0)));
-    let (id, roster) = (EpochId(9, Id(9)), vec![0, 1, 2]);
-    story.tell(1, Happening::Stopgap { id, author: 0, key: Id(9), roster });
-    story.enter(&[1], story.epoch(0));
-    story.holds();
-}
-
-#[test]
-fn a_stopgap_may_not_list_a_stranger() {
-    send_under_stopgap(&[0, 1, 2, 5], &[0, 2, 5]).breaks(&[Clause::WrongRoster]);
-}
-
 #[test]
 fn a_message_counts_as_sent_when_it_is_sealed() {
     let mut story = Story::new();
@@ -298,8 +238,9 @@ fn a_later_message_may_not_be_under_a_key_that_the_removed_node_once_held() {
         let old_key = story.epoch(3).1;
         story.remove(0, 3, &[1, 2]);
         story.wipe(3);
-        let (id, key) = (EpochId(9, Id(9)), if reuses_the_key { old_key } else { Id(9) });
-        story.tell(1, Happening::Stopgap { id, author: 1, key, roster: vec![0, 1, 2] });
+        let id = story.draft(0, &[0, 1, 2]);
+        let key = if reuses_the_key { old_key } else { id.1 };
+        (0..3).for_each(|node| story.enter_with(node, id, |entry| entry.key = key));
         let message = Started { epoch: Some(id), ..story.accept(1) };
         story.deliver(message, &[0, 2]);
         story.breaks(if reuses_the_key { &[Clause::OpenedByRemoved] } else { &[] });

@@ -117,10 +117,16 @@ impl Story {
 
     /// Makes an epoch on top of the author's, and has the author enter it.
     pub fn commit(&mut self, author: Node, roster: &[Node]) -> EpochId {
+        let id = self.draft(author, roster);
+        self.enter(&[author], id);
+        id
+    }
+
+    /// The same, and nobody enters it yet.
+    pub fn draft(&mut self, author: Node, roster: &[Node]) -> EpochId {
         let parent = self.epoch(author);
         let id = EpochId(parent.0 + 1, Id(self.next()));
         self.epochs.insert(id, (Some(parent.1), roster.into()));
-        self.enter(&[author], id);
         id
     }
 
@@ -134,8 +140,9 @@ impl Story {
         let old = self.current.insert(node, id).map_or(vec![], |old| self.epochs[&old].1.clone());
         let added = roster.iter().copied().filter(|node| !old.contains(node)).collect();
         let removed = old.iter().copied().filter(|node| !roster.contains(node)).collect();
-        let via = Via::Processed(1);
-        let mut entry = Epoch { id, parent, author: 0, key: id.1, via, added, removed };
+        let via = Via::Followed;
+        let mut entry =
+            Epoch { id, parent, author: 0, key: id.1, leaf_serial: 0, via, added, removed };
         alter(&mut entry);
         self.tell(node, Happening::Epoch(entry));
     }

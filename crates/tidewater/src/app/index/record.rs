@@ -25,7 +25,6 @@ pub(super) fn events(db: &Connection, events: &[Event]) -> Result<()> {
             // Waiting for keys is a passing state, which the app shows while it lasts.
             Happening::Epoch(_)
             | Happening::Acknowledged(_)
-            | Happening::Stopgap(_)
             | Happening::Standing(Standing::Joining) => {}
             Happening::Standing(_)
             | Happening::Named(_)

@@ -5,7 +5,7 @@ use tidewater_core::{codec, forensics};
 use crate::{head, secs, settled};
 
 #[test]
-fn at_most_eight_old_states_are_held_and_none_after_fifteen_minutes() {
+fn at_most_eight_old_keys_are_held_and_none_after_fifteen_minutes() {
     let (mut mesh, group) = settled(4, 4);
     let mut keys = Vec::new();
     for round in 0..5 {
@@ -44,7 +44,7 @@ fn at_most_eight_old_states_are_held_and_none_after_fifteen_minutes() {
 }
 
 #[test]
-fn a_fork_is_still_resolved_once_its_parents_state_is_gone() {
+fn a_fork_is_still_resolved_once_its_parents_key_is_gone() {
     let (mut mesh, group) = settled(4, 4);
     mesh.partition([0..2, 2..4]);
     mesh.commit(0, group, 1);

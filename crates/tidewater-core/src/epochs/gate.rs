@@ -1,0 +1,28 @@
+//! The send gate.
+
+use super::{
+    header::Epoch,
+    leaf::{Serial, is_later},
+};
+use crate::{ids::PersonId, ledger::Ledger};
+
+/// Whether a node may seal under the epoch that it is in. As far as it knows:
+///
+/// - everyone whom the epoch lists must stand, or a rebase onto a branch that lacks a removal
+///   would let the removed member read on;
+/// - none of them may have refreshed since, by the serial of their `latest` leaf;
+/// - and none of the `awaited`, whom an earlier epoch of this node's listed, may stand and be
+///   left out. A committer chooses the ledger heads, and may choose stale ones.
+///
+/// A commit puts each of these right.
+pub fn is_open(
+    ledger: &Ledger,
+    epoch: &Epoch,
+    latest: impl Fn(PersonId) -> Serial,
+    mut awaited: impl Iterator<Item = PersonId>,
+) -> bool {
+    let stands = |person| ledger.seats().stands(person);
+    ledger.holds_all(&epoch.header.ledger)
+        && epoch.members().all(|(it, listed)| stands(it) && !is_later(latest(it), listed))
+        && awaited.all(|person| epoch.roster.lists(person) || !stands(person))
+}

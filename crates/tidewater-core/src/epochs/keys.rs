@@ -1,0 +1,490 @@
+//! One group's ledger, epochs and leaves together: learning an epoch, entering it, and committing.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use super::{
+    Local,
+    claims::Claims,
+    committer::{self, Committer, Facts, Turn},
+    door::SealedKey,
+    gate,
+    head::Head,
+    header::{self, Draft, Epoch, EpochTag, HEIGHT_LIMIT},
+    keyring::{Keyring, Known},
+    leaf::{Serial, SignedLeaf, is_later},
+    leaves::Leaves,
+    proof::{self, Asker, Commit, Missing, People, Proof, RosterCode},
+    roster::Roster,
+    winner,
+};
+use crate::{
+    api::Via,
+    codec,
+    ids::{GroupId, PersonId},
+    ledger::{
+        book::Book,
+        update::{Action, SignedUpdate},
+    },
+    rations::Source,
+    time::{Instant, earliest},
+    tuning,
+};
+
+/// What only the rest of a node can tell its epochs.
+pub(crate) struct Situation<'a> {
+    /// Whether it has heard enough of the group since its start to commit at all.
+    pub may_commit: bool,
+    /// Whether updates or leaves are being fetched.
+    pub is_fetching: bool,
+    /// Whether a message is waiting to be sealed.
+    pub has_message: bool,
+    /// Whether a member is known not to answer.
+    pub is_lost: &'a dyn Fn(PersonId) -> bool,
+}
+
+/// A better head that is claimed, and that this node can't enter yet.
+pub(crate) struct Want {
+    pub epoch: EpochTag,
+    /// What to ask for: the ledger, or else the proof.
+    pub lacks: Missing,
+    /// Whom to ask, one after another. Their answers go to [`Keys::learn_answer`].
+    pub holders: Vec<PersonId>,
+}
+
+/// What this node has to tell the whole group.
+#[derive(Default)]
+pub(crate) struct News {
+    /// Its commit. Each copy goes with [`Keys::seal_for`] its receiver.
+    pub commit: Option<Commit>,
+    /// The updates that it has started, unless the commit carries them.
+    pub updates: Vec<SignedUpdate>,
+    /// Likewise its new leaf.
+    pub leaf: Option<SignedLeaf>,
+}
+
+/// How an epoch differs from the ledger and the leaves.
+#[derive(Clone, Copy)]
+struct Difference {
+    epoch: EpochTag,
+    /// The digest of the ledger and the leaves.
+    against: [u8; 16],
+    /// Whether it lacks a join, a removal or a refresh.
+    lacks: bool,
+    /// Whether it lists a leaf that has yet to come. A commit made now would undo that refresh.
+    is_ahead: bool,
+}
+
+/// What a node knows of who belongs to a group and of its keys.
+pub(crate) struct Keys {
+    group: GroupId,
+    me: PersonId,
+    pub book: Book,
+    pub keyring: Keyring,
+    pub head: Head,
+    pub leaves: Leaves,
+    pub claims: Claims,
+    committer: Committer,
+    difference: Option<Difference>,
+    commit_at: Option<Instant>,
+    /// The updates that this node has started since the last poll.
+    started: Vec<SignedUpdate>,
+    /// Whether a key has come, or the head has moved, since the old keys were last counted.
+    has_new_key: bool,
+    expire_at: Option<Instant>,
+    /// When an epoch by someone without a seat may next make this node replace its leaf.
+    heeds_unseated_at: Instant,
+}
+
+impl Keys {
+    pub fn load(group: GroupId, local: &mut Local) -> Keys {
+        let mut keyring = Keyring::new(group);
+        let head = Head::load(group, local, &mut keyring);
+        let mut claims = Claims::default();
+        claims.prune(local.now, head.tag(), |_| true);
+        Keys {
+            group,
+            me: local.me(),
+            book: Book::load(group, local.records),
+            keyring,
+            head,
+            leaves: Leaves::load(group, local.records),
+            claims,
+            committer: Committer::default(),
+            difference: None,
+            commit_at: None,
+            started: Vec::new(),
+            has_new_key: false,
+            expire_at: None,
+            heeds_unseated_at: local.now,
+        }
+    }
+
+    /// Whether the group is too large for everyone to talk to everyone.
+    pub fn is_large(&self) -> bool {
+        self.book.seats().is_large()
+    }
+
+    /// Those whom the group's news is pushed to: who has a seat, and has been let in.
+    pub fn members(&self) -> Roster {
+        let is_in = |&person: &_| self.head.epoch().is_none_or(|head| head.roster.lists(person));
+        Roster::new(self.book.seats().standing().iter().copied().filter(is_in).collect())
+    }
+
+    /// The head, if it passes the gate.
+    pub fn sealing_epoch(&self) -> Option<&Known> {
+        let latest = |person| self.leaves.serial_of(person);
+        let known = self.keyring.recent(self.head.tag()?)?;
+        gate::is_open(&self.book, &known.epoch, latest, self.head.awaited()).then_some(known)
+    }
+
+    /// The best head that this node knows of.
+    pub fn best(&self, now: Instant, trip: Duration) -> Option<EpochTag> {
+        self.claims.target(now, trip).or(self.head.tag())
+    }
+
+    /// What to send with a request for proofs.
+    pub fn asker(&mut self, local: &mut Local, is_explicit: bool) -> Asker {
+        Asker { leaf: self.leaves.own(local), base: self.head.tag(), is_explicit }
+    }
+
+    /// This node has started an update, and the ledger has taken it.
+    pub fn on_start(&mut self, update: SignedUpdate) {
+        if matches!(update.action, Action::Join(_) | Action::Remove { .. }) {
+            self.committer.on_start();
+        }
+        self.started.push(update);
+    }
+
+    /// The key of an epoch in memory, for one who is pushed its commit, if the door allows.
+    pub fn seal_for(
+        &self,
+        local: &mut Local,
+        epoch: EpochTag,
+        person: PersonId,
+    ) -> Option<SealedKey> {
+        let known = self.keyring.recent(epoch)?;
+        SealedKey::new(&known.epoch, known.own_key()?, self.leaves.get(person)?, &mut *local.rng)
+    }
+
+    /// The heads to ask for. The first is the one that commits wait for, if they wait for any.
+    pub fn wants(&self, now: Instant, trip: Duration) -> Vec<Want> {
+        let mut holders = BTreeMap::<_, Vec<_>>::new();
+        self.claims.all().for_each(|(member, head)| holders.entry(head).or_default().push(member));
+        if let Some(doubted) = self.claims.doubted(now, trip) {
+            let others = self.book.seats().standing().iter().filter(|&&it| it != self.me);
+            holders.insert(doubted, others.copied().collect());
+        }
+        let want = |(epoch, holders)| {
+            let lacks = match self.keyring.recent(epoch) {
+                None => Missing::Roster,
+                Some(known) if !self.book.holds_all(&known.epoch.header.ledger) => Missing::Ledger,
+                Some(_) => Missing::Key,
+            };
+            Want { epoch, lacks, holders }
+        };
+        let mut wants: Vec<_> = holders.into_iter().rev().map(want).collect();
+        let target = self.claims.target(now, trip);
+        wants.sort_by_key(|want| Some(want.epoch) != target);
+        wants
+    }
+
+    /// Starts a refresh, and returns its serial.
+    pub fn refresh(&mut self, local: &mut Local) -> Serial {
+        self.committer.on_start();
+        self.leaves.refresh(local)
+    }
+
+    /// Whether the head carries out that refresh, if there is a head.
+    pub fn is_refreshed(&self, serial: Serial) -> Option<bool> {
+        Some(self.leaves.is_carried_out(serial, self.head.epoch()?))
+    }
+
+    /// This node has lost its seat.
+    pub fn leave(&mut self, local: &mut Local) {
+        self.head.clear(local, &mut self.keyring);
+        (self.claims, self.committer) = Default::default();
+        self.has_new_key = true;
+    }
+
+    /// Takes the leaves that are news, and says how many were.
+    pub fn take_leaves<'a>(
+        &mut self,
+        local: &mut Local,
+        leaves: impl IntoIterator<Item = &'a SignedLeaf>,
+        source: Source,
+    ) -> usize {
+        let best = self.best(local.now, local.trip).and_then(|tag| self.keyring.recent(tag));
+        let is_new = |leaf: &&SignedLeaf| {
+            // A refresh whose commit has been made costs the group nothing more.
+            let is_paid = best
+                .is_some_and(|it| it.epoch.serial_of(leaf.person) == Some(leaf.serial))
+                && leaf.serial != self.leaves.serial_of(leaf.person);
+            self.book.profile(leaf.person).is_some()
+                && self.leaves.take(local, leaf, source.is_rationed(leaf.person) && !is_paid)
+        };
+        leaves.into_iter().filter(is_new).count()
+    }
+
+    /// Checks a proof, and remembers its epoch and key. The epoch is remembered also if only the
+    /// key is missing. It is entered only when a member claims it: see [`Keys::poll`].
+    pub fn learn(&mut self, local: &mut Local, proof: &Proof) -> Result<Known, Missing> {
+        let (tag, me) = (proof.header.id().into(), local.me());
+        self.take_leaves(
+            local,
+            proof.newer_leaf.iter().filter(|it| it.person == me),
+            Source::Unvouched,
+        );
+        let known = match self.keyring.get(local.records, local.now, tag) {
+            Some(known) => known,
+            None => self.check(local, proof)?,
+        };
+        let Some(listed) = known.epoch.serial_of(me).filter(|_| known.own_key().is_none()) else {
+            return Ok(known);
+        };
+        let key = proof.key.as_ref().and_then(|sealed| self.leaves.open(&known.epoch, sealed));
+        key.inspect(|key| self.keyring.add_key(local.now, &known.epoch, key));
+        self.has_new_key = true;
+        // The door is shut to this node's leaf until it has signed above what is listed.
+        let is_seated = self.book.seats().stands(proof.header.author);
+        if is_later(listed, self.leaves.serial_of(me))
+            && (is_seated || self.heeds_unseated_at <= local.now)
+        {
+            self.leaves.sign_above(local, listed, 0);
+            if !is_seated {
+                self.heeds_unseated_at = local.now + tuning::UNSEATED_LEAF_WAIT;
+            }
+        }
+        self.keyring.recent(tag).filter(|it| it.own_key().is_some()).cloned().ok_or(Missing::Key)
+    }
+
+    /// Takes in the answer to a request for an epoch's proof.
+    pub fn learn_answer(
+        &mut self,
+        local: &mut Local,
+        peer: PersonId,
+        epoch: EpochTag,
+        proof: Option<&Proof>,
+    ) -> Result<Known, Missing> {
+        let proof = proof.filter(|proof| EpochTag::from(proof.header.id()) == epoch);
+        let leaf = self.leaves.get(self.me).cloned();
+        let learned = proof.map_or(Err(Missing::Key), |proof| self.learn(local, proof));
+        // If this node has had to replace its leaf, the peer may only have been unable to use it.
+        let is_lacking = learned.is_err() && self.leaves.get(self.me) == leaf.as_ref();
+        if is_lacking && self.book.seats().stands(peer) {
+            self.claims.on_lack(local.now, local.trip, peer, epoch);
+        }
+        learned
+    }
+
+    /// Takes in a commit that `relay` has pushed, once the ledger has been offered its updates. It is
+    /// worth passing on unless it lacks [`Missing::Truth`].
+    pub fn learn_commit(
+        &mut self,
+        local: &mut Local,
+        relay: PersonId,
+        commit: &Commit,
+        key: Option<SealedKey>,
+    ) -> Result<Known, Missing> {
+        let author = commit.header.author;
+        let learned = match self.book.seats().stands(author) {
+            true => self.learn(local, &commit.proof(key)),
+            false if self.book.holds_all(&commit.header.ledger) => return Err(Missing::Truth),
+            false => return Err(Missing::Ledger),
+        };
+        if learned.as_ref().err() != Some(&Missing::Truth) {
+            for member in [author, relay] {
+                if member != self.me && self.book.seats().stands(member) {
+                    self.claims.on_commit(local.now, member, commit.header.id().into());
+                }
+            }
+            self.take_leaves(local, &commit.leaves, Source::Unvouched);
+        }
+        learned
+    }
+
+    /// Enters the best head that it can, and commits what the best that it knows lacks, if it is
+    /// this node's turn.
+    pub fn poll(&mut self, local: &mut Local, situation: &Situation) -> News {
+        self.head.tell_untold(local, &self.keyring);
+        self.commit_at = None;
+        let mut commit = None;
+        if self.book.seats().stands(local.me()) {
+            self.leaves.own(local);
+            self.follow(local, situation);
+            commit = self.take_turn(local, situation);
+        } else {
+            self.claims = Claims::default();
+        }
+        let is_due = self.expire_at.is_some_and(|at| at <= local.now);
+        if std::mem::take(&mut self.has_new_key) || is_due {
+            self.keyring.expire(local.records, local.now);
+            self.leaves.expire(local.now);
+            self.expire_at = self.keyring.deadline();
+        }
+        let mut updates = std::mem::take(&mut self.started);
+        let mut leaf = self.take_untold_leaf();
+        if let Some(commit) = &commit {
+            updates.retain(|update| !commit.updates.contains(update));
+            leaf.take_if(|leaf| commit.leaves.contains(leaf));
+        }
+        News { commit, updates, leaf }
+    }
+
+    /// This node's new leaf, once it is in an epoch and so is known to the others.
+    fn take_untold_leaf(&mut self) -> Option<SignedLeaf> {
+        self.head.epoch()?;
+        let leaf = self.leaves.take_untold()?;
+        let join = self.book.seats().standing_seat(self.me)?.join;
+        let is_crowd = |update: &SignedUpdate| {
+            update.invites().len() > tuning::FEW_JOINERS && update.id() == join
+        };
+        let is_first = (leaf.serial, leaf.revision) == (0, 0);
+        (!is_first || !self.book.updates().any(is_crowd)).then_some(leaf)
+    }
+
+    /// When to poll if nothing else happens.
+    pub fn deadline(&self, now: Instant, trip: Duration) -> Option<Instant> {
+        earliest([self.commit_at, self.expire_at, self.claims.deadline(now, trip)])
+    }
+
+    /// Enters the first epoch of a group that this node has just founded.
+    pub fn found(&mut self, local: &mut Local) {
+        self.commit(local, None);
+    }
+
+    fn check(&mut self, local: &Local, proof: &Proof) -> Result<Known, Missing> {
+        let Proof { header, roster: code, .. } = proof;
+        if !header::is_well_formed(header, self.group) {
+            return Err(Missing::Truth);
+        }
+        let base = code.base.and_then(|base| self.keyring.get(local.records, local.now, base));
+        let base = base.as_ref().map(|known| &*known.epoch);
+        let roster = code.roster(header, base, &self.book)?;
+        // The base may be on another branch, but the leaves are the same on all.
+        let serials = (code.serials(header, &roster, |person| proof::serial_in(base, person)))
+            .or_else(|| code.serials(header, &roster, |person| self.leaves.serial_of(person)))
+            .ok_or(Missing::Roster)?;
+        if !roster.lists(header.author) {
+            return Err(Missing::Truth);
+        }
+        let epoch = Arc::new(Epoch { id: header.id(), header: header.clone(), roster, serials });
+        let known = self.keyring.add(local.now, epoch).clone();
+        if matches!(code.people, People::Standing) {
+            self.keyring.note_sound(known.epoch.tag());
+        }
+        Ok(known)
+    }
+
+    /// Enters the best claimed head that is sound, and whose key has come.
+    fn follow(&mut self, local: &mut Local, situation: &Situation) {
+        let seats = self.book.seats();
+        self.claims.prune(local.now, self.head.tag(), |member| seats.stands(member));
+        let mut heads: Vec<_> = self.claims.all().map(|(_, head)| head).collect();
+        heads.sort_unstable();
+        heads.dedup();
+        heads.retain(|&head| {
+            let is_sound = self.keyring.is_sound(&self.book, head);
+            if is_sound == Some(false) {
+                self.claims.refute(head);
+            }
+            let is_mine = |it: &Known| it.own_key().is_some() && it.epoch.roster.lists(local.me());
+            is_sound == Some(true) && self.keyring.recent(head).is_some_and(is_mine)
+        });
+        let best = winner::winner(self.head.tag(), heads.into_iter());
+        if let Some(known) = best.and_then(|best| self.keyring.recent(best)).cloned()
+            && let Some(key) = known.own_key()
+        {
+            let via = if self.head.tag().is_some() { Via::Followed } else { Via::Joined };
+            self.head.enter(local, &mut self.keyring, &self.book, &known.epoch, key, via);
+            self.has_new_key = true;
+        }
+        self.claims.prune(local.now, self.head.tag(), |member| !(situation.is_lost)(member));
+    }
+
+    fn take_turn(&mut self, local: &mut Local, situation: &Situation) -> Option<Commit> {
+        let (now, me) = (local.now, local.me());
+        let target = self.claims.target(now, local.trip);
+        let checked = target.filter(|&it| self.keyring.is_sound(&self.book, it) == Some(true));
+        self.claims.search_for(now, checked);
+        if !situation.may_commit {
+            self.committer = Committer::default();
+            return None;
+        }
+        let parent = checked.or(self.head.tag()).and_then(|tag| self.keyring.recent(tag));
+        let parent = parent.map(|known| known.epoch.clone());
+        let against = codec::hash("wanted", &(self.book.digest(), self.leaves.digest(&self.book)));
+        let difference = parent.as_ref().map(|parent| self.difference(parent, against));
+        let standing = self.book.seats().standing();
+        let is_needed =
+            difference.is_none_or(|it| it.lacks) || self.claims.is_key_lost(standing.len() - 1);
+        let is_ahead = difference.is_some_and(|it| it.is_ahead);
+        let facts = Facts {
+            parent: difference.map(|it| it.epoch),
+            lack: is_needed.then_some(against),
+            is_entered: parent.is_some() && checked.is_none() && !is_ahead,
+            awaits_head: target != checked,
+            awaits_news: situation.is_fetching || is_ahead,
+            is_blocked: is_needed && situation.has_message && self.sealing_epoch().is_none(),
+        };
+        let others = standing.iter().copied().filter(|&member| !(situation.is_lost)(member));
+        match self
+            .committer
+            .poll(now, local.trip, facts, || committer::rank(facts.parent, me, others))
+        {
+            Turn::Now => return self.commit(local, parent),
+            Turn::At(at) => self.commit_at = Some(at),
+            Turn::Never => {}
+        }
+        None
+    }
+
+    /// It goes through the roster, so it is worked out only when something has changed.
+    fn difference(&mut self, epoch: &Epoch, against: [u8; 16]) -> Difference {
+        self.difference.take_if(|known| (known.epoch, known.against) != (epoch.tag(), against));
+        let latest = |person| self.leaves.serial_of(person);
+        *self.difference.get_or_insert_with(|| Difference {
+            epoch: epoch.tag(),
+            against,
+            lacks: epoch.roster[..] != *self.book.seats().standing()
+                || epoch.members().any(|(it, listed)| is_later(latest(it), listed)),
+            is_ahead: (epoch.members())
+                .any(|(it, listed)| is_later(listed, latest(it)) && self.book.seats().stands(it)),
+        })
+    }
+
+    /// Makes an epoch of the ledger and the leaves as they are, and enters it.
+    fn commit(&mut self, local: &mut Local, parent: Option<Arc<Epoch>>) -> Option<Commit> {
+        // Only a lie leads this high. A root beats such a height, as it does any absurd one.
+        let parent = parent.filter(|parent| parent.id.height + 1 < HEIGHT_LIMIT);
+        let ledger = self.book.heads();
+        let roster = Roster::new(self.book.standing_at(&ledger)?);
+        roster.lists(local.me()).then_some(())?;
+        let key = self.leaves.draw_key(local);
+        let serials = roster.iter().map(|&person| self.leaves.serial_of(person)).collect();
+        let (group, id) = (self.group, parent.as_ref().map(|parent| parent.id));
+        let draft = Draft { group, parent: id, ledger, roster, serials };
+        let epoch = Arc::new(Epoch::new(local.identity, draft, &key));
+        tracing::debug!(epoch = ?epoch.id, members = epoch.roster.len(), "committed");
+        self.head.enter(local, &mut self.keyring, &self.book, &epoch, &key, Via::Committed);
+        self.keyring.note_sound(epoch.tag());
+        self.claims.prune(local.now, self.head.tag(), |_| true);
+        self.claims.search_for(local.now, None);
+        self.has_new_key = true;
+
+        let roster = RosterCode::implicit(&epoch, parent.as_deref());
+        let refreshed = roster.serials.iter().map(|&(at, _)| epoch.roster[usize::from(at)]);
+        let leaves = few(refreshed.filter_map(|person| self.leaves.get(person)));
+        let updates = few(parent.iter().flat_map(|parent| self.book.beyond(&parent.header.ledger)));
+        Some(Commit { header: epoch.header.clone(), roster, updates, leaves })
+    }
+}
+
+/// All of these if they are few enough to go with a commit, and otherwise none.
+fn few<'a, T: Clone + serde::Serialize + 'a>(items: impl Iterator<Item = &'a T>) -> Vec<T> {
+    let mut bytes = 0;
+    let fits = |item: &T| {
+        bytes += codec::encode(item).len();
+        (bytes <= tuning::CARRIED_BYTES).then(|| item.clone())
+    };
+    items.map(fits).collect::<Option<_>>().unwrap_or_default()
+}

@@ -1,0 +1,121 @@
+//! A leaf: the public key, for one person in one group, that read keys are sealed to.
+
+use std::sync::Arc;
+
+use hpke::{Kem as _, Serializable, kem::X25519HkdfSha256};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::{key::mix, winner::ABSURD_LEAD};
+use crate::{
+    codec,
+    identity::{Signed, Statement},
+    ids::{GroupId, PersonId},
+};
+
+pub(super) type Kem = X25519HkdfSha256;
+
+/// A leaf as it is held and passed on.
+pub type SignedLeaf = Arc<Signed<Leaf>>;
+
+/// Rises with each refresh. It is 0 for someone who has made none.
+pub type Serial = u64;
+
+/// Whether one serial, or revision, comes after another.
+///
+/// One that is absurdly far ahead comes before instead, as with heights. So there is no last one:
+/// 0 comes after the highest.
+pub fn is_later(this: u64, that: u64) -> bool {
+    if this.abs_diff(that) >= ABSURD_LEAD { this < that } else { this > that }
+}
+
+/// One person's key in one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leaf {
+    /// The group.
+    pub group: GroupId,
+    /// Its owner.
+    pub person: PersonId,
+    /// What epochs list. A new serial is a refresh, and takes a commit.
+    pub serial: Serial,
+    /// Rises when a secret was merely lost, which takes none.
+    pub revision: u64,
+    /// An X25519 public key.
+    pub key: [u8; 32],
+}
+
+impl Statement for Leaf {
+    const PURPOSE: &'static str = "leaf";
+
+    fn signer(&self) -> PersonId {
+        self.person
+    }
+}
+
+impl Leaf {
+    /// Its name.
+    pub fn hash(&self) -> [u8; 32] {
+        codec::hash("leaf id", self)
+    }
+
+    /// Whether it replaces another of the same person: by serial, then revision, then hash.
+    pub fn supersedes(&self, other: &Leaf) -> bool {
+        if self.serial != other.serial {
+            is_later(self.serial, other.serial)
+        } else if self.revision != other.revision {
+            is_later(self.revision, other.revision)
+        } else {
+            self != other && self.hash() > other.hash()
+        }
+    }
+}
+
+/// The secret half of a leaf: the input of HPKE's `DeriveKeyPair`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LeafSecret(pub(super) Zeroizing<[u8; 32]>);
+
+impl From<[u8; 32]> for LeafSecret {
+    fn from(bytes: [u8; 32]) -> LeafSecret {
+        LeafSecret(Zeroizing::new(bytes))
+    }
+}
+
+impl LeafSecret {
+    /// A new one. It depends on a secret of its owner's too, so one bad draw does not give it away.
+    pub fn draw(mut rng: impl CryptoRng, own_secret: &[u8; 32]) -> LeafSecret {
+        let mut fresh = Zeroizing::new([0; 32]);
+        rng.fill_bytes(&mut *fresh);
+        LeafSecret(mix("tidewater leaf secret", &[&*fresh, own_secret]))
+    }
+
+    /// The public half.
+    pub fn public(&self) -> [u8; 32] {
+        Kem::derive_keypair(&*self.0).1.to_bytes().into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_serial_has_a_later_one() {
+        for serial in [0, 7, ABSURD_LEAD, u64::MAX - 1, u64::MAX] {
+            assert!(is_later(serial.wrapping_add(1), serial));
+            assert!(!is_later(serial, serial.wrapping_add(1)) && !is_later(serial, serial));
+        }
+    }
+
+    #[test]
+    fn of_two_different_leaves_exactly_one_supersedes_the_other() {
+        let (group, person) = Default::default();
+        let leaf =
+            |(serial, revision, key)| Leaf { group, person, serial, revision, key: [key; 32] };
+        let leaves = [(0, 0, 1), (0, 0, 2), (0, 9, 1), (5, 0, 1), (u64::MAX, 0, 1)].map(leaf);
+        for (a, b) in leaves.iter().flat_map(|a| leaves.iter().map(move |b| (a, b))) {
+            assert_eq!(u8::from(a.supersedes(b)) + u8::from(b.supersedes(a)), u8::from(a != b));
+        }
+        assert!(leaves[3].supersedes(&leaves[2]));
+    }
+}

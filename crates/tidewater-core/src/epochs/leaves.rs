@@ -1,0 +1,265 @@
+//! Each person's latest leaf, and this node's own secret.
+//!
+//! Leaves are kept outside the ledger, so refreshes don't grow it. Two members compare a digest,
+//! and if that differs, one gives a [`Summary`] and is answered with the leaves that it omits.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Local,
+    door::SealedKey,
+    header::Epoch,
+    key::{ReadKey, mix},
+    leaf::{Leaf, LeafSecret, Serial, SignedLeaf, is_later},
+};
+use crate::{
+    codec,
+    identity::Signed,
+    ids::{GroupId, PersonId},
+    ledger::{Ledger, LedgerDigest},
+    rations::Rations,
+    records::{Key, Records, Table},
+    time::Instant,
+    tuning,
+};
+
+/// Equal for two members with one ledger exactly when they hold the same leaves.
+pub type LeavesDigest = [u8; 16];
+
+/// The leaves that a member holds, in three bytes each.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Summary {
+    /// It is new each time, so nobody can make two leaves that look alike.
+    pub salt: [u8; 8],
+    /// The start of each leaf's salted hash.
+    pub prints: Vec<[u8; 3]>,
+}
+
+/// This node's leaf, as it is on disk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Own {
+    pub leaf: SignedLeaf,
+    pub secret: LeafSecret,
+    /// The first of the serials that this disk has drawn since it last found itself behind. None
+    /// if it has drawn none, and has only taken over those of a disk that was lost.
+    first_drawn: Option<Serial>,
+}
+
+struct Held {
+    leaf: SignedLeaf,
+    hash: [u8; 32],
+}
+
+/// One group's leaves.
+pub(crate) struct Leaves {
+    group: GroupId,
+    own: Option<Own>,
+    /// With this node's own, and those of former members.
+    held: BTreeMap<PersonId, Held>,
+    /// With the digest of the ledger that it is for, unless a leaf has come since.
+    digest: std::cell::Cell<Option<(LedgerDigest, LeavesDigest)>>,
+    rations: Rations,
+    /// Whether the group has yet to be told of this node's leaf.
+    is_untold: bool,
+}
+
+impl Leaves {
+    pub fn load(group: GroupId, records: &Records) -> Leaves {
+        let own: Option<Own> = records.get(&Key::of(Table::LeafSecret, group));
+        let others: Vec<SignedLeaf> = records.scan(&Key::of(Table::Leaf, group), usize::MAX);
+        let all = others.into_iter().chain(own.as_ref().map(|own| own.leaf.clone()));
+        Leaves {
+            group,
+            held: all.map(|leaf| (leaf.person, Held { hash: leaf.hash(), leaf })).collect(),
+            own,
+            digest: None.into(),
+            rations: Rations::new(tuning::LEAF_RATION.per_s),
+            is_untold: false,
+        }
+    }
+
+    /// A person's latest leaf.
+    pub fn get(&self, person: PersonId) -> Option<&SignedLeaf> {
+        self.held.get(&person).map(|held| &held.leaf)
+    }
+
+    /// Its serial, or 0.
+    pub fn serial_of(&self, person: PersonId) -> Serial {
+        self.get(person).map_or(0, |leaf| leaf.serial)
+    }
+
+    /// This node's leaf. The first is made when it is needed.
+    pub fn own(&mut self, local: &mut Local) -> SignedLeaf {
+        match &self.own {
+            Some(own) => own.leaf.clone(),
+            None => self.replace(local, 0, 0, None),
+        }
+    }
+
+    /// This node's leaf, once each time that it has been replaced.
+    pub fn take_untold(&mut self) -> Option<SignedLeaf> {
+        self.own.as_ref().filter(|_| std::mem::take(&mut self.is_untold)).map(|it| it.leaf.clone())
+    }
+
+    /// Replaces this node's leaf with one that takes a commit, and returns its serial.
+    pub fn refresh(&mut self, local: &mut Local) -> Serial {
+        let serial = draw_above(local, self.serial_of(local.me()));
+        let first_drawn = self.own.as_ref().and_then(|own| own.first_drawn);
+        self.replace(local, serial, 0, first_drawn.or(Some(serial))).serial
+    }
+
+    /// Whether an epoch carries out the refresh of this node's that drew `serial`.
+    pub fn is_carried_out(&self, serial: Serial, epoch: &Epoch) -> bool {
+        let Some(Own { leaf, first_drawn: Some(first), .. }) = &self.own else { return false };
+        epoch.serial_of(leaf.person).is_some_and(|listed| {
+            !is_later(serial, listed) && !is_later(*first, listed) && !is_later(listed, leaf.serial)
+        })
+    }
+
+    /// Keeps a leaf if it is genuine and its owner's latest, and says whether it did. A refresh
+    /// shuts every gate and costs the group a commit, so leaves may be `is_rationed`.
+    ///
+    /// The caller has checked that the ledger names the owner.
+    pub fn take(&mut self, local: &mut Local, leaf: &SignedLeaf, is_rationed: bool) -> bool {
+        if leaf.person == local.me() {
+            self.own(local);
+        }
+        if !self.is_news(leaf) {
+            return false;
+        }
+        if leaf.person == local.me() {
+            self.sign_above(local, leaf.serial, leaf.revision);
+            return true;
+        }
+        if is_rationed && !self.rations.allows(local.now, leaf.person, tuning::LEAF_RATION.at_once)
+        {
+            return false;
+        }
+        // It is charged in any case, so that the whole group takes about as many as one node would.
+        self.rations.charge(local.now, leaf.person, tuning::LEAF_WEIGHT);
+        local.records.put(&Key::of(Table::Leaf, self.group).and(leaf.person.0), leaf);
+        self.hold(leaf.clone());
+        true
+    }
+
+    /// Whether a leaf is genuine, and supersedes the one that is held.
+    pub fn is_news(&self, leaf: &SignedLeaf) -> bool {
+        leaf.group == self.group
+            && self.get(leaf.person).is_none_or(|held| leaf.supersedes(held))
+            && leaf.is_genuine()
+    }
+
+    /// Replaces this node's leaf with one that supersedes another in its name: from a disk that it
+    /// has lost, or one that an epoch only claims to have seen.
+    ///
+    /// That takes no commit, unless this disk has refreshed too. The other leaf may then be the
+    /// very one that the refresh was to be rid of.
+    pub fn sign_above(&mut self, local: &mut Local, serial: Serial, revision: u64) {
+        match &self.own {
+            Some(Own { leaf, first_drawn: Some(_), .. }) if leaf.serial != serial => {
+                let serial = draw_above(local, serial);
+                self.replace(local, serial, 0, Some(serial))
+            }
+            own => {
+                let first_drawn = own.as_ref().and_then(|own| own.first_drawn);
+                self.replace(local, serial, revision.wrapping_add(1), first_drawn)
+            }
+        };
+    }
+
+    /// The key of an epoch, if it was sealed to this node's leaf and is the one in the header.
+    pub fn open(&self, epoch: &Epoch, sealed: &SealedKey) -> Option<ReadKey> {
+        let Own { leaf, secret, .. } = self.own.as_ref()?;
+        let key = sealed.open(epoch.id.hash, leaf, secret)?;
+        (epoch.header.commitment_for(&key) == epoch.header.commitment).then_some(key)
+    }
+
+    /// The key for a new epoch. It depends on this node's secret too, so one bad draw is not fatal.
+    pub fn draw_key(&mut self, local: &mut Local) -> ReadKey {
+        self.own(local);
+        let secret = &self.own.as_ref().expect("it has just been made").secret;
+        let fresh = zeroize::Zeroizing::new(local.rng.random::<[u8; 32]>());
+        ReadKey(mix("tidewater read key", &[&*fresh, &*secret.0]))
+    }
+
+    /// The digest of the leaves of those who stand.
+    pub fn digest(&self, ledger: &Ledger) -> LeavesDigest {
+        if let Some((_, digest)) = self.digest.get().filter(|(of, _)| *of == ledger.digest()) {
+            return digest;
+        }
+        let mut hasher = blake3::Hasher::new_derive_key("tidewater leaves");
+        self.standing(ledger).for_each(|held| _ = hasher.update(&held.hash));
+        let digest = codec::prefix(hasher.finalize().as_bytes());
+        self.digest.set(Some((ledger.digest(), digest)));
+        digest
+    }
+
+    /// The request for what a member with another digest may have.
+    pub fn summary(&self, ledger: &Ledger, salt: [u8; 8]) -> Summary {
+        Summary { salt, prints: self.standing(ledger).map(|held| held.print(salt)).collect() }
+    }
+
+    /// The answer. Some may be older than the asker's.
+    pub fn beyond(&self, ledger: &Ledger, summary: &Summary) -> Vec<SignedLeaf> {
+        let theirs: BTreeSet<_> = summary.prints.iter().collect();
+        let others = self.standing(ledger).filter(|it| !theirs.contains(&it.print(summary.salt)));
+        others.map(|held| held.leaf.clone()).collect()
+    }
+
+    /// Those whose leaves have lately been turned away.
+    pub fn flooding(&self, now: Instant) -> impl Iterator<Item = PersonId> + '_ {
+        self.rations.flooding(now)
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        self.rations.expire(now);
+    }
+
+    fn standing(&self, ledger: &Ledger) -> impl Iterator<Item = &Held> {
+        ledger.seats().standing().iter().filter_map(|person| self.held.get(person))
+    }
+
+    /// The new secret is synced, and the old one erased, before anyone hears of the leaf.
+    fn replace(
+        &mut self,
+        local: &mut Local,
+        serial: Serial,
+        revision: u64,
+        first_drawn: Option<Serial>,
+    ) -> SignedLeaf {
+        let secret =
+            LeafSecret::draw(&mut *local.rng, &local.identity.derive_key("tidewater leaf"));
+        let (group, person) = (self.group, local.me());
+        let leaf = Leaf { group, person, serial, revision, key: secret.public() };
+        let leaf = Arc::new(Signed::new(local.identity, leaf));
+        let own = Own { leaf: leaf.clone(), secret, first_drawn };
+        local.records.replace_secret(&Key::of(Table::LeafSecret, group), Some(&own));
+        local.records.sync_before_sending();
+        (self.own, self.is_untold) = (Some(own), true);
+        self.hold(leaf.clone());
+        leaf
+    }
+
+    fn hold(&mut self, leaf: SignedLeaf) {
+        self.held.insert(leaf.person, Held { hash: leaf.hash(), leaf });
+        self.digest.set(None);
+    }
+}
+
+impl Held {
+    fn print(&self, salt: [u8; 8]) -> [u8; 3] {
+        codec::hash("leaf print", &(salt, self.hash))
+    }
+}
+
+/// Serials rise by a random step. So no epoch can list one before it is drawn, and a restored disk
+/// does not draw one that its earlier life has had listed.
+fn draw_above(local: &mut Local, serial: Serial) -> Serial {
+    serial.wrapping_add(local.rng.random_range(1..tuning::MOST_SERIAL_STEP))
+}

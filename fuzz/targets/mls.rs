@@ -1,5 +1,0 @@
-//! See `tidewater_hostile::fuzz::mls`.
-
-#![no_main]
-
-libfuzzer_sys::fuzz_target!(|input: &[u8]| tidewater_hostile::fuzz::mls(input));
