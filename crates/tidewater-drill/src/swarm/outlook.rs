@@ -36,13 +36,14 @@ impl Outlook {
     pub(super) fn of(report: &Report) -> Outlook {
         use Clause::*;
         let agreed = report.diagnostics.agreed_for_good_ms;
-        let only_late =
-            |clause: &Clause| agreed.is_some() && matches!(clause, DifferentEpochs | SilentSchism);
+        let only_late = |clause: &Clause| {
+            agreed.is_some() && matches!(clause, DifferentEpochs | DifferentWhenCalm | SilentSchism)
+        };
         let broken = report.diagnostics.broken.keys().copied();
         let lasting: BTreeSet<Clause> = broken.filter(|clause| !only_late(clause)).collect();
         let is_wrong = |clause: &Clause| match clause {
             NeverShown | NeverSaved | NeverSent | Unaccounted | TurnedAway => false,
-            DifferentEpochs | SilentSchism => false,
+            DifferentEpochs | DifferentWhenCalm | SilentSchism => false,
             // While members disagree, some of them lack an update.
             WrongRoster | UntrueWord => agreed.is_some(),
             SavedTooEarly | OtherText | TwoRosters | TwoKeys => true,

@@ -94,6 +94,13 @@ impl<'a, R: Fn(Node, Node) -> bool> Camps<'a, R> {
             .map(|(a, b)| (a, b, self.reports_schism(a) && self.reports_schism(b)))
     }
 
+    /// Whether two nodes are on opposite sides of a schism that both sides report.
+    pub fn are_in_schism(&self, a: Node, b: Node) -> bool {
+        self.side(a).zip(self.side(b)).is_some_and(|(a, b)| {
+            self.are_rivals(a, b) && [a, b].iter().all(|&it| self.reports_schism(&self.camps[it]))
+        })
+    }
+
     /// Whether no one in either camp has a seat with the other, and it is not merely that one of
     /// them is behind: each has removed someone in the other, or both call it a schism.
     fn have_parted(&self, a: usize, b: usize) -> bool {

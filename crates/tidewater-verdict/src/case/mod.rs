@@ -2,12 +2,14 @@
 //! whom, who agreed with whom, and what is owed.
 
 mod addresses;
+mod calm;
 mod camps;
 mod debts;
 mod reach;
 mod seats;
 
 use addresses::{Addresses, Islands};
+pub use calm::Calm;
 pub use camps::{Camp, Camps};
 pub use debts::{Debt, Repaid};
 pub use reach::{Reach, Span};

@@ -109,6 +109,11 @@ impl<'a> Reach<'a> {
         self.spans.iter_mut().filter_map(|span| span.islands.take()).count() > 0
     }
 
+    /// Each time at which reach may have changed.
+    pub fn changes(&self) -> impl Iterator<Item = Micros> {
+        self.spans.iter().map(|span| span.from)
+    }
+
     /// Whether `holds` was true when `during` ended, or for ten seconds on end within it. An instant
     /// of reach is too short for any answer.
     pub fn gave_time(&self, during: Range<Micros>, holds: impl Fn(&Span) -> bool) -> bool {

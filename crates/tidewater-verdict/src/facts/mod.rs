@@ -41,6 +41,7 @@ pub struct Facts {
     pub phases: BTreeMap<Phase, Micros>,
     pub mesh: Mesh,
     pub faults: Vec<(Micros, Fault)>,
+    pub link_changes: Vec<Micros>,
     /// Each with the number of faults that came before it.
     pub recoveries: Vec<(Micros, usize, Recovery)>,
     pub nodes: Vec<NodeFacts>,
@@ -75,7 +76,10 @@ impl Facts {
                 self.groups.entry(*group).or_insert_with(|| GroupFacts::new(name, members));
             }
             Entry::Phase(phase) => drop(self.phases.entry(*phase).or_insert(now.at)),
-            Entry::Links(links) => self.mesh.set_links(now, links),
+            Entry::Links(links) => {
+                self.mesh.set_links(now, links);
+                self.link_changes.push(now.at);
+            }
             Entry::Cells(cells) if cells.is_sound(self.nodes.len()) => self.cells = cells.clone(),
             Entry::Cells(_) => return Err("the cells are not a tree that holds every node".into()),
             Entry::Fault(Fault::Roam { to, .. }) if *to >= self.cells.cells.len().max(1) => {

@@ -1,10 +1,11 @@
-//! `convergence`: from ten seconds into the quiet phase, members in reach report one epoch.
+//! `convergence`: a group's members report one epoch whenever it is [calm](Calm), and those in
+//! reach of each other do from ten seconds into the quiet phase on.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Clause, Findings, Promise};
 use crate::{
-    case::Case,
+    case::{Calm, Case},
     history::{Micros, Node, Phase},
     limits::SETTLE_US,
 };
@@ -37,6 +38,35 @@ pub fn check(case: &Case, findings: &mut Findings) {
     }
     findings.schisms += u64::from(case.camps(case.end).schisms().any(|(_, _, reported)| reported));
     check_snapshots(case, deadline, findings);
+    let is_reported = !stragglers.is_empty() || !silent_schisms.is_empty();
+    check_calm(case, is_reported.then_some(deadline), findings);
+}
+
+/// Each node that lags is one violation, unless it is where it was when the quiet phase was
+/// `reported` broken.
+fn check_calm(case: &Case, reported: Option<Micros>, findings: &mut Findings) {
+    let (calm, mut stragglers) = (Calm::new(case), BTreeSet::new());
+    for (at, members) in calm.moments() {
+        findings.checked(Promise::Convergence, members.len());
+        let claim = |node| case.group.view(node, at).claim();
+        // One member for each epoch that is claimed, and one for none.
+        let examples: BTreeMap<_, _> = members.iter().map(|&node| (claim(node), node)).collect();
+        if examples.len() < 2 {
+            continue;
+        }
+        let camps = case.camps(at);
+        let is_news = |&&node: &&Node| {
+            reported.is_none_or(|then| at < then && case.group.view(node, then).since > at)
+        };
+        for &node in members.iter().filter(is_news) {
+            let higher = examples.iter().rev().take_while(|&(&epoch, _)| epoch > claim(node));
+            let ahead = higher.map(|(_, &other)| other).find(|&it| !camps.are_in_schism(it, node));
+            let Some(ahead) = ahead.filter(|_| stragglers.insert(node)) else { continue };
+            let (time, [a, b]) = (case.time(at), [ahead, node].map(|it| describe(case, it, at)));
+            let detail = format_args!("at {time}, after ten calm seconds, {a} and {b}");
+            findings.broke(Clause::DifferentWhenCalm, &[ahead, node], detail);
+        }
+    }
 }
 
 /// The check above goes by the nodes' logs, so what they answer when asked must be the same.

@@ -17,7 +17,7 @@ pub enum Promise {
     Saved,
     /// One epoch, one roster and one key.
     Agreement,
-    /// Ten quiet seconds end in one epoch.
+    /// Ten calm seconds end in one epoch.
     Convergence,
     /// A removed member reads no further.
     Removal,
@@ -45,8 +45,10 @@ pub enum Clause {
     TwoKeys,
     /// A final roster differs from what the applied updates imply.
     WrongRoster,
-    /// Two members in reach report different epochs.
+    /// Ten seconds into the quiet phase or later, two members in reach report different epochs.
     DifferentEpochs,
+    /// Two members of a calm group do.
+    DifferentWhenCalm,
     /// The group is two, and they do not both say so.
     SilentSchism,
     /// A message sent after a removal was shown to the removed member.
@@ -82,7 +84,7 @@ impl Clause {
         match self {
             SavedTooEarly | NeverShown | OtherText | NeverSaved | NeverSent => Promise::Saved,
             TwoRosters | TwoKeys | WrongRoster => Promise::Agreement,
-            DifferentEpochs | SilentSchism => Promise::Convergence,
+            DifferentEpochs | DifferentWhenCalm | SilentSchism => Promise::Convergence,
             ShownToRemoved | EpochListsRemoved | OpenedByRemoved => Promise::Removal,
             OutOfOrder | ShownTwice | InboxChanged | Unaccounted | UntrueWord | TurnedAway => {
                 Promise::Order

@@ -3,9 +3,11 @@ use crate::story::*;
 /// Node 3 catches up this long into the quiet phase.
 fn straggles(ms: u64) -> Story {
     let mut story = Story::new();
+    story.split(&[0, 1, 2], &[3]);
     let epoch = story.commit(0, &MEMBERS);
     story.enter(&[1, 2], epoch);
     story.quiet();
+    story.fault(Fault::Heal);
     story.wait(ms);
     story.enter(&[3], epoch);
     story

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod ahead;
+mod calm;
 mod convergence;
 mod figures;
 mod files;

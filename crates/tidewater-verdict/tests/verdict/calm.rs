@@ -1,0 +1,161 @@
+//! The ten seconds, in the middle of a run. Every story here ends in agreement.
+
+use crate::story::*;
+
+const LATE: &[Clause] = &[Clause::DifferentWhenCalm];
+
+/// All but node 3 enter a new epoch, each with a new leaf.
+fn commit_without_3(story: &mut Story, author: Node) {
+    let epoch = story.draft(author, &MEMBERS);
+    (0..3).for_each(|node| story.enter_with(node, epoch, |entry| entry.leaf_serial = epoch.0));
+}
+
+fn refresh(story: &mut Story, starter: Node) {
+    let refresh = story.start(starter, Command::Refresh);
+    commit_without_3(story, starter);
+    story.say(refresh, UpdateState::Applied);
+}
+
+/// Node 3 is left behind for `ms`, and `meanwhile` happens five seconds into that.
+fn lags(mut story: Story, ms: u64, meanwhile: impl Fn(&mut Story)) -> Story {
+    story.wait(20_000);
+    refresh(&mut story, 0);
+    story.wait(5000);
+    meanwhile(&mut story);
+    story.wait(ms - 5000);
+    story.enter(&[3], story.epoch(0));
+    story
+}
+
+#[test]
+fn members_have_ten_calm_seconds_to_agree_and_no_more() {
+    lags(Story::new(), 10_000, |_| {}).holds();
+    lags(Story::new(), 10_001, |_| {}).breaks(LATE);
+}
+
+#[test]
+fn an_update_a_change_of_links_or_a_members_fault_restarts_the_ten_seconds() {
+    let disturbances: [fn(&mut Story); 4] = [
+        |story| refresh(story, 1),
+        |story| story.write(Entry::Links(Links::default())),
+        |story| story.fault(Fault::Clock { nodes: vec![2], offset_s: 1.0 }),
+        |story| story.fault(Fault::Kill(vec![2])),
+    ];
+    for disturbance in disturbances {
+        lags(Story::new(), 15_000, disturbance).holds();
+        lags(Story::new(), 15_001, disturbance).breaks(LATE);
+    }
+}
+
+#[test]
+fn load_commits_backups_and_the_faults_of_strangers_restart_nothing() {
+    let story = lags(Story::new(), 10_001, |story| {
+        let message = story.send(0);
+        story.deliver(message, &[1, 2, 3]);
+        commit_without_3(story, 1);
+        story.fault(Fault::Backup(vec![3]));
+        story.fault(Fault::Kill(vec![4]));
+        story.split(&[4], &[5]);
+        story.fault(Fault::Heal);
+    });
+    story.breaks(LATE);
+}
+
+#[test]
+fn a_heal_restarts_the_ten_seconds_of_those_whom_the_partition_named() {
+    for (side, broken) in [(2, &[][..]), (4, LATE)] {
+        let mut story = Story::new();
+        story.split(&[side], &[5]);
+        lags(story, 15_000, |story| story.fault(Fault::Heal)).breaks(broken);
+    }
+}
+
+#[test]
+fn a_fault_at_a_former_member_restarts_them_too() {
+    let mut story = Story::new();
+    story.join(0, (4, 0), &[1, 2, 3, 4]);
+    story.remove(0, 4, &[1, 2, 3]);
+    lags(story, 15_000, |story| story.fault(Fault::Kill(vec![4]))).holds();
+}
+
+#[test]
+fn a_group_is_not_calm_while_any_running_member_is_out_of_reach() {
+    for (is_stopped, broken) in [(false, &[][..]), (true, LATE)] {
+        let mut story = Story::new();
+        story.split(&[0, 1, 3], &[2]);
+        if is_stopped {
+            story.fault(Fault::Pause(vec![2]));
+        }
+        lags(story, 60_000, |_| {}).breaks(broken);
+    }
+}
+
+#[test]
+fn a_commit_at_a_calm_moment_breaks_the_agreement() {
+    let mut story = Story::new();
+    story.wait(20_000);
+    let epoch = story.commit(0, &MEMBERS);
+    story.wait(50);
+    story.enter(&[1, 2, 3], epoch);
+    story.breaks(LATE);
+}
+
+#[test]
+fn a_joiner_counts_from_when_its_join_is_reported_applied() {
+    for (is_reported, broken) in [(false, &[][..]), (true, LATE)] {
+        let mut story = Story::new();
+        let join = story.start(0, Command::Join(4));
+        story.seat(&MEMBERS, (4, 0), SeatState::Standing, 0);
+        let epoch = story.commit(0, &[0, 1, 2, 3, 4]);
+        story.enter(&[1, 2, 3], epoch);
+        story.say(join, if is_reported { UpdateState::Applied } else { UpdateState::Pending });
+        story.wait(11_000);
+        story.enter(&[4], epoch);
+        story.say(join, UpdateState::Applied);
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn a_member_counts_whatever_it_believes_for_as_long_as_another_lists_it() {
+    for (is_listed, broken) in [(true, LATE), (false, &[][..])] {
+        let mut story = Story::new();
+        story.seat(&[3], (3, 0), SeatState::Removed, 2);
+        story.tell(3, Happening::Standing(Standing::Out));
+        let epoch = story.commit(0, if is_listed { &MEMBERS } else { &[0, 1, 2] });
+        story.enter(&[1, 2], epoch);
+        story.wait(11_000);
+        story.seat(&[3], (3, 0), SeatState::Standing, 2);
+        story.tell(3, Happening::Standing(Standing::Member));
+        let epoch = story.commit(0, &MEMBERS);
+        story.enter(&[1, 2, 3], epoch);
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn only_a_schism_that_both_sides_report_excuses_a_calm_group() {
+    for (reporters, broken) in [(&MEMBERS[..], &[][..]), (&[0, 1], LATE)] {
+        let mut story = Story::new();
+        // Nodes 4 and 5 learn each other's addresses.
+        story.join(0, (4, 0), &[1, 2, 3, 4]);
+        story.join(0, (5, 0), &[1, 2, 3, 4, 5]);
+        story.wait(10_000);
+        story.remove(0, 4, &[1, 2, 3]);
+        story.remove(0, 5, &[1, 2, 3]);
+        story.wait(1);
+        story.split(&[0, 1, 4], &[2, 3, 5]);
+        for (starter, person, follower) in [(0, 2, 1), (0, 3, 1), (2, 0, 3), (2, 1, 3)] {
+            story.remove(starter, person, &[follower]);
+        }
+        // By the applied updates, nobody is left but those who join now.
+        story.join(0, (4, 1), &[1, 4]);
+        story.join(2, (5, 1), &[3, 5]);
+        story.fault(Fault::Heal);
+        let schism = Happening::Standing(Standing::Schism);
+        reporters.iter().for_each(|&node| story.tell(node, schism.clone()));
+        story.wait(11_000);
+        MEMBERS.iter().for_each(|&node| story.tell(node, schism.clone()));
+        story.breaks(broken);
+    }
+}
