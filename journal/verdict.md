@@ -85,3 +85,44 @@ its reason did. Seven stories with a false word or a wrong roster passed, and no
 
 The last first took a sender's silence about a seat to mean that it stands. That failed 2 of some 3,850 runs that were dense in faults.
 In both a node with an empty disk had the removal in its first ledger, which gives no reports. So silence counts only for a first member's first life.
+
+## Two bugs that it passed
+
+An independent check of 94afb9c broke the node in two ways, and the verdict held both times. One node sent each removal's key to the removed
+member, who threw it away; the attack read only the disks that were left at the end. The other turned every send away; a call that was turned down
+was counted and never judged. Both are now breakages in `sabotage/`, and are caught.
+
+For the first, three ways to learn what a removed node could have had were weighed:
+
+| way | why or why not |
+|---|---|
+| decode what it received, and pick the keys out of the frames that carry them | a leak is by nature in a place that nobody listed, and the list would have to follow the wire format |
+| make the removed node keep all that it gets | it would no longer be the shipped node |
+| keep the plaintext that it received, and look at every offset for every key on anyone's disk | chosen: it knows nothing of frames |
+
+It finds a key only as bare bytes, and only in the simulator. Frames are kept from the first call that invites or removes a node, since until
+then every epoch of its groups lists it.
+
+For the second, the drill repeats a send that is turned away, as a client would, so a node that is only busy passes and pays in `shown_ms`.
+
+The rule for addresses was replaced by FORMAT.md's. The old one took a single message from a new address as proof that it was known, where
+the new one asks for ten seconds in reach or a card. So that this waiver can't grow unseen, each group that it touches is judged again without it. Of
+3,000 seeds from 41000000, 15 passed only by it.
+
+A new life of a sender now answers for the order of the messages that it had got back. On the node as it was, that failed 3 of the first 300 seeds, and one old regression.
+
+## The calm rule
+
+The ten seconds were judged only after the load had stopped, so a group could disagree for all of a run and pass. They are now judged at every calm moment.
+
+The reading of "member" above could not serve here. It lets a node off once it calls itself out and any ledger has an ending for its seat, which hides
+a node that is wrongly out while the others list it. The calm rule goes by the updates that were reported applied. The quiet phase keeps its own rule
+beside it, which also covers a group that is in pieces, and so never calm.
+
+Updates that a node starts by itself do not restart the ten seconds, or a node could buy time with them. Of the same 3,000 seeds, one failed by the calm rule alone:
+in 41001803 a commit came 9.8 s after the last disturbance, and had not reached everyone at 10. That says little, since small seeds are short and seldom calm before their end.
+
+## The air by kind
+
+Datagrams are encrypted, so only a node can say what one was for. The report takes its word, and sets the sum against the drill's own count. That
+paid at once: the first version read the counts for set-up at the wrong moment, and the page showed 97% as not accounted for.

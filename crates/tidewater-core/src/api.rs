@@ -580,6 +580,36 @@ pub struct Peer {
     pub in_reach: bool,
 }
 
+/// Some datagrams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Volume {
+    /// How many.
+    pub datagrams: u64,
+    /// Their payloads.
+    pub bytes: u64,
+}
+
+/// The datagrams that a node has sent, by kind. An ack that rides with frames counts as they do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Traffic {
+    /// Frames, for the first time.
+    pub first_sends: Volume,
+    /// Frames again, for want of an ack or as a second copy on a lossy link.
+    pub retries: Volume,
+    /// Acks that went alone.
+    pub acks: Volume,
+    /// Pings, knocks, and the replies to knocks.
+    pub probes: Volume,
+    /// Openings and their answers.
+    pub handshakes: Volume,
+    /// Anti-entropy: digests and requests, for the first time and with no other frame.
+    pub digests: Volume,
+    /// Other nodes' datagrams, passed on.
+    pub forwarded: Volume,
+}
+
 /// Counts since the node started.
 #[derive(Clone, Debug, PartialEq, Copy, Default, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
@@ -598,6 +628,8 @@ pub struct Stats {
     pub version_mismatches: u64,
     /// Datagrams whose frames were sent again for want of an ack.
     pub retransmissions: u64,
+    /// What was sent, by kind.
+    pub sent: Traffic,
     /// Commits that this node made.
     pub commits_made: u64,
     /// Other members' commits that it processed.

@@ -160,3 +160,15 @@ fn a_tapped_datagram_can_be_carried_across_a_partition_by_hand() {
     }
     mesh.wait_for(PATIENCE, |mesh| mesh.inbox(1, group) == ["by hand"]);
 }
+
+#[test]
+fn the_nodes_kinds_of_datagram_add_up_to_the_air_that_the_drill_counts() {
+    let (log, _) = sim::run(&read("tests/every-event.toml"), Log::in_memory(), |_| ()).unwrap();
+    let air = log.close().unwrap().unwrap().finish().unwrap().air;
+    let bytes: u64 = air.by_kind.values().map(|kind| kind.bytes).sum();
+    // The two counts begin and end a moment apart.
+    assert!(bytes.abs_diff(air.bytes) <= air.bytes / 100, "{air:?}");
+    for kind in ["first_sends", "retries", "acks", "probes", "handshakes", "digests"] {
+        assert!(air.by_kind[kind].datagrams > 0, "no {kind} in {air:?}");
+    }
+}

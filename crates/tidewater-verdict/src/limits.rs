@@ -15,6 +15,9 @@ pub const EVENT_LAG_US: Micros = 250_000;
 /// A link that is set to lose a greater share of its datagrams joins nobody.
 pub const MOST_LOSS: f64 = 0.5;
 
+/// What IPv4 and UDP add to each datagram.
+pub const HEADER_BYTES: u64 = 28;
+
 /// The most members that a group takes.
 pub const MAX_MEMBERS: usize = 500;
 

@@ -475,11 +475,17 @@ impl<T> Links<T> {
     pub fn poll_transmit(&mut self, now: Instant) -> Option<Transmit> {
         let transmit = loop {
             if let Some(transmit) = self.handshakes.outgoing.pop_front() {
+                let is_probe = transmit.bytes.len() == noise::KNOCK_BYTES;
+                let sent = &mut self.stats.sent;
+                let kind = if is_probe { &mut sent.probes } else { &mut sent.handshakes };
+                kind.datagrams += 1;
+                kind.bytes += transmit.bytes.len() as u64;
                 break transmit;
             }
             let person = self.peers.next_sender()?;
             let emit = |peer: &mut Peer<T>, path: &mut Path| {
-                peer.emit(now, path).map(|bytes| Transmit { to: peer.address, bytes })
+                peer.emit(now, path, &mut self.stats.sent)
+                    .map(|bytes| Transmit { to: peer.address, bytes })
             };
             match self.peers.change(person, emit).flatten() {
                 Some(transmit) => break transmit,

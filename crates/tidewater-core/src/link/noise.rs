@@ -31,6 +31,8 @@ pub const OVERHEAD_BYTES: usize = 6 + TAG_BYTES;
 pub const NUMBER_LIMIT: u32 = 1 << 24;
 const TAG_BYTES: usize = 16;
 const HANDSHAKE_BYTES: usize = 200;
+/// A knock, or the reply to one.
+pub const KNOCK_BYTES: usize = 1 + size_of::<Index>();
 
 /// A node's name for one of its sessions. It is random and says nothing about the node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

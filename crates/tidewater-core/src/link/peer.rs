@@ -10,7 +10,7 @@ use super::{
     packet::{ACK_BYTES, Ack, FrameNumber, Packet, Part},
     path::{Departure, Load, Path, RoundTrip},
 };
-use crate::{time::Instant, tuning::link as tuning};
+use crate::{api::Traffic, time::Instant, tuning::link as tuning};
 
 /// A handshake in progress.
 pub struct Dial {
@@ -188,7 +188,7 @@ impl<T> Peer<T> {
     }
 
     /// Builds a datagram from the ack that is owed and whatever the window has room for.
-    pub fn emit(&mut self, now: Instant, path: &mut Path) -> Option<Vec<u8>> {
+    pub fn emit(&mut self, now: Instant, path: &mut Path, sent: &mut Traffic) -> Option<Vec<u8>> {
         let mut slices = Vec::new();
         if !self.wants_ping
             && self.ready_class().is_some_and(|class| path.has_room(class.is_live()))
@@ -211,6 +211,16 @@ impl<T> Peer<T> {
         let packet = Packet { ack: self.take_ack(), parts };
         let (number, datagram) = self.seal(&packet)?;
         let bytes = datagram.len();
+        let is_digest = |slice: &Slice| slice.subject.is_some() && slice.class.is_live();
+        let kind = match slices.first() {
+            None if needs_ack => &mut sent.probes,
+            None => &mut sent.acks,
+            Some(first) if first.losses > 0 => &mut sent.retries,
+            Some(_) if slices.iter().all(is_digest) => &mut sent.digests,
+            Some(_) => &mut sent.first_sends,
+        };
+        kind.datagrams += 1;
+        kind.bytes += bytes as u64;
         let departure = path.on_send(now, bytes, self.round_trip);
         path.mtu.on_sent(now, bytes);
         if needs_ack {

@@ -193,7 +193,12 @@ impl Clients {
             }
             Seen::Skipped => Entry::Skipped("a removal, with no member in its target".into()),
             Seen::Inbox(digest) => Entry::Inbox { node, digest: *digest },
-            Seen::Stats(stats) => Entry::Stats { node, old_states_max: stats.old_states_max },
+            Seen::Stats(stats) => Entry::Stats {
+                node,
+                old_states_max: stats.old_states_max,
+                sent: translate::traffic(&stats.sent)?,
+            },
+            Seen::SentInSetUp(sent) => Entry::SentInSetUp { node, sent: translate::traffic(sent)? },
             &Seen::Usage { rss_mb, cpu_ms_per_s, disk_mb } => {
                 Entry::Usage { node, rss_mb, cpu_ms_per_s, disk_mb }
             }

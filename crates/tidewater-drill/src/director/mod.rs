@@ -415,6 +415,9 @@ impl Director {
         since: Micros,
     ) -> Result<Micros> {
         self.begin(runner, now, Phase::Load, Stage::Load { since })?;
+        for node in self.running_here() {
+            runner.assign(node, now, Errand::CountSetUp);
+        }
         self.next_tick = since + TICK;
         self.change_links(runner, now, &LinkFault::EndSetUp)?;
         Ok(now)

@@ -67,6 +67,8 @@ pub enum Errand {
         /// Its number.
         call: u64,
     },
+    /// Report [`Seen::SentInSetUp`].
+    CountSetUp,
     /// Report [`Seen::Questions`], if the node knows this group.
     ReadQuestions(GroupId),
     /// Report a [`Seen::Snapshot`] for each of the node's groups.
@@ -112,6 +114,8 @@ pub enum Seen {
     Inbox(Id),
     /// The node's own counts.
     Stats(api::Stats),
+    /// What it had sent when the load began.
+    SentInSetUp(api::Traffic),
     /// What the OS says that the node used.
     Usage { rss_mb: f64, cpu_ms_per_s: f64, disk_mb: f64 },
     /// The audit is complete.

@@ -180,3 +180,8 @@ pub(super) fn cells(tree: &Tree) -> history::Cells {
 fn list(nodes: &NodeSet) -> Vec<NodeIndex> {
     nodes.iter().collect()
 }
+
+/// The kinds keep the names that the API gives them.
+pub(super) fn traffic(sent: &api::Traffic) -> Result<history::Traffic> {
+    Ok(serde_json::from_value(serde_json::to_value(sent)?)?)
+}

@@ -124,6 +124,10 @@ impl Session {
                 Errand::Repeat { group, call } => {
                     self.calls(waiting.take(group, call), &mut waiting, &mut repeats).await?;
                 }
+                Errand::CountSetUp => {
+                    let stats: api::Stats = self.client.get("/v1/stats").await?;
+                    self.reporter.report(Seen::SentInSetUp(stats.sent));
+                }
                 Errand::ReadQuestions(id) => {
                     if let Some(group) = self.group(id).await? {
                         self.reporter.report(Seen::Questions(id, group.questions));

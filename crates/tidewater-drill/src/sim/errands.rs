@@ -47,6 +47,7 @@ pub(super) fn run(node: &mut Node, now: Now, waiting: &mut WaitingSends, errand:
             }
             Ok(Done::default())
         }
+        Errand::CountSetUp => Ok(Done::at_once([Seen::SentInSetUp(node.stats().sent)])),
         Errand::ReadQuestions(id) => {
             let questions = node.group(now, id).map(|group| Seen::Questions(id, group.questions));
             Ok(Done::at_once(questions))

@@ -5,6 +5,7 @@ mod group;
 mod mesh;
 mod messages;
 mod nodes;
+mod traffic;
 mod updates;
 
 use std::collections::BTreeMap;
@@ -20,8 +21,8 @@ pub use updates::{UpdateFacts, Word};
 
 use crate::{
     history::{
-        Cells, Command, Entry, FORMAT, Fault, Group, Happening, Header, Micros, Mode, Node,
-        Offered, Outcome, Phase, Record, Recovery, UpdateKind,
+        Call, Cells, Command, Entry, FORMAT, Fault, Group, Happening, Header, Micros, Mode, Node,
+        Offered, Outcome, Phase, Record, Recovery, Reply, UpdateKind,
     },
     limits::{EVENT_LAG_US, SECOND_US},
 };
@@ -89,24 +90,8 @@ impl Facts {
             Entry::Recovery(recovery) => {
                 self.recoveries.push((now.at, self.faults.len(), recovery.clone()));
             }
-            Entry::Call(call) => {
-                let facts = CallFacts::new(call, now, self.node(call.node).life());
-                self.group(call.group)?.call(facts);
-                self.open_calls.insert(call.call, (call.group, facts));
-                if let Command::Join(of) = call.command {
-                    let card = Card { handed: now, of, group: call.group };
-                    self.nodes[call.node as usize].cards.push(card);
-                }
-            }
-            Entry::Reply(reply) => {
-                let (group, call) =
-                    self.open_calls.remove(&reply.call).ok_or("a reply without a call")?;
-                if let Outcome::Rejected(code) = &reply.outcome {
-                    *self.rejected.entry(code.clone()).or_default() += 1;
-                    self.nodes[call.node as usize].cards.retain(|card| card.handed != call.made);
-                }
-                self.group(group)?.reply(now, call, &reply.outcome);
-            }
+            Entry::Call(call) => self.call(call)?,
+            Entry::Reply(reply) => self.reply(reply)?,
             Entry::Event(event) => {
                 let node = &mut self.nodes[event.node as usize];
                 node.read(event);
@@ -119,9 +104,11 @@ impl Facts {
             }
             Entry::Inbox { node, digest } => self.nodes[*node as usize].reread(now, *digest),
             Entry::Attack(attack) => self.group(attack.group)?.attacks.push(attack.clone()),
-            Entry::Stats { old_states_max, .. } => {
+            Entry::Stats { node, old_states_max, sent } => {
                 self.old_states_max = self.old_states_max.max(*old_states_max);
+                self.nodes[*node as usize].traffic.count(sent);
             }
+            Entry::SentInSetUp { node, sent } => self.nodes[*node as usize].traffic.skip(sent),
             Entry::Usage { node, rss_mb, cpu_ms_per_s, disk_mb } => {
                 self.nodes[*node as usize].usage = Some([*rss_mb, *cpu_ms_per_s, *disk_mb]);
             }
@@ -182,6 +169,28 @@ impl Facts {
         self.groups.get_mut(&group).ok_or_else(|| format!("group {group} was never announced"))
     }
 
+    fn call(&mut self, call: &Call) -> Result<(), String> {
+        let facts = CallFacts::new(call, self.now, self.node(call.node).life());
+        self.group(call.group)?.call(facts);
+        self.open_calls.insert(call.call, (call.group, facts));
+        if let Command::Join(of) = call.command {
+            let card = Card { handed: self.now, of, group: call.group };
+            self.nodes[call.node as usize].cards.push(card);
+        }
+        Ok(())
+    }
+
+    fn reply(&mut self, reply: &Reply) -> Result<(), String> {
+        let (group, call) = self.open_calls.remove(&reply.call).ok_or("a reply without a call")?;
+        if let Outcome::Rejected(code) = &reply.outcome {
+            *self.rejected.entry(code.clone()).or_default() += 1;
+            self.nodes[call.node as usize].cards.retain(|card| card.handed != call.made);
+        }
+        let now = self.now;
+        self.group(group)?.reply(now, call, &reply.outcome);
+        Ok(())
+    }
+
     fn add_offered(&mut self, offered: &[Offered]) {
         self.offered.resize(self.cells.cells.len(), Offered::default());
         for (sum, part) in self.offered.iter_mut().zip(offered) {
@@ -227,6 +236,7 @@ fn highest_node(entry: &Entry) -> Option<Node> {
         }),
         Entry::Snapshot(snapshot) => Some(snapshot.node),
         Entry::Inbox { node, .. } | Entry::Usage { node, .. } => Some(*node),
+        Entry::Stats { node, .. } | Entry::SentInSetUp { node, .. } => Some(*node),
         _ => None,
     }
 }

@@ -1,6 +1,6 @@
 //! What is known of a node apart from its groups: its lives, and its disk.
 
-use super::Moment;
+use super::{Moment, traffic::Meter};
 use crate::history::{Event, Fault, Group, Happening, Id, Micros, Node};
 
 /// Counts a node's lives from 0. A wipe or a restore begins the next.
@@ -20,6 +20,7 @@ pub struct NodeFacts {
     pub rereads: Vec<(Moment, bool)>,
     /// Memory, CPU and disk.
     pub usage: Option<[f64; 3]>,
+    pub traffic: Meter,
 }
 
 /// Someone's contact card, handed over with a call to invite them.
@@ -87,6 +88,9 @@ impl NodeFacts {
 
     /// Takes a fault that names this node, and says whether it cost the node its disk.
     pub fn suffer(&mut self, at: Micros, fault: &Fault) -> bool {
+        if fault.stops() {
+            self.traffic.restart();
+        }
         match fault {
             Fault::Backup(_) => self.backup = Some(Backup { at, cursor: self.cursor }),
             Fault::Destroy(_) => self.destroyed = true,

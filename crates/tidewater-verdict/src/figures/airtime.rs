@@ -9,11 +9,8 @@ use crate::{
     case::Case,
     facts::Facts,
     history::{Cell, CellIndex, Channel, Fault, Micros, Node, Phase},
-    limits::SECOND_US,
+    limits::{HEADER_BYTES, SECOND_US},
 };
-
-/// IPv4's and UDP's.
-const HEADER_BYTES: u64 = 28;
 
 /// The use of one kind of channel. Each figure is a time after set-up, over the load's duration.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]

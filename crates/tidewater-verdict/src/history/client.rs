@@ -1,5 +1,7 @@
 //! What the drill asks of a node, and what it finds out by asking.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::{EpochId, Group, Id, Micros, Node, Standing, Text};
@@ -95,4 +97,16 @@ pub struct Attack {
     pub tried: u64,
     /// Every message that opened, rightly or not: judging that is the verdict's business.
     pub opened: Vec<Id>,
+}
+
+/// What a node says that it has sent, by its own names for the kinds of datagram.
+pub type Traffic = BTreeMap<String, Volume>;
+
+/// Some datagrams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Volume {
+    /// How many.
+    pub datagrams: u64,
+    /// Their bytes. A node counts only payloads.
+    pub bytes: u64,
 }

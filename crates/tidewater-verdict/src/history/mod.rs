@@ -12,7 +12,7 @@ mod world;
 
 use serde::{Deserialize, Serialize};
 
-pub use client::{Attack, Call, Command, Outcome, Reply, Snapshot};
+pub use client::{Attack, Call, Command, Outcome, Reply, Snapshot, Traffic, Volume};
 pub use event::{
     DeliveryState, Epoch, EpochId, Event, Happening, Message, Refusal, SeatState, Standing,
     UpdateKind, UpdateState, Via,
@@ -84,6 +84,16 @@ pub enum Entry {
         node: Node,
         /// The most superseded key states that it has held for one group at once.
         old_states_max: u64,
+        /// What this process of the node has sent.
+        #[serde(default)]
+        sent: Traffic,
+    },
+    /// A node's own count of what it had sent when the load began.
+    SentInSetUp {
+        /// The node.
+        node: Node,
+        /// The counts, which its next [`Entry::Stats`] includes.
+        sent: Traffic,
     },
     /// What the OS says that a node used. The last record for each node counts.
     Usage {

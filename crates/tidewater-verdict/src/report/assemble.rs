@@ -7,8 +7,8 @@ use crate::{
     case::Case,
     facts::Facts,
     figures::{Distribution, Figures, Sample},
-    history::{Header, Mode, Phase},
-    limits::{BUCKET_US, SECOND_US},
+    history::{Header, Mode, Phase, Traffic},
+    limits::{BUCKET_US, HEADER_BYTES, SECOND_US},
     promises::{self, Findings},
 };
 
@@ -114,6 +114,7 @@ fn air(run: &Facts, floor_bytes: u64) -> Air {
         datagrams: run.air.iter().map(|&(_, _, datagrams)| datagrams).sum(),
         floor_bytes,
         by_second: air_by_second(run),
+        by_kind: air_by_kind(run),
     }
 }
 
@@ -151,6 +152,16 @@ fn air_by_second(run: &Facts) -> Vec<u64> {
     seconds
 }
 
+fn air_by_kind(run: &Facts) -> Traffic {
+    let mut all = Traffic::new();
+    for (kind, part) in run.nodes.iter().flat_map(|node| &node.traffic.total) {
+        let sum = all.entry(kind.clone()).or_default();
+        sum.datagrams += part.datagrams;
+        sum.bytes += part.bytes + part.datagrams * HEADER_BYTES;
+    }
+    all
+}
+
 fn air_over_time(run: &Facts) -> Vec<(f64, f64)> {
     let (load, end) = (run.began(Phase::Load), run.began(Phase::End));
     let mut buckets = BTreeMap::<u64, u64>::new();
@@ -161,7 +172,9 @@ fn air_over_time(run: &Facts) -> Vec<(f64, f64)> {
     let rate = |(index, bytes): (u64, u64)| {
         let from = load + index * BUCKET_US;
         let seconds = BUCKET_US.min(end.saturating_sub(from)) as f64 / SECOND_US as f64;
-        Some((run.seconds(from), ratio(bytes as f64, seconds * run.nodes.len() as f64)?))
+        // A record may hold a second's bytes, which a shorter last bucket would make a spike of.
+        let rate = ratio(bytes as f64, seconds * run.nodes.len() as f64).filter(|_| seconds >= 1.0);
+        Some((run.seconds(from), rate?))
     };
     buckets.into_iter().filter_map(rate).collect()
 }

@@ -2,7 +2,8 @@
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
-use super::{Report, plots, summary::figure};
+use super::{Air, Report, plots, summary::figure};
+use crate::history::Volume;
 
 pub fn page(report: &Report) -> String {
     let diagnostics = &report.diagnostics;
@@ -25,6 +26,8 @@ pub fn page(report: &Report) -> String {
                 h2 { "Air" }
                 p.quiet { "Bytes a second that the mean node sent." }
                 (plots::air(diagnostics))
+                (kinds(&report.air))
+                (channels(report))
                 div.columns { (figures(report)) (heals(report)) }
                 @if let Some(tree) = &diagnostics.epoch_tree {
                     h2 { "Epochs of group " (tree.group) " (" (tree.name) ")" }
@@ -59,6 +62,63 @@ fn verdict(report: &Report) -> Markup {
     }
 }
 
+fn kinds(air: &Air) -> Markup {
+    let unnamed = |all: u64, pick: fn(&Volume) -> u64| {
+        all.saturating_sub(air.by_kind.values().map(pick).sum())
+    };
+    let rest = Volume {
+        datagrams: unnamed(air.datagrams, |kind| kind.datagrams),
+        bytes: unnamed(air.bytes, |kind| kind.bytes),
+    };
+    let mut rows: Vec<_> =
+        air.by_kind.iter().map(|(kind, it)| (kind.replace('_', " "), *it)).collect();
+    rows.sort_by_key(|(_, volume)| std::cmp::Reverse(volume.bytes));
+    rows.push(("not accounted for".into(), rest));
+    rows.retain(|(_, volume)| volume.datagrams > 0);
+    let share = |part: u64, all: u64| part as f64 / all.max(1) as f64;
+    html! {
+        h2 { "Air by kind of datagram" }
+        p.quiet { "After set-up, with headers. The kinds are the nodes' word, and the whole is the drill's count." }
+        table.bars {
+            tr { th {} th { "MB" } th colspan="2" { "share of bytes" } th { "datagrams" } th colspan="2" { "share of datagrams" } }
+            @for (kind, Volume { datagrams, bytes }) in rows {
+                tr {
+                    th { (kind) }
+                    td { (format!("{:.2}", bytes as f64 / 1e6)) }
+                    (bar(share(bytes, air.bytes), "main"))
+                    td { (datagrams) }
+                    (bar(share(datagrams, air.datagrams), "main"))
+                }
+            }
+        }
+    }
+}
+
+fn channels(report: &Report) -> Markup {
+    let load = |share: f64| bar(share, if share > 1.0 { "harms" } else { "main" });
+    html! {
+        @if !report.airtime.is_empty() {
+            h2 { "Air by channel" }
+            p.quiet { "The time that was asked of a channel after set-up, as a share of the load's. Over 100% can't be carried." }
+            table.bars {
+                tr { th {} @for column in ["floor", "the mean one", "the busiest"] { th colspan="2" { (column) } } }
+                @for (name, time) in &report.airtime {
+                    tr { th { (name) } (bar(time.floor, "median")) (load(time.offered)) (load(time.most)) }
+                }
+            }
+        }
+    }
+}
+
+/// Two cells: a share in figures, and drawn.
+fn bar(share: f64, class: &str) -> Markup {
+    let percent = 100.0 * share;
+    html! {
+        td { (format!("{percent:.1}%")) }
+        td.bar { div { div class=(class) style=(format!("width:{:.1}%", percent.min(100.0))) {} } }
+    }
+}
+
 fn figures(report: &Report) -> Markup {
     html! {
         section {
@@ -85,7 +145,7 @@ fn heals(report: &Report) -> Markup {
                 tr { th { "at" } th { "after" } th { "settle_ms" } th { "commits" } th { "slowest group" } }
                 @for heal in report.settlings() {
                     tr {
-                        th { (figure(Some(heal.at_s))) " s" }
+                        th { (format!("{:.1} s", heal.at_s)) }
                         td { (heal.after) }
                         td { (figure(heal.settle_ms)) }
                         td { (heal.commits) }

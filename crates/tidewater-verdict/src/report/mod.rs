@@ -9,7 +9,10 @@ use std::{collections::BTreeMap, fs, path::Path};
 
 use serde::Serialize;
 
-use crate::{Error, history::Mode};
+use crate::{
+    Error,
+    history::{Mode, Traffic},
+};
 pub use crate::{
     figures::{
         Airtime, Bucket, Distribution, EpochTree, Heal, MessageCounts, TreeEpoch, UpdateCounts,
@@ -105,6 +108,9 @@ pub struct Air {
     pub floor_bytes: u64,
     /// The bytes of each second of the load.
     pub by_second: Vec<u64>,
+    /// What the nodes say that it was, with headers. A process that is killed while paused says
+    /// nothing, so this can be less than all.
+    pub by_kind: Traffic,
 }
 
 /// Figures that help with tuning, and what the plots are drawn from. Times are in seconds since

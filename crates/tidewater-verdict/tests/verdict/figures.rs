@@ -196,3 +196,20 @@ fn a_recovery_is_timed_from_its_event_unless_the_next_fault_comes_first() {
         assert_eq!((recoveries[0].at_s, recoveries[0].settle_ms), (2.0, settle_ms));
     }
 }
+
+#[test]
+fn the_air_by_kind_leaves_out_set_up_and_adds_up_a_nodes_processes() {
+    let acks =
+        |datagrams| Traffic::from([("acks".into(), Volume { datagrams, bytes: 22 * datagrams })]);
+    let counts = |node, datagrams| Entry::Stats { node, old_states_max: 0, sent: acks(datagrams) };
+    let mut story = Story::new();
+    story.write(Entry::SentInSetUp { node: 0, sent: acks(100) });
+    story.write(counts(0, 103));
+    story.fault(Fault::Kill(vec![0]));
+    story.fault(Fault::Start(vec![0]));
+    story.write(counts(0, 4));
+    story.write(counts(0, 7));
+    // Node 1 never said how much of this was set-up.
+    story.write(counts(1, 500));
+    assert_eq!(story.holds().air.by_kind["acks"], Volume { datagrams: 10, bytes: 500 });
+}
