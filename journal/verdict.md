@@ -120,7 +120,7 @@ a node that is wrongly out while the others list it. The calm rule goes by the u
 beside it, which also covers a group that is in pieces, and so never calm.
 
 Updates that a node starts by itself do not restart the ten seconds, or a node could buy time with them. Of the same 3,000 seeds, one failed by the calm rule alone:
-in 41001803 a commit came 9.8 s after the last disturbance, and had not reached everyone at 10. That says little, since small seeds are short and seldom calm before their end.
+in 41001803 one member entered a new epoch 9.8 s after the last disturbance, and another had not at 10. That says little, since small seeds are short and seldom calm before their end.
 
 ## The air by kind
 

@@ -12,6 +12,8 @@ pub struct MessageFacts {
     pub replied: Option<Moment>,
     /// When the sender's log first had it, in the life that sent it.
     pub logged: Option<Moment>,
+    /// When each later life of the sender got it back.
+    pub got_back: Vec<(Moment, Life)>,
     /// The last life of the sender that found it on a restored disk.
     pub restored_in: Option<Life>,
     /// One, unless a restored sender sealed it again.
@@ -65,6 +67,7 @@ impl MessageFacts {
             call,
             replied: None,
             logged: None,
+            got_back: Vec::new(),
             restored_in: None,
             seals: Vec::new(),
             saved: None,
@@ -120,6 +123,8 @@ impl MessageFacts {
         let sent_in_this_life = self.call.is_some_and(|call| call.life == life);
         if sent_in_this_life {
             self.logged.get_or_insert(now);
+        } else {
+            self.got_back.push((now, life));
         }
         self.seal(epoch, sent_in_this_life.then_some((now, life)), Some(life));
     }

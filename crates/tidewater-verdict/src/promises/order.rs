@@ -1,4 +1,6 @@
 //! `order`, for messages: each sender's are shown in send order, and once.
+//!
+//! A sender's new life answers only for the earlier messages that it had got back before it sent.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -48,16 +50,19 @@ fn check_one_life(case: &Case, reader: Node, inbox: &[(Life, u32)], findings: &m
             continue;
         }
         let Some(call) = message.call else { continue };
-        let latest = latest.entry((sender, call.life)).or_insert(message);
-        if message.precedes(latest) {
-            let (at, later, later_at) = (when(message), latest.id, when(latest));
+        let of_own_life = latest.get(&(sender, call.life)).filter(|later| message.precedes(later));
+        let sent_once_back = message.got_back.iter().find_map(|&(back, life)| {
+            latest.get(&(sender, life)).filter(|later| later.call.is_some_and(|c| back < c.made))
+        });
+        if let Some(later) = of_own_life.or(sent_once_back) {
+            let (at, later, later_at) = (when(message), later.id, when(later));
             let detail = format_args!(
                 "node {reader} was shown node {sender}'s message {id} at {at}, after its later \
                  message {later} at {later_at}"
             );
             findings.broke(Clause::OutOfOrder, &[sender, reader], detail);
         } else {
-            *latest = message;
+            latest.insert((sender, call.life), message);
         }
     }
 }

@@ -271,3 +271,22 @@ fn a_destroyed_side_does_not_make_a_word_true_once_its_starter_has_reached_the_o
         story.breaks(broken);
     }
 }
+
+#[test]
+fn a_new_life_keeps_order_with_the_messages_that_it_had_got_back() {
+    for got_back_first in [false, true] {
+        let mut story = Story::new();
+        let first = story.send(0);
+        story.deliver(first, &[1, 2]);
+        story.wipe(0);
+        story.enter(&[0], story.epoch(1));
+        if got_back_first {
+            story.tell(0, Happening::Accepted(first.message()));
+        }
+        let second = story.send(0);
+        story.tell(0, Happening::Accepted(first.message()));
+        story.deliver(second, &[1, 2, 3]);
+        story.show(first, &[3]);
+        story.breaks(if got_back_first { &[Clause::OutOfOrder] } else { &[] });
+    }
+}
