@@ -100,7 +100,9 @@ For the first, three ways to learn what a removed node could have had were weigh
 | make the removed node keep all that it gets | it would no longer be the shipped node |
 | keep the plaintext that it received, and look at every offset for every key on anyone's disk | chosen: it knows nothing of frames |
 
-It finds a key only as bare bytes, and only in the simulator. Frames are kept from the first call that invites or removes a node, since until
+That finds only bare keys, and since flat commits a key leaves a node sealed. Trying to open every offset would cost a key agreement for each
+offset, leaf and epoch. So the simulator also watches the one function that seals, and a key that is sealed to a removed node counts as had, whether or not it arrived.
+A leak that is disguised in any third way is not found, and real processes get neither search. Frames are kept from the first call that invites or removes a node, since until
 then every epoch of its groups lists it.
 
 For the second, the drill repeats a send that is turned away, as a client would, so a node that is only busy passes and pays in `shown_ms`.
@@ -126,3 +128,6 @@ in 41001803 one member entered a new epoch 9.8 s after the last disturbance, and
 
 Datagrams are encrypted, so only a node can say what one was for. The report takes its word, and sets the sum against the drill's own count. That
 paid at once: the first version read the counts for set-up at the wrong moment, and the page showed 97% as not accounted for.
+
+Reading the counts gives each node one more turn, which moves every simulated run a little. On the node with MLS, large seed 5 of the test suite then missed the ten seconds. That was not traced: flat
+commits replaced the code, and the seed passes with them, which may be luck again.

@@ -1,7 +1,7 @@
-//! What a thief would find on a disk or in a frame. This is for testing the promises from outside: it only
-//! reads, and a node never calls it.
+//! What a thief would find on a disk or in a frame, or be handed at the door. This is for testing
+//! the promises from outside: it only reads, and nothing that a node does depends on it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cell::RefCell, collections::BTreeMap, sync::Arc};
 
 use crate::{
     disk::Disk,
@@ -16,26 +16,39 @@ use crate::{
         proof::Proof,
         roster::Roster,
     },
-    ids::{EpochHash, GroupId},
+    ids::{EpochHash, GroupId, KeyFingerprint, PersonId},
     ledger::{Ledger, book},
     messages::sealed::Sealed,
     records::{Key, Table},
     wire::{Frame, Item, Talk},
 };
 
-/// Every read key of a group that is on a disk: with messages, and the head's.
-pub fn read_keys(disk: &dyn Disk, group: GroupId) -> Vec<ReadKey> {
-    keys_by_epoch(disk, group).map(|(_, key)| key).collect()
+/// That a key was sealed to one of a person's leaves. It holds no secret.
+pub type Handover = (PersonId, KeyFingerprint);
+
+thread_local! {
+    static HANDOVERS: RefCell<Option<Vec<Handover>>> = const { RefCell::new(None) };
 }
 
-/// The same, each with its epoch.
-pub fn keys_by_epoch(
-    disk: &dyn Disk,
-    group: GroupId,
-) -> impl Iterator<Item = (EpochHash, ReadKey)> {
+/// Makes a call, and says whom it sealed which keys to, whatever frames they then left in.
+pub fn watch_door<T>(call: impl FnOnce() -> T) -> (T, Vec<Handover>) {
+    let outer = HANDOVERS.replace(Some(Vec::new()));
+    let result = call();
+    (result, HANDOVERS.replace(outer).unwrap_or_default())
+}
+
+/// Tells whoever watches the door on this thread. Outside a drill, nobody does.
+pub(crate) fn note(person: PersonId, key: &ReadKey) {
+    HANDOVERS.with_borrow_mut(|watch| {
+        watch.iter_mut().for_each(|seen| seen.push((person, key.fingerprint())))
+    });
+}
+
+/// Every read key of a group that is on a disk: with messages, and the head's.
+pub fn read_keys(disk: &dyn Disk, group: GroupId) -> Vec<ReadKey> {
     let with_messages = Key::of(Table::Epoch, group).read_all::<Stored>(disk);
     let head = Key::of(Table::Head, group).read_all::<head::Row>(disk).map(|row| row.epoch);
-    with_messages.chain(head).map(|stored| (stored.header.id().hash, stored.key))
+    with_messages.chain(head).map(|stored| stored.key).collect()
 }
 
 /// Every sealed key in a frame, with the epoch that it is for.

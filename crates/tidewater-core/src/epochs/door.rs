@@ -17,7 +17,7 @@ use super::{
     key::ReadKey,
     leaf::{Kem, Leaf, LeafSecret, is_later},
 };
-use crate::{codec, ids::EpochHash};
+use crate::{codec, forensics, ids::EpochHash};
 
 /// Whether an epoch's key may be sealed to a leaf: only if the epoch lists its owner, and it is
 /// not from before the refresh that the epoch lists.
@@ -56,6 +56,7 @@ impl SealedKey {
             )
             .ok()?;
         let ciphertext = ByteArray::new(ciphertext.try_into().ok()?);
+        forensics::note(leaf.person, key);
         Some(SealedKey { encapsulated: encapsulated.to_bytes().into(), ciphertext })
     }
 

@@ -14,7 +14,9 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use tidewater_core::{
-    Disk, GroupId, Identity, PersonId, codec, epochs::key::ReadKey, forensics,
+    Disk, GroupId, Identity, PersonId, codec,
+    epochs::key::ReadKey,
+    forensics::{self, Handover},
     messages::sealed::Sealed,
 };
 use tidewater_verdict::history::{Attack, Id};
@@ -33,6 +35,8 @@ pub struct Past {
     pub disks: Vec<Box<dyn Disk>>,
     /// The plaintext of the frames that it received. Only the simulator has those.
     pub frames: Arc<Vec<Vec<u8>>>,
+    /// The keys that it sealed to others. Only the simulator has those too.
+    pub handovers: Vec<Handover>,
 }
 
 /// A node, in a group that it was removed from.
@@ -44,7 +48,8 @@ struct Loot {
     keys: BTreeMap<Thief, Vec<ReadKey>>,
     identities: BTreeMap<NodeIndex, Identity>,
     frames: BTreeMap<NodeIndex, Arc<Vec<Vec<u8>>>>,
-    /// For each group, every key on anyone's disk, by its bytes and by its epoch's hash.
+    handovers: BTreeSet<Handover>,
+    /// For each group, every key on anyone's disk, by its bytes.
     all_keys: BTreeMap<GroupId, FxHashMap<[u8; 32], ReadKey>>,
     /// For each group, the present disk with the most messages, and how many that is.
     fullest: BTreeMap<GroupId, (usize, NodeIndex)>,
@@ -95,7 +100,7 @@ impl Removed {
     }
 
     fn search(&self, node: NodeIndex, (identity, disk): Device, past: Past) -> Result<Loot> {
-        let mut loot = Loot::default();
+        let mut loot = Loot { handovers: past.handovers.into_iter().collect(), ..Loot::default() };
         for (&id, (_, removed)) in &self.0 {
             let mut keys = Vec::new();
             let held = loot.take_from(&*disk, id, &mut keys)?;
@@ -121,12 +126,9 @@ impl Loot {
         id: GroupId,
         keys: &mut Vec<ReadKey>,
     ) -> Result<usize> {
-        for (epoch, key) in forensics::keys_by_epoch(disk, id) {
+        for key in forensics::read_keys(disk, id) {
             let bytes = codec::encode(&key)[..].try_into().context("a key is not 32 bytes")?;
-            self.all_keys
-                .entry(id)
-                .or_default()
-                .extend([bytes, epoch.0].map(|it| (it, key.clone())));
+            self.all_keys.entry(id).or_default().insert(bytes, key.clone());
             keys.push(key);
         }
         let (rosters, messages) =
@@ -141,19 +143,17 @@ impl Loot {
         Ok(count)
     }
 
-    /// The keys that were anywhere in what a thief received. Bare ones are sought as bytes, so that no
-    /// field can be overlooked. A sealed one counts as opened, since the thief may have had a leaf
-    /// whose secret is on no disk any more.
+    /// The keys that were sealed to a thief, whether or not they arrived, and those that were
+    /// anywhere in what it received as bare bytes. Neither search knows a kind of frame, so none
+    /// can be overlooked.
     fn keys_sent_to(&self, (group, node): Thief) -> Vec<ReadKey> {
         let Some(keys) = self.all_keys.get(&group) else { return Vec::new() };
-        let frames = self.frames[&node].iter();
-        let windows = frames.clone().flat_map(|frame| frame.array_windows::<32>());
-        let bare =
-            windows.filter_map(|bytes| keys.get(bytes).filter(|key| codec::encode(key) == bytes));
-        let sealed = frames
-            .filter_map(|frame| codec::decode(frame))
-            .flat_map(|it| forensics::sealed_keys(&it));
-        bare.chain(sealed.filter_map(|(epoch, _)| keys.get(&epoch.0))).cloned().collect()
+        let windows = self.frames[&node].iter().flat_map(|frame| frame.array_windows::<32>());
+        let bare = windows.filter_map(|bytes| keys.get(bytes));
+        let thief = self.identities[&node].id();
+        let sealed =
+            keys.values().filter(|key| self.handovers.contains(&(thief, key.fingerprint())));
+        bare.chain(sealed).cloned().collect()
     }
 
     /// Has each thief ask for the key of every epoch that has a message, and returns what it got.
@@ -182,6 +182,7 @@ impl Loot {
         self.keys.extend(other.keys);
         self.identities.extend(other.identities);
         self.frames.extend(other.frames);
+        self.handovers.extend(other.handovers);
         for (group, keys) in other.all_keys {
             self.all_keys.entry(group).or_default().extend(keys);
         }

@@ -8,7 +8,7 @@
 
 use std::{collections::VecDeque, mem, net::SocketAddr};
 
-use tidewater_core::{Config, Identity, Node, Now, Transmit};
+use tidewater_core::{Config, Identity, Node, Now, Transmit, forensics};
 
 use super::{
     SimDisk, errands,
@@ -149,6 +149,17 @@ impl Host {
 
     /// Does everything up to and including `until`.
     pub fn run_until(&mut self, until: Micros, links: &Conditions) {
+        self.watched(|host| host.work_until(until, links));
+    }
+
+    /// Does something, and remembers whom the node sealed keys to meanwhile.
+    pub fn watched<T>(&mut self, act: impl FnOnce(&mut Host) -> T) -> T {
+        let (result, handovers) = forensics::watch_door(|| act(self));
+        self.memory.handovers.extend(handovers);
+        result
+    }
+
+    fn work_until(&mut self, until: Micros, links: &Conditions) {
         while let Some(at) = self.wakes_at().filter(|at| *at <= until) {
             while let Some((_, arrival)) = self.arrivals.pop_due(at) {
                 match arrival {

@@ -1,11 +1,14 @@
 //! All that a node would still have if it were a thief's, and threw nothing away.
 
-use std::sync::{
-    Arc,
-    mpsc::{self, Receiver, Sender},
+use std::{
+    mem,
+    sync::{
+        Arc,
+        mpsc::{self, Receiver, Sender},
+    },
 };
 
-use tidewater_core::{Disk, Node};
+use tidewater_core::{Disk, Node, forensics::Handover};
 
 use super::SimDisk;
 use crate::director::Past;
@@ -15,6 +18,8 @@ type Frame = Vec<u8>;
 #[derive(Default)]
 pub(super) struct Memory {
     disks: Vec<SimDisk>,
+    /// The keys that it sealed to others.
+    pub handovers: Vec<Handover>,
     /// The two ends of the tap on its frames, once it is on.
     tap: Option<(Sender<Frame>, Receiver<Frame>)>,
 }
@@ -40,7 +45,9 @@ impl Memory {
     pub fn take_past(&mut self) -> impl Fn() -> Past + Sync + use<> {
         let frames = self.tap.iter().flat_map(|(_, frames)| frames.try_iter());
         let (frames, disks) = (Arc::new(frames.collect::<Vec<_>>()), self.disks.clone());
+        let handovers = mem::take(&mut self.handovers);
         move || Past {
+            handovers: handovers.clone(),
             disks: disks.iter().map(|disk| Box::new(disk.clone()) as Box<dyn Disk>).collect(),
             frames: frames.clone(),
         }

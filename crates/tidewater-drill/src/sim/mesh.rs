@@ -192,7 +192,7 @@ impl Mesh {
         node: NodeIndex,
         act: impl FnOnce(&mut Host, Micros, &Conditions) -> T,
     ) -> T {
-        let result = act(&mut self.hosts[node as usize], self.now, &self.links);
+        let result = self.hosts[node as usize].watched(|host| act(host, self.now, &self.links));
         self.collect(node);
         result
     }
