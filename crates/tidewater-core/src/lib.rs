@@ -25,6 +25,7 @@ mod ids;
 pub mod ledger;
 pub mod link;
 pub mod messages;
+pub mod net;
 mod node;
 mod own;
 pub mod ranges;

@@ -1,0 +1,185 @@
+//! What all links share: the lanes' windows, the retry budget, and what is known of loss.
+//!
+//! There are two lanes, so that a full pipe to some peers does not hold up the others. A peer
+//! changes lanes when its answer contradicts the lane that it is in.
+
+use std::time::Duration;
+
+use super::{
+    bucket::Bucket,
+    lane::{Delay, Lane},
+    link::Mtu,
+    tuning,
+};
+use crate::time::Instant;
+
+/// The lane that every peer begins in.
+pub const OPEN: usize = 0;
+/// The lane of peers behind a queue that the others don't meet.
+const NARROW: usize = 1;
+pub const LANES: usize = 2;
+
+/// What a datagram costs, besides room in a window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cost {
+    /// A first send.
+    Free,
+    /// A first retry, or a first opening.
+    Budget,
+    /// Anything more speculative. It leaves the budget's reserve alone.
+    Surplus,
+}
+
+impl Cost {
+    pub const ALL: [Cost; 3] = [Cost::Free, Cost::Budget, Cost::Surplus];
+}
+
+/// What is known of the way to one peer, in seconds.
+#[derive(Clone, Copy, Default)]
+pub struct Distance {
+    pub lane: usize,
+    /// The least round trip, and when an answer last came near it.
+    floor: Option<(f32, Instant)>,
+    pub smoothed: Option<f32>,
+    /// How much later than the rest of its lane it answers, as a slow processor does.
+    lag: f32,
+}
+
+pub struct Governor {
+    pub lanes: [Lane; LANES],
+    pub mtu: Mtu,
+    budget: Bucket,
+    /// The share of round trips that fail, among peers who do answer in the end.
+    loss: f32,
+    usual: Option<f32>,
+}
+
+impl Governor {
+    pub fn new() -> Governor {
+        Governor {
+            lanes: [Lane::new(), Lane::new()],
+            mtu: Mtu::new(),
+            budget: Bucket::new(tuning::BUDGET),
+            loss: tuning::LOSSY.0 * 2.0,
+            usual: None,
+        }
+    }
+
+    pub fn is_congested(&self, now: Instant) -> bool {
+        self.lanes[OPEN].is_congested(now)
+    }
+
+    /// Whether there is budget for luxuries, and air to carry them.
+    pub fn has_surplus(&self, now: Instant) -> bool {
+        !self.is_congested(now) && self.affords_at(Cost::Surplus) <= now
+    }
+
+    pub fn loss(&self) -> f32 {
+        self.loss
+    }
+
+    /// The timeouts in a row after which a peer is sent no more frames.
+    pub fn tries(&self) -> u8 {
+        let (least, most) = tuning::TRIES;
+        (least + (self.loss * 12.0) as u8).min(most)
+    }
+
+    pub fn usual_round_trip(&self) -> Duration {
+        let usual = self.usual.map_or(tuning::FIRST_ROUND_TRIP, Duration::from_secs_f32);
+        usual.max(tuning::LEAST_ROUND_TRIP)
+    }
+
+    /// About how long it takes to send this much.
+    pub fn airtime(&self, lane: usize, bytes: usize) -> Duration {
+        let seconds = bytes as f32 / self.lanes[lane].bytes_per_s();
+        Duration::from_secs_f32(seconds.min(tuning::FRAME_LIFE.as_secs_f32()))
+    }
+
+    /// A peer's least round trip, if it still holds.
+    pub fn floor(&self, distance: &Distance) -> Option<f32> {
+        let since = self.lanes[distance.lane].floors_since;
+        distance.floor.filter(|&(_, at)| at >= since).map(|(floor, _)| floor)
+    }
+
+    /// The part of a timeout that is the peer's own. Its lane's margin comes on top.
+    pub fn own_timeout(&self, distance: &Distance) -> Duration {
+        let floor = self.floor(distance).unwrap_or(self.lanes[distance.lane].floor() * 1.25);
+        Duration::from_secs_f32(floor + distance.lag).max(tuning::LEAST_ROUND_TRIP)
+    }
+
+    /// From when the budget allows this.
+    pub fn affords_at(&self, cost: Cost) -> Instant {
+        match cost {
+            Cost::Free => Instant::default(),
+            Cost::Budget => self.budget.holds_at(0),
+            Cost::Surplus => self.budget.holds_at(tuning::BUDGET_RESERVE_BYTES),
+        }
+    }
+
+    pub fn spend(&mut self, now: Instant, bytes: usize) {
+        self.budget.spend(now, bytes);
+    }
+
+    /// Pays for a hedge, if there is a surplus and no congestion.
+    pub fn hedge(&mut self, now: Instant, lane: usize, bytes: usize) -> bool {
+        let is_allowed = !self.lanes[lane].is_congested(now) && self.has_surplus(now);
+        if is_allowed {
+            self.spend(now, bytes);
+        }
+        is_allowed
+    }
+
+    /// Something of this size was answered.
+    pub fn on_acked(&mut self, now: Instant, lane: usize, bytes: usize) {
+        self.lanes[lane].on_acked(bytes);
+        let is_congested = self.lanes[lane].is_congested(now);
+        let share = if is_congested { tuning::CONGESTED_EARNINGS } else { tuning::PROMPT_EARNINGS };
+        self.budget.earn(now, (bytes as f32 * share) as usize);
+    }
+
+    /// A peer has acknowledged a datagram, and not this many before it.
+    pub fn on_outcome(&mut self, lost: usize) {
+        for is_lost in (0..=lost.min(4)).map(|count| count > 0) {
+            self.loss += (f32::from(is_lost) - self.loss) / 64.0;
+        }
+    }
+
+    /// An answer took this long, of which the peer says that it `held` it for some.
+    pub fn on_round_trip(
+        &mut self,
+        now: Instant,
+        distance: &mut Distance,
+        taken: Duration,
+        held: Duration,
+    ) {
+        let (taken, held) = (taken.as_secs_f32(), held.min(taken).as_secs_f32());
+        let (trip, known) = (taken - held, self.floor(distance));
+        distance.smoothed = Some(distance.smoothed.map_or(taken, |old| old + (taken - old) / 4.0));
+        let usual = self.usual.unwrap_or(taken);
+        // One answer that met a stall must not stretch every wait.
+        self.usual = Some(usual + (taken.min(3.0 * usual + 0.1) - usual) / 8.0);
+
+        let lane = &mut self.lanes[distance.lane];
+        let Some(floor) = known else {
+            let floor = (trip - lane.queue()).max(trip.min(lane.floor()));
+            distance.floor = Some((floor, now));
+            return lane.on_floor(floor);
+        };
+        let delay = Delay { floor: floor.min(trip), queued: (trip - floor).max(0.0), held };
+        let overdue = taken - floor - lane.margin().as_secs_f32();
+        distance.lag = (distance.lag / 2.0).max(overdue.min(1.0) / 2.0);
+        if delay.is_prompt() {
+            // It creeps up, so that one freak does not stand for ever.
+            distance.floor = Some((delay.floor + delay.queued / 16.0, now));
+        }
+        lane.on_delay(now, delay);
+
+        let is_congested = self.lanes[distance.lane].is_congested(now);
+        if distance.lane == OPEN && delay.is_slow() && !is_congested {
+            distance.lane = NARROW;
+            self.lanes[NARROW].on_delay(now, delay);
+        } else if distance.lane == NARROW && delay.is_prompt() && is_congested {
+            distance.lane = OPEN;
+        }
+    }
+}

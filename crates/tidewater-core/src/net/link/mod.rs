@@ -1,0 +1,542 @@
+//! The link to one peer: authenticated, encrypted frames over datagrams that get lost.
+//!
+//! A link never decides when to send. It says what it has and what that would cost, and sends when
+//! the schedule gives it its turn.
+//!
+//! | file | its one idea |
+//! |---|---|
+//! | `noise`, `secrets` | A session's bytes, and erasing its keys. |
+//! | `handshakes`, `sessions` | How sessions come about, and which are kept. |
+//! | `packet`, `outbox`, `reassembly` | Frames, in and out of datagrams. |
+//! | `flights` | The datagrams that await an ack. |
+//! | `mtu` | The largest datagram that gets through. |
+
+mod flights;
+mod handshakes;
+mod mtu;
+pub mod noise;
+mod outbox;
+mod packet;
+mod reassembly;
+mod secrets;
+mod sessions;
+
+use std::{net::SocketAddr, time::Duration};
+
+use flights::{Flight, Flights, Purpose};
+pub use handshakes::{Handshakes, Proven};
+pub use mtu::Mtu;
+use noise::Index;
+pub use noise::OVERHEAD_BYTES;
+pub use outbox::ByClass;
+use outbox::{LEAST_CHUNK_BYTES, Outbox, Piece};
+pub use packet::Packet;
+use packet::{ACK_BYTES, Ack, Part};
+use rand::RngExt;
+use reassembly::Reassembly;
+pub use sessions::Indexes;
+use sessions::Sessions;
+
+use super::{
+    Outgoing, Reach,
+    bucket::Bucket,
+    detector::Detector,
+    governor::{Cost, Distance, Governor},
+    paths::{Forward, Path, Way},
+    schedule::{Places, Rank, Turn},
+    tuning,
+};
+use crate::{
+    entropy::Entropy,
+    time::{Instant, earliest},
+};
+
+/// What a datagram is for, as [`crate::api::Traffic`] counts it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    First,
+    Retry,
+    Ack,
+    Probe,
+    Handshake,
+    Forwarded,
+}
+
+/// A datagram that is ready to leave.
+pub struct Parcel {
+    pub way: Way,
+    pub bytes: Vec<u8>,
+    pub kind: Kind,
+}
+
+impl Parcel {
+    /// What it takes on the first hop, with all headers.
+    pub fn air_bytes(&self) -> usize {
+        self.bytes.len() + self.way.overhead_bytes() + tuning::IP_HEADER_BYTES
+    }
+}
+
+/// What a link would do with its turn.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Job {
+    Open,
+    First,
+    Retry,
+    Echo,
+    Ping,
+}
+
+struct OwedAck {
+    session: Index,
+    oldest: u32,
+    /// It goes back the way that the datagram came, and so shows that this way works.
+    way: Way,
+    datagrams: usize,
+    latest_at: Instant,
+    due_at: Instant,
+}
+
+pub struct Link<T> {
+    pub path: Path,
+    pub sessions: Sessions,
+    pub detector: Detector,
+    pub distance: Distance,
+    pub outbox: Outbox<T>,
+    pub reassembly: Reassembly,
+    pub heard_at: Option<Instant>,
+    /// Whether this node has ever had something to say to it. Strangers are forgotten first.
+    pub is_wanted: bool,
+    /// What it may still have forwarded.
+    pub forwarding: Bucket,
+    /// The tokens of frames that a hedge has been bought for.
+    pub late: Vec<T>,
+    flights: Flights,
+    /// When an ack last came for something ahead of all that is in flight.
+    advanced_at: Instant,
+    /// What has just been sent, and is to go once more.
+    echo: Vec<Piece>,
+    owed_ack: Option<OwedAck>,
+}
+
+impl<T: Clone> Link<T> {
+    pub fn new(rng: &mut Entropy) -> Link<T> {
+        Link {
+            path: Path::default(),
+            sessions: Sessions::new(rng.random(), Index::unused(rng)),
+            detector: Detector::new(),
+            distance: Distance::default(),
+            outbox: Outbox::new(rng.random()),
+            reassembly: Reassembly::default(),
+            heard_at: None,
+            is_wanted: false,
+            forwarding: Bucket::new(tuning::FORWARDING),
+            late: Vec::new(),
+            flights: Flights::default(),
+            advanced_at: Instant::default(),
+            echo: Vec::new(),
+            owed_ack: None,
+        }
+    }
+
+    /// Whether others' datagrams can be handed to it.
+    pub fn is_neighbour(&self) -> bool {
+        !self.sessions.is_empty() && !self.path.is_relayed() && !self.detector.is_silent()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.flights.is_empty() && !self.sessions.is_wanted
+    }
+
+    pub fn enqueue(&mut self, now: Instant, ticket: u64, outgoing: Outgoing<T>) {
+        self.is_wanted = true;
+        let is_down = self.detector.is_down();
+        if self.path.way().is_none() || is_down && self.sessions.is_empty() {
+            return self.outbox.undelivered.extend(outgoing.token);
+        }
+        self.sessions.is_wanted |= !is_down && now >= self.sessions.renew_at;
+        self.outbox.push(now, ticket, outgoing);
+    }
+
+    /// The lines that it should be waiting in.
+    pub fn places(&self) -> Places {
+        let turns = Cost::ALL.map(|cost| self.job(cost).map(|(turn, _)| turn));
+        Places { lane: self.distance.lane, turns }
+    }
+
+    /// What it has to send at this cost. After a split half of all peers are silent, and they must
+    /// not fill the window, so a suspect gets one datagram at a time.
+    pub fn job(&self, cost: Cost) -> Option<(Turn, Job)> {
+        let (strikes, is_silent) = (self.detector.strikes(), self.detector.is_silent());
+        let is_suspect = strikes >= tuning::SUSPECT_STRIKES;
+        let repeat_cost = if is_suspect { Cost::Surplus } else { Cost::Budget };
+        let chore = || self.outbox.first_turn().unwrap_or(Turn { rank: Rank::Retry, ticket: 0 });
+        if self.sessions.is_wanted && !is_silent && cost == repeat_cost {
+            return (!self.flights.has_opening()).then(|| (chore(), Job::Open));
+        }
+        let most_flights = if is_suspect { 1 } else { tuning::MOST_FLIGHTS };
+        if self.flights.len() >= most_flights || self.sessions.is_empty() && !is_silent {
+            return None;
+        }
+        let retry = || self.outbox.next(true).filter(|_| !is_silent);
+        if cost == Cost::Free {
+            let first = self.outbox.next(false).filter(|_| !self.sessions.is_empty());
+            return first.map(|(turn, _)| (turn, Job::First));
+        }
+        if let Some((turn, _)) = retry().filter(|_| cost == repeat_cost) {
+            return Some((turn, Job::Retry));
+        }
+        let is_unsettled = strikes > 0 && !self.detector.is_down() && self.flights.is_empty();
+        let job = if is_unsettled && retry().is_none() { Job::Ping } else { Job::Echo };
+        let is_due = cost == Cost::Surplus && (job == Job::Ping || !self.echo.is_empty());
+        is_due.then_some((Turn { rank: Rank::Retry, ticket: u64::MAX }, job))
+    }
+
+    /// Takes its turn.
+    pub fn emit(&mut self, now: Instant, job: Job, governor: &mut Governor) -> Option<Parcel> {
+        let way = self.path.way()?;
+        let (mut number, mut pieces) = (0, Vec::new());
+        let (bytes, kind, purpose) = match job {
+            Job::Open => (self.sessions.send_opening()?, Kind::Handshake, Purpose::Opening),
+            Job::Ping if self.sessions.is_empty() => {
+                (self.sessions.knock(), Kind::Probe, Purpose::Opening)
+            }
+            _ => {
+                pieces = self.load(now, job, &way, governor);
+                let is_acks_way = self.owed_ack.as_ref().is_some_and(|owed| owed.way == way);
+                let ack = if is_acks_way { self.take_ack(now) } else { None };
+                let mut parts: Vec<_> =
+                    pieces.iter().filter_map(|it| self.outbox.part(it)).collect();
+                let (kind, purpose) = match (job, parts.last()) {
+                    (_, None) => (Kind::Probe, Purpose::Plain),
+                    (Job::Echo, _) => (Kind::Retry, Purpose::Echo),
+                    (Job::First, _) => (Kind::First, Purpose::Plain),
+                    _ => (Kind::Retry, Purpose::Plain),
+                };
+                parts.extend(parts.is_empty().then_some(Part::Ping));
+                let bytes;
+                (number, bytes) = self.sessions.seal(&Packet { ack, parts, forward: None })?;
+                (bytes, kind, purpose)
+            }
+        };
+        let parcel = Parcel { way, bytes, kind };
+        if job != Job::First {
+            governor.spend(now, parcel.air_bytes());
+        }
+        let flight = Flight { purpose, pieces, ..self.flight(now, number, &parcel) };
+        governor.mtu.on_sent(now, flight.payload_bytes());
+        self.flights.launch(flight, governor);
+        Some(parcel)
+    }
+
+    /// The pieces for one datagram.
+    fn load(&mut self, now: Instant, job: Job, way: &Way, governor: &Governor) -> Vec<Piece> {
+        let is_retry = match job {
+            Job::Echo => return std::mem::take(&mut self.echo),
+            Job::Open | Job::Ping => return Vec::new(),
+            Job::First | Job::Retry => job == Job::Retry,
+        };
+        let losses = self.outbox.next(is_retry).map_or(0, |(_, losses)| losses);
+        let headers = OVERHEAD_BYTES + ACK_BYTES + way.overhead_bytes();
+        let capacity =
+            governor.mtu.bytes(now, losses).saturating_sub(headers).max(LEAST_CHUNK_BYTES);
+        let pieces = self.outbox.take(is_retry, capacity);
+        let is_pressing = |piece| self.outbox.is_vital(piece);
+        let wants_echo = match is_retry {
+            true => governor.loss() >= tuning::LOSSY.1,
+            false => governor.loss() >= tuning::LOSSY.0 && pieces.iter().any(is_pressing),
+        };
+        if wants_echo && self.detector.reach() == Reach::Up && governor.has_surplus(now) {
+            self.echo = pieces.clone();
+        }
+        pieces
+    }
+
+    fn flight(&self, now: Instant, number: u32, parcel: &Parcel) -> Flight {
+        Flight {
+            purpose: Purpose::Trial,
+            number,
+            sent_at: now,
+            bytes: parcel.air_bytes(),
+            lane: self.distance.lane,
+            is_direct: parcel.way.route().is_none(),
+            pieces: Vec::new(),
+        }
+    }
+
+    /// A ping or a knock by any way, whose loss is not held against the peer.
+    pub fn trial(&mut self, now: Instant, way: Way) -> Parcel {
+        let ping = Packet { parts: vec![Part::Ping], ..Packet::default() };
+        let Some((number, bytes)) = self.sessions.seal(&ping) else {
+            return Parcel { way, bytes: self.sessions.knock(), kind: Kind::Probe };
+        };
+        let parcel = Parcel { way, bytes, kind: Kind::Probe };
+        self.flights.remember(self.flight(now, number, &parcel));
+        parcel
+    }
+
+    /// Seals a datagram for this neighbour to pass on, or to keep.
+    pub fn carry(&mut self, forward: Forward) -> Option<(SocketAddr, Vec<u8>)> {
+        let packet = Packet { forward: Some(forward), ..Packet::default() };
+        Some((self.path.address?, self.sessions.seal(&packet)?.1))
+    }
+
+    pub fn ack_due_at(&self) -> Option<Instant> {
+        self.owed_ack.as_ref().map(|owed| owed.due_at)
+    }
+
+    /// Sends the ack that is owed, with frames if there is room for them.
+    pub fn emit_ack(&mut self, now: Instant, governor: &mut Governor) -> Option<Parcel> {
+        let way = self.owed_ack.as_ref()?.way.clone();
+        let has_room = |(turn, _): (Turn, Job)| {
+            governor.lanes[self.distance.lane].has_room(now, turn.rank.is_live())
+        };
+        let is_own_way = self.path.way().as_ref() == Some(&way);
+        if is_own_way && self.job(Cost::Free).is_some_and(has_room) {
+            return self.emit(now, Job::First, governor);
+        }
+        // Hearing it does not show that it hears us, or that it does so directly.
+        let asks = self.detector.verdict() != Reach::Up
+            || self.detector.is_silent()
+            || self.path.is_relayed() && way.route().is_none();
+        let (ack, parts) = (self.take_ack(now), asks.then_some(Part::Ping).into_iter().collect());
+        let (number, bytes) = self.sessions.seal(&Packet { ack, parts, forward: None })?;
+        let parcel = Parcel { way, bytes, kind: Kind::Ack };
+        if asks {
+            self.flights.remember(self.flight(now, number, &parcel));
+        }
+        Some(parcel)
+    }
+
+    fn take_ack(&mut self, now: Instant) -> Option<Ack> {
+        let owed = self.owed_ack.take()?;
+        let (highest, earlier) = self.sessions.get_mut(owed.session)?.opened_since(owed.oldest);
+        let held_ms = (now - owed.latest_at).as_millis().min(u8::MAX.into()) as u8;
+        Some(Ack { highest: (highest as u16).to_le_bytes(), earlier, held_ms })
+    }
+
+    /// Takes in a packet, and returns the frames that it completes.
+    pub fn take_in(
+        &mut self,
+        now: Instant,
+        way: &Way,
+        (session, number): (Index, u32),
+        packet: &Packet,
+        governor: &mut Governor,
+    ) -> Vec<Vec<u8>> {
+        self.heard_at = Some(now);
+        if let Some(ack) = packet.ack {
+            self.on_ack(now, way, ack, governor);
+        }
+        let (mut frames, mut may_wait) = (Vec::new(), true);
+        for &part in &packet.parts {
+            may_wait &= matches!(part, Part::Chunk { .. });
+            frames.extend(match part {
+                Part::Ping => None,
+                Part::Whole(frame, bytes) => self.reassembly.finish(frame).then(|| bytes.to_vec()),
+                Part::Chunk { frame, total, offset, bytes } => {
+                    self.reassembly.add(now, frame, total as usize, offset as usize, bytes)
+                }
+            });
+        }
+        if !frames.is_empty() && !self.is_path_sure(now) {
+            self.detour(now, way);
+        }
+        // Only a handshake proves an address.
+        let back = if way.route().is_some() { Some(way.clone()) } else { self.path.direct() };
+        if let Some(way) = back.filter(|_| !packet.parts.is_empty()) {
+            let earlier = self.owed_ack.take().filter(|owed| owed.session == session);
+            let (oldest, datagrams, due_at) = earlier
+                .map_or((number, 1, now + tuning::ACK_DELAY), |owed| {
+                    (owed.oldest.min(number), owed.datagrams + 1, owed.due_at)
+                });
+            may_wait &= frames.is_empty() && datagrams < tuning::DATAGRAMS_PER_ACK;
+            let due_at = if may_wait { due_at } else { now };
+            self.owed_ack =
+                Some(OwedAck { session, oldest, way, datagrams, latest_at: now, due_at });
+        }
+        frames
+    }
+
+    fn on_ack(&mut self, now: Instant, way: &Way, ack: Ack, governor: &mut Governor) {
+        let landed = self.flights.land(ack, governor);
+        for flight in &landed {
+            flight.pieces.iter().for_each(|piece| self.outbox.on_acked(now, piece));
+            governor.mtu.on_acked(now, flight.payload_bytes());
+            if flight.purpose != Purpose::Trial {
+                governor.on_acked(now, flight.lane, flight.bytes);
+            }
+        }
+        let Some(newest) = landed.iter().max_by_key(|flight| flight.number) else { return };
+        self.echo.retain(|piece| self.outbox.lacks(piece));
+        if self.flights.oldest().is_some_and(|oldest| oldest.number > newest.number) {
+            self.advanced_at = now;
+        }
+        let lost = self.flights.overtaken_by(newest);
+        if newest.is_direct {
+            let missed = lost.iter().filter(|flight| flight.is_direct).map(Flight::payload_bytes);
+            missed.for_each(|bytes| governor.mtu.on_missed(now, bytes, newest.payload_bytes()));
+        }
+        let held = Duration::from_millis(ack.held_ms.into());
+        let timing = (ack.covers(newest.number) == Some(0)).then_some(held);
+        self.on_answer(now, way, newest, timing, lost.len(), governor);
+    }
+
+    /// A flight has been answered. If it is known how long the answer was `held`, it is timed.
+    fn on_answer(
+        &mut self,
+        now: Instant,
+        way: &Way,
+        flight: &Flight,
+        held: Option<Duration>,
+        overtaken: usize,
+        governor: &mut Governor,
+    ) {
+        let is_same_way = flight.is_direct == way.route().is_none();
+        if is_same_way && flight.is_direct {
+            self.go_direct();
+        } else if is_same_way && (self.path.is_relayed() || self.detector.reach() != Reach::Up) {
+            self.detour(now, way);
+        }
+        // An outage says nothing of how lossy links are.
+        if !self.detector.is_silent() && flight.purpose != Purpose::Trial {
+            let strikes = usize::from(self.detector.strikes_before(flight.sent_at));
+            governor.on_outcome(overtaken.max(strikes));
+        }
+        let is_on_path = is_same_way && flight.is_direct != self.path.is_relayed();
+        if let Some(held) = held.filter(|_| is_on_path) {
+            governor.on_round_trip(now, &mut self.distance, now - flight.sent_at, held);
+        }
+        self.detector.on_answer(now);
+    }
+
+    /// Whether its own path is too well borne out to be changed for the one that the peer uses.
+    fn is_path_sure(&self, now: Instant) -> bool {
+        let is_recent = |at| self.path.is_relayed() || now - at < tuning::PATH_LOYALTY;
+        self.detector.reach() == Reach::Up && self.detector.answered_at.is_some_and(is_recent)
+    }
+
+    fn go_direct(&mut self) {
+        if self.path.go_direct() {
+            self.distance = Distance::default();
+        }
+    }
+
+    fn detour(&mut self, now: Instant, way: &Way) {
+        if way.route().is_some_and(|route| self.path.go_through(now, route)) {
+            self.distance = Distance::default();
+        }
+    }
+
+    /// Reads the answer to this node's opening.
+    pub fn finish_dial(
+        &mut self,
+        now: Instant,
+        way: &Way,
+        indexes: (Index, Index),
+        noise: &[u8],
+        governor: &mut Governor,
+    ) -> Option<Proven> {
+        let (greeting, session, sends) = self.sessions.finish_dial(indexes, noise)?;
+        if let Some(flight) = self.flights.take(governor, Flight::is_opening).last() {
+            governor.on_acked(now, flight.lane, flight.bytes);
+            // The answer to one that was repeated may be to any copy.
+            let held = (sends == 1).then_some(Duration::ZERO);
+            self.on_answer(now, way, flight, held, 0, governor);
+        }
+        Some(Proven { session, greeting, way: way.clone() })
+    }
+
+    /// Puts a session to use, and says whether the peer has restarted.
+    pub fn establish(&mut self, now: Instant, proven: Proven, governor: &mut Governor) -> bool {
+        match proven.way {
+            Way::Direct(_) => self.go_direct(),
+            _ if self.is_path_sure(now) => {}
+            _ => self.detour(now, &proven.way),
+        }
+        let has_restarted = self.sessions.add(now, proven.session, proven.greeting.boot);
+        self.flights.take(governor, |flight| has_restarted || flight.is_opening());
+        if has_restarted {
+            self.outbox.on_restart();
+            (self.reassembly, self.echo, self.owed_ack) = Default::default();
+        }
+        self.heard_at = Some(now);
+        self.detector.on_answer(now);
+        has_restarted
+    }
+
+    /// The peer says, by this way, that it lacks our session. So it is there, if this is no forgery.
+    pub fn on_hint(&mut self, now: Instant, way: &Way, governor: &mut Governor) {
+        match way {
+            Way::Direct(_) => self.go_direct(),
+            _ if self.detector.reach() == Reach::Up => {}
+            _ if self.detector.strikes() == 0 && self.sessions.is_wanted => {}
+            _ => self.detour(now, way),
+        }
+        if self.detector.is_silent() {
+            self.start_over(now, governor);
+        }
+        self.sessions.is_wanted = true;
+    }
+
+    /// Forgets that the peer has been silent, and what was sent to it meanwhile.
+    pub fn start_over(&mut self, now: Instant, governor: &mut Governor) {
+        while let Some(flight) = self.flights.time_out(governor) {
+            flight.pieces.into_iter().for_each(|piece| self.outbox.on_lost(piece));
+        }
+        self.detector.pardon(now);
+    }
+
+    /// When the oldest flight is overdue, but for its lane's margin.
+    pub fn timeout_at(&self, governor: &Governor) -> Option<Instant> {
+        let oldest = self.flights.oldest()?;
+        let is_chunk = oldest.pieces.iter().any(|piece| piece.is_chunk);
+        let held = if is_chunk { tuning::ACK_DELAY } else { Duration::ZERO };
+        // The first loss is probably chance, so it does not slow the next try.
+        let halves = 1 + self.detector.strikes().clamp(1, 5);
+        let wait = governor.own_timeout(&self.distance) * halves.into() / 2;
+        let wait = if self.detector.is_silent() { wait.max(tuning::PING_WAIT) } else { wait };
+        Some((oldest.sent_at + wait).max(self.advanced_at) + held)
+    }
+
+    /// Gives up on the oldest flight.
+    pub fn on_timeout(&mut self, now: Instant, governor: &mut Governor) {
+        let Some(flight) = self.flights.time_out(governor) else { return };
+        self.echo.clear();
+        let lane = &mut governor.lanes[flight.lane];
+        if self.detector.reach() < Reach::Suspect {
+            lane.on_unheard(now, flight.bytes);
+        }
+        let is_congested = lane.is_congested(now);
+        self.detector.on_timeout(now, flight.sent_at, governor.tries(), is_congested);
+        if flight.purpose != Purpose::Echo {
+            flight.pieces.into_iter().for_each(|piece| self.outbox.on_lost(piece));
+        }
+        if self.detector.is_down() {
+            self.outbox.clear();
+            self.sessions.is_wanted = false;
+            self.go_direct();
+        } else if self.detector.reach() == Reach::Suspect {
+            self.late.extend(self.outbox.hedge(|bytes| governor.hedge(now, flight.lane, bytes)));
+        }
+    }
+
+    pub fn expires_at(&self) -> Option<Instant> {
+        earliest([self.outbox.expires_at(), self.sessions.expires_at()])
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        self.outbox.expire(now);
+        self.sessions.expire(now);
+    }
+
+    #[cfg(test)]
+    pub fn bytes_in_flight(&self, lane: usize) -> usize {
+        self.flights.bytes_in(lane)
+    }
+
+    /// Gives up all that it holds.
+    pub fn close(&mut self, governor: &mut Governor) {
+        self.flights.take(governor, |_| true);
+        self.outbox.clear();
+    }
+}

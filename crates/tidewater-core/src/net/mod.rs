@@ -1,0 +1,662 @@
+//! The network layer: frames between people, sent at a pace that the mesh can bear.
+//!
+//! A frame is sent again until it is acknowledged or given up, which its sender is told. Frames may
+//! arrive in any order and, rarely, twice. Nothing here knows of groups.
+//!
+//! Every datagram leaves through [`Net::poll_transmit`], and is one of four things:
+//!
+//! | | what limits it |
+//! |---|---|
+//! | an ack, another reply, or someone else's datagram | one for each datagram that came in |
+//! | a first send | a window, which shrinks as a queue builds up |
+//! | a retry, an opening or a ping | the window, and a budget that prompt acks earn |
+//! | a probe for a peer who is down | a small fixed allowance |
+//!
+//! So when answers stop, a node sends less than when all is well.
+//!
+//! | file | its one idea |
+//! |---|---|
+//! | `link` | Sessions, acks and retries with one peer. |
+//! | `table`, `schedule` | All links, and whose turn it is. |
+//! | `governor`, `lane`, `bucket` | Congestion control and the retry budget. |
+//! | `detector`, `search` | Who is down, and finding them again. |
+//! | `paths`, `relay` | Reaching a peer through other nodes, and doing the same for them. |
+
+mod bucket;
+mod detector;
+mod governor;
+mod lane;
+mod link;
+mod paths;
+mod relay;
+mod schedule;
+mod search;
+mod table;
+#[cfg(test)]
+mod tests;
+mod tuning;
+
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
+
+use governor::OPEN;
+use link::{
+    Handshakes, Job, Kind, Link, Packet, Parcel, Proven,
+    noise::{self, Datagram, Index},
+};
+use paths::{Forward, Hop, Way};
+use relay::Relay;
+use search::{Interest, Search, Watch};
+use table::Table;
+
+use crate::{
+    MAX_DATAGRAM_BYTES, WIRE_VERSION,
+    api::{self, Stats},
+    entropy::Entropy,
+    identity::Identity,
+    ids::PersonId,
+    time::{Allowance, Instant, earliest},
+};
+
+/// A datagram to send.
+#[derive(Debug)]
+pub struct Transmit {
+    /// Where to.
+    pub to: SocketAddr,
+    /// The UDP payload.
+    pub bytes: Vec<u8>,
+}
+
+/// How pressing a frame is, most first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// Keys and removals.
+    Keys,
+    /// Messages that their sender has marked so.
+    Urgent,
+    /// Other new messages, and receipts.
+    Live,
+    /// Digests and requests.
+    Request,
+    /// Answers that can wait.
+    Backlog,
+}
+
+/// How well a peer can be reached, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    /// It answered when it was last tried.
+    Up,
+    /// It has not been tried, or not since there were signs of a heal.
+    Unknown,
+    /// It has missed its last acks.
+    Suspect,
+    /// It has missed so many that a frame for it gets one try at most.
+    Down,
+}
+
+/// A frame to send.
+pub struct Outgoing<T> {
+    /// How pressing it is.
+    pub class: Class,
+    /// The frame.
+    pub bytes: Arc<[u8]>,
+    /// A newer frame with the same subject replaces one that is still queued.
+    pub subject: Option<u64>,
+    /// Whether others depend on it. It then has no deadline, and goes twice on a lossy link.
+    pub is_vital: bool,
+    /// What to hand back if it is late or undelivered.
+    pub token: Option<T>,
+}
+
+/// What the network has to tell.
+pub enum Event<T> {
+    /// A frame from a peer.
+    Frame(PersonId, Vec<u8>),
+    /// A vital frame has had no ack yet, and the budget has paid for trying someone else as well.
+    Late(PersonId, T),
+    /// A frame has been given up. It may have arrived all the same.
+    Undelivered(PersonId, T),
+    /// A peer answers that was down or unknown.
+    Up(PersonId),
+    /// A peer has started anew since its last session.
+    Restarted(PersonId),
+    /// A peer has stopped answering.
+    Down(PersonId),
+    /// A handshake showed a peer at a new address, as of this profile version.
+    Moved(PersonId, SocketAddr, u64),
+}
+
+/// A node's links to all of its peers. `T` is a frame's token.
+pub struct Net<T> {
+    table: Table<T>,
+    handshakes: Handshakes,
+    search: Search,
+    watch: Watch,
+    relay: Relay,
+    /// Replies and probes, which have been paid for and take no room in a window.
+    ready: VecDeque<Parcel>,
+    hints: Allowance,
+    /// Counts the bytes of all frames, and so tells their age.
+    ticket: u64,
+    /// The counts that concern datagrams.
+    pub stats: Stats,
+}
+
+impl<T: Clone> Net<T> {
+    /// No links yet.
+    pub fn new(identity: Identity, profile_version: u64, rng: Entropy) -> Net<T> {
+        Net {
+            table: Table::new(rng.clone()),
+            relay: Relay::new(identity.id()),
+            handshakes: Handshakes::new(identity, profile_version, rng),
+            search: Search::new(),
+            watch: Watch::default(),
+            ready: VecDeque::new(),
+            hints: Allowance::per_second(tuning::HINTS_PER_S),
+            ticket: 0,
+            stats: Stats::default(),
+        }
+    }
+
+    /// Says which version of this node's profile has its present address.
+    pub fn set_profile_version(&mut self, version: u64) {
+        self.handshakes.greeting.profile_version = version;
+    }
+
+    /// Says where a person is, according to a version of their profile. Newer news wins.
+    pub fn locate(&mut self, now: Instant, person: PersonId, address: SocketAddr, version: u64) {
+        self.table.admit(person);
+        let is_news = self.table.change(person, |link, _| link.path.learn(address, version));
+        if is_news == Some(true) {
+            self.relocate(now, person, address);
+        }
+    }
+
+    /// Says where a person is who has been located before, and dials them if that is elsewhere.
+    pub fn relocate(&mut self, now: Instant, person: PersonId, address: SocketAddr) {
+        self.table.change(person, |link, governor| {
+            if link.path.address.replace(address) != Some(address) {
+                link.start_over(now, governor);
+                link.path.go_direct();
+                link.sessions.is_wanted |= link.is_wanted || !link.sessions.is_empty();
+            }
+        });
+    }
+
+    /// Has every session replaced when it is next used, so that stolen session keys expire.
+    pub fn renew_sessions(&mut self) {
+        for person in self.table.iter().map(|(person, _)| person).collect::<Vec<_>>() {
+            self.table.change(person, |link, _| link.sessions.renew_at = Instant::default());
+        }
+    }
+
+    /// Queues a frame for a peer who has been located.
+    pub fn send(&mut self, now: Instant, to: PersonId, outgoing: Outgoing<T>) {
+        // What can wait leaves room for what can't.
+        let room = tuning::MOST_QUEUED_BYTES >> u8::from(outgoing.class > Class::Live);
+        let Some(link) = self.table.get(to).filter(|_| self.table.held_bytes() < room) else {
+            return self.table.events.extend(outgoing.token.map(|it| Event::Undelivered(to, it)));
+        };
+        if link.detector.is_down() && link.sessions.is_empty() {
+            self.search.add(now, to, Interest::Idle, false);
+        }
+        let ticket = self.ticket;
+        self.ticket += outgoing.bytes.len() as u64 + 1;
+        self.table.change(to, |link, _| link.enqueue(now, ticket, outgoing));
+    }
+
+    /// Looks for a person for a while, directly and through relays, until they are up. An `eager`
+    /// search is for someone who lacks news.
+    pub fn seek(&mut self, now: Instant, person: PersonId, eager: bool) {
+        let reach = self.table.change(person, |link, _| {
+            link.is_wanted = true;
+            link.detector.reach()
+        });
+        if let Some(reach) = reach.filter(|&reach| reach != Reach::Up) {
+            let interest = if eager { Interest::Eager } else { Interest::Idle };
+            self.search.add(now, person, interest, reach == Reach::Unknown);
+        }
+    }
+
+    /// Says at whom to knock in turn, so that one who has lost its disk or was cut off is found.
+    pub fn watch(&mut self, people: Vec<PersonId>) {
+        self.watch.replace(people);
+    }
+
+    /// Whether anything is known of how to reach this person.
+    pub fn knows(&self, person: PersonId) -> bool {
+        self.table.get(person).is_some()
+    }
+
+    /// How well a peer can be reached.
+    pub fn reach(&self, person: PersonId) -> Reach {
+        self.table.get(person).map_or(Reach::Unknown, |link| link.detector.reach())
+    }
+
+    /// Whether its path leads through other nodes.
+    pub fn is_relayed(&self, person: PersonId) -> bool {
+        self.table.get(person).is_some_and(|link| link.path.is_relayed())
+    }
+
+    /// When anything last came from a peer.
+    pub fn heard_at(&self, person: PersonId) -> Option<Instant> {
+        self.table.get(person)?.heard_at
+    }
+
+    /// Where a peer is thought to be.
+    pub fn address(&self, person: PersonId) -> Option<SocketAddr> {
+        self.table.get(person)?.path.address
+    }
+
+    /// The usual round trip. Every wait above this layer is a multiple of it.
+    pub fn round_trip(&self) -> Duration {
+        self.table.governor.usual_round_trip()
+    }
+
+    /// The smoothed round trip to a peer, queues and all.
+    pub fn round_trip_to(&self, person: PersonId) -> Option<Duration> {
+        self.table.get(person)?.distance.smoothed.map(Duration::from_secs_f32)
+    }
+
+    /// The same without queues.
+    pub fn least_round_trip_to(&self, person: PersonId) -> Option<Duration> {
+        self.table.governor.floor(&self.table.get(person)?.distance).map(Duration::from_secs_f32)
+    }
+
+    /// When the answer to a request is overdue. That moves on while a long answer is arriving.
+    pub fn answer_due(&self, person: PersonId, asked_at: Instant) -> Instant {
+        let (link, governor) = (self.table.get(person), &self.table.governor);
+        let distance = link.map(|link| link.distance).unwrap_or_default();
+        let progress_at = link.and_then(|link| link.reassembly.progress_at).unwrap_or_default();
+        let timeout = governor.own_timeout(&distance) + governor.lanes[distance.lane].margin();
+        let queued = self.table.unsent_bytes(distance.lane, Class::Request);
+        asked_at.max(progress_at)
+            + governor.airtime(distance.lane, queued)
+            + timeout * (governor.tries() + 1).into()
+    }
+
+    /// Whether a queue stands on the way to most peers.
+    pub fn is_congested(&self, now: Instant) -> bool {
+        self.table.governor.is_congested(now)
+    }
+
+    /// About how long a new frame of this class would wait, unless its peer is behind a narrow pipe.
+    pub fn wait_in(&self, class: Class) -> Duration {
+        self.table.governor.airtime(OPEN, self.table.unsent_bytes(OPEN, class))
+    }
+
+    /// The bytes of all frames that have been neither acknowledged nor given up.
+    pub fn queued_bytes(&self) -> usize {
+        self.table.held_bytes()
+    }
+
+    /// Every peer whose address is known, for people to look at.
+    pub fn peers(&self, now: Instant) -> Vec<api::Peer> {
+        let describe = |(id, link): (PersonId, &Link<T>)| {
+            Some(api::Peer {
+                id,
+                address: link.path.address?,
+                last_heard_ms_ago: link.heard_at.map(|at| (now - at).as_millis() as u64),
+                round_trip_ms: self.round_trip_to(id).map(|time| time.as_millis() as u64),
+                in_reach: link.detector.verdict() == Reach::Up,
+            })
+        };
+        self.table.iter().filter_map(describe).collect()
+    }
+
+    /// The next thing to tell.
+    pub fn poll_event(&mut self) -> Option<Event<T>> {
+        self.table.events.pop_front()
+    }
+
+    /// When [`Net::tick`] or [`Net::poll_transmit`] next has work.
+    pub fn deadline(&self) -> Option<Instant> {
+        earliest([
+            (!self.ready.is_empty()).then(Instant::default),
+            self.table.deadline(),
+            self.handshakes.deadline(),
+            self.search.deadline(),
+            self.watch.deadline(),
+        ])
+    }
+
+    /// Runs the timers that are due. Datagrams that have arrived should be taken in first.
+    pub fn tick(&mut self, now: Instant) {
+        self.table.governor.lanes.iter_mut().for_each(|lane| lane.age(now));
+        self.handshakes.expire(now);
+        while let Some(person) = self.table.expiry_due(now) {
+            self.table.change(person, |link, _| link.expire(now));
+        }
+        while let Some((_, person)) = self.table.first_timeout().filter(|&(at, _)| at <= now) {
+            self.on_timeout(now, person);
+        }
+        while let Some(probe) = self.search.next(now, self.relay.has_proven(now)) {
+            let bytes = self.probe(now, &probe);
+            let weight = if self.is_congested(now) { tuning::CONGESTED_PROBE_WEIGHT } else { 1 };
+            self.search.charge(now, &probe, bytes * weight);
+        }
+        let is_quiet = |link: &Link<T>| {
+            link.is_idle() && link.heard_at.is_none_or(|at| now - at > tuning::KNOCK_INTERVAL)
+        };
+        if let Some(person) = self.watch.next(now, |it| self.table.get(it).is_some_and(is_quiet))
+            && let Some(link) = self.table.get(person)
+            && let Some(way) = link.path.way()
+        {
+            self.enqueue(Parcel { way, bytes: link.sessions.knock(), kind: Kind::Probe });
+        }
+    }
+
+    /// The next datagram: acks and other replies first, and then whatever the schedule allows.
+    pub fn poll_transmit(&mut self, now: Instant) -> Option<Transmit> {
+        loop {
+            let parcel = if let Some(person) = self.table.ack_due(now) {
+                self.table.change(person, |link, governor| link.emit_ack(now, governor)).flatten()
+            } else if let Some(parcel) = self.ready.pop_front() {
+                Some(parcel)
+            } else if let Some((person, cost)) =
+                self.table.schedule().next(now, &self.table.governor)
+            {
+                let job = self.table.get(person).and_then(|link| link.job(cost));
+                let parcel = job.and_then(|(_, job)| self.take_turn(now, person, job));
+                if parcel.is_none() {
+                    self.reset(person);
+                }
+                parcel
+            } else {
+                for lane in 0..governor::LANES {
+                    let is_backlogged = self.table.schedule().has_first_sends(lane);
+                    self.table.governor.lanes[lane].is_backlogged = is_backlogged;
+                }
+                return None;
+            };
+            if let Some(transmit) = parcel.and_then(|parcel| self.dispatch(parcel)) {
+                return Some(transmit);
+            }
+        }
+    }
+
+    /// Takes in a datagram from anyone.
+    pub fn receive(&mut self, now: Instant, from: SocketAddr, bytes: &[u8]) {
+        if bytes.len() <= MAX_DATAGRAM_BYTES
+            && self.on_datagram(now, &Way::Direct(from), bytes).is_some()
+        {
+            self.stats.datagrams_received += 1;
+            self.stats.bytes_received += bytes.len() as u64;
+        } else {
+            self.stats.datagrams_rejected += 1;
+        }
+    }
+
+    fn take_turn(&mut self, now: Instant, person: PersonId, job: Job) -> Option<Parcel> {
+        if job == Job::Open && !self.table.get(person)?.sessions.is_dialling() {
+            let opening =
+                self.handshakes.open(person, |index| self.table.owner(index).is_some())?;
+            self.table.change(person, |link, _| link.sessions.begin_dial(now, opening));
+        }
+        let (parcel, trial) = self.table.change(person, |link, governor| {
+            let parcel = link.emit(now, job, governor);
+            let direct = governor.has_surplus(now).then(|| link.path.take_direct_try(now));
+            let trial = direct.flatten().map(|way| link.trial(now, way));
+            trial.iter().for_each(|trial| governor.spend(now, trial.air_bytes()));
+            (parcel, trial)
+        })?;
+        trial.into_iter().for_each(|trial| self.enqueue(trial));
+        parcel
+    }
+
+    /// Begins a link anew that can't send: its numbers are used up, or its ID is no key.
+    fn reset(&mut self, person: PersonId) {
+        let path = self.table.get(person).map(|link| link.path.clone());
+        self.table.forget(person);
+        self.table.admit(person);
+        self.table.change(person, |link, _| link.path = path.unwrap_or_default());
+    }
+
+    /// Wraps a datagram for its first hop, if it is relayed, and counts it.
+    fn dispatch(&mut self, Parcel { way, bytes, kind }: Parcel) -> Option<Transmit> {
+        let (to, bytes) = match way {
+            Way::Direct(to) => (to, bytes),
+            Way::Relayed(route) => {
+                let (&next, ahead) = route.split_first()?;
+                let forward =
+                    Forward { behind: Vec::new(), ahead: ahead.to_vec(), datagram: &bytes };
+                self.carry(next, forward)?
+            }
+        };
+        let sent = &mut self.stats.sent;
+        let volume = match kind {
+            Kind::First => &mut sent.first_sends,
+            Kind::Retry => &mut sent.retries,
+            Kind::Ack => &mut sent.acks,
+            Kind::Probe => &mut sent.probes,
+            Kind::Handshake => &mut sent.handshakes,
+            Kind::Forwarded => &mut sent.forwarded,
+        };
+        (volume.datagrams, volume.bytes) =
+            (volume.datagrams + 1, volume.bytes + bytes.len() as u64);
+        self.stats.retransmissions += u64::from(kind == Kind::Retry);
+        self.stats.datagrams_sent += 1;
+        self.stats.bytes_sent += bytes.len() as u64;
+        Some(Transmit { to, bytes })
+    }
+
+    fn carry(&mut self, next: Hop, forward: Forward) -> Option<(SocketAddr, Vec<u8>)> {
+        let (neighbour, _) = self.table.find(next)?;
+        let carried = self.table.change(neighbour, |link, _| link.carry(forward))?;
+        carried.filter(|(_, bytes)| bytes.len() <= MAX_DATAGRAM_BYTES)
+    }
+
+    /// If the driver does not poll, replies to anyone must not pile up.
+    fn enqueue(&mut self, parcel: Parcel) {
+        if self.ready.len() < tuning::MOST_READY {
+            self.ready.push_back(parcel);
+        }
+    }
+
+    fn on_timeout(&mut self, now: Instant, person: PersonId) {
+        let fallen_silent = self.table.change(person, |link, governor| {
+            let was_silent = link.detector.is_silent();
+            link.on_timeout(now, governor);
+            (!was_silent && link.detector.is_silent()).then(|| link.path.first_hop())
+        });
+        if let Some(first_hop) = fallen_silent.flatten() {
+            first_hop.into_iter().for_each(|relay| self.relay.on_failed(relay));
+            self.search.add(now, person, Interest::Suspected, false);
+        }
+    }
+
+    /// Probes directly, unless the link is doing so itself, and perhaps through a relay. Returns
+    /// what that costs.
+    fn probe(&mut self, now: Instant, probe: &search::Probe) -> usize {
+        let Some(link) = self.table.get(probe.person).filter(|it| it.detector.reach() != Reach::Up)
+        else {
+            self.search.remove(probe.person);
+            return 0;
+        };
+        let is_busy = !link.is_idle() && !link.path.is_relayed() && !link.detector.is_down();
+        let direct = link.path.direct().filter(|_| !is_busy);
+        let relay = probe.is_relayed.then(|| self.relay.choose(now, probe, &self.table)).flatten();
+        let relayed = relay.map(|relay| Way::Relayed(vec![relay, Hop::of(probe.person)]));
+        let mut bytes = 0;
+        for way in direct.into_iter().chain(relayed) {
+            if let Some(parcel) = self.table.change(probe.person, |link, _| link.trial(now, way)) {
+                bytes += parcel.air_bytes();
+                self.enqueue(parcel);
+            }
+        }
+        bytes
+    }
+
+    fn on_datagram(&mut self, now: Instant, way: &Way, bytes: &[u8]) -> Option<()> {
+        match Datagram::parse(bytes, self.handshakes.greeting.person)? {
+            Datagram::Opening { version: WIRE_VERSION, from, noise } => {
+                let is_taken = |index| self.table.owner(index).is_some();
+                let bytes = self.handshakes.answer(now, way, (from, noise), is_taken)?;
+                self.enqueue(Parcel { way: way.clone(), bytes, kind: Kind::Handshake });
+                Some(())
+            }
+            Datagram::Opening { .. } => {
+                self.stats.version_mismatches += 1;
+                None
+            }
+            Datagram::Answer { to, from, noise } => self.on_answer(now, way, (to, from), noise),
+            Datagram::Unknown { to } => self.on_hint(now, way, to),
+            Datagram::Knock { to } => self.on_knock(now, way, to),
+            Datagram::Sealed { to, number, ciphertext } => {
+                self.on_sealed(now, way, (to, number), ciphertext)
+            }
+        }
+    }
+
+    fn on_answer(
+        &mut self,
+        now: Instant,
+        way: &Way,
+        indexes: (Index, Index),
+        noise: &[u8],
+    ) -> Option<()> {
+        let person = self.table.owner(indexes.0).filter(|&person| way.may_end_at(person))?;
+        let was_down = self.reach(person) == Reach::Down;
+        let finish =
+            |link: &mut Link<T>, it: &mut _| link.finish_dial(now, way, indexes, noise, it);
+        let mut proven = self.table.change(person, finish)??;
+        proven.greeting.person = person;
+        self.establish(now, proven, false);
+        self.on_heard(now, person, way, was_down);
+        // The other side may not use the session until something has come through it.
+        let ping = self.table.change(person, |link, _| {
+            link.path.way().filter(|_| link.outbox.is_empty()).map(|way| link.trial(now, way))
+        });
+        ping?.into_iter().for_each(|ping| self.enqueue(ping));
+        Some(())
+    }
+
+    /// A node that was dialled has been shown where its peer is. One that dialled knew.
+    fn establish(&mut self, now: Instant, proven: Proven, was_dialled: bool) {
+        let noise::Greeting { person, profile_version, .. } = proven.greeting;
+        self.table.admit(person);
+        let news = self.table.change(person, |link, governor| {
+            let moved_to = link.path.on_handshake(&proven.way, was_dialled, profile_version);
+            (moved_to, link.establish(now, proven, governor))
+        });
+        let (moved_to, has_restarted) = news.unwrap_or_default();
+        self.table.events.extend(moved_to.map(|to| Event::Moved(person, to, profile_version)));
+        self.table.events.extend(has_restarted.then_some(Event::Restarted(person)));
+    }
+
+    fn on_hint(&mut self, now: Instant, way: &Way, remote: Index) -> Option<()> {
+        self.hints.take(now).then_some(())?;
+        let is_meant = |&(person, link): &(PersonId, &Link<T>)| {
+            link.sessions.remote_index() == remote && link.path.may_have_come(person, way)
+        };
+        let (person, _) = self.table.iter().find(is_meant)?;
+        self.table.change(person, |link, governor| link.on_hint(now, way, governor))
+    }
+
+    /// Tells whoever knocks if their session is unknown, or their address new. A knock proves
+    /// nothing, so one from a peer who is down only has that peer probed.
+    fn on_knock(&mut self, now: Instant, way: &Way, index: Index) -> Option<()> {
+        let is_there = |&it: &PersonId| {
+            self.table.get(it).is_some_and(|link| link.path.may_have_come(it, way))
+        };
+        match self.table.owner(index).filter(is_there) {
+            Some(person) if self.reach(person) == Reach::Up => {}
+            Some(person) => self.search.hurry(now, person),
+            None => self.hint(now, way, index),
+        }
+        Some(())
+    }
+
+    fn hint(&mut self, now: Instant, way: &Way, index: Index) {
+        if self.hints.take(now) {
+            self.enqueue(Parcel {
+                way: way.clone(),
+                bytes: noise::unknown(index),
+                kind: Kind::Probe,
+            });
+        }
+    }
+
+    fn on_sealed(
+        &mut self,
+        now: Instant,
+        way: &Way,
+        (index, number): (Index, u32),
+        sealed: &[u8],
+    ) -> Option<()> {
+        let (person, plaintext, was_down) = if let Some(person) = self.table.owner(index) {
+            way.may_end_at(person).then_some(())?;
+            let open =
+                |link: &mut Link<T>, _: &mut _| link.sessions.get_mut(index)?.open(number, sealed);
+            (person, self.table.change(person, open)??, self.reach(person) == Reach::Down)
+        } else if self.handshakes.has_answered(index) {
+            let (proven, plaintext) = self.handshakes.prove(index, number, sealed)?;
+            let person = proven.greeting.person;
+            let was_down = self.reach(person) == Reach::Down;
+            self.establish(now, proven, true);
+            way.may_end_at(person).then_some((person, plaintext, was_down))?
+        } else {
+            self.hint(now, way, index);
+            return None;
+        };
+        if !self.table.get(person)?.path.may_have_come(person, way) {
+            // Only a handshake proves an address, so ask for one.
+            self.hint(now, way, index);
+        }
+        let packet = Packet::decode(&plaintext)?;
+        self.table.bound_reassembly();
+        let frames = self.table.change(person, |link, governor| {
+            link.take_in(now, way, (index, number), &packet, governor)
+        })?;
+        self.table.events.extend(frames.into_iter().map(|frame| Event::Frame(person, frame)));
+        self.on_heard(now, person, way, was_down);
+        if let Some(forward) = packet.forward.filter(|_| way.route().is_none()) {
+            self.on_forward(now, person, forward);
+        }
+        Some(())
+    }
+
+    fn on_heard(&mut self, now: Instant, person: PersonId, way: &Way, was_down: bool) {
+        let Some(link) = self.table.get(person).filter(|it| it.detector.reach() == Reach::Up)
+        else {
+            return;
+        };
+        if let Some(relay) = link.path.first_hop().filter(|_| way.route().is_some()) {
+            self.relay.on_worked(now, relay);
+        }
+        self.search.remove(person);
+        if was_down && self.search.sweep(now) {
+            self.pardon_the_unsought(now);
+        }
+    }
+
+    /// One peer is back, so the others may be too. Those whom nobody seeks are not worth a probe,
+    /// but nor should they be shunned for an outage that may be over.
+    fn pardon_the_unsought(&mut self, now: Instant) {
+        let down = self.table.iter().filter(|(_, link)| link.detector.is_down());
+        let unsought = down.map(|(person, _)| person).filter(|&it| !self.search.contains(it));
+        for person in unsought.collect::<Vec<_>>() {
+            self.table.change(person, |link, governor| {
+                link.start_over(now, governor);
+                link.sessions.is_wanted = link.sessions.is_empty() && !link.outbox.is_empty();
+            });
+        }
+    }
+
+    fn on_forward(&mut self, now: Instant, from: PersonId, mut forward: Forward) -> Option<()> {
+        forward.behind.insert(0, Hop::of(from));
+        if forward.ahead.is_empty() {
+            (forward.behind.len() > 1 && self.relay.is_sound(&forward)).then_some(())?;
+            return self.on_datagram(now, &Way::Relayed(forward.behind), forward.datagram);
+        }
+        let routes = self.relay.route(now, from, &forward, &mut self.table, &mut self.search);
+        for route in routes {
+            let (&next, ahead) = route.split_first()?;
+            let onward = Forward { ahead: ahead.to_vec(), ..forward.clone() };
+            if let Some((to, bytes)) = self.carry(next, onward) {
+                self.enqueue(Parcel { way: Way::Direct(to), bytes, kind: Kind::Forwarded });
+            }
+        }
+        Some(())
+    }
+}

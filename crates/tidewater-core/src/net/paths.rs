@@ -1,0 +1,158 @@
+//! Paths through other nodes, for peers who can't be reached directly.
+//!
+//! A relayed datagram is sealed for its destination, and travels inside each hop's own session with
+//! a source route. Each relay notes whom it came from, so the destination has the way back, and no
+//! datagram passes a node twice. Relays keep no state for a path, and never acknowledge or repeat.
+
+use std::{net::SocketAddr, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use super::{link::OVERHEAD_BYTES, tuning};
+use crate::{codec, ids::PersonId, time::Instant};
+
+/// The start of a person's ID: too long to forge a match for, which would only win a relay's copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hop([u8; 8]);
+
+impl Hop {
+    pub fn of(person: PersonId) -> Hop {
+        Hop(codec::prefix(&person.0))
+    }
+
+    /// The least ID that starts so.
+    pub fn least(self) -> PersonId {
+        let mut person = PersonId::default();
+        person.0[..8].copy_from_slice(&self.0);
+        person
+    }
+}
+
+/// How a datagram goes or came.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub enum Way {
+    Direct(SocketAddr),
+    /// The nodes on the way, from this node's neighbour to the other end.
+    Relayed(Vec<Hop>),
+}
+
+impl Way {
+    pub fn route(&self) -> Option<&[Hop]> {
+        match self {
+            Way::Direct(_) => None,
+            Way::Relayed(route) => Some(route),
+        }
+    }
+
+    /// Whether this person may be at its other end. An address could be anyone's.
+    pub fn may_end_at(&self, person: PersonId) -> bool {
+        self.route().is_none_or(|route| route.last() == Some(&Hop::of(person)))
+    }
+
+    /// What going this way adds to a datagram.
+    pub fn overhead_bytes(&self) -> usize {
+        self.route().map_or(0, |route| OVERHEAD_BYTES + 5 + size_of_val(route))
+    }
+}
+
+/// A datagram between two hops, neither of which is named in it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Forward<'a> {
+    /// Where it has been, latest first.
+    pub behind: Vec<Hop>,
+    /// Where it is to go, next first.
+    pub ahead: Vec<Hop>,
+    #[serde(with = "serde_bytes")]
+    pub datagram: &'a [u8],
+}
+
+/// The one path to a peer: straight to its address, or through other nodes while that fails.
+#[derive(Clone, Default)]
+pub struct Path {
+    /// A peer who has only ever come through a relay has none.
+    pub address: Option<SocketAddr>,
+    /// The version of the profile that `address` is at least as new as.
+    version: u64,
+    /// Where its datagrams come from, which on a node with two addresses is not where ours go.
+    source: Option<SocketAddr>,
+    detour: Option<Detour>,
+}
+
+#[derive(Clone)]
+struct Detour {
+    route: Vec<Hop>,
+    /// When to try the direct way again, and how long to wait after that.
+    retry_at: Instant,
+    retry_wait: Duration,
+}
+
+impl Path {
+    pub fn way(&self) -> Option<Way> {
+        self.route().map(|route| Way::Relayed(route.to_vec())).or(self.direct())
+    }
+
+    pub fn direct(&self) -> Option<Way> {
+        self.address.map(Way::Direct)
+    }
+
+    pub fn route(&self) -> Option<&[Hop]> {
+        self.detour.as_ref().map(|detour| &detour.route[..])
+    }
+
+    pub fn first_hop(&self) -> Option<Hop> {
+        self.route()?.first().copied()
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        self.detour.is_some()
+    }
+
+    /// Whether a datagram that came this way may be from this peer, as far as is known.
+    pub fn may_have_come(&self, person: PersonId, way: &Way) -> bool {
+        match *way {
+            Way::Direct(from) => [self.address, self.source].contains(&Some(from)),
+            Way::Relayed(_) => way.may_end_at(person),
+        }
+    }
+
+    /// Takes the first address, and says of a later one whether it is newer news.
+    pub fn learn(&mut self, address: SocketAddr, version: u64) -> bool {
+        let is_news = self.address.is_none() || version > self.version;
+        self.version = self.version.max(version);
+        *self.address.get_or_insert(address) != address && is_news
+    }
+
+    /// A handshake has ended. Returns the peer's address, if this shows it to be a new one.
+    pub fn on_handshake(
+        &mut self,
+        way: &Way,
+        was_dialled: bool,
+        version: u64,
+    ) -> Option<SocketAddr> {
+        let Way::Direct(from) = *way else { return None };
+        (self.source, self.version) = (Some(from), self.version.max(version));
+        let is_shown = was_dialled || self.address.is_none();
+        (is_shown && self.address.replace(from) != Some(from)).then_some(from)
+    }
+
+    /// Says whether that is a change.
+    pub fn go_direct(&mut self) -> bool {
+        self.address.is_some() && self.detour.take().is_some()
+    }
+
+    /// Says whether that is a change.
+    pub fn go_through(&mut self, now: Instant, route: &[Hop]) -> bool {
+        let (retry_wait, _) = tuning::DIRECT_RETRY;
+        let new = Detour { route: Vec::new(), retry_at: now + retry_wait, retry_wait };
+        let detour = self.detour.get_or_insert(new);
+        std::mem::replace(&mut detour.route, route.to_vec()) != route
+    }
+
+    /// The direct way, if the path is relayed and it is time to try that again.
+    pub fn take_direct_try(&mut self, now: Instant) -> Option<Way> {
+        let detour = self.detour.as_mut().filter(|detour| detour.retry_at <= now)?;
+        detour.retry_wait = (detour.retry_wait * 2).min(tuning::DIRECT_RETRY.1);
+        detour.retry_at = now + detour.retry_wait;
+        self.direct()
+    }
+}

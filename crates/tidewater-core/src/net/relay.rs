@@ -1,0 +1,142 @@
+//! Relaying, from both sides: whom to ask, and what to do when asked.
+//!
+//! A relay knows only its own paths. It puts its path to the next hop in place of that hop, so
+//! routes grow to the length of a chain of camps with no routing protocol. Anyone with a session
+//! may ask, within a rate limit. A relay sees who talks to whom, and how much.
+
+use super::{
+    Reach,
+    bucket::Bucket,
+    link::Link,
+    paths::{Forward, Hop},
+    search::{Interest, Probe, Search},
+    table::Table,
+    tuning,
+};
+use crate::{ids::PersonId, time::Instant};
+
+pub struct Relay {
+    me: Hop,
+    /// The relays that have worked lately, latest first.
+    proven: Vec<(Hop, Instant)>,
+    turn: usize,
+    /// The other neighbours take turns, in the order of their IDs.
+    last_asked: PersonId,
+    allowance: Bucket,
+}
+
+impl Relay {
+    pub fn new(me: PersonId) -> Relay {
+        Relay {
+            me: Hop::of(me),
+            proven: Vec::new(),
+            turn: 0,
+            last_asked: me,
+            allowance: Bucket::new(tuning::ALL_FORWARDING),
+        }
+    }
+
+    pub fn on_worked(&mut self, now: Instant, relay: Hop) {
+        self.on_failed(relay);
+        self.proven.truncate(tuning::RELAYS_REMEMBERED - 1);
+        self.proven.insert(0, (relay, now + tuning::SEARCH_LIFE));
+    }
+
+    pub fn on_failed(&mut self, relay: Hop) {
+        self.proven.retain(|&(proven, _)| proven != relay);
+    }
+
+    pub fn has_proven(&self, now: Instant) -> bool {
+        self.proven.first().is_some_and(|&(_, until)| now < until)
+    }
+
+    /// The neighbour to send a probe through.
+    pub fn choose<T: Clone>(
+        &mut self,
+        now: Instant,
+        probe: &Probe,
+        table: &Table<T>,
+    ) -> Option<Hop> {
+        let target = [Hop::of(probe.person)];
+        let proven = probe.prefers_proven.then(|| self.next_proven(now, &target, table));
+        proven.flatten().or_else(|| {
+            let mut others = table.iter_after(self.last_asked);
+            (self.last_asked, _) = others.find(|&(it, link)| it != probe.person && is_fit(link))?;
+            Some(Hop::of(self.last_asked))
+        })
+    }
+
+    fn next_proven<T: Clone>(
+        &mut self,
+        now: Instant,
+        not: &[Hop],
+        table: &Table<T>,
+    ) -> Option<Hop> {
+        self.proven.retain(|&(_, until)| now < until);
+        self.turn += 1;
+        let (front, back) = self.proven.split_at(self.turn % self.proven.len().max(1));
+        let is_usable = |&hop: &Hop| table.find(hop).is_some_and(|(_, link)| is_fit(link));
+        back.iter()
+            .chain(front)
+            .map(|&(hop, _)| hop)
+            .filter(|hop| !not.contains(hop))
+            .find(is_usable)
+    }
+
+    /// Whether the whole path, with this node between its two parts, is short and has no loop.
+    pub fn is_sound(&self, forward: &Forward) -> bool {
+        is_sound(&[&forward.behind[..], &[self.me], &forward.ahead].concat())
+    }
+
+    /// The routes by which to pass on a neighbour's datagram: one if there is a path, and else
+    /// perhaps a few for a probe to try.
+    pub fn route<T: Clone>(
+        &mut self,
+        now: Instant,
+        from: PersonId,
+        forward: &Forward,
+        table: &mut Table<T>,
+        search: &mut Search,
+    ) -> Vec<Vec<Hop>> {
+        let bytes = forward.datagram.len() + tuning::FORWARDING_HEADER_BYTES;
+        let is_allowed = table.change(from, |link, _| link.forwarding.take(now, bytes))
+            == Some(true)
+            && self.allowance.take(now, bytes);
+        let Some((&next, rest)) = forward.ahead.split_first().filter(|_| is_allowed) else {
+            return Vec::new();
+        };
+        let (me, known) = (self.me, table.find(next));
+        let fits = |ahead: &Vec<Hop>| is_sound(&[&forward.behind[..], &[me], ahead].concat());
+        if let Some((_, link)) = known.filter(|(_, link)| is_open(link)) {
+            let path = link.path.route().map_or(vec![next], <[Hop]>::to_vec);
+            return Some([&path, rest].concat()).filter(fits).into_iter().collect();
+        }
+        if let Some((person, link)) = known {
+            search.add(now, person, Interest::Borrowed, link.detector.reach() == Reach::Unknown);
+        }
+        if forward.datagram.len() > tuning::PROBE_BYTES || table.governor.is_congested(now) {
+            return Vec::new();
+        }
+        // In a crowd, someone else will have a path if there is one. In a chain, nobody else can.
+        let neighbours = table.iter().filter(|(_, link)| is_fit(link)).map(|(it, _)| Hop::of(it));
+        let mut tries: Vec<_> = neighbours.take(tuning::FEW_NEIGHBOURS + 1).collect();
+        if tries.len() > tuning::FEW_NEIGHBOURS {
+            tries = self.next_proven(now, &forward.behind, table).into_iter().collect();
+        }
+        let routes = tries.into_iter().map(|hop| [&[hop], &forward.ahead[..]].concat());
+        routes.filter(fits).filter(|_| search.sponsor(now, bytes)).collect()
+    }
+}
+
+fn is_fit<T: Clone>(link: &Link<T>) -> bool {
+    link.is_neighbour() && link.detector.reach() == Reach::Up
+}
+
+fn is_open<T: Clone>(link: &Link<T>) -> bool {
+    !link.sessions.is_empty() && !link.detector.is_silent()
+}
+
+fn is_sound(nodes: &[Hop]) -> bool {
+    nodes.len() <= tuning::MOST_HOPS + 1
+        && nodes.iter().enumerate().all(|(at, node)| !nodes[..at].contains(node))
+}

@@ -1,0 +1,109 @@
+//! Whose turn it is to send frames, openings and pings.
+//!
+//! Links wait in one line for each lane and each cost, so that one that lacks room or budget holds
+//! up no other. Of the heads of the lines that may go, the one with the best turn does.
+
+use std::collections::BTreeSet;
+
+use super::{
+    Class,
+    governor::{Cost, Governor, LANES},
+};
+use crate::{ids::PersonId, time::Instant};
+
+/// Who goes first, after acks. Earlier ranks always do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rank {
+    Keys,
+    Urgent,
+    Live,
+    Retry,
+    Request,
+    Backlog,
+}
+
+impl Rank {
+    pub fn of(class: Class, is_retry: bool) -> Rank {
+        match class {
+            Class::Keys => Rank::Keys,
+            Class::Urgent => Rank::Urgent,
+            Class::Live if is_retry => Rank::Retry,
+            Class::Live => Rank::Live,
+            Class::Request => Rank::Request,
+            Class::Backlog => Rank::Backlog,
+        }
+    }
+
+    pub fn is_live(self) -> bool {
+        self <= Rank::Retry
+    }
+}
+
+/// A place in a line. Within a rank the oldest goes first, so one answer ends before the next begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Turn {
+    pub rank: Rank,
+    pub ticket: u64,
+}
+
+/// The lines that one link waits in.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Places {
+    pub lane: usize,
+    /// For each cost.
+    pub turns: [Option<Turn>; Cost::ALL.len()],
+}
+
+#[derive(Default)]
+pub struct Schedule {
+    lines: [[BTreeSet<(Turn, PersonId)>; Cost::ALL.len()]; LANES],
+}
+
+impl Schedule {
+    pub fn replace(&mut self, person: PersonId, old: Places, new: Places) {
+        for (line, turn) in self.lines[old.lane].iter_mut().zip(old.turns) {
+            turn.map(|turn| line.remove(&(turn, person)));
+        }
+        for (line, turn) in self.lines[new.lane].iter_mut().zip(new.turns) {
+            turn.map(|turn| line.insert((turn, person)));
+        }
+    }
+
+    pub fn has_first_sends(&self, lane: usize) -> bool {
+        !self.lines[lane][Cost::Free as usize].is_empty()
+    }
+
+    /// Who may send now, and at what cost.
+    pub fn next(&self, now: Instant, governor: &Governor) -> Option<(PersonId, Cost)> {
+        let may_go = |head: &Head| {
+            governor.lanes[head.lane].has_room(now, head.turn.rank.is_live())
+                && governor.affords_at(head.cost) <= now
+        };
+        let best = self.heads().filter(may_go).min_by_key(|head| head.turn)?;
+        Some((best.person, best.cost))
+    }
+
+    /// When someone may, unless that takes an ack.
+    pub fn deadline(&self, governor: &Governor) -> Option<Instant> {
+        let ready_at = |head: Head| {
+            let room_at = governor.lanes[head.lane].room_at(head.turn.rank.is_live())?;
+            Some(room_at.max(governor.affords_at(head.cost)))
+        };
+        self.heads().filter_map(ready_at).min()
+    }
+
+    fn heads(&self) -> impl Iterator<Item = Head> {
+        self.lines.iter().enumerate().flat_map(|(lane, lines)| {
+            lines.iter().zip(Cost::ALL).filter_map(move |(line, cost)| {
+                line.first().map(|&(turn, person)| Head { lane, cost, turn, person })
+            })
+        })
+    }
+}
+
+struct Head {
+    lane: usize,
+    cost: Cost,
+    turn: Turn,
+    person: PersonId,
+}

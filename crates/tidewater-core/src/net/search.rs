@@ -1,0 +1,195 @@
+//! Discovery: which silent peer to probe next, and which quiet one to knock at.
+//!
+//! Each pace has an allowance of its own that needs no acks, so a heal is always found, and a
+//! partition costs the same however many peers lie behind it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::{bucket::Bucket, tuning};
+use crate::{ids::PersonId, time::Instant};
+
+/// Why a peer is sought, weakest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Interest {
+    /// A neighbour has asked for a relay to it. Such a search asks no relays, or it would never end.
+    Borrowed,
+    /// It has just fallen silent, and the fault may be in the direct way alone.
+    Suspected,
+    Idle,
+    Eager,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Pace {
+    First,
+    Eager,
+    Idle,
+}
+
+const PACES: [Pace; 3] = [Pace::First, Pace::Eager, Pace::Idle];
+
+struct Sought {
+    /// When each interest ends.
+    until: [Instant; 4],
+    probes: u32,
+    pace: Pace,
+    due_at: Instant,
+}
+
+/// A probe to send. Its cost is to be reported with [`Search::charge`].
+pub struct Probe {
+    pub person: PersonId,
+    /// Whether to try through a relay too, and whether one that has worked lately comes first.
+    pub is_relayed: bool,
+    pub prefers_proven: bool,
+    pace: Pace,
+}
+
+pub struct Search {
+    sought: BTreeMap<PersonId, Sought>,
+    /// For each pace, longest untried first.
+    lines: [BTreeSet<(Instant, PersonId)>; 3],
+    allowances: [Bucket; 3],
+    probes: u32,
+    sweep_at: Instant,
+}
+
+impl Search {
+    pub fn new() -> Search {
+        let rates = [tuning::FIRST_PROBES, tuning::EAGER_PROBES, tuning::IDLE_PROBES];
+        Search {
+            sought: BTreeMap::new(),
+            lines: Default::default(),
+            allowances: rates.map(Bucket::new),
+            probes: 0,
+            sweep_at: Instant::default(),
+        }
+    }
+
+    /// Seeks a peer, or goes on doing so. One who `is_untried` gets a quick first look.
+    pub fn add(&mut self, now: Instant, person: PersonId, interest: Interest, is_untried: bool) {
+        let pace = if is_untried { Pace::First } else { Pace::Eager };
+        let sought = self.sought.entry(person).or_insert_with(|| {
+            self.lines[pace as usize].insert((now, person));
+            Sought { until: Default::default(), probes: 0, pace, due_at: now }
+        });
+        let life =
+            if interest < Interest::Idle { tuning::BRIEF_SEARCH_LIFE } else { tuning::SEARCH_LIFE };
+        sought.until[interest as usize] = now + life;
+        if interest == Interest::Eager && sought.pace == Pace::Idle {
+            let due_at = sought.due_at;
+            self.requeue(person, Pace::Eager, due_at);
+        }
+    }
+
+    pub fn remove(&mut self, person: PersonId) {
+        if let Some(sought) = self.sought.remove(&person) {
+            self.lines[sought.pace as usize].remove(&(sought.due_at, person));
+        }
+    }
+
+    pub fn contains(&self, person: PersonId) -> bool {
+        self.sought.contains_key(&person)
+    }
+
+    /// There is a sign of this peer, so it is probed at once.
+    pub fn hurry(&mut self, now: Instant, person: PersonId) {
+        self.add(now, person, Interest::Suspected, true);
+        self.requeue(person, Pace::First, now);
+    }
+
+    /// One peer is back, so the others may be too. Says whether it was time for another look at all.
+    pub fn sweep(&mut self, now: Instant) -> bool {
+        if now < self.sweep_at {
+            return false;
+        }
+        self.sweep_at = now + tuning::SWEEP_INTERVAL;
+        let swept: Vec<_> = self.sought.iter().map(|(&it, sought)| (it, sought.due_at)).collect();
+        swept.into_iter().for_each(|(it, due_at)| self.requeue(it, Pace::First, due_at.min(now)));
+        true
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        PACES.into_iter().filter_map(|pace| Some(self.head(pace)?.0)).min()
+    }
+
+    /// The next probe that is due and allowed.
+    pub fn next(&mut self, now: Instant, has_proven_relay: bool) -> Option<Probe> {
+        loop {
+            let due = |pace| Some((pace, self.head(pace).filter(|&(at, _)| at <= now)?.1));
+            let (pace, person) = PACES.into_iter().find_map(due)?;
+            let is_few = self.sought.len() <= tuning::FEW_SOUGHT;
+            let sought = self.sought.get_mut(&person)?;
+            let [is_borrowed, is_suspected, is_idle, is_eager] = sought.until.map(|it| now < it);
+            let is_own = is_suspected || is_idle || is_eager;
+            if !(is_borrowed || is_own) {
+                self.remove(person);
+                continue;
+            }
+            sought.probes += 1;
+            self.probes = self.probes.wrapping_add(1);
+            let is_first_look = pace == Pace::First && sought.probes == 1;
+            let is_relays_turn = is_few || has_proven_relay || self.probes.is_multiple_of(8);
+            let is_relayed = is_own && !is_first_look && is_relays_turn;
+            let prefers_proven = pace == Pace::First || sought.probes % 2 == 1;
+            let next = match sought.probes {
+                _ if is_first_look => Pace::First,
+                probes if is_eager || probes < tuning::EARLY_PROBES => Pace::Eager,
+                _ => Pace::Idle,
+            };
+            self.requeue(person, next, now + tuning::PROBE_INTERVAL);
+            return Some(Probe { person, is_relayed, prefers_proven, pace });
+        }
+    }
+
+    pub fn charge(&mut self, now: Instant, probe: &Probe, bytes: usize) {
+        self.allowances[probe.pace as usize].spend(now, bytes);
+    }
+
+    /// Pays for passing on someone else's probe, if there is allowance left.
+    pub fn sponsor(&mut self, now: Instant, bytes: usize) -> bool {
+        self.allowances[Pace::First as usize].take(now, bytes)
+    }
+
+    fn head(&self, pace: Pace) -> Option<(Instant, PersonId)> {
+        let &(due_at, person) = self.lines[pace as usize].first()?;
+        Some((due_at.max(self.allowances[pace as usize].holds_at(0)), person))
+    }
+
+    fn requeue(&mut self, person: PersonId, pace: Pace, due_at: Instant) {
+        let Some(sought) = self.sought.get_mut(&person) else { return };
+        self.lines[sought.pace as usize].remove(&(sought.due_at, person));
+        self.lines[pace as usize].insert((due_at, person));
+        (sought.pace, sought.due_at) = (pace, due_at);
+    }
+}
+
+/// The peers who are knocked at in turn. A knock gets no answer unless its session is unknown,
+/// which is how a node with an empty disk, who knows nobody, is found.
+#[derive(Default)]
+pub struct Watch {
+    people: VecDeque<PersonId>,
+    knock_at: Instant,
+}
+
+impl Watch {
+    /// Those who stay keep their turns.
+    pub fn replace(&mut self, people: Vec<PersonId>) {
+        let mut new: BTreeSet<_> = people.into_iter().collect();
+        self.people.retain(|person| new.remove(person));
+        self.people.extend(new);
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.people.is_empty()).then_some(self.knock_at)
+    }
+
+    /// The next who is silent, if it is time.
+    pub fn next(&mut self, now: Instant, is_silent: impl Fn(PersonId) -> bool) -> Option<PersonId> {
+        self.deadline().filter(|&at| at <= now)?;
+        self.knock_at = now + tuning::KNOCK_INTERVAL;
+        let at = self.people.iter().position(|&person| is_silent(person))?;
+        self.people.rotate_left(at + 1);
+        self.people.back().copied()
+    }
+}

@@ -1,0 +1,102 @@
+//! The failure detector, discovery, and paths through other nodes.
+
+use super::*;
+
+fn is_relayed(mesh: &Mesh, from: usize, to: usize) -> bool {
+    mesh.nets[from].is_relayed(mesh.ids[to])
+}
+
+#[test]
+fn a_cut_link_is_bypassed_without_anyone_being_down_and_is_used_again_once_it_heals() {
+    for is_one_way in [false, true] {
+        let mut mesh = Mesh::acquainted(3);
+        mesh.cut(move |from, to| (from, to) == (0, 1) || !is_one_way && (from, to) == (1, 0));
+        mesh.send(0, 1, Class::Keys, vec![1; 5000]);
+        mesh.run(s(2));
+        mesh.send(1, 0, Class::Live, vec![2]);
+        mesh.run(ms(30));
+        assert!(mesh.frames(1) == [[1; 5000]] && mesh.frames(0) == [[2]]);
+        assert!(is_relayed(&mesh, 0, 1) && mesh.frames(2).is_empty());
+        assert_eq!(mesh.count(|event| matches!(event, Event::Down(_))), 0);
+        mesh.heal();
+        for _ in 0..10 {
+            mesh.send(0, 1, Class::Live, vec![3]);
+            mesh.run(ms(500));
+        }
+        assert!(!is_relayed(&mesh, 0, 1) && !is_relayed(&mesh, 1, 0));
+    }
+}
+
+#[test]
+fn two_who_have_never_met_shake_hands_through_a_third() {
+    let mut mesh = Mesh::new(3);
+    mesh.wipe(1);
+    mesh.cut(|from, to| from + to == 1);
+    mesh.send(0, 2, Class::Live, vec![0]);
+    mesh.seek(0, 1);
+    mesh.run(s(2));
+    mesh.send(1, 0, Class::Live, vec![1]);
+    mesh.run(ms(30));
+    assert_eq!((mesh.frames(0), mesh.nets[1].address(mesh.ids[0])), (vec![vec![1]], None));
+}
+
+#[test]
+fn the_ends_of_a_chain_of_camps_find_each_other() {
+    for (camps, size) in [(8, 1), (4, 6)] {
+        let (mut mesh, last) = (Mesh::new(camps * size), camps * size - 1);
+        mesh.loss = 0.02;
+        mesh.cut(move |from, to| (from / size).abs_diff(to / size) > 1);
+        for (from, to) in (0..=last).flat_map(|from| (0..=last).map(move |to| (from, to))) {
+            mesh.seek(from, to);
+        }
+        mesh.run(s(10));
+        mesh.send(0, last, Class::Live, vec![1; 3000]);
+        mesh.run(s(2));
+        assert!(mesh.frames(last) == [[1; 3000]], "{camps} camps");
+    }
+}
+
+#[test]
+fn another_relay_is_found_when_one_dies() {
+    let mut mesh = Mesh::acquainted(5);
+    mesh.cut(|from, to| from + to == 1);
+    mesh.send(0, 1, Class::Live, vec![1]);
+    mesh.run(s(2));
+    let relay = (2..5).find(|&node| mesh.nets[node].stats.sent.forwarded.datagrams > 0).unwrap();
+    mesh.cut(move |from, to| from + to == 1 || from == relay || to == relay);
+    mesh.send(0, 1, Class::Live, vec![2]);
+    mesh.run(s(2));
+    assert_eq!(mesh.frames(1), [[1], [2]]);
+}
+
+#[test]
+fn a_relay_forwards_no_more_than_its_limit() {
+    let mut mesh = Mesh::acquainted(3);
+    let (ahead, datagram) = (vec![Hop::of(mesh.ids[1])], &[0; 1000][..]);
+    for _ in 0..2000 {
+        let forward = Forward { behind: Vec::new(), ahead: ahead.clone(), datagram };
+        let (_, bytes) = mesh.nets[0].carry(Hop::of(mesh.ids[2]), forward).unwrap();
+        mesh.plan(mesh.now, Step::Arrive(0, 2, bytes));
+        mesh.run(ms(1));
+    }
+    let most = tuning::FORWARDING.at_once + 2 * tuning::FORWARDING.per_s;
+    assert!((most / 2..most).contains(&(mesh.nets[2].stats.sent.forwarded.bytes as usize)));
+}
+
+#[test]
+fn a_partition_costs_little_and_its_end_is_found_at_once() {
+    let mut mesh = Mesh::acquainted(40);
+    mesh.cut(|from, to| (from < 20) != (to < 20));
+    (20..40).for_each(|to| mesh.send(0, to, Class::Live, vec![1]));
+    mesh.run(s(10));
+    assert!((20..40).all(|to| mesh.reach(0, to) == Reach::Down));
+    (20..30).for_each(|to| mesh.seek(0, to));
+    mesh.run(s(10));
+    let before = mesh.nets[0].stats.bytes_sent;
+    mesh.run(s(10));
+    assert!(mesh.nets[0].stats.bytes_sent - before < 10 * tuning::EAGER_PROBES.per_s as u64);
+    mesh.heal();
+    mesh.run(ms(500));
+    assert!((20..30).all(|to| mesh.reach(0, to) == Reach::Up));
+    assert!((30..40).all(|to| mesh.reach(0, to) == Reach::Unknown));
+}

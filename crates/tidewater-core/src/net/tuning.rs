@@ -1,0 +1,174 @@
+//! Every number of the network layer that could have been another, with its reason.
+//!
+//! Bytes include IP and UDP headers wherever they stand for airtime. The measurements behind these
+//! are in journal/congestion.md and journal/paths.md.
+
+use std::time::Duration;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+const fn s(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// A token bucket, in bytes.
+#[derive(Clone, Copy)]
+pub struct Rate {
+    pub at_once: usize,
+    pub per_s: usize,
+}
+
+/// What IPv4 and UDP add to a datagram.
+pub const IP_HEADER_BYTES: usize = 28;
+
+// Round trips.
+
+/// Assumed until one has been measured.
+pub const FIRST_ROUND_TRIP: Duration = ms(250);
+/// On a faster link than this, waiting is for processors and disks. No timeout is shorter.
+pub const LEAST_ROUND_TRIP: Duration = ms(25);
+/// How long the ack of a chunk waits for the next chunks: a few of them on a Wi-Fi mesh.
+pub const ACK_DELAY: Duration = ms(15);
+/// No more chunks than this wait for one ack.
+pub const DATAGRAMS_PER_ACK: usize = 4;
+/// A datagram that was given up on is remembered this long, so that its ack can show a deep queue.
+pub const LONGEST_ROUND_TRIP: Duration = s(30);
+
+// Congestion control.
+
+/// The window when no queue stands: the copies of two messages to the largest group.
+pub const RESTING_WINDOW_BYTES: f32 = 16_000.0;
+/// What it grows to while it is full and no queue stands: 20 Mbit/s at 100 ms.
+pub const MOST_WINDOW_BYTES: f32 = 256_000.0;
+/// The standing queue that halves the window. Twice this leaves a ninth of it.
+pub const HALVING_QUEUE: Duration = ms(120);
+/// A queue is standing once this many answers in a row have met it. Jitter seldom does that.
+pub const STANDING_SAMPLES: usize = 3;
+/// How soon a queue that is no longer measured counts for half.
+pub const QUEUE_MEMORY: Duration = s(2);
+/// The pacer lets this much time's worth go at once, which spares most bursts a second timer.
+pub const PACING_QUANTUM: Duration = ms(8);
+/// However deep the queue, a datagram goes this often, to measure it.
+pub const LONGEST_PACING_GAP: Duration = s(4);
+/// Delay that has lasted this long is distance and no queue: if nothing waits here, and if it does.
+pub const DISTANCE_PATIENCE: (Duration, Duration) = (s(1), s(20));
+
+/// What retries, hedges, pings and handshakes may spend: a few bursts lost whole, or a hundred
+/// openings. The trickle is a fifth of what a node sends in calm chat.
+pub const BUDGET: Rate = Rate { at_once: 24_000, per_s: 400 };
+/// The part of it that is kept for first retries, from peers who may be gone and from luxuries.
+pub const BUDGET_RESERVE_BYTES: usize = 6_000;
+/// What an acknowledged byte earns when no queue stands. At 30% loss each way it needs 1.04.
+pub const PROMPT_EARNINGS: f32 = 1.5;
+/// And when one does: enough for the losses of a good link.
+pub const CONGESTED_EARNINGS: f32 = 0.25;
+
+// The failure detector.
+
+/// One timeout is chance. After two in a row a peer is suspect, and a vital frame is late.
+pub const SUSPECT_STRIKES: u8 = 2;
+/// After this many, a peer gets only pings until it answers: on a clean link, and on the worst.
+pub const TRIES: (u8, u8) = (3, 8);
+/// The pings that go unanswered after that before it is down.
+pub const LAST_PINGS: u8 = 4;
+/// The wait between them, so that a processor that stalls for a second is not taken for dead.
+pub const PING_WAIT: Duration = ms(300);
+/// From this share of round trips lost, a vital frame goes twice; and from this, a retry does.
+pub const LOSSY: (f32, f32) = (0.04, 0.25);
+/// What has been lost this often, to a peer who answers, will never get through.
+pub const MOST_LOSSES: u8 = 16;
+/// A frame that has made no progress for this long is left to anti-entropy.
+pub const FRAME_LIFE: Duration = s(30);
+
+// Discovery.
+
+/// For a first look at peers, and a second after a heal: 500 knocks in under three seconds.
+pub const FIRST_PROBES: Rate = Rate { at_once: 640, per_s: 6_400 };
+/// For peers who lack news: every path of a group of 24 at once, and then ten pings a second.
+pub const EAGER_PROBES: Rate = Rate { at_once: 4_000, per_s: 500 };
+/// For the others: a ping every two seconds.
+pub const IDLE_PROBES: Rate = Rate { at_once: 100, per_s: 25 };
+/// The least time between two probes of one peer.
+pub const PROBE_INTERVAL: Duration = ms(350);
+/// A peer's first probes are eager anyway: at 30% loss they find all but one in sixty.
+pub const EARLY_PROBES: u32 = 6;
+/// How long a peer is sought after the last call for it.
+pub const SEARCH_LIFE: Duration = s(30);
+/// And one that has just fallen silent, or that a neighbour seeks: for a few probes.
+pub const BRIEF_SEARCH_LIFE: Duration = s(2);
+/// Under congestion a probe counts for this many, which slows discovery and does not stop it.
+pub const CONGESTED_PROBE_WEIGHT: usize = 4;
+/// How often all who are sought are probed out of turn because one peer has returned.
+pub const SWEEP_INTERVAL: Duration = s(4);
+/// Between knocks at watched peers, which then cost 32 bytes a second.
+pub const KNOCK_INTERVAL: Duration = s(1);
+
+// Paths.
+
+/// The links of the longest path.
+pub const MOST_HOPS: usize = 7;
+/// With more peers than this missing, the cause is seldom a bad link, and few probes are relayed.
+pub const FEW_SOUGHT: usize = 32;
+/// A relay with no more neighbours than this passes on a probe for which it has no path.
+pub const FEW_NEIGHBOURS: usize = 4;
+/// The relays that have worked lately, and are tried first.
+pub const RELAYS_REMEMBERED: usize = 3;
+/// The first and the longest wait before a relayed peer is tried directly again.
+pub const DIRECT_RETRY: (Duration, Duration) = (ms(400), s(10));
+/// A direct path that has worked this lately is kept, although the peer comes through a relay.
+pub const PATH_LOYALTY: Duration = s(1);
+/// No probe is larger: a sealed ping.
+pub const PROBE_BYTES: usize = 32;
+/// About what a relay's own headers add to a datagram.
+pub const FORWARDING_HEADER_BYTES: usize = 64;
+/// What is forwarded for one neighbour: half of a 2 Mbit/s radio.
+pub const FORWARDING: Rate = Rate { at_once: 64_000, per_s: 128_000 };
+/// And for all together.
+pub const ALL_FORWARDING: Rate = Rate { at_once: 256_000, per_s: 512_000 };
+
+// The size of datagrams.
+
+/// About an opening, which can't be cut. A path that drops less carries no link at all.
+pub const LEAST_DATAGRAM_BYTES: usize = 160;
+/// Large datagrams that vanish where smaller ones arrive, with no large one arriving between:
+/// of a size that has never arrived, and of one that has. At 30% loss, four are often chance.
+pub const MTU_MISSES: (usize, usize) = (2, 8);
+/// The first wait before a larger size is tried again, and the longest.
+pub const MTU_PROBE_WAITS: (Duration, Duration) = (ms(250), s(60));
+/// What has been lost this often may be too large for this one peer's path.
+pub const LOSSES_PER_HALVING: u8 = 3;
+
+// Sessions, and bounds on what peers can make a node hold or do.
+
+/// A session's keys are replaced when it is first used after this long.
+pub const SESSION_LIFE: Duration = s(3600);
+/// Two for a simultaneous dial, and one that is being replaced.
+pub const SESSIONS_KEPT: usize = 3;
+/// How long a session that has been replaced still receives, before its keys are erased.
+pub const SESSION_OVERLAP: Duration = s(5);
+/// Replies that wait for the driver to poll.
+pub const MOST_READY: usize = 1024;
+/// How long one opening is repeated before its ephemeral key is replaced.
+pub const OPENING_LIFE: Duration = s(30);
+/// Openings that are answered each second: about a quarter of a processor.
+pub const HANDSHAKES_PER_S: u32 = 1000;
+/// Answered openings that wait for their first datagram.
+pub const MOST_ANSWERED: usize = 512;
+/// Hints of an unknown session, sent or heeded, each second.
+pub const HINTS_PER_S: u32 = 500;
+/// The neighbours of a hundred groups.
+pub const MOST_PEERS: usize = 4096;
+/// The datagrams in flight to one peer: as many as one ack can cover.
+pub const MOST_FLIGHTS: usize = 64;
+/// The largest frame, and the most that waits for one peer.
+pub const MOST_FRAME_BYTES: usize = 1 << 20;
+/// The frames that wait for one peer: half a minute of the busiest group.
+pub const MOST_FRAMES: usize = 1024;
+/// The most that waits for all peers.
+pub const MOST_QUEUED_BYTES: usize = 8 << 20;
+/// The most in half-finished frames from all peers.
+pub const MOST_REASSEMBLY_BYTES: usize = 8 << 20;
+/// Finished frames whose repeats are recognised.
+pub const FINISHED_FRAMES: usize = 32;
