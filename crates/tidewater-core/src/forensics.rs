@@ -20,7 +20,7 @@ use crate::{
     ledger::{Ledger, book},
     messages::sealed::Sealed,
     records::{Key, Table},
-    wire::{Frame, Item, Talk},
+    wire::{Answer, Frame, Item, Talk},
 };
 
 /// That a key was sealed to one of a person's leaves. It holds no secret.
@@ -55,14 +55,16 @@ pub fn read_keys(disk: &dyn Disk, group: GroupId) -> Vec<ReadKey> {
 pub fn sealed_keys(frame: &Frame) -> Vec<(EpochHash, SealedKey)> {
     let of = |proof: &Proof| Some((proof.header.id().hash, proof.key.clone()?));
     match frame {
-        Frame::Push(_, push) | Frame::Bounce(_, push) => match &*push.item {
-            Item::Commit(commit) => Vec::from_iter(of(&commit.proof(push.key.clone()))),
-            _ => Vec::new(),
-        },
-        Frame::Talk(_, Talk::Proof(_, Some(proof)) | Talk::Listed(_, proof)) => {
+        Frame::Push(_, Item::Commit(commit, key))
+        | Frame::Relay(_, Item::Commit(commit, key), _) => {
+            Vec::from_iter(of(&commit.proof(key.clone())))
+        }
+        Frame::Talk(_, Talk::Answer(_, Answer::Epoch(proof) | Answer::Listed(_, proof))) => {
             Vec::from_iter(of(proof))
         }
-        Frame::Talk(_, Talk::Backlog(backlog)) => backlog.proofs.iter().filter_map(of).collect(),
+        Frame::Talk(_, Talk::Answer(_, Answer::Messages(batch))) => {
+            batch.proofs.iter().filter_map(of).collect()
+        }
         _ => Vec::new(),
     }
 }

@@ -126,14 +126,12 @@ pub struct Number {
 }
 
 impl PersonId {
-    /// Enough of the ID to route by. A collision costs a detour, and never a wrong answer.
-    pub(crate) fn short(self) -> [u8; 4] {
-        [self.0[0], self.0[1], self.0[2], self.0[3]]
-    }
-
-    /// The lowest ID that starts this way.
-    pub(crate) fn first_with(short: [u8; 4]) -> PersonId {
-        PersonId(std::array::from_fn(|at| short.get(at).copied().unwrap_or(0)))
+    /// A number that orders a person's peers in a way of that person's own. It is the same in both
+    /// directions and in all groups, so that those who choose by it need few sessions.
+    pub(crate) fn affinity(self, other: PersonId) -> u64 {
+        let word = |id: PersonId| u64::from_le_bytes(crate::codec::prefix(&id.0[8..]));
+        let mixed = (word(self) ^ word(other)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (mixed ^ mixed >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
 }
 

@@ -23,19 +23,19 @@ mod group;
 pub mod identity;
 mod ids;
 pub mod ledger;
-pub mod link;
 pub mod messages;
 pub mod net;
 mod node;
 mod own;
+mod positions;
+mod push;
 pub mod ranges;
 mod rations;
 mod records;
-mod repair;
-mod spread;
+mod sync;
 mod time;
+mod transport;
 mod tuning;
-mod tunnels;
 pub mod wire;
 pub mod work;
 
@@ -45,7 +45,7 @@ pub use identity::{Identity, safety_number};
 pub use ids::{
     EpochHash, GroupId, KeyFingerprint, MessageId, Number, ParseIdError, PersonId, Run, UpdateId,
 };
-pub use link::Transmit;
+pub use net::Transmit;
 pub use node::{Config, Node, OpenError};
 pub use records::DISK_VERSION;
 pub use time::{Instant, Now};

@@ -85,8 +85,6 @@ pub enum Table {
     ShownUnder,
     /// By person: those who have signed twins.
     TwoFaced,
-    /// How far away the peers were, while there are several sites.
-    Distances,
     /// By person: those whose invitations are turned down unseen.
     Blocked,
     /// By group: those that the user has declined or deleted.
@@ -151,8 +149,8 @@ pub struct Records {
     need: Option<SyncNeed>,
     next_mark: SyncMark,
     synced: SyncMark,
-    /// Nothing is sent until this is synced.
-    barrier: SyncMark,
+    /// What has been said since this was last taken must wait until it is synced.
+    barrier: Option<SyncMark>,
     cursor: u64,
     durable_cursor: u64,
     /// How far the first event of this run lies past the last one.
@@ -176,7 +174,7 @@ impl Records {
             need: None,
             next_mark: SyncMark(1),
             synced: SyncMark(0),
-            barrier: SyncMark(0),
+            barrier: None,
             cursor: cursor.unwrap_or(0),
             durable_cursor: cursor.unwrap_or(0),
             cursor_leap,
@@ -300,15 +298,15 @@ impl Records {
         self.next_mark
     }
 
-    /// Keeps the node silent until all that has been written is synced. This follows everything
-    /// that the node signs, so that it never forgets what it has said.
+    /// Keeps the group that is at work silent until all that has been written is synced. This
+    /// follows everything that the node signs, so that it never forgets what it has said.
     pub fn sync_before_sending(&mut self) {
-        self.barrier = self.sync_soon();
+        self.barrier = Some(self.sync_soon());
     }
 
-    /// Whether the node may send.
-    pub fn may_send(&self) -> bool {
-        self.is_synced(self.barrier)
+    /// The mark that [`Records::sync_before_sending`] has asked for since this was last called.
+    pub fn take_barrier(&mut self) -> Option<SyncMark> {
+        self.barrier.take()
     }
 
     /// Whether the writes under this mark are durable.

@@ -1,11 +1,11 @@
-//! What travels over a link. `docs/protocol.md` says what each frame obliges its receiver to do.
+//! What travels between two nodes. `docs/protocol.md` says what each frame obliges its receiver
+//! to do.
 
-use std::{fmt, sync::Arc};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    codec::Bytes,
     epochs::{
         door::SealedKey,
         header::EpochTag,
@@ -14,256 +14,75 @@ use crate::{
         proof::{Asker, Commit, Proof},
     },
     identity::{Profile, Signed},
-    ids::{GroupId, PersonId, Run, UpdateId},
-    ledger::{LedgerDigest, Offer, update::SignedUpdate},
+    ids::{GroupId, Run, UpdateId},
+    ledger::{LedgerDigest, Offer},
     messages::{
-        brief::{Brief, Label},
-        sealed::{Receipt, Sealed},
+        brief::Brief,
+        sealed::{ReceiptKind, Sealed},
         tally::{Held, Spot, Tally},
     },
-    tuning,
+    net::Class,
+    ranges::Ranges,
+};
+pub use crate::{
+    positions::Positions,
+    push::places::{Label, Map},
 };
 
-/// The first four bytes of a person's or a group's ID.
+/// The first four bytes of a group's ID. A frame that bears it goes to every group that it fits.
 pub type Short = [u8; 4];
 
 /// One frame.
 #[derive(Clone, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "it lives only until it is encoded or handled")]
 pub enum Frame {
-    /// News, on its way to everyone.
-    Push(Short, Push),
-    /// A push that is handed back, because the receiver knows no such group.
-    Bounce(Short, Push),
+    /// News on its last hop.
+    Push(Short, Item),
+    /// News, and what its receiver is to do with it.
+    Relay(Short, Item, Duty),
+    /// "I know no such group", to whoever has pushed to it.
+    Unknown(Short),
     /// Between two members.
     Talk(GroupId, Talk),
-    /// The short form of a [plain](Push::plain) push of a message.
-    Brief(Short, Brief),
-    /// "I can't restore that. Push it in full."
-    Puzzled(Short, Label),
-}
-
-impl Frame {
-    /// A push in its shortest form.
-    pub fn push(group: Short, push: Push) -> Frame {
-        let brief = match &push {
-            Push {
-                duty: Duty::None,
-                scope: Scope::Whole,
-                wants_receipt: false,
-                key: None,
-                item,
-            } => {
-                if let Item::Message(sealed) = &**item {
-                    Brief::of(sealed)
-                } else {
-                    None
-                }
-            }
-            _ => None,
-        };
-        brief.map_or(Frame::Push(group, push), |brief| Frame::Brief(group, brief))
-    }
-}
-
-/// An item, and what its receiver is to do for others.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Push {
-    /// Whom to pass it on to.
-    pub duty: Duty,
-    /// How far it is to go.
-    pub scope: Scope,
-    /// Whether the message's sender would like a receipt from this receiver.
-    pub wants_receipt: bool,
-    /// With a commit: its read key, sealed to the receiver's leaf.
-    pub key: Option<SealedKey>,
-    /// The news.
-    pub item: Arc<Item>,
-}
-
-impl Push {
-    /// One that asks nothing of its receiver.
-    pub fn plain(item: Item) -> Push {
-        let item = Arc::new(item);
-        Push { duty: Duty::None, scope: Scope::Whole, wants_receipt: false, key: None, item }
-    }
-}
-
-/// How far a push is to go. A *site* is members who are near each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Scope {
-    /// To everyone in the duty.
-    Whole,
-    /// Only to those in the receiver's site. The other sites have it from a crossing.
-    Site,
-    /// To everyone in the duty, and so to other sites.
-    Crossing,
-    /// The same, and it has just come from another site: the receiver spreads it in its own.
-    Crossed,
-}
-
-/// The part of an item's audience that a receiver answers for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Duty {
-    /// Only itself.
-    None,
-    /// Its own row, where rows are told apart by this many leading bits of an ID.
-    Row(u8),
-    /// All rows.
-    Everyone,
-    /// These members.
-    These {
-        /// Those whom the sender knows a way to.
-        reachable: Vec<Short>,
-        /// The others. It would like to know if the receiver reaches them.
-        lost: Vec<Short>,
-        /// How many more members the item may pass through.
-        hops: u8,
-    },
+    /// Nothing. The link's acknowledgement is the answer.
+    Ping,
 }
 
 /// News.
 #[derive(Clone, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "it is held behind an `Arc`")]
 pub enum Item {
-    /// A message.
+    /// A message in its short form.
+    Brief(Brief),
+    /// A message that has no short form.
     Message(Sealed),
-    /// An update.
-    Update(SignedUpdate),
-    /// A new epoch.
-    Commit(Commit),
-    /// A member's new leaf.
-    Leaf(SignedLeaf),
-    /// A sender's request for a receipt.
-    Query(PersonId, Run),
-    /// A receipt.
-    Receipt(Signed<Receipt>),
-    /// Part of a large item.
-    Piece(Piece),
-    /// A datagram of a link, from one member to another who is out of its direct reach.
-    Tunnel(Short, Short, Bytes),
-    /// A member asks who reaches these others.
-    Call(Short, Vec<Short>),
+    /// A new epoch, and its key, sealed to the receiver's leaf if the sender knows that.
+    Commit(Box<Commit>, Option<SealedKey>),
 }
 
-/// Whom an item is for. Each member works out the list for itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Audience {
-    /// The group's members.
-    Members,
-    /// An epoch's roster.
-    Readers(EpochTag),
+/// What the receiver of an item is to do for others.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Duty {
+    /// Whom to pass it on to, in the roster of its epoch.
+    pub readers: Positions,
+    /// Whether the message's sender would like a receipt.
+    pub wants_receipt: bool,
 }
 
-impl Item {
-    /// Whom it is for.
-    pub fn audience(&self) -> Audience {
-        match self {
-            Item::Message(sealed) => Audience::Readers(sealed.envelope.epoch),
-            Item::Piece(piece) => piece.audience,
-            _ => Audience::Members,
-        }
-    }
-}
-
-/// Part of an encoded [`Item`].
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Piece {
-    /// Whom the whole is for.
-    pub audience: Audience,
-    /// The hash of the whole.
-    pub whole: [u8; 12],
-    /// Which part this is,
-    pub index: u16,
-    /// and how many it takes.
-    pub count: u16,
-    /// The part.
-    pub bytes: Bytes,
-}
-
-/// Requests and answers between two members.
+/// What two members say to each other.
 #[derive(Clone, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "it lives only until it is encoded or handled")]
 pub enum Talk {
-    /// "This is where I am."
+    /// "This is my state."
     Hello(Hello),
-    /// "I reach these members."
-    Reaches(Vec<Reached>),
-    /// "Ask someone else, or later."
-    Busy(Topic),
-    /// "Send the updates beyond these landmarks."
-    AskLedger(Vec<UpdateId>),
-    /// The answer.
-    Ledger(Offer),
-    /// "Prove this epoch."
-    AskProof(EpochTag, Asker),
-    /// The answer, which is empty if the sender has no such epoch to show.
-    Proof(EpochTag, Option<Proof>),
-    /// "Send the leaves that are not among these."
-    AskLeaves(Summary),
-    /// The answer.
-    Leaves(Vec<SignedLeaf>),
-    /// "List this many of the shelves that we share, below this epoch."
-    AskShelves(Option<EpochTag>, u16),
-    /// The tally of all shared shelves, and a page of them.
-    Shelves(Tally, Vec<(EpochTag, Tally)>),
-    /// "Send what I lack on these shelves."
-    AskBacklog(Vec<Want>, Asker),
-    /// The answer.
-    Backlog(Backlog),
-    /// "My ledger does not name you, or a reader of a message. What did you drop?"
-    AskFallen,
-    /// Joins that the group never took, with their past.
-    Fallen(Offer),
-    /// "Our numbers agree and our tallies don't. Send what else you have here." It gets a backlog.
-    AskTwins(AskTwins),
-    /// Members whom the sender can't reach, and whom the receiver is to stand between if it can.
-    Entrust(Vec<Short>),
-    /// The sender will tell the receiver of all news, and wants the same.
-    Tie,
-    /// "I dropped nothing, and never saw my own invitation. But this epoch lists us both."
-    Listed(Signed<Profile>, Proof),
-}
-
-impl Talk {
-    /// What it is about, if it makes needless all that its sender has said on that before.
-    pub fn subject(&self) -> Option<(&'static str, Option<Tone>)> {
-        match self {
-            Talk::Hello(Hello { echo: Some(_), .. }) => Some(("echo", None)),
-            Talk::Hello(hello) => Some(("hello", Some(hello.tone))),
-            Talk::AskLedger(..) => Some(("ask ledger", None)),
-            Talk::Ledger(..) => Some(("ledger", None)),
-            _ => None,
-        }
-    }
-}
-
-/// A member whom the sender reaches.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Reached {
-    /// Who.
-    pub person: Short,
-    /// Through how many others.
-    pub hops: u8,
-    /// For how many seconds that may be believed. It is passed on with what is left, so that
-    /// members can't keep a dead route alive between them.
-    pub life_s: u8,
-}
-
-impl Reached {
-    /// A member who has just answered.
-    pub fn directly(person: PersonId) -> Reached {
-        Reached { person: person.short(), hops: 0, life_s: tuning::ROUTE_LIFE.as_secs() as u8 }
-    }
-}
-
-/// What a busy node was asked for.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum Topic {
-    /// A ledger.
-    Ledger,
-    /// Backlog.
-    Backlog,
+    /// A request, under an ID of the asker's choosing.
+    Ask(u32, Request),
+    /// The answer to the request with this ID.
+    Answer(u32, Answer),
+    /// "Send me a receipt for my messages of this run."
+    Query(Run),
+    /// "This holds for these messages of that run, and is on my disk."
+    Receipt(ReceiptKind, Run, Ranges),
 }
 
 /// All that two members compare.
@@ -279,16 +98,18 @@ pub struct Hello {
     pub echo: Option<Run>,
     /// Whether the receiver has a seat in the sender's ledger.
     pub you_stand: bool,
-    /// That ledger's digest.
+    /// Whether the sender would like to be told of all news, since few others may reach it.
+    pub is_following: bool,
+    /// The digest of the sender's ledger,
     pub ledger: LedgerDigest,
+    /// of its members' leaves,
+    pub leaves: LeavesDigest,
+    /// and of their places.
+    pub places: [u8; 2],
     /// The epoch that the sender is in.
     pub head: Option<EpochTag>,
-    /// The digest of the leaves that it holds.
-    pub leaves: LeavesDigest,
     /// The messages that it holds and the receiver is owed.
     pub tally: Tally,
-    /// Members whom it can't reach.
-    pub seeks: Vec<Short>,
 }
 
 /// Whether a hello is answered with another.
@@ -296,15 +117,62 @@ pub struct Hello {
 pub enum Tone {
     /// Always.
     Ask,
-    /// If the receiver has something that the sender lacks.
+    /// If the receiver may have something that the sender lacks.
     Tell,
     /// Never.
     Answer,
 }
 
+/// What can be asked for.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Request {
+    /// The updates beyond these landmarks.
+    Ledger(Vec<UpdateId>),
+    /// The leaves that this omits.
+    Leaves(Summary),
+    /// The proof of an epoch.
+    Epoch(Which, Asker),
+    /// The places of those whom this epoch lists.
+    Places(EpochTag),
+    /// A page of the shelves that the two share, highest first.
+    Shelves {
+        /// The last of the page before.
+        below: Option<EpochTag>,
+        /// How many.
+        count: u16,
+    },
+    /// What the asker lacks on these shelves.
+    Messages(Vec<Wanted>, Asker),
+    /// "Our numbers agree and our tallies don't. Send what else you have here."
+    Twins(Stretch),
+    /// "My ledger does not name you, or some reader of a message. Who vouches for that person?"
+    Names(Asker),
+}
+
+impl Request {
+    /// How pressing it is.
+    pub(crate) fn class(&self) -> Class {
+        match self {
+            Request::Ledger(_) | Request::Leaves(_) | Request::Epoch(..) | Request::Places(_) => {
+                Class::Keys
+            }
+            _ => Class::Request,
+        }
+    }
+}
+
+/// Which epoch is meant.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Which {
+    /// This one.
+    Tag(EpochTag),
+    /// The one whose hash begins so, as a [`Brief`] names it.
+    Prefix([u8; 3]),
+}
+
 /// What an asker has of one shelf.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Want {
+pub struct Wanted {
     /// The epoch.
     pub epoch: EpochTag,
     /// Its messages. With none, the epoch's proof is wanted too.
@@ -313,7 +181,7 @@ pub struct Want {
 
 /// What an asker has on a stretch of one shelf, by content.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct AskTwins {
+pub struct Stretch {
     /// The epoch.
     pub epoch: EpochTag,
     /// Where the stretch begins,
@@ -326,60 +194,131 @@ pub struct AskTwins {
     pub prints: Vec<[u8; 4]>,
 }
 
+/// The answer to a [`Request`].
+#[derive(Clone, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "it lives only until it is encoded or handled")]
+pub enum Answer {
+    /// "Ask someone else, or later."
+    Busy,
+    /// "I have no such thing for you."
+    Nothing,
+    /// A page of updates.
+    Ledger(Offer),
+    /// Leaves.
+    Leaves(Vec<SignedLeaf>),
+    /// An epoch's proof.
+    Epoch(Proof),
+    /// Places.
+    Places(Map),
+    /// The tally of all shared shelves, and a page of them.
+    Shelves(Tally, Vec<(EpochTag, Tally)>),
+    /// Messages, or twins.
+    Messages(Batch),
+    /// Joins that the group never took, with their past.
+    Fallen(Offer),
+    /// "I dropped nothing, and never saw my own invitation. But this epoch lists us both."
+    Listed(Signed<Profile>, Proof),
+}
+
 /// Messages that a member lacked.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Backlog {
-    /// The proofs and keys that they need.
+pub struct Batch {
+    /// The proofs and keys that they need, in the same order.
     pub proofs: Vec<Proof>,
     /// The messages.
     pub messages: Vec<Sealed>,
-    /// How many of the wants have been met in full.
+    /// How many of the wanted shelves have been served in full.
     pub finished: u16,
+}
+
+impl Frame {
+    /// A push in its shortest form.
+    pub fn push(group: Short, item: Item, duty: Duty) -> Frame {
+        if duty == Duty::default() {
+            Frame::Push(group, item)
+        } else {
+            Frame::Relay(group, item, duty)
+        }
+    }
+
+    /// What it is about, if it makes needless all that its sender has said on that before.
+    pub(crate) fn subject(&self) -> Option<(&'static str, Option<GroupId>, u32)> {
+        Some(match *self {
+            Frame::Ping => ("ping", None, 0),
+            Frame::Unknown(short) => ("unknown", None, u32::from_le_bytes(short)),
+            Frame::Talk(group, Talk::Hello(Hello { echo: Some(_), .. })) => {
+                ("echo", Some(group), 0)
+            }
+            Frame::Talk(group, Talk::Hello(Hello { tone, .. })) => {
+                ("hello", Some(group), tone as u32)
+            }
+            Frame::Talk(group, Talk::Ask(id, _)) => ("ask", Some(group), id),
+            Frame::Talk(group, Talk::Answer(id, _)) => ("answer", Some(group), id),
+            _ => return None,
+        })
+    }
 }
 
 /// Says what kind of frame it is, and nothing that must stay out of a log.
 impl fmt::Debug for Frame {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let kind = match self {
-            Frame::Push(_, push) => match *push.item {
-                Item::Message(_) => "message",
-                Item::Update(..) => "update",
-                Item::Commit(_) => "commit",
-                Item::Leaf(_) => "leaf",
-                Item::Query(..) => "query",
-                Item::Receipt(_) => "receipt",
-                Item::Piece(_) => "piece",
-                Item::Tunnel(..) => "tunnel",
-                Item::Call(..) => "call",
-            },
-            Frame::Bounce(..) => "bounce",
-            Frame::Brief(..) => "brief",
-            Frame::Puzzled(..) => "puzzled",
-            Frame::Talk(_, talk) => match talk {
-                Talk::Hello(Hello { tone, seat, head, tally, .. }) => {
-                    let (seated, height) = (seat.is_some(), head.map(|head| head.height));
-                    return write!(f, "hello {tone:?} seated={seated} {height:?} {}", tally.count);
-                }
-                Talk::Reaches(_) => "reaches",
-                Talk::Busy(_) => "busy",
-                Talk::AskLedger(..) => "ask-ledger",
-                Talk::Ledger(..) => "ledger",
-                Talk::AskProof(..) => "ask-proof",
-                Talk::Proof(..) => "proof",
-                Talk::AskLeaves(_) => "ask-leaves",
-                Talk::Leaves(_) => "leaves",
-                Talk::AskShelves(..) => "ask-shelves",
-                Talk::Shelves(..) => "shelves",
-                Talk::AskBacklog(..) => "ask-backlog",
-                Talk::AskTwins(_) => "ask-twins",
-                Talk::Backlog(_) => "backlog",
-                Talk::AskFallen => "ask-fallen",
-                Talk::Fallen(_) => "fallen",
-                Talk::Entrust(_) => "entrust",
-                Talk::Tie => "tie",
-                Talk::Listed(..) => "listed",
-            },
-        };
-        f.write_str(kind)
+        match self {
+            Frame::Push(_, item) => write!(f, "push {item:?}"),
+            Frame::Relay(_, item, _) => write!(f, "relay {item:?}"),
+            Frame::Unknown(_) => f.write_str("unknown"),
+            Frame::Ping => f.write_str("ping"),
+            Frame::Talk(_, Talk::Hello(Hello { tone, seat, head, ledger, tally, .. })) => {
+                let (seated, head) = (seat.is_some(), head.map(|it| (it.height, it.hash[0])));
+                write!(
+                    f,
+                    "hello {tone:?} seated={seated} {:x?} {head:?} {}",
+                    ledger[0], tally.count
+                )
+            }
+            Frame::Talk(_, Talk::Ask(_, request)) => write!(f, "ask {request:?}"),
+            Frame::Talk(_, Talk::Answer(_, answer)) => write!(f, "answer {answer:?}"),
+            Frame::Talk(_, Talk::Query(_)) => f.write_str("query"),
+            Frame::Talk(_, Talk::Receipt(..)) => f.write_str("receipt"),
+        }
+    }
+}
+
+impl fmt::Debug for Item {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Item::Brief(_) | Item::Message(_) => f.write_str("message"),
+            Item::Commit(commit, _) => write!(f, "commit {}", commit.header.height),
+        }
+    }
+}
+
+impl fmt::Debug for Request {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Request::Ledger(_) => "ledger",
+            Request::Leaves(_) => "leaves",
+            Request::Epoch(..) => "epoch",
+            Request::Places(_) => "places",
+            Request::Shelves { .. } => "shelves",
+            Request::Messages(..) => "messages",
+            Request::Twins(_) => "twins",
+            Request::Names(_) => "names",
+        })
+    }
+}
+
+impl fmt::Debug for Answer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Answer::Busy => "busy",
+            Answer::Nothing => "nothing",
+            Answer::Ledger(_) => "ledger",
+            Answer::Leaves(_) => "leaves",
+            Answer::Epoch(_) => "epoch",
+            Answer::Places(_) => "places",
+            Answer::Shelves(..) => "shelves",
+            Answer::Messages(_) => "messages",
+            Answer::Fallen(_) | Answer::Listed(..) => "names",
+        })
     }
 }

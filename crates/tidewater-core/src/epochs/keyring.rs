@@ -91,6 +91,11 @@ impl Keyring {
         self.known.values()
     }
 
+    /// Those whose hashes begin so, highest first.
+    pub fn starting_with(&self, prefix: [u8; 3]) -> impl Iterator<Item = &Known> {
+        self.known.values().rev().filter(move |known| known.epoch.id.hash.0.starts_with(&prefix))
+    }
+
     /// An epoch and its ancestors, as far as they are in memory.
     pub fn ancestry(&self, tag: EpochTag) -> impl Iterator<Item = &Known> {
         std::iter::successors(self.recent(tag), |known| {

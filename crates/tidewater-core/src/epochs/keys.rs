@@ -119,17 +119,6 @@ impl Keys {
         }
     }
 
-    /// Whether the group is too large for everyone to talk to everyone.
-    pub fn is_large(&self) -> bool {
-        self.book.seats().is_large()
-    }
-
-    /// Those whom the group's news is pushed to: who has a seat, and has been let in.
-    pub fn members(&self) -> Roster {
-        let is_in = |&person: &_| self.head.epoch().is_none_or(|head| head.roster.lists(person));
-        Roster::new(self.book.seats().standing().iter().copied().filter(is_in).collect())
-    }
-
     /// The head, if it passes the gate.
     pub fn sealing_epoch(&self) -> Option<&Known> {
         let latest = |person| self.leaves.serial_of(person);

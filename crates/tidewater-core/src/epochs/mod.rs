@@ -26,7 +26,7 @@ pub mod winner;
 
 use std::time::Duration;
 
-pub(crate) use keys::{Keys, News, Situation};
+pub(crate) use keys::{Keys, Situation, Want};
 use rand::CryptoRng;
 
 use crate::{identity::Identity, ids::PersonId, records::Records, time::Instant};

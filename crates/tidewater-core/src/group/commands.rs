@@ -65,7 +65,7 @@ pub fn invite(
 /// Starts a refresh of this node's leaf. It is no update of the ledger.
 pub fn refresh(cx: &mut Context, common: &mut Common) -> Result<Carrier, Error> {
     common.keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
-    cx.links.renew_sessions();
+    cx.transport.net.renew_sessions();
     Ok(Carrier::Leaf(common.keys.refresh(&mut cx.local())))
 }
 
@@ -176,7 +176,7 @@ pub fn introduce(cx: &mut Context, common: &mut Common) -> bool {
     is_outdated
 }
 
-/// Signs an update, and takes it. It is pushed when the group settles, in a commit if it can be.
+/// Signs an update, and takes it. It goes out when the group settles, in a commit if it can.
 fn start(cx: &mut Context, common: &mut Common, action: Action) -> Result<UpdateId, Error> {
     let update = common.keys.book.draft(cx.me, action).ok_or(Error::NotAMember)?;
     let (id, update) = (update.id(), Arc::new(Signed::new(&cx.identity, update)));

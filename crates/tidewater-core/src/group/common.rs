@@ -2,17 +2,20 @@
 
 use std::collections::BTreeMap;
 
+use rand::RngExt;
+
 use super::quota::Quota;
 use crate::{
     context::Context,
-    epochs::Keys,
+    epochs::{Keys, roster::Roster},
     ids::{GroupId, PersonId},
     ledger::update::SignedUpdate,
     messages::Mail,
+    push::{Push, parking::Parking, places::Map},
     rations::Source,
-    repair::Repair,
-    spread::Spread,
+    sync::{Sync, Want, ledgers::Sighting, pull::Shared},
     time::{Instant, earliest},
+    tuning,
 };
 
 /// One group's state in each of the layers below. It is to the parts of a group what the
@@ -21,38 +24,40 @@ pub struct Common {
     pub id: GroupId,
     pub keys: Keys,
     pub mail: Mail,
-    pub spread: Spread,
-    pub repair: Repair,
+    pub push: Push,
+    pub parking: Parking,
+    pub sync: Sync,
     pub quota: Quota,
 }
 
 impl Common {
     pub fn load(cx: &mut Context, id: GroupId) -> Common {
         let keys = Keys::load(id, &mut cx.local());
-        keys.book.profiles().for_each(|profile| cx.learn_address(profile));
+        keys.book.profiles().for_each(|profile| cx.transport.learn_address(profile));
         Common {
             id,
-            repair: Repair::load(cx, id, &keys.book),
+            sync: Sync::load(id, &cx.records, cx.now, cx.rng.random()),
             mail: Mail::load(id, cx.me, cx.fresh_run, &cx.records, cx.now, &keys),
             keys,
-            spread: Spread::new(id),
+            push: Push::default(),
+            parking: Parking::default(),
             quota: Quota::load(id, &cx.records),
         }
     }
 
     pub fn deadline(&self, cx: &Context) -> Option<Instant> {
         earliest([
-            self.keys.deadline(cx.now, cx.trips(1)),
+            self.keys.deadline(cx.now, cx.transport.trips(1)),
             self.mail.inbox.deadline(&cx.records),
             self.mail.roll_calls.deadline(),
-            self.spread.deadline(),
-            self.repair.deadline(cx),
+            Some(self.sync.gossip.deadline()),
         ])
     }
 
     /// Forgets what is kept only for a while.
     pub fn expire(&mut self, now: Instant) {
         self.mail.expire(now);
+        self.push.expire(now);
         self.quota.updates.expire(now);
     }
 
@@ -73,7 +78,7 @@ impl Common {
 
     /// Someone without a seat can't be removed for asking too much, so they get what room is left.
     pub fn has_room_for(&self, cx: &Context, peer: PersonId) -> bool {
-        self.seats(peer) || cx.has_room_to_spare(0)
+        self.seats(peer) || cx.transport.has_room_to_spare()
     }
 
     /// What an answer from this peer counts as.
@@ -86,19 +91,83 @@ impl Common {
         !self.knows(peer) || self.mail.archive.has_reader(|reader| !self.knows(reader))
     }
 
+    /// Whether the group is too large for every member to look after every other.
+    pub fn is_large(&self) -> bool {
+        self.sync.partners.ring().len() > tuning::DIRECT_COPIES
+    }
+
+    /// Whether no thin link is known to lie between this node and a member.
+    pub fn is_at_home(&self, cx: &Context, member: PersonId) -> bool {
+        self.push.places.of(member).label == self.push.places.of(cx.me).label
+    }
+
+    /// Whether this person and this node are not both in the ring.
+    pub fn is_outsider(&self, cx: &Context, person: PersonId) -> bool {
+        person != cx.me && !(self.seats(person) && self.seats(cx.me))
+    }
+
+    /// Whether this is an outsider who has yet to be seen to hold the same as this node.
+    pub fn has_open_account(&self, cx: &Context, person: PersonId) -> bool {
+        self.is_outsider(cx, person)
+            && self.sync.outsiders.is_open(person, self.mail.archive.total_for(person))
+    }
+
+    /// The messages that this node shares with a peer.
+    pub fn shared<'a>(&'a self, cx: &'a Context, peer: PersonId) -> Shared<'a> {
+        Shared {
+            records: &cx.records,
+            keyring: &self.keys.keyring,
+            archive: &self.mail.archive,
+            peer,
+        }
+    }
+
+    /// Has a peer's ledger fetched, if there may be anything to be had from it.
+    pub fn note_ledger(&mut self, cx: &Context, theirs: Sighting) {
+        if !self.sync.ledgers.is_exhausted(cx.me, &self.keys.book, theirs) {
+            let is_member = self.seats(theirs.peer);
+            self.sync.asker.note(theirs.peer, is_member, Want::Ledger(theirs), cx.now);
+        }
+    }
+
+    /// The archive has a new message.
+    pub fn on_message(&mut self, cx: &mut Context) {
+        self.sync.gossip.on_message(cx.now, || cx.rng.random());
+    }
+
+    /// The ledger has changed. Those who have lost their seats by it have to be told.
+    pub fn on_members(&mut self, cx: &Context) {
+        let Common { keys: Keys { book, .. }, push, sync, .. } = self;
+        let (members, stands) = (book.seats().standing(), |person| book.seats().stands(person));
+        let unseated = sync.partners.ring().iter().copied().filter(|&person| !stands(person));
+        sync.outsiders.tell(unseated);
+        let profiles = members.iter().filter_map(|&person| book.profile(person));
+        push.places.on_members(profiles.map(|profile| (profile.person, profile.address)));
+        sync.gossip.on_members(stands);
+        sync.partners.on_members(cx.me, members, |person| push.places.of(person));
+    }
+
+    /// Takes in some labels of the people in a roster.
+    pub fn on_places(&mut self, cx: &Context, roster: &Roster, map: &Map) {
+        if self.push.places.merge(roster, map) {
+            self.sync.gossip.has_rumour = true;
+            self.on_members(cx);
+        }
+    }
+
     /// The ledger has taken these updates.
     pub fn on_updates(&mut self, cx: &mut Context, new: &[SignedUpdate]) {
         self.quota.charge(cx.now, &self.keys, new);
         let mut latest = BTreeMap::new();
         for profile in new.iter().flat_map(|update| update.profiles()) {
-            cx.learn_address(profile);
+            cx.transport.learn_address(profile);
             latest.insert(profile.person, profile);
         }
         // An empty disk takes its first version from a clock, which may have been lost with the
         // old one. So between the cards of two disks, the later to come is believed.
         for (person, profile) in latest {
             if self.keys.book.profile(person).is_some_and(|known| known.card != profile.card) {
-                cx.overrule_address(profile);
+                cx.transport.overrule_address(&mut cx.records, profile);
             }
         }
     }

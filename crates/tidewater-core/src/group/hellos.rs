@@ -1,8 +1,6 @@
-//! Hellos: what this node says of itself, to whom, and what it learns from its peers'.
+//! Hellos: what this node says of itself, and what it learns from its peers'.
 
 use std::collections::BTreeMap;
-
-use rand::seq::IteratorRandom;
 
 use super::{
     common::Common,
@@ -11,27 +9,35 @@ use super::{
     reports::{Reports, Witness},
 };
 use crate::{
+    codec,
     context::Context,
     epochs::winner,
-    ids::{GroupId, PersonId},
-    link::{Class, Reach},
-    repair::updates::Lead,
+    ids::{GroupId, PersonId, Run},
+    net::{Class, Reach},
+    sync::{
+        Topic, Want,
+        asker::{Lead, Topical},
+        gossip::Summary,
+        ledgers::Sighting,
+        pull::Pull,
+    },
     time::Instant,
+    transport::Token,
     tuning,
-    wire::{Hello, Talk, Tone},
+    wire::{Frame, Hello, Talk, Tone},
 };
 
 /// One group's hellos, and all that only they can show.
 pub struct Hellos {
     pub presence: Presence,
     listening: Option<Listening>,
-    /// The ledgers that the listening has been answered with, until they are here.
-    answered: BTreeMap<PersonId, Lead>,
+    /// The ledgers that the listening has been answered with, and whether each is here yet.
+    answers: BTreeMap<PersonId, Option<Sighting>>,
 }
 
 impl Hellos {
     pub fn load(group: GroupId, cx: &Context) -> Hellos {
-        Hellos { presence: Presence::load(group, cx), listening: None, answered: BTreeMap::new() }
+        Hellos { presence: Presence::load(group, cx), listening: None, answers: BTreeMap::new() }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -47,6 +53,11 @@ impl Hellos {
         self.listening.is_some()
     }
 
+    /// Whether this node listens, and has yet to be answered by this member.
+    pub fn awaits(&self, member: PersonId) -> bool {
+        self.is_listening() && !self.answers.contains_key(&member)
+    }
+
     /// Whether this node has the ledgers of the members in reach, or has done listening.
     pub fn is_abreast(&self) -> bool {
         self.listening.as_ref().is_none_or(Listening::is_abreast)
@@ -55,26 +66,49 @@ impl Hellos {
     /// Whether the listening has just ended. It goes on while something is being fetched that this
     /// node should have before it seals: updates, or messages that may show that those which wait
     /// on its disk were sent.
-    pub fn end_listening(&mut self, cx: &Context, common: &Common) -> bool {
-        let Common { keys, mail, repair, .. } = common;
+    pub fn end_listening(&mut self, cx: &Context, common: &mut Common) -> bool {
+        let is_seated = common.seats(cx.me);
+        let Common { keys, mail, sync, .. } = common;
         let Some(listening) = &mut self.listening else { return false };
-        let held =
-            self.answered.extract_if(.., |_, lead| repair.updates.is_exhausted(cx, keys, *lead));
-        held.for_each(|(peer, _)| listening.on_ledger_held(peer));
-        let mut members = keys.book.seats().standing().to_vec();
-        members.retain(|&member| member != cx.me);
+        self.answers.retain(|&peer, ledger| {
+            if ledger.take_if(|it| sync.ledgers.is_exhausted(cx.me, &keys.book, *it)).is_some() {
+                listening.on_ledger_held(peer);
+            }
+            // A ledger that has changed since it was spoken of has to be spoken of again.
+            let is_sought =
+                |lead: &Lead<Want>| lead.peer == peer && lead.want.topic() == Topic::Ledger;
+            let is_good = ledger.is_none() || sync.asker.leads().any(is_sought);
+            if !is_good {
+                sync.gossip.tell(peer, cx.now);
+            }
+            is_good
+        });
+        let is_down = |member| cx.transport.net.reach(member) == Reach::Down;
         let facts = Facts {
-            members: &members,
-            is_unreachable: &|member| cx.links.reach(member) == Reach::Lost,
-            is_seated: common.seats(cx.me),
-            is_fetching: repair.updates.is_under_way(cx)
-                || repair.backlog.is_pending() && mail.outbox.has_leftovers(),
-            patience: tuning::LISTEN_LIMITS.0.max(cx.trips(tuning::LISTEN_TRIPS)),
+            members: sync.partners.ring(),
+            is_unreachable: &is_down,
+            is_seated,
+            is_fetching: sync.is_fetching(&cx.transport, &[Topic::Ledger, Topic::Updates])
+                || mail.outbox.has_leftovers()
+                    && sync.is_fetching(&cx.transport, &[Topic::Messages]),
+            patience: tuning::LISTEN_LIMITS.0.max(cx.transport.trips(tuning::LISTEN_TRIPS)),
         };
-        self.listening.take_if(|listening| listening.poll(cx.now, &facts)).is_some()
+        let has_ended =
+            self.listening.take_if(|listening| listening.poll(cx.now, &facts)).is_some();
+        self.answers.retain(|_, _| !has_ended);
+        has_ended
     }
 
-    /// Takes in a hello, and answers it if its tone asks for that.
+    /// Whether this node needs answers to its hellos even when nothing differs.
+    pub fn needs_answers(&self, cx: &Context, common: &Common, reports: &Reports) -> bool {
+        let is_joining = common.seats(cx.me) && common.keys.head.epoch().is_none();
+        is_joining
+            || self.is_listening()
+            || reports.needs_witness()
+            || self.presence.rivals().len() > 0
+    }
+
+    /// Takes in a hello: notes what the peer may have, and answers if the tone asks for that.
     pub fn on_hello(
         &mut self,
         cx: &mut Context,
@@ -83,52 +117,74 @@ impl Hellos {
         peer: PersonId,
         hello: &Hello,
     ) {
-        let lead = Lead { peer, digest: Some(hello.ledger), seat: hello.seat };
-        common.repair.updates.note(cx, &common.keys, lead);
+        let ledger = Sighting { peer, digest: Some(hello.ledger), seat: hello.seat };
+        common.note_ledger(cx, ledger);
         if common.is_prospect() {
             return;
         }
         self.compare_seats(cx, common, peer, hello);
+        let is_member = common.seats(peer);
+        if is_member && common.seats(cx.me) {
+            compare_keys(cx, common, peer, hello);
+        }
         if common.knows(peer) {
             if let Some(listening) = &mut self.listening
                 && hello.echo == Some(cx.run)
                 && hello.seat.is_some()
             {
                 listening.on_answer(peer, hello.listening.is_none());
-                self.answered.insert(peer, lead);
+                self.answers.insert(peer, Some(ledger));
             }
-            self.compare_messages(cx, common, peer, hello);
+            compare_messages(cx, common, peer, hello);
         }
-        let seeks_a_stranger =
-            || hello.seeks.iter().any(|&sought| common.keys.book.complete(sought).is_none());
-        if hello.seat.is_none() && (common.lacks_a_name(peer) || seeks_a_stranger()) {
-            cx.talk_in(Class::Backlog, common.id, peer, Talk::AskFallen);
+        if hello.seat.is_none() && common.lacks_a_name(peer) {
+            common.sync.asker.note(peer, false, Want::Names, cx.now);
         }
-        let has_room = common.has_room_for(cx, peer);
-        if common.knows(peer) && has_room {
-            common.spread.routes.inquire(cx, &common.keys.book, peer, &hello.seeks);
+        if is_member && hello.ledger == common.keys.book.digest() && reports.needs_witness() {
+            reports.review(cx, &common.keys, Some(Witness { head: hello.head }));
         }
-        compare_heads(cx, common, peer, hello);
+        let is_due = hello.tone == Tone::Ask
+            || hello.tone == Tone::Tell && has_news(cx, common, peer, hello);
+        if is_due && common.has_room_for(cx, peer) {
+            self.say(cx, common, peer, Tone::Answer, hello.listening);
+        }
+    }
 
-        let (is_member, keys) = (common.seats(peer), &common.keys);
-        let has_my_ledger = hello.ledger == keys.book.digest();
-        if is_member && has_my_ledger && reports.needs_witness() {
-            reports.review(cx, keys, Some(Witness { head: hello.head }));
+    /// Says hello.
+    pub fn greet(&self, cx: &mut Context, common: &mut Common, peer: PersonId, tone: Tone) {
+        if peer != cx.me && !common.is_prospect() {
+            self.say(cx, common, peer, tone, None);
         }
-        if !is_member && hello.seat.is_none() {
-            common.repair.rounds.on_aware(peer);
-        }
-        let is_further =
-            is_member && keys.head.tag().is_some_and(|head| winner::beats(head, hello.head));
-        // A reader whose invitation fell may have no way to be named, and so is in nobody's rounds.
-        let is_owed = !common.knows(peer) && common.mail.archive.total_for(peer) != hello.tally;
-        let has_other_leaves = is_member && hello.leaves != keys.leaves.digest(&keys.book);
-        let has_news = is_further || has_other_leaves || !has_my_ledger || is_owed;
-        let is_due = hello.tone == Tone::Ask || hello.tone == Tone::Tell && has_news;
-        if is_due && has_room {
-            let answer =
-                Hello { echo: hello.listening, ..self.hello(cx, common, peer, Tone::Answer) };
-            cx.talk(common.id, peer, Talk::Hello(answer));
+    }
+
+    fn say(
+        &self,
+        cx: &mut Context,
+        common: &mut Common,
+        peer: PersonId,
+        tone: Tone,
+        echo: Option<Run>,
+    ) {
+        let (keys, summary) = (&common.keys, summary(common, peer));
+        let hello = Hello {
+            tone,
+            seat: self.presence.seat_for(cx, keys, peer),
+            listening: self.listening.as_ref().map(|_| cx.run),
+            echo,
+            you_stand: common.seats(peer),
+            is_following: summary.is_following,
+            ledger: keys.book.digest(),
+            leaves: keys.leaves.digest(&keys.book),
+            places: common.push.places.digest(),
+            head: keys.head.tag(),
+            tally: common.mail.archive.total_for(peer),
+        };
+        let is_about_keys = common.sync.gossip.told(peer).keys != summary.keys || echo.is_some();
+        let class = if is_about_keys && hello.you_stand { Class::Keys } else { Class::Request };
+        let token = Token { group: common.id, job: None };
+        cx.transport.send(peer, class, &Frame::Talk(common.id, Talk::Hello(hello)), Some(token));
+        if common.knows(peer) {
+            common.sync.gossip.on_told(cx.now, peer, summary);
         }
     }
 
@@ -143,199 +199,89 @@ impl Hellos {
         let had_rivals = self.presence.rivals().len() > 0;
         self.presence.on_hello(cx, &common.keys, peer, hello);
         if self.presence.is_stranded_with(cx, &common.keys, peer) {
-            common.repair.updates.note(cx, &common.keys, Lead::unspoken(peer));
-        } else if !common.seats(cx.me) && !had_rivals && self.presence.rivals().len() > 0 {
-            self.ask_neighbours(cx, common);
-        }
-    }
-
-    /// Has the messages fetched that the peer holds and this node lacks.
-    fn compare_messages(
-        &mut self,
-        cx: &mut Context,
-        common: &mut Common,
-        peer: PersonId,
-        hello: &Hello,
-    ) {
-        let Common { id, keys, mail, repair, quota, .. } = common;
-        let lacking = hello.tally.count.saturating_sub(mail.archive.total_for(peer).count);
-        let is_level = hello.ledger == keys.book.digest() && hello.head == keys.head.tag();
-        if quota.takes_messages(cx)
-            && repair.rounds.may_fetch_from(cx, &keys.book, peer, (lacking, is_level))
-        {
-            repair.backlog.note(cx, keys, mail, peer, hello.tally, hello.tone == Tone::Tell);
-        }
-        if repair.formers.on_hello(cx, (&keys.book, &mail.archive), peer, hello.tally) {
-            repair.rounds.hurry(cx);
-        }
-        if hello.tally == mail.archive.total_for(peer) {
-            cx.tunnels.on_level(cx.now, (*id, peer), (hello.ledger, hello.head, hello.tally));
-        }
-    }
-
-    /// Says the hellos that repair wants said, and those of a round if one is due.
-    pub fn poll(&self, cx: &mut Context, common: &mut Common, reports: &Reports) {
-        let behind = common.repair.backlog.poll(cx, &common.keys, &common.mail);
-        self.greet(cx, common, behind, Tone::Answer);
-        let far = common.repair.rounds.errand(cx, &common.keys.book);
-        self.greet(cx, common, far, Tone::Ask);
-        let untold = common.repair.span_gaps(cx, &common.keys, &mut common.spread);
-        self.greet(cx, common, untold, self.tone(cx, common, reports));
-
-        let tone = self.tone(cx, common, reports);
-        let is_alone = self.listening.as_ref().is_some_and(Listening::is_alone);
-        let is_restless =
-            tone == Tone::Ask && !is_alone || common.keys.claims.all().next().is_some();
-        let is_bridge = common.spread.routes.is_bridge(cx.now);
-        let round = common.repair.rounds.poll(cx, &common.keys.book, is_restless, is_bridge);
-        let Some(partners) = round else { return };
-        common.expire(cx.now);
-        if common.keys.is_large() {
-            common.repair.missing.stir(cx);
-        }
-        if common.spread.scout(cx, &common.keys.book) {
-            common.repair.rounds.hurry(cx);
-        }
-        let rival = self.presence.rivals().choose(&mut cx.rng);
-        self.greet(cx, common, partners.into_iter().chain(rival), tone);
-        let formers = common.repair.formers.due(cx, (&common.keys.book, &common.mail.archive));
-        self.greet(cx, common, formers, Tone::Ask);
-        let bridges = former_bridges(cx, common);
-        self.greet(cx, common, bridges, Tone::Tell);
-        let beyond = common.spread.routes.routed().sample(&mut cx.rng, 3);
-        self.greet_beyond(cx, common, beyond);
-    }
-
-    /// Whether this node needs answers to its hellos even when nothing differs.
-    pub fn tone(&self, cx: &Context, common: &Common, reports: &Reports) -> Tone {
-        let is_joining = common.seats(cx.me) && common.keys.head.epoch().is_none();
-        let needs_answers =
-            self.is_listening() || reports.needs_witness() || self.presence.rivals().len() > 0;
-        if is_joining || needs_answers { Tone::Ask } else { Tone::Tell }
-    }
-
-    pub fn greet(
-        &self,
-        cx: &mut Context,
-        common: &Common,
-        peers: impl IntoIterator<Item = PersonId>,
-        tone: Tone,
-    ) {
-        for peer in peers.into_iter().filter(|_| !common.is_prospect()) {
-            // Another group's tunnel comes and goes with that group's needs. Sides that only it
-            // joins would meet at some chance moment, and part again halfway to agreeing.
-            let is_borrowed = cx.is_tunnelled(peer) && common.spread.routes.via(cx, peer).is_none();
-            if peer == cx.me || is_borrowed && tone != Tone::Answer {
-                continue;
-            }
-            let hello = self.hello(cx, common, peer, tone);
-            cx.talk(common.id, peer, Talk::Hello(hello));
-        }
-    }
-
-    pub fn ask_neighbours(&self, cx: &mut Context, common: &Common) {
-        self.greet(cx, common, common.repair.rounds.neighbours().iter().copied(), Tone::Ask);
-    }
-
-    /// What came by repair is probably lacking all round, and in a large group the rounds alone
-    /// would take seconds to say so.
-    pub fn spread_rumour(&self, cx: &mut Context, common: &Common) {
-        let is_near =
-            |&person: &PersonId| cx.links.reach(person) == Reach::Near && cx.links.is_near(person);
-        let neighbours = common.repair.rounds.neighbours().iter().copied();
-        let near = neighbours.filter(is_near).filter(|_| common.keys.is_large());
-        let told = near.sample(&mut cx.rng, tuning::RUMOURS);
-        self.greet(cx, common, told, Tone::Tell);
-    }
-
-    /// Says hello through a tunnel to those who are reached only through others, if those others
-    /// may be unable to pass on all that they are owed.
-    pub fn greet_beyond(
-        &self,
-        cx: &mut Context,
-        common: &Common,
-        peers: impl IntoIterator<Item = PersonId>,
-    ) {
-        let (keys, archive) = (&common.keys, &common.mail.archive);
-        for peer in peers {
-            let Some(via) = common.spread.routes.lasting_via(cx, peer) else { continue };
-            let is_small = !keys.is_large();
-            // Someone without a seat vouches for no update, and the peer may know who is right.
-            let is_needed = !self.presence.can_vouch(keys, via)
-                || archive
-                    .shelves_for((&cx.records, &keys.keyring), peer, None)
-                    .take(if is_small { tuning::SHELF_PAGES.1 } else { tuning::OPEN_SHELVES })
-                    .any(|shelf| !shelf.lists(&cx.records, &keys.keyring, via));
-            let is_level = cx.tunnels.is_level(
-                cx.now,
-                (common.id, peer),
-                (keys.book.digest(), keys.head.tag(), archive.total_for(peer)),
-            );
-            if is_needed
-                && !is_level
-                && cx.tunnels.has_room(cx.now, peer)
-                && cx.links.reach(peer) == Reach::Lost
-            {
-                cx.tunnels.open(cx.now, common.id, peer);
-                self.greet(cx, common, [peer], Tone::Ask);
-            }
-        }
-    }
-
-    fn hello(&self, cx: &mut Context, common: &Common, peer: PersonId, tone: Tone) -> Hello {
-        let Common { keys, mail, spread, repair, .. } = common;
-        let book = &keys.book;
-        // In a large group the pushes find their own routes.
-        let is_small = !book.seats().is_large();
-        let is_sought = |&person: &PersonId| {
-            !cx.is_tunnelled(peer)
-                && (is_small || !book.seats().stands(person) || mail.outbox.has_unsaved())
-                && cx.links.reach(person) == Reach::Lost
-                && !spread.routes.is_fresh(cx, person)
-        };
-        let sought: Vec<_> =
-            repair.rounds.circle(book).filter(is_sought).map(PersonId::short).collect();
-        Hello {
-            tone,
-            seat: self.presence.seat_for(cx, keys, peer),
-            listening: self.listening.as_ref().map(|_| cx.run),
-            echo: None,
-            you_stand: book.seats().stands(peer),
-            ledger: book.digest(),
-            head: keys.head.tag(),
-            leaves: keys.leaves.digest(book),
-            tally: mail.archive.total_for(peer),
-            seeks: sought.into_iter().sample(&mut cx.rng, tuning::MOST_SOUGHT),
+            common.note_ledger(cx, Sighting { peer, digest: None, seat: None });
+        } else if !had_rivals && self.presence.rivals().len() > 0 {
+            common.sync.gossip.quicken(cx.now, std::time::Duration::ZERO);
         }
     }
 }
 
-/// A few former members to ask, while a small group has news for a member whom nobody with a seat
-/// is known to reach. They are in no ring, and one of them may be the only way across a cut.
-fn former_bridges(cx: &mut Context, common: &Common) -> Vec<PersonId> {
-    let Common { keys, spread, repair, .. } = common;
-    let is_needed = !keys.is_large()
-        && common.seats(cx.me)
-        && cx.now - repair.rounds.changed_at() < tuning::FRESH_NEWS
-        && keys.book.seats().standing().iter().any(|&person| !spread.routes.reaches(cx, person));
-    if !is_needed {
-        return Vec::new();
-    }
-    let formers = repair.rounds.circle(&keys.book).filter(|&person| !common.seats(person));
-    let answering = formers.filter(|&person| cx.links.reach(person) < Reach::Suspect);
-    answering.sample(&mut cx.rng, tuning::FORMER_BRIDGES)
+/// A digest of all of this node's state but its messages.
+pub fn keys_digest(Common { keys, push, .. }: &Common) -> [u8; 16] {
+    let leaves = keys.leaves.digest(&keys.book);
+    codec::hash("state", &(keys.book.digest(), leaves, keys.head.tag(), push.places.digest()))
 }
 
-/// Notes which epoch the peer is in, and which leaves it holds.
-fn compare_heads(cx: &mut Context, common: &mut Common, peer: PersonId, hello: &Hello) {
-    let is_member = common.seats(peer);
-    let Common { keys, repair, .. } = common;
+/// What a hello to this peer would say now.
+pub fn summary(common: &Common, peer: PersonId) -> Summary {
+    let tally = common.mail.archive.total_for(peer);
+    let is_following = common.sync.partners.follows(peer);
+    Summary { keys: keys_digest(common), messages: (tally.count, tally.hint), is_following }
+}
+
+/// Whether the peer may lack something other than messages, and has not just been told of it.
+fn has_news(cx: &Context, common: &Common, peer: PersonId, hello: &Hello) -> bool {
+    let Common { keys, mail, push, sync, .. } = common;
+    let has_crossed = sync.gossip.told(peer).keys == keys_digest(common)
+        && sync.gossip.greeted_at(peer).is_some_and(|at| cx.now - at < cx.transport.trips(1) / 2);
+    let is_further = keys.head.tag().is_some_and(|head| winner::beats(head, hello.head));
+    let differs =
+        hello.leaves != keys.leaves.digest(&keys.book) || hello.places != push.places.digest();
+    // A reader whose invitation fell may have no way to be named, and so is nobody's partner.
+    let is_owed = !common.knows(peer) && mail.archive.total_for(peer) != hello.tally;
+    let has_news =
+        hello.ledger != keys.book.digest() || common.seats(peer) && (is_further || differs);
+    is_owed || has_news && !has_crossed
+}
+
+/// Notes which epoch a member is in, and whether it has other leaves or places.
+fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello) {
+    let Common { keys, push, sync, .. } = common;
     // Someone who was invited again and has yet to hear of it is still in an epoch of old.
     let is_current = hello.seat.is_none_or(|seat| {
         !keys.book.holds(seat) || keys.book.seats().stands_under(peer, Some(seat))
     });
-    if is_member && keys.book.seats().stands(cx.me) {
-        keys.claims.on_head(cx.now, peer, hello.head.filter(|_| is_current));
-        repair.leaves.note(cx, keys, peer, hello.leaves);
+    keys.claims.on_head(cx.now, peer, hello.head.filter(|_| is_current));
+    // Each of these is asked for once the larger difference is settled, which brings another hello.
+    if hello.ledger == keys.book.digest() && hello.leaves != keys.leaves.digest(&keys.book) {
+        sync.asker.note(peer, true, Want::Leaves(hello.leaves), cx.now);
     }
+    if let Some(head) = hello.head.filter(|&head| keys.keyring.recent(head).is_some())
+        && hello.places != push.places.digest()
+    {
+        sync.asker.note(peer, true, Want::Places(head, hello.places), cx.now);
+    }
+}
+
+/// Notes whether the peer may hold messages that this node lacks, and what need not be told.
+fn compare_messages(cx: &mut Context, common: &mut Common, peer: PersonId, hello: &Hello) {
+    let (is_member, my_summary) = (common.seats(peer), summary(common, peer));
+    let is_outsider = common.is_outsider(cx, peer);
+    let Common { mail, sync, .. } = common;
+    let (theirs, mine) = (hello.tally, mail.archive.total_for(peer));
+    if theirs == mine {
+        sync.asker.retain(|lead| lead.peer != peer || lead.want.topic() != Topic::Messages);
+    } else {
+        // A small difference is probably only what the push has yet to bring to one or the other.
+        let flight = cx.transport.flight_time();
+        let is_plain = theirs.count.abs_diff(mine.count) > tuning::RECENT_MESSAGES as u64 / 2;
+        let since = Instant(cx.now.0.saturating_sub(flight.as_micros() as u64));
+        let pull = Box::new(Pull::new(theirs, since, hello.tone == Tone::Tell));
+        sync.asker.note(
+            peer,
+            is_member,
+            Want::Messages(pull),
+            if is_plain { cx.now } else { cx.now + flight },
+        );
+    }
+    if is_outsider {
+        let has_heard = hello.seat.is_none() || !hello.you_stand;
+        sync.outsiders.on_hello(&mut cx.records, peer, (theirs, mine), has_heard);
+    }
+    let summary = Summary {
+        keys: codec::hash("state", &(hello.ledger, hello.leaves, hello.head, hello.places)),
+        messages: if theirs == mine { my_summary.messages } else { (u64::MAX, [0; 8]) },
+        is_following: hello.is_following && is_member,
+    };
+    sync.gossip.on_heard(peer, summary, my_summary);
 }

@@ -89,7 +89,7 @@ impl Listening {
         let sure = facts.members.iter().filter_map(answer).filter(|it| it.is_sure).count();
         // Those who were unreachable while this node was alone may be back, as one of them is.
         let is_excused = |&member| !self.has_been_alone && (facts.is_unreachable)(member);
-        let (has_asked_all, sure_needed) = if facts.members.len() < tuning::DIRECT_MEMBERS {
+        let (has_asked_all, sure_needed) = if facts.members.len() <= tuning::DIRECT_COPIES {
             let is_done = |member| answer(member).is_some() || is_excused(member);
             (facts.members.iter().all(is_done), facts.members.len().min(1))
         } else {

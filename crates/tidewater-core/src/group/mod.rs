@@ -10,15 +10,15 @@
 //! | | a look at the group | [`view`] |
 //! | a peer | a push | [`pushes`] |
 //! | | a hello | [`hellos`], which keeps the [`listening`] and the [`presence`] |
-//! | | a question | [`questions`] |
-//! | | updates | [`offers`] |
-//! | | any other answer | whichever part of repair asked for it |
+//! | | a request | [`questions`] |
+//! | | an answer | [`fetch`], and if it has updates, [`offers`] |
+//! | the network | a peer's silence or return | [`rounds`] |
 //!
 //! Each part keeps its own state, and is lent the [`common`] state while it works.
 
 mod commands;
 mod common;
-mod courtesy;
+mod fetch;
 mod hellos;
 mod listening;
 mod offers;
@@ -28,36 +28,38 @@ mod pushes;
 mod questions;
 mod quota;
 mod reports;
+mod rounds;
 mod seen;
+mod surveyor;
 mod view;
 
 use common::Common;
+use fetch::Fetch;
 use hellos::Hellos;
-use offers::{Strangers, Taken};
 use post::Post;
 use pushes::Pushes;
 pub use quota::touch_in_advance;
 use rand::seq::IteratorRandom;
 use reports::{Carrier, Reports};
+use rounds::Rounds;
 use seen::Seen;
+use view::Lookout;
 
 use crate::{
     api::{self, Content, Delivery, Error, RollCall, UpdateKind},
-    context::{Context, Fallback},
+    context::Context,
     epochs::{Local, Situation},
     identity::Card,
     ids::{GroupId, MessageId, PersonId, UpdateId},
-    ledger::{Offer, seats::Seat},
-    link::Reach,
-    messages::{
-        brief::{Brief, Label},
-        sealed::Receipt,
-    },
-    rations::Source,
+    ledger::seats::Seat,
+    messages::sealed::Receipt,
+    net::Reach,
+    push::{parking::Pushed, survey::Survey},
     records::{Key, Table},
+    sync::Topic,
     time::{Instant, earliest},
     tuning,
-    wire::{Backlog, Item, Push, Scope, Short, Talk, Tone, Topic},
+    wire::{Duty, Item, Talk, Tone},
 };
 
 /// One group.
@@ -67,17 +69,24 @@ pub struct Group {
     reports: Reports,
     pushes: Pushes,
     hellos: Hellos,
-    strangers: Strangers,
+    rounds: Rounds,
+    fetch: Fetch,
+    survey: Survey,
+    lookout: Lookout,
     seen: Seen,
     opened_at: Instant,
-    has_fetched_head: bool,
 }
 
 /// Its life, and what the node needs to know of it.
 impl Group {
     /// Loads a group. One that is not on the disk is a *prospect* until its ledger has come.
     pub fn load(cx: &mut Context, id: GroupId) -> Group {
-        let common = Common::load(cx, id);
+        let mut common = Common::load(cx, id);
+        // Whether those who were removed have heard is not kept on disk, so a few are told again.
+        let people = common.keys.book.profiles().map(|profile| profile.person);
+        let formers = people.filter(|&person| !common.seats(person));
+        let formers = formers.sample(&mut cx.rng, tuning::OUTSIDERS_GREETED);
+        common.sync.outsiders.tell(formers);
         let mut group = Group::around(cx, common);
         group.hellos.listen(cx.now, false);
         group
@@ -95,10 +104,12 @@ impl Group {
             reports: Reports::load(common.id, &cx.records),
             pushes: Pushes::new(),
             hellos: Hellos::load(common.id, cx),
-            strangers: Strangers::new(),
+            rounds: Rounds::default(),
+            fetch: Fetch::new(),
+            survey: Survey::default(),
+            lookout: Lookout::default(),
             seen: Seen::new(&common.keys, cx.me),
             opened_at: cx.now,
-            has_fetched_head: false,
             common,
         }
     }
@@ -113,7 +124,7 @@ impl Group {
 
     /// Whether this is a prospect that has come to nothing.
     pub fn is_abandoned(&self, now: Instant) -> bool {
-        let is_fetching = self.common.repair.updates.is_pending();
+        let is_fetching = self.common.sync.asker.leads().next().is_some();
         self.is_prospect() && (!is_fetching || now - self.opened_at > tuning::PROSPECT_LIFE)
     }
 
@@ -150,40 +161,52 @@ impl Group {
         self.common.knows(person)
     }
 
-    /// Whether it matters here that this peer is lost or found. A prospect knows nobody, and its
-    /// question is lost with the peer whom it has asked.
-    pub fn depends_on(&self, peer: PersonId) -> bool {
-        self.knows(peer) || self.common.repair.updates.expects(peer)
+    /// Whom to knock at, in case they have lost their disks: the next members in the ring, and a
+    /// former one.
+    pub fn watched(&self, cx: &mut Context) -> Vec<PersonId> {
+        let people = self.common.keys.book.profiles().map(|profile| profile.person);
+        let is_former = |&it: &PersonId| !self.seats(it) && cx.transport.net.heard_at(it).is_some();
+        let former = people.filter(is_former).choose(&mut cx.rng);
+        self.common.sync.partners.successors().take(tuning::SUCCESSORS).chain(former).collect()
     }
 
-    pub fn next_knock(&mut self) -> Option<PersonId> {
-        self.common.repair.rounds.next_knock(&self.common.keys.book)
+    /// Compares with someone though nothing has changed, in case a peer has dropped what it was told.
+    pub fn check_in(&mut self, cx: &mut Context) {
+        rounds::check_in(cx, &mut self.common, &self.hellos);
     }
 
     /// Lets every part act on what has happened, and says when that is next needed.
     pub fn settle(&mut self, cx: &mut Context) -> Instant {
-        let Group { common, reports, pushes, hellos, seen, .. } = self;
-        common.repair.updates.poll(cx, &common.keys);
-        if common.is_prospect() {
-            return common.repair.updates.deadline(cx).unwrap_or(cx.now + tuning::PROSPECT_LIFE);
+        if self.is_prospect() {
+            self.fetch.poll(cx, &mut self.common);
+            return self.fetch.deadline(cx, &self.common).unwrap_or(cx.now + tuning::PROSPECT_LIFE);
         }
-        seen.follow_ledger(cx, common, reports, hellos.is_abreast());
-        for (from, push) in common.repair.parking.poll(cx, &mut common.keys) {
-            pushes.on_push(cx, common, from, push);
-        }
-        common.repair.leaves.poll(cx, common.id, &common.keys);
-        if hellos.is_listening() {
+        self.settle_ledger(cx);
+        if self.hellos.is_listening() {
             self.settle_listening(cx);
         }
         self.settle_epoch(cx);
         self.settle_messages(cx);
-        self.hellos.poll(cx, &mut self.common, &self.reports);
+        let Group { common, post, reports, hellos, rounds, fetch, survey, .. } = self;
+        surveyor::poll(cx, common, survey);
+        for peer in fetch.poll(cx, common) {
+            hellos.greet(cx, common, peer, Tone::Answer);
+        }
+        rounds.poll(cx, common, hellos, hellos.needs_answers(cx, common, reports));
 
-        let round_at = self.common.repair.rounds.due_at();
-        let Group { common, post, reports, hellos, .. } = &*self;
-        let parts = [common.deadline(cx), post.deadline(), reports.deadline(), hellos.deadline()];
-        let deadline = earliest(parts).map_or(round_at, |at| at.min(round_at));
-        deadline.max(cx.now + tuning::LEAST_SETTLE_WAIT)
+        let own = [post.deadline(), reports.deadline(), hellos.deadline(), survey.deadline()];
+        let deadline =
+            earliest(own.into_iter().chain([common.deadline(cx), fetch.deadline(cx, common)]));
+        deadline.unwrap_or_default().max(cx.now + tuning::LEAST_SETTLE_WAIT)
+    }
+
+    /// Acts on new updates, and takes up what has waited for them.
+    fn settle_ledger(&mut self, cx: &mut Context) {
+        let Group { common, reports, pushes, hellos, fetch, seen, .. } = self;
+        seen.follow_ledger(cx, common, reports, hellos.is_abreast());
+        fetch.learn_early(cx, common);
+        pushes.poll(cx, common);
+        seen.follow_ledger(cx, common, reports, hellos.is_abreast());
     }
 
     /// Does what has waited for word from the group since this node's start.
@@ -195,7 +218,7 @@ impl Group {
         {
             seen.follow_ledger(cx, common, reports, true);
             reports.review(cx, &common.keys, None);
-            hellos.greet(cx, common, [person], Tone::Tell);
+            common.sync.gossip.tell(person, cx.now);
         }
         // A leftover may be the last trace of a message that was saved for a joiner.
         let Common { keys, mail, .. } = common;
@@ -210,37 +233,33 @@ impl Group {
         if !hellos.is_listening() && commands::introduce(cx, common) {
             seen.follow_ledger(cx, common, reports, hellos.is_abreast());
         }
-        let Common { id, keys, mail, repair, .. } = common;
+        let Common { keys, mail, sync, .. } = common;
         hellos.presence.poll(cx, keys);
-        let (head, is_fetching) =
-            (keys.head.tag(), repair.updates.is_under_way(cx) || repair.leaves.is_pending());
-        let Context { now, identity, records, rng, links, tunnels, .. } = cx;
+        let Context { now, identity, records, rng, transport, .. } = cx;
+        let is_down = |member| transport.net.reach(member) == Reach::Down;
+        let is_fetching =
+            sync.is_fetching(transport, &[Topic::Ledger, Topic::Updates, Topic::Leaves]);
+        let head = keys.head.tag();
         let situation = Situation {
             // A commit gives nothing away, so it waits only for the ledgers in reach, however old.
             may_commit: hellos.is_abreast(),
             is_fetching,
             has_message: mail.outbox.is_waiting(),
-            is_lost: &|it| {
-                let is_heard = |at| *now - at < links.round_trip() * tuning::ANSWER_TRIPS;
-                links.reach(it) == Reach::Lost
-                    && !links.heard_at(it).is_some_and(is_heard)
-                    && !tunnels.is_in_use(*now, it, links.heard_at(it))
-            },
+            is_lost: &is_down,
         };
-        let mut local = Local { now: *now, trip: links.round_trip(), identity, records, rng };
+        let mut local = Local { now: *now, trip: transport.trips(1), identity, records, rng };
         let news = keys.poll(&mut local, &situation);
         let has_moved = keys.head.tag() != head;
         cx.stats.commits_made += u64::from(news.commit.is_some());
         cx.stats.commits_processed += u64::from(has_moved && news.commit.is_none());
         cx.stats.old_states_max = cx.stats.old_states_max.max(keys.keyring.old_keys() as u64);
-        repair.heads.poll(cx, *id, keys, &mut repair.updates);
-        pushes::tell(cx, common, news);
-        common.spread.send_commits(cx, &common.keys);
+        // What no commit carries goes round by gossip.
+        sync.gossip.has_rumour |= !news.updates.is_empty() || news.leaf.is_some();
+        if let Some(commit) = news.commit {
+            pushes::push_commit(cx, common, commit);
+        }
         if seen.follow_head(cx, common, reports) {
             hellos.presence.poll(cx, &common.keys);
-            if std::mem::take(&mut self.has_fetched_head) {
-                hellos.spread_rumour(cx, common);
-            }
         }
         if reports.deadline().is_some_and(|at| at <= cx.now) {
             reports.review(cx, &common.keys, None);
@@ -251,15 +270,10 @@ impl Group {
     fn settle_messages(&mut self, cx: &mut Context) {
         let Group { common, post, hellos, .. } = self;
         post.release_or_hold(cx, common, hellos.is_listening());
-        let is_ledger_coming = common.repair.updates.is_under_way(cx);
+        let is_ledger_coming =
+            common.sync.is_fetching(&cx.transport, &[Topic::Ledger, Topic::Updates]);
         common.mail.poll(&mut cx.records, cx.now, &mut common.keys, is_ledger_coming);
-        common.spread.muster(cx, &common.keys.book);
-        if common.spread.routes.poll(cx) && !common.keys.is_large() {
-            common.repair.rounds.on_change(cx);
-        }
-        let asked = post.poll(cx, &common.keys, &mut common.mail, &mut common.spread);
-        hellos.greet(cx, common, asked.iter().copied(), Tone::Tell);
-        hellos.greet_beyond(cx, common, asked);
+        post.poll(cx, common);
     }
 }
 
@@ -288,14 +302,13 @@ impl Group {
         // Whoever adds someone and then writes means them to read it.
         common.keys.head.await_readers(&mut cx.records, carriers.keys().copied());
         // The joiners tell their neighbours, so a few are enough to begin with.
-        let first: Vec<_> = carriers.keys().copied().sample(&mut cx.rng, tuning::MOST_SOUGHT);
+        let first: Vec<_> = carriers.keys().copied().sample(&mut cx.rng, tuning::FIRST_GUESTS);
         let report = |card: &Card| {
             let carrier = carriers.remove(&card.profile.person).unwrap_or(Carrier::ALREADY_DONE);
             reports.start(cx, &common.keys, UpdateKind::Join(card.profile.person), carrier)
         };
         let ids = cards.iter().map(report).collect();
-        self.settle(cx);
-        self.hellos.greet(cx, &self.common, first, Tone::Tell);
+        first.into_iter().for_each(|guest| common.sync.gossip.tell(guest, cx.now));
         Ok(ids)
     }
 
@@ -303,8 +316,7 @@ impl Group {
         let is_abreast = self.hellos.is_abreast();
         let carrier = commands::unseat(cx, &mut self.common, person, Vec::new(), is_abreast)?;
         let id = self.reports.start(cx, &self.common.keys, UpdateKind::Remove(person), carrier);
-        self.settle(cx);
-        self.hellos.greet(cx, &self.common, [person], Tone::Tell);
+        self.common.sync.gossip.tell(person, cx.now);
         Ok(id)
     }
 
@@ -330,8 +342,8 @@ impl Group {
         view::group(cx, &self.common, &self.pushes, now, standing, waiting)
     }
 
-    pub fn watch(&self, cx: &mut Context) {
-        view::watch(cx, self.common.keys.book.seats());
+    pub fn watch(&mut self, cx: &mut Context) {
+        self.lookout.look(cx, self.common.sync.partners.ring(), &self.pushes);
     }
 
     pub fn epoch_tree(&self) -> Vec<api::TreeEpoch> {
@@ -351,159 +363,82 @@ impl Group {
     }
 }
 
-/// What comes from the links, and from the disk.
+/// What comes from the network. It tells only of people whom the group knows, except in talk.
 impl Group {
-    pub fn on_found(&mut self, cx: &mut Context, peer: PersonId) {
-        let Group { common, post, reports, hellos, .. } = self;
-        post.hurry(cx);
-        common.mail.roll_calls.hurry(cx.now, peer);
-        if common.repair.rounds.may_welcome(cx, &common.keys.book, peer, hellos.is_listening()) {
-            hellos.greet(cx, common, [peer], hellos.tone(cx, common, reports));
+    pub fn on_up(&mut self, cx: &mut Context, peer: PersonId) {
+        self.post.hurry(cx);
+        self.common.mail.roll_calls.hurry(cx.now, peer);
+        self.rounds.on_up(cx, &mut self.common, &self.hellos, peer);
+    }
+
+    pub fn on_down(&mut self, cx: &mut Context, peer: PersonId) {
+        // One who has something for this node believes that it has said so, and must be asked again.
+        let is_owed = self.common.sync.asker.leads().any(|lead| lead.peer == peer);
+        self.rounds.on_silence(cx, &mut self.common, peer, is_owed);
+    }
+
+    /// The peer may have lost its disk, and with it all word of the group.
+    pub fn on_restarted(&mut self, cx: &mut Context, peer: PersonId) {
+        self.common.sync.gossip.forget(peer);
+        self.common.sync.gossip.tell(peer, cx.now);
+    }
+
+    /// A push is late, or has been given up. So has a hello, if there is no job.
+    pub fn on_unanswered(
+        &mut self,
+        cx: &mut Context,
+        peer: PersonId,
+        job: Option<u64>,
+        is_given_up: bool,
+    ) {
+        job.inspect(|&job| pushes::reassign(cx, &mut self.common, job));
+        if is_given_up && self.knows(peer) {
+            self.rounds.on_silence(cx, &mut self.common, peer, true);
         }
     }
 
-    pub fn on_lost(&mut self, cx: &mut Context, peer: PersonId) {
-        self.common.spread.on_lost(cx, &self.common.keys.book, peer);
-        self.common.repair.rounds.on_lost(cx, &self.common.keys.book, peer);
-        self.common.repair.missing.stir(cx);
-    }
-
-    pub fn on_push(&mut self, cx: &mut Context, from: PersonId, push: Push) {
-        self.pushes.on_push(cx, &mut self.common, from, push);
-    }
-
-    /// Takes in a message in its short form, and says whether that could be restored.
-    pub fn on_brief(&mut self, cx: &mut Context, from: PersonId, brief: &Brief) -> bool {
-        let Some(sealed) = brief.restore(&self.common.keys.keyring) else { return false };
-        self.on_push(cx, from, Push::plain(Item::Message(sealed)));
-        true
-    }
-
-    pub fn on_puzzled(&mut self, cx: &mut Context, peer: PersonId, label: Label) {
-        pushes::on_puzzled(cx, &self.common, peer, label);
-    }
-
-    pub fn on_late(&mut self, cx: &mut Context, fallback: Fallback) {
-        pushes::on_late(cx, &mut self.common, fallback);
-    }
-
-    /// A member does not know the group yet, and is told of it.
-    pub fn on_bounce(&mut self, cx: &mut Context, peer: PersonId, push: Push) {
-        if !matches!(*push.item, Item::Piece(_)) && push.scope != Scope::Site {
-            self.hellos.greet(cx, &self.common, [peer], Tone::Tell);
+    /// A member does not know the group yet, or this node. It is told, and its duties go to others.
+    pub fn on_unknown(&mut self, cx: &mut Context, peer: PersonId) {
+        for job in self.common.push.jobs_of(peer) {
+            pushes::reassign(cx, &mut self.common, job);
         }
-        pushes::on_bounce(cx, &mut self.common, peer, push);
+        let gossip = &mut self.common.sync.gossip;
+        let again_at = gossip.greeted_at(peer).map(|at| at + tuning::RESTLESS_ROUND);
+        gossip.forget(peer);
+        gossip.tell(peer, again_at.unwrap_or_default().max(cx.now));
     }
 
-    pub fn send_receipt(&mut self, cx: &mut Context, receipt: Receipt) {
-        pushes::send_receipt(cx, &mut self.common, receipt);
-    }
-
-    /// Whether some member is known to reach this one.
-    pub fn has_route_to(&self, cx: &Context, peer: Short) -> bool {
-        let Common { keys, spread, .. } = &self.common;
-        keys.book.complete(peer).is_some_and(|peer| spread.routes.via(cx, peer).is_some())
-    }
-
-    pub fn send_through(&mut self, cx: &mut Context, peer: Short, datagram: Vec<u8>) {
-        pushes::send_through(cx, &mut self.common, peer, datagram);
+    pub fn on_push(&mut self, cx: &mut Context, from: PersonId, item: Item, duty: Duty) {
+        self.pushes.on_push(cx, &mut self.common, Pushed { from, came_at: cx.now, item, duty });
     }
 
     pub fn on_talk(&mut self, cx: &mut Context, peer: PersonId, talk: Talk) {
-        let Group { common, post, reports, hellos, strangers, .. } = self;
-        let (is_member, is_known) = (common.seats(peer), common.knows(peer));
-        let is_prospect = common.is_prospect();
-        let is_heeded = common.has_room_for(cx, peer) || is_known || is_prospect;
-        let Common { keys, mail, spread, repair, .. } = common;
+        let Group { common, reports, hellos, fetch, .. } = self;
+        let (was_prospect, is_known) = (common.is_prospect(), common.knows(peer));
         match talk {
-            Talk::Ledger(offer) => self.on_offer(cx, peer, &offer),
-            Talk::Busy(Topic::Ledger) => repair.updates.on_busy(cx, peer),
-            _ if !is_heeded => {}
+            Talk::Answer(id, answer) => {
+                fetch.on_answer(cx, common, &mut hellos.presence, peer, (id, answer))
+            }
+            _ if !(is_known || was_prospect || common.has_room_for(cx, peer)) => {}
             Talk::Hello(hello) => hellos.on_hello(cx, common, reports, peer, &hello),
-            _ if is_prospect => {}
-            Talk::AskLedger(..)
-            | Talk::AskFallen
-            | Talk::AskProof(..)
-            | Talk::AskLeaves(_)
-            | Talk::AskShelves(..)
-            | Talk::AskTwins(_)
-            | Talk::AskBacklog(..) => questions::answer(cx, common, &hellos.presence, peer, talk),
-            Talk::Busy(Topic::Backlog) => repair.backlog.on_busy(cx, peer),
-            Talk::Proof(epoch, proof) => {
-                repair.heads.on_proof(cx, keys, &mut repair.updates, (peer, epoch), proof.as_ref());
-                proof.inspect(|proof| repair.parking.on_proof(cx, keys, proof));
-                self.has_fetched_head |= keys.claims.all().any(|(_, head)| head == epoch);
+            _ if was_prospect => {}
+            Talk::Ask(id, request) => {
+                questions::answer(cx, common, &hellos.presence, peer, (id, &request))
             }
-            Talk::Shelves(total, page) => {
-                repair.backlog.on_shelves(cx, keys, mail, peer, (total, &page));
+            Talk::Query(run) if is_known && common.has_room_for(cx, peer) => {
+                common.mail.roll_calls.hurry(cx.now, peer);
+                post::promise_receipt(cx, common.id, &common.mail, peer, run);
             }
-            // An epoch is only its author's word, so a stranger could bring one to write under.
-            Talk::Backlog(batch) if is_known => self.on_backlog(cx, peer, &batch),
-            Talk::Fallen(offer) => {
-                let is_met = strangers.hear_out(cx, common, peer, &offer);
-                hellos.greet(cx, common, is_met.then_some(peer), Tone::Ask);
+            Talk::Query(_) => {}
+            Talk::Receipt(kind, run, counts) => {
+                let receipt =
+                    Receipt { group: common.id, holder: peer, sender: cx.me, run, counts, kind };
+                post::on_receipt(cx, common, &receipt);
             }
-            Talk::Listed(profile, proof) => {
-                let is_met = strangers.look_up(cx, common, peer, (&profile, &proof));
-                hellos.greet(cx, common, is_met.then_some(peer), Tone::Ask);
-            }
-            Talk::Leaves(leaves) if is_member => {
-                repair.leaves.on_answer(cx, keys, peer);
-                if keys.take_leaves(&mut cx.local(), &leaves, Source::Member(peer)) > 0 {
-                    repair.rounds.on_change(cx);
-                }
-            }
-            Talk::Entrust(names) if is_member => {
-                repair.ties.on_entrusted(cx, (&keys.book, &spread.routes), peer, &names);
-                repair.missing.stir(cx);
-            }
-            Talk::Tie if is_member => {
-                repair.ties.on_tie(cx.now, peer);
-                repair.missing.stir(cx);
-            }
-            Talk::Reaches(reached) if is_known => {
-                repair.missing.on_reaches(cx, (&keys.book, &repair.ties), peer, &reached);
-                let mut found = spread.routes.learn(cx, &keys.book, peer, &reached);
-                if !found.is_empty() && !keys.is_large() {
-                    post.hurry(cx);
-                    repair.rounds.quicken(cx);
-                }
-                found.retain(|&person| keys.book.seats().stands(person));
-                hellos.greet_beyond(cx, common, found);
-            }
-            Talk::Backlog(_) | Talk::Leaves(_) => {}
-            Talk::Reaches(_) | Talk::Entrust(_) | Talk::Tie => {}
         }
-    }
-
-    fn on_offer(&mut self, cx: &mut Context, peer: PersonId, offer: &Offer) {
-        let was_prospect = self.is_prospect();
-        let taken = offers::on_fetched(cx, &mut self.common, &mut self.hellos, peer, offer);
-        let Some(Taken { new, is_whole }) = taken else { return };
-        if was_prospect && !self.is_prospect() {
-            cx.records.put(&Key::own(Table::Group).and(self.id().0), &self.id());
-            self.hellos.listen(cx.now, true);
-            self.settle(cx);
-            self.hellos.ask_neighbours(cx, &self.common);
-        }
-        if new > 0 || self.hellos.is_listening() && is_whole {
-            self.hellos.greet(cx, &self.common, [peer], Tone::Ask);
-        }
-        if new > 1 && !was_prospect {
-            self.hellos.spread_rumour(cx, &self.common);
-        }
-    }
-
-    fn on_backlog(&mut self, cx: &mut Context, peer: PersonId, batch: &Backlog) {
-        let source = self.common.source(peer);
-        let Common { keys, mail, spread, repair, quota, .. } = &mut self.common;
-        if quota.takes_messages(cx)
-            && repair.backlog.on_backlog(cx, keys, mail, (peer, source), batch)
-        {
-            repair.rounds.on_change(cx);
-            if spread.has_sites(cx, &keys.book) {
-                self.hellos.spread_rumour(cx, &self.common);
-            }
+        if was_prospect && !common.is_prospect() {
+            cx.records.put(&Key::own(Table::Group).and(common.id.0), &common.id);
+            hellos.listen(cx.now, true);
         }
     }
 }

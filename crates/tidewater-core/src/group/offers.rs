@@ -1,6 +1,6 @@
 //! Other people's updates: those that the ledger takes, and what is learned from the rest.
 
-use super::{common::Common, hellos::Hellos};
+use super::{common::Common, fetch::Yield, presence::Presence};
 use crate::{
     context::Context,
     epochs::proof::Proof,
@@ -11,85 +11,66 @@ use crate::{
         update::{self, SignedUpdate},
     },
     rations::Source,
-    repair::updates::{self, Lead},
+    sync::ledgers::{self, Sighting},
     time::Allowance,
     tuning,
-    wire::Tone,
 };
 
-/// What came of an offer.
-pub struct Taken {
-    /// How many updates were new.
-    pub new: usize,
-    /// Whether this node now has all of the peer's ledger.
-    pub is_whole: bool,
-}
-
-/// Takes in an update that was pushed, and says whether it is worth passing on.
-pub fn on_pushed(
-    cx: &mut Context,
-    common: &mut Common,
-    from: PersonId,
-    update: &SignedUpdate,
-) -> bool {
-    let id = update.id();
-    if !update::is_well_formed(update) {
-        return false;
-    }
-    let is_by_member = common.keys.book.seats().stands_under(update.author, update.under);
-    if is_by_member {
-        common.repair.updates.pushed_at = Some(cx.now);
+/// Takes in an update that came with a commit.
+pub fn on_pushed(cx: &mut Context, common: &mut Common, from: PersonId, update: &SignedUpdate) {
+    let (book, id) = (&common.keys.book, update.id());
+    let is_by_member = book.seats().stands_under(update.author, update.under);
+    if is_by_member && !book.holds(id) && update::is_well_formed(update) {
         let offer = Offer { updates: vec![update.clone()], heads: vec![id], seat: None };
-        let offer = common.quota.trim(cx, &common.keys.book, Source::Unvouched, &offer);
-        if offer.updates.is_empty() {
-            return false;
-        }
+        let offer = common.quota.trim(cx, book, Source::Unvouched, &offer);
         let new = common.keys.book.take(&mut cx.records, cx.me, from, &offer);
         common.on_updates(cx, &new);
     }
-    if !common.keys.book.holds(id) {
-        common.repair.updates.note(cx, &common.keys, Lead::unspoken(from));
-    }
-    is_by_member || common.keys.book.holds(id)
 }
 
-/// Takes in an offer, unless it was not asked for or is unsound.
+/// Takes in a page of a peer's ledger.
 pub fn on_fetched(
     cx: &mut Context,
     common: &mut Common,
-    hellos: &mut Hellos,
+    presence: &mut Presence,
     peer: PersonId,
     offer: &Offer,
-) -> Option<Taken> {
-    let is_sound = |update: &SignedUpdate| {
-        common.keys.book.holds(update.id()) || update::is_well_formed(update)
-    };
-    if !common.repair.updates.expects(peer) || !offer.updates.iter().all(is_sound) {
-        return None;
-    }
-    // This answers a question from before a restore, or from before this node went out and dropped
-    // some updates. Taken for the answer to the present one, it would end the search for those.
-    if !updates::is_answer(&common.keys.book, offer) {
-        return None;
+) -> Yield {
+    let book = &common.keys.book;
+    let is_sound =
+        |update: &SignedUpdate| book.holds(update.id()) || update::is_well_formed(update);
+    // The question may be from before this node went out and dropped some updates. Taken for the
+    // answer to the present one, this would end the search for those.
+    if !ledgers::is_page(book, offer) || !offer.updates.iter().all(is_sound) {
+        return Yield::Retry;
     }
     let (offered, source) = (offer.updates.len(), common.source(peer));
-    let offer = &common.quota.trim(cx, &common.keys.book, source, offer);
-    if offer.updates.len() < offered {
-        common.repair.updates.on_trimmed(cx.now);
-    }
+    let offer = &common.quota.trim(cx, book, source, offer);
     let mut new = common.keys.book.take(&mut cx.records, cx.me, peer, offer);
-    if hellos.presence.is_stranded_with(cx, &common.keys, peer) {
+    if presence.is_stranded_with(cx, &common.keys, peer) {
         new.extend(common.keys.book.cross_over(&mut cx.records, cx.me, peer, offer));
     }
     common.on_updates(cx, &new);
     let is_whole = common.keys.book.holds_all(&offer.heads);
-    common.repair.updates.on_offer(cx, &common.keys, (peer, offer), !is_whole && !new.is_empty());
-    if (!is_whole || hellos.presence.has_alias(peer))
+    if (!is_whole || presence.has_alias(peer))
         && let Some(theirs) = common.keys.book.theirs(offer)
     {
-        on_refused(cx, common, hellos, peer, &theirs);
+        on_refused(cx, common, presence, peer, &theirs);
     }
-    Some(Taken { new: new.len(), is_whole })
+    common.sync.gossip.has_rumour |= !new.is_empty();
+    if !is_whole && !new.is_empty() {
+        return Yield::More;
+    }
+    if !new.is_empty() && common.knows(peer) {
+        common.sync.gossip.tell(peer, cx.now);
+    }
+    // What there was no room or ration for is asked for again.
+    if offer.updates.len() < offered {
+        return Yield::Retry;
+    }
+    let theirs = Sighting { peer, digest: Some(offer.digest()), seat: offer.seat };
+    common.sync.ledgers.on_fetched(&common.keys.book, theirs, is_whole);
+    Yield::Spent
 }
 
 /// A ledger that is refused still says who else has been in the group. They may be owed
@@ -97,19 +78,27 @@ pub fn on_fetched(
 fn on_refused(
     cx: &mut Context,
     common: &mut Common,
-    hellos: &mut Hellos,
+    presence: &mut Presence,
     peer: PersonId,
     theirs: &Ledger,
 ) {
-    let Common { keys, repair, .. } = common;
-    let met = keys.book.meet(&mut cx.records, theirs);
-    met.iter().for_each(|profile| cx.learn_address(profile));
+    let met = common.keys.book.meet(&mut cx.records, theirs);
+    on_met(cx, common, &met);
     // These are the other side of a schism, or have a later ledger that says who is.
-    let claimants = theirs.seats().standing().iter().copied();
-    repair.formers.add_errands(claimants.filter(|&person| keys.book.profile(person).is_some()));
-    repair.rounds.hurry(cx);
-    let untold = hellos.presence.on_refused(cx, keys, peer, theirs);
-    hellos.greet(cx, common, untold, Tone::Tell);
+    let Common { keys, sync, .. } = common;
+    let is_known = |person: &PersonId| keys.book.profile(*person).is_some();
+    sync.outsiders.tell(theirs.seats().standing().iter().copied().filter(is_known));
+    for person in presence.on_refused(cx, keys, peer, theirs).into_iter().filter(is_known) {
+        sync.gossip.forget(person);
+        sync.gossip.tell(person, cx.now);
+    }
+}
+
+/// These people have become known, and may have an account open.
+fn on_met(cx: &mut Context, common: &mut Common, met: &[Signed<Profile>]) {
+    met.iter().for_each(|profile| cx.transport.learn_address(profile));
+    common.sync.outsiders.tell(met.iter().map(|profile| profile.person));
+    common.sync.gossip.have_round_by(cx.now + cx.transport.flight_time());
 }
 
 /// Strangers' accounts of how they were invited. Each may be a whole ledger, so few are checked.
@@ -121,23 +110,13 @@ impl Strangers {
     }
 
     /// Someone whose inviter turned out to have been removed may have written or read meanwhile.
-    /// Their updates are never taken from here: they only say who that is. Returns whether the
-    /// peer has become known by it.
-    pub fn hear_out(
-        &mut self,
-        cx: &mut Context,
-        common: &mut Common,
-        peer: PersonId,
-        offer: &Offer,
-    ) -> bool {
+    /// Their updates are never taken from here: they only say who that is.
+    pub fn hear_out(&mut self, cx: &mut Context, common: &mut Common, offer: &Offer) {
         let is_heard = self.0.take(cx.now)
             && offer.updates.iter().all(|update| update::is_well_formed(update));
         let theirs = is_heard.then(|| common.keys.book.theirs(offer)).flatten();
-        let Some(theirs) = theirs else { return false };
-        let met = common.keys.book.meet(&mut cx.records, &theirs);
-        met.iter().for_each(|profile| cx.learn_address(profile));
-        common.repair.rounds.hurry(cx);
-        met.iter().any(|profile| profile.person == peer)
+        let met = theirs.map(|theirs| common.keys.book.meet(&mut cx.records, &theirs));
+        on_met(cx, common, &met.unwrap_or_default());
     }
 
     /// The same for a peer whose invitation is on no disk in reach. An epoch's author could have
@@ -147,8 +126,9 @@ impl Strangers {
         cx: &mut Context,
         common: &mut Common,
         peer: PersonId,
-        (profile, proof): (&Signed<Profile>, &Proof),
-    ) -> bool {
+        profile: &Signed<Profile>,
+        proof: &Proof,
+    ) {
         let is_heard = !common.knows(peer)
             && common.knows(proof.header.author)
             && self.0.take(cx.now)
@@ -163,7 +143,6 @@ impl Strangers {
         let listed =
             known.flatten().filter(|known| known.epoch.roster.lists(peer)).map(|_| profile);
         let met = keys.book.meet_all(&mut cx.records, listed);
-        met.iter().for_each(|profile| cx.learn_address(profile));
-        !met.is_empty()
+        on_met(cx, common, &met);
     }
 }

@@ -1,24 +1,23 @@
 //! This node's messages on their way out: through the gate, into the push, and on to *saved*.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::common::Common;
+use super::{common::Common, pushes};
 use crate::{
     api::{Content, Error, RollCall, WaitReason},
-    context::{Cargo, Context},
+    context::Context,
     epochs::{Keys, keyring::Known},
-    identity::Signed,
     ids::{GroupId, MessageId, PersonId, Run},
     messages::{
         Mail,
         sealed::{Receipt, ReceiptKind},
     },
-    spread::Spread,
+    net::{Class, Reach},
     time::Instant,
     tuning,
-    wire::Item,
+    wire::Talk,
 };
 
 /// Puts a message in the outbox, if there is room for it.
@@ -28,7 +27,8 @@ pub fn accept(cx: &mut Context, common: &mut Common, content: Content) -> Result
     if cx.records.spare_bytes() == 0 {
         return Err(Error::DiskFull);
     }
-    if mail.outbox.is_full() || cx.links.queued_bytes() > tuning::link::MOST_QUEUED_BYTES / 4 {
+    let class = if content.urgent { Class::Urgent } else { Class::Live };
+    if mail.outbox.is_full() || cx.transport.is_overloaded(class) {
         return Err(Error::Busy);
     }
     Ok(mail.accept(&mut cx.records, content, cx.unix_s, seat.generation))
@@ -57,9 +57,9 @@ pub fn promise_receipt(cx: &mut Context, group: GroupId, mail: &Mail, sender: Pe
     }
 }
 
-/// Has a receipt signed and sent once all that has been written is synced.
+/// Has a receipt sent once all that has been written is synced.
 fn promise(cx: &mut Context, receipt: Receipt) {
-    if cx.receipts.len() < tuning::MOST_PARKED {
+    if cx.receipts.len() < tuning::MOST_RECEIPTS {
         let mark = cx.records.sync_soon();
         let subject = |it: &Receipt| (it.group, it.sender, it.run, it.kind);
         cx.receipts.retain(|(due, old)| (*due, subject(old)) != (mark, subject(&receipt)));
@@ -68,12 +68,9 @@ fn promise(cx: &mut Context, receipt: Receipt) {
 }
 
 /// Takes in a receipt that is meant for this node.
-pub fn on_receipt(cx: &mut Context, common: &mut Common, receipt: &Signed<Receipt>) {
+pub fn on_receipt(cx: &mut Context, common: &mut Common, receipt: &Receipt) {
     let is_answer = common.seats(receipt.holder) && common.mail.roll_calls.wants(receipt);
     let Mail { outbox, roll_calls, .. } = &mut common.mail;
-    if !((is_answer || outbox.wants(receipt)) && receipt.is_genuine()) {
-        return;
-    }
     if outbox.wants(receipt) {
         outbox.on_receipt(&mut cx.records, cx.now, receipt);
     }
@@ -97,11 +94,9 @@ pub fn roll_call(cx: &Context, common: &mut Common, id: MessageId) -> Result<Rol
 /// The same, and asks the next few of those who have not answered.
 pub fn call_roll(cx: &mut Context, common: &mut Common, id: MessageId) -> Result<RollCall, Error> {
     let known = roll_call(cx, common, id)?;
-    let Common { keys, mail, spread, .. } = common;
-    let (run, asked) = mail.roll_calls.call(&cx.records, cx.now, id, &known)?;
+    let (run, asked) = common.mail.roll_calls.call(&cx.records, cx.now, id, &known)?;
     for person in asked {
-        let query = Cargo::new(Arc::new(Item::Query(cx.me, run)), keys.members());
-        spread.send(cx, &keys.book, query, &[person]);
+        cx.transport.talk(person, Class::Request, common.id, Talk::Query(run));
     }
     Ok(known)
 }
@@ -120,12 +115,12 @@ impl Post {
 
     /// Someone has come into reach, or has been sent something new: ask for receipts soon.
     pub fn hurry(&mut self, cx: &Context) {
-        self.wait = cx.trips(tuning::RECEIPT_TRIPS);
+        self.wait = cx.transport.trips(tuning::RECEIPT_TRIPS);
         self.query_at =
             Some(self.query_at.map_or(cx.now + self.wait, |at| at.min(cx.now + self.wait)));
     }
 
-    /// Lets the waiting messages go, or else says why they wait .
+    /// Seals and pushes the messages that wait, or else says why they do.
     pub fn release_or_hold(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) {
         // While this node listens, a leftover may yet come back from those who have read it.
         if !is_listening {
@@ -135,47 +130,22 @@ impl Post {
         if !common.mail.outbox.is_waiting() {
             return;
         }
-        let Common { keys, mail, spread, repair, .. } = common;
-        match sealing_epoch(keys, is_listening) {
-            Ok(known) => {
-                self.release(cx, keys, mail, spread, &known);
-                repair.rounds.on_message(cx.now);
-            }
-            Err(reason) => {
-                if reason == WaitReason::Listening {
-                    cx.pressed_at.get_or_insert(cx.now);
-                }
-                mail.outbox.hold(&mut cx.records, reason);
-            }
-        }
-    }
-
-    /// Seals and pushes every message that waits.
-    fn release(
-        &mut self,
-        cx: &mut Context,
-        keys: &mut Keys,
-        mail: &mut Mail,
-        spread: &mut Spread,
-        known: &Known,
-    ) {
-        while let Some(sealed) = mail.seal_next(&mut cx.records, cx.now, keys, &cx.identity, known)
+        let known = match sealing_epoch(&common.keys, is_listening) {
+            Ok(known) => known,
+            Err(reason) => return common.mail.outbox.hold(&mut cx.records, reason),
+        };
+        while let Some(sealed) =
+            common.mail.seal_next(&mut cx.records, cx.now, &mut common.keys, &cx.identity, &known)
         {
-            let cargo = Cargo::new(Arc::new(Item::Message(sealed)), known.epoch.roster.clone());
-            spread.broadcast(cx, &keys.book, [cargo]);
+            pushes::push_message(cx, common, &known, &sealed);
             self.hurry(cx);
         }
     }
 
-    /// Asks for the receipts that have not come. Returns those who were asked directly: a hello
-    /// will have them fetch the messages if they lack them.
-    pub fn poll(
-        &mut self,
-        cx: &mut Context,
-        keys: &Keys,
-        mail: &mut Mail,
-        spread: &mut Spread,
-    ) -> Vec<PersonId> {
+    /// Sends the acknowledgements that are due, and asks for the receipts that have not come. Those
+    /// who are asked are told this node's state too, and so fetch the messages if they lack them.
+    pub fn poll(&mut self, cx: &mut Context, common: &mut Common) {
+        let Common { id, keys, mail, sync, .. } = common;
         for acknowledgement in mail.roll_calls.poll(cx.now, |it| keys.book.seats().stands(it)) {
             promise(cx, acknowledgement);
         }
@@ -185,31 +155,25 @@ impl Post {
             self.hurry(cx);
         }
         if self.query_at.is_none_or(|at| cx.now < at) {
-            return Vec::new();
+            return;
         }
-        let mut asked = Vec::new();
+        let mut longest = tuning::RECEIPT_WAITS.1;
         let wanted = mail.outbox.wanted_receipts(cx.now).into_iter();
         for (run, holders) in wanted.sample(&mut cx.rng, tuning::MOST_RUNS_SEEN) {
             let mut holders: Vec<_> = holders.into_iter().collect();
             holders.shuffle(&mut cx.rng);
-            holders.sort_by_key(|&holder| {
-                (cx.links.reach(holder), !spread.routes.reaches(cx, holder))
-            });
-            holders.truncate(tuning::RECEIPTS_ASKED);
-            spread.send(
-                cx,
-                &keys.book,
-                Cargo::new(Arc::new(Item::Query(cx.me, run)), keys.members()),
-                &holders,
-            );
-            asked.extend(holders.into_iter().filter(|&holder| spread.routes.reaches(cx, holder)));
+            holders.sort_by_key(|&holder| cx.transport.net.reach(holder));
+            for &holder in holders.iter().take(tuning::RECEIPTS_ASKED) {
+                if cx.transport.net.reach(holder) == Reach::Down {
+                    cx.transport.seek(holder, true);
+                } else {
+                    cx.transport.talk(holder, Class::Request, *id, Talk::Query(run));
+                    sync.gossip.tell(holder, cx.now);
+                    longest = tuning::RECEIPT_WAITS.0;
+                }
+            }
         }
-        let longest =
-            if asked.is_empty() { tuning::RECEIPT_WAITS.1 } else { tuning::RECEIPT_WAITS.0 };
-        self.wait = (self.wait * 2).min(longest).max(cx.trips(tuning::RECEIPT_TRIPS));
+        self.wait = (self.wait * 2).min(longest).max(cx.transport.trips(tuning::RECEIPT_TRIPS));
         self.query_at = Some(cx.now + self.wait);
-        asked.sort();
-        asked.dedup();
-        asked
     }
 }

@@ -1,7 +1,7 @@
 //! This node's place in a group, as its peers' hellos show it: whether it has a seat, and
 //! whether there are people who believe in another group.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::{
     api::{Happening, MAX_MEMBERS, Standing},
@@ -23,8 +23,6 @@ pub struct Presence {
     rivals: BTreeMap<PersonId, (Instant, bool)>,
     /// The joins that seat this node in the ledgers that it has refused.
     aliases: BTreeMap<PersonId, UpdateId>,
-    /// Those who stand here, and last said that they are out.
-    resigned: BTreeSet<PersonId>,
     told: Option<Standing>,
 }
 
@@ -34,7 +32,6 @@ impl Presence {
             group,
             rivals: BTreeMap::new(),
             aliases: BTreeMap::new(),
-            resigned: BTreeSet::new(),
             told: cx.records.get(&Key::of(Table::Told, group).and("standing")),
         }
     }
@@ -46,11 +43,6 @@ impl Presence {
     /// Whether this node is out, and has for some time heard this rival and none of its own side.
     pub fn is_stranded_with(&self, cx: &Context, keys: &Keys, peer: PersonId) -> bool {
         !keys.book.seats().stands(cx.me) && self.rivals.get(&peer).is_some_and(|rival| rival.1)
-    }
-
-    /// Whether others take updates on this person's word, as far as this node can tell.
-    pub fn can_vouch(&self, keys: &Keys, person: PersonId) -> bool {
-        keys.book.seats().stands(person) && !self.resigned.contains(&person)
     }
 
     /// The join to speak under to this peer.
@@ -67,10 +59,6 @@ impl Presence {
     pub fn on_hello(&mut self, cx: &Context, keys: &Keys, peer: PersonId, hello: &Hello) {
         if hello.ledger == keys.book.digest() {
             self.aliases.remove(&peer);
-        }
-        self.resigned.remove(&peer);
-        if hello.seat.is_none() && keys.book.seats().stands(peer) {
-            self.resigned.insert(peer);
         }
         // A node that is out has no quarrel with anyone while a member of its own ledger answers.
         if !keys.book.seats().stands(cx.me) && keys.book.seats().stands_under(peer, hello.seat) {
@@ -108,7 +96,7 @@ impl Presence {
                 && self.aliases.len() < MAX_MEMBERS
                 && self.aliases.insert(person, seat.join) != Some(seat.join)
         };
-        [peer].into_iter().chain(rivals).filter(is_news).take(tuning::DIRECT_MEMBERS).collect()
+        [peer].into_iter().chain(rivals).filter(is_news).take(tuning::DIRECT_COPIES).collect()
     }
 
     pub fn standing(&self, cx: &Context, keys: &Keys) -> Standing {
@@ -127,7 +115,6 @@ impl Presence {
     pub fn poll(&mut self, cx: &mut Context, keys: &Keys) {
         let seats = keys.book.seats();
         self.rivals.retain(|&rival, _| !seats.stands(rival));
-        self.resigned.retain(|&person| seats.stands(person));
         let standing = self.standing(cx, keys);
         let told = self.told.replace(standing);
         if told != Some(standing) {

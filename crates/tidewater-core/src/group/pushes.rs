@@ -1,121 +1,106 @@
-//! Items that are pushed to a group: each is checked, taken in, and carried on.
+//! Messages and commits that are pushed: each is checked, taken in, and passed on.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use super::{common::Common, courtesy::Courtesy, offers, post};
+use super::{common::Common, offers, post};
 use crate::{
-    context::{Cargo, Context, Fallback},
+    codec,
+    context::Context,
     epochs::{
-        Keys, News,
+        Keys,
+        door::SealedKey,
+        header::EpochTag,
         keyring::Known,
         proof::{Commit, Missing},
-        roster::Roster,
+        winner,
     },
-    identity::Signed,
     ids::PersonId,
-    link::Class,
-    messages::{
-        Arrival,
-        brief::{Brief, Label},
-        sealed::{Receipt, Sealed},
+    messages::{Arrival, brief::Brief, sealed::Sealed, tally},
+    net::Class,
+    push::{
+        Copy, Parcel,
+        parking::{Need, Pushed},
     },
     rations::Source,
-    repair::updates::Lead,
-    time::Instant,
-    wire::{Audience, Duty, Frame, Item, Push, Scope, Short},
+    sync::Want,
+    time::{Allowance, Instant},
+    transport::Token,
+    tuning,
+    wire::{Duty, Frame, Item, Which},
 };
 
-/// One group's pushes.
+/// An item that is worth passing on, and whether it is new here.
+type Taken = Option<(Parcel, bool)>;
+
+/// What one group has been pushed.
 pub struct Pushes {
-    courtesy: Courtesy,
+    /// Copies that are made for people without a seat. They may have messages that are still
+    /// owed, but nobody can remove them a second time, so it is done sparingly.
+    courtesy: Allowance,
     /// When each member's last new message came.
     spoke_at: BTreeMap<PersonId, Instant>,
 }
 
 impl Pushes {
     pub fn new() -> Pushes {
-        Pushes { courtesy: Courtesy::new(), spoke_at: BTreeMap::new() }
+        let courtesy = Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S);
+        Pushes { courtesy, spoke_at: BTreeMap::new() }
     }
 
     pub fn spoke_at(&self, person: PersonId) -> Option<Instant> {
         self.spoke_at.get(&person).copied()
     }
 
-    /// Checks an item, takes it in, and passes it on as its duty says. One that is about an epoch
-    /// is parked until that is known.
-    pub fn on_push(&mut self, cx: &mut Context, common: &mut Common, from: PersonId, push: Push) {
-        let mut known = None;
-        if let Audience::Readers(epoch) = push.item.audience() {
-            known = common
-                .keys
-                .keyring
-                .get(&cx.records, cx.now, epoch)
-                .filter(|it| it.own_key().is_some());
-            if known.is_none() {
-                return common.repair.parking.want(cx, epoch, from, Some(push));
+    /// Checks an item, takes it in, and does its duty. If it can't be checked yet it is parked,
+    /// and its pusher is asked for what is missing.
+    pub fn on_push(&mut self, cx: &mut Context, common: &mut Common, pushed: Pushed) {
+        let is_member = common.seats(pushed.from);
+        let taken = match &pushed.item {
+            Item::Brief(brief) => restore(&common.keys, brief)
+                .and_then(|it| it.map_or(Ok(None), |it| self.on_message(cx, common, &pushed, &it))),
+            Item::Message(sealed) => self.on_message(cx, common, &pushed, sealed),
+            Item::Commit(commit, key) => on_commit(cx, common, pushed.from, commit, key.clone()),
+        };
+        match taken {
+            Ok(Some((parcel, is_new))) => {
+                let readers = &pushed.duty.readers;
+                let copies = readers.within(parcel.roster.len()).count() as u32;
+                let is_done = is_member
+                    || parcel.bytes <= tuning::UNSEATED_ITEM_BYTES
+                        && self.courtesy.take_many(cx.now, copies);
+                if is_done {
+                    let parcel = Arc::new(parcel);
+                    let copies = common.push.relay(&cx.transport, &parcel, readers, is_new);
+                    send(cx, common, &parcel, copies, &[]);
+                }
             }
-        }
-        let is_member = common.seats(from);
-        if self.take(cx, common, from, &push, known) {
-            self.carry(cx, common, (from, is_member), push);
+            Ok(None) => {}
+            Err(need) => {
+                // A message may have overtaken its epoch's commit, which is then close behind.
+                let is_commit = matches!(pushed.item, Item::Commit(..));
+                let due_at = cx.now + cx.transport.trips(u32::from(!is_commit)) / 2;
+                let (from, want) = match &need {
+                    Need::Epoch(which) => (pushed.from, Want::Epoch(*which)),
+                    Need::Updates(heads) => (pushed.from, Want::Updates(heads.clone())),
+                };
+                if common.parking.park(need, pushed, is_member) {
+                    common.sync.asker.note(from, is_member, want, due_at);
+                }
+            }
         }
     }
 
-    /// Gives an item to the part that it is for, and says whether it is worth passing on.
-    fn take(
-        &mut self,
-        cx: &mut Context,
-        common: &mut Common,
-        from: PersonId,
-        push: &Push,
-        known: Option<Known>,
-    ) -> bool {
-        let is_member = common.seats(from);
-        match (&*push.item, known) {
-            (Item::Message(sealed), Some(known)) => {
-                self.on_message(cx, common, from, (known, sealed), push.wants_receipt)
-            }
-            (Item::Update(update), _) => offers::on_pushed(cx, common, from, update),
-            (Item::Commit(commit), _) => on_commit(cx, common, from, commit, push),
-            (Item::Leaf(leaf), _) => {
-                let keys = &mut common.keys;
-                keys.take_leaves(&mut cx.local(), [leaf], Source::Unvouched);
-                keys.leaves.get(leaf.person) == Some(leaf)
-                    || is_member && !common.knows(leaf.person)
-            }
-            (Item::Query(sender, run), _) => {
-                common.spread.routes.on_relayed(cx, &common.keys.book, sender.short(), from);
-                if common.has_room_for(cx, from) {
-                    post::promise_receipt(cx, common.id, &common.mail, *sender, *run);
-                    common.mail.roll_calls.hurry(cx.now, *sender);
-                }
-                true
-            }
-            (Item::Receipt(receipt), _) => on_receipt(cx, common, receipt),
-            (Item::Piece(piece), _) => {
-                if let Some(item) = common.spread.assembly.add(cx.now, piece).map(Arc::new) {
-                    let whole =
-                        Push { duty: Duty::None, scope: Scope::Whole, item, ..push.clone() };
-                    self.on_push(cx, common, from, whole);
-                }
-                // A piece can't be checked by itself, so only a member's word is taken for it.
-                is_member
-            }
-            (Item::Tunnel(sender, to, datagram), _) => {
-                common.spread.routes.on_relayed(cx, &common.keys.book, *sender, from);
-                if let Some(sender) = common.keys.book.complete(*sender)
-                    && *to == cx.me.short()
-                {
-                    cx.tunnels.receive(cx.now, (common.id, sender), datagram);
-                }
-                true
-            }
-            (Item::Call(seeker, names), _) => {
-                let Common { keys, repair, .. } = common;
-                is_member
-                    && repair.missing.on_call(cx, (&keys.book, &mut repair.ties), *seeker, names)
-            }
-            (Item::Message(_), None) => false,
+    /// Takes up the parked pushes that have what they waited for.
+    pub fn poll(&mut self, cx: &mut Context, common: &mut Common) {
+        let Keys { book, keyring, .. } = &common.keys;
+        let has_key = |known: &Known| known.own_key().is_some();
+        let is_met = |need: &Need| match need {
+            Need::Epoch(Which::Tag(tag)) => keyring.recent(*tag).is_some_and(has_key),
+            Need::Epoch(Which::Prefix(prefix)) => keyring.starting_with(*prefix).any(has_key),
+            Need::Updates(heads) => book.holds_all(heads),
+        };
+        for pushed in common.parking.take_ready(cx.now, is_met) {
+            self.on_push(cx, common, pushed);
         }
     }
 
@@ -123,106 +108,84 @@ impl Pushes {
         &mut self,
         cx: &mut Context,
         common: &mut Common,
-        from: PersonId,
-        (known, sealed): (Known, &Sealed),
-        wants_receipt: bool,
-    ) -> bool {
+        pushed: &Pushed,
+        sealed: &Sealed,
+    ) -> Result<Taken, Need> {
+        let tag = sealed.envelope.epoch;
+        let known = common.keys.keyring.get(&cx.records, cx.now, tag);
+        let known =
+            known.filter(|it| it.own_key().is_some()).ok_or(Need::Epoch(Which::Tag(tag)))?;
+        let parcel = message_parcel(&known, sealed);
         // Others count on this node to pass it on, even if it can't keep it.
         if !common.quota.takes_messages(cx) {
-            return sealed.verify(&known.epoch).is_some();
+            return Ok(sealed.verify(&known.epoch).map(|_| (parcel, true)));
         }
-        let Common { keys, mail, repair, .. } = common;
-        let sender = known.epoch.roster.get(usize::from(sealed.envelope.sender));
+        let (is_member, heads) = (common.seats(pushed.from), &known.epoch.header.ledger);
+        if !common.keys.book.holds_all(heads) {
+            let due_at = cx.now + cx.transport.flight_time();
+            common.sync.asker.note(pushed.from, is_member, Want::Updates(heads.clone()), due_at);
+        }
+        let sender = parcel.roster.get(usize::from(sealed.envelope.sender));
         let sender = sender.copied().unwrap_or_default();
-        if !keys.book.holds_all(&known.epoch.header.ledger) {
-            repair.updates.note_later(cx, Lead::unspoken(from), &known.epoch.header.ledger);
-        }
+        let Common { keys, mail, .. } = common;
         let arrival = mail.receive(&mut cx.records, cx.now, keys, known, sealed, Source::Unvouched);
         if arrival == Arrival::New {
-            repair.rounds.on_message(cx.now);
+            common.on_message(cx);
             common.knows(sender).then(|| self.spoke_at.insert(sender, cx.now));
         }
-        // The row's relay may have been quicker than the sender's direct copy.
-        let is_held = arrival == Arrival::New || common.seats(from) && arrival != Arrival::Refused;
-        if wants_receipt && is_held {
+        if pushed.duty.wants_receipt && (arrival == Arrival::New || is_member) {
             post::promise_receipt(cx, common.id, &common.mail, sender, sealed.envelope.number.run);
         }
-        arrival != Arrival::Refused
-    }
-
-    /// Does the duty that came with an item. `is_member` is what its giver was when it came.
-    fn carry(
-        &mut self,
-        cx: &mut Context,
-        common: &mut Common,
-        (from, is_member): (PersonId, bool),
-        push: Push,
-    ) {
-        if push.duty == Duty::None && push.scope == Scope::Whole {
-            return;
-        }
-        let Some(crowd) = crowd(&common.keys, &push.item) else { return };
-        if !is_member && !self.courtesy.carries(cx.now, &push, crowd.len()) {
-            return;
-        }
-        // A busy spell can make one member see sites where there are none. It takes two to leave
-        // anyone to a crossing.
-        let book = &common.keys.book;
-        let is_whole = push.scope == Scope::Whole || !common.repair.rounds.seems_split(cx, book);
-        if !is_whole && is_member {
-            cx.links.on_word_of_sites(cx.now);
-        }
-        if is_whole && push.duty == Duty::None {
-            return;
-        }
-        let scope = if is_whole { Scope::Whole } else { push.scope };
-        let cargo = Cargo { scope, ..Cargo::new(push.item, crowd) };
-        common.spread.carry(cx, book, cargo, from, &push.duty);
+        Ok((arrival != Arrival::Refused).then_some((parcel, arrival == Arrival::New)))
     }
 }
 
-/// A push has gone unacknowledged.
-pub fn on_late(cx: &mut Context, common: &mut Common, fallback: Fallback) {
-    common.spread.on_late(cx, &common.keys.book, fallback);
+/// Sets off a message of this node's own. A few near readers get it directly, and are asked for
+/// receipts.
+pub fn push_message(cx: &mut Context, common: &mut Common, known: &Known, sealed: &Sealed) {
+    let parcel = Arc::new(message_parcel(known, sealed));
+    let witnesses = common.push.nearest(&cx.transport, &parcel.roster, tuning::RECEIPTS_ASKED);
+    let mut copies = common.push.originate(&cx.transport, &parcel, &witnesses);
+    // The first relays have the most still to do, so they go first.
+    let (at, direct) = (copies.len() / 3, witnesses.iter().map(|&to| Copy::direct(to)));
+    copies.splice(at..at, direct);
+    send(cx, common, &parcel, copies, &witnesses);
+    common.on_message(cx);
 }
 
-/// A member does not know the group yet, so its duty falls back to this node.
-pub fn on_bounce(cx: &mut Context, common: &mut Common, peer: PersonId, push: Push) {
-    if !common.seats(peer) {
-        return;
+/// Sets off a commit of this node's own. Newcomers need the whole ledger first, and hear of that
+/// by gossip, so that they don't all ask this node.
+pub fn push_commit(cx: &mut Context, common: &mut Common, commit: Commit) {
+    let keyring = &common.keys.keyring;
+    let Some(known) = keyring.recent(commit.header.id().into()) else { return };
+    let parent = commit.header.parent_tag().and_then(|parent| keyring.recent(parent));
+    let is_newcomer = |&person: &PersonId| {
+        parent.is_some_and(|parent| !parent.epoch.roster.lists(person))
+            && common.keys.leaves.get(person).is_none()
+    };
+    let newcomers: Vec<_> = known.epoch.roster.iter().copied().filter(is_newcomer).collect();
+    let parcel = Arc::new(commit_parcel(known, commit));
+    let copies = common.push.originate(&cx.transport, &parcel, &newcomers);
+    send(cx, common, &parcel, copies, &[]);
+}
+
+/// Gives a duty to another, because its relay is silent or does not know the group.
+pub fn reassign(cx: &mut Context, common: &mut Common, job: u64) {
+    if let Some((parcel, copies)) = common.push.reassign(&cx.transport, job) {
+        send(cx, common, &parcel, copies, &[]);
     }
-    if let Some(crowd) = crowd(&common.keys, &push.item) {
-        let cargo = Cargo { scope: push.scope, ..Cargo::new(push.item, crowd) };
-        common.spread.on_bounce(cx, &common.keys.book, cargo, peer, push.duty);
+}
+
+/// The message that a brief stands for, if any does.
+fn restore(keys: &Keys, brief: &Brief) -> Result<Option<Sealed>, Need> {
+    let candidates = keys.keyring.starting_with(brief.epoch).filter(|it| it.own_key().is_some());
+    match candidates.take(tuning::MOST_NAMESAKES).collect::<Vec<_>>()[..] {
+        [] => Err(Need::Epoch(Which::Prefix(brief.epoch))),
+        [known] => Ok(brief.restore(known)),
+        ref several => Ok(several.iter().find_map(|known| {
+            brief.restore(known).filter(|sealed| sealed.verify(&known.epoch).is_some())
+        })),
     }
-}
-
-/// A reader lacks a message's epoch or key. The full form tells it what to ask for.
-pub fn on_puzzled(cx: &mut Context, common: &Common, peer: PersonId, label: Label) {
-    let mut theirs =
-        label.epochs(&common.keys.keyring).filter(|known| known.epoch.roster.lists(peer));
-    let sealed = theirs.find_map(|known| {
-        common.mail.archive.get(&cx.records, known.epoch.tag(), label.sender, label.number)
-    });
-    let is_brief = |sealed: &Sealed| Brief::of(sealed).is_some();
-    if let Some(sealed) = sealed.filter(is_brief).filter(|_| common.has_room_for(cx, peer)) {
-        let push = Push::plain(Item::Message(sealed));
-        cx.send(peer, Class::Live, &Frame::Push(common.id.short(), push), None);
-    }
-}
-
-/// Signs a receipt that a sync has made true, and sends it.
-pub fn send_receipt(cx: &mut Context, common: &mut Common, receipt: Receipt) {
-    let (sender, item) = (receipt.sender, Item::Receipt(Signed::new(&cx.identity, receipt)));
-    let cargo = Cargo::new(Arc::new(item), common.keys.members());
-    common.spread.send(cx, &common.keys.book, cargo, &[sender]);
-}
-
-/// Carries a tunnel's datagram.
-pub fn send_through(cx: &mut Context, common: &mut Common, peer: Short, datagram: Vec<u8>) {
-    let item = Item::Tunnel(cx.me.short(), peer, datagram.into());
-    let (book, cargo) = (&common.keys.book, Cargo::new(Arc::new(item), common.keys.members()));
-    common.spread.send(cx, book, cargo, book.complete(peer).as_slice());
 }
 
 fn on_commit(
@@ -230,37 +193,67 @@ fn on_commit(
     common: &mut Common,
     from: PersonId,
     commit: &Commit,
-    push: &Push,
-) -> bool {
-    commit.updates.iter().for_each(|update| _ = offers::on_pushed(cx, common, from, update));
-    let missing = common.keys.learn_commit(&mut cx.local(), from, commit, push.key.clone()).err();
-    if missing == Some(Missing::Ledger) {
-        common.repair.updates.note_later(cx, Lead::unspoken(from), &commit.header.ledger);
+    key: Option<SealedKey>,
+) -> Result<Taken, Need> {
+    let (tag, heads) = (EpochTag::from(commit.header.id()), &commit.header.ledger);
+    if codec::encode(commit).len() > tuning::MOST_COMMIT_BYTES {
+        return Ok(None);
     }
-    missing != Some(Missing::Truth) && (common.seats(from) || common.seats(commit.header.author))
+    commit.updates.iter().for_each(|update| offers::on_pushed(cx, common, from, update));
+    match common.keys.learn_commit(&mut cx.local(), from, commit, key) {
+        _ if is_beaten(&common.keys, tag) => Ok(None),
+        Ok(known) => Ok(Some((commit_parcel(&known, commit.clone()), true))),
+        Err(Missing::Ledger) if !common.keys.book.holds_all(heads) => {
+            Err(Need::Updates(heads.clone()))
+        }
+        Err(Missing::Roster | Missing::Key) => Err(Need::Epoch(Which::Tag(tag))),
+        Err(Missing::Ledger | Missing::Truth) => Ok(None),
+    }
 }
 
-/// Pushes this node's own news.
-pub fn tell(cx: &mut Context, common: &mut Common, News { commit, updates, leaf }: News) {
-    let items = updates.into_iter().map(Item::Update).chain(leaf.map(Item::Leaf));
-    for item in items.chain(commit.map(Item::Commit)) {
-        let cargo = crowd(&common.keys, &item).map(|crowd| Cargo::new(Arc::new(item), crowd));
-        common.spread.broadcast(cx, &common.keys.book, cargo);
+fn is_beaten(keys: &Keys, epoch: EpochTag) -> bool {
+    keys.head.tag().is_some_and(|head| winner::beats(head, Some(epoch)))
+}
+
+fn message_parcel(known: &Known, sealed: &Sealed) -> Parcel {
+    Parcel {
+        item: Brief::of(sealed).map_or_else(|| Item::Message(sealed.clone()), Item::Brief),
+        id: codec::prefix(&tally::digest(sealed)),
+        bytes: sealed.bytes(),
+        class: if sealed.envelope.urgent { Class::Urgent } else { Class::Live },
+        roster: known.epoch.roster.clone(),
     }
 }
 
-fn on_receipt(cx: &mut Context, common: &mut Common, receipt: &Signed<Receipt>) -> bool {
-    if (receipt.group, receipt.sender) == (common.id, cx.me) {
-        post::on_receipt(cx, common, receipt);
+fn commit_parcel(known: &Known, commit: Commit) -> Parcel {
+    Parcel {
+        id: codec::prefix(&known.epoch.id.hash.0),
+        bytes: codec::encode(&commit).len(),
+        item: Item::Commit(Box::new(commit), None),
+        class: Class::Keys,
+        roster: known.epoch.roster.clone(),
     }
-    receipt.sender != cx.me
 }
 
-/// The people who make up an item's audience.
-fn crowd(keys: &Keys, item: &Item) -> Option<Roster> {
-    match (item, item.audience()) {
-        (Item::Commit(_), _) => Some(Roster::new(keys.book.seats().standing().to_vec())),
-        (_, Audience::Members) => Some(keys.members()),
-        (_, Audience::Readers(tag)) => Some(keys.keyring.recent(tag)?.epoch.roster.clone()),
+/// Sends some copies. A commit's key is sealed anew for each, and one that has lost goes no further.
+fn send(
+    cx: &mut Context,
+    common: &Common,
+    parcel: &Parcel,
+    copies: Vec<Copy>,
+    witnesses: &[PersonId],
+) {
+    for Copy { to, readers, job } in copies {
+        let mut item = parcel.item.clone();
+        if let Item::Commit(commit, key) = &mut item {
+            let tag = commit.header.id().into();
+            if is_beaten(&common.keys, tag) {
+                return;
+            }
+            *key = common.keys.seal_for(&mut cx.local(), tag, to);
+        }
+        let duty = Duty { readers, wants_receipt: witnesses.contains(&to) };
+        let frame = Frame::push(common.id.short(), item, duty);
+        cx.transport.send(to, parcel.class, &frame, Some(Token { group: common.id, job }));
     }
 }

@@ -2,29 +2,45 @@
 
 use super::{common::Common, presence::Presence};
 use crate::{
+    MAX_DATAGRAM_BYTES, codec,
     context::Context,
-    epochs::{Keys, keyring::Known, proof::Proof, prover::Prover},
+    epochs::{
+        keyring::Known,
+        proof::{Asker, Proof},
+        prover::Prover,
+    },
     ids::PersonId,
-    link::Class,
-    messages::Mail,
-    repair::{backlog, prints, updates},
-    wire::{Talk, Topic},
+    net::Class,
+    sync::ledgers,
+    tuning,
+    wire::{Answer, Batch, Request, Talk, Wanted, Which},
 };
 
-/// Answers a question, if this peer is to have an answer.
+/// Answers a request. What is long is left to someone else while this node has a queue.
 pub fn answer(
     cx: &mut Context,
     common: &mut Common,
     presence: &Presence,
     peer: PersonId,
-    question: Talk,
+    (id, request): (u32, &Request),
 ) {
-    let Some(answer) = reply(cx, common, presence, peer, question) else { return };
-    if common.seats(peer) || matches!(answer, Talk::Busy(_)) {
-        cx.talk(common.id, peer, answer);
-    } else {
-        cx.talk_in(Class::Backlog, common.id, peer, answer);
+    let is_backlog = matches!(request, Request::Messages(..) | Request::Twins(_));
+    let is_busy = |cx: &Context, class| cx.transport.net.wait_in(class) > tuning::LONGEST_QUEUE;
+    let mut answer = Answer::Busy;
+    if common.has_room_for(cx, peer) && !(is_backlog && is_busy(cx, Class::Backlog)) {
+        answer = reply(cx, common, presence, peer, request).unwrap_or(Answer::Nothing);
     }
+    let is_long =
+        codec::encode(&answer).len() > tuning::SHORT_ANSWER_DATAGRAMS * MAX_DATAGRAM_BYTES;
+    let mut class = match request {
+        _ if !common.seats(peer) || is_backlog && !matches!(answer, Answer::Busy) => Class::Backlog,
+        _ if is_long => Class::Request,
+        _ => request.class(),
+    };
+    if is_long && is_busy(cx, class) {
+        (answer, class) = (Answer::Busy, Class::Request);
+    }
+    cx.transport.talk(peer, class, common.id, Talk::Answer(id, answer));
 }
 
 fn reply(
@@ -32,51 +48,91 @@ fn reply(
     common: &mut Common,
     presence: &Presence,
     peer: PersonId,
-    question: Talk,
-) -> Option<Talk> {
-    let (is_member, is_known) = (common.seats(peer), common.knows(peer));
-    let has_room = common.has_room_for(cx, peer);
-    let Common { keys, mail, .. } = common;
-    Some(match question {
-        Talk::AskLedger(..) if !has_room => Talk::Busy(Topic::Ledger),
-        Talk::AskShelves(..) | Talk::AskBacklog(..) | Talk::AskTwins(_) if !has_room => {
-            Talk::Busy(Topic::Backlog)
+    request: &Request,
+) -> Option<Answer> {
+    let is_member = common.seats(peer);
+    let Common { keys, push, .. } = &*common;
+    Some(match request {
+        Request::Ledger(landmarks) => {
+            Answer::Ledger(ledgers::page(&keys.book, landmarks, presence.seat_for(cx, keys, peer)))
         }
-        Talk::AskLedger(landmarks) => {
-            updates::serve(cx, keys, presence.seat_for(cx, keys, peer), &landmarks)
+        Request::Leaves(summary) if is_member => {
+            Answer::Leaves(keys.leaves.beyond(&keys.book, summary))
         }
-        Talk::AskShelves(above, count) => {
-            backlog::serve_shelves(cx, keys, mail, peer, above, count)
+        Request::Places(epoch) if is_member => {
+            Answer::Places(push.places.map(&keys.keyring.recent(*epoch)?.epoch.roster))
         }
-        Talk::AskBacklog(wants, asker) => {
-            backlog::serve_backlog(cx, keys, mail, peer, &wants, &asker)
+        Request::Epoch(which, asker) => Answer::Epoch(prove(cx, common, peer, *which, asker)?),
+        &Request::Shelves { below, count } => {
+            let page = common
+                .shared(cx, peer)
+                .shelves(below)
+                .take(count.min(tuning::SHELF_PAGES.1).into());
+            Answer::Shelves(common.mail.archive.total_for(peer), page.collect())
         }
-        Talk::AskTwins(ask) => prints::serve(cx, keys, &mail.archive, peer, &ask),
-        Talk::AskProof(epoch, asker) if has_room => {
-            let may_know = |known: &Known| known.epoch.roster.lists(peer) || is_member;
-            let known = keys.keyring.get(&cx.records, cx.now, epoch).filter(may_know);
-            let local = &mut cx.local();
-            Talk::Proof(
-                epoch,
-                known.map(|it| Prover::new(local, keys, peer, &asker).prove(local, keys, &it)),
-            )
+        Request::Messages(wanted, asker) => {
+            Answer::Messages(batch(cx, common, peer, wanted, asker))
         }
-        Talk::AskLeaves(summary) if is_member => {
-            Talk::Leaves(keys.leaves.beyond(&keys.book, &summary))
+        Request::Twins(stretch) => {
+            let (messages, finished) = common.shared(cx, peer).unprinted(stretch);
+            Answer::Messages(Batch { proofs: Vec::new(), messages, finished })
         }
-        Talk::AskFallen if is_known => match keys.book.fallen(&cx.records) {
-            Some(fallen) => Talk::Fallen(fallen),
-            None => Talk::Listed(cx.own.profile().clone(), listing(cx, keys, mail, peer)?),
+        Request::Names(asker) if common.knows(peer) => match keys.book.fallen(&cx.records) {
+            Some(fallen) => Answer::Fallen(fallen),
+            None => Answer::Listed(cx.own.profile().clone(), listing(cx, common, peer, asker)?),
         },
-        _ => return None,
+        Request::Leaves(_) | Request::Places(_) | Request::Names(_) => return None,
     })
+}
+
+/// An epoch's proof is for members, and for those whom it lists. The door decides about its key.
+fn prove(
+    cx: &mut Context,
+    common: &mut Common,
+    peer: PersonId,
+    which: Which,
+    asker: &Asker,
+) -> Option<Proof> {
+    let (is_member, keys) = (common.seats(peer), &mut common.keys);
+    let lists_peer = |known: &Known| known.epoch.roster.lists(peer);
+    let known = match which {
+        Which::Tag(tag) => {
+            keys.keyring.get(&cx.records, cx.now, tag).filter(|it| is_member || lists_peer(it))?
+        }
+        Which::Prefix(prefix) => {
+            keys.keyring.starting_with(prefix).find(|it| lists_peer(it))?.clone()
+        }
+    };
+    let local = &mut cx.local();
+    Some(Prover::new(local, keys, peer, asker).prove(local, keys, &known))
+}
+
+/// The messages that a peer lacks, with the proofs of the epochs in which it has none yet.
+fn batch(
+    cx: &mut Context,
+    common: &mut Common,
+    peer: PersonId,
+    wanted: &[Wanted],
+    asker: &Asker,
+) -> Batch {
+    let (messages, finished) = common.shared(cx, peer).lacking(wanted);
+    let (keys, local) = (&mut common.keys, &mut cx.local());
+    let (mut prover, mut proofs) = (Prover::new(local, keys, peer, asker), Vec::new());
+    for shelf in messages.chunk_by(|a, b| a.envelope.epoch == b.envelope.epoch) {
+        let epoch = shelf[0].envelope.epoch;
+        if wanted.iter().any(|wanted| wanted.epoch == epoch && wanted.held.is_empty())
+            && let Some(known) = keys.keyring.get(local.records, local.now, epoch)
+        {
+            proofs.push(prover.prove(local, keys, &known));
+        }
+    }
+    Batch { proofs, messages, finished }
 }
 
 /// For a node that no update of its own ledger names: the oldest epoch under which it holds
 /// messages for the peer. That one's author is the likeliest to be known.
-fn listing(cx: &Context, keys: &mut Keys, mail: &Mail, peer: PersonId) -> Option<Proof> {
-    keys.book.seats().get(cx.me).is_none().then_some(())?;
-    let shelf = mail.archive.shelves_for((&cx.records, &keys.keyring), peer, None).last()?;
-    let known = keys.keyring.get(&cx.records, cx.now, shelf.epoch)?;
-    Some(Proof::keyless(&known.epoch))
+fn listing(cx: &mut Context, common: &mut Common, peer: PersonId, asker: &Asker) -> Option<Proof> {
+    common.keys.book.seats().get(cx.me).is_none().then_some(())?;
+    let (epoch, _) = common.shared(cx, peer).shelves(None).last()?;
+    prove(cx, common, peer, Which::Tag(epoch), asker)
 }

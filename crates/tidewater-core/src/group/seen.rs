@@ -31,19 +31,18 @@ impl Seen {
         reports: &mut Reports,
         is_abreast: bool,
     ) {
-        let Common { keys, repair, .. } = common;
+        let Common { keys, sync, .. } = common;
         // The author of an update is owed the last word on it, even long after going out.
-        repair.formers.add_errands(std::mem::take(&mut keys.book.overruled));
+        sync.outsiders.tell(std::mem::take(&mut keys.book.overruled));
         let (digest, seats) = (keys.book.digest(), keys.book.seats());
         if self.ledger.replace(digest) == Some(digest) {
             return;
         }
         let has_lost_seat = self.seat.is_some() && !seats.stands_under(cx.me, self.seat);
-        repair.updates.on_change(digest, self.seat.is_some() && !has_lost_seat);
+        sync.ledgers.on_change(digest, self.seat.is_some() && !has_lost_seat);
         let seat = seats.standing_seat(cx.me);
         let generation = std::mem::replace(&mut self.generation, seat.map(|seat| seat.generation));
         self.seat = seat.map(|seat| seat.join);
-        repair.on_members(cx, keys);
         if has_lost_seat {
             keys.leave(&mut cx.local());
         }
@@ -51,6 +50,7 @@ impl Seen {
         if generation != self.generation {
             reports.on_unseated(cx);
         }
+        common.on_members(cx);
         commands::restart_fallen(cx, common, reports, is_abreast);
         reports.review(cx, &common.keys, None);
         self.follow_ledger(cx, common, reports, is_abreast);
@@ -66,7 +66,6 @@ impl Seen {
         let head = common.keys.head.tag();
         let is_new = std::mem::replace(&mut self.head, head) != head;
         if is_new {
-            common.repair.rounds.on_change(cx);
             reports.review(cx, &common.keys, None);
         }
         is_new

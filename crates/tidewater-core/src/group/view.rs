@@ -2,16 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use rand::seq::IteratorRandom;
-
 use super::{common::Common, pushes::Pushes};
 use crate::{
     api::{self, SeatState, Standing, WaitReason},
     context::Context,
     epochs::{Keys, keyring::Known},
     ids::PersonId,
-    ledger::seats::{Seat, Seats},
-    link::Reach,
+    ledger::seats::Seat,
+    net::Reach,
     time::Instant,
     tuning,
 };
@@ -24,7 +22,7 @@ pub fn group(
     standing: Standing,
     waiting: Option<WaitReason>,
 ) -> api::Group {
-    let Common { id, keys, mail, repair, quota, .. } = common;
+    let Common { id, keys, mail, sync, quota, .. } = common;
     let (members, former) =
         people(cx, common, pushes, now).partition(|member| member.seat == SeatState::Standing);
     let epoch = keys.head.epoch().zip(keys.head.key()).map(|(head, key)| api::Epoch {
@@ -44,7 +42,7 @@ pub fn group(
         members,
         former,
         waiting: waiting.filter(|_| common.seats(cx.me)),
-        to_go: repair.backlog.to_go().saturating_add(mail.inbox.withheld()),
+        to_go: sync.to_go().saturating_add(mail.inbox.withheld()),
         questions: keys.book.questions().collect(),
         old_states: keys.keyring.old_keys(),
         shortage: quota.shortage(cx, &keys.book),
@@ -60,22 +58,15 @@ fn people(
     pushes: &Pushes,
     now: Instant,
 ) -> impl Iterator<Item = api::Member> {
-    // In a large group most members are never tried, and the neighbours are a sample of them.
-    let neighbours = common.repair.rounds.neighbours();
-    let answering = neighbours.iter().filter(|&&person| cx.links.reach(person) <= Reach::Far);
-    let is_crowd_there = 2 * answering.count() > neighbours.len();
     let book = &common.keys.book;
     book.seats().all().map(move |(id, seat): (PersonId, Seat)| api::Member {
         id,
         name: book.profile(id).map(|profile| profile.name.clone()).unwrap_or_default(),
         seat: seat.state,
         added_by: seat.inviter,
-        last_heard_ms_ago: (cx.links.heard_at(id).max(pushes.spoke_at(id)))
+        last_heard_ms_ago: (cx.transport.net.heard_at(id).max(pushes.spoke_at(id)))
             .map(|at| (now - at).as_millis() as u64),
-        in_reach: match cx.links.reach(id) {
-            Reach::Untried => id == cx.me || pushes.spoke_at(id).is_some() || is_crowd_there,
-            _ => common.spread.routes.reaches(cx, id),
-        },
+        in_reach: is_in_reach(cx, pushes, id),
     })
 }
 
@@ -91,17 +82,41 @@ pub fn epoch_tree(keys: &Keys) -> Vec<api::TreeEpoch> {
     keys.keyring.all_recent().map(vertex).collect()
 }
 
-/// Pings a few of the members who have been silent, and one who is lost and may be back.
-pub fn watch(cx: &mut Context, seats: &Seats) {
-    let members = || seats.all().map(|(id, _)| id).filter(|&id| seats.stands(id));
-    let patience = tuning::WATCHED_SILENCE_PER_MEMBER * members().count() as u32;
-    let (lost, silent): (Vec<_>, Vec<_>) = members()
-        .filter(|&id| id != cx.me && cx.links.heard_at(id).is_none_or(|at| cx.now - at > patience))
-        .partition(|&id| cx.links.reach(id) == Reach::Lost);
-    let mut chosen = silent.into_iter().sample(&mut cx.rng, tuning::WATCH_PINGS);
-    chosen.extend(lost.into_iter().choose(&mut cx.rng));
-    for id in chosen {
-        cx.locate(id);
-        cx.links.ping(cx.now, id);
+/// Whether someone answered when they were last tried, or else has just written.
+fn is_in_reach(cx: &Context, pushes: &Pushes, person: PersonId) -> bool {
+    let has_spoken =
+        pushes.spoke_at(person).is_some_and(|at| cx.now - at < tuning::WATCHED_SILENCE);
+    person == cx.me || cx.transport.net.reach(person) == Reach::Up || has_spoken
+}
+
+/// Keeps "in reach" true while someone looks.
+///
+/// To ping all of a large group all the time would cost more than its chat. So a few are pinged,
+/// and many more for each of those who turns out not to be as was believed.
+#[derive(Default)]
+pub struct Lookout {
+    /// Who was pinged last time, and whether they were believed to be in reach.
+    pinged: Vec<(PersonId, bool)>,
+}
+
+impl Lookout {
+    pub fn look(&mut self, cx: &mut Context, members: &[PersonId], pushes: &Pushes) {
+        let is_surprise = |&&(person, was): &&(_, bool)| is_in_reach(cx, pushes, person) != was;
+        let count = tuning::WATCH_PINGS * (1 + 2 * self.pinged.iter().filter(is_surprise).count());
+        let net = &cx.transport.net;
+        let heard_at = |person| net.heard_at(person).max(pushes.spoke_at(person));
+        let is_silent =
+            |&it: &PersonId| heard_at(it).is_none_or(|at| cx.now - at > tuning::WATCHED_SILENCE);
+        let (mut doubtful, gone): (Vec<_>, Vec<_>) = members
+            .iter()
+            .copied()
+            .filter(is_silent)
+            .partition(|&it| net.reach(it) < Reach::Suspect);
+        doubtful.sort_by_key(|&person| heard_at(person));
+        doubtful.truncate(count);
+        self.pinged =
+            doubtful.iter().map(|&person| (person, is_in_reach(cx, pushes, person))).collect();
+        doubtful.into_iter().for_each(|person| cx.transport.ping(person));
+        gone.into_iter().for_each(|person| cx.transport.seek(person, false));
     }
 }

@@ -148,12 +148,6 @@ impl Book {
         self.profiles.values()
     }
 
-    /// The person whose ID starts this way.
-    pub fn complete(&self, start: [u8; 4]) -> Option<PersonId> {
-        let (&person, _) = self.profiles.range(PersonId::first_with(start)..).next()?;
-        (person.short() == start).then_some(person)
-    }
-
     /// A person's card.
     pub fn card(&self, person: PersonId) -> Option<Card> {
         Some(Card { profile: self.profile(person)?.clone() })

@@ -6,7 +6,6 @@ use super::{Entry, update::Action};
 use crate::{
     api::{MAX_MEMBERS, SeatState},
     ids::{PersonId, UpdateId},
-    tuning,
 };
 
 /// A person's latest seat.
@@ -108,11 +107,6 @@ impl Seats {
     /// Everyone whose seat stands, in order of ID.
     pub fn standing(&self) -> &[PersonId] {
         &self.standing
-    }
-
-    /// Whether too many stand for everyone to talk to everyone.
-    pub fn is_large(&self) -> bool {
-        self.standing.len() > tuning::DIRECT_MEMBERS
     }
 
     /// Everyone whom a join has named, with their latest seat.

@@ -248,7 +248,7 @@ impl Archive {
         self.held(records, epoch).into_iter().flat_map(move |Held { sender, run, counts }| {
             let none = Ranges::default();
             let lacking = counts.without(theirs.get(&(sender, run)).unwrap_or(&&none));
-            let lacking: Vec<u32> = lacking.take(tuning::BACKLOG_BATCH_BYTES / 64).collect();
+            let lacking: Vec<u32> = lacking.take(tuning::PAGE_BYTES / 64).collect();
             lacking
                 .into_iter()
                 .filter_map(move |count| self.get(records, epoch, sender, Number { run, count }))

@@ -10,34 +10,18 @@ use super::sealed::{After, Envelope, Sealed};
 use crate::{
     MAX_DATAGRAM_BYTES,
     codec::{self, Bytes},
-    epochs::keyring::{Keyring, Known},
+    epochs::keyring::Known,
     identity::Signature,
     ids::Number,
 };
 
-/// Which message is meant, between two members who both have its epoch.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Label {
-    /// The start of its epoch's hash.
-    pub epoch: [u8; 3],
-    /// Its sender's position in that epoch's roster.
-    pub sender: u16,
-    /// Its number.
-    pub number: Number,
-}
-
-impl Label {
-    /// The epochs in memory that it may mean.
-    pub fn epochs(self, keyring: &Keyring) -> impl Iterator<Item = &Known> {
-        keyring.all_recent().filter(move |known| known.epoch.id.hash.0.starts_with(&self.epoch))
-    }
-}
-
 /// The short form of a message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Brief {
-    /// Which it is.
-    pub label: Label,
+    /// The start of its epoch's hash.
+    pub epoch: [u8; 3],
+    sender: u16,
+    number: Number,
     after: After,
     untagged: Bytes,
     signature: Signature,
@@ -62,18 +46,16 @@ impl Brief {
             return None;
         }
         let (untagged, signature) = sealed.untagged()?;
-        let label = Label { epoch: codec::prefix(&epoch.hash), sender, number };
-        Some(Brief { label, after: after.clone(), untagged: untagged.to_vec().into(), signature })
+        let (epoch, untagged) = (codec::prefix(&epoch.hash), untagged.to_vec().into());
+        Some(Brief { epoch, sender, number, after: after.clone(), untagged, signature })
     }
 
-    /// The message, if its epoch is beyond doubt and the key is here. It has yet to be verified.
-    pub fn restore(&self, keyring: &Keyring) -> Option<Sealed> {
-        let mut epochs = self.label.epochs(keyring);
-        let (Some(known), None) = (epochs.next(), epochs.next()) else { return None };
+    /// The message, if this is its epoch and the key is here. It has yet to be verified.
+    pub fn restore(&self, known: &Known) -> Option<Sealed> {
         let envelope = Envelope {
             epoch: known.epoch.tag(),
-            sender: self.label.sender,
-            number: self.label.number,
+            sender: self.sender,
+            number: self.number,
             after: self.after.clone(),
             except: Vec::new(),
             run_ends: Vec::new(),

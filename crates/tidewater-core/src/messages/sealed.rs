@@ -9,7 +9,7 @@ use crate::{
     codec::{self, Bytes},
     epochs::header::{Epoch, EpochTag},
     epochs::key::ReadKey,
-    identity::{Identity, Signature, Statement},
+    identity::{Identity, Signature},
     ids::{GroupId, MessageId, Number, PersonId, Run},
     ranges::Ranges,
     tuning,
@@ -221,7 +221,6 @@ fn cipher(key: &ReadKey, envelope: &Envelope) -> ChaCha20Poly1305 {
 }
 
 /// A member's word that some messages, their keys and their rosters are synced on its disk.
-/// It is signed, so that others can carry it to a sender who is out of direct reach.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Receipt {
     /// The group.
@@ -248,12 +247,4 @@ pub enum ReceiptKind {
     /// The answer to that: the holder has on disk the sender's acknowledgements of these messages,
     /// which are the holder's own.
     Noted,
-}
-
-impl Statement for Receipt {
-    const PURPOSE: &'static str = "receipt";
-
-    fn signer(&self) -> PersonId {
-        self.holder
-    }
 }

@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::consent::Consent;
 use crate::{
     api::Error,
-    codec,
     context::Context,
+    disk::SyncMark,
     group::Group,
     ids::{GroupId, PersonId},
-    link::Class,
+    net::Class,
     time::Instant,
+    transport::Unsent,
     tuning,
     wire::{Duty, Frame, Item, Short, Talk},
     work,
@@ -22,8 +23,10 @@ pub struct Groups {
     table: BTreeMap<GroupId, (Group, Instant)>,
     /// When each group is next to settle.
     timers: BTreeSet<(Instant, GroupId)>,
-    /// The group in which the last knock was made.
-    knocked: GroupId,
+    /// The groups that have signed something which is not synced yet, and what they have said since.
+    silenced: BTreeMap<GroupId, (SyncMark, Vec<Unsent>)>,
+    /// The group that checked in last.
+    checked: GroupId,
 }
 
 impl Groups {
@@ -53,14 +56,12 @@ impl Groups {
     pub fn insert(&mut self, cx: &mut Context, group: Group) {
         cx.untouched_weight += group.untouched_weight();
         self.table.insert(group.id(), (group, cx.now));
-        cx.group_count = self.table.len() as u32;
     }
 
     pub fn remove(&mut self, cx: &mut Context, id: GroupId) {
         if let Some((group, due_at)) = self.table.remove(&id) {
             self.timers.remove(&(due_at, id));
             cx.untouched_weight -= group.untouched_weight();
-            cx.group_count = self.table.len() as u32;
         }
     }
 
@@ -84,18 +85,24 @@ impl Groups {
         } else {
             self.timers.insert((*due_at, id));
         }
+        self.dispatch(cx, id);
         Some(result)
     }
 
-    /// The same for every group that depends on this peer.
+    /// Lets go what has waited for the writes that are now synced.
+    pub fn on_synced(&mut self, cx: &mut Context) {
+        let synced = self.silenced.extract_if(.., |_, (mark, _)| cx.records.is_synced(*mark));
+        synced.for_each(|(_, (_, frames))| cx.transport.release(frames));
+    }
+
+    /// The same for every group that knows this peer.
     pub fn with_those_of(
         &mut self,
         cx: &mut Context,
         peer: PersonId,
         act: fn(&mut Group, &mut Context, PersonId),
     ) {
-        let shared: Vec<_> =
-            self.iter().filter(|group| group.depends_on(peer)).map(Group::id).collect();
+        let shared: Vec<_> = self.iter().filter(|group| group.knows(peer)).map(Group::id).collect();
         for id in shared {
             self.with(cx, id, |group, cx| act(group, cx, peer));
         }
@@ -115,62 +122,22 @@ impl Groups {
         }
     }
 
-    /// Whom to knock on. The groups take turns, so an idle node costs the same however many it has.
-    pub fn next_knock(&mut self) -> Option<PersonId> {
-        let next = self.table.keys().find(|&&id| id > self.knocked).or(self.table.keys().next());
-        self.knocked = next.copied().unwrap_or_default();
-        self.table.get_mut(&self.knocked).and_then(|(group, _)| group.next_knock())
-    }
-
-    /// The group that is to carry a tunnel's datagram. One tunnel serves all groups, so the `last`
-    /// to carry it may be idle, and have let its route run out.
-    pub fn carrier(&self, cx: &Context, last: GroupId, peer: Short) -> GroupId {
-        let mut groups = self.get(last).into_iter().chain(self.iter());
-        groups.find(|group| group.has_route_to(cx, peer)).map_or(last, Group::id)
+    /// Has the next group check in. They take turns, so an idle node costs the same however many
+    /// it has.
+    pub fn check_in(&mut self, cx: &mut Context) {
+        let next = self.table.keys().find(|&&id| id > self.checked).or(self.table.keys().next());
+        self.checked = next.copied().unwrap_or_default();
+        self.with(cx, self.checked, Group::check_in);
     }
 
     /// Hands a frame to its group. A hello about an unknown one begins a prospect.
     pub fn on_frame(&mut self, cx: &mut Context, consent: &Consent, peer: PersonId, frame: Frame) {
         match frame {
-            Frame::Push(short, push) => {
-                let ids = self.matching(short, peer);
-                // With no duty to hand back, a bounce only asks to be told of the group.
-                let is_needless = push.duty == Duty::None
-                    && (matches!(*push.item, Item::Piece(_)) || self.is_fetching(short));
-                for &id in &ids {
-                    self.with(cx, id, |group, cx| group.on_push(cx, peer, push.clone()));
-                }
-                if ids.is_empty()
-                    && !is_needless
-                    && cx.has_room_to_spare(codec::encode(&push).len())
-                {
-                    cx.send(peer, Class::Live, &Frame::Bounce(short, push), None);
-                }
-            }
-            Frame::Bounce(short, mut push) => {
-                let ids = self.matching(short, peer);
-                // A bounce is passed on unchecked, and must not reach another group's members.
-                if ids.len() > 1 {
-                    push.duty = Duty::None;
-                }
-                for id in ids {
-                    self.with(cx, id, |group, cx| group.on_bounce(cx, peer, push.clone()));
-                }
-            }
-            Frame::Brief(short, brief) => {
-                let ids = self.matching(short, peer);
-                let mut is_read = ids.is_empty() && self.is_fetching(short);
-                for id in ids {
-                    is_read |= self.with(cx, id, |group, cx| group.on_brief(cx, peer, &brief))
-                        == Some(true);
-                }
-                if !is_read && cx.has_room_to_spare(0) {
-                    cx.send(peer, Class::Live, &Frame::Puzzled(short, brief.label), None);
-                }
-            }
-            Frame::Puzzled(short, label) => {
+            Frame::Push(short, item) => self.on_push(cx, peer, short, item, Duty::default()),
+            Frame::Relay(short, item, duty) => self.on_push(cx, peer, short, item, duty),
+            Frame::Unknown(short) => {
                 for id in self.matching(short, peer) {
-                    self.with(cx, id, |group, cx| group.on_puzzled(cx, peer, label));
+                    self.with(cx, id, |group, cx| group.on_unknown(cx, peer));
                 }
             }
             Frame::Talk(id, talk) => {
@@ -183,6 +150,35 @@ impl Groups {
                 }
                 self.with(cx, id, |group, cx| group.on_talk(cx, peer, talk));
             }
+            Frame::Ping => {}
+        }
+    }
+
+    fn on_push(&mut self, cx: &mut Context, peer: PersonId, short: Short, item: Item, duty: Duty) {
+        let ids = self.matching(short, peer);
+        for &id in &ids {
+            self.with(cx, id, |group, cx| group.on_push(cx, peer, item.clone(), duty.clone()));
+        }
+        // With no duty to hand back, that would only ask to be told of the group.
+        let is_needless = || duty.readers.is_empty() && self.is_fetching(short);
+        if ids.is_empty() && !is_needless() && cx.transport.has_room_to_spare() {
+            cx.transport.send(peer, Class::Live, &Frame::Unknown(short), None);
+            self.dispatch(cx, GroupId::default());
+        }
+    }
+
+    /// Gives the network what a group has just said, unless that has to wait for the disk. Other
+    /// groups, and the network's own acks, never wait for it.
+    fn dispatch(&mut self, cx: &mut Context, id: GroupId) {
+        let frames = std::mem::take(&mut cx.transport.unsent);
+        if let Some(mark) = cx.records.take_barrier() {
+            self.silenced.entry(id).or_insert((mark, Vec::new())).0 = mark;
+        }
+        match self.silenced.get_mut(&id) {
+            // What a hanging disk makes it drop is asked for again, or repaired by the next check-in.
+            Some((_, held)) if held.len() >= tuning::MOST_HELD_FRAMES => {}
+            Some((_, held)) => held.extend(frames),
+            None => cx.transport.release(frames),
         }
     }
 

@@ -21,9 +21,12 @@ use crate::{
     group::{self, Group},
     identity::{Card, Identity, is_name},
     ids::{GroupId, MessageId, PersonId, UpdateId},
-    link::{self, Transmit},
+    messages::sealed::Receipt,
+    net::{self, Class, Transmit},
     records::{DISK_VERSION, Key, Records, Table},
     time::{Instant, Now, earliest},
+    transport::Token,
+    wire::Talk,
 };
 
 /// How a node is set up.
@@ -68,6 +71,8 @@ pub struct Node {
     groups: Groups,
     consent: Consent,
     chores: Chores,
+    /// Nothing is sent until this is synced.
+    opened: SyncMark,
     tap: Option<Sender<Vec<u8>>>,
 }
 
@@ -91,11 +96,12 @@ impl Node {
             None => records.put(&Key::own(Table::Stamp), &(DISK_VERSION, identity.id())),
         }
         // A receipt may speak of what an earlier run wrote and did not live to sync.
-        records.sync_before_sending();
+        let opened = records.sync_soon();
         let mut node = Node {
             consent: Consent::load(identity.id(), &records),
             cx: Context::new(identity, records, config.advertise, rng, now),
             groups: Groups::default(),
+            opened,
             chores: Chores::new(now.instant, config.refresh_every),
             tap: None,
         };
@@ -118,36 +124,27 @@ impl Node {
 
     /// Takes in a datagram from anyone.
     pub fn receive(&mut self, now: Now, from: SocketAddr, datagram: &[u8]) {
-        self.set_time(now);
-        self.cx.links.receive(now.instant, from, datagram);
-        self.drain_links();
+        self.cx.set_time(now);
+        self.cx.transport.net.receive(now.instant, from, datagram);
+        self.drain_net();
     }
 
     /// Runs the timers that are due, and gives the next datagram to send.
     pub fn poll_transmit(&mut self, now: Now) -> Option<Transmit> {
-        self.set_time(now);
+        self.cx.set_time(now);
         if self.deadline().is_some_and(|at| at <= self.cx.now) {
             self.tick();
         }
-        if !self.cx.records.may_send() {
-            return None;
-        }
-        while let Some(Transmit { to, bytes }) = self.cx.tunnels.links.poll_transmit(self.cx.now) {
-            if let Some((id, peer)) = self.cx.tunnels.destination(to) {
-                let id = self.groups.carrier(&self.cx, id, peer);
-                self.groups.with(&mut self.cx, id, |group, cx| group.send_through(cx, peer, bytes));
-            }
-        }
-        self.cx.links.poll_transmit(self.cx.now)
+        self.is_open().then_some(())?;
+        self.drain_net();
+        self.cx.transport.net.poll_transmit(self.cx.now)
     }
 
     /// When to call [`Node::poll_transmit`] if nothing else happens.
     pub fn deadline(&self) -> Option<Instant> {
         let chores = (!self.groups.is_empty()).then_some(self.chores.deadline());
-        // While the node has to keep silent, nothing that it has queued can be overdue.
-        let links = earliest([self.cx.links.deadline(), self.cx.tunnels.links.deadline()]);
-        let links = links.filter(|_| self.cx.records.may_send());
-        earliest([links, self.groups.deadline(), chores])
+        let net = self.cx.transport.net.deadline().filter(|_| self.is_open());
+        earliest([net, self.groups.deadline(), chores])
     }
 
     /// How soon the writes since the last [`Node::begin_sync`] are wanted on disk.
@@ -163,18 +160,20 @@ impl Node {
 
     /// The writes under `mark` are durable. Events, receipts and sends that waited are let go.
     pub fn synced(&mut self, now: Now, mark: SyncMark) {
-        self.set_time(now);
+        self.cx.set_time(now);
         let was_backed_up = self.cx.records.is_backed_up();
         self.cx.records.on_synced(mark);
+        self.groups.on_synced(&mut self.cx);
         if was_backed_up {
             self.groups.settle_all(&mut self.cx);
         }
         let due: Vec<_> =
             self.cx.receipts.extract_if(.., |(waits_for, _)| *waits_for <= mark).collect();
-        for (_, receipt) in due {
-            self.groups
-                .with(&mut self.cx, receipt.group, |group, cx| group.send_receipt(cx, receipt));
+        for (_, Receipt { group, sender, run, counts, kind, .. }) in due {
+            self.cx.transport.talk(sender, Class::Live, group, Talk::Receipt(kind, run, counts));
         }
+        let receipts = std::mem::take(&mut self.cx.transport.unsent);
+        self.cx.transport.release(receipts);
     }
 
     /// Tells the node how much more of the disk messages may take. The driver keeps a reserve
@@ -210,7 +209,7 @@ impl Node {
 
     /// Gives them a name, and tells their groups.
     pub fn set_name(&mut self, now: Now, name: &str) -> Result<(), Error> {
-        self.set_time(now);
+        self.cx.set_time(now);
         self.cx.own.rename(&self.cx.identity, &mut self.cx.records, checked(name)?, now.unix_s);
         self.groups.settle_all(&mut self.cx);
         Ok(())
@@ -223,9 +222,9 @@ impl Node {
 
     /// Takes the address that this node has from now on, and tells its groups.
     pub fn set_address(&mut self, now: Now, address: SocketAddr) {
-        self.set_time(now);
+        self.cx.set_time(now);
         self.cx.own.relocate(&self.cx.identity, &mut self.cx.records, address, now.unix_s);
-        self.cx.links.set_profile_version(self.cx.own.profile().version);
+        self.cx.transport.net.set_profile_version(self.cx.own.profile().version);
         self.groups.settle_all(&mut self.cx);
     }
 
@@ -242,7 +241,7 @@ impl Node {
 
     /// Founds a group of one.
     pub fn create_group(&mut self, now: Now, name: &str) -> Result<GroupId, Error> {
-        self.set_time(now);
+        self.cx.set_time(now);
         let group = Group::found(&mut self.cx, checked(name)?);
         let id = group.id();
         self.groups.insert(&mut self.cx, group);
@@ -265,7 +264,7 @@ impl Node {
     /// Declines a request, or deletes a group that this node is out of. It is gone from the list at
     /// once, and from the disk when [`api::Happening::Deleted`] says so. A new invitation is heard.
     pub fn delete(&mut self, now: Now, id: GroupId) -> Result<(), Error> {
-        self.set_time(now);
+        self.cx.set_time(now);
         let group = self.listed(id)?;
         if group.seats(self.cx.me) && group.is_touched() {
             return Err(Error::StillAMember);
@@ -278,7 +277,7 @@ impl Node {
     /// Declines every invitation of this person's that has not been accepted, now and in future;
     /// or stops doing so. It changes nothing in the groups that the two already share.
     pub fn set_blocked(&mut self, now: Now, person: PersonId, is_blocked: bool) {
-        self.set_time(now);
+        self.cx.set_time(now);
         let listed = self.groups();
         self.consent.set_blocked(&mut self.cx.records, person, is_blocked && person != self.cx.me);
         for group in listed.into_iter().filter_map(|id| self.groups.get(id).ok()) {
@@ -427,23 +426,19 @@ impl Node {
 
     /// Everyone whom this node has tried to talk to.
     pub fn peers(&self, now: Now) -> Vec<api::Peer> {
-        self.cx.links.peers(now.instant)
+        self.cx.transport.net.peers(now.instant)
     }
 
     /// Counts since the start.
     pub fn stats(&self) -> Stats {
         let Stats { commits_made, commits_processed, old_states_max, .. } = self.cx.stats;
-        Stats { commits_made, commits_processed, old_states_max, ..self.cx.links.stats }
+        Stats { commits_made, commits_processed, old_states_max, ..self.cx.transport.net.stats }
     }
 
     /// From now on, copies out the plaintext of every frame that this node receives. Like
     /// [`forensics`](crate::forensics), this changes nothing, and only the drill uses it.
     pub fn tap_frames(&mut self, tap: Sender<Vec<u8>>) {
         self.tap = Some(tap);
-    }
-
-    fn set_time(&mut self, now: Now) {
-        (self.cx.now, self.cx.unix_s) = (now.instant.max(self.cx.now), now.unix_s);
     }
 
     fn retried<T: Serialize + DeserializeOwned>(
@@ -477,7 +472,7 @@ impl Node {
         id: GroupId,
         act: impl FnOnce(&mut Group, &mut Context) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        self.set_time(now);
+        self.cx.set_time(now);
         let is_request = self.consent.is_request(&self.groups, self.listed(id)?);
         let act = |group: &mut Group, cx: &mut Context| {
             if !is_request {
@@ -488,40 +483,48 @@ impl Node {
         self.groups.with(&mut self.cx, id, act).ok_or(Error::UnknownGroup)?
     }
 
+    fn is_open(&self) -> bool {
+        self.cx.records.is_synced(self.opened)
+    }
+
     fn tick(&mut self) {
-        if self.cx.records.may_send() {
-            self.cx.links.tick(self.cx.now);
-            self.cx.tunnels.links.tick(self.cx.now);
-            self.drain_links();
+        if self.is_open() {
+            self.cx.transport.net.tick(self.cx.now);
+            self.drain_net();
         }
         self.groups.settle_due(&mut self.cx);
         self.chores.tick(&mut self.cx, &mut self.groups, &mut self.consent);
     }
 
-    fn drain_links(&mut self) {
-        // What else a tunnel has to tell says nothing of where a peer is or how it can be reached.
-        let is_talk = |event: &link::Event<_>| matches!(event, link::Event::Frame(..));
-        while let Some(event) = (self.cx.links.poll_event())
-            .or_else(|| std::iter::from_fn(|| self.cx.tunnels.links.poll_event()).find(is_talk))
-        {
-            let Node { cx, groups, consent, tap, .. } = self;
+    fn drain_net(&mut self) {
+        let Node { cx, groups, consent, tap, .. } = self;
+        while let Some(event) = cx.transport.net.poll_event() {
+            let is_given_up = matches!(event, net::Event::Undelivered(..));
             match event {
-                link::Event::Frame(peer, bytes) => {
-                    _ = tap.as_ref().map(|tap| tap.send(bytes.to_vec()));
-                    _ = codec::decode(&bytes).map(|frame| groups.on_frame(cx, consent, peer, frame))
+                net::Event::Frame(peer, bytes) => {
+                    tap.as_ref().inspect(|tap| _ = tap.send(bytes.clone()));
+                    if let Some(frame) = codec::decode(&bytes) {
+                        groups.on_frame(cx, consent, peer, frame);
+                    }
                 }
-                link::Event::Late(fallback) => {
-                    _ = groups.with(cx, fallback.group, |group, cx| group.on_late(cx, fallback))
+                net::Event::Late(peer, Token { group, job })
+                | net::Event::Undelivered(peer, Token { group, job }) => {
+                    groups.with(cx, group, |group, cx| {
+                        group.on_unanswered(cx, peer, job, is_given_up)
+                    });
                 }
-                link::Event::Found(peer) => {
-                    tracing::debug!(?peer, "found");
-                    groups.with_those_of(cx, peer, Group::on_found);
+                net::Event::Up(peer) => {
+                    tracing::debug!(?peer, "up");
+                    groups.with_those_of(cx, peer, Group::on_up);
                 }
-                link::Event::Lost(peer) => {
-                    tracing::debug!(?peer, "lost");
-                    groups.with_those_of(cx, peer, Group::on_lost);
+                net::Event::Down(peer) => {
+                    tracing::debug!(?peer, "down");
+                    groups.with_those_of(cx, peer, Group::on_down);
                 }
-                link::Event::Moved(peer, address, version) => cx.on_moved(peer, address, version),
+                net::Event::Restarted(peer) => groups.with_those_of(cx, peer, Group::on_restarted),
+                net::Event::Moved(peer, address, version) => {
+                    cx.transport.on_moved(&mut cx.records, peer, address, version);
+                }
             }
         }
     }

@@ -22,8 +22,8 @@ use tidewater_core::{
     },
     forensics,
     identity::Signed,
-    link::{Class, Event, Links},
-    wire::{Frame, Talk, Want},
+    net::{Class, Event, Net, Outgoing},
+    wire::{Answer, Frame, Request, Talk, Wanted, Which},
 };
 
 const WITNESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 1);
@@ -60,8 +60,8 @@ impl Witness {
         epochs: &BTreeSet<EpochTag>,
     ) -> Result<Vec<ReadKey>> {
         let seed = codec::hash("asking", &(thief.id(), group));
-        let mut links = Links::new(thief.clone(), 0, Entropy::new(seed));
-        links.locate(self.now.instant, self.node.id(), WITNESS, 0);
+        let mut net = Net::new(thief.clone(), 0, Entropy::new(seed));
+        net.locate(self.now.instant, self.node.id(), WITNESS, 0);
         let secret = LeafSecret::from(seed);
         let leaf = Leaf {
             group,
@@ -81,30 +81,32 @@ impl Witness {
             let is_answered = (0..MOST_TURNS).any(|turn| {
                 if turn.is_multiple_of(TURNS_BETWEEN_ASKS) {
                     asks += 1;
-                    let wants = vec![Want { epoch, held: Vec::new() }];
-                    let backlog = Talk::AskBacklog(wants, asker.clone());
-                    for talk in [Talk::AskProof(epoch, asker.clone()), backlog] {
-                        let frame = codec::encode(&Frame::Talk(group, talk)).into();
-                        links.send(self.now.instant, self.node.id(), Class::Live, frame, None);
+                    let wanted = vec![Wanted { epoch, held: Vec::new() }];
+                    let proof = Request::Epoch(Which::Tag(epoch), asker.clone());
+                    let prefix = Request::Epoch(Which::Prefix(codec::prefix(&epoch.hash)), asker.clone());
+                    for (id, request) in (0..).zip([proof, prefix, Request::Messages(wanted, asker.clone())]) {
+                        let bytes = codec::encode(&Frame::Talk(group, Talk::Ask(id, request))).into();
+                        let frame = Outgoing { class: Class::Live, bytes, subject: None, is_vital: false, token: None };
+                        net.send(self.now.instant, self.node.id(), frame);
                     }
                 }
-                let frames = self.turn(&mut links);
+                let frames = self.turn(&mut net);
                 keys.extend(frames.iter().flat_map(forensics::sealed_keys).filter_map(open));
                 busy += frames
                     .iter()
-                    .filter(|frame| matches!(frame, Frame::Talk(_, Talk::Busy(_))))
+                    .filter(|frame| matches!(frame, Frame::Talk(_, Talk::Answer(_, Answer::Busy))))
                     .count();
-                frames.iter().any(|frame| matches!(frame, Frame::Talk(_, Talk::Backlog(_))))
+                frames.iter().any(|frame| matches!(frame, Frame::Talk(_, Talk::Answer(_, Answer::Messages(_)))))
             });
             ensure!(
                 is_answered,
                 "a removed node asked for keys {asks} times in vain: its peer is {:?}, and said {busy} times that it was busy",
-                links.reach(self.node.id())
+                net.reach(self.node.id())
             );
             // A second answer must not be taken for the next epoch's.
             for _ in (0..MOST_TURNS).filter(|_| asks > 1) {
                 keys.extend(
-                    self.turn(&mut links).iter().flat_map(forensics::sealed_keys).filter_map(open),
+                    self.turn(&mut net).iter().flat_map(forensics::sealed_keys).filter_map(open),
                 );
             }
         }
@@ -112,7 +114,7 @@ impl Witness {
     }
 
     /// Passes datagrams both ways, and returns the frames that the thief has heard.
-    fn turn(&mut self, thief: &mut Links<()>) -> Vec<Frame> {
+    fn turn(&mut self, thief: &mut Net<()>) -> Vec<Frame> {
         let Witness { node, now } = self;
         now.instant = now.instant + TURN;
         thief.tick(now.instant);

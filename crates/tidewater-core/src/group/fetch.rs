@@ -1,0 +1,325 @@
+//! Following the [asker](crate::sync::asker)'s leads: what is asked for, and what is done with the
+//! answers.
+
+use rand::{RngExt, seq::IteratorRandom};
+
+use super::{
+    common::Common,
+    offers::{self, Strangers},
+    presence::Presence,
+};
+use crate::{
+    api::MAX_MEMBERS,
+    context::Context,
+    epochs::{
+        self,
+        header::EpochTag,
+        leaf::SignedLeaf,
+        proof::{Missing, Proof},
+    },
+    ids::PersonId,
+    messages::Arrival,
+    push::parking::Need,
+    sync::{
+        Want,
+        asker::Lead,
+        pull::{Difference, Pull},
+    },
+    time::Instant,
+    tuning,
+    wire::{Answer, Batch, Request, Talk, Which},
+};
+
+/// What is to become of a lead that has answered.
+pub enum Yield {
+    /// It has given all that it had.
+    Spent,
+    /// It has given something, and has more.
+    More,
+    /// It has not, and may later.
+    Retry,
+}
+
+/// One group's fetching.
+pub struct Fetch {
+    strangers: Strangers,
+    /// The proof of a better head that came before its ledger, and who gave it.
+    early: Option<(PersonId, Proof)>,
+    /// Whether the last roster could not be decoded, so that the next is asked for in full.
+    is_explicit: bool,
+}
+
+impl Fetch {
+    pub fn new() -> Fetch {
+        Fetch { strangers: Strangers::new(), early: None, is_explicit: false }
+    }
+
+    pub fn deadline(&self, cx: &Context, common: &Common) -> Option<Instant> {
+        common.sync.asker.deadline(&cx.transport, is_open(cx, common))
+    }
+
+    /// Learns the proof that has waited for its ledger, once that is here.
+    pub fn learn_early(&mut self, cx: &mut Context, common: &mut Common) {
+        let is_ready =
+            |(_, proof): &mut (_, Proof)| common.keys.book.holds_all(&proof.header.ledger);
+        if let Some((peer, proof)) = self.early.take_if(is_ready) {
+            self.on_head(cx, common, peer, proof.header.id().into(), Some(&proof));
+        }
+    }
+
+    /// Makes the requests that are due. Returns the peers who may lack messages themselves, and
+    /// wait for a hello that says so.
+    pub fn poll(&mut self, cx: &mut Context, common: &mut Common) -> Vec<PersonId> {
+        let heads = note_heads(cx, common);
+        drop_needless(cx, common, &heads);
+        let (is_open, mut behind) = (is_open(cx, common), Vec::new());
+        while let Some(mut lead) = common.sync.asker.next(&cx.transport, is_open) {
+            let peer = lead.peer;
+            if let Want::Messages(pull) = &mut lead.want {
+                let difference = pull.difference(common.shared(cx, peer));
+                behind.extend(
+                    (pull.take_owed_answer() && difference != Difference::None).then_some(peer),
+                );
+                if difference != Difference::Unexplained {
+                    continue;
+                }
+            }
+            match self.request(cx, common, &mut lead, &heads) {
+                Some(request) => {
+                    let id = common.sync.asker.ask(cx.now, lead);
+                    cx.transport.talk(peer, request.class(), common.id, Talk::Ask(id, request));
+                }
+                None => common.sync.asker.retry(&cx.transport, lead),
+            }
+        }
+        behind
+    }
+
+    /// Takes in an answer, unless it was not asked for.
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        presence: &mut Presence,
+        peer: PersonId,
+        (id, answer): (u32, Answer),
+    ) {
+        let Some(mut lead) = common.sync.asker.answered(peer, id) else { return };
+        let outcome = match (&mut lead.want, answer) {
+            (_, Answer::Busy) => Yield::Retry,
+            (Want::Ledger(_) | Want::Updates(_), Answer::Ledger(offer)) => {
+                offers::on_fetched(cx, common, presence, peer, &offer)
+            }
+            (Want::Head(_), Answer::Ledger(offer)) => {
+                match offers::on_fetched(cx, common, presence, peer, &offer) {
+                    Yield::More => Yield::More,
+                    Yield::Spent | Yield::Retry => Yield::Retry,
+                }
+            }
+            (&mut Want::Head(tag), Answer::Epoch(proof)) => {
+                self.on_head(cx, common, peer, tag, Some(&proof))
+            }
+            (&mut Want::Head(tag), _) => self.on_head(cx, common, peer, tag, None),
+            (Want::Epoch(_), Answer::Epoch(proof)) if self.learn(cx, common, &proof) => {
+                Yield::Spent
+            }
+            (Want::Epoch(_), _) => Yield::Retry,
+            (Want::Leaves(_), Answer::Leaves(leaves)) => on_leaves(cx, common, peer, &leaves),
+            (&mut Want::Places(tag, _), Answer::Places(map)) => {
+                let roster =
+                    common.keys.keyring.recent(tag).map(|known| known.epoch.roster.clone());
+                roster.inspect(|roster| common.on_places(cx, roster, &map));
+                Yield::Spent
+            }
+            (Want::Messages(pull), Answer::Shelves(total, page)) => {
+                if pull.on_shelves(common.shared(cx, peer), total, &page) {
+                    Yield::More
+                } else {
+                    Yield::Spent
+                }
+            }
+            (Want::Messages(pull), Answer::Messages(batch)) => {
+                self.on_batch(cx, common, peer, pull, &batch)
+            }
+            (Want::Names, Answer::Fallen(offer)) => {
+                self.strangers.hear_out(cx, common, &offer);
+                Yield::Spent
+            }
+            (Want::Names, Answer::Listed(profile, proof)) => {
+                self.strangers.look_up(cx, common, peer, &profile, &proof);
+                Yield::Spent
+            }
+            _ => Yield::Spent,
+        };
+        match outcome {
+            Yield::Spent => {}
+            Yield::More => common.sync.asker.resume(cx.now, lead),
+            Yield::Retry => common.sync.asker.retry(&cx.transport, lead),
+        }
+    }
+
+    /// What to ask of a lead, unless it is better to wait.
+    fn request(
+        &self,
+        cx: &mut Context,
+        common: &mut Common,
+        lead: &mut Lead<Want>,
+        heads: &[epochs::Want],
+    ) -> Option<Request> {
+        let (peer, is_patient) = (lead.peer, lead.failures() < tuning::HEAD_PATIENCE);
+        let lacks_ledger = |tag| {
+            heads.iter().any(|head| head.epoch == tag && head.lacks == Missing::Ledger)
+                || self.early.as_ref().is_some_and(|(_, proof)| tag == proof.header.id().into())
+        };
+        let keys = &mut common.keys;
+        Some(match &mut lead.want {
+            &mut Want::Head(tag) if !lacks_ledger(tag) => {
+                Request::Epoch(Which::Tag(tag), keys.asker(&mut cx.local(), self.is_explicit))
+            }
+            Want::Head(_) if is_patient && common.sync.is_asking_for_updates() => return None,
+            Want::Ledger(_) | Want::Updates(_) | Want::Head(_) => {
+                Request::Ledger(keys.book.landmarks())
+            }
+            Want::Leaves(_) => Request::Leaves(keys.leaves.summary(&keys.book, cx.rng.random())),
+            &mut Want::Epoch(which) => {
+                Request::Epoch(which, keys.asker(&mut cx.local(), self.is_explicit))
+            }
+            &mut Want::Places(tag, _) => Request::Places(tag),
+            Want::Messages(pull) => {
+                let (asker, salt) =
+                    (keys.asker(&mut cx.local(), self.is_explicit), cx.rng.random());
+                pull.request(common.shared(cx, peer), asker, salt)
+            }
+            Want::Names => Request::Names(keys.asker(&mut cx.local(), true)),
+        })
+    }
+
+    fn on_head(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        peer: PersonId,
+        tag: EpochTag,
+        proof: Option<&Proof>,
+    ) -> Yield {
+        let missing = common.keys.learn_answer(&mut cx.local(), peer, tag, proof).err();
+        self.is_explicit = missing == Some(Missing::Roster);
+        common.sync.gossip.has_rumour |= missing.is_none();
+        if missing == Some(Missing::Ledger) {
+            self.early = proof.map(|proof| (peer, proof.clone()));
+        }
+        // Whether the head can now be entered shows in the claims, which drop the lead if so.
+        Yield::Retry
+    }
+
+    /// Learns an epoch to read under, and says whether its key is here.
+    fn learn(&mut self, cx: &mut Context, common: &mut Common, proof: &Proof) -> bool {
+        let missing = common.keys.learn(&mut cx.local(), proof).err();
+        self.is_explicit = matches!(missing, Some(Missing::Roster | Missing::Ledger));
+        missing.is_none()
+    }
+
+    fn on_batch(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        peer: PersonId,
+        pull: &mut Pull,
+        batch: &Batch,
+    ) -> Yield {
+        let (source, own_leaf) = (common.source(peer), common.keys.leaves.get(cx.me).cloned());
+        let (was_explicit, mut is_undecoded) = (self.is_explicit, false);
+        let (mut proofs, mut gained, mut is_refused) = (batch.proofs.iter().peekable(), 0, false);
+        for sealed in &batch.messages {
+            // Each proof is learned just before its messages, since only so many stay in memory.
+            let tag = sealed.envelope.epoch;
+            if let Some(proof) = proofs.next_if(|proof| tag == proof.header.id().into()) {
+                is_undecoded |= !self.learn(cx, common, proof) && self.is_explicit;
+            }
+            let Common { keys, mail, .. } = common;
+            let Some(known) = keys.keyring.get(&cx.records, cx.now, tag) else { continue };
+            match mail.receive(&mut cx.records, cx.now, keys, known, sealed, source) {
+                Arrival::New => gained += 1,
+                Arrival::Refused => is_refused = true,
+                Arrival::AlreadyHeld => {}
+            }
+        }
+        if gained > 0 {
+            common.on_message(cx);
+            common.sync.gossip.has_rumour = true;
+        }
+        // The same request will do better with full rosters, or with a leaf that the door admits.
+        self.is_explicit = is_undecoded;
+        if is_undecoded && !was_explicit || common.keys.leaves.get(cx.me) != own_leaf.as_ref() {
+            return Yield::Retry;
+        }
+        pull.is_incomplete |= is_refused;
+        let lot = cx.rng.random();
+        if pull.on_messages(common.shared(cx, peer), gained, batch.finished, lot) {
+            Yield::More
+        } else if pull.begin_again() {
+            Yield::Retry
+        } else {
+            Yield::Spent
+        }
+    }
+}
+
+/// Which wants may be asked for now.
+fn is_open(cx: &Context, common: &Common) -> impl Fn(&Want) -> bool + Copy + use<> {
+    let takes_messages = common.quota.takes_messages(cx);
+    move |want| takes_messages || !matches!(want, Want::Messages(_))
+}
+
+/// Makes leads of those who claim the head that this node is to enter next, and returns that.
+fn note_heads(cx: &mut Context, common: &mut Common) -> Vec<epochs::Want> {
+    let trip = cx.transport.trips(1);
+    let mut heads = common.keys.wants(cx.now, trip);
+    heads.truncate(if common.keys.claims.target(cx.now, trip).is_some() {
+        1
+    } else {
+        tuning::HOLDERS_ASKED
+    });
+    for head in &heads {
+        let is_lead =
+            |lead: &&Lead<Want>| matches!(lead.want, Want::Head(tag) if tag == head.epoch);
+        let leads: Vec<_> =
+            common.sync.asker.leads().filter(is_lead).map(|lead| lead.peer).collect();
+        let new = head.holders.iter().filter(|holder| !leads.contains(holder));
+        for &holder in new.sample(&mut cx.rng, tuning::HOLDERS_ASKED.saturating_sub(leads.len())) {
+            common.sync.asker.note_anew(holder, Want::Head(head.epoch), cx.now);
+        }
+    }
+    heads
+}
+
+/// Drops the leads to what has come by another way.
+fn drop_needless(cx: &Context, common: &mut Common, heads: &[epochs::Want]) {
+    let Common { keys, push, parking, sync, .. } = common;
+    sync.asker.retain(|lead| match &lead.want {
+        Want::Ledger(theirs) => !sync.ledgers.is_exhausted(cx.me, &keys.book, *theirs),
+        Want::Updates(updates) => !keys.book.holds_all(updates),
+        Want::Leaves(digest) => *digest != keys.leaves.digest(&keys.book),
+        Want::Head(tag) => {
+            heads.iter().any(|it| it.epoch == *tag && it.holders.contains(&lead.peer))
+        }
+        Want::Epoch(which) => parking.needs(&Need::Epoch(*which)),
+        Want::Places(_, digest) => *digest != push.places.digest(),
+        Want::Messages(_) | Want::Names => true,
+    });
+}
+
+fn on_leaves(
+    cx: &mut Context,
+    common: &mut Common,
+    peer: PersonId,
+    leaves: &[SignedLeaf],
+) -> Yield {
+    let (source, keys) = (common.source(peer), &mut common.keys);
+    let leaves = &leaves[..leaves.len().min(MAX_MEMBERS)];
+    common.sync.gossip.has_rumour |= keys.take_leaves(&mut cx.local(), leaves, source) > 0;
+    // What a ration has turned away is asked for again.
+    let is_left =
+        |leaf: &SignedLeaf| keys.book.seats().stands(leaf.person) && keys.leaves.is_news(leaf);
+    if leaves.iter().any(is_left) { Yield::Retry } else { Yield::Spent }
+}

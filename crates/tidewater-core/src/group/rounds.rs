@@ -1,0 +1,304 @@
+//! Whom this node greets, and whom it has looked for, as its state and its peers' reach change.
+
+use std::time::Duration;
+
+use rand::{RngExt, seq::IteratorRandom};
+
+use super::{
+    common::Common,
+    hellos::{self, Hellos},
+};
+use crate::{
+    context::Context,
+    ids::PersonId,
+    net::Reach,
+    sync::{Topic, partners},
+    time::Instant,
+    tuning,
+    wire::Tone,
+};
+
+/// One group's rounds.
+#[derive(Default)]
+pub struct Rounds {
+    /// The digest of the keys that were last told.
+    keys: [u8; 16],
+    /// How many messages this node held that its successor is not owed, when elders were last told.
+    unshared: u64,
+    /// When a successor last fell silent. Those not heard since about then may have too.
+    troubled_at: Option<Instant>,
+    is_walk_stale: bool,
+    /// Whether there may be neighbours in the push with whom there is no session.
+    is_cold: bool,
+    /// When the next peer who comes back may be greeted. At a heal dozens do, with the same news.
+    welcome_at: Instant,
+}
+
+impl Rounds {
+    /// This peer does not answer. It `is_owed` a hello if a frame for it has been lost.
+    pub fn on_silence(&mut self, cx: &Context, common: &mut Common, peer: PersonId, is_owed: bool) {
+        if common.sync.partners.successors().any(|successor| successor == peer) {
+            (self.troubled_at, self.is_walk_stale, self.unshared) = (Some(cx.now), true, 0);
+        }
+        self.is_cold = true;
+        // If everyone looked for all who are silent in another place, a heal would fill the link.
+        let is_mine = common.is_at_home(cx, peer) || common.sync.gossip.greeted_at(peer).is_some();
+        if is_owed && is_mine {
+            let is_news = common.sync.gossip.forget(peer);
+            let wait = cx.transport.trips(2);
+            if is_news && common.seats(peer) {
+                common.sync.gossip.tell(peer, cx.now + wait);
+            }
+            common.sync.gossip.have_round_by(cx.now + tuning::MESSAGE_ROUND);
+        }
+    }
+
+    /// This peer answers, and had not.
+    pub fn on_up(&mut self, cx: &Context, common: &mut Common, hellos: &Hellos, peer: PersonId) {
+        let (walk, gossip) = (&common.sync.partners.walk, &common.sync.gossip);
+        self.is_walk_stale |= walk.silent.contains(&peer) || walk.untried.contains(&peer);
+        if hellos.awaits(peer) && gossip.owed().any(|it| it == peer) {
+            common.sync.gossip.tell(peer, cx.now);
+        } else if gossip.owed().any(|it| it == peer)
+            || common.has_open_account(cx, peer) && !common.is_large()
+        {
+            self.welcome_at = self.welcome_at.max(cx.now);
+            common.sync.gossip.tell(peer, self.welcome_at);
+            self.welcome_at = self.welcome_at + cx.transport.trips(1);
+        }
+    }
+
+    /// Says the hellos that are due. They ask for an answer if this node `needs_answers`.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        hellos: &Hellos,
+        needs_answers: bool,
+    ) {
+        let keys = hellos::keys_digest(common);
+        let has_changed = std::mem::replace(&mut self.keys, keys) != keys;
+        let is_round = common.sync.gossip.is_round_due(cx.now);
+        if std::mem::take(&mut self.is_walk_stale) || has_changed || is_round {
+            self.rewalk(cx, common);
+        }
+        if has_changed {
+            self.is_cold = true;
+            let (flight, peers) = (cx.transport.flight_time(), listeners(common));
+            common.sync.gossip.news_at = cx.now;
+            common.sync.gossip.tell_all(&peers, cx.now + flight, tuning::RESTLESS_ROUND);
+            common.sync.gossip.quicken(cx.now, flight);
+        }
+        // A rumour that is told halfway has every partner fetch twice.
+        let is_halfway =
+            common.sync.is_asking_for_updates() || common.sync.asker.is_asking(Topic::Head);
+        if !is_halfway && std::mem::take(&mut common.sync.gossip.has_rumour) {
+            let shortcuts = common.sync.partners.shortcuts(|it| cx.transport.net.reach(it));
+            let peers: Vec<_> = shortcuts.chain(listeners(common)).collect();
+            common.sync.gossip.tell_all(&peers, cx.now, cx.transport.trips(1));
+            self.tell_elders(cx, common);
+        }
+        if is_round {
+            self.round(cx, common, hellos, needs_answers);
+        }
+        for peer in common.sync.gossip.due(cx.now) {
+            if peer == cx.me || !is_stale(common, peer) && !hellos.awaits(peer) {
+                continue;
+            }
+            if cx.transport.net.reach(peer) == Reach::Down {
+                common.sync.gossip.forget(peer);
+                seek(cx, common, peer);
+            } else {
+                let is_asked = needs_answers || common.is_outsider(cx, peer);
+                hellos.greet(cx, common, peer, if is_asked { Tone::Ask } else { Tone::Tell });
+            }
+        }
+    }
+
+    /// Finds the successors anew, and has the new ones greeted and those passed over looked for.
+    fn rewalk(&mut self, cx: &mut Context, common: &mut Common) {
+        let net = &cx.transport.net;
+        let is_doubtful = |person| {
+            let heard_at = net.heard_at(person).unwrap_or_default();
+            self.troubled_at.is_some_and(|at| at - heard_at > tuning::MESSAGE_ROUND)
+        };
+        let before = common.sync.partners.rewalk(|person| match net.reach(person) {
+            Reach::Up if is_doubtful(person) => Reach::Unknown,
+            reach => reach,
+        });
+        let (partners, gossip) = (&common.sync.partners, &mut common.sync.gossip);
+        for &person in partners.walk.untried.iter().filter(|it| !before.untried.contains(it)) {
+            gossip.forget(person);
+            gossip.tell(person, cx.now);
+        }
+        for &person in partners.walk.partners.iter().chain(&before.partners) {
+            let is_new = !before.partners.contains(&person) && !before.untried.contains(&person);
+            let is_up = net.reach(person) == Reach::Up;
+            if is_new || is_up && gossip.told(person).is_following != partners.follows(person) {
+                gossip.tell(person, cx.now);
+            }
+        }
+        if !partners.walk.untried.is_empty() {
+            gossip.have_round_by(cx.now + cx.transport.flight_time());
+        }
+        for &person in partners.walk.silent.iter().filter(|it| !before.silent.contains(it)) {
+            seek(cx, common, person);
+        }
+    }
+
+    fn round(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        hellos: &Hellos,
+        needs_answers: bool,
+    ) {
+        common.expire(cx.now);
+        let (partners, gossip) = (&common.sync.partners, &common.sync.gossip);
+        let (owed, silent): (Vec<_>, Vec<_>) =
+            gossip.owed().partition(|&it| cx.transport.net.reach(it) < Reach::Suspect);
+        let told: Vec<_> =
+            partners.successors().take(1).chain(gossip.followers()).chain(owed).collect();
+        let sought: Vec<_> =
+            silent.into_iter().chain(partners.walk.silent.iter().copied()).collect();
+        told.iter().for_each(|&peer| common.sync.gossip.tell(peer, cx.now));
+        sought.iter().for_each(|&peer| seek(cx, common, peer));
+        self.tell_elders(cx, common);
+        let has_accounts = settle_accounts(cx, common, hellos, !sought.is_empty());
+        if std::mem::take(&mut self.is_cold) {
+            warm_up(cx, common);
+        }
+        let is_restless = ask_around(cx, common, hellos, needs_answers);
+        let longest = if is_restless {
+            tuning::RESTLESS_ROUND
+        } else if has_accounts && is_fresh(cx, common) {
+            tuning::MESSAGE_ROUND
+        } else {
+            tuning::IDLE_ROUND
+        };
+        common.sync.gossip.end_round(cx.now, cx.transport.flight_time(), longest, cx.rng.random());
+    }
+
+    /// Has those told who share messages with this node that its successor can't pass on.
+    fn tell_elders(&mut self, cx: &Context, common: &mut Common) {
+        let Common { mail, sync, .. } = common;
+        let shared = |person| mail.archive.total_for(person).count;
+        let held = shared(cx.me);
+        let unshared = held.saturating_sub(sync.partners.successors().next().map_or(held, shared));
+        if std::mem::replace(&mut self.unshared, unshared) != unshared {
+            let ring = sync.partners.ring().iter().copied();
+            let live = ring.filter(|&person| cx.transport.net.reach(person) < Reach::Suspect);
+            let elders = partners::elders(live, held, shared);
+            sync.gossip.tell_all(&elders, cx.now, Duration::ZERO);
+        }
+    }
+}
+
+/// Asks someone for its state. That is mostly one with whom there is a session already.
+pub fn check_in(cx: &mut Context, common: &mut Common, hellos: &Hellos) {
+    let is_anyone = cx.rng.random_ratio(1, tuning::CHECK_INS_PER_STRANGER);
+    let is_fit =
+        |&it: &PersonId| it != cx.me && (is_anyone || cx.transport.net.reach(it) == Reach::Up);
+    let people = common.keys.book.profiles().map(|profile| profile.person);
+    if let Some(peer) = people.filter(is_fit).choose(&mut cx.rng) {
+        hellos.greet(cx, common, peer, Tone::Ask);
+    }
+}
+
+/// Those who count on this node for its news.
+fn listeners(common: &Common) -> Vec<PersonId> {
+    common.sync.gossip.followers().chain(common.sync.partners.successors()).collect()
+}
+
+fn is_stale(common: &Common, peer: PersonId) -> bool {
+    common.sync.gossip.told(peer) != hellos::summary(common, peer)
+}
+
+/// Whether the group has had news so lately that someone who lacks it is worth some air.
+fn is_fresh(cx: &Context, common: &Common) -> bool {
+    cx.now - common.sync.gossip.news_at < tuning::FRESH_NEWS
+}
+
+/// Has someone looked for. In a large group that is eager only for those whom the ring passes over.
+fn seek(cx: &mut Context, common: &Common, person: PersonId) {
+    let is_mine = !common.is_large() || common.sync.partners.walk.silent.contains(&person);
+    cx.transport.seek(person, is_mine && is_fresh(cx, common) && is_stale(common, person));
+}
+
+/// Opens sessions with this node's neighbours in the push, so that no message waits for one.
+fn warm_up(cx: &mut Context, common: &Common) {
+    let Some(head) = common.keys.head.epoch() else { return };
+    for person in common.push.neighbours(&cx.transport, &head.roster) {
+        if cx.transport.net.reach(person) == Reach::Unknown {
+            cx.transport.seek(person, false);
+        }
+    }
+}
+
+/// Asks for the answers that this node waits for, and says whether it waits for any.
+fn ask_around(cx: &mut Context, common: &mut Common, hellos: &Hellos, needs_answers: bool) -> bool {
+    let (net, partners) = (&cx.transport.net, &common.sync.partners);
+    let near = || partners.successors().chain(partners.shortcuts(|it| net.reach(it)));
+    let mut asked: Vec<_> = match common.is_large() {
+        true => near().filter(|&it| hellos.awaits(it)).collect(),
+        false => partners.ring().iter().copied().filter(|&it| hellos.awaits(it)).collect(),
+    };
+    asked.extend(near().filter(|_| needs_answers).choose(&mut cx.rng));
+    asked.extend(hellos.presence.rivals().choose(&mut cx.rng));
+    // A claim runs out unless it is repeated.
+    asked.extend(common.keys.claims.all().map(|(member, _)| member).choose(&mut cx.rng));
+    asked.sort_unstable();
+    asked.dedup();
+    for &peer in &asked {
+        if cx.transport.net.reach(peer) < Reach::Suspect {
+            hellos.greet(cx, common, peer, Tone::Ask);
+        } else if common.knows(peer) {
+            common.sync.gossip.forget(peer);
+            cx.transport.seek(peer, is_fresh(cx, common));
+        }
+    }
+    !asked.is_empty()
+        && (is_fresh(cx, common) || asked.iter().any(|&it| cx.transport.net.reach(it) == Reach::Up))
+}
+
+/// Greets a few of the outsiders with whom an account is open, and says whether any is.
+///
+/// In a large group hundreds hold the same for the same few people, so a member does it only for
+/// those who come just after it by ID, and otherwise by lot.
+fn settle_accounts(
+    cx: &mut Context,
+    common: &mut Common,
+    hellos: &Hellos,
+    needs_relays: bool,
+) -> bool {
+    let members = common.keys.book.seats().standing();
+    let people = common.keys.book.profiles().map(|profile| profile.person);
+    let (open, closed): (Vec<_>, Vec<_>) = people
+        .filter(|&it| common.is_outsider(cx, it))
+        .partition(|&it| common.has_open_account(cx, it));
+    let place = |person: &PersonId| members.partition_point(|member| member <= person);
+    let is_next = |person: &PersonId| {
+        (place(person) + members.len() - place(&cx.me)) % members.len().max(1) < tuning::SUCCESSORS
+    };
+    let is_turn = !common.is_large()
+        || !common.seats(cx.me)
+        || cx.rng.random_range(0..members.len()) < tuning::OUTSIDERS_GREETED;
+    let (live, silent): (Vec<_>, Vec<_>) = (open.iter().copied())
+        .filter(|person| is_turn || is_next(person))
+        .partition(|&person| cx.transport.net.reach(person) < Reach::Suspect);
+    let is_eager = is_fresh(cx, common);
+    for person in silent.into_iter().sample(&mut cx.rng, tuning::DIRECT_COPIES) {
+        common.sync.gossip.forget(person);
+        cx.transport.seek(person, is_eager);
+    }
+    for person in live.into_iter().sample(&mut cx.rng, tuning::OUTSIDERS_GREETED) {
+        hellos.greet(cx, common, person, Tone::Ask);
+    }
+    // A former member may be the only way to someone who is silent, and only a neighbour can relay.
+    for person in
+        closed.into_iter().filter(|_| needs_relays).sample(&mut cx.rng, tuning::SUCCESSORS)
+    {
+        cx.transport.seek(person, false);
+    }
+    !open.is_empty()
+}

@@ -1,0 +1,274 @@
+//! The one asker: what is wanted, who may have it, and whom to ask next.
+//!
+//! A *lead* is a peer who seems to have something that this node lacks. For each topic one member
+//! is asked at a time, so however many have it, it is sent once. Silence and "busy" put a lead
+//! back with a doubled wait, and the next best is asked meanwhile.
+
+use std::time::Duration;
+
+use crate::{ids::PersonId, time::Instant, tuning};
+
+/// What can be asked for.
+pub trait Topical {
+    /// Wants of one topic stand in for each other: only one is asked for at a time.
+    type Topic: PartialEq + Copy;
+    fn topic(&self) -> Self::Topic;
+}
+
+/// A peer who seems to have something.
+pub struct Lead<W> {
+    pub peer: PersonId,
+    pub want: W,
+    /// Whether the peer has a seat. Those without one are asked apart, since they could drag an
+    /// answer out for ever and can't be removed for it.
+    is_member: bool,
+    /// How often it has been asked in vain.
+    failures: u32,
+    /// The request that was last made of it, whose answer is good even if it comes late.
+    request: Option<u32>,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    DueAt(Instant),
+    AskedAt(Instant),
+}
+
+/// What the asker needs to know of the network.
+pub trait Peers {
+    fn now(&self) -> Instant;
+    fn round_trip(&self) -> Duration;
+    fn is_down(&self, peer: PersonId) -> bool;
+    /// The lower, the sooner the peer is asked.
+    fn distance(&self, peer: PersonId) -> Duration;
+    fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant;
+}
+
+/// One group's asker.
+pub struct Asker<W> {
+    leads: Vec<Lead<W>>,
+    last_request: u32,
+}
+
+impl<W: Topical> Asker<W> {
+    /// `seed` must differ at each start, so that no answer to an earlier life passes for a new one.
+    pub fn new(seed: u32) -> Asker<W> {
+        Asker { leads: Vec::new(), last_request: seed }
+    }
+
+    /// Everything that is wanted, asked for or not.
+    pub fn leads(&self) -> impl Iterator<Item = &Lead<W>> {
+        self.leads.iter()
+    }
+
+    /// Whether a member has been asked about this topic, and has yet to answer.
+    pub fn is_asking(&self, topic: W::Topic) -> bool {
+        self.leads
+            .iter()
+            .any(|lead| lead.is_member && lead.is_asked() && lead.want.topic() == topic)
+    }
+
+    /// Notes a lead, to be followed from `due_at` on. It replaces what was known of that peer.
+    pub fn note(&mut self, peer: PersonId, is_member: bool, want: W, due_at: Instant) {
+        let is_same = |lead: &&mut Lead<W>| {
+            lead.peer == peer && lead.want.topic() == want.topic() && !lead.is_asked()
+        };
+        if let Some(lead) = self.leads.iter_mut().find(is_same) {
+            // Talking gets nobody out of a back-off.
+            if let (State::DueAt(at), 0) = (lead.state, lead.failures) {
+                lead.state = State::DueAt(at.min(due_at));
+            }
+            (lead.want, lead.is_member) = (want, is_member);
+            return;
+        }
+        let state = State::DueAt(due_at);
+        self.leads.push(Lead { peer, want, is_member, failures: 0, request: None, state });
+        if self.leads.len() > tuning::MOST_LEADS {
+            let waiting = (0..self.leads.len()).filter(|&at| !self.leads[at].is_asked());
+            let worth = |&at: &usize| (self.leads[at].is_member, !self.leads[at].failures, at);
+            self.leads.remove(waiting.min_by_key(worth).unwrap_or(0));
+        }
+    }
+
+    /// The same for a member, whose earlier failures on this topic were about something else.
+    pub fn note_anew(&mut self, peer: PersonId, want: W, now: Instant) {
+        self.retain(|lead| lead.peer != peer || lead.want.topic() != want.topic());
+        self.note(peer, true, want, now);
+    }
+
+    /// Drops the leads that are not being asked, and that `is_needed` has no use for.
+    pub fn retain(&mut self, mut is_needed: impl FnMut(&Lead<W>) -> bool) {
+        self.leads.retain(|lead| lead.is_asked() || is_needed(lead));
+    }
+
+    /// When there is next something to do, for the topics that `is_open` lets through.
+    pub fn deadline(&self, peers: &impl Peers, is_open: impl Fn(&W) -> bool) -> Option<Instant> {
+        let due_at = |lead: &Lead<W>| match lead.state {
+            State::AskedAt(at) => Some(peers.answer_due(lead.peer, at)),
+            State::DueAt(at) => (is_open(&lead.want) && !self.is_taken(lead)).then_some(at),
+        };
+        self.leads.iter().filter_map(due_at).min()
+    }
+
+    /// Takes out the next lead to follow. Give it to [`Asker::ask`], unless it has come to nothing.
+    pub fn next(&mut self, peers: &impl Peers, is_open: impl Fn(&W) -> bool) -> Option<Lead<W>> {
+        let now = peers.now();
+        let is_overdue = |lead: &mut Lead<W>| matches!(lead.state, State::AskedAt(at) if peers.answer_due(lead.peer, at) <= now);
+        for lead in self.leads.extract_if(.., is_overdue).collect::<Vec<_>>() {
+            // One who comes back is greeted, and so becomes a lead again.
+            if !peers.is_down(lead.peer) || lead.failures < tuning::ASKS_OF_THE_SILENT {
+                self.retry(peers, lead);
+            }
+        }
+        let is_due = |lead: &Lead<W>| {
+            matches!(lead.state, State::DueAt(at) if at <= now)
+                && is_open(&lead.want)
+                && !self.is_taken(lead)
+        };
+        let due = self.leads.iter().enumerate().filter(|(_, lead)| is_due(lead));
+        // The nearest goes first, but not for ever.
+        let turn = |lead: &Lead<W>| match lead.state {
+            State::DueAt(at) | State::AskedAt(at) => {
+                at + peers.distance(lead.peer) * tuning::NEARNESS
+            }
+        };
+        let (at, _) = due.min_by_key(|(_, lead)| (peers.is_down(lead.peer), turn(lead)))?;
+        Some(self.leads.remove(at))
+    }
+
+    /// Notes that a lead is being asked, and gives the request its ID.
+    pub fn ask(&mut self, now: Instant, mut lead: Lead<W>) -> u32 {
+        self.last_request = self.last_request.wrapping_add(1);
+        let request = *lead.request.get_or_insert(self.last_request);
+        self.leads.push(Lead { state: State::AskedAt(now), ..lead });
+        request
+    }
+
+    /// Takes out the lead that an answer is from. Nothing else is looked at.
+    pub fn answered(&mut self, peer: PersonId, request: u32) -> Option<Lead<W>> {
+        let at = self
+            .leads
+            .iter()
+            .position(|lead| (lead.peer, lead.request) == (peer, Some(request)))?;
+        Some(Lead { request: None, ..self.leads.remove(at) })
+    }
+
+    /// Puts back a lead that has yielded something, and has more.
+    pub fn resume(&mut self, now: Instant, lead: Lead<W>) {
+        self.leads.retain(|other| other.is_asked() || !other.is_like(&lead));
+        self.leads.push(Lead { failures: 0, state: State::DueAt(now), ..lead });
+    }
+
+    /// Puts back a lead that has yielded nothing this time.
+    pub fn retry(&mut self, peers: &impl Peers, mut lead: Lead<W>) {
+        let wait = (peers.round_trip() * (1 << lead.failures.min(10))).min(tuning::LONGEST_BACKOFF);
+        (lead.failures, lead.state) = (lead.failures + 1, State::DueAt(peers.now() + wait));
+        let is_same = |other: &mut Lead<W>| !other.is_asked() && other.is_like(&lead);
+        if let Some(newer) = self.leads.extract_if(.., is_same).last() {
+            lead.want = newer.want;
+        }
+        self.leads.push(lead);
+    }
+
+    fn is_taken(&self, lead: &Lead<W>) -> bool {
+        self.leads.iter().any(|other| {
+            other.is_asked()
+                && other.is_member == lead.is_member
+                && other.want.topic() == lead.want.topic()
+        })
+    }
+}
+
+impl<W: Topical> Lead<W> {
+    /// How often it has been asked in vain.
+    pub fn failures(&self) -> u32 {
+        self.failures
+    }
+
+    fn is_like(&self, other: &Lead<W>) -> bool {
+        self.peer == other.peer && self.want.topic() == other.want.topic()
+    }
+
+    fn is_asked(&self) -> bool {
+        matches!(self.state, State::AskedAt(_))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Topical for char {
+        type Topic = char;
+        fn topic(&self) -> char {
+            *self
+        }
+    }
+
+    /// A network at some millisecond, in which a peer is as far away as its number.
+    struct At(u64);
+
+    impl Peers for At {
+        fn now(&self) -> Instant {
+            Instant(self.0 * 1000)
+        }
+        fn round_trip(&self) -> Duration {
+            Duration::from_millis(10)
+        }
+        fn is_down(&self, _: PersonId) -> bool {
+            false
+        }
+        fn distance(&self, peer: PersonId) -> Duration {
+            Duration::from_millis(peer.0[0].into())
+        }
+        fn answer_due(&self, _: PersonId, asked_at: Instant) -> Instant {
+            asked_at + Duration::from_millis(100)
+        }
+    }
+
+    fn peer(number: u8) -> PersonId {
+        PersonId([number; 32])
+    }
+
+    /// Asks all that is due, and says whom, under which IDs.
+    fn ask_all(asker: &mut Asker<char>, at: &At) -> Vec<(u8, u32)> {
+        let ask = || {
+            let lead = asker.next(at, |_| true)?;
+            Some((lead.peer.0[0], asker.ask(at.now(), lead)))
+        };
+        std::iter::from_fn(ask).collect()
+    }
+
+    #[test]
+    fn the_nearest_is_asked_and_the_next_only_after_its_silence() {
+        let mut asker = Asker::new(0);
+        [3, 1, 2].into_iter().for_each(|number| asker.note(peer(number), true, 'a', Instant(0)));
+        assert_eq!(ask_all(&mut asker, &At(0)), [(1, 1)]);
+        assert_eq!(ask_all(&mut asker, &At(99)), []);
+        assert_eq!(ask_all(&mut asker, &At(100)), [(2, 2)]);
+        assert!(asker.answered(peer(1), 1).is_some(), "a late answer is still good");
+        assert!(asker.answered(peer(1), 1).is_none() && asker.answered(peer(3), 2).is_none());
+    }
+
+    #[test]
+    fn someone_without_a_seat_holds_up_no_member_and_crowds_none_out() {
+        let mut asker = Asker::new(0);
+        asker.note(peer(1), false, 'a', Instant(0));
+        assert_eq!(ask_all(&mut asker, &At(0)).len(), 1);
+        asker.note(peer(2), true, 'a', Instant(0));
+        (3..=255).for_each(|number| asker.note(peer(number), false, 'a', Instant(0)));
+        assert_eq!(ask_all(&mut asker, &At(1)), [(2, 2)]);
+        assert_eq!(asker.leads().count(), tuning::MOST_LEADS);
+    }
+
+    #[test]
+    fn a_peer_who_talks_and_never_answers_is_asked_ever_more_seldom() {
+        let (mut asker, mut asks) = (Asker::new(0), 0);
+        for ms in 0..60_000 {
+            asker.note(peer(1), true, 'a', At(ms).now());
+            asks += ask_all(&mut asker, &At(ms)).len();
+        }
+        assert!((10..40).contains(&asks), "{asks}");
+    }
+}

@@ -1,0 +1,227 @@
+//! When to say hello, and to whom.
+//!
+//! A node remembers what it has told each peer, and says nothing to one who knows its state, so a
+//! group in which nothing happens is silent. News that had to be fetched is probably lacking all
+//! round, and is told at once, as a rumour. News that came by the push is probably everywhere
+//! already, and is compared at leisure, in *rounds*. Those come quickly after a change and then
+//! ever more slowly, as in Trickle (RFC 6206).
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::{ids::PersonId, time::Instant, tuning};
+
+/// A node's state, as far as it concerns one peer, in a few bytes.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Summary {
+    /// Of the ledger, the leaves, the head and the places.
+    pub keys: [u8; 16],
+    /// Of the messages that the two share. It is zeros for none.
+    pub messages: (u64, [u8; 8]),
+    /// Whether the node would like to be told of the peer's news.
+    pub is_following: bool,
+}
+
+#[derive(Default)]
+struct Contact {
+    /// What the peer has been told, or has been seen to have.
+    told: Summary,
+    greeted_at: Option<Instant>,
+    due_at: Option<Instant>,
+    /// Whether the peer would like to be told of this node's news.
+    is_follower: bool,
+    /// Whether a frame for it was lost, and it has not been greeted since.
+    is_owed: bool,
+}
+
+/// One group's gossip. It must be told only of people whom the group knows.
+pub struct Gossip {
+    contacts: BTreeMap<PersonId, Contact>,
+    /// The earliest that any contact is due.
+    next_at: Option<Instant>,
+    round_at: Instant,
+    interval: Duration,
+    /// When there was last anything new to tell.
+    pub news_at: Instant,
+    /// Whether some of that has been fetched, and is yet to be passed on.
+    pub has_rumour: bool,
+}
+
+impl Gossip {
+    pub fn new(now: Instant) -> Gossip {
+        Gossip {
+            contacts: BTreeMap::new(),
+            next_at: None,
+            round_at: now,
+            interval: Duration::ZERO,
+            news_at: now,
+            has_rumour: false,
+        }
+    }
+
+    /// When the next hello or round is due.
+    pub fn deadline(&self) -> Instant {
+        self.next_at.map_or(self.round_at, |at| at.min(self.round_at))
+    }
+
+    /// Has a round come after this `wait` at the latest, and the next ones at doubling intervals.
+    pub fn quicken(&mut self, now: Instant, wait: Duration) {
+        (self.round_at, self.interval) = (self.round_at.min(now + wait), self.interval.min(wait));
+    }
+
+    /// Has a round come by then.
+    pub fn have_round_by(&mut self, at: Instant) {
+        self.round_at = self.round_at.min(at);
+    }
+
+    /// A message has come. `lot` is random, from 0 to 1, so that members' rounds don't coincide.
+    pub fn on_message(&mut self, now: Instant, lot: impl FnOnce() -> f32) {
+        self.news_at = now;
+        if self.round_at > now + tuning::MESSAGE_ROUND {
+            self.round_at = now + tuning::MESSAGE_ROUND.mul_f32(0.5 + lot() / 2.0);
+        }
+    }
+
+    pub fn is_round_due(&self, now: Instant) -> bool {
+        self.round_at <= now
+    }
+
+    /// Sets the next round, within these bounds. `lot` is random, from 0 to 1.
+    pub fn end_round(&mut self, now: Instant, least: Duration, most: Duration, lot: f32) {
+        self.interval = (self.interval * 2).min(most).max(least);
+        self.round_at = now + self.interval.mul_f32(0.75 + lot / 2.0);
+    }
+
+    /// Those who have asked to be told of all news.
+    pub fn followers(&self) -> impl Iterator<Item = PersonId> {
+        self.contacts.iter().filter(|(_, contact)| contact.is_follower).map(|(&peer, _)| peer)
+    }
+
+    /// Those who have missed a frame.
+    pub fn owed(&self) -> impl Iterator<Item = PersonId> {
+        self.contacts.iter().filter(|(_, contact)| contact.is_owed).map(|(&peer, _)| peer)
+    }
+
+    /// What a peer knows of this node.
+    pub fn told(&self, peer: PersonId) -> Summary {
+        self.contacts.get(&peer).map(|contact| contact.told).unwrap_or_default()
+    }
+
+    /// When a peer was last greeted.
+    pub fn greeted_at(&self, peer: PersonId) -> Option<Instant> {
+        self.contacts.get(&peer)?.greeted_at
+    }
+
+    /// Has a peer told by then, unless it turns out to know.
+    pub fn tell(&mut self, peer: PersonId, at: Instant) {
+        let due_at = &mut self.contacts.entry(peer).or_default().due_at;
+        for deadline in [due_at, &mut self.next_at] {
+            *deadline = Some(deadline.map_or(at, |earlier| earlier.min(at)));
+        }
+    }
+
+    /// Has these peers told in a few waves, from `first_at` on. Those in the later waves often
+    /// speak first, and then nothing need be said.
+    pub fn tell_all(&mut self, peers: &[PersonId], first_at: Instant, step: Duration) {
+        let wave = peers.len().div_ceil(tuning::GOSSIP_WAVES).max(1);
+        for (at, &peer) in peers.iter().enumerate() {
+            self.tell(peer, first_at + step * (at / wave) as u32);
+        }
+    }
+
+    /// Takes out the peers whose turn has come.
+    pub fn due(&mut self, now: Instant) -> Vec<PersonId> {
+        if self.next_at.is_none_or(|at| now < at) {
+            return Vec::new();
+        }
+        let take = |(&peer, contact): (&PersonId, &mut Contact)| {
+            contact.due_at.take_if(|at| *at <= now).map(|_| peer)
+        };
+        let due = self.contacts.iter_mut().filter_map(take).collect();
+        self.next_at = self.contacts.values().filter_map(|contact| contact.due_at).min();
+        due
+    }
+
+    /// A hello with this summary is on its way to a peer.
+    pub fn on_told(&mut self, now: Instant, peer: PersonId, summary: Summary) {
+        let contact = self.contacts.entry(peer).or_default();
+        (contact.told, contact.greeted_at, contact.is_owed) = (summary, Some(now), false);
+    }
+
+    /// A peer has said hello. Whatever it has in common with this node need not be told.
+    pub fn on_heard(&mut self, peer: PersonId, theirs: Summary, mine: Summary) {
+        let contact = self.contacts.entry(peer).or_default();
+        contact.is_follower = theirs.is_following;
+        if theirs.keys == mine.keys {
+            contact.told.keys = mine.keys;
+        }
+        if theirs.messages == mine.messages {
+            contact.told.messages = mine.messages;
+        }
+        contact.is_owed &= contact.told != mine;
+    }
+
+    /// A peer may not know what it was told, or lack what was pushed: a frame was lost, or it has
+    /// restarted. Says whether it was not owed a hello already.
+    pub fn forget(&mut self, peer: PersonId) -> bool {
+        let contact = self.contacts.entry(peer).or_default();
+        contact.told = Summary { is_following: contact.told.is_following, ..Summary::default() };
+        !std::mem::replace(&mut contact.is_owed, true)
+    }
+
+    /// Those who have lost their seats are now for the outsiders' accounts to look after.
+    pub fn on_members(&mut self, is_member: impl Fn(PersonId) -> bool) {
+        for (_, contact) in self.contacts.iter_mut().filter(|(peer, _)| !is_member(**peer)) {
+            (contact.is_follower, contact.is_owed) = (false, false);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn people(count: u8) -> Vec<PersonId> {
+        (0..count).map(|number| PersonId([number; 32])).collect()
+    }
+
+    #[test]
+    fn any_number_of_partners_is_told_in_a_few_waves() {
+        for count in [1, 7, 250] {
+            let mut gossip = Gossip::new(Instant(0));
+            gossip.tell_all(&people(count), Instant(0), SECOND);
+            let wave = |wave| gossip.due(Instant(0) + SECOND * wave).len();
+            assert_eq!(
+                (0..tuning::GOSSIP_WAVES as u32).map(wave).sum::<usize>(),
+                usize::from(count)
+            );
+            assert_eq!(gossip.next_at, None);
+        }
+    }
+
+    #[test]
+    fn a_peer_knows_what_it_has_itself_and_is_owed_a_hello_once_a_frame_is_lost() {
+        let (mut gossip, peer) = (Gossip::new(Instant(0)), people(1)[0]);
+        let mine = Summary { keys: [1; 16], messages: (2, [2; 8]), is_following: false };
+        gossip.on_heard(peer, Summary { messages: (3, [3; 8]), ..mine }, mine);
+        assert!(gossip.told(peer) == Summary { keys: mine.keys, ..Summary::default() });
+        gossip.forget(peer);
+        assert!(gossip.told(peer) == Summary::default() && gossip.owed().eq([peer]));
+        gossip.on_told(Instant(0), peer, mine);
+        assert_eq!(gossip.owed().count(), 0);
+    }
+
+    #[test]
+    fn rounds_slow_down_until_something_changes() {
+        let mut gossip = Gossip::new(Instant(0));
+        let next = |gossip: &mut Gossip| {
+            let now = gossip.deadline();
+            gossip.end_round(now, SECOND, 8 * SECOND, 0.5);
+            (gossip.deadline() - now).as_secs()
+        };
+        assert_eq!([(); 5].map(|()| next(&mut gossip)), [1, 2, 4, 8, 8]);
+        gossip.quicken(Instant(0), SECOND);
+        assert_eq!(next(&mut gossip), 2);
+    }
+}

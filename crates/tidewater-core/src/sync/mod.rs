@@ -1,0 +1,126 @@
+//! Anti-entropy: two members compare their state, and each fetches what it lacks.
+//!
+//! This alone is enough for every promise. A [hello](crate::wire::Hello) carries digests of the
+//! ledger, the leaves and the messages, and names the sender's epoch. Everything is then pulled,
+//! from one peer at a time, so the receiver sets the pace and nothing is sent twice.
+//!
+//! | file | its one idea |
+//! |---|---|
+//! | [`partners`] | The few members with whom a node compares. |
+//! | [`outsiders`] | Those whom that leaves out, and who are still owed something. |
+//! | [`gossip`] | When to say hello. |
+//! | [`asker`] | Whom to ask next, for which [`Want`]. |
+//! | [`ledgers`] | Which ledgers have nothing more to give. |
+//! | [`pull`] | Which messages to ask for. |
+//!
+//! Each is a small machine that is told facts. None sends anything.
+
+pub mod asker;
+pub mod gossip;
+pub mod ledgers;
+pub mod outsiders;
+pub mod partners;
+pub mod pull;
+
+use asker::{Asker, Peers, Topical};
+use gossip::Gossip;
+use ledgers::{Ledgers, Sighting};
+use outsiders::Outsiders;
+use partners::Partners;
+use pull::Pull;
+
+use crate::{
+    epochs::{header::EpochTag, leaves::LeavesDigest},
+    ids::{GroupId, UpdateId},
+    records::Records,
+    time::Instant,
+    wire::Which,
+};
+
+/// What a peer seems to have, and this node lacks.
+pub enum Want {
+    /// A ledger that differs.
+    Ledger(Sighting),
+    /// The updates that an epoch names.
+    Updates(Vec<UpdateId>),
+    /// Leaves with this digest.
+    Leaves(LeavesDigest),
+    /// All that it takes to enter a better head.
+    Head(EpochTag),
+    /// The epoch of something that was pushed, and its key.
+    Epoch(Which),
+    /// Places with this digest, which can be told by the positions in this epoch's roster.
+    Places(EpochTag, [u8; 2]),
+    /// Messages.
+    Messages(Box<Pull>),
+    /// Word of someone whom the ledger does not name.
+    Names,
+}
+
+/// Wants of one topic stand in for each other.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Topic {
+    Ledger,
+    Updates,
+    Leaves,
+    Head,
+    Epoch(Which),
+    Places,
+    Messages,
+    Names,
+}
+
+impl Topical for Want {
+    type Topic = Topic;
+
+    fn topic(&self) -> Topic {
+        match *self {
+            Want::Ledger(_) => Topic::Ledger,
+            Want::Updates(_) => Topic::Updates,
+            Want::Leaves(_) => Topic::Leaves,
+            Want::Head(_) => Topic::Head,
+            Want::Epoch(which) => Topic::Epoch(which),
+            Want::Places(..) => Topic::Places,
+            Want::Messages(_) => Topic::Messages,
+            Want::Names => Topic::Names,
+        }
+    }
+}
+
+/// One group's anti-entropy.
+pub struct Sync {
+    pub partners: Partners,
+    pub outsiders: Outsiders,
+    pub gossip: Gossip,
+    pub asker: Asker<Want>,
+    pub ledgers: Ledgers,
+}
+
+impl Sync {
+    /// `seed` is random.
+    pub fn load(group: GroupId, records: &Records, now: Instant, seed: u32) -> Sync {
+        Sync {
+            partners: Partners::default(),
+            outsiders: Outsiders::load(group, records),
+            gossip: Gossip::new(now),
+            asker: Asker::new(seed),
+            ledgers: Ledgers::default(),
+        }
+    }
+
+    /// Whether a member has been asked for updates.
+    pub fn is_asking_for_updates(&self) -> bool {
+        self.asker.is_asking(Topic::Ledger) || self.asker.is_asking(Topic::Updates)
+    }
+
+    /// Whether someone who may still answer seems to have something on one of these topics.
+    pub fn is_fetching(&self, peers: &impl Peers, topics: &[Topic]) -> bool {
+        self.asker.leads().any(|it| topics.contains(&it.want.topic()) && !peers.is_down(it.peer))
+    }
+
+    /// How many messages are known to be still to fetch.
+    pub fn to_go(&self) -> u64 {
+        let to_go = |want: &Want| if let Want::Messages(pull) = want { pull.to_go() } else { 0 };
+        self.asker.leads().map(|lead| to_go(&lead.want)).max().unwrap_or(0)
+    }
+}

@@ -1,0 +1,61 @@
+//! Settling up with the people whom the ring of partners leaves out.
+//!
+//! The ring is of those who have a seat. But someone who is removed has to be told. And a message
+//! is owed to its epoch's roster, of which after a long partition most may have gone: its only
+//! holders and its last readers can all be out. So a node keeps an *account* open with such a
+//! person until the two have been seen to hold the same. That comes to an end, since nothing new
+//! is sealed for a former member.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{
+    ids::{GroupId, PersonId},
+    messages::tally::Tally,
+    records::{Key, Records, Table},
+};
+
+/// One group's accounts with its former members, or with everyone if this node is one.
+pub struct Outsiders {
+    group: GroupId,
+    /// What each last held in common with this node.
+    level: BTreeMap<PersonId, Tally>,
+    /// Those to compare ledgers with, whatever they hold.
+    untold: BTreeSet<PersonId>,
+}
+
+impl Outsiders {
+    pub fn load(group: GroupId, records: &Records) -> Outsiders {
+        let level: Vec<_> = records.scan(&Key::of(Table::Level, group), usize::MAX);
+        Outsiders { group, level: level.into_iter().collect(), untold: BTreeSet::new() }
+    }
+
+    /// Has these people greeted until they have spoken.
+    pub fn tell(&mut self, people: impl IntoIterator<Item = PersonId>) {
+        self.untold.extend(people);
+    }
+
+    /// An outsider has said hello, with its tally beside this node's. It `has_heard` if it no longer
+    /// believes that both have seats.
+    pub fn on_hello(
+        &mut self,
+        records: &mut Records,
+        peer: PersonId,
+        (theirs, mine): (Tally, Tally),
+        has_heard: bool,
+    ) {
+        let key = Key::of(Table::Level, self.group).and(peer.0);
+        self.untold.retain(|&person| person != peer || !has_heard);
+        if theirs != mine {
+            self.level.remove(&peer).inspect(|_| records.delete(&key));
+        } else if mine != self.level.get(&peer).copied().unwrap_or_default() {
+            self.level.insert(peer, theirs);
+            records.put(&key, &(peer, theirs));
+        }
+    }
+
+    /// Whether an outsider, for whom this node holds `mine`, is still to be greeted.
+    pub fn is_open(&self, person: PersonId, mine: Tally) -> bool {
+        self.untold.contains(&person)
+            || mine != self.level.get(&person).copied().unwrap_or_default()
+    }
+}

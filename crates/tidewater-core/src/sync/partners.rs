@@ -1,0 +1,197 @@
+//! Choosing the few members with whom a node compares its state.
+//!
+//! Members form a ring, and each takes the next two who answer. If the mesh is a set of camps in
+//! which everyone hears everyone, then each camp's walks together pass over every member outside
+//! it, so anyone who joins two camps is found by the one before it in each. A few long links, as
+//! in a small-world graph, then let gossip cross the group in about four steps.
+
+use crate::{ids::PersonId, net::Reach, tuning};
+
+/// One group's ring, as this node sees it.
+#[derive(Default)]
+pub struct Partners {
+    /// The other members, in the order in which they follow this node.
+    ring: Vec<PersonId>,
+    /// Those of them in this node's place, in an order of its own.
+    shortcuts: Vec<PersonId>,
+    pub walk: Walk,
+}
+
+impl Partners {
+    /// Lays out the ring anew. It passes through one place after another, so that gossip seldom
+    /// crosses the links between them.
+    pub fn on_members<P: Ord>(
+        &mut self,
+        me: PersonId,
+        members: &[PersonId],
+        place: impl Fn(PersonId) -> P,
+    ) {
+        self.ring = members.iter().copied().filter(|&person| person != me).collect();
+        self.ring.sort_by_cached_key(|&person| (place(person), person));
+        let before = self.ring.partition_point(|&person| (place(person), person) < (place(me), me));
+        self.ring.rotate_left(before);
+        self.shortcuts = self.ring.iter().copied().filter(|&it| place(it) == place(me)).collect();
+        self.shortcuts.sort_by_cached_key(|&person| me.affinity(person));
+        self.shortcuts.truncate(tuning::SILENT_PER_PARTNER);
+    }
+
+    /// The other members, from the next one on.
+    pub fn ring(&self) -> &[PersonId] {
+        &self.ring
+    }
+
+    /// Finds the successors anew, and returns the last walk.
+    pub fn rewalk(&mut self, reach: impl Fn(PersonId) -> Reach) -> Walk {
+        std::mem::replace(
+            &mut self.walk,
+            walk(self.ring.iter().copied(), tuning::SUCCESSORS, reach),
+        )
+    }
+
+    /// Those who come next, and are not known to be silent.
+    pub fn successors(&self) -> impl Iterator<Item = PersonId> {
+        self.walk.partners.iter().chain(&self.walk.untried).copied()
+    }
+
+    /// The long links.
+    pub fn shortcuts(&self, reach: impl Fn(PersonId) -> Reach) -> impl Iterator<Item = PersonId> {
+        let live = self.shortcuts.iter().copied().filter(move |&it| reach(it) < Reach::Suspect);
+        live.take(tuning::SHORTCUTS)
+    }
+
+    /// Whether to ask this member to pass on its news. Those who come before this node in the ring
+    /// would, but where members have been passed over, they may be cut off from all news too.
+    pub fn follows(&self, person: PersonId) -> bool {
+        !self.walk.silent.is_empty() && self.walk.partners.contains(&person)
+    }
+}
+
+/// What a walk along the ring has found.
+#[derive(Default)]
+pub struct Walk {
+    /// Those who answer.
+    pub partners: Vec<PersonId>,
+    /// Those who have to be tried before the walk can go on.
+    pub untried: Vec<PersonId>,
+    /// Those who were passed over.
+    pub silent: Vec<PersonId>,
+}
+
+/// Walks along `candidates` until `wanted` of them answer.
+///
+/// The more are silent, the more are tried at once. Where nearly all are, this node may be in a
+/// camp with one thin thread to the rest, so it does not stop at its own camp's members.
+fn walk(
+    candidates: impl Iterator<Item = PersonId>,
+    wanted: usize,
+    reach: impl Fn(PersonId) -> Reach,
+) -> Walk {
+    let mut walk = Walk::default();
+    for person in candidates {
+        let lacking = (wanted + walk.silent.len() / tuning::SILENT_PER_PARTNER)
+            .saturating_sub(walk.partners.len());
+        if lacking == 0 || walk.untried.len() >= lacking.max(walk.silent.len()) {
+            break;
+        }
+        match reach(person) {
+            Reach::Up => walk.partners.push(person),
+            Reach::Unknown => walk.untried.push(person),
+            Reach::Suspect | Reach::Down => walk.silent.push(person),
+        }
+    }
+    walk
+}
+
+/// Those along the ring who share more of this node's messages than anyone before them.
+///
+/// A member passes on only what it may read. So the ring alone would not join two old members
+/// between whom all have joined later, and these do.
+pub fn elders(
+    ring: impl Iterator<Item = PersonId>,
+    held: u64,
+    shared: impl Fn(PersonId) -> u64,
+) -> Vec<PersonId> {
+    let (mut elders, mut most) = (Vec::new(), 0);
+    for person in ring {
+        if most == held {
+            break;
+        }
+        let count = shared(person);
+        if count > most {
+            most = count;
+            elders.push(person);
+        }
+    }
+    elders
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn person(number: u8) -> PersonId {
+        PersonId([number; 32])
+    }
+
+    fn ring_after(me: u8, members: u8) -> impl Iterator<Item = PersonId> {
+        (me + 1..members).chain(0..me).map(person)
+    }
+
+    /// Whether the partners' links join all members, if those hear each other for whom `hears`.
+    fn is_connected(members: u8, hears: impl Fn(u8, u8) -> bool) -> bool {
+        let mut links = Vec::new();
+        for me in 0..members {
+            let reach =
+                |other: PersonId| if hears(me, other.0[0]) { Reach::Up } else { Reach::Down };
+            let walk = walk(ring_after(me, members), tuning::SUCCESSORS, reach);
+            links.extend(walk.partners.iter().flat_map(|it| [(me, it.0[0]), (it.0[0], me)]));
+        }
+        let (mut reached, mut next) = (BTreeSet::from([0]), vec![0]);
+        while let Some(from) = next.pop() {
+            next.extend(
+                links
+                    .iter()
+                    .filter(|link| link.0 == from && reached.insert(link.1))
+                    .map(|link| link.1),
+            );
+        }
+        reached.len() == usize::from(members)
+    }
+
+    #[test]
+    fn two_camps_are_joined_by_the_one_member_who_hears_both_wherever_it_is() {
+        for bridge in 0..200 {
+            assert!(is_connected(200, |a, b| a == bridge
+                || b == bridge
+                || (a % 7 == 0) == (b % 7 == 0)));
+        }
+    }
+
+    #[test]
+    fn a_few_members_find_the_one_thread_that_joins_them_to_the_rest() {
+        for (camp, far_end) in [(1, 150), (3, 77), (5, 199)] {
+            let is_thread = |a: u8, b: u8| (a.min(b), a.max(b)) == (0, far_end);
+            assert!(is_connected(200, |a, b| (a < camp) == (b < camp) || is_thread(a, b)));
+        }
+    }
+
+    #[test]
+    fn a_walk_tries_twice_as_many_after_each_silence() {
+        let reach = |other: PersonId| if other.0[0] <= 16 { Reach::Down } else { Reach::Unknown };
+        assert_eq!(walk(ring_after(0, 200), 2, reach).untried.len(), 16);
+        assert_eq!(walk(ring_after(100, 200), 2, reach).untried.len(), 2);
+    }
+
+    #[test]
+    fn an_old_member_is_found_behind_those_who_joined_later() {
+        let shared = |other: PersonId| {
+            [(3, 4), (9, 2), (40, 10), (50, 10)]
+                .iter()
+                .find(|it| it.0 == other.0[0])
+                .map_or(0, |it| it.1)
+        };
+        assert_eq!(elders(ring_after(0, 200), 10, shared), [person(3), person(40)]);
+    }
+}
