@@ -5,12 +5,7 @@
 
 use std::time::Duration;
 
-use super::{
-    bucket::Bucket,
-    lane::{Delay, Lane},
-    link::Mtu,
-    tuning,
-};
+use super::{bucket::Bucket, lane::Lane, link::Mtu, tuning};
 use crate::time::Instant;
 
 /// The lane that every peer begins in.
@@ -97,13 +92,13 @@ impl Governor {
 
     /// A peer's least round trip, if it still holds.
     pub fn floor(&self, distance: &Distance) -> Option<f32> {
-        let since = self.lanes[distance.lane].floors_since;
+        let since = self.lanes[distance.lane].delays.floors_since;
         distance.floor.filter(|&(_, at)| at >= since).map(|(floor, _)| floor)
     }
 
     /// The part of a timeout that is the peer's own. Its lane's margin comes on top.
     pub fn own_timeout(&self, distance: &Distance) -> Duration {
-        let floor = self.floor(distance).unwrap_or(self.lanes[distance.lane].floor() * 1.25);
+        let floor = self.floor(distance).unwrap_or(self.lanes[distance.lane].delays.floor() * 1.25);
         Duration::from_secs_f32(floor + distance.lag).max(tuning::LEAST_ROUND_TRIP)
     }
 
@@ -130,17 +125,21 @@ impl Governor {
     }
 
     /// Something of this size was answered.
-    pub fn on_acked(&mut self, now: Instant, lane: usize, bytes: usize) {
-        self.lanes[lane].on_acked(bytes);
+    pub fn on_acked(&mut self, now: Instant, lane: usize, sent_at: Instant, bytes: usize) {
+        self.lanes[lane].on_acked(sent_at, bytes);
         let is_congested = self.lanes[lane].is_congested(now);
         let share = if is_congested { tuning::CONGESTED_EARNINGS } else { tuning::PROMPT_EARNINGS };
         self.budget.earn(now, (bytes as f32 * share) as usize);
     }
 
     /// A peer has acknowledged a datagram, and not this many before it.
-    pub fn on_outcome(&mut self, lost: usize) {
+    pub fn on_outcome(&mut self, lane: usize, lost: usize) {
+        let lane = &mut self.lanes[lane];
         for is_lost in (0..=lost.min(4)).map(|count| count > 0) {
-            self.loss += (f32::from(is_lost) - self.loss) / 64.0;
+            lane.on_outcome(is_lost);
+            if lane.is_clear() {
+                self.loss += (f32::from(is_lost) - self.loss) / 64.0;
+            }
         }
     }
 
@@ -153,32 +152,43 @@ impl Governor {
         held: Duration,
     ) {
         let (taken, held) = (taken.as_secs_f32(), held.min(taken).as_secs_f32());
-        let (trip, known) = (taken - held, self.floor(distance));
         distance.smoothed = Some(distance.smoothed.map_or(taken, |old| old + (taken - old) / 4.0));
         let usual = self.usual.unwrap_or(taken);
         // One answer that met a stall must not stretch every wait.
         self.usual = Some(usual + (taken.min(3.0 * usual + 0.1) - usual) / 8.0);
 
+        // A peer who has no floor is taken to be as far as the others, unless it is nearer.
+        let (trip, known) = (taken - held, self.floor(distance));
         let lane = &mut self.lanes[distance.lane];
-        let Some(floor) = known else {
-            let floor = (trip - lane.queue()).max(trip.min(lane.floor()));
-            distance.floor = Some((floor, now));
-            return lane.on_floor(floor);
-        };
-        let delay = Delay { floor: floor.min(trip), queued: (trip - floor).max(0.0), held };
+        let floor = known.unwrap_or(lane.delays.floor().min(trip));
         let overdue = taken - floor - lane.margin().as_secs_f32();
         distance.lag = (distance.lag / 2.0).max(overdue.min(1.0) / 2.0);
-        if delay.is_prompt() {
-            // It creeps up, so that one freak does not stand for ever.
-            distance.floor = Some((delay.floor + delay.queued / 16.0, now));
-        }
-        lane.on_delay(now, delay);
+        let is_odd_if_prompt =
+            lane.is_rested() || lane.delays.standing() > 2.0 * lane.delays.noise();
+        let was_clear = lane.is_clear() && lane.delays.standing() < lane.delays.noise();
+        let (excess, noise) = (trip - floor, lane.delays.noise());
+        lane.on_delay(now, excess, held, self.loss);
 
-        let is_congested = self.lanes[distance.lane].is_congested(now);
-        if distance.lane == OPEN && delay.is_slow() && !is_congested {
+        let delays = &mut lane.delays;
+        let is_prompt = excess < noise;
+        let floor = match known {
+            // It creeps up, so that one freak does not stand for ever.
+            Some(_) if is_prompt => Some(trip.min(floor + excess / 32.0)),
+            None if is_prompt => Some(floor + excess / 2.0),
+            _ => distance.floor.is_none().then(|| trip - delays.standing()),
+        };
+        if let Some(floor) = floor {
+            delays.on_floor(floor);
+            distance.floor = Some((floor, now));
+        }
+
+        let is_alone = was_clear && delays.standing() < noise;
+        if distance.lane == OPEN && is_alone && excess > tuning::NARROW_EXCESS * noise {
             distance.lane = NARROW;
-            self.lanes[NARROW].on_delay(now, delay);
-        } else if distance.lane == NARROW && delay.is_prompt() && is_congested {
+            self.lanes[NARROW].on_overrun(now);
+            self.lanes[NARROW].delays.on_floor(trip - excess);
+            self.lanes[NARROW].on_delay(now, excess, held, self.loss);
+        } else if distance.lane == NARROW && is_prompt && is_odd_if_prompt {
             distance.lane = OPEN;
         }
     }

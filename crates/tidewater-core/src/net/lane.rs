@@ -1,61 +1,38 @@
 //! Congestion control for one bottleneck: a window and a pace, steered by the standing queue.
 //!
-//! Most peers get one datagram now and then, so nothing can be learned of each alone. A lane pools
-//! what the answers of many say, each measured against its own peer's least round trip.
+//! Each depth of queue has a window that fits it. The window falls quickly to that, and grows back
+//! slowly. All who share a channel see the same queue, so they take equal shares, and the more they
+//! are, the deeper it stands. A window of less than a datagram is kept by pacing.
 //!
-//! The window is a falling function of the standing queue. All who share a channel see the same
-//! queue, so they take equal shares, and none has anything to unlearn once it has drained. A window
-//! of less than a datagram is kept by pacing. Random loss alone changes nothing.
+//! A short buffer overflows before its queue is deep enough to tell. So loss counts too, but only
+//! if it is unusual and comes with delay, or is worse than on any link that is merely bad.
 
 use std::time::Duration;
 
-use super::tuning;
+use super::{delays::Delays, tuning};
 use crate::time::Instant;
 
-/// What one answer says, in seconds.
-#[derive(Clone, Copy)]
-pub struct Delay {
-    /// The peer's least round trip.
-    pub floor: f32,
-    /// How much longer the network took this time.
-    pub queued: f32,
-    /// How long the peer held its ack besides.
-    pub held: f32,
-}
-
-impl Delay {
-    /// Whether jitter could explain it.
-    pub fn is_prompt(self) -> bool {
-        self.queued < 0.010 + self.floor / 4.0
-    }
-
-    /// Whether only a queue could.
-    pub fn is_slow(self) -> bool {
-        self.queued > tuning::HALVING_QUEUE.as_secs_f32() + self.floor / 2.0
-    }
-}
+const REST: f32 = tuning::RESTING_WINDOW_BYTES;
 
 pub struct Lane {
+    pub delays: Delays,
+    window: f32,
     in_flight: usize,
     /// Bytes that have timed out since the last ack, and until when they keep their room. They may
     /// be in a queue, and if a timeout freed the window, a jam would feed itself.
     unheard: usize,
     unheard_until: Instant,
-    /// The window when no queue stands.
-    ceiling: f32,
-    paced_until: Instant,
-    /// The latest delays. Their least is the standing queue, of which `queue` is a running mean.
-    latest: [f32; tuning::STANDING_SAMPLES],
-    queue: f32,
+    /// What has been sent ahead of the pace, as of `aged_at`.
+    debt: f32,
     aged_at: Instant,
-    floor: f32,
-    /// How much later than their floors answers come just now, and how much that scatters.
-    lateness: f32,
-    scatter: f32,
-    /// Since when no answer has been prompt, and how many have come.
-    slow_spell: Option<(Instant, usize)>,
-    /// Floors that were last confirmed before this are void.
-    pub floors_since: Instant,
+    /// When the last answer came, and when the newest datagram was sent that has had one.
+    answered_at: Instant,
+    answered_up_to: Instant,
+    queued_since: Option<Instant>,
+    /// Added to every timeout while nothing at all is answered, in seconds.
+    backoff: f32,
+    /// The share of round trips that have failed lately.
+    loss: f32,
     /// Whether frames are waiting for room.
     pub is_backlogged: bool,
 }
@@ -63,19 +40,18 @@ pub struct Lane {
 impl Lane {
     pub fn new() -> Lane {
         Lane {
+            delays: Delays::new(),
+            window: REST,
             in_flight: 0,
             unheard: 0,
             unheard_until: Instant::default(),
-            ceiling: tuning::RESTING_WINDOW_BYTES,
-            paced_until: Instant::default(),
-            latest: [0.0; tuning::STANDING_SAMPLES],
-            queue: 0.0,
+            debt: 0.0,
             aged_at: Instant::default(),
-            floor: tuning::FIRST_ROUND_TRIP.as_secs_f32(),
-            lateness: 0.0,
-            scatter: 0.02,
-            slow_spell: None,
-            floors_since: Instant::default(),
+            answered_at: Instant::default(),
+            answered_up_to: Instant::default(),
+            queued_since: None,
+            backoff: 0.0,
+            loss: 0.0,
             is_backlogged: false,
         }
     }
@@ -85,77 +61,82 @@ impl Lane {
         self.in_flight
     }
 
-    /// The standing queue, in seconds.
-    pub fn queue(&self) -> f32 {
-        self.queue
-    }
-
-    /// The floor to assume for a peer who has none.
-    pub fn floor(&self) -> f32 {
-        self.floor
-    }
-
     pub fn is_congested(&self, now: Instant) -> bool {
-        Delay { floor: self.floor, queued: self.queue * self.fading(now), held: 0.0 }.is_slow()
+        self.window * self.growth(now) < tuning::CONGESTED_WINDOW_BYTES
     }
 
-    /// How long after its peer's floor an ack is overdue. It follows the latest answers, so the
-    /// tail of a burst is given the time that the head of it has shown to be needed.
+    /// Whether it has met no queue for some time.
+    pub fn is_rested(&self) -> bool {
+        self.window >= REST && self.is_clear()
+    }
+
+    /// A peer has been moved here, whose datagrams have already filled its queue.
+    pub fn on_overrun(&mut self, now: Instant) {
+        self.age(now);
+        self.window = self.window.min(tuning::CONGESTED_WINDOW_BYTES);
+    }
+
+    /// Whether there is no sign of a queue, now or lately.
+    pub fn is_clear(&self) -> bool {
+        self.delays.queue() < self.delays.noise() && !self.is_congested(self.aged_at)
+    }
+
+    /// How long after its peer's floor an ack is overdue. Under congestion, a false alarm costs more.
     pub fn margin(&self) -> Duration {
-        Duration::from_secs_f32(self.lateness.max(self.queue * 1.5) + 3.0 * self.scatter + 0.004)
+        let scatters = if self.is_congested(self.aged_at) { 6.0 } else { 3.0 };
+        Duration::from_secs_f32(self.delays.margin(scatters) + self.backoff)
     }
 
     pub fn bytes_per_s(&self) -> f32 {
-        self.window() / (self.floor + self.queue).max(0.002)
-    }
-
-    fn window(&self) -> f32 {
-        self.ceiling / (1.0 + (self.queue / tuning::HALVING_QUEUE.as_secs_f32()).powi(3))
+        (self.window / self.delays.round_trip()).max(tuning::LEAST_BYTES_PER_S)
     }
 
     /// When there will be room, unless that takes an ack. Bulk leaves some for live frames.
     pub fn room_at(&self, is_live: bool) -> Option<Instant> {
-        let window = self.window() * if is_live { 1.0 } else { 0.75 };
+        let window = self.window * if is_live { 1.0 } else { 0.75 };
         let fits = |bytes: usize| (bytes as f32) < window;
-        let waits_for = if fits(self.in_flight + self.unheard) {
-            Instant::default()
-        } else {
-            self.unheard_until
-        };
-        fits(self.in_flight).then_some(waits_for.max(self.paced_until))
+        let paced_at = self.aged_at + Duration::from_secs_f32(self.debt / self.bytes_per_s());
+        match fits(self.in_flight + self.unheard) {
+            true => Some(paced_at),
+            false => fits(self.in_flight).then_some(paced_at.max(self.unheard_until)),
+        }
     }
 
     pub fn has_room(&self, now: Instant, is_live: bool) -> bool {
         self.room_at(is_live).is_some_and(|at| at <= now + tuning::PACING_QUANTUM)
     }
 
-    /// Lets what is no longer measured fade.
+    /// Lets time pass, in which the window returns to its resting size.
     pub fn age(&mut self, now: Instant) {
-        let fading = self.fading(now);
-        self.aged_at = now;
-        self.queue *= fading;
-        self.lateness *= fading;
-        if self.in_flight == 0 && !self.is_backlogged {
-            self.ceiling += (tuning::RESTING_WINDOW_BYTES - self.ceiling) * (1.0 - fading);
+        let passed = (now - self.aged_at).as_secs_f32();
+        self.debt = (self.debt - passed * self.bytes_per_s()).max(0.0);
+        if self.window < REST {
+            self.window = (self.window * self.growth(now)).min(REST);
+        } else if self.in_flight == 0 && !self.is_backlogged {
+            self.window = (self.window / self.growth(now)).max(REST);
         }
+        self.backoff /= (passed / (2.0 * tuning::MOST_BACKOFF.as_secs_f32())).exp2();
+        self.delays.age(passed, self.is_backlogged);
+        self.aged_at = self.aged_at.max(now);
         if self.unheard > 0 && now + tuning::PACING_QUANTUM >= self.unheard_until {
-            if self.unheard as f32 >= self.window() / 2.0 {
-                self.ceiling = (self.ceiling / 2.0).max(tuning::RESTING_WINDOW_BYTES / 8.0);
+            // Silence alone never counts as congestion, or nobody could be found to be down.
+            if self.unheard as f32 >= self.window / 2.0 {
+                self.window =
+                    self.window.min((self.window / 2.0).max(tuning::CONGESTED_WINDOW_BYTES));
             }
             self.unheard = 0;
         }
     }
 
-    fn fading(&self, now: Instant) -> f32 {
-        let memory = tuning::QUEUE_MEMORY.as_secs_f32() + 2.0 * self.queue;
-        memory / (memory + (now - self.aged_at).as_secs_f32())
+    fn growth(&self, now: Instant) -> f32 {
+        let doubling = tuning::WINDOW_DOUBLING.as_secs_f32().max(4.0 * self.delays.round_trip());
+        ((now - self.aged_at).as_secs_f32() / doubling).exp2()
     }
 
     pub fn on_sent(&mut self, now: Instant, bytes: usize) {
+        self.age(now);
         self.in_flight += bytes;
-        let gap = (bytes as f32 / (1.5 * self.bytes_per_s())).min(60.0);
-        let paced_until = self.paced_until.max(now) + Duration::from_secs_f32(gap);
-        self.paced_until = paced_until.min(now + tuning::LONGEST_PACING_GAP);
+        self.debt += bytes as f32;
     }
 
     /// A datagram is no longer in flight, for whatever reason.
@@ -163,56 +144,68 @@ impl Lane {
         self.in_flight -= bytes;
     }
 
-    /// One has timed out that was expected to arrive.
+    /// A peer has missed an ack. Unless something that left as late has been answered, its datagram
+    /// may only be delayed, and so may the others.
+    pub fn on_strike(&mut self, sent_at: Instant) {
+        if self.answered_up_to + tuning::LEAST_MARGIN < sent_at {
+            let backoff = 2.0 * self.backoff + tuning::LEAST_MARGIN.as_secs_f32();
+            self.backoff = backoff.min(tuning::MOST_BACKOFF.as_secs_f32());
+        }
+    }
+
+    /// A datagram has timed out that was expected to arrive.
     pub fn on_unheard(&mut self, now: Instant, bytes: usize) {
         if self.unheard == 0 {
-            let round_trip = Duration::from_secs_f32(self.floor) + self.margin();
+            let round_trip = Duration::from_secs_f32(self.delays.floor()) + self.margin();
             self.unheard_until = now + (2 * round_trip).max(tuning::PING_WAIT);
         }
         self.unheard += bytes;
     }
 
-    pub fn on_acked(&mut self, bytes: usize) {
-        self.unheard = 0;
-        let is_clear = self.queue < 0.010 + self.floor / 4.0;
-        if is_clear && (self.is_backlogged || self.ceiling < tuning::RESTING_WINDOW_BYTES) {
-            self.ceiling = (self.ceiling + bytes as f32 / 2.0).min(tuning::MOST_WINDOW_BYTES);
-        } else if self.ceiling > tuning::RESTING_WINDOW_BYTES && !is_clear {
-            self.ceiling -= bytes as f32 / 2.0;
+    pub fn on_acked(&mut self, sent_at: Instant, bytes: usize) {
+        (self.unheard, self.backoff) = (0, 0.0);
+        self.answered_up_to = self.answered_up_to.max(sent_at);
+        if self.is_clear() && self.is_backlogged && self.window >= REST {
+            self.window = (self.window + bytes as f32 / 2.0).min(tuning::MOST_WINDOW_BYTES);
         }
     }
 
-    /// An answer from a peer who had no floor to measure it by.
-    pub fn on_floor(&mut self, floor: f32) {
-        self.floor += (floor - self.floor) / 4.0;
+    pub fn on_outcome(&mut self, is_lost: bool) {
+        self.loss += (f32::from(is_lost) - self.loss) / 32.0;
     }
 
-    pub fn on_delay(&mut self, now: Instant, delay: Delay) {
+    /// An answer has been timed: see [`Delays::on_answer`]. `calm_loss` is the usual share lost.
+    pub fn on_delay(&mut self, now: Instant, excess: f32, held: f32, calm_loss: f32) {
         self.age(now);
-        self.floor += (delay.floor - self.floor) / 8.0;
-        let surprise = delay.queued + delay.held - self.lateness;
-        self.lateness += surprise / 2.0;
-        self.scatter += (surprise.abs().min(4.0 * self.scatter + 0.02) - self.scatter) / 12.0;
+        self.delays.on_answer(now, excess, held);
+        // However many answers come, the window takes one step in a round trip.
+        let stride = self.delays.round_trip().max(tuning::STANDING_TIME.as_secs_f32());
+        let step = ((now - self.answered_at).as_secs_f32() / stride).min(1.0);
+        self.answered_at = now;
 
-        self.latest.rotate_right(1);
-        self.latest[0] = delay.queued;
-        let standing = self.latest.iter().copied().fold(f32::MAX, f32::min);
-        self.queue += (standing - self.queue) / 2.0;
-        self.tell_distance_from_queue(now, delay);
+        let depth = self.delays.queue() - self.delays.noise();
+        self.queued_since = (depth > 0.0).then(|| self.queued_since.unwrap_or(now));
+        let has_stood = |since| now - since > tuning::STANDING_TIME || self.is_congested(now);
+        if self.queued_since.is_some_and(has_stood) {
+            let fitting = REST / (1.0 + depth / tuning::QUARTERING_QUEUE.as_secs_f32()).powi(2);
+            self.window *= (fitting / self.window)
+                .powf(tuning::WINDOW_PULL)
+                .clamp(tuning::LEAST_SHARE, 1.0)
+                .powf(step);
+        }
+        if self.is_overflowing(calm_loss) {
+            let window = self.window.min(tuning::CONGESTED_WINDOW_BYTES);
+            self.window = window * tuning::LOSS_SHARE.powf(step);
+        }
+        self.window =
+            self.window.max(tuning::LEAST_BYTES_PER_S * self.delays.round_trip().min(1.0));
     }
 
-    /// A path that has grown longer looks like a queue, but does not drain when all hold back.
-    fn tell_distance_from_queue(&mut self, now: Instant, delay: Delay) {
-        let (since, count) = self.slow_spell.unwrap_or((now, 0));
-        self.slow_spell = (!delay.is_prompt()).then_some((since, count + 1));
-        let (idle, busy) = tuning::DISTANCE_PATIENCE;
-        let patience = if self.is_backlogged { busy } else { idle };
-        if self.slow_spell.is_some() && count >= tuning::STANDING_SAMPLES && now - since > patience
-        {
-            self.floor += self.queue;
-            self.lateness = (self.lateness - self.queue).max(0.0);
-            (self.queue, self.latest) = Default::default();
-            (self.floors_since, self.slow_spell) = (now, None);
-        }
+    fn is_overflowing(&self, calm_loss: f32) -> bool {
+        let (unusual, intolerable) = tuning::OVERFLOW_LOSS;
+        let is_short_queue = (self.delays.noise() / 2.0..2.5 * self.delays.floor())
+            .contains(&self.delays.standing());
+        is_short_queue && self.loss > unusual.max(calm_loss * 1.4 + 0.12)
+            || self.loss > intolerable && self.bytes_per_s() > tuning::LOSSY_BYTES_PER_S
     }
 }

@@ -18,11 +18,12 @@
 //! |---|---|
 //! | `link` | Sessions, acks and retries with one peer. |
 //! | `table`, `schedule` | All links, and whose turn it is. |
-//! | `governor`, `lane`, `bucket` | Congestion control and the retry budget. |
+//! | `governor`, `lane`, `delays`, `bucket` | Congestion control and the retry budget. |
 //! | `detector`, `search` | Who is down, and finding them again. |
 //! | `paths`, `relay` | Reaching a peer through other nodes, and doing the same for them. |
 
 mod bucket;
+mod delays;
 mod detector;
 mod governor;
 mod lane;
@@ -79,6 +80,12 @@ pub enum Class {
     Request,
     /// Answers that can wait.
     Backlog,
+}
+
+impl Class {
+    fn is_live(self) -> bool {
+        self <= Class::Live
+    }
 }
 
 /// How well a peer can be reached, best first.
@@ -455,9 +462,10 @@ impl<T: Clone> Net<T> {
 
     fn on_timeout(&mut self, now: Instant, person: PersonId) {
         let fallen_silent = self.table.change(person, |link, governor| {
-            let was_silent = link.detector.is_silent();
+            let was_silent = link.detector.is_silent() && !link.detector.is_down();
             link.on_timeout(now, governor);
-            (!was_silent && link.detector.is_silent()).then(|| link.path.first_hop())
+            let is_congested = governor.lanes[link.distance.lane].is_congested(now);
+            (was_silent && !is_congested).then(|| link.path.first_hop())
         });
         if let Some(first_hop) = fallen_silent.flatten() {
             first_hop.into_iter().for_each(|relay| self.relay.on_failed(relay));

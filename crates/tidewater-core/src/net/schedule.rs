@@ -11,38 +11,10 @@ use super::{
 };
 use crate::{ids::PersonId, time::Instant};
 
-/// Who goes first, after acks. Earlier ranks always do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Rank {
-    Keys,
-    Urgent,
-    Live,
-    Retry,
-    Request,
-    Backlog,
-}
-
-impl Rank {
-    pub fn of(class: Class, is_retry: bool) -> Rank {
-        match class {
-            Class::Keys => Rank::Keys,
-            Class::Urgent => Rank::Urgent,
-            Class::Live if is_retry => Rank::Retry,
-            Class::Live => Rank::Live,
-            Class::Request => Rank::Request,
-            Class::Backlog => Rank::Backlog,
-        }
-    }
-
-    pub fn is_live(self) -> bool {
-        self <= Rank::Retry
-    }
-}
-
-/// A place in a line. Within a rank the oldest goes first, so one answer ends before the next begins.
+/// A place in a line. Within a class the oldest goes first, so one answer ends before the next begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Turn {
-    pub rank: Rank,
+    pub class: Class,
     pub ticket: u64,
 }
 
@@ -76,7 +48,7 @@ impl Schedule {
     /// Who may send now, and at what cost.
     pub fn next(&self, now: Instant, governor: &Governor) -> Option<(PersonId, Cost)> {
         let may_go = |head: &Head| {
-            governor.lanes[head.lane].has_room(now, head.turn.rank.is_live())
+            governor.lanes[head.lane].has_room(now, head.turn.class.is_live())
                 && governor.affords_at(head.cost) <= now
         };
         let best = self.heads().filter(may_go).min_by_key(|head| head.turn)?;
@@ -86,7 +58,7 @@ impl Schedule {
     /// When someone may, unless that takes an ack.
     pub fn deadline(&self, governor: &Governor) -> Option<Instant> {
         let ready_at = |head: Head| {
-            let room_at = governor.lanes[head.lane].room_at(head.turn.rank.is_live())?;
+            let room_at = governor.lanes[head.lane].room_at(head.turn.class.is_live())?;
             Some(room_at.max(governor.affords_at(head.cost)))
         };
         self.heads().filter_map(ready_at).min()

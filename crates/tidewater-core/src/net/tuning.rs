@@ -29,6 +29,10 @@ pub const IP_HEADER_BYTES: usize = 28;
 pub const FIRST_ROUND_TRIP: Duration = ms(250);
 /// On a faster link than this, waiting is for processors and disks. No timeout is shorter.
 pub const LEAST_ROUND_TRIP: Duration = ms(25);
+/// The least that a timeout allows on top of that: a timer's slack at each end.
+pub const LEAST_MARGIN: Duration = ms(20);
+/// The most that total silence adds to timeouts, so that the first datagram after it is still repeated soon.
+pub const MOST_BACKOFF: Duration = s(1);
 /// How long the ack of a chunk waits for the next chunks: a few of them on a Wi-Fi mesh.
 pub const ACK_DELAY: Duration = ms(15);
 /// No more chunks than this wait for one ack.
@@ -42,18 +46,38 @@ pub const LONGEST_ROUND_TRIP: Duration = s(30);
 pub const RESTING_WINDOW_BYTES: f32 = 16_000.0;
 /// What it grows to while it is full and no queue stands: 20 Mbit/s at 100 ms.
 pub const MOST_WINDOW_BYTES: f32 = 256_000.0;
-/// The standing queue that halves the window. Twice this leaves a ninth of it.
-pub const HALVING_QUEUE: Duration = ms(120);
+/// Below this there is congestion: no luxuries are sent, and nobody is found to be down.
+pub const CONGESTED_WINDOW_BYTES: f32 = RESTING_WINDOW_BYTES / 4.0;
+/// The queue that a quarter of the resting window fits. Nine times this, and it is a hundredth.
+pub const QUARTERING_QUEUE: Duration = ms(20);
+/// How much of the way to the fitting window is gone in a round trip. More makes it oscillate.
+pub const WINDOW_PULL: f32 = 0.4;
+/// The least that is left of it after a round trip, since one sender alone can build a deep queue.
+pub const LEAST_SHARE: f32 = 0.35;
+/// How soon the window doubles again, unless round trips are long.
+pub const WINDOW_DOUBLING: Duration = ms(900);
+/// No shorter queue can be told from jitter, however short the way.
+pub const LEAST_QUEUE: Duration = ms(10);
 /// A queue is standing once this many answers in a row have met it. Jitter seldom does that.
 pub const STANDING_SAMPLES: usize = 3;
-/// How soon a queue that is no longer measured counts for half.
-pub const QUEUE_MEMORY: Duration = s(2);
+/// And once it has lasted this long, as the copies of one message do not.
+pub const STANDING_TIME: Duration = ms(100);
+/// Delay that has lasted this long is distance and no queue: if nothing waits here, and if it does.
+pub const DISTANCE_PATIENCE: (Duration, Duration) = (s(6), s(30));
+/// A queue builds up by degrees. Delay that is at once this many times the floor is another network.
+pub const LEAP: f32 = 16.0;
+/// A peer who alone meets this many times the noise is behind a queue of its own.
+pub const NARROW_EXCESS: f32 = 4.0;
+/// The share of round trips lost that shows a full buffer: with a short queue, and whatever the delay.
+pub const OVERFLOW_LOSS: (f32, f32) = (0.25, 0.5);
+/// What is left of the window after a round trip of that.
+pub const LOSS_SHARE: f32 = 0.7;
+/// Loss without delay slows a node to no less than this, since the link may only be very bad.
+pub const LOSSY_BYTES_PER_S: f32 = 2_000.0;
+/// However deep the queue, this much is sent, to measure it.
+pub const LEAST_BYTES_PER_S: f32 = 200.0;
 /// The pacer lets this much time's worth go at once, which spares most bursts a second timer.
 pub const PACING_QUANTUM: Duration = ms(8);
-/// However deep the queue, a datagram goes this often, to measure it.
-pub const LONGEST_PACING_GAP: Duration = s(4);
-/// Delay that has lasted this long is distance and no queue: if nothing waits here, and if it does.
-pub const DISTANCE_PATIENCE: (Duration, Duration) = (s(1), s(20));
 
 /// What retries, hedges, pings and handshakes may spend: a few bursts lost whole, or a hundred
 /// openings. The trickle is a fifth of what a node sends in calm chat.

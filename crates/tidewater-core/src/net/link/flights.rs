@@ -9,7 +9,9 @@ use crate::{
 };
 
 /// Those that were given up on, and whose late acks are still understood.
-const MOST_OVERDUE: usize = 12;
+const MOST_OVERDUE: usize = 32;
+/// The same for trials, which go on for as long as a peer is sought.
+const MOST_TRIALS: usize = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Purpose {
@@ -106,9 +108,10 @@ impl Flights {
     /// Keeps one in mind that takes no room and has no timeout.
     pub fn remember(&mut self, flight: Flight) {
         self.overdue.retain(|old| flight.sent_at - old.sent_at < tuning::LONGEST_ROUND_TRIP);
-        if self.overdue.len() == MOST_OVERDUE {
+        let most = if flight.purpose == Purpose::Trial { MOST_TRIALS } else { MOST_OVERDUE };
+        if self.overdue.len() >= most {
             // The oldest stay, since behind a deep queue theirs are the acks that come first.
-            self.overdue.remove(MOST_OVERDUE / 2);
+            self.overdue.remove(most / 2);
         }
         self.overdue.push_back(flight);
     }

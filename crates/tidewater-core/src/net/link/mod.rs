@@ -38,12 +38,12 @@ pub use sessions::Indexes;
 use sessions::Sessions;
 
 use super::{
-    Outgoing, Reach,
+    Class, Outgoing, Reach,
     bucket::Bucket,
     detector::Detector,
     governor::{Cost, Distance, Governor},
     paths::{Forward, Path, Way},
-    schedule::{Places, Rank, Turn},
+    schedule::{Places, Turn},
     tuning,
 };
 use crate::{
@@ -169,7 +169,8 @@ impl<T: Clone> Link<T> {
         let (strikes, is_silent) = (self.detector.strikes(), self.detector.is_silent());
         let is_suspect = strikes >= tuning::SUSPECT_STRIKES;
         let repeat_cost = if is_suspect { Cost::Surplus } else { Cost::Budget };
-        let chore = || self.outbox.first_turn().unwrap_or(Turn { rank: Rank::Retry, ticket: 0 });
+        let chore =
+            || self.outbox.first_turn().unwrap_or(Turn { class: Class::Request, ticket: 0 });
         if self.sessions.is_wanted && !is_silent && cost == repeat_cost {
             return (!self.flights.has_opening()).then(|| (chore(), Job::Open));
         }
@@ -188,7 +189,10 @@ impl<T: Clone> Link<T> {
         let is_unsettled = strikes > 0 && !self.detector.is_down() && self.flights.is_empty();
         let job = if is_unsettled && retry().is_none() { Job::Ping } else { Job::Echo };
         let is_due = cost == Cost::Surplus && (job == Job::Ping || !self.echo.is_empty());
-        is_due.then_some((Turn { rank: Rank::Retry, ticket: u64::MAX }, job))
+        is_due.then_some((
+            if job == Job::Ping { chore() } else { Turn { class: Class::Live, ticket: u64::MAX } },
+            job,
+        ))
     }
 
     /// Takes its turn.
@@ -288,7 +292,7 @@ impl<T: Clone> Link<T> {
     pub fn emit_ack(&mut self, now: Instant, governor: &mut Governor) -> Option<Parcel> {
         let way = self.owed_ack.as_ref()?.way.clone();
         let has_room = |(turn, _): (Turn, Job)| {
-            governor.lanes[self.distance.lane].has_room(now, turn.rank.is_live())
+            governor.lanes[self.distance.lane].has_room(now, turn.class.is_live())
         };
         let is_own_way = self.path.way().as_ref() == Some(&way);
         if is_own_way && self.job(Cost::Free).is_some_and(has_room) {
@@ -363,7 +367,7 @@ impl<T: Clone> Link<T> {
             flight.pieces.iter().for_each(|piece| self.outbox.on_acked(now, piece));
             governor.mtu.on_acked(now, flight.payload_bytes());
             if flight.purpose != Purpose::Trial {
-                governor.on_acked(now, flight.lane, flight.bytes);
+                governor.on_acked(now, flight.lane, flight.sent_at, flight.bytes);
             }
         }
         let Some(newest) = landed.iter().max_by_key(|flight| flight.number) else { return };
@@ -400,7 +404,7 @@ impl<T: Clone> Link<T> {
         // An outage says nothing of how lossy links are.
         if !self.detector.is_silent() && flight.purpose != Purpose::Trial {
             let strikes = usize::from(self.detector.strikes_before(flight.sent_at));
-            governor.on_outcome(overtaken.max(strikes));
+            governor.on_outcome(flight.lane, overtaken.max(strikes));
         }
         let is_on_path = is_same_way && flight.is_direct != self.path.is_relayed();
         if let Some(held) = held.filter(|_| is_on_path) {
@@ -438,7 +442,7 @@ impl<T: Clone> Link<T> {
     ) -> Option<Proven> {
         let (greeting, session, sends) = self.sessions.finish_dial(indexes, noise)?;
         if let Some(flight) = self.flights.take(governor, Flight::is_opening).last() {
-            governor.on_acked(now, flight.lane, flight.bytes);
+            governor.on_acked(now, flight.lane, flight.sent_at, flight.bytes);
             // The answer to one that was repeated may be to any copy.
             let held = (sends == 1).then_some(Duration::ZERO);
             self.on_answer(now, way, flight, held, 0, governor);
@@ -492,9 +496,13 @@ impl<T: Clone> Link<T> {
         let is_chunk = oldest.pieces.iter().any(|piece| piece.is_chunk);
         let held = if is_chunk { tuning::ACK_DELAY } else { Duration::ZERO };
         // The first loss is probably chance, so it does not slow the next try.
-        let halves = 1 + self.detector.strikes().clamp(1, 5);
-        let wait = governor.own_timeout(&self.distance) * halves.into() / 2;
-        let wait = if self.detector.is_silent() { wait.max(tuning::PING_WAIT) } else { wait };
+        let own = governor.own_timeout(&self.distance);
+        let backoff = match self.detector.strikes() {
+            0 | 1 => Duration::ZERO,
+            2 => tuning::PING_WAIT / 4,
+            _ => tuning::PING_WAIT,
+        };
+        let wait = own + backoff;
         Some((oldest.sent_at + wait).max(self.advanced_at) + held)
     }
 
@@ -502,12 +510,15 @@ impl<T: Clone> Link<T> {
     pub fn on_timeout(&mut self, now: Instant, governor: &mut Governor) {
         let Some(flight) = self.flights.time_out(governor) else { return };
         self.echo.clear();
+        let (strikes, tries) = (self.detector.strikes(), governor.tries());
         let lane = &mut governor.lanes[flight.lane];
-        if self.detector.reach() < Reach::Suspect {
+        self.detector.on_timeout(now, flight.sent_at, tries, lane.is_congested(now));
+        if strikes < tuning::SUSPECT_STRIKES {
             lane.on_unheard(now, flight.bytes);
+            if self.detector.strikes() > strikes {
+                lane.on_strike(flight.sent_at);
+            }
         }
-        let is_congested = lane.is_congested(now);
-        self.detector.on_timeout(now, flight.sent_at, governor.tries(), is_congested);
         if flight.purpose != Purpose::Echo {
             flight.pieces.into_iter().for_each(|piece| self.outbox.on_lost(piece));
         }

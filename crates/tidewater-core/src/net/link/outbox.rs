@@ -4,11 +4,7 @@ use std::ops::Range;
 
 use super::packet::Part;
 use crate::{
-    net::{
-        Class, Outgoing,
-        schedule::{Rank, Turn},
-        tuning,
-    },
+    net::{Class, Outgoing, schedule::Turn, tuning},
     time::Instant,
 };
 
@@ -103,7 +99,7 @@ impl<T: Clone> Outbox<T> {
     /// The turn of the most pressing frame, whatever has become of it.
     pub fn first_turn(&self) -> Option<Turn> {
         let frame = self.frames.first()?;
-        Some(Turn { rank: Rank::of(frame.outgoing.class, false), ticket: frame.ticket })
+        Some(Turn { class: frame.outgoing.class, ticket: frame.ticket })
     }
 
     /// The turn of the next first send or retry, and how often that has been lost.
@@ -112,7 +108,7 @@ impl<T: Clone> Outbox<T> {
             let piece = frame.next(is_retry)?;
             // Tickets count bytes, so a very long frame lets later ones pass.
             let ticket = frame.ticket + 2 * piece.range.start as u64;
-            Some((Turn { rank: Rank::of(frame.outgoing.class, is_retry), ticket }, piece.losses))
+            Some((Turn { class: frame.outgoing.class, ticket }, piece.losses))
         })
     }
 

@@ -53,10 +53,10 @@ fn a_frame_whose_ack_is_lost_is_delivered_once() {
 }
 
 #[test]
-fn the_first_retry_follows_within_two_round_trips() {
+fn the_first_retry_on_a_quick_link_follows_within_70_ms() {
     let mut mesh = familiar();
     send_unluckily(&mut mesh, outgoing(vec![1]));
-    mesh.run(ms(40 + 10));
+    mesh.run(ms(70 + 10));
     assert_eq!(mesh.frames(1), [[1]]);
 }
 

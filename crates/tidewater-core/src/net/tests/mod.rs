@@ -1,5 +1,6 @@
 //! Many nodes' network layers on a simulated mesh, in virtual time.
 
+mod chat;
 mod congestion;
 mod links;
 mod paths;
@@ -106,7 +107,11 @@ impl Mesh {
 
     /// The same, once every pair has talked.
     fn acquainted(count: usize) -> Mesh {
-        let mut mesh = Mesh::new(count);
+        Mesh::acquainted_at(count, ms(10))
+    }
+
+    fn acquainted_at(count: usize, delay: Duration) -> Mesh {
+        let mut mesh = Mesh { delay, ..Mesh::new(count) };
         for from in 0..count {
             (0..count)
                 .filter(|&to| to != from)
