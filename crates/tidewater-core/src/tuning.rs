@@ -194,12 +194,12 @@ pub const MOST_HELD_FRAMES: usize = 4096;
 pub const FAR: (f32, Duration) = (1.5, ms(2));
 /// For fewer who are far, a label would save less than its survey costs.
 pub const FEWEST_FAR: usize = 3;
-/// How often a busy group's round trips are looked at. Each survey in vain makes it four times that.
-pub const SURVEY_REST: Duration = ms(250);
-/// What each member adds to the span from which a survey's start is drawn.
-pub const SURVEY_WAIT_PER_MEMBER: Duration = ms(5);
-/// How often those who seem far are pinged. One slow answer may have met a queue.
-pub const SURVEY_PASSES: u32 = 3;
+/// How often a busy group's round trips are looked at: at first, and after many surveys.
+pub const SURVEY_RESTS: (Duration, Duration) = (ms(125), s(300));
+/// The further wait each time that a surveyor's rank doubles: time for the first to ping everyone.
+pub const SURVEY_TURN: Duration = s(2);
+/// A survey's passes. It goes on beyond the least while it finds more who are near.
+pub const SURVEY_PASSES: (u32, u32) = (4, 12);
 
 // Receipts.
 
@@ -246,16 +246,18 @@ pub const OUTSIDERS_GREETED: usize = 8;
 pub const IN_FLIGHT_TRIPS: (u32, u32) = (6, 12);
 /// The longest between rounds while this node is waiting for an answer,
 pub const RESTLESS_ROUND: Duration = s(1);
+/// while someone is owed a hello,
+pub const BUSY_ROUND: Duration = s(4);
 /// after a message, whose push as a rule reports its own failures,
-pub const MESSAGE_ROUND: Duration = s(6);
+pub const MESSAGE_ROUND: Duration = s(12);
 /// and at all. The network looks for someone a little longer than this.
 pub const IDLE_ROUND: Duration = s(20);
 /// For this long after a group's last news, those who lack it are looked for eagerly.
 pub const FRESH_NEWS: Duration = s(600);
 /// How often a node renews the list of those whom it knocks at, and leaves unwanted groups.
 pub const SWEEP_INTERVAL: Duration = s(2);
-/// How often one of its groups compares with someone though nothing has changed: 30 bytes a second.
-pub const CHECK_IN_INTERVAL: Duration = s(15);
+/// How often one of its groups compares with someone though nothing has changed: 12 bytes a second.
+pub const CHECK_IN_INTERVAL: Duration = s(40);
 /// One check-in in this many is with anyone at all, which costs a handshake.
 pub const CHECK_INS_PER_STRANGER: u32 = 8;
 /// How long a member of a watched group may be silent before it is pinged.
@@ -272,6 +274,8 @@ pub const NEARNESS: u32 = 8;
 pub const ASKS_OF_THE_SILENT: u32 = 2;
 /// How often a head's ledger is left to the request that is already under way.
 pub const HEAD_PATIENCE: u32 = 6;
+/// A peer who holds fewer messages has this long to fetch and speak again, before it is asked.
+pub const PRECEDENCE: Duration = s(3);
 /// The longest that a lead rests, as one does whose messages a ration turns away.
 pub const LONGEST_BACKOFF: Duration = s(8);
 /// The arrivals that can explain a difference between two tallies.

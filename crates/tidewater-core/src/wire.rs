@@ -83,6 +83,8 @@ pub enum Talk {
     Query(Run),
     /// "This holds for these messages of that run, and is on my disk."
     Receipt(ReceiptKind, Run, Ranges),
+    /// A ping, from a member who is finding out who is near, so that others need not.
+    Survey,
 }
 
 /// All that two members compare.
@@ -254,6 +256,7 @@ impl Frame {
             }
             Frame::Talk(group, Talk::Ask(id, _)) => ("ask", Some(group), id),
             Frame::Talk(group, Talk::Answer(id, _)) => ("answer", Some(group), id),
+            Frame::Talk(group, Talk::Survey) => ("survey", Some(group), 0),
             _ => return None,
         })
     }
@@ -266,7 +269,7 @@ impl fmt::Debug for Frame {
             Frame::Push(_, item) => write!(f, "push {item:?}"),
             Frame::Relay(_, item, _) => write!(f, "relay {item:?}"),
             Frame::Unknown(_) => f.write_str("unknown"),
-            Frame::Ping => f.write_str("ping"),
+            Frame::Ping | Frame::Talk(_, Talk::Survey) => f.write_str("ping"),
             Frame::Talk(_, Talk::Hello(Hello { tone, seat, head, ledger, tally, .. })) => {
                 let (seated, head) = (seat.is_some(), head.map(|it| (it.height, it.hash[0])));
                 write!(

@@ -58,6 +58,7 @@ impl Common {
     pub fn expire(&mut self, now: Instant) {
         self.mail.expire(now);
         self.push.expire(now);
+        self.sync.spent_leaves.clear();
         self.quota.updates.expire(now);
     }
 
@@ -150,6 +151,7 @@ impl Common {
     /// Takes in some labels of the people in a roster.
     pub fn on_places(&mut self, cx: &Context, roster: &Roster, map: &Map) {
         if self.push.places.merge(roster, map) {
+            self.push.survey.on_labels(cx.now);
             self.sync.gossip.has_rumour = true;
             self.on_members(cx);
         }

@@ -7,6 +7,7 @@ use super::{
     common::Common,
     offers::{self, Strangers},
     presence::Presence,
+    rounds,
 };
 use crate::{
     api::MAX_MEMBERS,
@@ -15,6 +16,7 @@ use crate::{
         self,
         header::EpochTag,
         leaf::SignedLeaf,
+        leaves::LeavesDigest,
         proof::{Missing, Proof},
     },
     ids::PersonId,
@@ -80,7 +82,10 @@ impl Fetch {
                 behind.extend(
                     (pull.take_owed_answer() && difference != Difference::None).then_some(peer),
                 );
-                if difference != Difference::Unexplained {
+                if difference == Difference::Fewer {
+                    common.sync.asker.defer(lead, cx.now + tuning::PRECEDENCE);
+                    continue;
+                } else if difference != Difference::Unexplained {
                     continue;
                 }
             }
@@ -124,7 +129,9 @@ impl Fetch {
                 Yield::Spent
             }
             (Want::Epoch(_), _) => Yield::Retry,
-            (Want::Leaves(_), Answer::Leaves(leaves)) => on_leaves(cx, common, peer, &leaves),
+            (&mut Want::Leaves(digest), Answer::Leaves(leaves)) => {
+                on_leaves(cx, common, peer, digest, &leaves)
+            }
             (&mut Want::Places(tag, _), Answer::Places(map)) => {
                 let roster =
                     common.keys.keyring.recent(tag).map(|known| known.epoch.roster.clone());
@@ -246,7 +253,7 @@ impl Fetch {
         }
         if gained > 0 {
             common.on_message(cx);
-            common.sync.gossip.has_rumour = true;
+            rounds::spread_backlog(cx, common);
         }
         // The same request will do better with full rosters, or with a leaf that the door admits.
         self.is_explicit = is_undecoded;
@@ -256,12 +263,12 @@ impl Fetch {
         pull.is_incomplete |= is_refused;
         let lot = cx.rng.random();
         if pull.on_messages(common.shared(cx, peer), gained, batch.finished, lot) {
-            Yield::More
-        } else if pull.begin_again() {
-            Yield::Retry
-        } else {
-            Yield::Spent
+            return Yield::More;
         }
+        if pull.has_gained && common.knows(peer) {
+            common.sync.gossip.tell(peer, cx.now);
+        }
+        if pull.begin_again() { Yield::Retry } else { Yield::Spent }
     }
 }
 
@@ -299,7 +306,9 @@ fn drop_needless(cx: &Context, common: &mut Common, heads: &[epochs::Want]) {
     sync.asker.retain(|lead| match &lead.want {
         Want::Ledger(theirs) => !sync.ledgers.is_exhausted(cx.me, &keys.book, *theirs),
         Want::Updates(updates) => !keys.book.holds_all(updates),
-        Want::Leaves(digest) => *digest != keys.leaves.digest(&keys.book),
+        Want::Leaves(digest) => {
+            *digest != keys.leaves.digest(&keys.book) && !sync.spent_leaves.contains(digest)
+        }
         Want::Head(tag) => {
             heads.iter().any(|it| it.epoch == *tag && it.holders.contains(&lead.peer))
         }
@@ -313,13 +322,23 @@ fn on_leaves(
     cx: &mut Context,
     common: &mut Common,
     peer: PersonId,
+    digest: LeavesDigest,
     leaves: &[SignedLeaf],
 ) -> Yield {
     let (source, keys) = (common.source(peer), &mut common.keys);
     let leaves = &leaves[..leaves.len().min(MAX_MEMBERS)];
+    let before = keys.leaves.digest(&keys.book);
     common.sync.gossip.has_rumour |= keys.take_leaves(&mut cx.local(), leaves, source) > 0;
     // What a ration has turned away is asked for again.
     let is_left =
         |leaf: &SignedLeaf| keys.book.seats().stands(leaf.person) && keys.leaves.is_news(leaf);
-    if leaves.iter().any(is_left) { Yield::Retry } else { Yield::Spent }
+    if leaves.iter().any(is_left) {
+        return Yield::Retry;
+    }
+    // An empty answer to a digest that differs may be a lie, or a print that was taken for another.
+    if !leaves.is_empty() {
+        common.sync.spent_leaves.truncate(tuning::REMEMBERED_LEDGERS);
+        common.sync.spent_leaves.extend([before, digest]);
+    }
+    Yield::Spent
 }

@@ -54,7 +54,7 @@ use crate::{
     ledger::seats::Seat,
     messages::sealed::Receipt,
     net::Reach,
-    push::{parking::Pushed, survey::Survey},
+    push::parking::Pushed,
     records::{Key, Table},
     sync::Topic,
     time::{Instant, earliest},
@@ -71,7 +71,6 @@ pub struct Group {
     hellos: Hellos,
     rounds: Rounds,
     fetch: Fetch,
-    survey: Survey,
     lookout: Lookout,
     seen: Seen,
     opened_at: Instant,
@@ -106,7 +105,6 @@ impl Group {
             hellos: Hellos::load(common.id, cx),
             rounds: Rounds::default(),
             fetch: Fetch::new(),
-            survey: Survey::default(),
             lookout: Lookout::default(),
             seen: Seen::new(&common.keys, cx.me),
             opened_at: cx.now,
@@ -187,14 +185,15 @@ impl Group {
         }
         self.settle_epoch(cx);
         self.settle_messages(cx);
-        let Group { common, post, reports, hellos, rounds, fetch, survey, .. } = self;
-        surveyor::poll(cx, common, survey);
+        let Group { common, post, reports, hellos, rounds, fetch, .. } = self;
+        surveyor::poll(cx, common);
         for peer in fetch.poll(cx, common) {
             hellos.greet(cx, common, peer, Tone::Answer);
         }
         rounds.poll(cx, common, hellos, hellos.needs_answers(cx, common, reports));
 
-        let own = [post.deadline(), reports.deadline(), hellos.deadline(), survey.deadline()];
+        let own =
+            [post.deadline(), reports.deadline(), hellos.deadline(), common.push.survey.deadline()];
         let deadline =
             earliest(own.into_iter().chain([common.deadline(cx), fetch.deadline(cx, common)]));
         deadline.unwrap_or_default().max(cx.now + tuning::LEAST_SETTLE_WAIT)
@@ -429,7 +428,10 @@ impl Group {
                 common.mail.roll_calls.hurry(cx.now, peer);
                 post::promise_receipt(cx, common.id, &common.mail, peer, run);
             }
-            Talk::Query(_) => {}
+            Talk::Survey if peer < cx.me && common.seats(peer) => {
+                common.push.survey.stand_down(cx.now)
+            }
+            Talk::Query(_) | Talk::Survey => {}
             Talk::Receipt(kind, run, counts) => {
                 let receipt =
                     Receipt { group: common.id, holder: peer, sender: cx.me, run, counts, kind };

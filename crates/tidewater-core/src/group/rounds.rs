@@ -12,7 +12,7 @@ use crate::{
     context::Context,
     ids::PersonId,
     net::Reach,
-    sync::{Topic, partners},
+    sync::{Sync, Topic, partners},
     time::Instant,
     tuning,
     wire::Tone,
@@ -49,7 +49,7 @@ impl Rounds {
             if is_news && common.seats(peer) {
                 common.sync.gossip.tell(peer, cx.now + wait);
             }
-            common.sync.gossip.have_round_by(cx.now + tuning::MESSAGE_ROUND);
+            common.sync.gossip.have_round_by(cx.now + tuning::BUSY_ROUND);
         }
     }
 
@@ -90,13 +90,13 @@ impl Rounds {
             common.sync.gossip.quicken(cx.now, flight);
         }
         // A rumour that is told halfway has every partner fetch twice.
-        let is_halfway =
-            common.sync.is_asking_for_updates() || common.sync.asker.is_asking(Topic::Head);
+        let is_halfway = common.sync.is_asking_for_updates()
+            || common.sync.asker.is_asking(Topic::Head)
+            || common.sync.asker.is_asking(Topic::Leaves);
         if !is_halfway && std::mem::take(&mut common.sync.gossip.has_rumour) {
             let shortcuts = common.sync.partners.shortcuts(|it| cx.transport.net.reach(it));
             let peers: Vec<_> = shortcuts.chain(listeners(common)).collect();
             common.sync.gossip.tell_all(&peers, cx.now, cx.transport.trips(1));
-            self.tell_elders(cx, common);
         }
         if is_round {
             self.round(cx, common, hellos, needs_answers);
@@ -120,7 +120,7 @@ impl Rounds {
         let net = &cx.transport.net;
         let is_doubtful = |person| {
             let heard_at = net.heard_at(person).unwrap_or_default();
-            self.troubled_at.is_some_and(|at| at - heard_at > tuning::MESSAGE_ROUND)
+            self.troubled_at.is_some_and(|at| at - heard_at > tuning::BUSY_ROUND)
         };
         let before = common.sync.partners.rewalk(|person| match net.reach(person) {
             Reach::Up if is_doubtful(person) => Reach::Unknown,
@@ -172,7 +172,7 @@ impl Rounds {
         let longest = if is_restless {
             tuning::RESTLESS_ROUND
         } else if has_accounts && is_fresh(cx, common) {
-            tuning::MESSAGE_ROUND
+            tuning::BUSY_ROUND
         } else {
             tuning::IDLE_ROUND
         };
@@ -192,6 +192,17 @@ impl Rounds {
             sync.gossip.tell_all(&elders, cx.now, Duration::ZERO);
         }
     }
+}
+
+/// Messages have been fetched, and are probably lacking all round.
+pub fn spread_backlog(cx: &Context, common: &mut Common) {
+    let Sync { partners, gossip, .. } = &mut common.sync;
+    let at = gossip.on_backlog(cx.now, cx.transport.flight_time());
+    let shortcuts = partners.shortcuts(|it| cx.transport.net.reach(it));
+    let peers: Vec<_> = shortcuts.chain(partners.successors().take(1)).collect();
+    gossip.tell_all(&peers, at, cx.transport.trips(2));
+    // The round is for followers and elders.
+    gossip.have_round_by(at + cx.transport.flight_time());
 }
 
 /// Asks someone for its state. That is mostly one with whom there is a session already.
@@ -219,10 +230,15 @@ fn is_fresh(cx: &Context, common: &Common) -> bool {
     cx.now - common.sync.gossip.news_at < tuning::FRESH_NEWS
 }
 
-/// Has someone looked for. In a large group that is eager only for those whom the ring passes over.
+/// Has someone looked for: eagerly if it has not been heard since the last news. In a large group
+/// that is left to those who come before it in the ring.
 fn seek(cx: &mut Context, common: &Common, person: PersonId) {
-    let is_mine = !common.is_large() || common.sync.partners.walk.silent.contains(&person);
-    cx.transport.seek(person, is_mine && is_fresh(cx, common) && is_stale(common, person));
+    let (net, Sync { partners, gossip, .. }) = (&cx.transport.net, &common.sync);
+    let is_behind =
+        net.heard_at(person).is_none_or(|at| at < gossip.news_at + cx.transport.flight_time());
+    let is_mine = !common.is_large() || partners.walk.silent.contains(&person);
+    let is_eager = is_mine && is_behind && is_fresh(cx, common);
+    cx.transport.seek(person, is_eager);
 }
 
 /// Opens sessions with this node's neighbours in the push, so that no message waits for one.

@@ -1,37 +1,48 @@
 //! Carrying out a [survey](crate::push::survey).
 
-use rand::RngExt;
+use rand::{RngExt, seq::SliceRandom};
 
 use super::common::Common;
 use crate::{
     context::Context,
+    net::{Class, Reach},
     positions::Positions,
-    push::survey::{Sample, Step, Survey},
-    tuning,
+    push::survey::{Sample, Step},
+    wire::Talk,
 };
 
 /// Begins a survey if the round trips call for one, and takes its next step.
-pub fn poll(cx: &mut Context, common: &mut Common, survey: &mut Survey) {
-    let Some(head) = common.keys.head.epoch().cloned() else { return };
-    if !survey.is_due(cx.now) {
-        return;
-    }
+pub fn poll(cx: &mut Context, common: &mut Common) {
+    let is_due = common.push.survey.is_due(cx.now);
+    let Some(head) = common.keys.head.epoch().filter(|_| is_due).cloned() else { return };
+    let net = &cx.transport.net;
     let sample = |&person| Sample {
         person,
         shares_label: common.is_at_home(cx, person),
-        trip: cx.transport.net.least_round_trip_to(person),
+        trip: net.least_round_trip_to(person),
     };
     let samples: Vec<_> = common.sync.partners.ring().iter().map(sample).collect();
-    // The more members may have noticed the same, the longer each waits for the first.
-    let wait = cx.up_to(tuning::SURVEY_WAIT_PER_MEMBER * samples.len() as u32);
-    match survey.poll(cx.now, &samples, wait, cx.transport.flight_time()) {
-        Some(Step::Ping(people)) => people.into_iter().for_each(|it| cx.transport.ping(it)),
-        Some(Step::Claim(near)) => {
-            let near = near.into_iter().chain([cx.me]);
-            let near: Vec<_> = near.filter_map(|person| head.roster.position(person)).collect();
-            let map = vec![(common.push.places.fresh(cx.rng.random()), Positions::new(&near))];
-            common.on_places(cx, &head.roster, &map);
-        }
-        None => {}
+    let goes_first =
+        |it: &&Sample| it.shares_label && it.person < cx.me && net.reach(it.person) != Reach::Down;
+    let rank = samples.iter().filter(goes_first).count();
+    let mut pinged =
+        match common.push.survey.poll(cx.now, &samples, rank, cx.transport.flight_time()) {
+            Some(Step::Begin(people)) => {
+                samples.iter().for_each(|sample| cx.transport.net.remeasure(sample.person));
+                people
+            }
+            Some(Step::Ping(people)) => people,
+            Some(Step::Claim(near)) => {
+                let near = near.into_iter().chain([cx.me]);
+                let near: Vec<_> = near.filter_map(|person| head.roster.position(person)).collect();
+                let map = vec![(common.push.places.fresh(cx.rng.random()), Positions::new(&near))];
+                return common.on_places(cx, &head.roster, &map);
+            }
+            None => return,
+        };
+    // Pings queue behind each other, and the same ones must not always be last.
+    pinged.shuffle(&mut cx.rng);
+    for person in pinged {
+        cx.transport.talk(person, Class::Keys, common.id, Talk::Survey);
     }
 }

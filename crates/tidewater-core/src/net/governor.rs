@@ -36,6 +36,8 @@ pub struct Distance {
     /// The least round trip, and when an answer last came near it.
     floor: Option<(f32, Instant)>,
     pub smoothed: Option<f32>,
+    /// The least that was actually measured, where the floor may be a guess.
+    pub least: Option<f32>,
     /// How much later than the rest of its lane it answers, as a slow processor does.
     lag: f32,
 }
@@ -153,6 +155,7 @@ impl Governor {
     ) {
         let (taken, held) = (taken.as_secs_f32(), held.min(taken).as_secs_f32());
         distance.smoothed = Some(distance.smoothed.map_or(taken, |old| old + (taken - old) / 4.0));
+        distance.least = Some(distance.least.map_or(taken - held, |least| least.min(taken - held)));
         let usual = self.usual.unwrap_or(taken);
         // One answer that met a stall must not stretch every wait.
         self.usual = Some(usual + (taken.min(3.0 * usual + 0.1) - usual) / 8.0);

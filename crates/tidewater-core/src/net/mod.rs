@@ -265,9 +265,14 @@ impl<T: Clone> Net<T> {
         self.table.get(person)?.distance.smoothed.map(Duration::from_secs_f32)
     }
 
-    /// The same without queues.
+    /// The least that has been measured.
     pub fn least_round_trip_to(&self, person: PersonId) -> Option<Duration> {
-        self.table.governor.floor(&self.table.get(person)?.distance).map(Duration::from_secs_f32)
+        self.table.get(person)?.distance.least.map(Duration::from_secs_f32)
+    }
+
+    /// Forgets that, so that it can be compared with others that are measured at the same time.
+    pub fn remeasure(&mut self, person: PersonId) {
+        self.table.change(person, |link, _| link.distance.least = None);
     }
 
     /// When the answer to a request is overdue. That moves on while a long answer is arriving.

@@ -15,6 +15,7 @@ pub mod survey;
 use std::{collections::VecDeque, sync::Arc};
 
 use places::Places;
+use survey::Survey;
 
 use crate::{
     MAX_DATAGRAM_BYTES,
@@ -71,6 +72,7 @@ struct Job {
 #[derive(Default)]
 pub struct Push {
     pub places: Places,
+    pub survey: Survey,
     jobs: VecDeque<Job>,
     next_job: u64,
     /// The latest items, and whom this node has seen to for each. However often it is asked, it

@@ -3,6 +3,10 @@
 //! A node that finds many of those who share its label to be far away waits its turn, pings them
 //! all, and gives those who are near a label of their own. So one member of each camp measures,
 //! and the rest only hear of it.
+//!
+//! A queue makes everyone seem far, and a survey then would lengthen it. So a few are first
+//! measured again side by side, which a queue that they share can't tell apart. And whatever comes
+//! of a survey, the next one waits longer.
 
 use std::time::Duration;
 
@@ -11,6 +15,8 @@ use crate::{ids::PersonId, time::Instant, tuning};
 /// What a survey asks for.
 #[derive(Debug, PartialEq)]
 pub enum Step {
+    /// Forget the round trips to all, and ping these.
+    Begin(Vec<PersonId>),
     /// Ping these.
     Ping(Vec<PersonId>),
     /// Give these, and this node, a new label.
@@ -21,52 +27,95 @@ pub enum Step {
 pub struct Sample {
     pub person: PersonId,
     pub shares_label: bool,
-    /// The round trip without queues.
+    /// The least round trip.
     pub trip: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Stage {
+    #[default]
+    Resting,
+    Waiting,
+    /// How many passes there have been, and how many were near before the last.
+    Measuring(u32, usize),
 }
 
 /// One group's survey.
 #[derive(Default)]
 pub struct Survey {
-    /// When to take the next step, and how many passes there have been.
-    due: Option<(Instant, u32)>,
-    /// How many in a row have found nothing, and when the next may begin.
-    failures: u32,
-    may_begin_at: Instant,
+    stage: Stage,
+    due_at: Instant,
+    /// How many surveys this node has made or heard the result of.
+    surveys: u32,
 }
 
 impl Survey {
     pub fn deadline(&self) -> Option<Instant> {
-        self.due.map(|(at, _)| at)
+        (!matches!(self.stage, Stage::Resting)).then_some(self.due_at)
     }
 
-    /// Whether there is any use in calling [`Survey::poll`].
+    /// Whether it is time for [`Survey::poll`].
     pub fn is_due(&self, now: Instant) -> bool {
-        self.deadline().unwrap_or(self.may_begin_at) <= now
+        self.due_at <= now
     }
 
-    /// Takes the next step. A survey begins after `wait`, and has a `pause` after each pass. It
-    /// stands down if another's label has settled the matter meanwhile.
+    /// Someone whose turn comes earlier is measuring.
+    pub fn stand_down(&mut self, now: Instant) {
+        (self.stage, self.due_at) = (Stage::Resting, self.due_at.max(now + tuning::SURVEY_TURN));
+    }
+
+    /// Labels have changed.
+    pub fn on_labels(&mut self, now: Instant) {
+        self.surveys += 1;
+        self.rest(now);
+    }
+
+    /// Takes the next step. `rank` is how many go before this node, and a pass takes `pause`.
     pub fn poll(
         &mut self,
         now: Instant,
         samples: &[Sample],
-        wait: Duration,
+        rank: usize,
         pause: Duration,
     ) -> Option<Step> {
-        let passes = self.due.take().map(|(_, passes)| passes);
         let Some(near) = near(samples) else {
-            self.failures += u32::from(passes > Some(0));
-            self.may_begin_at = now + tuning::SURVEY_REST * (1 << (2 * self.failures).min(10));
+            self.surveys += 2 * u32::from(matches!(self.stage, Stage::Measuring(..)));
+            self.rest(now);
             return None;
         };
-        if passes == Some(tuning::SURVEY_PASSES) {
-            self.failures = 0;
-            return Some(Step::Claim(near));
-        }
-        self.due = Some(passes.map_or((now + wait, 0), |passes| (now + pause, passes + 1)));
-        let others = samples.iter().map(|sample| sample.person).filter(|it| !near.contains(it));
-        passes.map(|_| Step::Ping(others.collect()))
+        let people = |is_chosen: &dyn Fn(&Sample) -> bool| {
+            samples.iter().filter(|it| is_chosen(it)).map(|it| it.person).collect::<Vec<_>>()
+        };
+        let (step, passes) = match self.stage {
+            Stage::Resting => {
+                let turns = (1.0 + rank as f32).log2();
+                (self.stage, self.due_at) =
+                    (Stage::Waiting, now + tuning::SURVEY_TURN.mul_f32(turns));
+                return None;
+            }
+            Stage::Waiting => {
+                let measured = people(&|sample| sample.trip.is_some());
+                let stride = measured.len().div_ceil(tuning::DIRECT_COPIES);
+                (Step::Begin(measured.into_iter().step_by(stride).collect()), 0)
+            }
+            Stage::Measuring(1, _) => (Step::Ping(people(&|sample| sample.trip.is_some())), 1),
+            Stage::Measuring(passes, before) => {
+                let (least, most) = tuning::SURVEY_PASSES;
+                if passes == most || passes >= least && near.len() <= before {
+                    self.rest(now);
+                    return Some(Step::Claim(near));
+                }
+                (Step::Ping(people(&|it| it.shares_label && !near.contains(&it.person))), passes)
+            }
+        };
+        (self.stage, self.due_at) = (Stage::Measuring(passes + 1, near.len()), now + pause);
+        Some(step)
+    }
+
+    fn rest(&mut self, now: Instant) {
+        let (least, most) = tuning::SURVEY_RESTS;
+        let rest = (least * (1 << self.surveys.min(16))).min(most);
+        (self.stage, self.due_at) = (Stage::Resting, now + rest);
     }
 }
 
@@ -99,32 +148,39 @@ mod tests {
         (0..).zip(trips_ms).map(sample).collect()
     }
 
-    fn steps(samples: impl Fn(usize) -> Vec<Sample>) -> Vec<Step> {
-        let (mut survey, mut steps) = (Survey::default(), Vec::new());
-        survey.poll(Instant(0), &samples(0), PAUSE, PAUSE);
+    /// The steps of one survey, in which the samples depend on how many have been taken.
+    fn steps(survey: &mut Survey, samples: impl Fn(usize) -> Vec<Sample>) -> Vec<Step> {
+        let mut steps = Vec::from_iter(survey.poll(survey.due_at, &samples(0), 0, PAUSE));
         while let Some(now) = survey.deadline() {
-            steps.extend(survey.poll(now, &samples(1 + steps.len()), PAUSE, PAUSE));
+            steps.extend(survey.poll(now, &samples(steps.len()), 0, PAUSE));
         }
         steps
     }
 
     #[test]
     fn jitter_is_no_reason_for_a_survey() {
-        assert_eq!(steps(|_| samples(40..60)), []);
+        assert_eq!(steps(&mut Survey::default(), |_| samples(40..60)), []);
     }
 
     #[test]
     fn the_near_camp_is_claimed_once_the_far_one_has_had_several_chances() {
         let camps = |_| samples((40..50).chain(80..100));
-        let (steps, near) =
-            (steps(camps), Vec::from_iter(camps(0)[..10].iter().map(|it| it.person)));
-        assert_eq!(steps.len(), tuning::SURVEY_PASSES as usize + 1);
+        let near = Vec::from_iter(camps(0)[..10].iter().map(|it| it.person));
+        let steps = steps(&mut Survey::default(), camps);
+        assert_eq!(steps.len(), tuning::SURVEY_PASSES.0 as usize + 1);
         assert_eq!(steps.last(), Some(&Step::Claim(near)));
     }
 
     #[test]
-    fn nothing_is_claimed_if_those_who_seemed_far_were_only_slow_once() {
-        let steps = steps(|step| samples((40..50).chain(if step < 2 { 80..100 } else { 40..60 })));
-        assert!(matches!(steps[..], [Step::Ping(_)]));
+    fn a_queue_that_made_some_seem_far_costs_a_few_pings_and_ever_more_seldom() {
+        let queued = |step| {
+            samples(if step == 0 { (40..50).chain(300..320) } else { (300..310).chain(300..320) })
+        };
+        let (mut survey, mut surveys) = (Survey::default(), 0);
+        while survey.due_at < Instant(0) + Duration::from_secs(60) {
+            assert!(matches!(steps(&mut survey, queued)[..], [Step::Begin(_)]));
+            surveys += 1;
+        }
+        assert!(surveys <= 5, "{surveys}");
     }
 }

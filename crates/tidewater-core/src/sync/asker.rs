@@ -154,6 +154,11 @@ impl<W: Topical> Asker<W> {
         Some(Lead { request: None, ..self.leads.remove(at) })
     }
 
+    /// Puts back a lead whose turn is to come later.
+    pub fn defer(&mut self, lead: Lead<W>, until: Instant) {
+        self.leads.push(Lead { state: State::DueAt(until), ..lead });
+    }
+
     /// Puts back a lead that has yielded something, and has more.
     pub fn resume(&mut self, now: Instant, lead: Lead<W>) {
         self.leads.retain(|other| other.is_asked() || !other.is_like(&lead));

@@ -42,8 +42,10 @@ pub struct Gossip {
     interval: Duration,
     /// When there was last anything new to tell.
     pub news_at: Instant,
-    /// Whether some of that has been fetched, and is yet to be passed on.
+    /// Whether some news of keys has been fetched, and is yet to be passed on.
     pub has_rumour: bool,
+    /// When messages that were fetched may next be spoken of, and the wait that led up to that.
+    backlog_at: (Instant, Duration),
 }
 
 impl Gossip {
@@ -55,6 +57,7 @@ impl Gossip {
             interval: Duration::ZERO,
             news_at: now,
             has_rumour: false,
+            backlog_at: (now, Duration::ZERO),
         }
     }
 
@@ -79,6 +82,22 @@ impl Gossip {
         if self.round_at > now + tuning::MESSAGE_ROUND {
             self.round_at = now + tuning::MESSAGE_ROUND.mul_f32(0.5 + lot() / 2.0);
         }
+    }
+
+    /// Messages have been fetched. Says when to speak of them: at once the first time, and then ever
+    /// less often, or a congested group would keep itself so with hellos about what it had lost.
+    pub fn on_backlog(&mut self, now: Instant, least_wait: Duration) -> Instant {
+        let (last_at, wait) = self.backlog_at;
+        if last_at <= now {
+            let is_calm = now - last_at > tuning::BUSY_ROUND.max(2 * wait);
+            let wait = if is_calm {
+                Duration::ZERO
+            } else {
+                (2 * wait).min(tuning::BUSY_ROUND).max(least_wait)
+            };
+            self.backlog_at = ((last_at + wait).max(now), wait);
+        }
+        self.backlog_at.0
     }
 
     pub fn is_round_due(&self, now: Instant) -> bool {

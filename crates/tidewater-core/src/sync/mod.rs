@@ -94,6 +94,8 @@ pub struct Sync {
     pub gossip: Gossip,
     pub asker: Asker<Want>,
     pub ledgers: Ledgers,
+    /// Digests of leaves that have lately been fetched or held, and so have nothing to give.
+    pub spent_leaves: Vec<LeavesDigest>,
 }
 
 impl Sync {
@@ -105,6 +107,7 @@ impl Sync {
             gossip: Gossip::new(now),
             asker: Asker::new(seed),
             ledgers: Ledgers::default(),
+            spent_leaves: Vec::new(),
         }
     }
 

@@ -119,6 +119,9 @@ pub enum Difference {
     None,
     /// The peer lacks some, and has none that this node lacks.
     Behind,
+    /// The peer lacks some, and may have others. That is said once: it is cheaper to let the peer
+    /// fetch first, after which it says hello again.
+    Fewer,
     /// The peer may have some that this node lacks.
     Unexplained,
 }
@@ -143,7 +146,8 @@ pub struct Pull {
     suspects: Vec<(EpochTag, Tally)>,
     /// How many messages are known to be still to fetch.
     to_go: u64,
-    has_gained: bool,
+    pub has_gained: bool,
+    has_yielded: bool,
     owes_answer: bool,
     /// Whether some message has been turned away, as by a ration, and may be taken later.
     pub is_incomplete: bool,
@@ -160,6 +164,7 @@ impl Pull {
             suspects,
             to_go: 0,
             has_gained: false,
+            has_yielded: false,
             owes_answer,
             is_incomplete: false,
         }
@@ -183,7 +188,7 @@ impl Pull {
     }
 
     /// What is left of the difference, given what has come since the peer spoke.
-    pub fn difference(&self, shared: Shared) -> Difference {
+    pub fn difference(&mut self, shared: Shared) -> Difference {
         let Stage::Heard(theirs, in_flight_since) = self.stage else {
             return Difference::Unexplained;
         };
@@ -193,6 +198,13 @@ impl Pull {
             Difference::None
         } else if theirs.count == 0 || is_explained(Instant::default()) {
             Difference::Behind
+        } else if theirs
+            .count
+            .saturating_add(shared.archive.arrivals(in_flight_since).count() as u64)
+            < mine.count
+            && !std::mem::replace(&mut self.has_yielded, true)
+        {
+            Difference::Fewer
         } else {
             Difference::Unexplained
         }

@@ -83,10 +83,20 @@ impl Witness {
                     asks += 1;
                     let wanted = vec![Wanted { epoch, held: Vec::new() }];
                     let proof = Request::Epoch(Which::Tag(epoch), asker.clone());
-                    let prefix = Request::Epoch(Which::Prefix(codec::prefix(&epoch.hash)), asker.clone());
-                    for (id, request) in (0..).zip([proof, prefix, Request::Messages(wanted, asker.clone())]) {
-                        let bytes = codec::encode(&Frame::Talk(group, Talk::Ask(id, request))).into();
-                        let frame = Outgoing { class: Class::Live, bytes, subject: None, is_vital: false, token: None };
+                    let prefix =
+                        Request::Epoch(Which::Prefix(codec::prefix(&epoch.hash)), asker.clone());
+                    for (id, request) in
+                        (0..).zip([proof, prefix, Request::Messages(wanted, asker.clone())])
+                    {
+                        let bytes =
+                            codec::encode(&Frame::Talk(group, Talk::Ask(id, request))).into();
+                        let frame = Outgoing {
+                            class: Class::Live,
+                            bytes,
+                            subject: None,
+                            is_vital: false,
+                            token: None,
+                        };
                         net.send(self.now.instant, self.node.id(), frame);
                     }
                 }
@@ -96,7 +106,9 @@ impl Witness {
                     .iter()
                     .filter(|frame| matches!(frame, Frame::Talk(_, Talk::Answer(_, Answer::Busy))))
                     .count();
-                frames.iter().any(|frame| matches!(frame, Frame::Talk(_, Talk::Answer(_, Answer::Messages(_)))))
+                frames.iter().any(|frame| {
+                    matches!(frame, Frame::Talk(_, Talk::Answer(_, Answer::Messages(_))))
+                })
             });
             ensure!(
                 is_answered,
