@@ -82,6 +82,26 @@ fn no_node_outlives_a_drill_that_is_interrupted_or_killed() {
 }
 
 #[test]
+fn a_run_whose_relay_is_held_up_is_unusable() {
+    let out = TempDir::new().unwrap();
+    let scenario = out.path().join("chat.toml");
+    let chat = "groups = [{ name = 'ops', size = 3 }]\nload = { messages_per_node_per_min = 120 }";
+    fs::write(&scenario, format!("nodes = 3\nduration_s = 4\nlink = {{ delay_ms = 50 }}\n{chat}"))
+        .unwrap();
+    let mut drill = drill(&scenario, out.path()).stderr(Stdio::piped()).spawn().unwrap();
+    while drill.try_wait().unwrap().is_none() {
+        for signal in [Signal::STOP, Signal::CONT] {
+            kill_process(Pid::from_child(&drill), signal).unwrap();
+            thread::sleep(Duration::from_millis(500));
+        }
+    }
+    let run = drill.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&run.stderr);
+    assert!(run.status.code() == Some(2) && said.contains("relay did not keep up"), "{said}");
+    assert!(!out.path().join("report.json").exists());
+}
+
+#[test]
 fn an_unusable_file_ends_with_status_2_and_the_key_named() {
     let out = TempDir::new().unwrap();
     let scenario = out.path().join("typo.toml");

@@ -7,13 +7,15 @@ use crate::{
     time::{self, Micros},
 };
 
-// Microseconds of one server core, measured among 1,000 processes and so with cold caches.
-pub(super) const WAKE_US: u64 = 30;
+// Microseconds of one server core, among hundreds of processes and so with cold caches.
+// journal/drill.md holds their sums against real runs.
+/// Waking from idleness, which a busy node is spared.
+pub(super) const WAKE_US: u64 = 120;
 /// Reading a datagram from the socket, and opening it.
 pub(super) const RECEIVE_US: u64 = 19;
 pub(super) const SEND_US: u64 = 14;
 /// Handing one event to a client, or taking one call from it.
-pub(super) const CLIENT_US: u64 = 58;
+pub(super) const CLIENT_US: u64 = 200;
 pub(super) const SYNC_US: u64 = 192;
 const SIGN_US: u64 = 30;
 const VERIFY_US: u64 = 68;
