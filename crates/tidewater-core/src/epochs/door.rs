@@ -17,7 +17,7 @@ use super::{
     key::ReadKey,
     leaf::{Kem, Leaf, LeafSecret, is_later},
 };
-use crate::{codec, forensics, ids::EpochHash};
+use crate::{codec, forensics, ids::EpochHash, work};
 
 /// Whether an epoch's key may be sealed to a leaf: only if the epoch lists its owner, and it is
 /// not from before the refresh that the epoch lists.
@@ -45,6 +45,7 @@ impl SealedKey {
         mut rng: impl CryptoRng,
     ) -> Option<SealedKey> {
         admits(epoch, leaf).then_some(())?;
+        work::count(|work| work.key_agreements += 2);
         let (encapsulated, ciphertext) =
             hpke::single_shot_seal_with_rng::<ChaCha20Poly1305, HkdfSha256, Kem>(
                 &OpModeS::Base,
@@ -62,6 +63,7 @@ impl SealedKey {
 
     /// What was sealed, if it was for this epoch and leaf. The header has yet to confirm it.
     pub fn open(&self, epoch: EpochHash, leaf: &Leaf, secret: &LeafSecret) -> Option<ReadKey> {
+        work::count(|work| work.key_agreements += 2);
         let plaintext = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, Kem>(
             &OpModeR::Base,
             &Kem::derive_keypair(&*secret.0).0,
