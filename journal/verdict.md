@@ -123,6 +123,10 @@ beside it, which also covers a group that is in pieces, and so never calm.
 
 Updates that a node starts by itself do not restart the ten seconds, or a node could buy time with them. Of the same 3,000 seeds, one failed by the calm rule alone:
 in 41001803 one member entered a new epoch 9.8 s after the last disturbance, and another had not at 10. That says little, since small seeds are short and seldom calm before their end.
+One simulated run of `harsh.toml`, with MLS, broke the calm rule and nothing else.
+
+"Whom no other lists" was first read as no other node. Seed 43000505 showed that wrong: a removed node, cut off, invited someone and listed them, and no protocol
+could have brought that person into the group's epoch. It now means no other member.
 
 ## The air by kind
 

@@ -102,7 +102,7 @@ impl<'a> Calm<'a> {
         all.filter(|at| during.contains(at)).collect()
     }
 
-    /// Those whom set-up and the updates reported applied imply, less any whom no other lists.
+    /// Those whom set-up and the updates reported applied imply, less any whom no other of them lists.
     fn running_members(&self, at: Micros) -> Vec<Node> {
         let case = self.case;
         // For each person, the newest seat and whether it has ended.
@@ -118,7 +118,9 @@ impl<'a> Calm<'a> {
         let camps = case.camps(at).camps;
         let is_listed = |&node: &Node| {
             let mut listing = camps.iter().filter(|camp| camp.roster.lists(node));
-            listing.any(|camp| camp.nodes.iter().any(|&other| other != node))
+            listing.any(|camp| {
+                camp.nodes.iter().any(|other| *other != node && newest.contains_key(other))
+            })
         };
         newest.keys().copied().filter(is_listed).collect()
     }

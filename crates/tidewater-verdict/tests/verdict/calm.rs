@@ -137,25 +137,41 @@ fn a_member_counts_whatever_it_believes_for_as_long_as_another_lists_it() {
 fn only_a_schism_that_both_sides_report_excuses_a_calm_group() {
     for (reporters, broken) in [(&MEMBERS[..], &[][..]), (&[0, 1], LATE)] {
         let mut story = Story::new();
-        // Nodes 4 and 5 learn each other's addresses.
-        story.join(0, (4, 0), &[1, 2, 3, 4]);
-        story.join(0, (5, 0), &[1, 2, 3, 4, 5]);
-        story.wait(10_000);
-        story.remove(0, 4, &[1, 2, 3]);
-        story.remove(0, 5, &[1, 2, 3]);
-        story.wait(1);
-        story.split(&[0, 1, 4], &[2, 3, 5]);
-        for (starter, person, follower) in [(0, 2, 1), (0, 3, 1), (2, 0, 3), (2, 1, 3)] {
-            story.remove(starter, person, &[follower]);
+        story.split(&[0, 1], &[2, 3]);
+        // No removal is reported applied until the end, so all four are members still.
+        let mut removals = Vec::new();
+        for (side, others) in [([0, 1], [2, 3]), ([2, 3], [0, 1])] {
+            for other in others {
+                removals.push(story.start(side[0], Command::Remove(other)));
+                story.seat(&side, (other, 0), SeatState::Removed, side[0]);
+            }
+            let epoch = story.draft(side[0], &side);
+            story.enter(&side, epoch);
         }
-        // By the applied updates, nobody is left but those who join now.
-        story.join(0, (4, 1), &[1, 4]);
-        story.join(2, (5, 1), &[3, 5]);
         story.fault(Fault::Heal);
         let schism = Happening::Standing(Standing::Schism);
         reporters.iter().for_each(|&node| story.tell(node, schism.clone()));
         story.wait(11_000);
         MEMBERS.iter().for_each(|&node| story.tell(node, schism.clone()));
+        removals.into_iter().for_each(|removal| story.say(removal, UpdateState::Applied));
         story.breaks(broken);
     }
+}
+
+#[test]
+fn a_joiner_whom_only_a_removed_node_lists_is_no_member() {
+    let mut story = Story::new();
+    story.join(0, (4, 0), &[1, 2, 3, 4]);
+    story.wait(10_000);
+    story.remove(0, 4, &[1, 2, 3, 4]);
+    story.tell(4, Happening::Standing(Standing::Out));
+    story.split(&[0, 1, 2, 4], &[3]);
+    story.remove(0, 3, &[1, 2]);
+    let join = story.join(3, (4, 1), &[]);
+    story.wait(30_000);
+    story.fault(Fault::Heal);
+    story.seat(&[3], (4, 1), SeatState::Overturned, 3);
+    story.say(join, UpdateState::Refused(Refusal::StarterLostSeat));
+    story.tell(3, Happening::Standing(Standing::Out));
+    story.holds();
 }
