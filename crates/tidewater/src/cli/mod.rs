@@ -9,6 +9,7 @@ mod lookup;
 mod output;
 mod provision;
 mod remote;
+mod sheet;
 
 use std::{io, process::ExitCode};
 

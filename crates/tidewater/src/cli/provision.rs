@@ -5,33 +5,33 @@
 //! invitations go out when that founder's node starts, and each member has accepted them already.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
-    fs::File,
-    io::Read,
+    collections::{BTreeMap, BTreeSet, HashMap},
+    fs,
     net::SocketAddr,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
 use tidewater_core::{
     Config, GroupId, PersonId,
     api::{MAX_MEMBERS, MAX_NAME_BYTES},
 };
 
-use super::output::{Output, lines};
+use super::{
+    output::{Output, lines},
+    sheet,
+};
 use crate::{
     driver::{Clock, Recipe},
     folder::{Folder, create_private_dir, write_private},
     identity::Secret,
 };
 
-/// One line of the file.
-#[derive(Deserialize)]
+/// One person of the file.
 struct Row {
     name: String,
     address: SocketAddr,
-    groups: String,
 }
 
 /// The whole file, checked.
@@ -64,7 +64,7 @@ struct MadeGroup {
 }
 
 pub fn run(csv: &Path, into: &Path, out: Output) -> Result<()> {
-    let read = || Plan::read(File::open(csv)?);
+    let read = || Plan::read(&fs::read(csv)?);
     let plan = read().with_context(|| format!("nothing was made from {}", csv.display()))?;
     let is_new = into.read_dir().map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_new, "{} is not empty; name a new folder with --out", into.display());
@@ -89,40 +89,58 @@ pub fn run(csv: &Path, into: &Path, out: Output) -> Result<()> {
 }
 
 impl Plan {
-    /// Finds every mistake that would stop the work halfway.
-    fn read(file: impl Read) -> Result<Plan> {
-        let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(file);
+    /// Finds every mistake that would stop the work halfway, and lists them all.
+    fn read(file: &[u8]) -> Result<Plan> {
+        let rows = sheet::read(file);
+        let Some((headings, rows)) = rows.split_first().filter(|(_, rest)| !rest.is_empty()) else {
+            bail!("it lists nobody; write the headings, and then a row for each person");
+        };
+        let [name, address, groups] = find_columns(headings)?;
         let mut plan = Plan { people: Vec::new(), groups: BTreeMap::new() };
-        let mut addresses = HashSet::new();
-        for (place, row) in reader.deserialize::<Row>().enumerate() {
-            let row = row.context("the columns must be name, address (IP:PORT) and groups")?;
-            let (line, address) = (place + 2, row.address);
-            ensure!(
-                !address.ip().is_unspecified() && address.port() != 0,
-                "line {line}: nobody can send to {address}; give the device's own address"
-            );
-            ensure!(addresses.insert(address), "line {line}: someone else has {address} already");
-            check_name(&row.name, line)?;
-            for group in row.groups.split(';').map(str::trim).filter(|name| !name.is_empty()) {
-                check_name(group, line)?;
-                let members = plan.groups.entry(group.to_owned()).or_default();
-                members.insert(place);
-                ensure!(
-                    members.len() <= MAX_MEMBERS,
-                    "line {line}: {group} has more than {MAX_MEMBERS} members; split it in two"
-                );
+        let (mut mistakes, mut taken) = (Vec::new(), HashMap::new());
+        for (place, sheet::Row { number, cells }) in rows.iter().enumerate() {
+            let mut note = |mistake: String| mistakes.push(format!("  row {number}: {mistake}"));
+            let cell = |column: usize| cells.get(column).map_or("", String::as_str);
+            let name = cell(name).to_owned();
+            check_name(&name).unwrap_or_else(&mut note);
+            match read_address(cell(address)) {
+                Ok(address) => match *taken.entry(address).or_insert(number) {
+                    first if first == number => plan.people.push(Row { name, address }),
+                    first => note(format!("row {first} has {address} already")),
+                },
+                Err(mistake) => note(mistake),
             }
-            plan.people.push(row);
+            // In a file that was written by hand, a list of groups may spill over its last column.
+            let spilled = cells.get(headings.cells.len()..).unwrap_or_default();
+            if groups + 1 < headings.cells.len() && !spilled.concat().is_empty() {
+                note("it has more cells than there are headings".to_owned());
+            }
+            let lists = spilled.iter().map(String::as_str).chain([cell(groups)]);
+            let listed = lists.flat_map(|list| list.split([';', ',', '\n'])).map(str::trim);
+            for group in listed.filter(|group| !group.is_empty()) {
+                check_name(group).and_then(|()| plan.seat(place, group)).unwrap_or_else(&mut note);
+            }
         }
-        ensure!(!plan.people.is_empty(), "it lists nobody; add a line for each person");
+        ensure!(mistakes.is_empty(), "put these right, and try again:\n{}", mistakes.join("\n"));
         Ok(plan)
+    }
+
+    /// "Boats" and "boats" are one group, which is spelled as it first was.
+    fn seat(&mut self, place: usize, group: &str) -> Result<(), String> {
+        let known = self.groups.keys().find(|it| it.to_lowercase() == group.to_lowercase());
+        let members =
+            self.groups.entry(known.map_or(group, String::as_str).to_owned()).or_default();
+        if members.insert(place) && members.len() == MAX_MEMBERS + 1 {
+            return Err(format!("{group} has more than {MAX_MEMBERS} members; split it in two"));
+        }
+        Ok(())
     }
 
     fn carry_out(&self, into: &Path) -> Result<Made> {
         let clock = Clock::start();
         let mut made = Made { people: Vec::new(), groups: Vec::new() };
         let mut recipes = Vec::new();
-        for (place, Row { name, address, .. }) in self.people.iter().enumerate() {
+        for (place, Row { name, address }) in self.people.iter().enumerate() {
             let recipe = new_folder(&into.join(folder_name(place, name)), *address)?;
             let mut opened = recipe.open(clock.now())?;
             opened.node.set_name(clock.now(), name)?;
@@ -160,12 +178,32 @@ impl Plan {
     }
 }
 
-fn check_name(name: &str, line: usize) -> Result<()> {
-    ensure!(
-        (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control),
-        "line {line}: a name needs 1 to {MAX_NAME_BYTES} bytes, on one line"
-    );
-    Ok(())
+/// Where the name, the address and the groups are. Other columns are the user's own business.
+fn find_columns(headings: &sheet::Row) -> Result<[usize; 3]> {
+    let find = |wanted: &str| headings.cells.iter().position(|it| it.eq_ignore_ascii_case(wanted));
+    match [find("name"), find("address"), find("groups").or(find("group"))] {
+        [Some(name), Some(address), Some(groups)] => Ok([name, address, groups]),
+        _ => bail!(
+            "row {} needs the headings Name, Address and Groups, and has {:?}",
+            headings.number,
+            headings.cells
+        ),
+    }
+}
+
+fn read_address(text: &str) -> Result<SocketAddr, String> {
+    match text.parse::<SocketAddr>() {
+        Ok(address) if !address.ip().is_unspecified() && address.port() != 0 => Ok(address),
+        Ok(address) => Err(format!("nobody can send to {address}; give the device's own address")),
+        Err(_) => Err(format!("{text:?} is no address; write IP:PORT, such as 10.20.0.1:4747")),
+    }
+}
+
+fn check_name(name: &str) -> Result<(), String> {
+    let fits = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
+    let mistake =
+        || format!("{name:?} is no name; one needs 1 to {MAX_NAME_BYTES} bytes, on one line");
+    fits.then_some(()).ok_or_else(mistake)
 }
 
 fn new_folder(path: &Path, address: SocketAddr) -> Result<Recipe> {
@@ -202,17 +240,34 @@ mod tests {
     }
 
     #[test]
-    fn a_mistake_is_reported_with_its_line() {
+    fn a_mistake_is_reported_with_its_row() {
         let crowd: String = (1..=501).map(|port| format!("P,192.0.2.1:{port},all\n")).collect();
         for (rows, line) in [
-            ("A,192.0.2.1:1,g\nB,192.0.2.1:1,g", "line 3"),
-            ("A,192.0.2.1,g", "line: 2"),
-            (",192.0.2.1:1,g", "line 2"),
-            (&crowd, "line 502"),
+            ("A,192.0.2.1:1,g\nB,192.0.2.1:1,g", "row 3"),
+            ("A,192.0.2.1,g", "row 2"),
+            (",192.0.2.1:1,g", "row 2"),
+            (&crowd, "row 502"),
         ] {
             let error = format!("{:#}", read(rows).err().unwrap());
             assert!(error.contains(line), "{error}");
         }
+    }
+
+    #[test]
+    fn headings_may_be_in_capitals_and_in_any_order_among_others() {
+        let file =
+            "Phone;ADDRESS;Name;Groups\n1;192.0.2.1:1;A;Ops;Boats\n2;192.0.2.2:1;B;ops, fuel";
+        let groups = Vec::from_iter(Plan::read(file.as_bytes()).unwrap().groups);
+        let expected = [("Boats", &[0][..]), ("Ops", &[0, 1]), ("fuel", &[1])];
+        assert_eq!(groups, expected.map(|(name, of)| (name.into(), of.iter().copied().collect())));
+    }
+
+    #[test]
+    fn all_mistakes_are_listed_at_once() {
+        let error =
+            read("A,192.0.2.1:1,g\n,nowhere,g\n\nC,192.0.2.1:1,g").err().unwrap().to_string();
+        let rows: Vec<_> = error.lines().skip(1).map(|line| &line.trim()[..5]).collect();
+        assert_eq!(rows, ["row 3", "row 3", "row 5"], "{error}");
     }
 
     #[test]
