@@ -70,6 +70,7 @@ pub enum Error {
 /// What a message says.
 #[derive(Clone, Debug, PartialEq, Default, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct Content {
     /// At most [`MAX_TEXT_BYTES`].
     pub text: String,
@@ -129,6 +130,7 @@ impl Content {
 /// A place on Earth, in ten-millionths of a degree.
 #[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct Position {
     /// North is positive.
     pub lat_e7: i32,

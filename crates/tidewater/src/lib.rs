@@ -16,4 +16,5 @@ pub mod driver;
 pub mod folder;
 pub mod identity;
 mod log;
+pub mod names;
 pub mod random;

@@ -98,6 +98,7 @@ async fn found(stage: &Stage, name: &str, members: &[&str]) -> Result<GroupId> {
         while !group_at(stage, member, id).await.is_ok_and(can_speak) {
             tokio::time::sleep(POLL).await;
         }
+        command(stage, member, Method::POST, &format!("/v1/groups/{id}/accept"), json!({})).await?;
     }
     Ok(id)
 }

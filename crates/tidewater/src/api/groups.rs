@@ -8,7 +8,7 @@ use tidewater_core::{
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use super::{Api, Json, Path, Reply, Routes, node::Name};
+use super::{Api, Json, Path, Query, Reply, Routes, node::Name, retry::Retry};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -38,6 +38,7 @@ pub struct Done {}
 
 /// People to add.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Cards {
     /// Their contact cards. If one is bad, nobody is added.
     pub cards: Vec<String>,
@@ -58,7 +59,7 @@ pub struct Joins {
 }
 
 /// Every group of a node, as it sees them now.
-pub(super) fn all(node: &Node, now: Now) -> Result<Vec<Group>, Error> {
+pub(crate) fn all(node: &Node, now: Now) -> Result<Vec<Group>, Error> {
     node.groups().into_iter().map(|group| node.group(now, group)).collect()
 }
 
@@ -69,9 +70,15 @@ async fn list_groups(api: Api) -> Reply<Vec<Group>> {
 }
 
 /// Founds a group, with this node as its only member.
-#[utoipa::path(post, path = "/v1/groups", tag = "groups", responses((status = OK, body = Created)))]
-async fn create_group(api: Api, Json(body): Json<Name>) -> Reply<Created> {
-    let id = api.node.command(move |node, now| node.create_group(now, &body.name)).await?;
+#[utoipa::path(post, path = "/v1/groups", tag = "groups", params(Retry),
+    responses((status = OK, body = Created)))]
+async fn create_group(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Json(body): Json<Name>,
+) -> Reply<Created> {
+    let request = ("create", body.name.clone());
+    let id = retry.once(&api, request, move |node, now| node.create_group(now, &body.name)).await?;
     Ok(Json(Created { id }))
 }
 
@@ -100,53 +107,68 @@ async fn delete_group(api: Api, Path(group): Path<GroupId>) -> Reply<Done> {
 
 /// Renames a group for all its members.
 #[utoipa::path(put, path = "/v1/groups/{group}/name", tag = "groups",
-    params(("group" = GroupId, Path)), responses((status = OK, body = Group)))]
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Group)))]
 async fn rename_group(
     api: Api,
+    Query(retry): Query<Retry>,
     Path(group): Path<GroupId>,
     Json(body): Json<Name>,
 ) -> Reply<Group> {
-    api.node.command(move |node, now| node.rename(now, group, &body.name)).await?;
+    let request = ("rename", group, body.name.clone());
+    retry.once(&api, request, move |node, now| node.rename(now, group, &body.name)).await?;
     show_group(api, Path(group)).await
 }
 
 /// Adds people by their cards, in one commit. They need not be in reach.
 #[utoipa::path(post, path = "/v1/groups/{group}/members", tag = "groups",
-    params(("group" = GroupId, Path)), responses((status = OK, body = Joins)))]
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Joins)))]
 async fn add_members(
     api: Api,
+    Query(retry): Query<Retry>,
     Path(group): Path<GroupId>,
     Json(body): Json<Cards>,
 ) -> Reply<Joins> {
-    let updates = api.node.command(move |node, now| node.add(now, group, &body.cards)).await?;
+    let request = ("add", group, body.cards.clone());
+    let updates =
+        retry.once(&api, request, move |node, now| node.add(now, group, &body.cards)).await?;
     Ok(Json(Joins { updates }))
 }
 
 /// Removes a member. This node seals nothing more that they can read.
 #[utoipa::path(delete, path = "/v1/groups/{group}/members/{person}", tag = "groups",
-    params(("group" = GroupId, Path), ("person" = PersonId, Path)),
+    params(("group" = GroupId, Path), ("person" = PersonId, Path), Retry),
     responses((status = OK, body = Started)))]
 async fn remove_member(
     api: Api,
+    Query(retry): Query<Retry>,
     Path((group, person)): Path<(GroupId, PersonId)>,
 ) -> Reply<Started> {
-    let update = api.node.command(move |node, now| node.remove(now, group, person)).await?;
+    let request = ("remove", group, person);
+    let update =
+        retry.once(&api, request, move |node, now| node.remove(now, group, person)).await?;
     Ok(Json(Started { update }))
 }
 
 /// Leaves a group. What was sent until now can still be read.
 #[utoipa::path(post, path = "/v1/groups/{group}/leave", tag = "groups",
-    params(("group" = GroupId, Path)), responses((status = OK, body = Started)))]
-async fn leave(api: Api, Path(group): Path<GroupId>) -> Reply<Started> {
-    let update = api.node.command(move |node, now| node.remove(now, group, node.id())).await?;
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Started)))]
+async fn leave(api: Api, Query(retry): Query<Retry>, Path(group): Path<GroupId>) -> Reply<Started> {
+    let request = ("leave", group);
+    let update =
+        retry.once(&api, request, move |node, now| node.remove(now, group, node.id())).await?;
     Ok(Json(Started { update }))
 }
 
 /// Replaces this node's key in a group.
 #[utoipa::path(post, path = "/v1/groups/{group}/refresh", tag = "groups",
-    params(("group" = GroupId, Path)), responses((status = OK, body = Started)))]
-async fn refresh(api: Api, Path(group): Path<GroupId>) -> Reply<Started> {
-    let update = api.node.command(move |node, now| node.refresh(now, group)).await?;
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Started)))]
+async fn refresh(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Path(group): Path<GroupId>,
+) -> Reply<Started> {
+    let request = ("refresh", group);
+    let update = retry.once(&api, request, move |node, now| node.refresh(now, group)).await?;
     Ok(Json(Started { update }))
 }
 

@@ -1,25 +1,45 @@
-//! Routes for sending. Reading is in `events`.
+//! Routes for sending, and for learning where a message has got to. Reading is in `events`.
 
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
-    GroupId, MessageId,
-    api::{Content, Delivery},
+    GroupId, MessageId, PersonId,
+    api::{Addressees, Content, Delivery, Position, RollCall},
 };
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use super::{Api, Json, Path, Reply, Routes};
+use super::{Api, Json, Path, Reply, Routes, groups::Done};
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(send)).routes(routes!(delivery))
+    Routes::new()
+        .routes(routes!(send))
+        .routes(routes!(delivery))
+        .routes(routes!(roll_call, call_roll))
+        .routes(routes!(acknowledge))
 }
 
 /// A message to send.
+// It repeats the fields of `Content`, since serde can't refuse unknown ones beside a flattened type.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Draft {
-    /// What it says.
-    #[serde(flatten)]
-    pub content: Content,
+    /// At most 16,384 bytes of UTF-8.
+    pub text: String,
+    /// The message that this one answers.
+    #[serde(default)]
+    pub reply_to: Option<MessageId>,
+    /// Where the sender is.
+    #[serde(default)]
+    pub position: Option<Position>,
+    /// Goes ahead of other senders' traffic, and alerts the reader.
+    #[serde(default)]
+    pub urgent: bool,
+    /// Those whom it is meant for above all. Every member can read it.
+    #[serde(default)]
+    pub mentions: Vec<PersonId>,
+    /// Who is asked to acknowledge it.
+    #[serde(default)]
+    pub acknowledge: Option<Addressees>,
     /// Makes the send safe to retry: the same key gives the same ID, and sends nothing more.
     #[serde(default)]
     pub retry_key: Option<String>,
@@ -36,7 +56,8 @@ pub struct Accepted {
 #[utoipa::path(post, path = "/v1/groups/{group}/messages", tag = "messages",
     params(("group" = GroupId, Path)), responses((status = OK, body = Accepted)))]
 async fn send(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) -> Reply<Accepted> {
-    let Draft { content, retry_key } = draft;
+    let Draft { text, reply_to, position, urgent, mentions, acknowledge, retry_key } = draft;
+    let content = Content { text, reply_to, position, urgent, mentions, acknowledge };
     let id =
         api.node.command(move |node, now| node.send(now, group, content, retry_key.as_deref()));
     Ok(Json(Accepted { id: id.await? }))
@@ -48,4 +69,29 @@ async fn send(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) ->
     responses((status = OK, body = Delivery)))]
 async fn delivery(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<Delivery> {
     Ok(Json(api.node.read(move |node, _| node.delivery(group, id)).await?))
+}
+
+/// Whom one of this node's messages is known to have reached, and who has acknowledged it.
+#[utoipa::path(get, path = "/v1/groups/{group}/messages/{id}/roll-call", tag = "messages",
+    params(("group" = GroupId, Path), ("id" = MessageId, Path)),
+    responses((status = OK, body = RollCall)))]
+async fn roll_call(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<RollCall> {
+    Ok(Json(api.node.inquire(move |node, now| node.roll_call(now, group, id)).await?))
+}
+
+/// The same, and asks up to 25 of those who have not answered. Repeat it every second.
+#[utoipa::path(post, path = "/v1/groups/{group}/messages/{id}/roll-call", tag = "messages",
+    params(("group" = GroupId, Path), ("id" = MessageId, Path)),
+    responses((status = OK, body = RollCall)))]
+async fn call_roll(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<RollCall> {
+    Ok(Json(api.node.inquire(move |node, now| node.call_roll(now, group, id)).await?))
+}
+
+/// Acknowledges a message that asks for it. Its sender is told, however long that takes.
+#[utoipa::path(post, path = "/v1/groups/{group}/messages/{id}/acknowledge", tag = "messages",
+    params(("group" = GroupId, Path), ("id" = MessageId, Path)),
+    responses((status = OK, body = Done)))]
+async fn acknowledge(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<Done> {
+    api.node.command(move |node, now| node.acknowledge(now, group, id)).await?;
+    Ok(Json(Done {}))
 }

@@ -9,7 +9,9 @@ mod metrics;
 pub mod node;
 pub mod people;
 mod problem;
+mod retry;
 mod schema;
+mod strict;
 
 use std::sync::Arc;
 
@@ -75,9 +77,11 @@ pub fn router(
         let document = openapi(routes()).to_json().expect("the document is plain data");
         ([(header::CONTENT_TYPE, "application/json")], Bytes::from(document))
     };
+    let grammar = Arc::new(strict::Grammar::of(&openapi(routes())));
     Router::from(routes())
         .route("/v1/openapi.json", get(describe))
         .method_not_allowed_fallback(wrong_method)
+        .route_layer(middleware::from_fn_with_state(grammar, strict::refuse_extras))
         .route_layer(middleware::from_fn_with_state(Arc::from(token), guard::require_token))
         .fallback(public)
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

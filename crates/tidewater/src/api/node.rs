@@ -44,6 +44,7 @@ impl Me {
 
 /// A name for a person or a group.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Name {
     /// 1 to 80 bytes of UTF-8.
     pub name: String,
@@ -51,6 +52,7 @@ pub struct Name {
 
 /// Where others should send to.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Address {
     /// An IP address and a port.
     #[schema(value_type = String, example = "10.4.7.21:4747")]

@@ -4,20 +4,29 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, PersonId, UpdateId,
-    api::{Contact, Error, Standing},
+    api::{Contact, Error, Group, Standing},
     safety_number,
 };
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use super::{Api, Json, Path, Problem, Reply, Routes, groups};
-use crate::discovery::Nearby;
+use super::{
+    Api, Json, Path, Problem, Query, Reply, Routes,
+    groups::{self, Created},
+    retry::Retry,
+};
+use crate::{
+    discovery::Nearby,
+    names::{self, Lookalikes},
+};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(read_card))
         .routes(routes!(show_person))
+        .routes(routes!(direct))
         .routes(routes!(report_lost))
+        .routes(routes!(lookalikes))
         .routes(routes!(blocked))
         .routes(routes!(block, unblock))
         .routes(routes!(nearby))
@@ -26,8 +35,9 @@ pub(super) fn routes() -> Routes {
 
 /// A contact card.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Card {
-    /// `tidewater:` and about 600 characters.
+    /// `tidewater:` and about 200 characters.
     pub card: String,
 }
 
@@ -62,6 +72,7 @@ pub struct Removal {
 
 /// Whether this node looks for people nearby, and lets them find it.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Switch {
     /// While true, anyone on the local network can read this node's card.
     pub enabled: bool,
@@ -83,12 +94,47 @@ async fn show_person(api: Api, Path(id): Path<PersonId>) -> Reply<Person> {
     Ok(Json(Person { id, name, card, safety_number: safety_number(api.identity.id(), id) }))
 }
 
+/// The group in which to write to this person alone. It is made if there is none yet.
+#[utoipa::path(post, path = "/v1/people/{person}/direct", tag = "people",
+    params(("person" = PersonId, Path)), responses((status = OK, body = Created)))]
+async fn direct(api: Api, Path(person): Path<PersonId>) -> Reply<Created> {
+    let card = api.node.read(move |node, _| Ok(node.card_of(person))).await?;
+    let card = card.filter(|_| person != api.identity.id()).ok_or_else(stranger)?;
+    let id = api.node.command(move |node, now| {
+        let is_ours = |group: &Group| {
+            let seats = |id| group.members.iter().any(|member| member.id == id);
+            names::is_direct(group) && seats(person) && seats(node.id())
+        };
+        // If each has made one, during a split, both go on in the same.
+        if let Some(id) = groups::all(node, now)?.into_iter().filter(is_ours).map(|it| it.id).min()
+        {
+            return node.accept(now, id).map(|()| id);
+        }
+        let id = node.create_group(now, names::DIRECT)?;
+        node.add(now, id, &[card]).map(|_| id)
+    });
+    Ok(Json(Created { id: id.await? }))
+}
+
+/// The people and groups whose names look like another's, with the tags that tell them apart.
+#[utoipa::path(get, path = "/v1/lookalikes", tag = "people",
+    responses((status = OK, body = Lookalikes)))]
+async fn lookalikes(api: Api) -> Reply<Lookalikes> {
+    let (groups, nearby) = (api.node.read(groups::all).await?, api.discovery.nearby());
+    let nearby = nearby.iter().map(|it| (it.id, it.name.as_str()));
+    Ok(Json(Lookalikes::among(&api.identity, &groups, nearby)))
+}
+
 /// Removes a person from every group that this node shares with them.
 #[utoipa::path(post, path = "/v1/people/{person}/lost", tag = "people",
-    params(("person" = PersonId, Path)), responses((status = OK, body = Removals)))]
-async fn report_lost(api: Api, Path(person): Path<PersonId>) -> Reply<Removals> {
+    params(("person" = PersonId, Path), Retry), responses((status = OK, body = Removals)))]
+async fn report_lost(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Path(person): Path<PersonId>,
+) -> Reply<Removals> {
     api.node.read(move |node, _| Ok(node.card_of(person))).await?.ok_or_else(stranger)?;
-    let updates = api.node.command(move |node, now| {
+    let updates = retry.once(&api, ("lost", person), move |node, now| {
         let mut updates = Vec::new();
         for group in groups::all(node, now)? {
             if group.standing == Standing::Out || group.members.iter().all(|m| m.id != person) {

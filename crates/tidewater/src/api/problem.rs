@@ -35,7 +35,7 @@ impl Problem {
         Problem { status, error: error.to_owned(), message: message.to_string() }
     }
 
-    fn malformed(status: StatusCode, error: &str, detail: &str) -> Problem {
+    pub(super) fn malformed(status: StatusCode, error: &str, detail: &str) -> Problem {
         Problem::new(status, error, format!("{detail}; /v1/openapi.json says what is expected"))
     }
 }

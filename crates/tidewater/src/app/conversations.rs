@@ -3,16 +3,22 @@
 use serde::Deserialize;
 use tidewater_core::{
     GroupId, MessageId, Node,
-    api::{DeliveryState, Group},
+    api::{Content, DeliveryState, Group, Happening},
 };
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::{
     Indexed,
-    index::{Conversation, Found, Page, Place, Search},
+    index::{Conversation, Found, Page, Place, Scope, Search, Tally},
 };
-use crate::api::{Api, Json, Path, Query, Reply, Routes};
+use crate::api::{
+    Api, Json, Path, Query, Reply, Routes,
+    groups::{self, Done},
+};
+
+/// The orders on a page whose acknowledgements are counted. Each count reads a row for each member.
+const MOST_TALLIES: usize = 10;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -20,6 +26,8 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(list_conversations))
         .routes(routes!(entries))
         .routes(routes!(mark_read))
+        .routes(routes!(dismiss))
+        .routes(routes!(keep_draft))
         .routes(routes!(search))
         .routes(routes!(watch))
 }
@@ -46,7 +54,7 @@ async fn list_conversations(api: Api, keeper: Indexed) -> Reply<Vec<Conversation
 async fn watch(api: Api, Path(group): Path<GroupId>) -> Reply<Group> {
     let look =
         move |node: &mut Node, now| node.watch(now, group).and_then(|()| node.group(now, group));
-    Ok(Json(api.node.command(look).await?))
+    Ok(Json(api.node.inquire(look).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -73,12 +81,22 @@ async fn entries(
     });
     let mut page = page.await?;
     // Who holds a message that is not yet saved can change without an event.
-    let with_holders = api.node.read(move |node, _| {
+    let with_holders = api.node.inquire(move |node, now| {
         let deliveries = page.entries.iter_mut().filter_map(|entry| entry.delivery.as_mut());
         for delivery in deliveries.filter(|delivery| delivery.state == DeliveryState::Sent) {
             if let Ok(latest) = node.delivery(group, delivery.id) {
                 *delivery = latest;
             }
+        }
+        let orders = page.entries.iter_mut().rev().filter_map(|entry| match &entry.what {
+            Happening::Accepted(it) => it.content.acknowledge.map(|_| (it.id, &mut entry.tally)),
+            _ => None,
+        });
+        for (id, tally) in orders.take(MOST_TALLIES) {
+            *tally = node.roll_call(now, group, id).ok().map(|roll| Tally {
+                acknowledged: roll.acknowledged.len(),
+                asked: roll.acknowledged.len() + roll.awaited.len(),
+            });
         }
         Ok(page)
     });
@@ -87,8 +105,10 @@ async fn entries(
 
 /// What the user has had in view.
 #[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 struct Seen {
-    /// These are read now, and so is all before the last of them that did not arrive late.
+    /// These are read now, and so is all before the last of them, unless it arrived late, is urgent
+    /// or is meant for the user.
     seen: Vec<Place>,
     /// From the page that they were on. Whatever has arrived since stays unread.
     as_of: i64,
@@ -109,13 +129,39 @@ async fn mark_read(
     Ok(Json(conversation.await?))
 }
 
-/// Finds messages, the latest to arrive first.
-#[utoipa::path(get, path = "/v1/app/conversations/{group}/search", tag = "app",
-    params(("group" = GroupId, Path), Search), responses((status = OK, body = Found)))]
-async fn search(
+/// Unpins an urgent message that the user has seen, or an order of their own. No one else is told.
+#[utoipa::path(delete, path = "/v1/app/conversations/{group}/pins/{id}", tag = "app",
+    params(("group" = GroupId, Path), ("id" = MessageId, Path)),
+    responses((status = OK, body = Done)))]
+async fn dismiss(keeper: Indexed, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<Done> {
+    keeper.ask(move |index| index.dismiss(group, id)).await?;
+    Ok(Json(Done {}))
+}
+
+/// Keeps what the user is writing. An empty one deletes it.
+#[utoipa::path(put, path = "/v1/app/conversations/{group}/draft", tag = "app",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Done)))]
+async fn keep_draft(
+    api: Api,
     keeper: Indexed,
     Path(group): Path<GroupId>,
-    Query(search): Query<Search>,
-) -> Reply<Found> {
-    Ok(Json(keeper.ask(move |index| index.search(group, &search)).await?))
+    Json(content): Json<Content>,
+) -> Reply<Done> {
+    api.node.read(move |node, now| node.group(now, group).map(drop)).await?;
+    keeper.ask(move |index| index.keep_draft(group, &content)).await?;
+    Ok(Json(Done {}))
+}
+
+/// Finds messages in every group but requests, the latest to arrive first.
+#[utoipa::path(get, path = "/v1/app/search", tag = "app", params(Search),
+    responses((status = OK, body = Found)))]
+async fn search(api: Api, keeper: Indexed, Query(search): Query<Search>) -> Reply<Found> {
+    let mut scope = Scope::default();
+    for group in api.node.read(groups::all).await?.into_iter().filter(|it| !it.is_request) {
+        scope.groups.push(group.id);
+        scope
+            .people
+            .extend(group.members.into_iter().chain(group.former).map(|it| (it.id, it.name)));
+    }
+    Ok(Json(keeper.ask(move |index| index.search(&scope, &search)).await?))
 }

@@ -5,7 +5,7 @@ use std::{fs, io, path::PathBuf, sync::Arc};
 
 use axum::http::StatusCode;
 use tidewater_core::{
-    Identity,
+    Identity, PersonId,
     api::{self, Event},
 };
 use tidewater_store::{open_encrypted, rusqlite};
@@ -35,7 +35,8 @@ impl IndexKeeper {
     pub fn new(node: NodeHandle, folder: &Folder, identity: &Identity) -> IndexKeeper {
         let path = folder.path().join("conversations.db");
         let key = identity.derive_key("conversation index");
-        IndexKeeper { node, file: Arc::new(Mutex::new(IndexFile { path, key, index: None })) }
+        let file = IndexFile { path, key, me: identity.id(), index: None };
+        IndexKeeper { node, file: Arc::new(Mutex::new(file)) }
     }
 
     /// Runs `work` on an index that has every event which the node had when this was called.
@@ -57,11 +58,12 @@ impl IndexKeeper {
 struct IndexFile {
     path: PathBuf,
     key: Zeroizing<[u8; 32]>,
+    me: PersonId,
     index: Option<Index>,
 }
 
 impl IndexFile {
-    /// All that the index holds but the read marks comes from the log, so the cure for one that
+    /// All that the index holds but read marks and drafts comes from the log, so the cure for one that
     /// is damaged, or of another layout or another life of the disk, is to build it again.
     fn ask<T>(
         &mut self,
@@ -86,7 +88,7 @@ impl IndexFile {
         let index = match &mut self.index {
             Some(index) => index,
             closed => {
-                let index = Index::open(open_encrypted(&self.path, &self.key)?)?;
+                let index = Index::open(open_encrypted(&self.path, &self.key)?, self.me)?;
                 closed.insert(index.ok_or_else(|| Failure::Unusable("another layout".into()))?)
             }
         };
@@ -175,7 +177,7 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
-    use crate::app::index::tests::{GROUP, shown};
+    use crate::app::index::tests::{GROUP, ME, shown};
 
     /// A log whose cursors start at `first`, and a count of the events that were read from it.
     struct Log {
@@ -202,7 +204,7 @@ mod tests {
     /// Opens the file afresh, as a node that has just started does.
     fn unread(folder: &tempfile::TempDir, log: &Log) -> u64 {
         let path = folder.path().join("conversations.db");
-        let mut file = IndexFile { path, key: Zeroizing::new([7; 32]), index: None };
+        let mut file = IndexFile { path, key: Zeroizing::new([7; 32]), me: ME, index: None };
         file.ask(|cursor| log.after(cursor), |index| index.conversation(GROUP)).unwrap().unread
     }
 

@@ -3,7 +3,10 @@
 use std::{path::PathBuf, sync::LazyLock};
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
-use tidewater_core::{MessageId, WIRE_VERSION, api::Position};
+use tidewater_core::{
+    MessageId, WIRE_VERSION,
+    api::{Addressees, Position},
+};
 use tidewater_store::FORMAT_VERSION;
 
 use crate::config::Settings;
@@ -41,7 +44,7 @@ pub enum Command {
     Identity(IdentityArgs),
     /// Make a data folder for each person in a CSV file, with their groups
     Provision {
-        /// The columns are name, address (IP:PORT) and groups (separated by semicolons)
+        /// A spreadsheet saved as CSV, with the columns Name, Address (IP:PORT) and Groups
         csv: PathBuf,
         /// A new folder to put the data folders in
         #[arg(long, value_name = "DIR")]
@@ -67,12 +70,28 @@ pub enum Remote {
     /// Print your contact card, or say whose card this is
     Card { card: Option<String> },
     /// Create, inspect and change groups
-    #[command(subcommand)]
-    Group(GroupCommand),
+    Group {
+        #[command(subcommand)]
+        command: GroupCommand,
+        #[command(flatten)]
+        retry: Retry,
+    },
     /// Send a message
     Send(SendArgs),
     /// Show whether one of your messages is saved, and who holds it
     Delivery { group: String, message: MessageId },
+    /// Ask whom one of your messages has reached, and who has acknowledged it
+    RollCall {
+        group: String,
+        message: MessageId,
+        /// How long to go on asking those who have not answered
+        #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+        wait: u32,
+    },
+    /// Acknowledge a message that asks you to
+    Acknowledge { group: String, message: MessageId },
+    /// Print the ID of the group in which to write to one person, and make it if need be
+    Direct { person: String },
     /// Print messages, oldest first
     Read(ReadArgs),
     /// Print every event as a line of JSON, oldest first
@@ -80,7 +99,15 @@ pub enum Remote {
     /// Show a person's ID, card and safety number
     Person { person: String },
     /// Remove a person whose device is lost from all of your groups
-    Lost { person: String },
+    Lost {
+        person: String,
+        #[command(flatten)]
+        retry: Retry,
+    },
+    /// Decline a person's invitations, now and in future. With no one named, list who is blocked
+    Block { person: Option<String> },
+    /// Hear a person's invitations again
+    Unblock { person: String },
     /// List the people found on the local network
     Nearby,
     /// Show or switch the search for people nearby
@@ -99,6 +126,11 @@ pub enum GroupCommand {
     Create { name: String },
     /// Show a group's members and epoch
     Show { group: String },
+    /// Accept a request: a group that someone unknown has put you in
+    Accept { group: String },
+    /// Decline a request, or delete a group that you have left, with all its messages
+    #[command(visible_alias = "decline")]
+    Delete { group: String },
     /// Rename a group for all its members
     Rename { group: String, name: String },
     /// Add people by their cards. They need not be in reach
@@ -122,6 +154,21 @@ pub enum GroupCommand {
 }
 
 #[derive(Args)]
+pub struct Retry {
+    /// Makes it safe to run this again: one key makes one change
+    #[arg(long, global = true, value_name = "KEY")]
+    retry_key: Option<String>,
+}
+
+impl Retry {
+    /// What to put after a path.
+    pub fn query(&self) -> String {
+        let escaped = |key: &String| key.bytes().map(|b| format!("%{b:02X}")).collect::<String>();
+        self.retry_key.as_ref().map_or(String::new(), |key| format!("?retry_key={}", escaped(key)))
+    }
+}
+
+#[derive(Args)]
 pub struct SendArgs {
     pub group: String,
     /// The text [default: all of stdin]
@@ -129,6 +176,12 @@ pub struct SendArgs {
     /// Go ahead of other traffic, and alert the readers
     #[arg(long)]
     pub urgent: bool,
+    /// Someone whom it is meant for above all. It can be given several times
+    #[arg(long, value_name = "PERSON")]
+    pub mention: Vec<String>,
+    /// Ask `everyone`, or those `mentioned`, to acknowledge it
+    #[arg(long, value_name = "WHO", value_parser = addressees)]
+    pub acknowledge: Option<Addressees>,
     /// The message that this one answers
     #[arg(long, value_name = "MESSAGE")]
     pub reply_to: Option<MessageId>,
@@ -182,6 +235,10 @@ pub enum IdentityCommand {
     Lock,
     /// Stop requiring one
     Unlock,
+}
+
+fn addressees(text: &str) -> Result<Addressees, &'static str> {
+    serde_json::from_value(text.into()).map_err(|_| "write `everyone` or `mentioned`")
 }
 
 fn position(text: &str) -> Result<Position, &'static str> {

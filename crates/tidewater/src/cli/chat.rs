@@ -5,31 +5,33 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Result, bail};
 use tidewater_core::{
     GroupId, MessageId, PersonId,
-    api::{Content, Delivery, DeliveryState, Event, Group, Happening, Message, Twins},
+    api::{Content, Delivery, DeliveryState, Event, Happening, Message, RollCall, Twins},
 };
 
 use super::{
     args::{ReadArgs, SendArgs},
-    groups::why_waiting,
+    groups::{name, why_waiting},
     lookup,
     output::{Output, short},
 };
 use crate::{
-    api::messages::{Accepted, Draft},
+    api::{
+        groups::Done,
+        messages::{Accepted, Draft},
+    },
     client::Client,
 };
 
 pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
-    let SendArgs { group, text, urgent, reply_to, position, retry_key } = args;
+    let SendArgs { group, text, urgent, mention, acknowledge, reply_to, position, retry_key } =
+        args;
+    let mentions = mention.iter().map(|it| lookup::person(client, it)).collect::<Result<_>>()?;
     let path = format!("/v1/groups/{}/messages", lookup::group(client, &group)?);
     let text = match text {
         Some(text) => text,
         None => std::io::read_to_string(std::io::stdin())?.trim_end_matches('\n').to_owned(),
     };
-    let draft = Draft {
-        content: Content { text, reply_to, position, urgent, ..Content::default() },
-        retry_key,
-    };
+    let draft = Draft { text, reply_to, position, urgent, mentions, acknowledge, retry_key };
     out.show(client.post(&path, draft)?, |Accepted { id }| id.to_string())
 }
 
@@ -47,6 +49,45 @@ pub fn delivery(group: &str, id: MessageId, client: &Client, out: Output) -> Res
             if holders.is_empty() { "nobody else".to_owned() } else { holders.join(", ") };
         format!("{state}; held by {holders}")
     })
+}
+
+pub fn roll_call(
+    group: &str,
+    id: MessageId,
+    wait: u32,
+    client: &Client,
+    out: Output,
+) -> Result<()> {
+    let group = lookup::group(client, group)?;
+    let path = format!("/v1/groups/{group}/messages/{id}/roll-call");
+    let mut roll: RollCall = client.post(&path, ())?;
+    for _ in 0..wait {
+        if roll.missing.is_empty() {
+            break;
+        }
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        roll = client.post(&path, ())?;
+    }
+    let group = lookup::lookalikes(client)?.label(client.get(&format!("/v1/groups/{group}"))?);
+    out.show(roll, |roll| {
+        let lists = [
+            ("No answer from", &roll.missing),
+            ("Not sent to", &roll.left_out),
+            ("Reached", &roll.reached),
+            ("Not yet acknowledged by", &roll.awaited),
+            ("Acknowledged by", &roll.acknowledged),
+        ];
+        let lines = lists.iter().filter(|(_, people)| !people.is_empty()).map(|(title, people)| {
+            let names = Vec::from_iter(people.iter().map(|&person| name(&group, person)));
+            format!("{title} {}: {}", names.len(), names.join(", "))
+        });
+        Vec::from_iter(lines).join("\n")
+    })
+}
+
+pub fn acknowledge(group: &str, id: MessageId, client: &Client, out: Output) -> Result<()> {
+    let path = format!("/v1/groups/{}/messages/{id}/acknowledge", lookup::group(client, group)?);
+    out.show(client.post(&path, ())?, |Done {}| "Acknowledged.".to_owned())
 }
 
 pub fn events(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
@@ -76,9 +117,11 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
             }
         };
         names.learn(client, event.group, sender)?;
-        out.show(&event, |_| {
-            format!("[{}] {}: {line}", names.groups[&event.group], names.people[&sender])
-        })
+        // A group that has been declined or deleted stays in the log until it is erased.
+        let Some(group) = names.groups.get(&event.group) else { return Ok(()) };
+        let mentions = event.what.message().map_or(&[][..], |it| &it.content.mentions);
+        let to: String = mentions.iter().map(|id| format!(" @{}", names.of(*id))).collect();
+        out.show(&event, |_| format!("[{group}] {}{to}: {line}", names.of(sender)))
     })
 }
 
@@ -120,6 +163,8 @@ fn describe(message: &Message) -> String {
     let left_out = message.left_out;
     parts.extend((left_out > 0).then(|| format!("(not sent to {left_out} of the members)")));
     parts.extend(urgent.then(|| "(URGENT)".to_owned()));
+    let id = message.id;
+    parts.extend(message.content.acknowledge.map(|_| format!("(TO BE ACKNOWLEDGED: {id})")));
     parts.extend(reply_to.map(|id| format!("(reply to {})", short(id))));
     parts.extend(position.map(|at| {
         format!("(at {:.5},{:.5})", f64::from(at.lat_e7) / 1e7, f64::from(at.lon_e7) / 1e7)
@@ -145,11 +190,18 @@ struct Names {
 impl Names {
     fn learn(&mut self, client: &Client, group: GroupId, person: PersonId) -> Result<()> {
         if !self.groups.contains_key(&group) || !self.people.contains_key(&person) {
-            let seen: [Group; 1] = [client.get(&format!("/v1/groups/{group}"))?];
-            self.people.extend(lookup::everyone(&seen).map(|m| (m.id, m.name.clone())));
+            let groups = lookup::groups(client)?;
+            self.people.extend(lookup::everyone(&groups).map(|it| (it.id, it.name.clone())));
             self.people.entry(person).or_insert_with(|| short(person));
-            self.groups.insert(group, seen[0].name.clone());
+            for group in groups {
+                let mark = if group.is_request { "A STRANGER'S REQUEST: " } else { "" };
+                self.groups.insert(group.id, format!("{mark}{}", group.name));
+            }
         }
         Ok(())
+    }
+
+    fn of(&self, person: PersonId) -> String {
+        self.people.get(&person).cloned().unwrap_or_else(|| short(person))
     }
 }

@@ -125,7 +125,7 @@ impl Findings {
         };
         self.examine_addresses(&network);
         self.examine_peers(&network);
-        self.examine_groups(&client.get::<Vec<Group>>("/v1/groups")?);
+        self.examine_groups(&super::lookup::groups(&client)?);
         Ok(())
     }
 

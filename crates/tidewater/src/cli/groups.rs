@@ -10,34 +10,45 @@ use tidewater_core::{
 };
 
 use super::{
-    args::GroupCommand,
+    args::{GroupCommand, Retry},
     lookup,
     output::{Output, heard, short},
 };
 use crate::{
     api::{
-        groups::{Cards, Created, Joins, Started},
+        groups::{Cards, Created, Done, Joins, Started},
         node::Name,
     },
     client::Client,
 };
 
-pub fn run(command: GroupCommand, client: &Client, out: Output) -> Result<()> {
+pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -> Result<()> {
     let path = |group: &str, rest: &str| {
         lookup::group(client, group).map(|id: GroupId| format!("/v1/groups/{id}{rest}"))
     };
+    let update = |group: &str, rest: &str| path(group, &format!("{rest}{}", retry.query()));
+    let lookalikes = lookup::lookalikes(client)?;
+    let summary = |group: &Group| summary(&lookalikes.label(group.clone()));
+    let details = |group: &Group| details(&lookalikes.label(group.clone()));
     let started = |update: Started| out.show(update, |it| format!("Started update {}.", it.update));
     match command {
         GroupCommand::List => out.list(client.get("/v1/groups")?, "No groups yet.", summary),
         GroupCommand::Create { name } => {
-            out.show(client.post("/v1/groups", Name { name })?, |Created { id }| id.to_string())
+            let path = format!("/v1/groups{}", retry.query());
+            out.show(client.post(&path, Name { name })?, |Created { id }| id.to_string())
         }
         GroupCommand::Show { group } => out.show(client.get(&path(&group, "")?)?, details),
+        GroupCommand::Accept { group } => {
+            out.show(client.post(&path(&group, "/accept")?, ())?, |Done {}| "Accepted.".to_owned())
+        }
+        GroupCommand::Delete { group } => {
+            out.show(client.delete(&path(&group, "")?)?, |Done {}| "Deleted.".to_owned())
+        }
         GroupCommand::Rename { group, name } => {
-            out.show(client.put(&path(&group, "/name")?, Name { name })?, summary)
+            out.show(client.put(&update(&group, "/name")?, Name { name })?, summary)
         }
         GroupCommand::Add { group, mut cards } => {
-            let path = path(&group, "/members")?;
+            let path = update(&group, "/members")?;
             if cards.is_empty() {
                 let text = std::io::read_to_string(std::io::stdin())?;
                 cards = text.split_whitespace().map(str::to_owned).collect();
@@ -47,17 +58,17 @@ pub fn run(command: GroupCommand, client: &Client, out: Output) -> Result<()> {
         }
         GroupCommand::Remove { group, person } => {
             let member = format!("/members/{}", lookup::person(client, &person)?);
-            started(client.delete(&path(&group, &member)?)?)
+            started(client.delete(&update(&group, &member)?)?)
         }
-        GroupCommand::Leave { group } => started(client.post(&path(&group, "/leave")?, ())?),
-        GroupCommand::Refresh { group } => started(client.post(&path(&group, "/refresh")?, ())?),
+        GroupCommand::Leave { group } => started(client.post(&update(&group, "/leave")?, ())?),
+        GroupCommand::Refresh { group } => started(client.post(&update(&group, "/refresh")?, ())?),
         GroupCommand::Withdraw { group, person } => {
             let question = format!("/questions/{}", lookup::person(client, &person)?);
             out.show(client.delete(&path(&group, &question)?)?, summary)
         }
         GroupCommand::Updates { group } => {
             let updates = client.get(&path(&group, "/updates")?)?;
-            let group: Group = client.get(&path(&group, "")?)?;
+            let group = lookalikes.label(client.get(&path(&group, "")?)?);
             out.list(updates, "None yet.", |update| describe_update(&group, update))
         }
         GroupCommand::Epochs { group } => {
@@ -73,6 +84,7 @@ pub fn summary(group: &Group) -> String {
         Standing::Out => "you are not a member".to_owned(),
         _ => format!("{in_reach} of {} members in reach", group.members.len()),
     }];
+    notes.extend(group.is_request.then(|| "A REQUEST: accept or decline it".to_owned()));
     notes.extend(group.epoch.as_ref().map(|epoch| format!("epoch {}", epoch.id.height)));
     notes.extend((group.standing == Standing::Schism).then(|| "split into two groups".to_owned()));
     let two_faced = group.members.iter().filter(|member| group.two_faced.contains(&member.id));
@@ -109,7 +121,7 @@ fn details(group: &Group) -> String {
 }
 
 /// A person's name, and the start of their ID, since two may have one name.
-fn name(group: &Group, person: PersonId) -> String {
+pub fn name(group: &Group, person: PersonId) -> String {
     match group.members.iter().chain(&group.former).find(|member| member.id == person) {
         Some(member) => format!("{} ({})", member.name, short(person)),
         None => short(person),

@@ -1,6 +1,6 @@
 //! Turns what the user typed into the ID of a group or a person.
 
-use std::{collections::BTreeSet, fmt::Display};
+use std::{collections::BTreeMap, fmt::Display};
 
 use anyhow::{Result, bail};
 use tidewater_core::{
@@ -8,16 +8,30 @@ use tidewater_core::{
     api::{Group, Member},
 };
 
-use crate::client::Client;
+use crate::{
+    client::Client,
+    names::{Lookalikes, likeness},
+};
 
 /// A shorter start of an ID could too easily be meant as a name.
 const SHORTEST_PREFIX: usize = 4;
+
+/// Every group, with names as they are shown and typed: those that look alike have their tags.
+pub fn groups(client: &Client) -> Result<Vec<Group>> {
+    let groups: Vec<Group> = client.get("/v1/groups")?;
+    let lookalikes = lookalikes(client)?;
+    Ok(groups.into_iter().map(|group| lookalikes.label(group)).collect())
+}
+
+pub fn lookalikes(client: &Client) -> Result<Lookalikes> {
+    client.get("/v1/lookalikes")
+}
 
 pub fn group(client: &Client, typed: &str) -> Result<GroupId> {
     if let Ok(id) = typed.parse() {
         return Ok(id);
     }
-    let groups: Vec<Group> = client.get("/v1/groups")?;
+    let groups = groups(client)?;
     let known = groups.iter().map(|group| (group.id, group.name.as_str()));
     the_one(typed, known, "group", "tidewater group list")
 }
@@ -26,7 +40,7 @@ pub fn person(client: &Client, typed: &str) -> Result<PersonId> {
     if let Ok(id) = typed.parse() {
         return Ok(id);
     }
-    let groups: Vec<Group> = client.get("/v1/groups")?;
+    let groups = groups(client)?;
     let known = everyone(&groups).map(|member| (member.id, member.name.as_str()));
     the_one(typed, known, "person", "tidewater group show GROUP")
 }
@@ -43,20 +57,24 @@ fn the_one<'a, Id: Copy + Ord + Display>(
     kind: &str,
     listing: &str,
 ) -> Result<Id> {
-    let wanted = typed.to_lowercase();
-    let fits = |(id, name): &(Id, &str)| {
+    let (known, wanted) = (BTreeMap::from_iter(known), typed.to_lowercase());
+    let those = |fits: &dyn Fn(&Id, &str) -> bool| -> Vec<Id> {
+        known.iter().filter(|(id, name)| fits(id, name)).map(|(id, _)| *id).collect()
+    };
+    let found = those(&|id, name| {
         name.to_lowercase() == wanted
             || wanted.len() >= SHORTEST_PREFIX && id.to_string().starts_with(&wanted)
+    });
+    let candidates = match found[..] {
+        [id] => return Ok(id),
+        [] => those(&|_, name| likeness(name) == likeness(typed)),
+        _ => found,
     };
-    let found: BTreeSet<Id> = known.filter(fits).map(|(id, _)| id).collect();
-    match Vec::from_iter(found)[..] {
-        [id] => Ok(id),
-        [] => bail!("this node knows no {kind} {typed:?}; `{listing}` shows those it does"),
-        ref several => {
-            let ids = super::output::lines(several, |id| format!("  {id}"));
-            bail!("more than one {kind} fits {typed:?}; use one of these IDs:\n{ids}")
-        }
+    if candidates.is_empty() {
+        bail!("this node knows no {kind} {typed:?}; `{listing}` shows those it does");
     }
+    let ids = super::output::lines(&candidates, |id| format!("  {id}  {}", known[id]));
+    bail!("it is not clear which {kind} {typed:?} is; use one of these IDs:\n{ids}")
 }
 
 #[cfg(test)]

@@ -5,15 +5,19 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Map, Value, json};
-use tidewater_core::api::{Contact, Group, Peer};
+use tidewater_core::{
+    PersonId,
+    api::{Contact, Group, Peer},
+};
 
 use super::{
-    args::{OnOff, Remote},
+    args::{OnOff, Remote, Retry},
     chat, groups, lookup,
     output::{Output, heard, lines, short},
 };
 use crate::{
     api::{
+        groups::Created,
         node::{Me, Name},
         people::{Card, Person, Removals, Switch},
     },
@@ -43,9 +47,19 @@ pub fn run(command: Remote, client: &Client, folder: &Folder, out: Output) -> Re
             let contact: Contact = client.post("/v1/cards/read", Card { card })?;
             out.show(contact, |c| format!("{}\nID       {}\naddress  {}", c.name, c.id, c.address))
         }
-        Remote::Group(command) => groups::run(command, client, out),
+        Remote::Group { command, retry } => groups::run(command, &retry, client, out),
         Remote::Send(args) => chat::send(args, client, out),
         Remote::Delivery { group, message } => chat::delivery(&group, message, client, out),
+        Remote::RollCall { group, message, wait } => {
+            chat::roll_call(&group, message, wait, client, out)
+        }
+        Remote::Acknowledge { group, message } => chat::acknowledge(&group, message, client, out),
+        Remote::Direct { person } => {
+            let path = format!("/v1/people/{}/direct", lookup::person(client, &person)?);
+            out.show(client.post(&path, ())?, |Created { id }| id.to_string())
+        }
+        Remote::Block { person } => block(true, person, client, out),
+        Remote::Unblock { person } => block(false, Some(person), client, out),
         Remote::Read(args) => chat::read(&args, client, out),
         Remote::Events(args) => chat::events(&args, client, out),
         Remote::Person { person } => {
@@ -54,16 +68,7 @@ pub fn run(command: Remote, client: &Client, folder: &Folder, out: Output) -> Re
                 format!("{name}\nID             {id}\nsafety number  {safety_number}\n{card}")
             })
         }
-        Remote::Lost { person } => {
-            let path = format!("/v1/people/{}/lost", lookup::person(client, &person)?);
-            out.show(client.post(&path, ())?, |Removals { updates }| {
-                format!(
-                    "Groups that they are being removed from: {}. A removal is settled once \
-                     another member holds it; see `tidewater group updates`.",
-                    updates.len()
-                )
-            })
-        }
+        Remote::Lost { person, retry } => lost(&person, &retry, client, out),
         Remote::Nearby => out.list(client.get("/v1/nearby")?, "Nobody was found.", |n: &Nearby| {
             format!("{}  {}\n{}", short(n.id), n.name, n.card)
         }),
@@ -81,10 +86,31 @@ pub fn run(command: Remote, client: &Client, folder: &Folder, out: Output) -> Re
     }
 }
 
+fn lost(person: &str, retry: &Retry, client: &Client, out: Output) -> Result<()> {
+    let path = format!("/v1/people/{}/lost{}", lookup::person(client, person)?, retry.query());
+    out.show(client.post(&path, ())?, |Removals { updates }| {
+        format!(
+            "Groups that they are being removed from: {}. A removal is settled once another \
+             member holds it; see `tidewater group updates`.",
+            updates.len()
+        )
+    })
+}
+
+fn block(is_blocked: bool, person: Option<String>, client: &Client, out: Output) -> Result<()> {
+    let blocked: Vec<PersonId> = match person.map(|it| lookup::person(client, &it)).transpose()? {
+        None => client.get("/v1/blocked")?,
+        Some(id) if is_blocked => client.put(&format!("/v1/blocked/{id}"), ())?,
+        Some(id) => client.delete(&format!("/v1/blocked/{id}"))?,
+    };
+    out.list(blocked, "Nobody is blocked.", |id| format!("Blocked: {id}"))
+}
+
 fn status(client: &Client, out: Output) -> Result<()> {
     let me: Me = client.get("/v1/me")?;
     let groups: Vec<Group> = client.get("/v1/groups")?;
     let peers: Vec<Peer> = client.get("/v1/peers")?;
+    let labelled = lookup::groups(client)?;
     let address = tidewater_core::read_card(&me.card)?.address;
     let (listen, pid) = (client.endpoint().listen, client.endpoint().pid);
     let in_reach = peers.iter().filter(|peer| peer.in_reach).count();
@@ -102,7 +128,7 @@ fn status(client: &Client, out: Output) -> Result<()> {
             peers.len(),
             groups.len()
         );
-        text.extend(groups.iter().map(|group| format!("\n  {}", groups::summary(group))));
+        text.extend(labelled.iter().map(|group| format!("\n  {}", groups::summary(group))));
         text
     })
 }

@@ -70,6 +70,14 @@ impl NodeHandle {
         &self,
         look: impl FnOnce(&Node, Now) -> Result<T, api::Error> + Send + 'static,
     ) -> Result<T, CallError> {
+        self.inquire(move |node, now| look(node, now)).await
+    }
+
+    /// The same, for a look that may set something going of which no promise is made.
+    pub async fn inquire<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&mut Node, Now) -> Result<T, api::Error> + Send + 'static,
+    ) -> Result<T, CallError> {
         self.call(|reply| {
             Box::new(move |node, now| {
                 reply.send(node.and_then(|node| Ok(look(node, now)?))).ok();

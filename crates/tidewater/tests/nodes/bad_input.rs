@@ -129,3 +129,22 @@ fn a_wrong_request_gets_a_reason_in_json() {
     assert_eq!(refusal(node.api.delete::<Value>("/v1/me")), "405 wrong_method");
     assert_eq!(refusal(node.api.put::<Value>("/v1/me", json!({ "name": "" }))), "400 bad_name");
 }
+
+#[test]
+fn a_misspelt_or_misplaced_part_of_a_request_is_refused_and_not_ignored() {
+    let node = Node::start();
+    let group = node.found(&[]);
+    let events = node.events();
+    let position = json!({ "lat_e7": 1, "lon_e7": 2, "alt": 3 });
+    for (route, body, expected) in [
+        ("messages", json!({ "text": "help", "urgnt": true }), "422 bad_body"),
+        ("messages", json!({ "text": "help", "position": position }), "422 bad_body"),
+        ("messages?urgent=true", json!({ "text": "help" }), "400 bad_query"),
+        ("refresh?retry_kee=1", json!(null), "400 bad_query"),
+        ("refresh", json!({ "retry_key": "1" }), "400 bad_body"),
+    ] {
+        let answer = node.api.post::<Value>(&format!("/v1/groups/{group}/{route}"), body);
+        assert_eq!(refusal(answer), expected, "{route}");
+    }
+    assert_eq!(node.events(), events);
+}

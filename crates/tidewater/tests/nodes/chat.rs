@@ -127,3 +127,19 @@ fn a_lost_device_is_removed_from_every_shared_group() {
     }
     assert_eq!(lost.inbox(), [""; 0]);
 }
+
+#[test]
+fn a_removal_that_is_retried_does_not_undo_a_later_invitation() {
+    let (mut a, b) = (Node::start(), Node::start());
+    let (group, person) = (a.found(&[&b]).to_string(), b.me().id.to_string());
+    let remove = ["group", "remove", &group, &person, "--retry-key", "a&b c"];
+    let first = a.cli(&remove);
+    a.cli(&["group", "add", &group, &b.me().card]);
+    a.kill();
+    a.start_again();
+
+    assert_eq!(a.cli(&remove), first);
+    assert_eq!(a.group(group.parse().unwrap()).unwrap().members.len(), 2);
+    let other = a.api.post::<Value>(&format!("/v1/groups/{group}/leave?retry_key=a%26b+c"), ());
+    assert_eq!(refusal(other), "400 bad_retry_key");
+}

@@ -4,6 +4,8 @@ mod bad_input;
 mod chat;
 mod harness;
 mod locks;
+mod orders;
 #[cfg(target_os = "linux")]
 mod pressure;
+mod strangers;
 mod technician;

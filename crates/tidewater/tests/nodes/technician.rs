@@ -23,6 +23,7 @@ fn two_people_chat_from_the_command_line_by_names() {
     let group = base.cli(&["group", "create", "River"]).parse().unwrap();
     base.cli(&["group", "add", "river", &boat.cli(&["card"])]);
     boat.await_membership(group);
+    boat.cli(&["group", "accept", "River"]);
 
     let id = base.cli(&["send", "River", "come in", "--urgent", "--position", "-1.5,2"]);
     boat.await_inbox(&["come in"]);

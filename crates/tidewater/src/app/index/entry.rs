@@ -2,7 +2,7 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 use tidewater_core::{
-    PersonId,
+    GroupId, PersonId,
     api::{Delivery, Happening, Message},
 };
 use tidewater_store::rusqlite::{
@@ -11,11 +11,13 @@ use tidewater_store::rusqlite::{
 };
 use utoipa::ToSchema;
 
-use super::Place;
+use super::{Pin, Place};
 
 /// A message, or a notice about the group.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Entry {
+    /// Its conversation.
+    pub group: GroupId,
     /// Where it stands.
     pub place: Place,
     /// Counts the entries of all conversations in the order in which this node got them.
@@ -34,13 +36,26 @@ pub struct Entry {
     pub quoted: Option<Message>,
     /// For a notice of a join: the others whom the same person added right after.
     pub also: Vec<PersonId>,
+    /// Why it is pinned, while it is.
+    pub pin: Option<Pin>,
+    /// For the user's own latest orders on a page, how many have acknowledged them.
+    pub tally: Option<Tally>,
+}
+
+/// "7 of 10".
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Tally {
+    /// How many have acknowledged.
+    pub acknowledged: usize,
+    /// How many were asked to.
+    pub asked: usize,
 }
 
 /// The entries, known as `e`, that `selection` picks: joins, conditions, order and limit.
 pub(super) fn select(db: &Connection, selection: &str, params: impl Params) -> Result<Vec<Entry>> {
     let sql = format!(
         "SELECT e.place, e.arrival, e.what, e.unread, e.late, e.delivery,
-            (SELECT what FROM entry WHERE id = e.reply_to AND grp = e.grp), e.also
+            (SELECT what FROM entry WHERE id = e.reply_to AND grp = e.grp), e.also, e.pin, e.grp
         FROM {selection}"
     );
     db.prepare_cached(&sql)?.query_map(params, read)?.collect()
@@ -48,6 +63,7 @@ pub(super) fn select(db: &Connection, selection: &str, params: impl Params) -> R
 
 fn read(row: &Row<'_>) -> Result<Entry> {
     Ok(Entry {
+        group: GroupId(row.get(9)?),
         place: row.get(0)?,
         arrival: row.get(1)?,
         what: row.get::<_, Stored<_>>(2)?.0,
@@ -56,11 +72,13 @@ fn read(row: &Row<'_>) -> Result<Entry> {
         delivery: row.get::<_, Option<Stored<_>>>(5)?.map(|stored| stored.0),
         quoted: row.get::<_, Option<Stored<Happening>>>(6)?.and_then(|it| it.0.message().cloned()),
         also: row.get::<_, Stored<_>>(7)?.0,
+        pin: row.get::<_, Option<Stored<_>>>(8)?.map(|stored| stored.0),
+        tally: None,
     })
 }
 
 /// A value that is kept as JSON.
-struct Stored<T>(T);
+pub(super) struct Stored<T>(pub T);
 
 impl<T: DeserializeOwned> FromSql for Stored<T> {
     fn column_result(value: ValueRef<'_>) -> FromSqlResult<Self> {

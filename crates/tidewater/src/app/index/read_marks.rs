@@ -1,14 +1,19 @@
 //! What the user has read.
 //!
 //! One mark for each conversation would not do: after a heal, messages land far above it. So each
-//! message has its own flag, and the mark only decides which ones count as late.
+//! message has its own flag, and the mark only decides which ones count as late. Whoever jumps
+//! to the end has given up on the chatter in between, but not on what is urgent or meant for them.
 
 use serde::Serialize;
-use tidewater_core::{GroupId, UpdateId};
+use tidewater_core::{GroupId, MessageId, UpdateId};
 use tidewater_store::rusqlite::{Connection, OptionalExtension, Result, params};
 use utoipa::ToSchema;
 
-use super::{Entry, Place, window};
+use super::{
+    Entry, Place,
+    drafts::{self, Unfinished},
+    pins, window,
+};
 
 /// Messages that cross in the air land this many ticks of the clock back, a line or two above
 /// the end. That is ordinary, and not worth calling late.
@@ -25,6 +30,18 @@ pub struct Conversation {
     pub urgent: u64,
     /// How many of those arrived late.
     pub late: u64,
+    /// How many of those mention the user, or ask them for acknowledgement.
+    pub for_me: u64,
+    /// The first of them.
+    pub first_for_me: Option<Place>,
+    /// Some of the messages that wait for the user's tap, the most pressing first.
+    pub pinned: Vec<Entry>,
+    /// How many of those there are in all.
+    pub pinned_count: u64,
+    /// The user's own latest orders that they have not dismissed.
+    pub orders: Vec<Entry>,
+    /// What the user has begun to write.
+    pub draft: Option<Unfinished>,
     /// The first unread message that came on time.
     pub first_unread: Option<Place>,
     /// The first unread message that arrived late.
@@ -41,8 +58,15 @@ pub(super) fn conversation(db: &Connection, group: GroupId) -> Result<Conversati
     };
     let place = |sql| db.prepare_cached(sql)?.query_one([group.0], |row| row.get(0));
     let mut again = db.prepare_cached("SELECT id FROM applied WHERE grp = ? AND pending")?;
+    let (pinned, pinned_count) = pins::pinned(db, group)?;
     Ok(Conversation {
         group,
+        for_me: count("SELECT count(*) FROM entry WHERE grp = ? AND unread AND for_me")?,
+        first_for_me: place("SELECT min(place) FROM entry WHERE grp = ? AND unread AND for_me")?,
+        pinned,
+        pinned_count,
+        orders: pins::orders(db, group)?,
+        draft: drafts::get(db, group)?,
         unread: count("SELECT coalesce(sum(unread), 0) FROM tally WHERE grp = ?")?,
         urgent: count("SELECT count(*) FROM entry WHERE grp = ? AND unread AND urgent")?,
         late: count("SELECT count(*) FROM entry WHERE grp = ? AND unread AND late")?,
@@ -72,11 +96,19 @@ pub(super) fn count_unread(db: &Connection, group: GroupId, change: i64) -> Resu
     .map(drop)
 }
 
+pub(super) fn mark_one(db: &Connection, group: GroupId, id: MessageId) -> Result<()> {
+    let marked = db
+        .prepare_cached("UPDATE entry SET unread = 0 WHERE id = ? AND grp = ? AND unread")?
+        .execute(params![id.0, group.0])?;
+    count_unread(db, group, -(marked as i64))
+}
+
 pub(super) fn mark(db: &Connection, group: GroupId, seen: &[Place], as_of: i64) -> Result<()> {
     let Some(furthest) = seen.iter().max() else { return Ok(()) };
     let mut marked = db.execute(
         "UPDATE entry INDEXED BY unread_on_time SET unread = 0
-        WHERE grp = ? AND unread AND NOT late AND place <= ? AND arrival <= ?",
+        WHERE grp = ? AND unread AND NOT late AND place <= ? AND arrival <= ?
+            AND NOT urgent AND NOT for_me",
         params![group.0, furthest, as_of],
     )?;
     let mut one =

@@ -1,31 +1,32 @@
 //! What each kind of event does to the index.
 
 use tidewater_core::{
-    GroupId,
+    GroupId, PersonId,
     api::{Event, Happening, Message, SeatChange, SeatState, Standing, UpdateReport, UpdateState},
 };
 use tidewater_store::rusqlite::{Connection, OptionalExtension, Result, params};
 
-use super::{Entry, Place, entry::stored, place::turn, read_marks, search, send_order, window};
+use super::{
+    Entry, Place, entry::stored, pins, place::turn, read_marks, search, send_order, window,
+};
 
-pub(super) fn events(db: &Connection, events: &[Event]) -> Result<()> {
+pub(super) fn events(db: &Connection, me: PersonId, events: &[Event]) -> Result<()> {
     for event in events {
         match &event.what {
             Happening::Shown(shown) | Happening::Ahead(shown) | Happening::Late(shown) => {
-                message(db, event, shown, true)?
+                message(db, me, event, shown, true)?
             }
-            Happening::Accepted(mine) => message(db, event, mine, false)?,
+            Happening::Accepted(mine) => message(db, me, event, mine, false)?,
             Happening::Delivery(delivery) => {
                 db.prepare_cached("UPDATE entry SET delivery = ? WHERE id = ? AND grp = ?")?
                     .execute(params![stored(delivery), delivery.id.0, event.group.0])?;
             }
+            Happening::Acknowledged(it) => pins::on_acknowledged(db, me, event.group, it)?,
             Happening::Update(report) => update(db, event, report)?,
             Happening::Seat(change) => seat(db, event, change)?,
             Happening::Deleted => forget(db, event.group)?,
             // Waiting for keys is a passing state, which the app shows while it lasts.
-            Happening::Epoch(_)
-            | Happening::Acknowledged(_)
-            | Happening::Standing(Standing::Joining) => {}
+            Happening::Epoch(_) | Happening::Standing(Standing::Joining) => {}
             Happening::Standing(_)
             | Happening::Named(_)
             | Happening::Twins(_)
@@ -35,7 +36,13 @@ pub(super) fn events(db: &Connection, events: &[Event]) -> Result<()> {
     Ok(())
 }
 
-fn message(db: &Connection, event: &Event, message: &Message, unread: bool) -> Result<()> {
+fn message(
+    db: &Connection,
+    me: PersonId,
+    event: &Event,
+    message: &Message,
+    unread: bool,
+) -> Result<()> {
     let (what, content) = (stored(&event.what), &message.content);
     let was_ahead = db
         .prepare_cached("UPDATE entry SET what = ? WHERE id = ? AND grp = ?")?
@@ -64,7 +71,9 @@ fn message(db: &Connection, event: &Event, message: &Message, unread: bool) -> R
         reply_to,
         what
     ])?;
-    search::add(db, db.last_insert_rowid(), &content.text)?;
+    let arrival = db.last_insert_rowid();
+    search::add(db, arrival, message)?;
+    pins::add(db, me, arrival, message)?;
     read_marks::count_unread(db, event.group, unread.into())
 }
 
@@ -122,7 +131,7 @@ fn notice(db: &Connection, event: &Event, id: Option<[u8; 20]>) -> Result<()> {
 fn forget(db: &Connection, group: GroupId) -> Result<()> {
     let words = "DELETE FROM words WHERE rowid IN (SELECT arrival FROM entry WHERE grp = ?)";
     db.execute(words, [group.0])?;
-    for table in ["entry", "read_mark", "tally", "applied"] {
+    for table in ["entry", "read_mark", "tally", "applied", "draft"] {
         db.execute(&format!("DELETE FROM {table} WHERE grp = ?"), [group.0])?;
     }
     Ok(())

@@ -14,6 +14,9 @@ CREATE TABLE entry (
     unread   INTEGER NOT NULL DEFAULT 0,
     late     INTEGER NOT NULL DEFAULT 0,
     urgent   INTEGER NOT NULL DEFAULT 0,
+    asks     INTEGER NOT NULL DEFAULT 0, -- anyone for acknowledgement
+    for_me   INTEGER NOT NULL DEFAULT 0, -- it mentions or asks the user
+    pin      TEXT,              -- JSON
     reply_to BLOB,
     delivery TEXT,              -- JSON
     also     TEXT NOT NULL DEFAULT '[]', -- JSON
@@ -25,6 +28,10 @@ CREATE INDEX in_send_order ON entry (grp, turn) WHERE turn IS NOT NULL;
 CREATE INDEX unread_on_time ON entry (grp, place) WHERE unread AND NOT late;
 CREATE INDEX unread_late ON entry (grp, place) WHERE unread AND late;
 CREATE INDEX unread_urgent ON entry (grp) WHERE unread AND urgent;
+CREATE INDEX unread_for_me ON entry (grp, place) WHERE unread AND for_me;
+CREATE INDEX pinned ON entry (grp, pin, urgent) WHERE pin IS NOT NULL;
+
+CREATE TABLE draft (grp BLOB PRIMARY KEY, content TEXT NOT NULL) WITHOUT ROWID;
 
 -- Counting 100,000 unread entries after every event would be the app's main cost.
 CREATE TABLE tally (grp BLOB PRIMARY KEY, unread INTEGER NOT NULL) WITHOUT ROWID;
@@ -32,7 +39,9 @@ CREATE TABLE tally (grp BLOB PRIMARY KEY, unread INTEGER NOT NULL) WITHOUT ROWID
 -- This node's updates that have been applied at some time, and whether they are pending again.
 CREATE TABLE applied (grp BLOB, id BLOB, pending INTEGER NOT NULL, PRIMARY KEY (grp, id)) WITHOUT ROWID;
 
--- Messages' text in lower case, by arrival. Trigrams need no spaces between words, so they work
--- in every script.
-CREATE VIRTUAL TABLE words USING fts5 (text, tokenize = 'trigram case_sensitive 1', columnsize = 0);
+-- Messages' text without case or accents, by arrival. Trigrams need no spaces between words, so
+-- they work in every script.
+CREATE VIRTUAL TABLE words USING fts5 (
+    text, sender UNINDEXED, tokenize = 'trigram case_sensitive 1', columnsize = 0
+);
 INSERT INTO words (words, rank) VALUES ('secure-delete', 1);

@@ -4,6 +4,7 @@ use tidewater_store::rusqlite::Connection;
 use super::{search::Only, *};
 
 pub const GROUP: GroupId = GroupId([1; _]);
+pub const ME: PersonId = PersonId([0xee; 32]);
 
 pub fn message(sender: u8, clock: u64, text: &str) -> Message {
     Message {
@@ -30,7 +31,7 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn with(happenings: impl IntoIterator<Item = Happening>) -> Fixture {
-        let index = Index::open(Connection::open_in_memory().unwrap()).unwrap().unwrap();
+        let index = Index::open(Connection::open_in_memory().unwrap(), ME).unwrap().unwrap();
         let mut fixture = Fixture { index };
         fixture.add(happenings);
         fixture
@@ -59,10 +60,23 @@ impl Fixture {
         (conversation.unread, conversation.late)
     }
 
+    fn pinned(&self) -> Vec<String> {
+        texts(&self.index.conversation(GROUP).unwrap().pinned)
+    }
+
     fn find(&self, text: &str) -> Vec<String> {
         let search = Search { text: text.to_owned(), ..Search::default() };
-        texts(&self.index.search(GROUP, &search).unwrap().entries)
+        texts(&self.index.search(&scope(), &search).unwrap().entries)
     }
+}
+
+/// The one group, in which sender 7 has a name.
+fn scope() -> Scope {
+    Scope { groups: vec![GROUP], people: vec![(PersonId([7; 32]), "José Núñez".into())] }
+}
+
+fn saying(clock: u64, text: &str, content: Content) -> Message {
+    Message { content: Content { text: text.to_owned(), ..content }, ..message(1, clock, text) }
 }
 
 fn texts(entries: &[Entry]) -> Vec<String> {
@@ -137,7 +151,7 @@ fn a_late_message_stays_unread_until_it_is_itself_seen() {
     assert_eq!(fixture.unread_and_late(), (0, 0));
 
     let late = Search { only: Some(Only::Late), ..Search::default() };
-    assert_eq!(texts(&fixture.index.search(GROUP, &late).unwrap().entries), ["late"]);
+    assert_eq!(texts(&fixture.index.search(&scope(), &late).unwrap().entries), ["late"]);
 }
 
 #[test]
@@ -199,6 +213,64 @@ fn an_update_gets_one_notice_once_it_is_undone_and_none_before() {
 }
 
 #[test]
+fn a_jump_to_the_end_reads_the_chatter_but_nothing_that_is_urgent_or_for_me() {
+    let urgent = saying(2, "urgent", Content { urgent: true, ..Content::default() });
+    let mention = saying(3, "mention", Content { mentions: vec![ME], ..Content::default() });
+    let all = [message(1, 1, "a"), urgent, mention, message(1, 4, "b"), message(1, 5, "c")];
+    let mut fixture = Fixture::with(all.map(Happening::Shown));
+    fixture.see(&fixture.end(), 4);
+    let Conversation { unread, urgent, for_me, .. } = fixture.index.conversation(GROUP).unwrap();
+    assert_eq!((unread, urgent, for_me), (2, 1, 1));
+}
+
+#[test]
+fn an_urgent_message_is_pinned_until_dismissed_and_an_order_until_i_acknowledge_it() {
+    let asking = |who, mentions| Content { acknowledge: Some(who), mentions, ..Content::default() };
+    let order = saying(1, "order", asking(Addressees::Mentioned, vec![ME]));
+    let urgent = saying(2, "urgent", Content { urgent: true, ..Content::default() });
+    let for_another = saying(3, "not me", asking(Addressees::Mentioned, vec![PersonId([2; 32])]));
+    let by_a_thief = saying(4, "thief", asking(Addressees::Everyone, vec![]));
+    let by_a_thief = Message { after_removal: true, ..by_a_thief };
+    let ids = [order.id, urgent.id];
+    let mut fixture = Fixture::with([order, urgent, for_another, by_a_thief].map(Happening::Shown));
+    (0..4).for_each(|entry| fixture.see(&fixture.end(), entry));
+    assert_eq!(fixture.pinned(), ["urgent", "order"]);
+
+    ids.into_iter().for_each(|id| fixture.index.dismiss(GROUP, id).unwrap());
+    assert_eq!(fixture.pinned(), ["order"]);
+    fixture.add([Happening::Acknowledged(Acknowledgement { id: ids[0], by: ME })]);
+    assert_eq!(fixture.pinned(), [""; 0]);
+    assert_eq!(fixture.end().entries.len(), 4, "an acknowledgement is no entry");
+}
+
+#[test]
+fn a_deleted_group_leaves_no_entry_word_or_draft() {
+    let mut fixture = Fixture::with([shown(1, 1, "sandbags")]);
+    fixture.index.keep_draft(GROUP, &message(1, 1, "half a").content).unwrap();
+    assert!(fixture.index.conversation(GROUP).unwrap().draft.is_some());
+    fixture.add([Happening::Deleted]);
+    let Conversation { unread, last, draft, .. } = fixture.index.conversation(GROUP).unwrap();
+    assert!(unread == 0 && last.is_none() && draft.is_none() && fixture.find("sand").is_empty());
+}
+
+#[test]
+fn search_ignores_accents_and_finds_senders() {
+    let all = [(7, "Camión en la estación"), (1, "camion vacio"), (1, "Łódź, José"), (1, "がか")];
+    let fixture = Fixture::with((1..).zip(all).map(|(clock, (by, text))| shown(by, clock, text)));
+    for (words, expected) in [
+        ("CAMIÓN", &[1, 0][..]),
+        ("estacion", &[0]),
+        ("lodz", &[2]),
+        ("jose", &[2, 0]),
+        ("nunez camion", &[0]),
+        ("かか", &[]),
+    ] {
+        let expected: Vec<_> = expected.iter().map(|&at| all[at].1).collect();
+        assert_eq!(fixture.find(words), expected, "{words}");
+    }
+}
+
+#[test]
 fn search_finds_parts_of_words_in_any_script_and_case() {
     let all = ["Bridge 7 is DOWN", "Мост разрушен", "避難所に水がありません", "ΟΔΟΣ κλειστή"];
     let fixture = Fixture::with((1..).zip(all).map(|(clock, text)| shown(1, clock, text)));
@@ -225,9 +297,9 @@ fn search_goes_on_from_its_last_result_and_stays_in_its_group() {
         Fixture::with((0..=search::RESULTS as u64).map(|n| shown(1, n, &format!("fuel {n}"))));
     fixture.add_in(GroupId([2; _]), [shown(2, 1, "fuel elsewhere")]);
     let mut search = Search { text: "fuel".into(), ..Search::default() };
-    let first = fixture.index.search(GROUP, &search).unwrap();
+    let first = fixture.index.search(&scope(), &search).unwrap();
     search.before = first.entries.last().map(|entry| entry.arrival);
-    let second = fixture.index.search(GROUP, &search).unwrap();
+    let second = fixture.index.search(&scope(), &search).unwrap();
     assert_eq!((first.more, second.more), (true, false));
     assert_eq!(texts(&second.entries), ["fuel 0"]);
 }

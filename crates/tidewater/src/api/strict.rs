@@ -1,0 +1,105 @@
+//! Refuses whatever part of a request would otherwise be ignored.
+//!
+//! A client that writes `urgnt` believes that it has raised the alarm. The types of the bodies
+//! refuse unknown fields themselves. This does the same for queries, and for a body that is sent
+//! to a route which takes none, by what the OpenAPI document says of each route.
+
+use std::{collections::HashMap, sync::Arc};
+
+use axum::{
+    body::{Body, to_bytes},
+    extract::{MatchedPath, Query, Request, State},
+    http::{Method, StatusCode},
+    middleware::Next,
+    response::Response,
+};
+use serde_json::Value;
+
+use super::Problem;
+
+/// What clients send when they have nothing to say.
+const EMPTY_BODIES: [&[u8]; 3] = [b"", b"{}", b"null"];
+
+/// What each route takes, by method and path.
+pub(super) struct Grammar(HashMap<(String, String), Takes>);
+
+struct Takes {
+    query: Vec<String>,
+    body: bool,
+}
+
+impl Grammar {
+    pub(super) fn of(document: &utoipa::openapi::OpenApi) -> Grammar {
+        let paths = serde_json::to_value(&document.paths).expect("the document is plain data");
+        let mut routes = HashMap::new();
+        for (path, item) in paths.as_object().into_iter().flatten() {
+            for (method, operation) in item.as_object().into_iter().flatten() {
+                let parameters = operation["parameters"].as_array().into_iter().flatten();
+                let query = parameters.filter(|it| it["in"] == "query");
+                let query = query.filter_map(|it| it["name"].as_str()).map(str::to_owned).collect();
+                let takes = Takes { query, body: operation["requestBody"] != Value::Null };
+                routes.insert((method.to_uppercase(), path.clone()), takes);
+            }
+        }
+        Grammar(routes)
+    }
+
+    fn takes(&self, method: &Method, path: &MatchedPath) -> Option<&Takes> {
+        self.0.get(&(method.to_string(), path.as_str().to_owned()))
+    }
+}
+
+pub(super) async fn refuse_extras(
+    State(grammar): State<Arc<Grammar>>,
+    path: MatchedPath,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let Some(takes) = grammar.takes(request.method(), &path) else {
+        return Ok(next.run(request).await);
+    };
+    let Query(query) = Query::<Vec<(String, String)>>::try_from_uri(request.uri())?;
+    if let Some((name, _)) = query.iter().find(|(name, _)| !takes.query.contains(name)) {
+        let detail = format!("this route has no parameter {name:?}");
+        return Err(Problem::malformed(StatusCode::BAD_REQUEST, "bad_query", &detail));
+    }
+    if !takes.body {
+        let body = std::mem::replace(request.body_mut(), Body::empty());
+        let body = to_bytes(body, super::MAX_BODY_BYTES).await;
+        if !body.is_ok_and(|body| EMPTY_BODIES.contains(&body.trim_ascii())) {
+            let detail = "this route takes no body";
+            return Err(Problem::malformed(StatusCode::BAD_REQUEST, "bad_body", detail));
+        }
+    }
+    Ok(next.run(request).await)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The objects in a schema, or in one that it refers to, that take fields of any name.
+    fn open_objects(document: &Value, schema: &Value) -> Vec<Value> {
+        if let Some(pointer) = schema["$ref"].as_str() {
+            return open_objects(document, document.pointer(&pointer[1..]).unwrap());
+        }
+        let is_open = schema["type"] == "object" && schema["additionalProperties"] != false;
+        let parts: Vec<&Value> = match schema {
+            Value::Object(fields) => fields.values().collect(),
+            Value::Array(items) => items.iter().collect(),
+            _ => Vec::new(),
+        };
+        let inner = parts.into_iter().flat_map(|part| open_objects(document, part));
+        inner.chain(is_open.then(|| schema.clone())).collect()
+    }
+
+    #[test]
+    fn no_body_of_any_route_takes_an_unknown_field() {
+        let document = serde_json::to_value(crate::api::openapi(crate::app::routes())).unwrap();
+        let items = document["paths"].as_object().unwrap().values();
+        for operation in items.flat_map(|item| item.as_object().unwrap().values()) {
+            let open = open_objects(&document, &operation["requestBody"]);
+            assert!(open.is_empty(), "{}: {open:?}", operation["operationId"]);
+        }
+    }
+}

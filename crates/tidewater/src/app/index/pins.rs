@@ -1,0 +1,95 @@
+//! Messages that stay in view until the user has dealt with them.
+//!
+//! Having been on the screen is not enough for these: a phone may lie on a table with a
+//! conversation open. Only a tap on the message itself takes its pin away.
+
+use serde::{Deserialize, Serialize};
+use tidewater_core::{
+    GroupId, MessageId, PersonId,
+    api::{Acknowledgement, Message},
+};
+use tidewater_store::rusqlite::{Connection, Result, params};
+use utoipa::ToSchema;
+
+use super::{
+    Entry,
+    entry::{select, stored},
+    read_marks,
+};
+
+/// The most pinned messages of one conversation that are given at a time. The next take their turn.
+const MOST_PINNED: usize = 20;
+/// The same for the user's own orders, each of which takes a line above the conversation.
+const MOST_ORDERS: usize = 2;
+
+/// Why a message is pinned.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Pin {
+    /// It is urgent, and the user has not dismissed it.
+    Urgent,
+    /// It asks the user for acknowledgement, and only that takes the pin away.
+    Asked,
+    /// It is the user's own, and asks others for acknowledgement.
+    Asking,
+}
+
+/// Notes what a new entry has to do with the user.
+pub(super) fn add(db: &Connection, me: PersonId, arrival: i64, message: &Message) -> Result<()> {
+    let content = &message.content;
+    // A thief with a removed member's device does not get to give orders.
+    let is_heeded = message.sender != me && !message.after_removal;
+    let for_me = is_heeded && (content.asks(me) || content.mentions.contains(&me));
+    let pin = match content.acknowledge {
+        Some(_) if message.sender == me => Some(Pin::Asking),
+        Some(_) if is_heeded && content.asks(me) => Some(Pin::Asked),
+        _ => (is_heeded && content.urgent).then_some(Pin::Urgent),
+    };
+    let asks = content.acknowledge.is_some();
+    if asks || for_me || pin.is_some() {
+        db.prepare_cached("UPDATE entry SET asks = ?, for_me = ?, pin = ? WHERE arrival = ?")?
+            .execute(params![asks, for_me, pin.as_ref().map(stored), arrival])?;
+    }
+    Ok(())
+}
+
+pub(super) fn on_acknowledged(
+    db: &Connection,
+    me: PersonId,
+    group: GroupId,
+    acknowledgement: &Acknowledgement,
+) -> Result<()> {
+    if acknowledgement.by == me { unpin(db, group, acknowledgement.id, Pin::Asked) } else { Ok(()) }
+}
+
+pub(super) fn dismiss(db: &Connection, group: GroupId, id: MessageId) -> Result<()> {
+    unpin(db, group, id, Pin::Urgent)?;
+    unpin(db, group, id, Pin::Asking)
+}
+
+fn unpin(db: &Connection, group: GroupId, id: MessageId, pin: Pin) -> Result<()> {
+    let unpinned = db
+        .prepare_cached("UPDATE entry SET pin = NULL WHERE id = ? AND grp = ? AND pin = ?")?
+        .execute(params![id.0, group.0, stored(&pin)])?;
+    if unpinned > 0 { read_marks::mark_one(db, group, id) } else { Ok(()) }
+}
+
+/// Others' messages that wait for a tap, urgent ones first and then the latest, and their number.
+pub(super) fn pinned(db: &Connection, group: GroupId) -> Result<(Vec<Entry>, u64)> {
+    let all = "entry e INDEXED BY pinned WHERE e.grp = ? AND e.pin IS NOT NULL AND e.pin != ?";
+    let values = params![group.0, stored(&Pin::Asking)];
+    let first = format!("{all} ORDER BY e.urgent DESC, e.arrival DESC LIMIT {MOST_PINNED}");
+    let count = db
+        .prepare_cached(&format!("SELECT count(*) FROM {all}"))?
+        .query_one(values, |row| row.get(0).map(i64::unsigned_abs))?;
+    Ok((select(db, &first, values)?, count))
+}
+
+/// The user's latest orders that they are still following.
+pub(super) fn orders(db: &Connection, group: GroupId) -> Result<Vec<Entry>> {
+    let selection = format!(
+        "entry e INDEXED BY pinned WHERE e.grp = ? AND e.pin IS NOT NULL AND e.pin = ?
+        ORDER BY e.arrival DESC LIMIT {MOST_ORDERS}"
+    );
+    select(db, &selection, params![group.0, stored(&Pin::Asking)])
+}

@@ -1,0 +1,147 @@
+//! Tells apart names that look alike.
+//!
+//! Anyone can pick any name, so "Base", "Base " and "Ваse" may be three people. Each of them then
+//! gets a *tag* of four characters. It is salted with a secret of this node's, so nobody can grind
+//! a key whose tag looks like another's. That also makes it differ from one device to the next.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use tidewater_core::{GroupId, Identity, PersonId, api::Group};
+use unicode_normalization::UnicodeNormalization;
+use unicode_security::skeleton;
+use utoipa::ToSchema;
+
+/// The name of a group of two that was made for them to write to each other.
+pub const DIRECT: &str = "Direct message";
+
+const TAG_LENGTH: usize = 4;
+/// No two of these are easily taken for each other.
+const TAG_CHARACTERS: &[u8] = b"34679ACEFHJKMNPRTWXY";
+/// Unicode calls these letters, but they are drawn as nothing.
+const FILLERS: [char; 4] = ['\u{115f}', '\u{1160}', '\u{3164}', '\u{ffa0}'];
+
+/// The tags of all whose names look like another's. Show each as `name #tag`.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Lookalikes {
+    /// By ID.
+    pub people: BTreeMap<PersonId, String>,
+    /// By ID.
+    pub groups: BTreeMap<GroupId, String>,
+}
+
+impl Lookalikes {
+    /// Compares the names in all of a node's groups, and those of the people `nearby`.
+    pub fn among<'a>(
+        me: &Identity,
+        groups: &'a [Group],
+        nearby: impl IntoIterator<Item = (PersonId, &'a str)>,
+    ) -> Lookalikes {
+        let salt = me.derive_key("name tags");
+        let people = groups.iter().flat_map(|group| {
+            let all = group.members.iter().chain(&group.former);
+            all.map(|it| (it.id, it.name.as_str(), !group.is_request || it.id == me.id()))
+        });
+        let people = people.chain(nearby.into_iter().map(|(id, name)| (id, name, false)));
+        let named = groups.iter().filter(|group| !is_direct(group));
+        let named = named.map(|group| (group.id, group.name.as_str(), !group.is_request));
+        Lookalikes {
+            people: alike(people).map(|id| (id, tag(&*salt, &id.0))).collect(),
+            groups: alike(named).map(|id| (id, tag(&*salt, &id.0))).collect(),
+        }
+    }
+
+    /// Puts each tag after its name, for showing a group as it is.
+    pub fn label(&self, mut group: Group) -> Group {
+        let append = |name: &mut String, tag: Option<&String>| {
+            name.extend(tag.map(|tag| format!(" #{tag}")));
+        };
+        append(&mut group.name, self.groups.get(&group.id));
+        for person in group.members.iter_mut().chain(&mut group.former) {
+            append(&mut person.name, self.people.get(&person.id));
+        }
+        group
+    }
+}
+
+/// Whether this is a direct conversation. It stops being one for good once a third is added.
+pub fn is_direct(group: &Group) -> bool {
+    group.name == DIRECT && group.members.len() + group.former.len() == 2
+}
+
+/// Those whose name looks like another's. A stranger is marked, but can't get anyone marked whom
+/// the user knows.
+fn alike<'a, Id: Copy + Ord>(
+    named: impl Iterator<Item = (Id, &'a str, bool)>,
+) -> impl Iterator<Item = Id> {
+    let mut by_likeness = HashMap::<String, BTreeMap<Id, bool>>::new();
+    for (id, name, is_known) in BTreeSet::from_iter(named) {
+        *by_likeness.entry(likeness(name)).or_default().entry(id).or_default() |= is_known;
+    }
+    by_likeness.into_values().filter(|ids| ids.len() > 1).flat_map(|ids| {
+        let known = ids.values().filter(|&&is_known| is_known).count();
+        ids.into_iter().filter(move |&(_, is_known)| !is_known || known > 1).map(|(id, _)| id)
+    })
+}
+
+/// The same for names that a tired reader could take for each other: the skeleton of Unicode's
+/// UTS #39, without capitals, accents, spaces, punctuation or anything that passes for a tag.
+pub fn likeness(name: &str) -> String {
+    // A skeleton keeps case, and is not the same for a capital as for its small letter.
+    let fold = |text: String| skeleton(&text).flat_map(char::to_lowercase).collect::<String>();
+    let folded = fold(fold(name.nfkc().collect())).replace('i', "l");
+    let letters = |text: &str| -> String {
+        text.chars().filter(|c| c.is_alphanumeric() && !FILLERS.contains(c)).collect()
+    };
+    // The skeleton of "m" is "rn".
+    let is_tag = |text| letters(text).replace("rn", "m").chars().count() == TAG_LENGTH;
+    let mut parts: Vec<&str> = folded.split('#').collect();
+    while parts.len() > 1 && parts.last().is_some_and(|last| is_tag(last)) {
+        parts.pop();
+    }
+    letters(&parts.concat())
+}
+
+fn tag(salt: &[u8], id: &[u8]) -> String {
+    let digest = Sha256::new().chain_update(salt).chain_update(id).finalize();
+    let character = |&byte| char::from(TAG_CHARACTERS[usize::from(byte) % TAG_CHARACTERS.len()]);
+    digest[..TAG_LENGTH].iter().map(character).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spaces_case_accents_other_scripts_and_false_tags_do_not_make_a_name_another() {
+        let fakes = ["Base ", "BASE", "Ваѕе", "Βase", "Ｂａｓｅ", "Ba\u{200b}se\u{3164}", "Báse."];
+        for fake in fakes.into_iter().chain(["𝐁𝐚𝐬𝐞", "Base #7KMW", "Base #7KMW #AAAA"])
+        {
+            assert_eq!(likeness(fake), likeness("Base"), "{fake:?}");
+        }
+        for fake in ["MEDIC 10", "Medlc 1O", "rnedic I0", "Medic10"] {
+            assert_eq!(likeness(fake), likeness("Medic 10"), "{fake:?}");
+        }
+    }
+
+    #[test]
+    fn names_that_differ_are_left_alone() {
+        let names = ["Boat 1", "Boat 2", "Boat 11", "Boat #3", "Boat", "避難所", "病院", "فريق"];
+        assert_eq!(BTreeSet::from(names.map(likeness)).len(), names.len());
+    }
+
+    #[test]
+    fn a_stranger_is_marked_and_the_one_whom_it_imitates_only_once_both_are_known() {
+        let marked = |is_known| {
+            let named = [(1, "Base", true), (1, "Base", false), (2, "Base ", is_known)];
+            Vec::from_iter(alike(named.into_iter().chain([(3, "Radio", true)])))
+        };
+        assert_eq!((marked(false), marked(true)), (vec![2], vec![1, 2]));
+    }
+
+    #[test]
+    fn a_tag_cannot_be_worked_out_without_the_salt() {
+        assert_ne!(tag(&[1; 32], &[7; 32]), tag(&[2; 32], &[7; 32]));
+    }
+}
