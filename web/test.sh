@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the app's tests in a real browser against real nodes, after installing what they need.
+# Runs the app's tests in real browsers against real nodes, after installing what they need.
 # Arguments name test files; the default is all. SCREENSHOTS=DIR keeps a picture of every screen.
 set -euo pipefail
 cd "$(dirname "$0")"
@@ -7,6 +7,7 @@ cd "$(dirname "$0")"
 source ../scripts/needs.sh
 need "nodejs npm" command -v npm
 need chromium command -v "${CHROMIUM:-chromium}"
+need firefox-esr command -v "${FIREFOX:-$(command -v firefox-esr || echo firefox)}"
 install_missing
 # Playwright refuses the Node.js 18 of Debian 12 and Ubuntu 24.04, so npm fetches a later one.
 if [ "$(node -p 'parseInt(process.versions.node)')" -lt 20 ]; then
@@ -22,6 +23,7 @@ if [ -z "${TIDEWATER_BIN:-}" ]; then
   TIDEWATER_BIN=$(cd .. && cd "${CARGO_TARGET_DIR:-target}/debug" && pwd)
 fi
 export TIDEWATER_BIN CHROMIUM=${CHROMIUM:-$(command -v chromium)}
+export FIREFOX=${FIREFOX:-$(command -v firefox-esr || command -v firefox)}
 
 npx prettier --log-level warn --check .
 [ $# -gt 0 ] || set -- tests/*.test.js

@@ -1,11 +1,12 @@
-// Gets the reader's attention: a word to screen readers for any message, and an alarm for an
-// urgent one.
+// Gets the reader's attention: a word to screen readers for any message, and an alarm for one that
+// is urgent or an order. What then stays on the screen is in `views/pinned.js`.
 
-import { change, groupById, state } from "./state.js";
-import { gist, messageOf } from "./words/entries.js";
+import { api } from "./node/api.js";
+import { change, state } from "./state.js";
+import { t } from "./strings/index.js";
+import { asksMe, gist, messageOf } from "./words/entries.js";
 import { isMe, nameOf } from "./words/people.js";
 
-const MOST_ALERTS = 20;
 const BEEPS = 3;
 const BEEP_EVERY_S = 0.22;
 
@@ -13,22 +14,24 @@ const BEEP_EVERY_S = 0.22;
 const offeredAhead = new Set();
 
 /** Looks at one event of the node's log. */
-export function watchForAlerts({ group: groupId, what }) {
+export async function watchForAlerts({ group: id, what }) {
   const message = messageOf({ what });
   if (!message || isMe(message.sender) || offeredAhead.delete(message.id)) return;
   if (what.ahead) offeredAhead.add(message.id);
-  const group = groupById(groupId);
-  // A thief with a removed member's device must not be able to ring anyone.
+  // Neither a thief with a removed member's device nor a stranger may ring anyone.
   if (message.after_removal) return;
+  const rings = message.content.urgent || asksMe(message);
+  // The page may not know of the group yet, so for an alarm the node is asked.
+  const group = rings
+    ? await api.get(`/groups/${id}`).catch(() => null)
+    : state.groups.find((each) => each.id === id && id === state.route.group);
+  if (!group || group.is_request) return;
   const line = `${nameOf(group, message.sender)}: ${gist(message.content)}`;
-  if (message.content.urgent) {
-    change({ alerts: [...state.alerts, { group: groupId, message }].slice(-MOST_ALERTS) });
-    soundAlarm();
-    if (document.hidden && globalThis.Notification?.permission === "granted") {
-      new Notification("Urgent message", { body: line, tag: groupId, requireInteraction: true });
-    }
-  } else if (groupId === state.route.group) {
-    change({ announcement: line });
+  if (!rings) return change({ announcement: line });
+  soundAlarm();
+  if (document.hidden && globalThis.Notification?.permission === "granted") {
+    const title = message.content.urgent ? t.urgentMessage : t.order;
+    new Notification(title, { body: line, tag: id, requireInteraction: true });
   }
 }
 

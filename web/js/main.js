@@ -3,8 +3,10 @@
 import { watchForAlerts } from "./alerts.js";
 import { followNode } from "./node/follow.js";
 import { onChange } from "./state.js";
+import { language } from "./strings/index.js";
 import { html, render } from "./ui.js";
 import { App } from "./views/app.js";
 
+document.documentElement.lang = language;
 onChange(() => render(html`<${App} />`, document.body));
 followNode(watchForAlerts);

@@ -5,7 +5,9 @@ export const state = {
   link: "starting",
   me: null,
   groups: [],
-  /** By group ID: unread counts and the last entry. */
+  /** By ID, the tags of the people and groups whose names look like another's. */
+  lookalikes: { people: {}, groups: {} },
+  /** By group ID: unread counts, pinned messages, the draft and the last entry. */
   conversations: {},
   /** This node's updates in the open group. */
   updates: [],
@@ -17,12 +19,12 @@ export const state = {
   dialog: null,
   /** Messages that the node has not accepted yet. */
   outbox: [],
-  /** Urgent messages that the user has not dismissed. */
-  alerts: [],
   /** The latest sentence for screen readers. */
   announcement: "",
   /** Where the user last said that they were: `{ position, at }`. */
   here: JSON.parse(sessionStorage.getItem("here")),
+  /** How positions are written: a key of `NOTATIONS`. */
+  notation: localStorage.getItem("notation") ?? "degrees",
 };
 
 const listeners = [];
@@ -46,6 +48,9 @@ export function change(fields) {
 
 export const groupById = (id) => state.groups.find((group) => group.id === id);
 
+/** Only these may show a message, count as unread or ring. */
+export const acceptedGroups = () => state.groups.filter((group) => !group.is_request);
+
 export function go(route) {
   history.pushState(route, "");
   change({ route });
@@ -59,4 +64,9 @@ export const closeDialog = () => change({ dialog: null });
 export function rememberPosition(position) {
   change({ here: { position, at: Date.now() } });
   sessionStorage.setItem("here", JSON.stringify(state.here));
+}
+
+export function chooseNotation(notation) {
+  change({ notation });
+  localStorage.setItem("notation", notation);
 }

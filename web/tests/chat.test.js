@@ -37,7 +37,7 @@ test("an evening's chat", async (t) => {
     await base.reads("Which one?", "The bridge is closed");
   });
 
-  await t.test("a saved message says who confirmed it", async () => {
+  await t.test("a saved message says whom it has reached", async () => {
     await base.reads("Use the ferry", "Saved");
     await base.message("Use the ferry").locator(".text").click();
     await base.dialog.filter({ hasText: "Medic 2" }).filter({ hasText: "Boat 1" }).waitFor();
@@ -45,16 +45,19 @@ test("an evening's chat", async (t) => {
   });
 
   await t.test("an urgent message alerts, and its position gives the way there", async () => {
-    await medic.press("Urgent", "Share my position", "Ask this device");
+    await medic.press("Urgent", "Share my position", "Use my GPS");
     await medic.sees("Good to about");
     await medic.confirm("Attach");
     await medic.say("Need a stretcher");
     await base.page.getByRole("alert").getByText("Need a stretcher").click();
     await base.reads("Need a stretcher", "11.25000° N, 125.00000° E");
     await base.press("How far is it?");
-    await base.type("Latitude and longitude", "11.24, 125");
+    await base.type("Coordinates or grid reference", "11.24, 125");
     await base.confirm("Set");
     await base.reads("Need a stretcher", "1.1 km N (000°)");
+    await base.press("of where you were", "USNG/MGRS");
+    await base.confirm("Set");
+    await base.reads("Need a stretcher", "51P YN 18342 44365");
   });
 
   await t.test("a text that is too long is held back, and kept", async () => {
@@ -88,7 +91,7 @@ test("an evening's chat", async (t) => {
     assert.deepEqual([...met].slice(-400), reports);
 
     await medic.press("Search");
-    await medic.type("Words to find", "BRIDG");
+    await medic.type("Words or a name", "BRIDG");
     await medic.press("The bridge is closed");
     await medic.reads("The bridge is closed");
     await medic.press("Latest");
@@ -96,6 +99,11 @@ test("an evening's chat", async (t) => {
 
     const file = await medic.download("Members and settings", "Export conversation", "Export");
     assert.deepEqual((await readFile(file, "utf8")).match(/Report \d+\./g), reports);
+    await medic.press("Export conversation");
+    await medic.page.getByLabel("CSV").check();
+    const rows = (await readFile(await medic.download("Export"), "utf8")).split("\r\n");
+    assert.equal(rows[0], "\ufefftime,from,to,text,position,notes");
+    assert.match(rows.at(-2), /^"\d{4}-.*Z","Boat 1","Ferry landing","Report 399\.","",""$/);
   });
 });
 
@@ -112,7 +120,7 @@ test("markup in names and text stays text", async (t) => {
 
   const intruders = medic.page.locator("body :is(img, script, a, h1 h1)");
   await medic.press("Search");
-  await medic.type("Words to find", "<script>");
+  await medic.type("Words or a name", "<script>");
   await medic.page.locator("mark", { hasText: "<script>" }).waitFor();
   assert.equal(await intruders.count(), 0);
   await medic.press("Members and settings", "Started the group", "This device is lost");

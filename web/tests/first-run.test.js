@@ -35,15 +35,15 @@ test("three strangers name themselves, swap cards and chat", async (t) => {
   const card = await medic.page.getByLabel("Your contact card as a link").inputValue();
   await medic.confirm("Close");
   await base.press("Add people");
-  await base.type("Paste their cards", card.slice(0, 200));
+  await base.type("Paste their cards", card.slice(0, card.length / 2));
   await base.sees("This is not a valid contact card");
   await base.type("Paste their cards", `here is mine: ${card} thanks`);
   await base.confirm("Add 1 person");
-  await medic.openGroup("North sector");
+  await medic.accept("North sector");
   await base.say("Radio check");
   await medic.reads("Radio check");
   // Two members can't make a message saved, so the mark says who has it.
-  await base.reads("Radio check", "Held by Medic 2");
+  await base.reads("Radio check", "Reached Medic 2");
 
   // By a picture of the code.
   const picture = await boat.download("Show my card", "Save code");
@@ -51,14 +51,14 @@ test("three strangers name themselves, swap cards and chat", async (t) => {
   await base.press("Members and settings", "Add people");
   await base.page.locator("input[type=file]").setInputFiles(picture);
   await base.confirm("Add 1 person");
-  await boat.openGroup("North sector");
+  await boat.accept("North sector");
   await medic.sees("Base added Boat 1.");
   await medic.say("Loud and clear");
   await medic.reads("Loud and clear", "Saved");
   await boat.reads("Loud and clear");
   assert.deepEqual(await boat.transcript(), ["Loud and clear"], "a joiner reads nothing older");
 
-  await base.press("Medic 2");
+  await base.openPerson("Medic 2");
   await medic.press("Members and settings", "Started the group");
   const numbers = [];
   for (const responder of [base, medic]) {

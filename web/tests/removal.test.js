@@ -26,6 +26,9 @@ test("a removed member is told so, keeps the old messages and gets no new ones",
   await medic.press("Members and settings", "Leave group");
   await medic.confirm("Leave");
   await base.sees("Medic 2 left.");
+  await medic.press("Delete group");
+  await medic.confirm("Delete");
+  await medic.sees("No groups yet");
 });
 
 test("a lost device is removed from every group, and what it sent since is set apart", async (t) => {
@@ -35,7 +38,9 @@ test("a lost device is removed from every group, and what it sent since is set a
   const base = await openAt(nodes[0], "North sector");
 
   await mesh.split(nodes[0]);
-  await base.press("Members and settings", "Radio", "This device is lost");
+  await base.press("Members and settings");
+  await base.openPerson("Radio");
+  await base.press("This device is lost");
   await base.confirm("Remove from 2 groups");
   const medic = await openAt(nodes[1], "North sector");
   await nodes[2].say(north, "Everyone to the pier", { urgent: true });

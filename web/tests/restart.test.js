@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { until } from "./harness/mesh.js";
 import { cast } from "./harness/scene.js";
 
 test("the page outlives its node, and nothing written meanwhile is lost", async (t) => {
@@ -17,7 +18,7 @@ test("the page outlives its node, and nothing written meanwhile is lost", async 
   await medic.say("Written while down");
   await medic.sees("Only on this page");
   await base.say("Sent while down");
-  await base.reads("Sent while down", "Held by Boat 1");
+  await base.reads("Sent while down", "Reached Boat 1 so far");
 
   await mesh.restart(nodes[1]);
   await medic.stopsSeeing("Tidewater has stopped on this device");
@@ -41,6 +42,31 @@ test("a message whose answer was lost is not sent twice", async (t) => {
   await base.page.route("**/messages", loseAnswer, { times: 1 });
   await base.say("Once");
   await base.say("Then this");
-  await base.reads("Then this", "Held by Medic 2");
+  await base.reads("Then this", "Reached Medic 2");
   assert.deepEqual(await base.transcript(), ["Once", "Then this"]);
+});
+
+test("a draft outlives the page and the node, and is not left in the browser's storage", async (t) => {
+  const { mesh, nodes, openAt } = await cast(t, "Base", "Medic 2");
+  const group = await nodes[0].found("North sector", [nodes[1]]);
+  await nodes[1].say(group, "Which way?");
+  const base = await openAt(nodes[0], "North sector");
+  await base.message("Which way?").locator(".text").click();
+  await base.confirm("Reply");
+  await base.sees("Replying to Medic 2");
+  await mesh.kill(nodes[0]);
+  await base.press("Urgent");
+  await base.type("Urgent message", "Go by the");
+  const isStored = () => base.page.evaluate(() => JSON.stringify(localStorage).includes("Go by"));
+  await until("the browser has it meanwhile", isStored);
+  await mesh.restart(nodes[0]);
+  await until("the node has it instead", async () => !(await isStored()));
+  await base.page.close();
+
+  const again = await openAt(nodes[0], "Draft: Go by the");
+  await again.sees("Replying to Medic 2");
+  assert.equal(await again.page.getByLabel("Urgent message").inputValue(), "Go by the");
+  await again.say("Go by the ford");
+  const draft = async () => (await nodes[0].api("GET", "/app/conversations"))[0].draft;
+  await until("it is no draft any more", async () => (await draft()) === null);
 });

@@ -17,13 +17,15 @@ test("after a split and a heal, both sides have the same conversation and member
 
   await mesh.split(nodes[3], nodes[4]);
   await east.say("From the east");
-  await east.reads("From the east", "Held by Ferry");
+  await east.reads("From the east", "Reached Ferry so far");
   await east.remove("Ferry");
   for (let n = 0; n < 30; n++) await nodes[1].say(group, `From the west, ${n}.`);
-  await west.sees("3 of 5 members in reach");
+  await west.press("3 of 5 members in reach");
+  await west.lists("Out of reach", ["Ferry", "Medic 2"]);
+  await west.sees("Out of reach, last heard");
   await west.remove("Radio");
   // A second epoch makes the west's branch the higher one.
-  await west.press("Members and settings", "Refresh keys");
+  await west.press("in reach", "Technical details", "Refresh keys");
   await west.confirm("Refresh");
   await west.say("West, over");
   await until("the west has read it all", async () => (await west.page.title()) === "Tidewater");
@@ -39,8 +41,7 @@ test("after a split and a heal, both sides have the same conversation and member
   await west.stopsSeeing("1 arrived late");
   assert.deepEqual(await east.transcript(), await west.transcript());
 
-  await west.press("Network and keys");
-  await east.press("3 of 3 members in reach");
+  await east.press("3 of 3 members in reach", "Technical details");
   await east.sees("Lost");
   const winner = ({ page }) =>
     page.getByRole("listitem").filter({ hasText: "Winner" }).locator("code").textContent();
@@ -53,7 +54,7 @@ test("someone whose invitation is overturned can be invited again in one step", 
   const base = await openAt(nodes[0], "North sector");
   await mesh.split(nodes[0]);
   await base.remove("Radio");
-  await base.sees("Your removal of Radio is not settled");
+  await base.sees("Your removal of Radio has reached no other member yet");
   await nodes[2].api("POST", `/groups/${group}/members`, { cards: [await nodes[3].card()] });
   await nodes[3].joined(group);
 
@@ -65,7 +66,7 @@ test("someone whose invitation is overturned can be invited again in one step", 
   await base.sees("You added Drone 1.");
   await base.say("Welcome back");
   const drone = await open(nodes[3]);
-  await drone.openGroup("North sector");
+  await drone.accept("North sector");
   await drone.reads("Welcome back");
 });
 

@@ -7,7 +7,7 @@ test("a member who tells people different things is named everywhere, and can be
   run("two-faced", ...(await Promise.all(nodes.map((node) => node.card()))));
   const [told, other] = await Promise.all(nodes.map((node) => open(node)));
   for (const responder of [told, other]) {
-    await responder.openGroup("River");
+    await responder.accept("River");
     await responder.sees("Scout has told members different things in one message");
     const notice = responder.messages.getByText(/some were shown/);
     assert.deepEqual((await notice.textContent()).match(/Go \w+/g).sort(), [

@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { coordinates, fromDegrees, parsePosition, wayTo } from "../js/words/position.js";
-import { isolated, sentAt } from "../js/words/text.js";
+import { NOTATIONS, coordinates, fromDegrees, parsePosition, wayTo } from "../js/words/position.js";
+import { mentionsIn } from "../js/words/mentions.js";
+import { headcount } from "../js/words/reach.js";
+import { isolated, sentAt, whereIn } from "../js/words/text.js";
 
 test("the way between two places is the great circle's", () => {
   // Along the equator a degree is 111.2 km; over the pole, the way starts due north.
@@ -25,4 +27,60 @@ test("a name can't close its fence and reverse the sentence around it", () => {
 
 test("a sender's clock may be absurd", () => {
   assert.equal(sentAt(2 ** 63), "unknown time");
+});
+
+test("a position is written in minutes and on the grid, and read back from either", () => {
+  // The Washington Monument is the USNG standard's own example, at 18S UJ 2348 0648.
+  const monument = fromDegrees(38.88947, -77.03524);
+  assert.match(coordinates(monument, "grid"), /^18S UJ 234\d\d 064\d\d$/);
+  assert.equal(coordinates(monument, "minutes"), "38° 53.368′ N, 77° 02.114′ W");
+  assert.equal(coordinates(fromDegrees(9.9999999, 0), "minutes"), "10° 00.000′ N, 0° 00.000′ E");
+  for (let lat = -88.3; lat < 90; lat += 3.7) {
+    for (let lon = -179.9; lon < 180; lon += 4.3) {
+      const place = fromDegrees(lat, lon);
+      for (const text of Object.values(NOTATIONS).map((write) => write(place)))
+        assert.equal(parsePosition(text) && wayTo(place, parsePosition(text)), "Within 10 m", text);
+    }
+  }
+});
+
+test("a position is read as people type it, and never guessed at", () => {
+  const monument = fromDegrees(38.88947, -77.03524);
+  const typed = ["18suj23480648", "N38 53.368 W077 02.114", `38°53'22"N 77°2'7"O`];
+  for (const text of [...typed, "38 53.368, -77 2.114", "38.88947,-77.03524"])
+    assert.equal(parsePosition(text) && wayTo(monument, parsePosition(text)), "Within 10 m", text);
+  const grids = ["18S UJ 234 0648", "18S UJ 2348064", "18S UJ", "18T UJ 2348 0648", "18S AJ 23 06"];
+  for (const text of [
+    ...grids,
+    "38 61 N 77 2 W",
+    "-38 N, 77 W",
+    "38 53 77 2",
+    "11,24",
+    "38.5 3 N 7 W",
+  ])
+    assert.equal(parsePosition(text), null, text);
+});
+
+test("a match is found in the text itself, whatever its accents", () => {
+  const text = "El camio\u0301n de José";
+  const found = (word) => text.slice(...whereIn(text, word));
+  assert.deepEqual(["CAMIÓN", "jose"].map(found), ["camio\u0301n", "José"]);
+});
+
+test("an @ mentions the longest name that fits, and a doubtful one only if it was picked", () => {
+  const names = ["Boat", "Boat 1", "Boat 12", "José", "Base", "Base "];
+  const people = names.map((name, id) => ({ id, name }));
+  const find = (text, picked = []) => mentionsIn(text, people, picked, (id) => id >= 4);
+  assert.deepEqual(find("@boat 1, @jose: go. me@Boat @Base @Boats"), [1, 3]);
+  assert.deepEqual(find("@Base go", [4, 2]), [4]);
+});
+
+test("only those who were lately heard count as in reach, and the count says how old it is", () => {
+  const some = (n, in_reach, last_heard_ms_ago) => Array(n).fill({ in_reach, last_heard_ms_ago });
+  const line = (...kinds) => headcount(kinds.flat());
+  assert.equal(line(some(2, true, 900), some(2, false, 9000)), "3 of 5 members in reach");
+  assert.equal(line(some(1, true, 900), some(1, true, 40_000)), "3 of 3 in reach, as of 40 s ago");
+  // Half of 300 were killed three minutes ago, and the node has bad news of only a few.
+  const crowd = [some(149, true, 60_000), some(100, true, 180_000), some(27, true, null)];
+  assert.equal(line(...crowd, some(23, false, 180_000)), "150 of 300 heard in the last 2 min");
 });

@@ -5,21 +5,15 @@ import { api } from "../node/api.js";
 import { inviteAgain } from "../node/commands.js";
 import { useCommand } from "../node/hooks.js";
 import { state } from "../state.js";
+import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
-import { WAITING, hasSeat, isUnderWay, updateSentence } from "../words/network.js";
-import { listOf, nameOf } from "../words/people.js";
-import { number } from "../words/text.js";
+import { hasSeat, isUnderWay, updateSentence } from "../words/network.js";
+import { listOf, nameOf, partnerIn } from "../words/people.js";
 
 /** More of my updates than this are summed up in one line. */
 const MOST_UPDATES = 2;
-
-const SHORTAGE = {
-  disk: "This device's storage is nearly full, so no messages are sent or received. Free some space, and what you missed will arrive.",
-  ledger:
-    "This group has had all the changes that it can hold, so nobody can be added. Start a new group.",
-};
 
 export function Banners({ group }) {
   const { run, busy, error } = useCommand();
@@ -42,31 +36,26 @@ export function Banners({ group }) {
 }
 
 function* decisions(group) {
-  if (group.standing === "schism") {
-    const text =
-      "This group has split in two: each side removed the other, and neither can read the other's " +
-      "new messages. Check in person who is on the other side before adding them again.";
-    yield { icon: "warning", text };
-  }
-  if (group.shortage) yield { icon: "warning", text: SHORTAGE[group.shortage] };
+  if (group.standing === "schism") yield { icon: "warning", text: t.schism };
+  if (group.shortage) yield { icon: "warning", text: t.shortage[group.shortage] };
   for (const { id } of group.members.filter(({ id }) => group.flooding.includes(id))) {
-    const text = `${nameOf(group, id)} is sending far more than a person could, and is being held back. Ask them to stop, or remove them.`;
+    const text = t.flooding(nameOf(group, id));
     yield { icon: "warning", text };
   }
   for (const person of group.two_faced) {
     yield {
       icon: "warning",
-      text: `${nameOf(group, person)} has told members different things in one message, which takes a tampered device. Trust nothing from it.`,
-      choices: [["Remove", () => api.delete(`/groups/${group.id}/members/${person}`)]],
+      text: t.twoFaced(nameOf(group, person)),
+      choices: [[t.remove, () => api.delete(`/groups/${group.id}/members/${person}`)]],
     };
   }
   for (const person of group.questions) {
     yield {
       icon: "warning",
-      text: `You had removed ${nameOf(group, person)}, who is still in this group. Your messages wait until you choose.`,
+      text: t.question(nameOf(group, person)),
       choices: [
-        ["Remove again", () => api.delete(`/groups/${group.id}/members/${person}`)],
-        ["Let them stay", () => api.delete(`/groups/${group.id}/questions/${person}`)],
+        [t.removeAgain, () => api.delete(`/groups/${group.id}/members/${person}`)],
+        [t.letStay, () => api.delete(`/groups/${group.id}/questions/${person}`)],
       ],
     };
   }
@@ -80,21 +69,21 @@ function* decisions(group) {
     );
     yield {
       icon: "warning",
-      text: `The invitation of ${names} was overturned: whoever made it had been removed, or the group was full.`,
+      text: t.cancelledNote(names),
       choices: [
-        ["Invite again", () => inviteAgain(group, overturned)],
+        [t.inviteAgain, () => inviteAgain(group, overturned)],
         [
-          "Leave out",
+          t.leaveOut,
           () => overturned.forEach(({ id }) => localStorage.setItem(leftOut(group, id), "yes")),
         ],
       ],
     };
   }
-  if (group.members.length === 1 && group.standing === "member") {
+  if (group.members.length === 1 && group.standing === "member" && !partnerIn(group)) {
     yield {
       icon: "people",
-      text: "No one else is here yet.",
-      choices: [["Add people", () => openInvite(group)]],
+      text: t.alone,
+      choices: [[t.addPeople, () => openInvite(group)]],
     };
   }
 }
@@ -102,16 +91,15 @@ function* decisions(group) {
 const leftOut = (group, person) => `left-out/${group.id}/${person}`;
 
 function* progress(group) {
-  if (group.waiting && group.waiting !== "question") yield { text: WAITING[group.waiting].long };
-  if (group.to_go > 0)
-    yield { icon: "download", text: `Catching up, ${number(group.to_go)} to go.` };
+  if (group.waiting && group.waiting !== "question") yield { text: t.waiting[group.waiting].long };
+  if (group.to_go > 0) yield { icon: "download", text: t.catchingUp(group.to_go) };
 }
 
 function* myUpdates(group) {
   const underWay = state.updates.filter(isUnderWay);
   const again = state.conversations[group.id]?.applied_again ?? [];
   if (underWay.length > MOST_UPDATES) {
-    yield { text: `${number(underWay.length)} of your changes to the group are still under way.` };
+    yield { text: t.changesUnderWay(underWay.length) };
     return;
   }
   for (const update of underWay)

@@ -1,36 +1,58 @@
 // Where messages are written, and where they show until the node has taken them.
 
 import { openSharePosition } from "../dialogs/position.js";
+import { EMPTY, draftOf, replyTo, setDraft } from "../node/drafts.js";
 import { discard, refused, send } from "../node/outbox.js";
 import { state } from "../state.js";
-import { classes, html, useLayoutEffect, useRef, useState } from "../ui.js";
+import { t } from "../strings/index.js";
+import { classes, html, useLayoutEffect, useRef } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
 import { Icon, IconButton } from "../widgets/icon.js";
-import { gist } from "../words/entries.js";
-import { whom } from "../words/people.js";
-import { coordinates } from "../words/position.js";
-import { number } from "../words/text.js";
+import { PersonRow } from "../widgets/people-list.js";
+import { gist, placeName } from "../words/entries.js";
+import { beingTyped, mentionsIn } from "../words/mentions.js";
+import { othersIn } from "../words/network.js";
+import { byName, listOf, partnerIn, tagOf, whom } from "../words/people.js";
+import { folded } from "../words/text.js";
 
 const MAX_TEXT_BYTES = 16 * 1024;
-const EMPTY = { text: "", urgent: false, position: null };
+/** More would not fit above a phone's keyboard, and the next letter narrows them down. */
+const MOST_SUGGESTIONS = 3;
 const touchScreen = matchMedia("(pointer: coarse)");
 
-/** By group. They stay in memory: the browser's storage is not encrypted. */
-const drafts = new Map();
+/** What is sent. An order is for those whom it mentions, or for everyone if that is nobody. */
+function finished({ text, acknowledge, mentions, ...rest }) {
+  const who = acknowledge && (mentions.length > 0 ? acknowledge : "everyone");
+  return { ...rest, text: text.trim().toWellFormed(), mentions, acknowledge: who };
+}
 
-export function Composer({ group, replyTo, onReply, onSend }) {
+/** The members whose name could be the one that is being typed, unless it is complete. */
+function suggestions(group, { text, mentions }) {
+  const typed = beingTyped(text);
+  if (typed === undefined) return [];
+  const fits = othersIn(group).filter(({ name }) => folded(name).includes(folded(typed)));
+  if (fits.every(({ id }) => mentions.includes(id))) return [];
+  return fits.sort(byName).slice(0, MOST_SUGGESTIONS);
+}
+
+export function Composer({ group, onSend }) {
   const box = useRef();
-  const [draft, setDraft] = useState(drafts.get(group.id) ?? EMPTY);
-  drafts.set(group.id, draft);
-  const edit = (fields) => setDraft((latest) => ({ ...latest, ...fields }));
-  const text = draft.text.trim().toWellFormed();
-  const excess = new TextEncoder().encode(text).length - MAX_TEXT_BYTES;
-  const ready = (text || draft.position) && excess <= 0;
+  const { content: draft, quoted } = draftOf(group.id);
+  function edit(fields) {
+    const latest = draftOf(group.id);
+    const { text, mentions: picked } = { ...latest.content, ...fields };
+    const mentions = mentionsIn(text, othersIn(group), picked, tagOf);
+    setDraft(group.id, { ...latest, content: { ...latest.content, ...fields, mentions } });
+  }
+  const content = finished(draft);
+  const excess = new TextEncoder().encode(content.text).length - MAX_TEXT_BYTES;
+  const ready = (content.text || content.position) && excess <= 0;
+  const suggested = suggestions(group, draft);
 
   useLayoutEffect(() => {
     // Merely opening a group should not bring up a keyboard that hides half of it.
-    if (replyTo || (!touchScreen.matches && top === self)) box.current.focus();
-  }, [replyTo]);
+    if (quoted || (!touchScreen.matches && top === self)) box.current.focus();
+  }, [quoted?.id]);
   useLayoutEffect(() => {
     box.current.style.height = "auto";
     if (draft.text) box.current.style.height = `${box.current.scrollHeight}px`;
@@ -39,44 +61,69 @@ export function Composer({ group, replyTo, onReply, onSend }) {
   function submit(event) {
     event.preventDefault();
     if (!ready) return;
-    send(group.id, { ...draft, text, reply_to: replyTo?.id });
-    setDraft(EMPTY);
-    onReply(null);
+    send(group.id, content);
+    setDraft(group.id, EMPTY);
     onSend();
     box.current.focus();
   }
+  function type(fields) {
+    edit(fields);
+    box.current.focus();
+  }
+  function mention({ id, name }) {
+    const start = draft.text.slice(0, draft.text.lastIndexOf("@"));
+    type({ text: `${start}@${name.trim()} `, mentions: [...draft.mentions, id] });
+  }
   function onKeyDown(event) {
-    if (event.key === "Escape") onReply(null);
+    if (event.key === "Escape") replyTo(group.id, null);
     // While composing, Enter picks a character in scripts that are typed through an input method.
-    if (event.key === "Enter" && !event.shiftKey && !event.isComposing && !touchScreen.matches)
-      submit(event);
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing || touchScreen.matches) return;
+    if (suggested.length !== 1) return submit(event);
+    event.preventDefault();
+    mention(suggested[0]);
   }
   function takeBack(item) {
     discard(item);
     edit({ ...item.content, text: `${item.content.text}\n${draft.text}`.trim() });
   }
 
-  const label = draft.urgent ? "Urgent message" : "Message";
+  const label = draft.urgent ? t.urgentMessage : t.message;
   return html`
     <form class=${classes({ composer: true, urgent: draft.urgent })} onSubmit=${submit}>
-      <${Outbox} group=${group} onTakeBack=${takeBack} />
-      ${replyTo && html`<${Attached} icon="reply" title="Replying to ${whom(group, replyTo.sender)}" line=${gist(replyTo.content)} onRemove=${() => onReply(null)} />`}
-      ${draft.position && html`<${Attached} icon="pin" title="Your position" line=${coordinates(draft.position)} onRemove=${() => edit({ position: null })} />`}
-      <${Problem}
-        error=${excess > 0 && `This is ${number(excess)} bytes too long. Send it in several parts.`}
-      />
-      <div class="controls">
-        <${IconButton}
-          icon="pin"
-          label="Share my position"
-          onClick=${() => openSharePosition((position) => edit({ position }))}
-        />
-        <${IconButton}
+      <div class="extras">
+        <${Outbox} group=${group} onTakeBack=${takeBack} />
+        ${draft.reply_to && html`<${Attached} icon="reply" title=${quoted ? t.replyingTo(whom(group, quoted.sender)) : t.reply} line=${quoted && gist(quoted.content)} onRemove=${() => replyTo(group.id, null)} />`}
+        ${draft.position && html`<${Attached} icon="pin" title=${t.yourPosition} line=${placeName(draft.position)} onRemove=${() => edit({ position: null })} />`}
+        <${Addressees} group=${group} content=${content} edit=${edit} />
+        <${Problem} error=${excess > 0 && t.tooLong(excess)} />
+      </div>
+      ${
+        suggested.length > 0 &&
+        html`<div class="suggestions" role="group" aria-label=${t.mention}>
+          ${suggested.map((person) => html`<${PersonRow} key=${person.id} person=${person} onClick=${() => mention(person)} />`)}
+        </div>`
+      }
+      <div class="tools">
+        <${Toggle}
           icon="warning"
-          label="Urgent"
-          aria-pressed=${draft.urgent}
+          label=${t.urgent}
+          on=${draft.urgent}
           onClick=${() => edit({ urgent: !draft.urgent })}
         />
+        <${Toggle}
+          icon="order"
+          label=${t.order}
+          on=${Boolean(draft.acknowledge)}
+          onClick=${() => edit({ acknowledge: draft.acknowledge ? null : "mentioned" })}
+        />
+        ${!partnerIn(group) && html`<${IconButton} icon="at" label=${t.mention} onClick=${() => type({ text: draft.text.replace(/(\S)$/, "$1 ") + "@" })} />`}
+        <${IconButton}
+          icon="pin"
+          label=${t.sharePosition}
+          onClick=${() => openSharePosition((position) => edit({ position }))}
+        />
+      </div>
+      <div class="controls">
         <textarea
           ref=${box}
           rows="1"
@@ -91,7 +138,7 @@ export function Composer({ group, replyTo, onReply, onSend }) {
           type="submit"
           class="round ${draft.urgent ? "danger" : "primary"}"
           icon="up"
-          label="Send"
+          label=${t.send}
           disabled=${!ready}
         />
       </div>
@@ -99,29 +146,53 @@ export function Composer({ group, replyTo, onReply, onSend }) {
   `;
 }
 
+const Toggle = ({ icon, label, on, onClick }) => html`
+  <button type="button" class="chip ${icon}" aria-pressed=${on} onClick=${onClick}>
+    <${Icon} name=${icon} />${label}
+  </button>
+`;
+
 const Attached = ({ icon, title, line, onRemove }) => html`
   <div class="attached">
     <${Icon} name=${icon} />
     <span class="lines"><b>${title}</b><small>${line}</small></span>
-    <${IconButton} icon="close" label="Leave this out" onClick=${onRemove} />
+    <${IconButton} icon="close" label=${t.leaveThisOut} onClick=${onRemove} />
   </div>
 `;
+
+/** Says, before it is sent, whom a message mentions and who will have to acknowledge it. */
+function Addressees({ group, content: { mentions, acknowledge }, edit }) {
+  if (!acknowledge && mentions.length === 0) return null;
+  const names = listOf(group, mentions);
+  const forAll = acknowledge === "everyone";
+  const asked = forAll ? t.everyoneMustAcknowledge : t.mustAcknowledge(names);
+  const swap = () => edit({ acknowledge: forAll ? "mentioned" : "everyone" });
+  return html`
+    <div class="attached">
+      <${Icon} name=${acknowledge ? "order" : "at"} />
+      <span class="lines">
+        <b class="wraps">${acknowledge ? asked : t.to(names)}</b>
+        ${!acknowledge && html`<small>${t.everyoneReads}</small>`}
+      </span>
+      ${acknowledge && mentions.length > 0 && html`<button type="button" class="chip" onClick=${swap}>${forAll ? t.askMentioned : t.askEveryone}</button>`}
+    </div>
+  `;
+}
 
 /** Shown only once the node has failed to take a message; as a rule it takes one at once. */
 function Outbox({ group, onTakeBack }) {
   const stalled = state.outbox.some((item) => item.error);
-  const why = ({ error }) =>
-    error?.status ? error.message : "Only on this page. Keep it open, and it will be sent.";
+  const why = ({ error }) => (error?.status ? error.message : t.onlyOnPage);
   const row = (item) => html`
     <div key=${item.key} class="attached">
       <${Icon} name=${refused(item) ? "warning" : "clock"} />
       <span class="lines"
-        ><b>${gist(item.content)}</b><small class="wraps">Not sent. ${why(item)}</small></span
+        ><b>${gist(item.content)}</b><small class="wraps">${t.notSent}. ${why(item)}</small></span
       >
-      ${refused(item) && html`<button type="button" onClick=${() => onTakeBack(item)}>Edit</button>`}
+      ${refused(item) && html`<button type="button" onClick=${() => onTakeBack(item)}>${t.edit}</button>`}
     </div>
   `;
-  return html`<div class="outbox" role="status">
+  return html`<div role="status">
     ${stalled && state.outbox.filter((item) => item.group === group.id).map(row)}
   </div>`;
 }

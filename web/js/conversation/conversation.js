@@ -1,24 +1,31 @@
 // One group's screen: its heading, what the network is doing, the timeline and the composer.
 
 import { go, state } from "../state.js";
-import { html, useLayoutEffect, useRef, useState } from "../ui.js";
+import { t } from "../strings/index.js";
+import { html, useLayoutEffect, useRef } from "../ui.js";
 import { MembersPanel } from "../views/members.js";
 import { NetworkPanel } from "../views/network.js";
+import { ReachPanel } from "../views/reach.js";
 import { SearchPanel } from "../views/search.js";
 import { Avatar } from "../widgets/avatar.js";
 import { IconButton } from "../widgets/icon.js";
 import { hasSeat, reach } from "../words/network.js";
-import { isolated } from "../words/text.js";
+import { faceOf, partnerIn, titleOf } from "../words/people.js";
 import { Banners } from "./banners.js";
 import { Composer } from "./composer.js";
+import { MyOrders } from "./orders.js";
 import { Timeline } from "./timeline.js";
 
-const PANELS = { members: MembersPanel, network: NetworkPanel, search: SearchPanel };
+const PANELS = {
+  members: MembersPanel,
+  reach: ReachPanel,
+  network: NetworkPanel,
+  search: SearchPanel,
+};
 
 export function Conversation({ group }) {
   const main = useRef();
   const timeline = useRef();
-  const [replyTo, setReplyTo] = useState(null);
   const { route } = state;
   const conversation = state.conversations[group.id];
   const SidePanel = PANELS[route.panel];
@@ -36,27 +43,37 @@ export function Conversation({ group }) {
   return html`
     <main class="conversation" ref=${main}>
       <div class="bar">
-        <${IconButton} class="round back" icon="back" label="All groups" onClick=${() => go({})} />
-        <${Avatar} id=${group.id} name=${group.name} />
-        <div class="lines">
-          <h1>${isolated(group.name)}</h1>
-          <button class="link reach" title="Network and keys" onClick=${toggle("network")}>
-            ${state.link === "up" ? reach(group) : "Not connected"}
+        <${IconButton}
+          class="round back"
+          icon="back"
+          label=${t.allGroups}
+          onClick=${() => go({})}
+        />
+        <${Avatar} ...${faceOf(group)} isGroup=${!partnerIn(group)} />
+        <h1>
+          <button
+            class="heading lines"
+            aria-expanded=${route.panel === "reach"}
+            onClick=${toggle("reach")}
+          >
+            <b>${titleOf(group)}</b>
+            <small>${state.link === "up" ? reach(group) : t.notConnected}</small>
           </button>
-        </div>
+        </h1>
         <${IconButton}
           icon="search"
-          label="Search"
+          label=${t.search}
           aria-expanded=${route.panel === "search"}
           onClick=${toggle("search")}
         />
         <${IconButton}
           icon="people"
-          label="Members and settings"
+          label=${t.membersAndSettings}
           aria-expanded=${route.panel === "members"}
           onClick=${toggle("members")}
         />
       </div>
+      ${conversation && html`<${MyOrders} orders=${conversation.orders} />`}
       <${Banners} group=${group} />
       ${
         conversation
@@ -65,21 +82,13 @@ export function Conversation({ group }) {
               group=${group}
               conversation=${conversation}
               revision=${state.revision}
-              onReply=${setReplyTo}
             />`
-          : html`<div class="splash"><p>Sorting the messages…</p></div>`
+          : html`<div class="splash"><p>${t.sorting}</p></div>`
       }
       ${
         hasSeat(group)
-          ? html`<${Composer}
-              group=${group}
-              replyTo=${replyTo}
-              onReply=${setReplyTo}
-              onSend=${() => timeline.current?.showEnd()}
-            />`
-          : html`<p class="composer hint closed">
-              You are not a member any more. To come back, ask a member to add you again.
-            </p>`
+          ? html`<${Composer} group=${group} onSend=${() => timeline.current?.showEnd()} />`
+          : html`<p class="composer hint closed">${t.notAMemberNote}</p>`
       }
     </main>
     ${SidePanel && html`<${SidePanel} group=${group} onPick=${pick} />`}

@@ -2,15 +2,20 @@
 
 import { openMessage } from "../dialogs/message.js";
 import { openMyPosition } from "../dialogs/position.js";
+import { settle } from "../node/commands.js";
+import { replyTo } from "../node/drafts.js";
+import { useCommand } from "../node/hooks.js";
 import { state } from "../state.js";
+import { t } from "../strings/index.js";
 import { Component, classes, html } from "../ui.js";
 import { hue } from "../widgets/avatar.js";
+import { Problem } from "../widgets/dialog.js";
 import { Icon, IconButton } from "../widgets/icon.js";
-import { gist, messageOf, notice } from "../words/entries.js";
+import { asksMe, gist, messageOf, notice, placeName } from "../words/entries.js";
 import { deliveryMark, hasSeat } from "../words/network.js";
-import { isMe, nameOf, who, whom } from "../words/people.js";
-import { coordinates, wayTo } from "../words/position.js";
-import { ago, count, sentAt } from "../words/text.js";
+import { isMe, listOf, nameOf, who, whom } from "../words/people.js";
+import { wayTo } from "../words/position.js";
+import { ago, sentAt } from "../words/text.js";
 
 export class Entry extends Component {
   /** Every refresh brings the whole page again, and drawing all of it made scrolling stutter. */
@@ -24,8 +29,8 @@ export class Entry extends Component {
     const message = messageOf(entry);
     return html`
       <li data-place=${entry.place} class=${classes({ continues, found })}>
-        ${startsUnread && html`<p class="divider">New</p>`}
-        ${followsGap && html`<p class="gap"><${Icon} name="warning" />An earlier message from ${whom(group, message.sender)} is missing.</p>`}
+        ${startsUnread && html`<p class="divider">${t.newDivider}</p>`}
+        ${followsGap && html`<p class="gap"><${Icon} name="warning" />${t.gap(whom(group, message.sender))}</p>`}
         ${message ? html`<${Message} message=${message} ...${props} />` : html`<p class="notice">${notice(group, entry)}</p>`}
       </li>
     `;
@@ -36,15 +41,17 @@ export class Entry extends Component {
 function looks({ group, entry, continues, followsGap, startsUnread, found }) {
   const message = messageOf(entry);
   if (!message) return notice(group, entry);
-  const { quoted, delivery } = entry;
+  const { position, mentions } = message.content;
   return [
     who(group, message.sender),
-    quoted && who(group, quoted.sender),
-    delivery && deliveryMark(group, delivery).short,
-    message.content.position && way(message.content.position),
+    entry.quoted && who(group, entry.quoted.sender),
+    mentions.length > 0 && listOf(group, mentions),
+    markOf(group, entry)?.short,
+    position && placeName(position) + way(position),
     // At midnight, a time gets its date.
     new Date().getDate(),
     hasSeat(group),
+    entry.pin,
     continues,
     followsGap,
     startsUnread,
@@ -52,65 +59,96 @@ function looks({ group, entry, continues, followsGap, startsUnread, found }) {
   ].join();
 }
 
-function Message({ group, entry, message, continues, onReply, onShow }) {
+/** For an order that is on its way, all that counts is who has acknowledged it. */
+function markOf(group, entry) {
+  const { delivery, tally } = entry;
+  if (!delivery) return undefined;
+  const isOut = delivery.state === "saved" || delivery.holders.length > 0;
+  if (!isOut || !messageOf(entry).content.acknowledge) return deliveryMark(group, delivery);
+  if (!tally) return { icon: "order", short: t.whoAcknowledged };
+  const { acknowledged, asked } = tally;
+  const isDone = asked > 0 && acknowledged === asked;
+  return { icon: isDone ? "checks" : "order", short: t.tally(acknowledged, asked) };
+}
+
+function Message({ group, entry, message, continues, onShow }) {
   const { sender, content, after_removal } = message;
   const mine = isMe(sender);
-  const mark = entry.delivery && deliveryMark(group, entry.delivery);
-  const open = () => openMessage(group, entry, { onReply, onShow });
+  const mark = markOf(group, entry);
   function onKeyDown(event) {
     if (event.key !== "Enter" || event.target !== event.currentTarget) return;
     event.preventDefault();
-    open();
+    openMessage(entry);
   }
   // A tap anywhere opens it, unless it hit a control or ended a selection.
   const onClick = (event) =>
-    !event.target.closest("button") && getSelection().isCollapsed && open();
+    !event.target.closest("button") && getSelection().isCollapsed && openMessage(entry);
   const urgent = content.urgent && !after_removal;
+  const order = content.acknowledge && !after_removal;
+  const forMe = !after_removal && (asksMe(message) || content.mentions.some(isMe));
+  const unsent = entry.delivery?.state === "unsent";
   return html`
     <div
-      class=${classes({ message: true, mine, urgent, doubtful: after_removal, unsent: entry.delivery?.state === "unsent" })}
+      class=${classes({ message: true, mine, urgent, "for-me": forMe, doubtful: after_removal, unsent })}
     >
       <div class="bubble" tabindex="-1" onClick=${onClick} onKeyDown=${onKeyDown}>
         <b class=${mine || continues ? "unseen" : `sender ${hue(sender)}`}>${who(group, sender)}</b>
-        ${urgent && html`<b class="flag"><${Icon} name="warning" />Urgent</b>`}
         ${
           after_removal
-            ? html`<p>
-                Perhaps sent after ${nameOf(group, sender)} was removed or left, and by someone
-                else. Open it to read.
-              </p>`
+            ? html`<p>${t.afterRemoval(nameOf(group, sender))}</p>`
             : html`
+                <p class="flags">
+                  ${urgent && html`<b class="flag alarm"><${Icon} name="warning" />${t.urgent}</b>`}
+                  ${order && html`<b class="flag"><${Icon} name="order" />${t.order}</b>`}
+                  ${content.mentions.length > 0 && html`<b class="flag">${t.to(listOf(group, content.mentions))}</b>`}
+                </p>
                 ${content.reply_to && html`<${Quote} group=${group} quoted=${entry.quoted} onShow=${onShow} />`}
                 ${content.position && html`<${Place} position=${content.position} mine=${mine} />`}
                 ${content.text && html`<p class="text" dir="auto">${content.text}</p>`}
+                ${entry.pin === "asked" && html`<${Acknowledge} entry=${entry} />`}
               `
         }
         <p class="meta">
-          ${(entry.late || entry.what.late) && html`<span class="tag">Arrived late</span>`}
-          ${message.left_out > 0 && html`<span class="tag">Not sent to ${count(message.left_out, "member")}</span>`}
+          ${(entry.late || entry.what.late) && html`<span class="tag">${t.arrivedLate}</span>`}
+          ${message.left_out > 0 && html`<span class="tag">${t.notSentTo(message.left_out)}</span>`}
           <span>${sentAt(message.sent_at_unix_s)}</span>
           ${mark && html`<span class="mark"><${Icon} name=${mark.icon} />${mark.short}</span>`}
+          ${asksMe(message) && !entry.pin && html`<span class="mark"><${Icon} name="check" />${t.youAcknowledged}</span>`}
         </p>
       </div>
-      ${hasSeat(group) && html`<${IconButton} icon="reply" label="Reply" tabindex="-1" onClick=${() => onReply(message)} />`}
+      ${hasSeat(group) && html`<${IconButton} icon="reply" label=${t.reply} tabindex="-1" onClick=${() => replyTo(group.id, message)} />`}
     </div>
   `;
 }
 
+function Acknowledge({ entry }) {
+  const { run, busy, error } = useCommand();
+  return html`
+    <button
+      class="primary"
+      tabindex="-1"
+      disabled=${busy}
+      onClick=${() => run(() => settle(entry))}
+    >
+      ${t.acknowledge}
+    </button>
+    <${Problem} error=${error} />
+  `;
+}
+
 function Quote({ group, quoted, onShow }) {
-  if (!quoted) return html`<p class="quote">Replies to a message that is not on this device.</p>`;
+  if (!quoted) return html`<p class="quote">${t.quoteMissing}</p>`;
   return html`
     <button class="quote lines" tabindex="-1" onClick=${() => onShow(quoted.id)}>
       <b>${who(group, quoted.sender)}</b>
-      <span>${quoted.after_removal ? "From a former member" : gist(quoted.content)}</span>
+      <span>${quoted.after_removal ? t.fromFormerMember : gist(quoted.content)}</span>
     </button>
   `;
 }
 
 function way(position) {
   const { here } = state;
-  if (!here) return "How far is it?";
-  return `${wayTo(here.position, position)} of where you were ${ago(Date.now() - here.at)}`;
+  return here ? t.wayFromYou(wayTo(here.position, position), ago(Date.now() - here.at)) : t.howFar;
 }
 
 function Place({ position, mine }) {
@@ -118,7 +156,7 @@ function Place({ position, mine }) {
     <div class="place">
       <${Icon} name="pin" />
       <div>
-        <b>${coordinates(position)}</b>
+        <b>${placeName(position)}</b>
         ${!mine && html`<button class="link" tabindex="-1" onClick=${openMyPosition}>${way(position)}</button>`}
       </div>
     </div>

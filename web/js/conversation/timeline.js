@@ -7,10 +7,10 @@
 import { api, coalesced } from "../node/api.js";
 import { refresh } from "../node/follow.js";
 import { state } from "../state.js";
+import { t } from "../strings/index.js";
 import { Component, createRef, html } from "../ui.js";
 import { Icon } from "../widgets/icon.js";
 import { messageOf } from "../words/entries.js";
-import { number } from "../words/text.js";
 import { Entry } from "./entry.js";
 import { Viewport } from "./viewport.js";
 
@@ -97,7 +97,9 @@ export class Timeline extends Component {
 
   /** Moves towards the end, but never past something new that the user has not had in view. */
   follow() {
-    const isNew = ({ unread, late, place }) => unread && !late && !this.seen.has(place);
+    // What is urgent or for the user stays unread behind a jump, and has its own way back.
+    const isNew = ({ unread, late, place }) =>
+      unread && !late && !this.seen.has(place) && !this.viewport.isAbove(place);
     this.viewport.toEnd(this.state.page.entries.find(isNew)?.place);
   }
 
@@ -130,8 +132,8 @@ export class Timeline extends Component {
     this.readTimer = null;
   };
 
-  render({ group, conversation, onReply }, { page, found }) {
-    const { late, first_late, unread } = conversation;
+  render({ group, conversation }, { page, found }) {
+    const { late, first_late, unread, for_me, first_for_me } = conversation;
     const continues = (each, previous) =>
       previous &&
       each.place !== this.firstUnread &&
@@ -149,7 +151,6 @@ export class Timeline extends Component {
         followsGap=${followsGap(each, page.entries[index - 1])}
         startsUnread=${each.place === this.firstUnread}
         found=${found && messageOf(each)?.id === found}
-        onReply=${onReply}
         onShow=${this.showMessage}
       />
     `;
@@ -160,7 +161,7 @@ export class Timeline extends Component {
           ref=${this.scroller}
           tabindex="0"
           role="region"
-          aria-label="Messages. Arrow keys move, Enter opens one."
+          aria-label=${t.messagesRegion}
           onScroll=${this.look}
           onKeyDown=${(event) => this.viewport.moveFocus(event)}
         >
@@ -171,14 +172,20 @@ export class Timeline extends Component {
         ${
           late > 0 &&
           html`<button class="float late" onClick=${() => this.travel({ place: first_late })}>
-            <${Icon} name="up" />${number(late)} arrived late
+            <${Icon} name="up" />${t.lateCount(late)}
+          </button>`
+        }
+        ${
+          for_me > 0 &&
+          html`<button class="float for-me" onClick=${() => this.travel({ place: first_for_me })}>
+            <${Icon} name="at" />${t.forYouCount(for_me)}
           </button>`
         }
         ${
           page &&
           !this.following &&
           html`<button class="float end" onClick=${this.showEnd}>
-            <${Icon} name="down" />${unread > late ? `${number(unread - late)} new` : "Latest"}
+            <${Icon} name="down" />${unread > late ? t.newCount(unread - late) : t.latest}
           </button>`
         }
       </div>

@@ -51,6 +51,11 @@ export class Viewport {
     return this.box.querySelector(`[data-place="${place}"]`);
   }
 
+  isAbove(place) {
+    const row = this.row(place);
+    return Boolean(row) && row.offsetTop + row.offsetHeight <= this.box.scrollTop;
+  }
+
   /** Notes what is in view, and returns a function that puts it back after the rows have changed. */
   hold() {
     const anchor = this.middle;

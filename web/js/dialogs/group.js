@@ -3,63 +3,44 @@
 import { api } from "../node/api.js";
 import { exportConversation } from "../node/commands.js";
 import { openDialog } from "../state.js";
+import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { CommandDialog } from "../widgets/dialog.js";
-import { isolated } from "../words/text.js";
+import { titleOf } from "../words/people.js";
 
-export const openLeave = (group) =>
-  openDialog(
-    () => html`
-      <${CommandDialog}
-        title="Leave ${isolated(group.name)}?"
-        verb="Leave"
-        danger
-        command=${() => api.post(`/groups/${group.id}/leave`)}
-      >
-        <p>
-          You keep the messages so far and get no new ones. To come back, a member has to add you
-          again.
-        </p>
-      <//>
-    `,
-  );
+const confirm = (props, body) => openDialog(() => html`<${CommandDialog} ...${props}>${body}<//>`);
 
-export const openRefresh = (group) =>
-  openDialog(
-    () => html`
-      <${CommandDialog}
-        title="Refresh keys?"
-        verb="Refresh"
-        command=${() => api.post(`/groups/${group.id}/refresh`)}
-      >
-        <p>
-          This replaces your key for this group, and no one has to do anything. Keys also refresh by
-          themselves, as a rule once a day.
-        </p>
-        <p class="hint">
-          It does not lock out a lost device. For that, open its owner in the list of members.
-        </p>
-      <//>
-    `,
-  );
+export function openLeave(group) {
+  const command = () => api.post(`/groups/${group.id}/leave`);
+  const title = t.leaveTitle(titleOf(group));
+  confirm({ title, verb: t.leave, danger: true, command }, html`<p>${t.leaveNote}</p>`);
+}
 
-export const openExport = (group) =>
-  openDialog(
-    () => html`
-      <${CommandDialog}
-        title="Export conversation"
-        verb="Export"
-        command=${({ format }) => exportConversation(group, format)}
-      >
-        <p>The file is not encrypted. Anyone who gets it can read every message.</p>
-        <div role="radiogroup" aria-label="Format">
-          <label class="row"
-            ><input type="radio" name="format" value="text" defaultChecked />Text, for people</label
-          >
-          <label class="row"
-            ><input type="radio" name="format" value="json" />JSON lines, for programs</label
-          >
-        </div>
-      <//>
-    `,
+export function openDelete(group) {
+  const command = () => api.delete(`/groups/${group.id}`);
+  const title = t.deleteTitle(titleOf(group));
+  confirm({ title, verb: t.delete, danger: true, command }, html`<p>${t.deleteNote}</p>`);
+}
+
+export function openRefresh(group) {
+  const command = () => api.post(`/groups/${group.id}/refresh`);
+  confirm(
+    { title: t.technical.refreshKeys, verb: t.technical.refresh, command },
+    html`<p>${t.technical.refreshNote}</p>
+      <p class="hint">${t.technical.refreshHint}</p>`,
   );
+}
+
+export function openExport(group) {
+  const command = ({ format }) => exportConversation(group, format);
+  const choice = ([format, label], index) => html`
+    <label class="row">
+      <input type="radio" name="format" value=${format} defaultChecked=${index === 0} />${label}
+    </label>
+  `;
+  confirm(
+    { title: t.exportTitle, verb: t.export, command },
+    html`<p>${t.exportNote}</p>
+      <div role="radiogroup" aria-label=${t.format}>${Object.entries(t.formats).map(choice)}</div>`,
+  );
+}

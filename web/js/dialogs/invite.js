@@ -3,13 +3,15 @@
 
 import { api } from "../node/api.js";
 import { useAnswer } from "../node/hooks.js";
-import { openDialog, state } from "../state.js";
+import { acceptedGroups, openDialog, state } from "../state.js";
+import { t } from "../strings/index.js";
 import { html, useRef, useState } from "../ui.js";
 import { Avatar } from "../widgets/avatar.js";
 import { CommandDialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
-import { byName } from "../words/people.js";
-import { count, isolated } from "../words/text.js";
+import { PeopleList } from "../widgets/people-list.js";
+import { labelOf } from "../words/people.js";
+import { isolated } from "../words/text.js";
 import { DiscoverySwitch } from "./my-card.js";
 
 const CARDS = /tidewater:[\w-]+/g;
@@ -34,8 +36,7 @@ function Invite({ group }) {
       try {
         const card = source instanceof Blob ? await readPicture(source) : source;
         const person = { ...(await api.post("/cards/read", { card })), card };
-        if (members.has(person.id))
-          throw new Error(`${isolated(person.name)} is a member already.`);
+        if (members.has(person.id)) throw new Error(t.memberAlready(isolated(person.name)));
         setGiven((people) => new Map(people).set(person.id, person));
         setChosen((people) => new Map(people).set(person.id, person));
       } catch (failure) {
@@ -45,7 +46,7 @@ function Invite({ group }) {
   }
   function takeText({ target }) {
     const cards = target.value.match(CARDS);
-    if (!cards) return setError(target.value && "A card is a link that starts with “tidewater:”.");
+    if (!cards) return setError(target.value && t.notACard);
     target.value = "";
     take(cards);
   }
@@ -64,31 +65,38 @@ function Invite({ group }) {
     await api.post(`/groups/${group.id}/members`, { cards });
   }
 
+  // The page's own tags cover only those who are in a group.
+  const tags = useAnswer("/lookalikes", nearby.map(({ id, name }) => id + name).join())?.people;
+  const row = (person) => html`
+    <label class="row">
+      <${Avatar} ...${person} />
+      <span class="lines">
+        <b>${labelOf(person, tags?.[person.id])}</b>
+        <small><code>${person.id.slice(0, 8)}</code></small>
+      </span>
+      <input type="checkbox" checked=${chosen.has(person.id)} onChange=${() => toggle(person)} />
+    </label>
+  `;
   const listed = new Set(members);
-  function section(title, candidates) {
-    const people = candidates.filter(({ id }) => !listed.has(id) && listed.add(id)).sort(byName);
-    const row = (person) => html`
-      <label key=${person.id} class="row">
-        <${Avatar} ...${person} />
-        <span class="lines"
-          ><b>${isolated(person.name)}</b><small><code>${person.id.slice(0, 8)}</code></small></span
-        >
-        <input type="checkbox" checked=${chosen.has(person.id)} onChange=${() => toggle(person)} />
-      </label>
-    `;
-    return (
-      people.length > 0 &&
-      html`<div key=${title} role="group" aria-label=${title}>
-        <h3>${title}</h3>
-        ${people.map(row)}
-      </div>`
-    );
-  }
-  const verb = chosen.size > 0 ? `Add ${count(chosen.size, "person", "people")}` : "Add";
+  const sections = [
+    [t.fromCards, [...given.values()]],
+    [t.fromYourGroups, acceptedGroups().flatMap((other) => other.members)],
+    [t.nearby, nearby],
+  ].map(([title, all]) => ({
+    title,
+    people: all.filter(({ id }) => !listed.has(id) && listed.add(id)),
+    row,
+  }));
+  const verb = chosen.size > 0 ? t.addCount(chosen.size) : t.add;
   return html`
-    <${CommandDialog} title="Add people" verb=${verb} disabled=${chosen.size === 0} command=${add}>
+    <${CommandDialog}
+      title=${t.addPeople}
+      verb=${verb}
+      disabled=${chosen.size === 0}
+      command=${add}
+    >
       <label class="field">
-        Paste their cards, one or many
+        ${t.pasteCards}
         <textarea
           rows="2"
           placeholder="tidewater:…"
@@ -98,19 +106,13 @@ function Invite({ group }) {
         />
       </label>
       <button type="button" onClick=${() => picker.current.click()}>
-        <${Icon} name="picture" />Use a picture of a code
+        <${Icon} name="picture" />${t.usePicture}
       </button>
       <input ref=${picker} type="file" accept="image/*" multiple hidden onChange=${takePictures} />
       <${Problem} error=${error} />
-      ${section("From cards", [...given.values()])} ${section("Nearby", nearby)}
-      ${section(
-        "From your groups",
-        state.groups.flatMap((other) => other.members),
-      )}
+      <${PeopleList} sections=${sections} />
       <div><${DiscoverySwitch} /></div>
-      <p class="hint">
-        They can be out of reach now. They will read only what is sent after they are added.
-      </p>
+      <p class="hint">${t.addNote}</p>
     <//>
   `;
 }
@@ -127,6 +129,6 @@ async function readPicture(file) {
     const { data } = pen.getImageData(0, 0, width, height);
     return decode({ width, height, data }, { effort: Infinity, timeLimit: PICTURE_SEARCH_MS });
   } catch {
-    throw new Error("No code can be read in this picture. Take it closer, straight on and sharp.");
+    throw new Error(t.noCode);
   }
 }

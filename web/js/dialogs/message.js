@@ -1,98 +1,94 @@
 // All that is known about one message, and what can be done with it.
 
-import { useAnswer } from "../node/hooks.js";
-import { closeDialog, groupById, openDialog, state } from "../state.js";
+import { settle, writeTo } from "../node/commands.js";
+import { replyTo } from "../node/drafts.js";
+import { useAnswer, useCommand } from "../node/hooks.js";
+import { closeDialog, go, groupById, openDialog, state } from "../state.js";
+import { t } from "../strings/index.js";
 import { html } from "../ui.js";
-import { Dialog } from "../widgets/dialog.js";
+import { Dialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
-import { gist, messageOf } from "../words/entries.js";
+import { asksMe, gist, messageOf } from "../words/entries.js";
 import { deliveryMark, hasSeat } from "../words/network.js";
-import { listOf, whom } from "../words/people.js";
-import { coordinates } from "../words/position.js";
-import { count, sentAt } from "../words/text.js";
+import { isMe, listOf, nameOf, partnerIn, personIn } from "../words/people.js";
+import { NOTATIONS } from "../words/position.js";
+import { sentAt } from "../words/text.js";
 import { openMyPosition } from "./position.js";
+import { RollCall } from "./roll-call.js";
 
-const MOST_HOLDERS = 20;
+export const openMessage = (entry) =>
+  openDialog(() => groupById(entry.group) && html`<${MessageDialog} entry=${entry} />`);
 
-export const openMessage = (group, entry, handlers) =>
-  openDialog(() => html`<${MessageDialog} groupId=${group.id} entry=${entry} ...${handlers} />`);
-
-function MessageDialog({ groupId, entry, onReply, onShow }) {
-  const group = groupById(groupId);
+function MessageDialog({ entry }) {
+  const { run, busy, error } = useCommand();
+  const group = groupById(entry.group);
   const message = messageOf(entry);
   const { sender, content, after_removal } = message;
+  const mine = isMe(sender);
+  const waits = !mine && entry.pin;
+  const canWrite = !mine && !partnerIn(group) && personIn(group, sender)?.seat === "standing";
   // The dialog has to be gone first, or it would take the focus back.
   const closeAnd = (action) => () => {
     closeDialog();
     setTimeout(action);
   };
+  const runAndClose = (work) => async () => (await run(work)) && closeDialog();
+  function reply() {
+    if (state.route.group !== group.id) go({ group: group.id, message: message.id });
+    replyTo(group.id, message);
+  }
   return html`
-    <${Dialog} title="From ${whom(group, sender)}">
-      ${after_removal && html`<p class="problem">The sender is no longer a member, and no member has vouched that this message came before that. If the device was lost, someone else may have written it.</p>`}
+    <${Dialog} title=${mine ? t.yourMessage : t.from(nameOf(group, sender))}>
+      ${after_removal && html`<p class="problem">${t.afterRemovalNote}</p>`}
       <p class="quoted-in-full" dir="auto" tabindex="0">${content.text || gist(content)}</p>
-      ${entry.delivery && html`<${Delivery} group=${group} known=${entry.delivery} />`}
-      <dl>
-        <dt>Written</dt>
-        <dd>${sentAt(message.sent_at_unix_s)}, by the sender's clock</dd>
-        ${
-          content.position &&
-          html`<dt>Position</dt>
-            <dd>${coordinates(content.position)}</dd>`
-        }
-        ${
-          message.left_out > 0 &&
-          html`<dt>Not sent to all</dt>
-            <dd>
-              ${count(message.left_out, "member")} can't read it. They may have joined since it was
-              written, or the sender may have left them out on purpose.
-            </dd>`
-        }
-        ${
-          entry.what.ahead &&
-          html`<dt>An earlier message is missing</dt>
-            <dd>
-              No one in reach has it, and it may change what this one means. If it comes, it will
-              appear above this one.
-            </dd>`
-        }
-        ${
-          entry.what.late &&
-          html`<dt>Out of order</dt>
-            <dd>
-              It came after later ones, because the sender's device was restored from a backup.
-            </dd>`
-        }
-        ${
-          entry.late &&
-          html`<dt>Arrived late</dt>
-            <dd>You had read past its place before it came.</dd>`
-        }
-      </dl>
-      <div class="buttons">
-        ${content.position && html`<button onClick=${openMyPosition}>Set my position</button>`}
-        ${entry.quoted && html`<button onClick=${closeAnd(() => onShow(entry.quoted.id))}>Show what it answers</button>`}
-        ${hasSeat(group) && html`<button class="primary" autofocus onClick=${closeAnd(() => onReply(message))}><${Icon} name="reply" />Reply</button>`}
+      ${!mine && content.mentions.length > 0 && html`<b>${t.to(listOf(group, content.mentions, Infinity))}</b>`}
+      ${mine && html`<${Delivery} group=${group} message=${message} known=${entry.delivery} />`}
+      <${Facts} entry=${entry} message=${message} />
+      ${asksMe(message) && html`<p class="hint">${t.acknowledgeNote(nameOf(group, sender))}</p>`}
+      <${Problem} error=${error} />
+      <div class="buttons even">
+        ${content.position && html`<button onClick=${openMyPosition}>${t.setMyPosition}</button>`}
+        ${entry.quoted && html`<button onClick=${closeAnd(() => go({ group: group.id, message: entry.quoted.id }))}>${t.showAnswered}</button>`}
+        ${canWrite && html`<button disabled=${busy} onClick=${runAndClose(() => writeTo(sender))}>${t.writePrivately}</button>`}
+        ${hasSeat(group) && html`<button class=${waits || mine ? "" : "primary"} autofocus=${!mine && !waits} onClick=${closeAnd(reply)}><${Icon} name="reply" />${t.reply}</button>`}
+        ${waits && html`<button class="primary wide" disabled=${busy} onClick=${runAndClose(() => settle(entry))}>${entry.pin === "asked" ? t.acknowledge : t.seen}</button>`}
       </div>
     <//>
   `;
 }
 
-function Delivery({ group, known }) {
-  // More members confirm a message after its state has last changed.
-  const delivery = useAnswer(`/groups/${group.id}/messages/${known.id}`, state.revision) ?? known;
-  const { icon, short, long } = deliveryMark(group, delivery);
-  const { holders } = delivery;
+function Facts({ entry, message: { content, left_out, sent_at_unix_s } }) {
+  const { position } = content;
+  const notations = position ? Object.entries(NOTATIONS) : [];
+  const facts = [
+    ...notations.map(([name, write]) => [t.notation[name], write(position)]),
+    [t.written, t.bySendersClock(sentAt(sent_at_unix_s))],
+    left_out > 0 && [t.notSentToAll, t.notSentToAllNote(left_out)],
+    entry.what.ahead && [t.gapTitle, t.gapNote],
+    entry.what.late && [t.outOfOrder, t.outOfOrderNote],
+    entry.late && [t.arrivedLate, t.arrivedLateNote],
+  ];
+  return html`<dl>
+    ${facts.filter(Boolean).map(
+      ([term, text]) =>
+        html`<dt>${term}</dt>
+          <dd>${text}</dd>`,
+    )}
+  </dl>`;
+}
+
+function Delivery({ group, message, known }) {
+  // A message goes on its way while this is open.
+  const delivery = useAnswer(`/groups/${group.id}/messages/${message.id}`, state.revision) ?? known;
+  const mark = delivery && deliveryMark(group, delivery);
+  if (delivery?.state.waiting || delivery?.state === "unsent") {
+    return html`<div>
+      <b class="mark"><${Icon} name=${mark.icon} />${mark.short}</b>
+      <p class="hint">${mark.long}</p>
+    </div>`;
+  }
   return html`
-    <div>
-      <b class="mark"><${Icon} name=${icon} />${short}</b>
-      <p class="hint">${long}</p>
-    </div>
-    ${
-      holders.length > 0 &&
-      html`<dl>
-        <dt>Confirmed by</dt>
-        <dd>${listOf(group, holders, MOST_HOLDERS)}</dd>
-      </dl>`
-    }
+    <${RollCall} group=${group} message=${message} />
+    ${mark?.long && html`<p class="hint">${mark.long}</p>`}
   `;
 }

@@ -4,11 +4,14 @@ import { api } from "../node/api.js";
 import { saveFile } from "../node/commands.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
 import { openDialog, state } from "../state.js";
+import { LANGUAGES, chooseLanguage, language, t } from "../strings/index.js";
 import { html, useLayoutEffect, useRef, useState } from "../ui.js";
 import { Dialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
 import { isolated } from "../words/text.js";
+import { BlockedRow } from "./blocked.js";
 import { openMyName } from "./names.js";
+import { NotationChoice } from "./position.js";
 
 /** The white margin that a reader needs around a code, in modules. */
 const QUIET_ZONE = 4;
@@ -40,30 +43,32 @@ function MyCard() {
         width="1"
         height="1"
         role="img"
-        aria-label="Your contact card as a QR code"
+        aria-label=${t.cardAsCode}
       />
-      <p class="hint">
-        A member adds you to a group with a picture of this code, or with the link. It holds no
-        secret.
-      </p>
+      <p class="hint">${t.cardNote}</p>
       <input
         ref=${link}
         class="card-link"
         readonly
-        aria-label="Your contact card as a link"
+        aria-label=${t.cardAsLink}
         value=${code?.card}
       />
       <div class="buttons even">
         <button disabled=${!code} onClick=${copy} aria-live="polite">
-          <${Icon} name=${copied ? "check" : "copy"} />${copied ? "Copied" : "Copy link"}
+          <${Icon} name=${copied ? "check" : "copy"} />${copied ? t.copied : t.copyLink}
         </button>
-        <button disabled=${!code} onClick=${save}><${Icon} name="download" />Save code</button>
+        <button disabled=${!code} onClick=${save}><${Icon} name="download" />${t.saveCode}</button>
       </div>
       <div>
         <${DiscoverySwitch} />
         <${NotificationSwitch} />
-        <button class="row" onClick=${openMyName}><${Icon} name="pencil" />Change my name</button>
+        <button class="row" onClick=${openMyName}>
+          <${Icon} name="pencil" />${t.changeMyName}
+        </button>
+        <${BlockedRow} />
       </div>
+      <${NotationChoice} />
+      <${LanguageChoice} />
     <//>
   `;
 }
@@ -94,12 +99,30 @@ export function DiscoverySwitch() {
       onClick=${toggle}
     >
       <span class="lines"
-        ><span>Find people nearby</span
-        ><small class="wraps">Anyone on this network sees your name and card.</small></span
+        ><span>${t.discovery}</span><small class="wraps">${t.discoveryNote}</small></span
       >
       <span class="switch" />
     </button>
     <${Problem} error=${error} />
+  `;
+}
+
+function LanguageChoice() {
+  const chip = ([code, { languageName }]) => html`
+    <button
+      class="chip"
+      lang=${code}
+      aria-pressed=${code === language}
+      onClick=${() => chooseLanguage(code)}
+    >
+      ${languageName}
+    </button>
+  `;
+  return html`
+    <div role="group" aria-label=${t.language}>
+      <h3 class="caption">${t.language}</h3>
+      <div class="chips">${Object.entries(LANGUAGES).map(chip)}</div>
+    </div>
   `;
 }
 
@@ -108,7 +131,7 @@ function NotificationSwitch() {
   if (permission !== "default") return null;
   return html`
     <button class="row" onClick=${() => Notification.requestPermission().then(setPermission)}>
-      <${Icon} name="warning" />Show urgent messages over other apps
+      <${Icon} name="warning" />${t.allowNotifications}
     </button>
   `;
 }

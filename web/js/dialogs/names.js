@@ -2,6 +2,7 @@
 
 import { api } from "../node/api.js";
 import { change, go, openDialog, state } from "../state.js";
+import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { CommandDialog, NameField } from "../widgets/dialog.js";
 
@@ -22,27 +23,27 @@ export async function setMyName(name) {
 
 export const openMyName = () =>
   askForName({
-    title: "Change my name",
-    label: "Your name or call sign",
+    title: t.changeMyName,
+    label: t.yourName,
     value: state.me.name,
-    verb: "Change",
+    verb: t.changeName,
     command: setMyName,
   });
 
 export const openNewGroup = () =>
   askForName({
-    title: "New group",
-    label: "Group name",
-    placeholder: "North sector",
-    verb: "Create",
+    title: t.newGroup,
+    label: t.groupName,
+    placeholder: t.groupExample,
+    verb: t.create,
     command: async (name) => go({ group: (await api.post("/groups", { name })).id }),
   });
 
 export const openRename = (group) =>
   askForName({
-    title: "Rename for everyone",
-    label: "Group name",
+    title: t.renameTitle,
+    label: t.groupName,
     value: group.name,
-    verb: "Rename",
+    verb: t.rename,
     command: (name) => api.put(`/groups/${group.id}/name`, { name }),
   });

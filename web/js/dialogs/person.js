@@ -1,14 +1,15 @@
-// One person: the safety number to compare, and the ways to remove them.
+// One person: the way to write to them, the safety number to compare, and the ways to remove them.
 
 import { api } from "../node/api.js";
-import { inviteAgain } from "../node/commands.js";
-import { useAnswer } from "../node/hooks.js";
-import { openDialog, state } from "../state.js";
+import { inviteAgain, writeTo } from "../node/commands.js";
+import { useAnswer, useCommand } from "../node/hooks.js";
+import { acceptedGroups, closeDialog, openDialog } from "../state.js";
+import { t } from "../strings/index.js";
 import { html } from "../ui.js";
-import { CommandDialog, Dialog } from "../widgets/dialog.js";
+import { CommandDialog, Dialog, Problem } from "../widgets/dialog.js";
+import { Icon, IconButton } from "../widgets/icon.js";
 import { hasSeat } from "../words/network.js";
-import { isMe, nameOf } from "../words/people.js";
-import { count, isolated } from "../words/text.js";
+import { isMe, labelOf, nameOf, partnerIn, tagOf, titleOf } from "../words/people.js";
 import { openMyCard } from "./my-card.js";
 
 export const openPerson = (group, id) =>
@@ -16,25 +17,40 @@ export const openPerson = (group, id) =>
 
 const isIn = (group, id) => hasSeat(group) && group.members.some((member) => member.id === id);
 
+export function WriteButton({ person }) {
+  const { run, busy } = useCommand();
+  async function write() {
+    // The person's own dialog has the room to say what went wrong.
+    if (!(await run(() => writeTo(person.id)))) openPerson(sharedWith(person.id)[0], person.id);
+  }
+  const label = t.writeTo(labelOf(person));
+  return html`<${IconButton} icon="chat" label=${label} disabled=${busy} onClick=${write} />`;
+}
+
+const sharedWith = (id) => acceptedGroups().filter((each) => isIn(each, id));
+
 function Person({ group, id }) {
+  const { run, busy, error } = useCommand();
   const name = nameOf(group, id);
   const digits = useAnswer(`/people/${id}`)?.safety_number.match(/\d{5}/g);
-  const shared = state.groups.filter((each) => isIn(each, id));
+  const shared = sharedWith(id);
+  const write = async () => (await run(() => writeTo(id))) && closeDialog();
+  const mayChange = hasSeat(group) && !group.is_request;
   return html`
     <${Dialog} title=${name}>
-      <h3>Safety number</h3>
+      ${tagOf(id) && html`<p class="problem">${t.lookalikePerson}</p>`}
+      <h3>${t.safetyNumber}</h3>
       <p class="safety-number">${digits?.map((five) => html`<code>${five} </code>`)}</p>
-      <p class="hint">
-        Anyone can pick any name. If ${name} sees this same number for you, in person or over the
-        radio, it really is them.
-      </p>
+      <p class="hint">${t.safetyNumberNote(name)}</p>
+      ${shared.length > 0 && html`<button class="warned" onClick=${() => openLost(name, id, shared)}>${t.deviceIsLost}</button>`}
       ${
-        isIn(group, id)
-          ? html`<button onClick=${() => openRemove(group, id)}>Remove from this group</button>`
-          : hasSeat(group) &&
-            html`<button onClick=${() => openInviteAgain(group, id)}>Invite again</button>`
+        mayChange &&
+        (isIn(group, id)
+          ? html`<button onClick=${() => openRemove(group, id)}>${t.removeFromGroup}</button>`
+          : html`<button onClick=${() => openInviteAgain(group, id)}>${t.inviteAgain}</button>`)
       }
-      ${shared.length > 0 && html`<button class="danger" onClick=${() => openLost(name, id, shared)}>This device is lost</button>`}
+      <${Problem} error=${error} />
+      ${shared.length > 0 && html`<button class="primary" disabled=${busy} onClick=${write}><${Icon} name="chat" />${t.writePrivately}</button>`}
     <//>
   `;
 }
@@ -43,15 +59,12 @@ const openRemove = (group, id) =>
   openDialog(
     () => html`
       <${CommandDialog}
-        title="Remove ${nameOf(group, id)}?"
-        verb="Remove"
+        title=${t.removeTitle(nameOf(group, id))}
+        verb=${t.remove}
         danger
         command=${() => api.delete(`/groups/${group.id}/members/${id}`)}
       >
-        <p>
-          They can't read anything that you send from now on. The same goes for each other member,
-          from when the removal reaches them.
-        </p>
+        <p>${t.removeNote}</p>
       <//>
     `,
   );
@@ -60,11 +73,11 @@ const openInviteAgain = (group, id) =>
   openDialog(
     () => html`
       <${CommandDialog}
-        title="Invite ${nameOf(group, id)} again?"
-        verb="Invite"
+        title=${t.inviteAgainTitle(nameOf(group, id))}
+        verb=${t.invite}
         command=${() => inviteAgain(group, [{ id }])}
       >
-        <p>This lets the same device back in. If it was lost, add their new card instead.</p>
+        <p>${t.inviteAgainNote}</p>
       <//>
     `,
   );
@@ -73,19 +86,16 @@ const openLost = (name, id, groups) =>
   openDialog(
     () => html`
       <${CommandDialog}
-        title="Is ${name}'s device lost?"
-        verb="Remove from ${count(groups.length, "group")}"
+        title=${t.lostTitle(name)}
+        verb=${t.lostVerb(groups.length)}
         danger
         command=${() => api.post(`/people/${id}/lost`)}
       >
-        <p>This removes them from every group that you share:</p>
+        <p>${t.lostNote}</p>
         <ul class="bullets">
-          ${groups.map((group) => html`<li>${isolated(group.name)}</li>`)}
+          ${groups.map((group) => html`<li>${partnerIn(group) ? t.direct : titleOf(group)}</li>`)}
         </ul>
-        <p class="hint">
-          Whoever has the device can still read its old messages. Tell someone in each of their
-          other groups, too.
-        </p>
+        <p class="hint">${t.lostHint}</p>
       <//>
     `,
   );

@@ -1,68 +1,75 @@
 // Asks where the user is. Many field devices have no GPS of their own, so it can be typed.
 
-import { openDialog, rememberPosition, state } from "../state.js";
+import { chooseNotation, openDialog, rememberPosition, state } from "../state.js";
+import { t } from "../strings/index.js";
 import { html, useState } from "../ui.js";
 import { CommandDialog } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
-import { coordinates, fromDegrees, parsePosition } from "../words/position.js";
+import { placeName } from "../words/entries.js";
+import { NOTATIONS, fromDegrees, parsePosition } from "../words/position.js";
 import { ago } from "../words/text.js";
 
 const FIX_TIMEOUT_MS = 30_000;
+const EXAMPLE = fromDegrees(11.244, 125.0035);
+
+const open = (props) => openDialog(() => html`<${PositionDialog} ...${props} />`);
 
 /** For working out distances. No one is told. */
 export const openMyPosition = () =>
-  openDialog(
-    () =>
-      html`<${PositionDialog}
-        title="Where are you?"
-        verb="Set"
-        note="It is used for distances and bearings from true north, and is not sent."
-      />`,
-  );
+  open({ title: t.whereAreYou, verb: t.set, note: t.whereAreYouNote });
 
 export const openSharePosition = (onPosition) =>
-  openDialog(
-    () =>
-      html`<${PositionDialog}
-        title="Share my position"
-        verb="Attach"
-        note="It goes with your next message only."
-        onPosition=${onPosition}
-      />`,
-  );
+  open({ title: t.sharePosition, verb: t.attach, note: t.sharePositionNote, onPosition });
+
+export function NotationChoice({ onChoose }) {
+  function chip([notation, label]) {
+    function choose() {
+      chooseNotation(notation);
+      onChoose?.();
+    }
+    const pressed = notation === state.notation;
+    return html`<button type="button" class="chip" aria-pressed=${pressed} onClick=${choose}>
+      ${label}
+    </button>`;
+  }
+  return html`
+    <div role="group" aria-label=${t.showPositionsAs}>
+      <h3 class="caption">${t.showPositionsAs}</h3>
+      <div class="chips">${Object.entries(t.notation).map(chip)}</div>
+    </div>
+  `;
+}
 
 function PositionDialog({ title, verb, note, onPosition }) {
   const { here } = state;
-  const [text, setText] = useState(here ? coordinates(here.position) : "");
-  const [status, setStatus] = useState(
-    here && `This is where you were ${ago(Date.now() - here.at)}.`,
-  );
+  const [text, setText] = useState(here ? placeName(here.position) : "");
+  const [status, setStatus] = useState(here && t.whereYouWere(ago(Date.now() - here.at)));
+  const position = parsePosition(text);
 
   function locate() {
-    setStatus("Looking for a fix…");
+    setStatus(t.locating);
     navigator.geolocation.getCurrentPosition(
       ({ coords }) => {
-        setText(coordinates(fromDegrees(coords.latitude, coords.longitude)));
-        setStatus(`Good to about ${Math.ceil(coords.accuracy)} m.`);
+        setText(placeName(fromDegrees(coords.latitude, coords.longitude)));
+        setStatus(t.accuracy(Math.ceil(coords.accuracy)));
       },
-      () => setStatus("This device gave no position. Type it from a GPS or a map."),
+      () => setStatus(t.noFix),
       { enableHighAccuracy: true, timeout: FIX_TIMEOUT_MS },
     );
   }
   function use() {
-    const position = parsePosition(text);
-    if (!position)
-      throw new Error("Write latitude, then longitude, in degrees: 11.2440, 125.0035.");
+    const examples = Object.values(NOTATIONS).map((write) => write(EXAMPLE));
+    if (!position) throw new Error(t.badPosition(examples.join(" · ")));
     rememberPosition(position);
     onPosition?.(position);
   }
   return html`
     <${CommandDialog} title=${title} verb=${verb} command=${use}>
-      <button type="button" onClick=${locate}><${Icon} name="pin" />Ask this device</button>
+      <button type="button" onClick=${locate}><${Icon} name="pin" />${t.useGps}</button>
       <label class="field">
-        Latitude and longitude
+        ${t.positionField}
         <input
-          placeholder="11.2440, 125.0035"
+          placeholder=${placeName(EXAMPLE)}
           autocomplete="off"
           required
           value=${text}
@@ -70,6 +77,7 @@ function PositionDialog({ title, verb, note, onPosition }) {
         />
       </label>
       <p class="hint" role="status">${status} ${note}</p>
+      <${NotationChoice} onChoose=${() => position && setText(placeName(position))} />
     <//>
   `;
 }

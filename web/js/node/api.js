@@ -1,5 +1,7 @@
 // Calls the node's HTTP API.
 
+import { t } from "../strings/index.js";
+
 /** The node said no (`status` is HTTP's), or did not answer (`status` is 0). */
 export class ApiError extends Error {
   constructor(status, message) {
@@ -36,11 +38,12 @@ export async function request(method, path, body) {
   try {
     response = await fetch(`/v1${path}`, { method, headers, body: body && JSON.stringify(body) });
   } catch {
-    throw new ApiError(0, "Tidewater is not answering on this device. Start it, and try again.");
+    throw new ApiError(0, t.errors.no_answer);
   }
   if (response.ok) return response;
-  const { message = response.statusText } = await response.json().catch(() => ({}));
-  throw new ApiError(response.status, `${message.replace(/^./, (first) => first.toUpperCase())}.`);
+  const { error, message = response.statusText } = await response.json().catch(() => ({}));
+  const sentence = `${message.replace(/^./, (first) => first.toUpperCase())}.`;
+  throw new ApiError(response.status, t.errors[error] ?? sentence);
 }
 
 async function call(method, path, body) {

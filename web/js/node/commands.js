@@ -1,6 +1,27 @@
-// Commands that take more than one call.
+// Commands that several screens give.
 
+import { go } from "../state.js";
+import { messageOf } from "../words/entries.js";
+import { faceOf } from "../words/people.js";
 import { api, request } from "./api.js";
+import { refreshAll } from "./follow.js";
+
+const EXTENSIONS = { text: "txt", csv: "csv", json: "jsonl" };
+
+/** Gives a pinned message the tap that it waits for: an acknowledgement, or just a dismissal. */
+export function settle(entry) {
+  const { id } = messageOf(entry);
+  return entry.pin === "asked"
+    ? api.post(`/groups/${entry.group}/messages/${id}/acknowledge`)
+    : api.delete(`/app/conversations/${entry.group}/pins/${id}`);
+}
+
+/** Opens the direct conversation with a person. */
+export async function writeTo(person) {
+  const { id } = await api.post(`/people/${person}/direct`);
+  await refreshAll();
+  go({ group: id });
+}
 
 /** Invites people whose cards the node already has. */
 export async function inviteAgain(group, people) {
@@ -8,10 +29,10 @@ export async function inviteAgain(group, people) {
   await api.post(`/groups/${group.id}/members`, { cards: known.map(({ card }) => card) });
 }
 
-/** Saves a whole conversation as a file, in the format "text" or "json". */
+/** Saves a whole conversation as a file. */
 export async function exportConversation(group, format) {
   const response = await request("GET", `/app/conversations/${group.id}/export?format=${format}`);
-  saveFile(await response.blob(), `${group.name}.${format === "text" ? "txt" : "jsonl"}`);
+  saveFile(await response.blob(), `${faceOf(group).name}.${EXTENSIONS[format]}`);
 }
 
 export function saveFile(blob, name) {

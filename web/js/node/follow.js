@@ -3,7 +3,7 @@
 // An event is only a hint to ask again. The page never works out a state from events, so it has
 // nothing that can drift, and reconnecting is the same as starting.
 
-import { change, onChange, state } from "../state.js";
+import { acceptedGroups, change, onChange, state } from "../state.js";
 import { messageOf } from "../words/entries.js";
 import { api, coalesced, request, sleep } from "./api.js";
 
@@ -20,7 +20,7 @@ const refresh = coalesced(async () => {
   const everyGroup = groupsChanged;
   groupsChanged = false;
   try {
-    if (everyGroup) change({ groups: await api.get("/groups") });
+    if (everyGroup) await takeGroups(await api.get("/groups"));
     if (state.groups.some(({ id }) => id === open)) await refreshGroup(open);
     const conversations = await api.get("/app/conversations");
     change({
@@ -29,7 +29,7 @@ const refresh = coalesced(async () => {
     });
   } catch {
     // The next poll asks again, and if the node is gone then the event stream says so.
-    groupsChanged ||= everyGroup;
+    groupsChanged = true;
   }
 }, REFRESH_PAUSE_MS);
 
@@ -38,8 +38,18 @@ async function refreshGroup(id) {
     api.get(`/groups/${id}`),
     api.get(`/groups/${id}/updates`),
   ]);
-  change({ groups: state.groups.map((each) => (each.id === id ? group : each)) });
+  await takeGroups(state.groups.map((each) => (each.id === id ? group : each)));
   if (state.route.group === id) change({ updates });
+}
+
+let comparedNames;
+
+/** No name is drawn before the node has said whether it looks like another. */
+async function takeGroups(groups) {
+  const names = JSON.stringify(groups, ["id", "name", "is_request", "members", "former"]);
+  const lookalikes = names === comparedNames ? state.lookalikes : await api.get("/lookalikes");
+  comparedNames = names;
+  change({ groups, lookalikes });
 }
 
 /** Asks the node about everything again, as after a command. */
@@ -60,12 +70,14 @@ export async function followNode(onEvent) {
       const [me, groups] = await Promise.all([api.get("/me"), api.get("/groups")]);
       cursor ??= await api.get("/app/cursor");
       const stream = await request("GET", `/events/stream?after=${cursor}`);
-      change({ me, groups, link: "up" });
+      change({ me });
+      await takeGroups(groups);
+      change({ link: "up" });
       refreshAll();
       for await (const { id, data } of serverSentEvents(stream)) {
         cursor = id;
         const event = JSON.parse(data);
-        groupsChanged ||= !(messageOf(event) || event.what.delivery);
+        groupsChanged ||= !(messageOf(event) || event.what.delivery || event.what.acknowledged);
         onEvent(event);
         refresh();
       }
@@ -82,8 +94,10 @@ export async function followNode(onEvent) {
 function refreshWhenLooking() {
   const ifLooking = () => state.link === "up" && !document.hidden && refresh();
   setInterval(() => {
+    // A request can be accepted or declined at the command line, which makes no event.
+    groupsChanged ||= state.groups.some((group) => group.is_request);
     // Left alone, a node saves airtime and is slow to notice who has gone.
-    if (ifLooking() && state.route.group)
+    if (ifLooking() && acceptedGroups().some(({ id }) => id === state.route.group))
       api.post(`/app/conversations/${state.route.group}/watch`).catch(() => {});
   }, POLL_MS);
   document.addEventListener("visibilitychange", ifLooking);

@@ -1,21 +1,21 @@
 // The whole page: which screen is shown, and what lies on top of it.
 
 import { Conversation } from "../conversation/conversation.js";
-import { change, go, groupById, state } from "../state.js";
+import { acceptedGroups, groupById, state } from "../state.js";
+import { t } from "../strings/index.js";
 import { classes, html } from "../ui.js";
-import { Icon, IconButton } from "../widgets/icon.js";
-import { gist } from "../words/entries.js";
-import { nameOf } from "../words/people.js";
-import { isolated } from "../words/text.js";
 import { GroupList } from "./group-list.js";
+import { PinnedBar, isUrgent, pinnedEntries } from "./pinned.js";
+import { Request } from "./request.js";
+import { SearchPanel } from "./search.js";
 import { Locked, NoGroupOpen, Welcome } from "./welcome.js";
 
 export function App() {
   showTitle();
   return html`
     <div role="alert">
-      ${state.link === "down" && html`<p class="strip">Tidewater has stopped on this device. Reconnecting…</p>`}
-      ${state.alerts.length > 0 && html`<${UrgentAlert} />`}
+      ${state.link === "down" && html`<p class="strip">${t.stopped}</p>`}
+      <${PinnedBar} />
     </div>
     <${Screen} />
     ${state.dialog && html`<${state.dialog} />`}
@@ -28,45 +28,24 @@ function Screen() {
   if (!state.me) return null;
   if (!state.me.name) return html`<${Welcome} />`;
   const group = groupById(state.route.group);
+  const searches = !group && state.route.panel === "search";
+  const inPanel = searches || (group && !group.is_request && state.route.panel);
+  const Main = group?.is_request ? Request : group ? Conversation : NoGroupOpen;
   return html`
-    <div
-      class=${classes({ shell: true, "in-group": group, "in-panel": group && state.route.panel })}
-    >
+    <div class=${classes({ shell: true, "in-group": group || searches, "in-panel": inPanel })}>
       <${GroupList} />
-      ${group ? html`<${Conversation} key=${group.id} group=${group} />` : html`<${NoGroupOpen} />`}
-    </div>
-  `;
-}
-
-/** The oldest urgent message that the user has not answered for. It stays until they do. */
-function UrgentAlert() {
-  const [{ group: id, message }, ...rest] = state.alerts;
-  const group = groupById(id);
-  const dismiss = () => change({ alerts: rest });
-  function open() {
-    dismiss();
-    go({ group: id, message: message.id });
-  }
-  return html`
-    <div class="urgent-alert">
-      <button class="row" onClick=${open}>
-        <${Icon} name="warning" />
-        <span class="lines">
-          <b
-            >Urgent in
-            ${isolated(group?.name ?? "a new group")}${rest.length > 0 && `, and ${rest.length} more`}</b
-          >
-          <span>${nameOf(group, message.sender)}: ${gist(message.content)}</span>
-        </span>
-      </button>
-      <${IconButton} icon="close" label="Dismiss" onClick=${dismiss} />
+      <${Main} key=${group?.id} group=${group} />
+      ${searches && html`<${SearchPanel} />`}
     </div>
   `;
 }
 
 function showTitle() {
-  const unread = Object.values(state.conversations).reduce((sum, each) => sum + each.unread, 0);
-  const title = `${state.alerts.length > 0 ? "URGENT · " : ""}${unread ? `(${unread}) ` : ""}Tidewater`;
+  const unreadIn = ({ id }) => state.conversations[id]?.unread ?? 0;
+  const unread = acceptedGroups().reduce((sum, group) => sum + unreadIn(group), 0);
+  const [pinned] = pinnedEntries();
+  const alarm = pinned ? `${isUrgent(pinned) ? t.urgentTitle : t.orderTitle} · ` : "";
+  const title = `${alarm}${unread ? `(${unread}) ` : ""}Tidewater`;
   // Not an effect: those wait for a frame, and a hidden tab, where the title matters, draws none.
   if (document.title !== title) document.title = title;
 }

@@ -1,14 +1,18 @@
-// My groups, with what is unread in each.
+// My groups, with what is unread in each; and below them, without a sound, strangers' requests.
 
 import { openMyCard } from "../dialogs/my-card.js";
 import { openNewGroup } from "../dialogs/names.js";
-import { go, state } from "../state.js";
+import { draftOf } from "../node/drafts.js";
+import { acceptedGroups, go, state } from "../state.js";
+import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Avatar } from "../widgets/avatar.js";
 import { Icon, IconButton } from "../widgets/icon.js";
-import { preview } from "../words/entries.js";
+import { gist, preview } from "../words/entries.js";
 import { hasSeat } from "../words/network.js";
+import { faceOf, nameOf, partnerIn, titleOf } from "../words/people.js";
 import { isolated, number } from "../words/text.js";
+import { inviterOf } from "./request.js";
 import { FirstSteps } from "./welcome.js";
 
 const conversationOf = (group) => state.conversations[group.id] ?? {};
@@ -20,27 +24,53 @@ function byAttention(a, b) {
   return urgency || (second.last?.arrival ?? 0) - (first.last?.arrival ?? 0);
 }
 
-export const GroupList = () => html`
-  <nav class="groups" aria-label="Groups">
-    <div class="bar">
-      <${Avatar} ...${state.me} />
-      <h1>${isolated(state.me.name)}</h1>
-      <${IconButton} icon="card" label="My card" onClick=${openMyCard} />
-      <${IconButton} icon="add" label="New group" onClick=${openNewGroup} />
-    </div>
-    ${
-      state.groups.length === 0
-        ? html`<div class="splash"><${FirstSteps} /></div>`
-        : html`<ul class="scroll">
-            ${state.groups.toSorted(byAttention).map((group) => html`<${GroupRow} key=${group.id} group=${group} />`)}
-          </ul>`
-    }
-  </nav>
-`;
+export function GroupList() {
+  const requests = state.groups.filter((group) => group.is_request);
+  const rows = (groups) => html`
+    <ul>
+      ${groups.map((group) => html`<${GroupRow} key=${group.id} group=${group} />`)}
+    </ul>
+  `;
+  return html`
+    <nav class="groups" aria-label=${t.groups}>
+      <div class="bar">
+        <${Avatar} ...${state.me} />
+        <h1>${isolated(state.me.name)}</h1>
+        <${IconButton}
+          icon="search"
+          label=${t.searchAll}
+          onClick=${() => go({ panel: "search" })}
+        />
+        <${IconButton} icon="card" label=${t.myCard} onClick=${openMyCard} />
+        <${IconButton} icon="add" label=${t.newGroup} onClick=${openNewGroup} />
+      </div>
+      ${
+        state.groups.length === 0
+          ? html`<div class="splash"><${FirstSteps} /></div>`
+          : html`<div class="scroll">
+              ${rows(acceptedGroups().sort(byAttention))}
+              ${
+                requests.length > 0 &&
+                html`<h2 class="section">${t.requests}</h2>
+                  ${rows(requests)}`
+              }
+            </div>`
+      }
+    </nav>
+  `;
+}
+
+function secondLine(group) {
+  if (group.is_request) return t.requestFrom(nameOf(group, inviterOf(group)));
+  if (!hasSeat(group)) return t.notAMember;
+  const { last, unread } = conversationOf(group);
+  const { content } = draftOf(group.id);
+  const isLeftOff = content.text.trim() && !unread && group.id !== state.route.group;
+  return isLeftOff ? t.draft(gist(content)) : last && preview(group, last);
+}
 
 function GroupRow({ group }) {
-  const { unread, urgent, last } = conversationOf(group);
-  const line = hasSeat(group) ? last && preview(group, last) : "You are not a member";
+  const { unread, urgent, for_me } = group.is_request ? {} : conversationOf(group);
   return html`
     <li>
       <button
@@ -48,13 +78,14 @@ function GroupRow({ group }) {
         aria-current=${group.id === state.route.group}
         onClick=${() => go({ group: group.id })}
       >
-        <${Avatar} id=${group.id} name=${group.name} />
-        <span class="lines"><b>${isolated(group.name)}</b><small>${line}</small></span>
+        <${Avatar} ...${faceOf(group)} isGroup=${!partnerIn(group)} />
+        <span class="lines"><b>${titleOf(group)}</b><small>${secondLine(group)}</small></span>
         ${
           unread > 0 &&
           html`<span class="badge ${urgent ? "urgent" : ""}">
-            ${urgent > 0 && html`<${Icon} name="warning" />`}${number(unread)}
-            <span class="unseen"> unread${urgent > 0 && `, ${urgent} urgent`}</span>
+            ${urgent > 0 && html`<${Icon} name="warning" />`}
+            ${for_me > 0 && html`<${Icon} name="at" />`}${number(unread)}
+            <span class="unseen"> ${t.unread(urgent, for_me)}</span>
           </span>`
         }
       </button>

@@ -1,66 +1,53 @@
 // The panel about a group: its members, and all that can be done to it.
 
+import { openDelete, openExport, openLeave } from "../dialogs/group.js";
 import { openInvite } from "../dialogs/invite.js";
 import { openRename } from "../dialogs/names.js";
-import { openExport, openLeave, openRefresh } from "../dialogs/group.js";
-import { openPerson } from "../dialogs/person.js";
-import { go } from "../state.js";
+import { WriteButton, openPerson } from "../dialogs/person.js";
+import { t } from "../strings/index.js";
 import { html } from "../ui.js";
-import { Avatar } from "../widgets/avatar.js";
 import { Icon } from "../widgets/icon.js";
 import { Panel } from "../widgets/panel.js";
-import { hasSeat, isPresent, lastHeard, reach } from "../words/network.js";
-import { byName, isMe, nameOf, whom } from "../words/people.js";
+import { PeopleList, PersonRow } from "../widgets/people-list.js";
+import { hasSeat } from "../words/network.js";
+import { isMe, partnerIn, whom } from "../words/people.js";
 
 export function MembersPanel({ group }) {
   const seated = hasSeat(group);
+  // Whoever writes privately should not find a third person reading along after one wrong tap.
+  const isOpen = seated && !partnerIn(group);
   const action = (icon, label, onClick) => html`
     <li>
       <button class="row" onClick=${() => onClick(group)}><${Icon} name=${icon} />${label}</button>
     </li>
   `;
-  const people = (list) => html`
-    <ul>
-      ${list.toSorted(meFirst).map((person) => html`<${PersonRow} key=${person.id} group=${group} person=${person} />`)}
-    </ul>
-  `;
+  function row(person) {
+    const { id, seat, added_by } = person;
+    const origin = added_by === id ? t.founder : t.addedBy(whom(group, added_by));
+    const write = isOpen && seat === "standing" && !isMe(id);
+    return html`
+      <${PersonRow}
+        person=${person}
+        onClick=${() => openPerson(group, id)}
+        after=${write && html`<${WriteButton} person=${person} />`}
+      >
+        <small>${t.seat[seat] ?? origin}</small>
+      <//>
+    `;
+  }
+  const sections = [
+    { title: seated ? t.memberList : t.lastKnownMembers, people: group.members, row },
+    { title: t.formerMembers, people: group.former, row },
+  ];
   return html`
-    <${Panel} title="Group">
+    <${Panel} title=${t.group}>
       <ul class="actions">
-        ${seated && action("add", "Add people", openInvite)}
-        ${seated && action("pencil", "Rename", openRename)}
-        ${action("branches", "Network and keys", ({ id }) => go({ group: id, panel: "network" }))}
-        ${seated && action("key", "Refresh keys", openRefresh)}
-        ${action("download", "Export conversation", openExport)}
-        ${seated && action("leave", "Leave group", openLeave)}
+        ${isOpen && action("add", t.addPeople, openInvite)}
+        ${isOpen && action("pencil", t.rename, openRename)}
+        ${action("download", t.exportTitle, openExport)}
+        ${seated ? action("leave", t.leaveGroup, openLeave) : action("bin", t.deleteGroup, openDelete)}
       </ul>
-      <h3>${seated ? reach(group) : "Members when you last heard"}</h3>
-      ${people(group.members)}
-      ${
-        group.former.length > 0 &&
-        html`<h3>Former members</h3>
-          ${people(group.former)}`
-      }
+      <${PeopleList} sections=${sections} />
     <//>
-  `;
-}
-
-const meFirst = (a, b) => isMe(b.id) - isMe(a.id) || byName(a, b);
-
-function PersonRow({ group, person }) {
-  const { id, seat, added_by } = person;
-  const origin = added_by === id ? "Started the group" : `Added by ${whom(group, added_by)}`;
-  const status = { removed: "Removed or left", overturned: "Invitation overturned" }[seat];
-  return html`
-    <li>
-      <button class="row" onClick=${() => openPerson(group, id)}>
-        <${Avatar} ...${person} />
-        <span class="lines">
-          <b>${nameOf(group, id)}${isMe(id) && " (you)"}</b>
-          <small>${status ?? origin}</small>
-          ${!status && !isMe(id) && hasSeat(group) && html`<small class="heard ${isPresent(person) ? "" : "away"}">${lastHeard(person)}</small>`}
-        </span>
-      </button>
-    </li>
   `;
 }

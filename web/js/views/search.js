@@ -1,24 +1,27 @@
-// The panel that finds messages: by their words, or those that came late or were urgent.
+// The panel that finds messages, in one group or in all: by their words, their sender or their kind.
 
 import { api } from "../node/api.js";
+import { go, groupById } from "../state.js";
+import { t } from "../strings/index.js";
 import { html, useEffect, useState } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
 import { Panel } from "../widgets/panel.js";
 import { gist, messageOf } from "../words/entries.js";
-import { who } from "../words/people.js";
-import { count, sentAt } from "../words/text.js";
+import { titleOf, who } from "../words/people.js";
+import { sentAt, whereIn } from "../words/text.js";
 
 const TYPING_PAUSE_MS = 150;
 /** How much text is shown before the first match. */
 const LEAD = 30;
-const FILTERS = { late: "Arrived late", urgent: "Urgent" };
 
+/** With no `group`, it has all of them. `onPick(id)` shows a message of that group. */
 export function SearchPanel({ group, onPick }) {
   const [text, setText] = useState("");
   const [only, setOnly] = useState(null);
+  const [everywhere, setEverywhere] = useState(!group);
   const [found, setFound] = useState({});
   const search = (before) =>
-    api.get(`/app/conversations/${group.id}/search`, { text, only, before });
+    api.get("/app/search", { text, only, before, group: !everywhere && group.id });
 
   useEffect(() => {
     if (!text.trim() && !only) return setFound({});
@@ -32,7 +35,7 @@ export function SearchPanel({ group, onPick }) {
       current = false;
       clearTimeout(timer);
     };
-  }, [text, only]);
+  }, [text, only, everywhere]);
 
   const { entries, more, error } = found;
   async function showMore() {
@@ -45,58 +48,65 @@ export function SearchPanel({ group, onPick }) {
       latest === found ? { ...next, entries: [...entries, ...next.entries] } : latest,
     );
   }
-  const filter = ([name, label]) =>
-    html`<button
-      class="chip"
-      aria-pressed=${only === name}
-      onClick=${() => setOnly(only === name ? null : name)}
-    >
-      ${label}
-    </button>`;
+  const chip = (label, pressed, onClick) =>
+    html`<button class="chip" aria-pressed=${pressed} onClick=${onClick}>${label}</button>`;
+  const filter = ([kind, label]) =>
+    chip(label, only === kind, () => setOnly(only === kind ? null : kind));
+  function result(entry) {
+    const message = messageOf(entry).id;
+    const pick = () =>
+      entry.group === group?.id ? onPick(message) : go({ group: entry.group, message });
+    const props = { entry, text, everywhere, pick };
+    return groupById(entry.group) && html`<${Result} key=${entry.arrival} ...${props} />`;
+  }
   return html`
-    <${Panel} title="Search">
+    <${Panel} title=${t.search}>
       <div class="stack padded">
         <input
           type="search"
           dir="auto"
-          aria-label="Words to find"
-          placeholder="Words to find"
+          aria-label=${t.wordsToFind}
+          placeholder=${t.wordsToFind}
           autofocus
           value=${text}
           onInput=${(event) => setText(event.target.value)}
         />
-        <div class="chips">${Object.entries(FILTERS).map(filter)}</div>
+        <div class="chips">
+          ${group && chip(t.inAllGroups, everywhere, () => setEverywhere(!everywhere))}
+          ${Object.entries(t.only).map(filter)}
+        </div>
         <${Problem} error=${error} />
-        <p class="hint" role="status">
-          ${entries && (more ? `The latest ${entries.length} messages` : count(entries.length, "message"))}
-        </p>
+        <p class="hint" role="status">${entries && t.found(entries.length, more)}</p>
       </div>
       <ul>
-        ${entries?.map((entry) => html`<${Result} key=${entry.place} group=${group} entry=${entry} word=${text.trim().split(/\s/)[0]} onPick=${onPick} />`)}
+        ${entries?.map(result)}
       </ul>
-      ${more && html`<div class="stack padded"><button onClick=${showMore}>Show older</button></div>`}
+      ${more && html`<div class="stack padded"><button onClick=${showMore}>${t.showOlder}</button></div>`}
     <//>
   `;
 }
 
-function Result({ group, entry, word, onPick }) {
-  const { id, sender, content, sent_at_unix_s, after_removal } = messageOf(entry);
+function excerpt(content, words) {
   const { text } = content;
-  const at = word ? text.toLowerCase().indexOf(word.toLowerCase()) : -1;
-  const end = at + word.length;
-  const excerpt =
-    at < 0
-      ? gist(content)
-      : html`${at > LEAD && "…"}${text.slice(Math.max(0, at - LEAD), at)}<mark>${text.slice(at, end)}</mark>${text.slice(end, end + 200)}`;
+  const [at, end] =
+    words.split(/\s+/).reduce((hit, word) => hit ?? whereIn(text, word), null) ?? [];
+  if (at === undefined) return gist(content);
+  const before = `${at > LEAD ? "…" : ""}${text.slice(Math.max(0, at - LEAD), at)}`;
+  return [before, html`<mark>${text.slice(at, end)}</mark>`, text.slice(end, end + 200)];
+}
+
+function Result({ entry, text, everywhere, pick }) {
+  const group = groupById(entry.group);
+  const { sender, content, sent_at_unix_s, after_removal } = messageOf(entry);
+  const when = after_removal ? t.fromFormerMember : sentAt(sent_at_unix_s);
   return html`
     <li>
-      <button class="row" onClick=${() => onPick(id)}>
+      <button class="row" onClick=${pick}>
         <span class="lines">
           <small
-            ><b>${who(group, sender)}</b> ·
-            ${after_removal ? "a former member" : sentAt(sent_at_unix_s)}</small
+            ><b>${who(group, sender)}</b> · ${when}${everywhere && ` · ${titleOf(group)}`}</small
           >
-          <span class="excerpt" dir="auto">${excerpt}</span>
+          <span class="excerpt" dir="auto">${excerpt(content, text)}</span>
         </span>
       </button>
     </li>

@@ -4,6 +4,7 @@ import { openMyCard } from "../dialogs/my-card.js";
 import { openNewGroup, setMyName } from "../dialogs/names.js";
 import { useCommand } from "../node/hooks.js";
 import { state } from "../state.js";
+import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { NameField, Problem } from "../widgets/dialog.js";
 
@@ -18,12 +19,12 @@ export function Welcome() {
   return html`
     <main class="splash">
       <${Logo} />
-      <h1>Welcome to Tidewater</h1>
-      <p>Encrypted group chat that needs no internet, no server and no account.</p>
+      <h1>${t.welcome}</h1>
+      <p>${t.welcomeNote}</p>
       <form class="stack" onSubmit=${submit}>
-        <${NameField} label="Your name or call sign" placeholder="Medic 2" />
+        <${NameField} label=${t.yourName} placeholder=${t.nameExample} />
         <${Problem} error=${error} />
-        <button class="primary" disabled=${busy}>Start</button>
+        <button class="primary" disabled=${busy}>${t.start}</button>
       </form>
     </main>
   `;
@@ -32,28 +33,23 @@ export function Welcome() {
 export const Locked = () => html`
   <main class="splash">
     <${Logo} />
-    <h1>This page needs its link</h1>
-    <p>
-      Open the link that Tidewater printed when it started. It ends in <code>#token=…</code>, which
-      keeps other programs away from your messages.
-    </p>
+    <h1>${t.needsLink}</h1>
+    <p>${t.needsLinkNote}</p>
   </main>
 `;
 
 export const FirstSteps = () => html`
-  <h2>No groups yet</h2>
-  <p>To join a group, show your card to one of its members. Or start your own.</p>
+  <h2>${t.noGroups}</h2>
+  <p>${t.noGroupsNote}</p>
   <div class="stack">
-    <button class="primary" onClick=${openMyCard}>Show my card</button>
-    <button onClick=${openNewGroup}>Start a group</button>
+    <button class="primary" onClick=${openMyCard}>${t.showMyCard}</button>
+    <button onClick=${openNewGroup}>${t.startGroup}</button>
   </div>
 `;
 
 export const NoGroupOpen = () => html`
   <main class="splash">
     <${Logo} />
-    <p>
-      ${state.groups.length > 0 ? "Choose a group to read it." : "Your conversations will be here."}
-    </p>
+    <p>${state.groups.length > 0 ? t.chooseGroup : t.conversationsHere}</p>
   </main>
 `;

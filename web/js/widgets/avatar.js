@@ -1,4 +1,4 @@
-// A coloured disc with initials.
+// Initials on a coloured disc, or on a square for a group, so that none can pass for a person.
 
 import { html } from "../ui.js";
 
@@ -15,5 +15,7 @@ function initials(name) {
   return firsts.join("\u200c").toUpperCase();
 }
 
-export const Avatar = ({ id, name }) =>
-  html`<span class="avatar ${hue(id)}" aria-hidden="true">${initials(name)}</span>`;
+export const Avatar = ({ id, name, isGroup }) =>
+  html`<span class="avatar ${hue(id)} ${isGroup ? "of-group" : ""}" aria-hidden="true"
+    >${initials(name)}</span
+  >`;

@@ -2,6 +2,7 @@
 
 import { useCommand } from "../node/hooks.js";
 import { closeDialog, state } from "../state.js";
+import { t } from "../strings/index.js";
 import { html, useLayoutEffect, useRef } from "../ui.js";
 import { IconButton } from "./icon.js";
 
@@ -24,7 +25,7 @@ export function Dialog({ title, children }) {
       <div class="stack">
         <div class="dialog-head">
           <h2 id="dialog-title">${title}</h2>
-          <${IconButton} icon="close" label="Close" onClick=${closeDialog} />
+          <${IconButton} icon="close" label=${t.close} onClick=${closeDialog} />
         </div>
         ${children}
       </div>
@@ -49,7 +50,7 @@ export function CommandDialog({ title, verb, danger, disabled, command, children
         ${children}
         <${Problem} error=${error} />
         <div class="buttons">
-          <button type="button" onClick=${closeDialog}>Cancel</button>
+          <button type="button" onClick=${closeDialog}>${t.cancel}</button>
           <button class=${danger ? "danger" : "primary"} disabled=${busy || disabled}>
             ${verb}
           </button>

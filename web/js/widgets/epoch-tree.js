@@ -1,5 +1,6 @@
 // The epoch tree, highest epoch first, with a lane for each branch. The demo draws it too.
 
+import { t } from "../strings/index.js";
 import { classes, html } from "../ui.js";
 
 const ROW_PX = 44;
@@ -60,13 +61,16 @@ export function EpochTree({ epochs, most, nameOf, live, tag }) {
       <svg width=${width} height=${height} aria-hidden="true">
         ${drawn.filter((row) => row.parent).map(line)}${drawn.map(dot)}
       </svg>
-      <ol aria-label="Epochs, highest first">
+      <ol aria-label=${t.technical.epochList}>
         ${rows.map(
           (row) => html`
             <li key=${row.id.hash} class=${classes({ live: live(row) })}>
               <span class="lines">
-                <b>Epoch ${row.id.height}</b>
-                <small><code>${row.id.hash.slice(0, 6)}</code> by ${nameOf(row.author)}</small>
+                <b>${t.technical.epoch(row.id.height)}</b>
+                <small
+                  ><code>${row.id.hash.slice(0, 6)}</code>
+                  ${t.technical.by(nameOf(row.author))}</small
+                >
               </span>
               ${tag(row) && html`<span class="tag">${tag(row)}</span>`}
             </li>

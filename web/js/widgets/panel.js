@@ -1,6 +1,7 @@
 // The frame of whatever opens beside a conversation, or over it on a small screen.
 
 import { go, state } from "../state.js";
+import { t } from "../strings/index.js";
 import { html, useLayoutEffect, useRef } from "../ui.js";
 import { IconButton } from "./icon.js";
 
@@ -24,7 +25,11 @@ export function Panel({ title, children }) {
     >
       <div class="bar">
         <h2 tabindex="-1">${title}</h2>
-        <${IconButton} icon="close" label="Back to the conversation" onClick=${closePanel} />
+        <${IconButton}
+          icon="close"
+          label=${state.route.group ? t.backToConversation : t.close}
+          onClick=${closePanel}
+        />
       </div>
       <div class="scroll">${children}</div>
     </aside>

@@ -1,7 +1,9 @@
 // A conversation's entries as single lines.
 
+import { state } from "../state.js";
+import { t } from "../strings/index.js";
 import { updateSentence } from "./network.js";
-import { isMe, listOf, who, whom } from "./people.js";
+import { doer, isMe, listOf, partnerIn, who, whom } from "./people.js";
 import { coordinates } from "./position.js";
 import { isolated } from "./text.js";
 
@@ -10,47 +12,44 @@ const GIST_LENGTH = 160;
 /** The message that an entry holds, or undefined if it is a notice. */
 export const messageOf = ({ what }) => what.shown ?? what.ahead ?? what.late ?? what.accepted;
 
+/** Whether a message asks the user for acknowledgement. A thief with a removed device can't. */
+export const asksMe = ({ sender, after_removal, content: { acknowledge, mentions } }) =>
+  !isMe(sender) &&
+  !after_removal &&
+  (acknowledge === "everyone" || (acknowledge === "mentioned" && mentions.some(isMe)));
+
+/** A position in the notation that the user has chosen. */
+export const placeName = (position) => coordinates(position, state.notation);
+
 /** The start of what a message says. */
 export function gist({ text, position }) {
-  const line = text.replace(/\s+/g, " ").trim() || (position ? coordinates(position) : "");
+  const line = text.replace(/\s+/g, " ").trim() || (position ? placeName(position) : "");
   return isolated(line.length > GIST_LENGTH ? `${line.slice(0, GIST_LENGTH)}…` : line);
 }
 
-const STANDINGS = {
-  member: "You are a member.",
-  out: "You are no longer a member.",
-  schism: "This group has split in two.",
-};
-
 function seatSentence(group, { person, state, by }, also) {
-  if (state === "overturned") return `The invitation of ${whom(group, person)} was overturned.`;
-  if (person === by)
-    return `${who(group, by)} ${state === "removed" ? "left" : "started the group"}.`;
-  return `${who(group, by)} ${state === "removed" ? "removed" : "added"} ${listOf(group, [person, ...also])}.`;
-}
-
-function twinsSentence(group, { sender, contents }) {
-  const [one, other = "nothing"] = contents.map((content) => `“${gist(content)}”`);
-  return `${who(group, sender)} told members different things: some were shown ${one}, and others ${other}.`;
+  if (state === "overturned") return t.invitationCancelled(whom(group, person));
+  if (person === by) return (state === "removed" ? t.left : t.started)(doer(group, by));
+  const people = listOf(group, [person, ...also]);
+  return (state === "removed" ? t.removed : t.added)(doer(group, by), people);
 }
 
 export function notice(group, { what, also }) {
   const { seat, standing, named, update, twins, unreadable } = what;
-  if (unreadable)
-    return `${who(group, unreadable)} sent a message that can't be opened. Their device is faulty, or has been tampered with.`;
-  if (twins) return twinsSentence(group, twins);
+  if (unreadable) return t.unreadable(doer(group, unreadable));
+  if (twins) return t.twins(doer(group, twins.sender), ...twins.contents.map(gist));
   if (seat) return seatSentence(group, seat, also);
-  if (standing) return STANDINGS[standing];
+  if (standing) return t.standing[standing];
   // An update gets an entry only if it was refused or had to be applied again.
   if (update) return updateSentence(group, update, true);
-  return `The group is named “${isolated(named)}”.`;
+  return partnerIn(group) ? t.directNote : t.named(isolated(named));
 }
 
 /** An entry as the list of groups shows it. */
 export function preview(group, entry) {
   const message = messageOf(entry);
   if (!message) return notice(group, entry);
-  if (message.after_removal) return "A message from a former member";
+  if (message.after_removal) return t.fromFormerMember;
   const unsent = isMe(message.sender) && entry.delivery?.state === "unsent";
-  return `${unsent ? "Not sent" : who(group, message.sender)}: ${gist(message.content)}`;
+  return `${unsent ? t.notSent : who(group, message.sender)}: ${gist(message.content)}`;
 }

@@ -1,37 +1,71 @@
-// What people are called.
+// What people and groups are called. Anyone can pick any name, so those that look alike are always
+// shown with the node's tag.
 
 import { state } from "../state.js";
-import { isolated } from "./text.js";
+import { language, locale, t } from "../strings/index.js";
+import { folded, isolated } from "./text.js";
+
+/** The name that the node gives to a group that it makes for two. */
+const DIRECT = "Direct message";
 
 const directories = new WeakMap();
-
-/** Everyone who ever had a seat, by ID. Anyone can pick any name, so twins get a piece of ID. */
-function directory(group) {
-  if (!directories.has(group)) {
-    const people = [...group.former, ...group.members];
-    const uses = new Map();
-    for (const { name } of people) uses.set(name, (uses.get(name) ?? 0) + 1);
-    const label = ({ id, name }) => (uses.get(name) > 1 ? `${name} (${id.slice(0, 4)})` : name);
-    directories.set(group, new Map(people.map((each) => [each.id, isolated(label(each))])));
-  }
-  return directories.get(group);
-}
+const lists = new Intl.ListFormat(language === "en" ? "en-GB" : locale);
+const alphabet = new Intl.Collator(locale, { numeric: true });
 
 export const isMe = (id) => id === state.me.id;
 
-export const nameOf = (group, id) => (group && directory(group).get(id)) ?? id.slice(0, 8);
-
-/** A person as the subject of a sentence. */
-export const who = (group, id) => (isMe(id) ? "You" : nameOf(group, id));
-
-/** A person anywhere else in a sentence. */
-export const whom = (group, id) => (isMe(id) ? "you" : nameOf(group, id));
-
-/** "A, B and C", or "A, B, C and 12 more". */
-export function listOf(group, ids, most = 3) {
-  const names = ids.slice(0, most).map((id) => whom(group, id));
-  if (ids.length > most) names.push(`${ids.length - most} more`);
-  return new Intl.ListFormat("en-GB").format(names);
+/** Anyone who ever had a seat in the group. */
+export function personIn(group, id) {
+  if (!group) return undefined;
+  if (!directories.has(group)) {
+    const people = [...group.former, ...group.members];
+    directories.set(group, new Map(people.map((each) => [each.id, each])));
+  }
+  return directories.get(group).get(id);
 }
 
-export const byName = (a, b) => a.name.localeCompare(b.name, undefined, { numeric: true });
+/** The tag of a person or a group whose name looks like another's. */
+export const tagOf = (id) => state.lookalikes.people[id] ?? state.lookalikes.groups[id];
+
+export const labelOf = ({ id, name }, tag = tagOf(id)) =>
+  isolated(name) + (tag ? `\u00a0#${tag}` : "");
+
+export const nameOf = (group, id) => labelOf(personIn(group, id) ?? { id, name: id.slice(0, 8) });
+
+/** A person as the author of a message. */
+export const who = (group, id) => (isMe(id) ? t.you : nameOf(group, id));
+
+/** A person as the subject of a sentence. */
+export const doer = (group, id) =>
+  isMe(id) ? t.youAsSubject(nameOf(group, id)) : nameOf(group, id);
+
+/** A person anywhere else in a sentence. */
+export const whom = (group, id) =>
+  isMe(id) ? t.youAsObject(nameOf(group, id)) : nameOf(group, id);
+
+/** "A, B and C", or "A, B, C and 12 more". The user comes first, and so is never among the more. */
+export function listOf(group, ids, most = 3) {
+  const ordered = ids.toSorted((a, b) => isMe(b) - isMe(a));
+  const names = ordered.slice(0, most).map((id) => whom(group, id));
+  if (ids.length > most) names.push(t.others(ids.length - most));
+  return lists.format(names);
+}
+
+export const byName = (a, b) => alphabet.compare(a.name, b.name);
+
+/** A test of whether a person's name has each of these words, or parts of words. */
+export function fitting(words) {
+  const wanted = folded(words).split(/\s+/);
+  return (person) => wanted.every((word) => folded(labelOf(person)).includes(word));
+}
+
+/** The other person, if this is a direct conversation. */
+export function partnerIn({ name, members, former }) {
+  const isDirect = name === DIRECT && members.length + former.length === 2;
+  return isDirect ? [...members, ...former].find(({ id }) => !isMe(id)) : undefined;
+}
+
+/** The `{ id, name }` that stands for a group. */
+export const faceOf = (group) => partnerIn(group) ?? group;
+
+export const titleOf = (group) => labelOf(faceOf(group));

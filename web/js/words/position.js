@@ -1,7 +1,11 @@
 // Positions without a map: coordinates to read out over a radio, and the way there.
 
+import { forward, toPoint } from "../../vendor/mgrs/mgrs.js";
+import { t } from "../strings/index.js";
+
 const EARTH_RADIUS_M = 6_371_000;
-const POINTS = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
+/** The grid's bands of latitude, from 80° S. */
+const BANDS = "CDEFGHJKLMNPQRSTUVWX";
 
 const radians = ({ lat_e7, lon_e7 }) => [lat_e7, lon_e7].map((e7) => (e7 / 1e7 / 180) * Math.PI);
 
@@ -10,21 +14,89 @@ export const fromDegrees = (lat, lon) => ({
   lon_e7: Math.round(lon * 1e7),
 });
 
-/** Reads "14.5995, -120.98" or "14.5995° N, 120.98° W". Null if it is no place on Earth. */
-export function parsePosition(text) {
-  const match = /^(-?\d+(?:\.\d+)?)°?\s*([NS])?[,\s]+(-?\d+(?:\.\d+)?)°?\s*([EW])?$/.exec(
-    text.trim().toUpperCase(),
-  );
+/** One angle: degrees, then perhaps minutes, then perhaps seconds. Only the last has a fraction. */
+const ANGLE = String.raw`(-?\d+(?:\.\d+|(?:[°\s]+\d+(?:['\s]+\d+)?(?:\.\d+)?))?)[°'"\s]*`;
+/** The letters go after each angle, or before each, or there are none. Spanish has O for west. */
+const PAIRS = [
+  String.raw`^${ANGLE}(?<ns>[NS])[,;\s]*${ANGLE}(?<ew>[EWO])$`,
+  String.raw`^(?<ns>[NS])\s*${ANGLE}[,;\s]*(?<ew>[EWO])\s*${ANGLE}$`,
+  String.raw`^${ANGLE}(?:;|,\s|(?<=[°'"]|\.\d+),)\s*${ANGLE}$`,
+  String.raw`^(-?\d+(?:\.\d+)?)°?\s+(-?\d+(?:\.\d+)?)°?$`,
+].map((source) => new RegExp(source));
+
+/** NaN if it has sixty minutes or seconds, or both a minus and a letter that contradicts it. */
+function readAngle(text, letter) {
+  const [degrees, minutes = 0, seconds = 0] = text.match(/[\d.]+/g).map(Number);
+  const [hasMinus, isBelow] = [text.startsWith("-"), /[SWO]/.test(letter ?? "")];
+  if (minutes >= 60 || seconds >= 60 || (hasMinus && letter && !isBelow)) return NaN;
+  return (hasMinus || isBelow ? -1 : 1) * (degrees + minutes / 60 + seconds / 3600);
+}
+
+function readAngles(text) {
+  const match = PAIRS.map((pair) => pair.exec(text)).find(Boolean);
   if (!match) return null;
-  const lat = match[2] === "S" ? -Math.abs(match[1]) : Number(match[1]);
-  const lon = match[4] === "W" ? -Math.abs(match[3]) : Number(match[3]);
+  const [lat, lon] = match.slice(1).filter((part) => /\d/.test(part));
+  return [readAngle(lat, match.groups?.ns), readAngle(lon, match.groups?.ew)];
+}
+
+/** The middle of the square that a grid reference names, if that is a kilometre wide or less. */
+function readGrid(text) {
+  const [, zone, band, square, digits] =
+    /^(\d\d?)\s*([C-HJ-NP-X])\s*([A-HJ-NP-Z][A-HJ-NP-V])\s*(\d+(?:\s+\d+)?)$/.exec(text) ?? [];
+  const [east, north = ""] = digits?.split(/\s+/) ?? [];
+  const isEven = north ? east.length === north.length : east?.length % 2 === 0;
+  if (!isEven || !/^\d{4,10}$/.test(east + north) || zone < 1 || zone > 60) return null;
+  try {
+    const [lon, lat] = toPoint(zone + band + square + east + north);
+    // The library takes any letters, and a wrong one would put the place hundreds of kilometres off.
+    const south = BANDS.indexOf(band) * 8 - 80;
+    const isInBand = lat > south - 0.02 && lat < south + (band === "X" ? 12 : 8) + 0.02;
+    // Some zones are wider around Norway and Svalbard.
+    const isInZone = Math.abs(lon - (zone * 6 - 183)) < ("VX".includes(band) ? 6.1 : 3.1);
+    return isInBand && isInZone ? [lat, lon] : null;
+  } catch {
+    return null;
+  }
+}
+
+/** Reads a position in any of the notations, or in degrees, minutes and seconds. Null if it is none. */
+export function parsePosition(typed) {
+  const text = typed
+    .trim()
+    .toUpperCase()
+    .replace(/[′’]/g, "'")
+    .replace(/[″”]/g, '"')
+    .replaceAll("º", "°");
+  const [lat, lon] = readGrid(text) ?? readAngles(text) ?? [];
   return Math.abs(lat) <= 90 && Math.abs(lon) <= 180 ? fromDegrees(lat, lon) : null;
 }
 
-export function coordinates({ lat_e7, lon_e7 }) {
-  const axis = (e7, plus, minus) => `${Math.abs(e7 / 1e7).toFixed(5)}° ${e7 < 0 ? minus : plus}`;
-  return `${axis(lat_e7, "N", "S")}, ${axis(lon_e7, "E", "W")}`;
+function angles({ lat_e7, lon_e7 }, write) {
+  const [north, , east, , south, , west] = t.compass;
+  const axis = (e7, plus, minus) => `${write(Math.abs(e7 / 1e7))} ${e7 < 0 ? minus : plus}`;
+  return `${axis(lat_e7, north, south)}, ${axis(lon_e7, east, west)}`;
 }
+
+/** Each is good to a metre or two. */
+export const NOTATIONS = {
+  degrees: (position) => angles(position, (degrees) => `${degrees.toFixed(5)}°`),
+  minutes: (position) =>
+    angles(position, (degrees) => {
+      // Rounded first, so that 59.9999 minutes carry into the degrees.
+      const thousandths = Math.round(degrees * 60_000);
+      const minutes = ((thousandths % 60_000) / 1000).toFixed(3).padStart(6, "0");
+      return `${Math.floor(thousandths / 60_000)}° ${minutes}′`;
+    }),
+  grid(position) {
+    const [lat, lon] = [position.lat_e7 / 1e7, position.lon_e7 / 1e7];
+    // The grid ends short of the poles.
+    if (lat < -80 || lat > 84) return NOTATIONS.degrees(position);
+    return forward([lon, lat]).replace(/(..)(\d{5})(\d{5})$/, " $1 $2 $3");
+  },
+};
+
+export const coordinates = (position, notation) =>
+  (NOTATIONS[notation] ?? NOTATIONS.degrees)(position);
 
 /** The great-circle distance and the bearing from true north to set out on: "1.2 km NE (047°)". */
 export function wayTo(from, to) {
@@ -35,8 +107,8 @@ export function wayTo(from, to) {
   const north = cos(lat1) * sin(lat2) - sin(lat1) * cos(lat2) * cos(lon2 - lon1);
   const up = sin(lat1) * sin(lat2) + cos(lat1) * cos(lat2) * cos(lon2 - lon1);
   const metres = round(atan2(hypot(east, north), up) * EARTH_RADIUS_M);
-  if (metres < 10) return "Within 10 m";
+  if (metres < 10) return t.within(10);
   const bearing = round((atan2(east, north) * 180) / PI + 360) % 360;
   const distance = metres < 1000 ? `${metres} m` : `${(metres / 1000).toFixed(1)} km`;
-  return `${distance} ${POINTS[round(bearing / 45) % 8]} (${String(bearing).padStart(3, "0")}°)`;
+  return `${distance} ${t.compass[round(bearing / 45) % 8]} (${String(bearing).padStart(3, "0")}°)`;
 }

@@ -74,8 +74,15 @@ export class Node {
   card = async () => (await this.api("GET", "/me")).card;
   say = (group, text, more) => this.api("POST", `/groups/${group}/messages`, { text, ...more });
 
-  /** Founds a group, and waits until all of `others` are in it. */
+  /** Founds a group, and waits until all of `others` are in it and have accepted it. */
   async found(name, others) {
+    const id = await this.invite(name, others);
+    for (const node of others) await node.api("POST", `/groups/${id}/accept`);
+    return id;
+  }
+
+  /** The same, but it stays a request to those who don't know this node. */
+  async invite(name, others) {
     const { id } = await this.api("POST", "/groups", { name });
     const cards = await Promise.all(others.map((node) => node.card()));
     await this.api("POST", `/groups/${id}/members`, { cards });

@@ -1,6 +1,6 @@
 // A person at the app. They find things as people and screen readers do: by words and roles.
 
-import { PATIENCE_MS } from "./mesh.js";
+import { PATIENCE_MS, until } from "./mesh.js";
 
 export const PHONE = { width: 360, height: 720 };
 export const DESKTOP = { width: 1280, height: 800 };
@@ -34,7 +34,8 @@ export class Responder {
   /** `page` may be a frame. */
   constructor(page) {
     this.page = page;
-    this.messages = page.getByRole("region", { name: "Messages" });
+    this.messages = page.locator(".timeline").getByRole("region");
+    this.pinned = page.getByRole("alert").locator(".pinned");
     this.dialog = page.getByRole("dialog");
   }
 
@@ -61,8 +62,26 @@ export class Responder {
       .getByRole("button", { name: phrase(name) })
       .click();
 
+  async accept(name) {
+    await this.openGroup(name);
+    await this.press("Accept");
+  }
+
+  /** The section of a list of people that has this title. */
+  section = (name) => this.page.getByRole("group", { name, exact: true });
+
+  /** Waits until a section lists just these people. */
+  lists(title, names) {
+    const listed = () => this.section(title).locator("li b").allTextContents();
+    const plain = (name) => name.replace(/[\u2068\u2069]/g, "");
+    return until(
+      `"${title}" lists ${names}`,
+      async () => String((await listed()).map(plain)) === String(names),
+    );
+  }
+
   async say(text) {
-    const box = this.page.getByRole("textbox", { name: /message/i });
+    const box = this.page.locator(".composer").getByRole("textbox");
     await box.fill(text);
     await box.press("Enter");
   }
@@ -80,8 +99,12 @@ export class Responder {
       .waitFor();
   transcript = () => this.messages.locator(".text").allTextContents();
 
+  openPerson = (name) => this.page.locator(".people .row", { hasText: phrase(name) }).click();
+
   async remove(name) {
-    await this.press("Members and settings", name, "Remove from this group");
+    await this.press("Members and settings");
+    await this.openPerson(name);
+    await this.press("Remove from this group");
     await this.confirm("Remove");
     await this.press("Back to the conversation");
   }

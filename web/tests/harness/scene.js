@@ -3,16 +3,29 @@
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { chromium } from "playwright-core";
+import { test } from "node:test";
+import { chromium, firefox } from "playwright-core";
 import { Mesh, Node, until } from "./mesh.js";
 import { Responder } from "./responder.js";
 
+// Playwright drives a stock Firefox by WebDriver BiDi. From 1.65 it needs a command that Debian's lacks.
+const LAUNCH = {
+  Chromium: () => chromium.launch({ executablePath: process.env.CHROMIUM }),
+  Firefox: () => firefox.launch({ channel: "moz-firefox", executablePath: process.env.FIREFOX }),
+};
+
+/** Declares a test once for each browser. Any other test runs in Chromium. */
+export function testInEachBrowser(name, body) {
+  for (const browser of Object.keys(LAUNCH))
+    test(`${name}, in ${browser}`, (t) => body(Object.assign(t, { browser })));
+}
+
 /** Starts a browser that ends with `t`, and returns the way to open a node's app in it. */
 async function browse(t) {
-  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+  const browser = await LAUNCH[t.browser ?? "Chromium"]();
   const faults = [];
   t.after(async () => {
     await browser.close();
@@ -53,7 +66,14 @@ export async function beside(t, count) {
     await node.api("PUT", "/me", { name: `Boat ${index + 1}` });
     nodes.push(node);
   }
-  return { nodes, run, open: await browse(t) };
+  /** The cards of real identities whose nodes are never started. */
+  function absent(names) {
+    const rows = names.map((name, n) => `${name};127.1.${n >> 7}.${1 + (n & 127)}:9;`);
+    writeFileSync(join(folder, "people.csv"), ["Name;Address;Groups", ...rows].join("\r\n"));
+    const args = ["provision", join(folder, "people.csv"), "--out", join(folder, "kit"), "--json"];
+    return JSON.parse(spawnSync(path("tidewater"), args).stdout).people.map(({ card }) => card);
+  }
+  return { nodes, run, absent, open: await browse(t) };
 }
 
 /** A scene with one new node for each name. A node whose name is null is left without one. */

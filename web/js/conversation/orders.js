@@ -1,0 +1,37 @@
+// The user's own orders, above the conversation, each with how many have acknowledged it.
+
+import { openMessage } from "../dialogs/message.js";
+import { settle } from "../node/commands.js";
+import { useAnswer, useCommand } from "../node/hooks.js";
+import { state } from "../state.js";
+import { t } from "../strings/index.js";
+import { classes, html } from "../ui.js";
+import { Icon, IconButton } from "../widgets/icon.js";
+import { gist, messageOf } from "../words/entries.js";
+
+export const MyOrders = ({ orders }) =>
+  orders.map((entry) => html`<${MyOrder} key=${entry.arrival} entry=${entry} />`);
+
+function MyOrder({ entry }) {
+  const { run } = useCommand();
+  const { id, content } = messageOf(entry);
+  const roll = useAnswer(`/groups/${entry.group}/messages/${id}/roll-call`, state.revision);
+  const [done, awaited] = [roll?.acknowledged.length, roll?.awaited.length];
+  const isDone = done > 0 && awaited === 0;
+  return html`
+    <div class=${classes({ "my-order": true, beside: true, done: isDone })}>
+      <button class="row" onClick=${() => openMessage(entry)}>
+        <${Icon} name=${isDone ? "checks" : "order"} />
+        <span class="lines">
+          <b>${roll ? t.tally(done, done + awaited) : t.whoAcknowledged}</b>
+          <span>${gist(content)}</span>
+        </span>
+      </button>
+      <${IconButton}
+        icon="close"
+        label=${t.stopFollowing}
+        onClick=${() => run(() => settle(entry))}
+      />
+    </div>
+  `;
+}

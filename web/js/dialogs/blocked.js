@@ -1,0 +1,57 @@
+// Blocking an inviter, and undoing that.
+
+import { api } from "../node/api.js";
+import { useAnswer, useCommand } from "../node/hooks.js";
+import { openDialog, state } from "../state.js";
+import { t } from "../strings/index.js";
+import { html } from "../ui.js";
+import { CommandDialog, Dialog, Problem } from "../widgets/dialog.js";
+import { Icon } from "../widgets/icon.js";
+
+/** The node erases a blocked person's card with their group, so only the page knows the name. */
+const nameKey = (id) => `blocked/${id}`;
+
+export function openBlock(id, name) {
+  async function block() {
+    await api.put(`/blocked/${id}`);
+    localStorage.setItem(nameKey(id), name);
+  }
+  openDialog(
+    () => html`
+      <${CommandDialog} title=${t.blockTitle(name)} verb=${t.block} danger command=${block}>
+        <p>${t.blockNote}</p>
+      <//>
+    `,
+  );
+}
+
+export function BlockedRow() {
+  const count = useAnswer("/blocked")?.length;
+  if (!count) return null;
+  return html`
+    <button class="row" onClick=${() => openDialog(Blocked)}>
+      <${Icon} name="close" />${t.blocked(count)}
+    </button>
+  `;
+}
+
+function Blocked() {
+  const { run, busy, error } = useCommand();
+  const blocked = useAnswer("/blocked", state.revision);
+  async function unblock(id) {
+    await api.delete(`/blocked/${id}`);
+    localStorage.removeItem(nameKey(id));
+  }
+  const row = (id) => html`
+    <div key=${id} class="beside">
+      <span class="lines"><b>${localStorage.getItem(nameKey(id)) ?? id.slice(0, 8)}</b></span>
+      <button disabled=${busy} onClick=${() => run(() => unblock(id))}>${t.unblock}</button>
+    </div>
+  `;
+  return html`
+    <${Dialog} title=${t.blockedTitle}>
+      ${blocked?.map(row)} ${blocked?.length === 0 && html`<p class="hint">${t.nobodyBlocked}</p>`}
+      <${Problem} error=${error} />
+    <//>
+  `;
+}

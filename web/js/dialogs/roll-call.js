@@ -1,0 +1,63 @@
+// Whom one of my messages has reached, and who has acknowledged it. Members are asked only for as
+// long as this is on the screen.
+
+import { api, sleep } from "../node/api.js";
+import { t } from "../strings/index.js";
+import { html, useEffect, useState } from "../ui.js";
+import { PeopleList, PersonRow } from "../widgets/people-list.js";
+import { personIn } from "../words/people.js";
+import { lastHeard } from "../words/reach.js";
+import { openPerson } from "./person.js";
+
+const ASK_EVERY_MS = 1000;
+
+function useRollCall(path) {
+  const [roll, setRoll] = useState(null);
+  useEffect(() => {
+    let isOpen = true;
+    (async () => {
+      for (; isOpen; await sleep(ASK_EVERY_MS))
+        if (!document.hidden) await api.post(path).then(setRoll, () => {});
+    })();
+    return () => (isOpen = false);
+  }, [path]);
+  return roll;
+}
+
+const Meter = ({ label, value, max }) => html`
+  <label class="meter"><b>${label}</b><progress value=${value} max=${Math.max(max, 1)} /></label>
+`;
+
+export function RollCall({ group, message: { id, content } }) {
+  const roll = useRollCall(`/groups/${group.id}/messages/${id}/roll-call`);
+  if (!roll) return null;
+  const { reached, missing, left_out, acknowledged, awaited } = roll;
+  const [asked, readers] = [acknowledged.length + awaited.length, reached.length + missing.length];
+  const isNamed = (person) => content.mentions.includes(person.id);
+  const section = (title, ids, tone) => ({
+    title,
+    tone,
+    people: ids.flatMap((each) => personIn(group, each) ?? []),
+    order: (a, b) => isNamed(b) - isNamed(a),
+    row: (person) => html`
+      <${PersonRow} person=${person} onClick=${() => openPerson(group, person.id)}>
+        ${ids === missing && html`<small class="wraps">${lastHeard(person)}</small>`}
+      <//>
+    `,
+  });
+  const owes = (each) => awaited.includes(each);
+  const rest = reached.filter((each) => !owes(each) && !acknowledged.includes(each));
+  const sections = [
+    section(t.roll.missing, missing, "bad"),
+    section(t.roll.awaited, reached.filter(owes), "caution"),
+    section(t.roll.leftOut, left_out, "caution"),
+    section(t.roll.acknowledged, acknowledged),
+    section(t.roll.reached, rest),
+  ];
+  return html`
+    ${content.acknowledge && html`<${Meter} label=${t.tally(acknowledged.length, asked)} value=${acknowledged.length} max=${asked} />`}
+    <${Meter} label=${t.reached(reached.length, readers)} value=${reached.length} max=${readers} />
+    ${missing.length > 0 && html`<p class="hint">${t.asking}</p>`}
+    <${PeopleList} sections=${sections} />
+  `;
+}

@@ -1,0 +1,421 @@
+// English. A name in a sentence arrives fenced against text of the other direction.
+
+const number = new Intl.NumberFormat("en").format;
+const count = (n, one, many = `${one}s`) => `${number(n)} ${n === 1 ? one : many}`;
+
+export default {
+  languageName: "English",
+
+  // Words that many screens use.
+  add: "Add",
+  cancel: "Cancel",
+  close: "Close",
+  remove: "Remove",
+  reply: "Reply",
+  search: "Search",
+  searchAll: "Search all groups",
+  urgent: "Urgent",
+  you: "You",
+  youAsSubject: () => "You",
+  youAsObject: () => "you",
+  nameIsMine: (name) => `${name} (you)`,
+  others: (n) => `${number(n)} more`,
+  justNow: "just now",
+  secondsAgo: (n) => `${n} s ago`,
+  minutesAgo: (n) => `${n} min ago`,
+  hoursAgo: (n) => `${n} h ago`,
+  daysAgo: (n) => `${n} days ago`,
+  unknownTime: "unknown time",
+
+  // Before there is anything to read.
+  welcome: "Welcome to Tidewater",
+  welcomeNote: "Encrypted group chat that needs no internet, no server and no account.",
+  yourName: "Your name or call sign",
+  nameExample: "Medic 2",
+  start: "Start",
+  needsLink: "This page needs its link",
+  needsLinkNote:
+    "Open the link that Tidewater printed when it started. It ends in “#token=…”, which keeps other programs away from your messages.",
+  noGroups: "No groups yet",
+  noGroupsNote: "To join a group, show your card to one of its members. Or start your own.",
+  showMyCard: "Show my card",
+  startGroup: "Start a group",
+  chooseGroup: "Choose a group to read it.",
+  conversationsHere: "Your conversations will be here.",
+  stopped: "Tidewater has stopped on this device. Reconnecting…",
+  notConnected: "Not connected",
+
+  // The list of groups.
+  groups: "Groups",
+  allGroups: "All groups",
+  myCard: "My card",
+  newGroup: "New group",
+  unread: (urgent, forMe) =>
+    `unread${urgent ? `, ${urgent} urgent` : ""}${forMe ? `, ${forMe} for you` : ""}`,
+  draft: (text) => `Draft: ${text}`,
+  notAMember: "You are not a member",
+
+  // A stranger's group.
+  requests: "Requests from people you don't know",
+  request: "Request",
+  requestFrom: (name) => `Invitation from ${name}`,
+  requestNote: (name) =>
+    `${name} is in none of your groups, and anyone can pick any name. Until you accept, nothing from this group is shown or rings.`,
+  lookalikeInviter:
+    "This is not the person you know by that name. It is someone else, or another device.",
+  lookalikeGroup: "This is not the group you already have by that name.",
+  accept: "Accept",
+  decline: "Decline",
+  block: "Block",
+  blockTitle: (name) => `Block ${name}?`,
+  blockNote: "Their invitations are declined, now and in future. You can undo this under My card.",
+  blocked: (n) => `Blocked: ${count(n, "person", "people")}`,
+  blockedTitle: "Blocked",
+  nobodyBlocked: "Nobody is blocked.",
+  unblock: "Unblock",
+
+  // What is pinned above every screen.
+  urgentTitle: "URGENT",
+  orderTitle: "ORDER",
+  urgentIn: (group) => `Urgent in ${group}`,
+  orderIn: (group) => `Order in ${group}`,
+  urgentOrderIn: (group) => `Urgent order in ${group}`,
+  seen: "Seen",
+  readAll: "Read it all",
+  morePinned: (n) => `and ${number(n)} more`,
+  waitingForYou: "Waiting for you",
+  nothingWaits: "Nothing waits for you.",
+
+  // Orders, and where a message has got to.
+  order: "Order",
+  acknowledge: "Acknowledge",
+  youAcknowledged: "You acknowledged",
+  acknowledgeNote: (name) =>
+    `Only ${name} is told that you acknowledged, as soon as they are in reach.`,
+  tally: (n, of) => `${number(n)} of ${number(of)} acknowledged`,
+  whoAcknowledged: "Who has acknowledged?",
+  stopFollowing: "Unpin this order",
+  reached: (n, of) => `Reached ${number(n)} of ${number(of)}`,
+  asking: "The others are being asked while this is open.",
+  roll: {
+    missing: "May not have it",
+    awaited: "Has it, but has not acknowledged",
+    acknowledged: "Acknowledged",
+    reached: "On their device",
+    leftOut: "Joined too late to read it",
+  },
+  waitingMark: (why) => `Waiting: ${why}`,
+  onlyHere: "Only on this device.",
+  waiting: {
+    listening: {
+      short: "for another member",
+      long: "This device has just started, and has to hear another member before it sends, in case someone has been removed. If the others are gone for good, remove them.",
+    },
+    joining: {
+      short: "no keys yet",
+      long: "This device is waiting for the group's keys from a member in reach.",
+    },
+    rekeying: {
+      short: "changing keys",
+      long: "The keys are being changed, so that someone who was removed can't read what you send.",
+    },
+    question: {
+      short: "needs your answer",
+      long: "Your messages wait until you answer the question at the top of the conversation.",
+    },
+  },
+  notSent: "Not sent",
+  notSentNote: "You stopped being a member while it waited. No one has it, and no one will.",
+  unconfirmed: "Sent, not yet confirmed",
+  unconfirmedNote: "No device has confirmed it yet. It goes out as soon as a member is in reach.",
+  reachedSoFar: (names) => `Reached ${names} so far`,
+  reachedOne: (name) => `Reached ${name}`,
+  notSavedNote: "It is called saved once two other devices have it.",
+  saved: "Saved. Who has it?",
+  savedAndReached: "Saved. Reached everyone",
+  savedNote:
+    "Saved means that it can't be lost. It does not mean that everyone has it, or has read it.",
+
+  // Who is in reach.
+  reachTitle: "Who is in reach",
+  onlyYou: "Only you so far",
+  inReachCount: (n, of) => `${number(n)} of ${number(of)} members in reach`,
+  heardCount: (n, of, minutes) => `${number(n)} of ${number(of)} heard in the last ${minutes} min`,
+  asOf: (n, of, age) => `${number(n)} of ${number(of)} in reach, as of ${age}`,
+  noneInReach: (of) => `No one in reach, of ${count(of, "member")}`,
+  presence: { out: "Out of reach", unknown: "No news", in: "In reach" },
+  reachNote:
+    "Your device checks on people while you look. Whoever is out of reach gets your messages once they are back.",
+  heard: (age) => `Heard ${age}`,
+  lastHeard: (age) => `Out of reach, last heard ${age}`,
+  notHeard: "Not heard since this device started",
+
+  // A conversation.
+  messagesRegion: "Messages. Arrow keys move, Enter opens one.",
+  sorting: "Sorting the messages…",
+  membersAndSettings: "Members and settings",
+  backToConversation: "Back to the conversation",
+  notAMemberNote: "You are not a member any more. To come back, ask a member to add you again.",
+  newDivider: "New",
+  newCount: (n) => `${number(n)} new`,
+  lateCount: (n) => `${number(n)} arrived late`,
+  forYouCount: (n) => `${number(n)} for you`,
+  latest: "Latest",
+  arrivedLate: "Arrived late",
+  to: (names) => `To ${names}`,
+  notSentTo: (n) => `Not sent to ${count(n, "member")}`,
+  gap: (name) => `An earlier message from ${name} is missing.`,
+  afterRemoval: (name) =>
+    `Perhaps sent after ${name} was removed or left, and by someone else. Open it to read.`,
+  fromFormerMember: "From a former member",
+  quoteMissing: "Replies to a message that is not on this device.",
+
+  // Notices in a conversation.
+  standing: {
+    member: "You are a member.",
+    out: "You are no longer a member.",
+    schism: "This group has split in two.",
+  },
+  started: (name) => `${name} started the group.`,
+  left: (name) => `${name} left.`,
+  added: (name, names) => `${name} added ${names}.`,
+  removed: (name, names) => `${name} removed ${names}.`,
+  invitationCancelled: (name) => `The invitation of ${name} was cancelled.`,
+  named: (name) => `The group is named “${name}”.`,
+  directNote: "Only the two of you can read this.",
+  twins: (name, one, other) =>
+    `${name} told members different things: some were shown “${one}”, and others ${other ? `“${other}”` : "nothing"}.`,
+  unreadable: (name) =>
+    `${name} sent a message that can't be opened. Their device is faulty, or has been tampered with.`,
+
+  // What became of a change that the user made.
+  change: {
+    join: (name) => `Your invitation of ${name}`,
+    remove: (name) => `Your removal of ${name}`,
+    leave: "Your leaving",
+    refresh: "Your key refresh",
+  },
+  refusal: {
+    starter_lost_seat: "you were removed by someone who had not seen it",
+    group_full: "others filled the group first",
+    already_done: "it had been done already",
+  },
+  changeRefused: (what, why) => `${what} was refused, because ${why}.`,
+  changePending: (what, again) => `${what} is being applied${again ? " again" : ""}.`,
+  changeUnsettled: (what) => `${what} has reached no other member yet.`,
+  changeApplied: (what, again) =>
+    again ? `${what} was applied again, and now counts for everyone.` : `${what} is applied.`,
+  changesUnderWay: (n) => `${number(n)} of your changes to the group are still under way.`,
+
+  // Banners above a conversation.
+  shortage: {
+    disk: "This device's storage is nearly full, so no messages are sent or received. Free some space, and what you missed will arrive.",
+    ledger:
+      "This group has had all the changes that it can hold, so nobody can be added. Start a new group.",
+  },
+  schism:
+    "This group has split in two: each side removed the other, and neither can read the other's new messages. Check in person who is on the other side before adding them again.",
+  flooding: (name) =>
+    `${name} is sending far more than a person could, and is being slowed down. Ask them to stop, or remove them.`,
+  twoFaced: (name) =>
+    `${name} has told members different things in one message, which takes a tampered device. Trust nothing from it.`,
+  question: (name) =>
+    `You had removed ${name}, who is still in this group. Your messages wait until you choose.`,
+  removeAgain: "Remove again",
+  letStay: "Let them stay",
+  cancelledNote: (names) =>
+    `The invitation of ${names} was cancelled: whoever made it had been removed, or the group was full.`,
+  inviteAgain: "Invite again",
+  leaveOut: "Leave out",
+  alone: "No one else is here yet.",
+  catchingUp: (n) => `Catching up, ${number(n)} to go.`,
+
+  // Writing.
+  message: "Message",
+  urgentMessage: "Urgent message",
+  send: "Send",
+  mention: "Mention someone",
+  replyingTo: (name) => `Replying to ${name}`,
+  everyoneReads: "Everyone in the group can read it.",
+  everyoneMustAcknowledge: "Everyone is asked to acknowledge",
+  mustAcknowledge: (names) => `Asks ${names} to acknowledge`,
+  askEveryone: "Ask everyone",
+  askMentioned: "Only those named",
+  leaveThisOut: "Leave this out",
+  tooLong: (n) => `This is ${number(n)} bytes too long. Send it in several parts.`,
+  onlyOnPage: "Only on this page. Keep it open, and it will be sent.",
+  edit: "Edit",
+
+  // One message.
+  from: (name) => `From ${name}`,
+  yourMessage: "Your message",
+  afterRemovalNote:
+    "The sender is no longer a member, and no member has vouched that this message came before that. If the device was lost, someone else may have written it.",
+  written: "Written",
+  bySendersClock: (time) => `${time}, by the sender's clock`,
+  notSentToAll: "Not sent to all",
+  notSentToAllNote: (n) =>
+    `${count(n, "member")} can't read it. They may have joined since it was written, or the sender may have left them out on purpose.`,
+  gapTitle: "An earlier message is missing",
+  gapNote:
+    "No one in reach has it, and it may change what this one means. If it comes, it will appear above this one.",
+  outOfOrder: "Out of order",
+  outOfOrderNote:
+    "It came after later ones, because the sender's device was restored from a backup.",
+  arrivedLateNote: "You had read past its place before it came.",
+  showAnswered: "Show what it answers",
+
+  // Positions.
+  sharePosition: "Share my position",
+  sharePositionNote: "It goes with your next message only.",
+  attach: "Attach",
+  yourPosition: "Your position",
+  setMyPosition: "Set my position",
+  whereAreYou: "Where are you?",
+  whereAreYouNote: "It is used for distances and bearings from true north, and is not sent.",
+  set: "Set",
+  useGps: "Use my GPS",
+  locating: "Looking for a fix…",
+  accuracy: (metres) => `Good to about ${number(metres)} m.`,
+  noFix: "There is no GPS fix. Type the position from a map or another GPS.",
+  whereYouWere: (age) => `This is where you were ${age}.`,
+  positionField: "Coordinates or grid reference",
+  badPosition: (examples) => `That is not a position. Write one like ${examples}.`,
+  showPositionsAs: "Show positions as",
+  notation: { degrees: "Degrees", minutes: "Minutes", grid: "USNG/MGRS" },
+  compass: ["N", "NE", "E", "SE", "S", "SW", "W", "NW"],
+  within: (metres) => `Within ${metres} m`,
+  howFar: "How far is it?",
+  wayFromYou: (way, age) => `${way} of where you were ${age}`,
+
+  // Search.
+  inAllGroups: "In all groups",
+  wordsToFind: "Words or a name",
+  only: { for_me: "For me", orders: "Orders", urgent: "Urgent", late: "Arrived late" },
+  found: (n, more) => (more ? `The latest ${count(n, "message")}` : count(n, "message")),
+  showOlder: "Show older",
+
+  // People.
+  filterPeople: "Find a person",
+  nobodyFits: "Nobody has that name.",
+  showAll: (n) => `Show all ${number(n)}`,
+  group: "Group",
+  memberList: "Members",
+  lastKnownMembers: "Members when you last heard",
+  formerMembers: "Former members",
+  founder: "Started the group",
+  addedBy: (name) => `Added by ${name}`,
+  seat: { removed: "Removed or left", overturned: "Invitation cancelled" },
+  writeTo: (name) => `Write to ${name}`,
+  writePrivately: "Write privately",
+  direct: "Private",
+  lookalikePerson:
+    "Someone else has a name like this. The letters after # tell them apart, on this device only.",
+  safetyNumber: "Safety number",
+  safetyNumberNote: (name) =>
+    `Anyone can pick any name. If ${name} sees this same number for you, in person or over the radio, it really is them.`,
+  removeFromGroup: "Remove from this group",
+  removeTitle: (name) => `Remove ${name}?`,
+  removeNote:
+    "They can't read anything that you send from now on. The same goes for each other member, from when the removal reaches them.",
+  inviteAgainTitle: (name) => `Invite ${name} again?`,
+  inviteAgainNote: "This lets the same device back in. If it was lost, add their new card instead.",
+  invite: "Invite",
+  deviceIsLost: "This device is lost",
+  lostTitle: (name) => `Is ${name}'s device lost?`,
+  lostVerb: (n) => `Remove from ${count(n, "group")}`,
+  lostNote: "This removes them from every group that you share:",
+  lostHint:
+    "Whoever has the device can still read its old messages. Tell someone in each of their other groups, too.",
+
+  // Adding people.
+  addPeople: "Add people",
+  addCount: (n) => `Add ${count(n, "person", "people")}`,
+  pasteCards: "Paste their cards, one or many",
+  notACard: "A card is a link that starts with “tidewater:”.",
+  usePicture: "Use a picture of a code",
+  noCode: "No code can be read in this picture. Take it closer, straight on and sharp.",
+  memberAlready: (name) => `${name} is a member already.`,
+  fromCards: "From cards",
+  nearby: "Nearby",
+  fromYourGroups: "From your groups",
+  addNote: "They can be out of reach now. They will read only what is sent after they are added.",
+
+  // My card, and this device's settings.
+  cardAsCode: "Your contact card as a QR code",
+  cardAsLink: "Your contact card as a link",
+  cardNote:
+    "A member adds you to a group with a picture of this code, or with the link. It holds no secret.",
+  copyLink: "Copy link",
+  copied: "Copied",
+  saveCode: "Save code",
+  discovery: "Find people nearby",
+  discoveryNote: "Anyone on this network sees your name and card.",
+  allowNotifications: "Show urgent messages over other apps",
+  changeMyName: "Change my name",
+  changeName: "Change",
+  language: "Language",
+
+  // A whole group.
+  groupName: "Group name",
+  groupExample: "North sector",
+  create: "Create",
+  rename: "Rename",
+  renameTitle: "Rename for everyone",
+  leaveGroup: "Leave group",
+  leaveTitle: (name) => `Leave ${name}?`,
+  leaveNote:
+    "You keep the messages so far and get no new ones. To come back, a member has to add you again.",
+  leave: "Leave",
+  deleteGroup: "Delete group",
+  deleteTitle: (name) => `Delete ${name}?`,
+  deleteNote: "All its messages are erased from this device. This can't be undone.",
+  delete: "Delete",
+  exportTitle: "Export conversation",
+  exportNote: "The file is not encrypted. Anyone who gets it can read every message.",
+  export: "Export",
+  format: "Format",
+  formats: {
+    text: "Text, for people",
+    csv: "CSV, for a spreadsheet",
+    json: "JSON lines, for programs",
+  },
+
+  // Why the node said no, by its code. For any other, its own English words are shown.
+  errors: {
+    no_answer: "Tidewater is not answering on this device. Start it, and try again.",
+    bad_card:
+      "This is not a valid contact card. Ask its owner to show it again, and copy all of it.",
+    bad_name: "That name is empty or too long. Choose another.",
+    bad_mentions: "A message can mention at most 100 people.",
+    busy: "Too much of what you sent is still on its way. Wait a moment.",
+    disk_full: "This device's storage is nearly full. Free some space.",
+    group_full: "A group holds at most 500 members. Remove someone, or start a second group.",
+    not_a_member: "You are not a member of this group any more. Ask a member to add you again.",
+    unknown_group: "This group is no longer on this device.",
+  },
+
+  // The technical view, which alone may use the protocol's words.
+  technical: {
+    title: "Technical details",
+    complete: "This device has every message that it knows of.",
+    readers: (n) => `${count(n, "member")} can read what you send now. The key's fingerprint is`,
+    epochs: "Epochs",
+    epochsNote:
+      "Each change of members or keys starts an epoch. Changes made apart from each other make branches. The highest one wins everywhere, and what the others changed is applied again on top of it. Messages from every branch are kept.",
+    epochList: "Epochs, highest first",
+    epoch: (height) => `Epoch ${height}`,
+    by: (name) => `by ${name}`,
+    winner: "Winner",
+    here: "You are here",
+    lost: "Lost",
+    ahead: "Ahead of you",
+    changes: "Your latest changes",
+    refreshKeys: "Refresh keys",
+    refresh: "Refresh",
+    refreshNote:
+      "This replaces your key for this group, and no one has to do anything. Keys also refresh by themselves, as a rule once a day.",
+    refreshHint:
+      "It does not lock out a lost device. For that, open its owner in the list of members.",
+  },
+};

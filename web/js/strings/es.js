@@ -1,0 +1,423 @@
+// Spanish. `en.js` has the same keys in the same order.
+
+const number = new Intl.NumberFormat("es").format;
+const count = (n, one, many = `${one}s`) => `${number(n)} ${n === 1 ? one : many}`;
+
+export default {
+  languageName: "Español",
+
+  // Words that many screens use.
+  add: "Añadir",
+  cancel: "Cancelar",
+  close: "Cerrar",
+  remove: "Quitar",
+  reply: "Responder",
+  search: "Buscar",
+  searchAll: "Buscar en todos los grupos",
+  urgent: "Urgente",
+  you: "Tú",
+  youAsSubject: (name) => `${name} (tú)`,
+  youAsObject: (name) => `${name} (tú)`,
+  nameIsMine: (name) => `${name} (tú)`,
+  others: (n) => `${number(n)} más`,
+  justNow: "ahora mismo",
+  secondsAgo: (n) => `hace ${n} s`,
+  minutesAgo: (n) => `hace ${n} min`,
+  hoursAgo: (n) => `hace ${n} h`,
+  daysAgo: (n) => `hace ${n} días`,
+  unknownTime: "hora desconocida",
+
+  // Before there is anything to read.
+  welcome: "Te damos la bienvenida a Tidewater",
+  welcomeNote: "Chat de grupo cifrado que no necesita internet, servidor ni cuenta.",
+  yourName: "Tu nombre o indicativo",
+  nameExample: "Ambulancia 2",
+  start: "Empezar",
+  needsLink: "Esta página necesita su enlace",
+  needsLinkNote:
+    "Abre el enlace que Tidewater mostró al arrancar. Termina en «#token=…», y eso impide que otros programas lean tus mensajes.",
+  noGroups: "Aún no hay grupos",
+  noGroupsNote:
+    "Para entrar en un grupo, muestra tu tarjeta a uno de sus miembros. O crea el tuyo.",
+  showMyCard: "Mostrar mi tarjeta",
+  startGroup: "Crear un grupo",
+  chooseGroup: "Elige un grupo para leerlo.",
+  conversationsHere: "Aquí estarán tus conversaciones.",
+  stopped: "Tidewater se ha detenido en este equipo. Reconectando…",
+  notConnected: "Sin conexión",
+
+  // The list of groups.
+  groups: "Grupos",
+  allGroups: "Todos los grupos",
+  myCard: "Mi tarjeta",
+  newGroup: "Nuevo grupo",
+  unread: (urgent, forMe) =>
+    `sin leer${urgent ? `, ${count(urgent, "urgente")}` : ""}${forMe ? `, ${forMe} para ti` : ""}`,
+  draft: (text) => `Borrador: ${text}`,
+  notAMember: "No eres miembro",
+
+  // A stranger's group.
+  requests: "Solicitudes de desconocidos",
+  request: "Solicitud",
+  requestFrom: (name) => `Invitación de ${name}`,
+  requestNote: (name) =>
+    `${name} no está en ninguno de tus grupos, y cualquiera puede ponerse cualquier nombre. Hasta que aceptes, nada de este grupo se muestra ni suena.`,
+  lookalikeInviter: "No es la persona que conoces con ese nombre. Es otra persona, u otro equipo.",
+  lookalikeGroup: "No es el grupo que ya tienes con ese nombre.",
+  accept: "Aceptar",
+  decline: "Rechazar",
+  block: "Bloquear",
+  blockTitle: (name) => `¿Bloquear a ${name}?`,
+  blockNote: "Sus invitaciones se rechazan, ahora y en adelante. Puedes deshacerlo en Mi tarjeta.",
+  blocked: (n) => `Bloqueos: ${count(n, "persona")}`,
+  blockedTitle: "Bloqueos",
+  nobodyBlocked: "No hay nadie bloqueado.",
+  unblock: "Desbloquear",
+
+  // What is pinned above every screen.
+  urgentTitle: "URGENTE",
+  orderTitle: "ORDEN",
+  urgentIn: (group) => `Urgente en ${group}`,
+  orderIn: (group) => `Orden en ${group}`,
+  urgentOrderIn: (group) => `Orden urgente en ${group}`,
+  seen: "Visto",
+  readAll: "Leer todo",
+  morePinned: (n) => `y ${number(n)} más`,
+  waitingForYou: "Pendiente de ti",
+  nothingWaits: "No tienes nada pendiente.",
+
+  // Orders, and where a message has got to.
+  order: "Orden",
+  acknowledge: "Enterado",
+  youAcknowledged: "Has dado el enterado",
+  acknowledgeNote: (name) => `Solo ${name} recibe tu enterado, en cuanto esté al alcance.`,
+  tally: (n, of) => `${number(n)} de ${number(of)} enterados`,
+  whoAcknowledged: "¿Quién ha dado el enterado?",
+  stopFollowing: "Desfijar esta orden",
+  reached: (n, of) => `Ha llegado a ${number(n)} de ${number(of)}`,
+  asking: "Se pregunta a los demás mientras esto esté abierto.",
+  roll: {
+    missing: "Puede que no lo tenga",
+    awaited: "Lo tiene, sin enterado",
+    acknowledged: "Ha dado el enterado",
+    reached: "Está en su equipo",
+    leftOut: "Entró tarde para leerlo",
+  },
+  waitingMark: (why) => `En espera: ${why}`,
+  onlyHere: "Solo está en este equipo.",
+  waiting: {
+    listening: {
+      short: "falta oír a otro miembro",
+      long: "Este equipo acaba de arrancar y tiene que oír a otro miembro antes de enviar, por si han quitado a alguien. Si los demás no van a volver, quítalos.",
+    },
+    joining: {
+      short: "aún sin claves",
+      long: "Este equipo espera las claves del grupo, de un miembro al alcance.",
+    },
+    rekeying: {
+      short: "cambiando claves",
+      long: "Se están cambiando las claves, para que quien fue quitado no pueda leer lo que envíes.",
+    },
+    question: {
+      short: "falta tu respuesta",
+      long: "Tus mensajes esperan hasta que respondas a la pregunta que hay sobre la conversación.",
+    },
+  },
+  notSent: "No enviado",
+  notSentNote: "Dejaste de ser miembro mientras esperaba. Nadie lo tiene ni lo tendrá.",
+  unconfirmed: "Enviado, aún sin confirmar",
+  unconfirmedNote:
+    "Ningún equipo lo ha confirmado aún. Saldrá en cuanto haya un miembro al alcance.",
+  reachedSoFar: (names) => `Por ahora ha llegado a ${names}`,
+  reachedOne: (name) => `Ha llegado a ${name}`,
+  notSavedNote: "Se considera guardado cuando lo tienen otros dos equipos.",
+  saved: "Guardado. ¿Quién lo tiene?",
+  savedAndReached: "Guardado. Ha llegado a todos",
+  savedNote:
+    "Guardado quiere decir que no se puede perder. No quiere decir que todos lo tengan o lo hayan leído.",
+
+  // Who is in reach.
+  reachTitle: "Quién está al alcance",
+  onlyYou: "Por ahora solo tú",
+  inReachCount: (n, of) => `${number(n)} de ${number(of)} al alcance`,
+  heardCount: (n, of, minutes) => `${number(n)} de ${number(of)} oídos en ${minutes} min`,
+  asOf: (n, of, age) => `${number(n)} de ${number(of)} al alcance ${age}`,
+  noneInReach: (of) => `Nadie al alcance, de ${count(of, "miembro")}`,
+  presence: { out: "Fuera de alcance", unknown: "Sin noticias", in: "Al alcance" },
+  reachNote:
+    "Tu equipo comprueba quién está mientras miras. Quien esté fuera de alcance recibirá tus mensajes al volver.",
+  heard: (age) => `Oído ${age}`,
+  lastHeard: (age) => `Fuera de alcance, oído ${age}`,
+  notHeard: "Sin oír desde que arrancó este equipo",
+
+  // A conversation.
+  messagesRegion: "Mensajes. Las flechas mueven, Intro abre uno.",
+  sorting: "Ordenando los mensajes…",
+  membersAndSettings: "Miembros y ajustes",
+  backToConversation: "Volver a la conversación",
+  notAMemberNote: "Ya no eres miembro. Para volver, pide a un miembro que te añada de nuevo.",
+  newDivider: "Nuevo",
+  newCount: (n) => count(n, "nuevo"),
+  lateCount: (n) => `${number(n)} con retraso`,
+  forYouCount: (n) => `${number(n)} para ti`,
+  latest: "Lo último",
+  arrivedLate: "Llegó con retraso",
+  to: (names) => `Para ${names}`,
+  notSentTo: (n) => `No enviado a ${count(n, "miembro")}`,
+  gap: (name) => `Falta un mensaje anterior de ${name}.`,
+  afterRemoval: (name) =>
+    `Quizá enviado por otra persona, cuando ${name} ya no era miembro. Ábrelo para leerlo.`,
+  fromFormerMember: "De un antiguo miembro",
+  quoteMissing: "Responde a un mensaje que no está en este equipo.",
+
+  // Notices in a conversation.
+  standing: {
+    member: "Eres miembro.",
+    out: "Ya no eres miembro.",
+    schism: "Este grupo se ha dividido en dos.",
+  },
+  started: (name) => `${name} creó el grupo.`,
+  left: (name) => `${name} salió.`,
+  added: (name, names) => `${name} añadió a ${names}.`,
+  removed: (name, names) => `${name} quitó a ${names}.`,
+  invitationCancelled: (name) => `Se anuló la invitación de ${name}.`,
+  named: (name) => `El grupo se llama «${name}».`,
+  directNote: "Solo lo pueden leer las dos personas que están aquí.",
+  twins: (name, one, other) =>
+    `${name} dijo cosas distintas a los miembros: unos vieron «${one}», y otros ${other ? `«${other}»` : "nada"}.`,
+  unreadable: (name) =>
+    `${name} envió un mensaje que no se puede abrir. Su equipo falla o ha sido manipulado.`,
+
+  // What became of a change that the user made.
+  change: {
+    join: (name) => `Tu invitación a ${name}`,
+    remove: (name) => `La baja de ${name}`,
+    leave: "Tu salida",
+    refresh: "Tu renovación de claves",
+  },
+  refusal: {
+    starter_lost_seat: "te quitó alguien que no la había visto",
+    group_full: "otros llenaron antes el grupo",
+    already_done: "ya estaba hecha",
+  },
+  changeRefused: (what, why) => `${what} fue rechazada, porque ${why}.`,
+  changePending: (what, again) => `${what} se está aplicando${again ? " de nuevo" : ""}.`,
+  changeUnsettled: (what) => `${what} aún no ha llegado a ningún otro miembro.`,
+  changeApplied: (what, again) =>
+    again ? `${what} se aplicó de nuevo, y ya vale para todos.` : `${what} está aplicada.`,
+  changesUnderWay: (n) => `${number(n)} de tus cambios en el grupo siguen en curso.`,
+
+  // Banners above a conversation.
+  shortage: {
+    disk: "Este equipo casi no tiene espacio, así que no envía ni recibe mensajes. Libera espacio y llegará lo que falte.",
+    ledger:
+      "Este grupo no admite más cambios, así que no se puede añadir a nadie. Crea un grupo nuevo.",
+  },
+  schism:
+    "Este grupo se ha dividido en dos: cada parte quitó a la otra, y ninguna lee los mensajes nuevos de la otra. Comprueba en persona quién está al otro lado antes de volver a añadirlos.",
+  flooding: (name) =>
+    `${name} envía mucho más de lo que podría una persona, y se le está frenando. Pídele que pare, o quítalo.`,
+  twoFaced: (name) =>
+    `${name} ha dicho cosas distintas a los miembros en un mismo mensaje, y eso exige un equipo manipulado. No te fíes de nada que envíe.`,
+  question: (name) =>
+    `Habías quitado a ${name}, que sigue en este grupo. Tus mensajes esperan hasta que decidas.`,
+  removeAgain: "Quitar de nuevo",
+  letStay: "Que se quede",
+  cancelledNote: (names) =>
+    `Se anuló la invitación de ${names}: quien la hizo ya no era miembro, o el grupo estaba lleno.`,
+  inviteAgain: "Invitar de nuevo",
+  leaveOut: "Dejar fuera",
+  alone: "Aún no hay nadie más.",
+  catchingUp: (n) => `Poniéndose al día. Pendientes: ${number(n)}.`,
+
+  // Writing.
+  message: "Mensaje",
+  urgentMessage: "Mensaje urgente",
+  send: "Enviar",
+  mention: "Mencionar a alguien",
+  replyingTo: (name) => `Respondiendo a ${name}`,
+  everyoneReads: "Todo el grupo puede leerlo.",
+  everyoneMustAcknowledge: "Se pide el enterado a todos",
+  mustAcknowledge: (names) => `Se pide el enterado a ${names}`,
+  askEveryone: "Pedirlo a todos",
+  askMentioned: "Solo a los citados",
+  leaveThisOut: "Quitar esto",
+  tooLong: (n) => `Sobran ${number(n)} bytes. Envíalo en varias partes.`,
+  onlyOnPage: "Solo está en esta página. Déjala abierta y se enviará.",
+  edit: "Editar",
+
+  // One message.
+  from: (name) => `De ${name}`,
+  yourMessage: "Tu mensaje",
+  afterRemovalNote:
+    "Quien lo envió ya no es miembro, y ningún miembro confirma que el mensaje sea anterior. Si perdió el equipo, pudo escribirlo otra persona.",
+  written: "Escrito",
+  bySendersClock: (time) => `${time}, según su reloj`,
+  notSentToAll: "No enviado a todos",
+  notSentToAllNote: (n) =>
+    `Hay ${count(n, "miembro")} sin acceso a él. Quizá entraron después, o quizá se les excluyó a propósito.`,
+  gapTitle: "Falta un mensaje anterior",
+  gapNote:
+    "Nadie al alcance lo tiene, y puede cambiar el sentido de este. Si llega, aparecerá encima.",
+  outOfOrder: "Fuera de orden",
+  outOfOrderNote:
+    "Llegó después de otros posteriores, porque el equipo que lo envió se restauró de una copia.",
+  arrivedLateNote: "Ya habías leído más allá cuando llegó.",
+  showAnswered: "Ver a qué responde",
+
+  // Positions.
+  sharePosition: "Compartir mi posición",
+  sharePositionNote: "Solo va con tu próximo mensaje.",
+  attach: "Adjuntar",
+  yourPosition: "Tu posición",
+  setMyPosition: "Indicar mi posición",
+  whereAreYou: "¿Dónde estás?",
+  whereAreYouNote:
+    "Sirve para calcular distancias y rumbos desde el norte geográfico, y no se envía.",
+  set: "Fijar",
+  useGps: "Usar mi GPS",
+  locating: "Buscando la posición…",
+  accuracy: (metres) => `Precisión de unos ${number(metres)} m.`,
+  noFix: "No hay señal de GPS. Escribe la posición de un mapa o de otro GPS.",
+  whereYouWere: (age) => `Aquí estabas ${age}.`,
+  positionField: "Coordenadas o cuadrícula",
+  badPosition: (examples) => `Eso no es una posición. Escríbela así: ${examples}.`,
+  showPositionsAs: "Mostrar las posiciones en",
+  notation: { degrees: "Grados", minutes: "Minutos", grid: "USNG/MGRS" },
+  compass: ["N", "NE", "E", "SE", "S", "SO", "O", "NO"],
+  within: (metres) => `A menos de ${metres} m`,
+  howFar: "¿A qué distancia está?",
+  wayFromYou: (way, age) => `${way} de donde estabas ${age}`,
+
+  // Search.
+  inAllGroups: "En todos los grupos",
+  wordsToFind: "Palabras o un nombre",
+  only: { for_me: "Para mí", orders: "Órdenes", urgent: "Urgentes", late: "Con retraso" },
+  found: (n, more) => (more ? `Los últimos ${count(n, "mensaje")}` : count(n, "mensaje")),
+  showOlder: "Ver anteriores",
+
+  // People.
+  filterPeople: "Buscar a una persona",
+  nobodyFits: "Nadie se llama así.",
+  showAll: (n) => `Ver los ${number(n)}`,
+  group: "Grupo",
+  memberList: "Miembros",
+  lastKnownMembers: "Miembros, según lo último que supiste",
+  formerMembers: "Antiguos miembros",
+  founder: "Creó el grupo",
+  addedBy: (name) => `Invitación de ${name}`,
+  seat: { removed: "Dado de baja o salió", overturned: "Invitación anulada" },
+  writeTo: (name) => `Escribir a ${name}`,
+  writePrivately: "Escribir en privado",
+  direct: "Privado",
+  lookalikePerson:
+    "Otra persona tiene un nombre parecido. Las letras tras # las distinguen, solo en este equipo.",
+  safetyNumber: "Número de seguridad",
+  safetyNumberNote: (name) =>
+    `Cualquiera puede ponerse cualquier nombre. Si ${name} ve este mismo número para ti, en persona o por radio, es quien dice ser.`,
+  removeFromGroup: "Quitar de este grupo",
+  removeTitle: (name) => `¿Quitar a ${name}?`,
+  removeNote:
+    "No podrá leer nada de lo que envíes desde ahora. Lo mismo vale para cada miembro, desde que le llegue la baja.",
+  inviteAgainTitle: (name) => `¿Invitar de nuevo a ${name}?`,
+  inviteAgainNote: "Así vuelve a entrar el mismo equipo. Si se perdió, añade su tarjeta nueva.",
+  invite: "Invitar",
+  deviceIsLost: "Ha perdido su equipo",
+  lostTitle: (name) => `¿Se ha perdido el equipo de ${name}?`,
+  lostVerb: (n) => `Quitar de ${count(n, "grupo")}`,
+  lostNote: "Se le quita de todos los grupos que tienen en común:",
+  lostHint:
+    "Quien tenga el equipo aún puede leer sus mensajes antiguos. Avisa también a alguien de cada uno de sus otros grupos.",
+
+  // Adding people.
+  addPeople: "Añadir personas",
+  addCount: (n) => `Añadir a ${count(n, "persona")}`,
+  pasteCards: "Pega sus tarjetas, una o varias",
+  notACard: "Una tarjeta es un enlace que empieza por «tidewater:».",
+  usePicture: "Usar una foto de un código",
+  noCode: "No se lee ningún código en esta foto. Hazla más cerca, de frente y enfocada.",
+  memberAlready: (name) => `${name} ya es miembro.`,
+  fromCards: "De tarjetas",
+  nearby: "Cerca",
+  fromYourGroups: "De tus grupos",
+  addNote: "Pueden estar fuera de alcance ahora. Solo leerán lo que se envíe después de añadirlos.",
+
+  // My card, and this device's settings.
+  cardAsCode: "Tu tarjeta de contacto como código QR",
+  cardAsLink: "Tu tarjeta de contacto como enlace",
+  cardNote:
+    "Un miembro te añade a un grupo con una foto de este código, o con el enlace. No contiene ningún secreto.",
+  copyLink: "Copiar enlace",
+  copied: "Copiado",
+  saveCode: "Guardar código",
+  discovery: "Buscar personas cerca",
+  discoveryNote: "Cualquiera en esta red ve tu nombre y tu tarjeta.",
+  allowNotifications: "Mostrar lo urgente sobre otras aplicaciones",
+  changeMyName: "Cambiar mi nombre",
+  changeName: "Cambiar",
+  language: "Idioma",
+
+  // A whole group.
+  groupName: "Nombre del grupo",
+  groupExample: "Sector norte",
+  create: "Crear",
+  rename: "Cambiar el nombre",
+  renameTitle: "Cambiar el nombre para todos",
+  leaveGroup: "Salir del grupo",
+  leaveTitle: (name) => `¿Salir de ${name}?`,
+  leaveNote:
+    "Conservas los mensajes que hay y no recibes más. Para volver, un miembro tiene que añadirte de nuevo.",
+  leave: "Salir",
+  deleteGroup: "Borrar el grupo",
+  deleteTitle: (name) => `¿Borrar ${name}?`,
+  deleteNote: "Todos sus mensajes se borran de este equipo. No se puede deshacer.",
+  delete: "Borrar",
+  exportTitle: "Exportar la conversación",
+  exportNote: "El archivo no está cifrado. Quien lo consiga podrá leer todos los mensajes.",
+  export: "Exportar",
+  format: "Formato",
+  formats: {
+    text: "Texto, para personas",
+    csv: "CSV, para hojas de cálculo",
+    json: "Líneas JSON, para programas",
+  },
+
+  // Why the node said no, by its code. For any other, its own English words are shown.
+  errors: {
+    no_answer: "Tidewater no responde en este equipo. Arráncalo e inténtalo de nuevo.",
+    bad_card:
+      "Esta tarjeta de contacto no es válida. Pide que te la muestren de nuevo, y cópiala entera.",
+    bad_name: "Ese nombre está vacío o es demasiado largo. Elige otro.",
+    bad_mentions: "Un mensaje puede mencionar a 100 personas como máximo.",
+    busy: "Aún hay demasiados envíos tuyos en camino. Espera un momento.",
+    disk_full: "Este equipo casi no tiene espacio. Libera un poco.",
+    group_full: "Un grupo admite 500 miembros como máximo. Quita a alguien, o crea otro grupo.",
+    not_a_member: "Ya no eres miembro de este grupo. Pide a un miembro que te añada de nuevo.",
+    unknown_group: "Este grupo ya no está en este equipo.",
+  },
+
+  // The technical view, which alone may use the protocol's words.
+  technical: {
+    title: "Detalles técnicos",
+    complete: "Este equipo tiene todos los mensajes que conoce.",
+    readers: (n) =>
+      `Lo que envíes ahora es legible para ${count(n, "miembro")}. La huella de la clave es`,
+    epochs: "Épocas",
+    epochsNote:
+      "Cada cambio de miembros o de claves abre una época. Los cambios hechos por separado forman ramas. La más alta gana en todas partes, y lo que cambiaron las demás se aplica de nuevo sobre ella. Se conservan los mensajes de todas las ramas.",
+    epochList: "Épocas, de mayor a menor",
+    epoch: (height) => `Época ${height}`,
+    by: (name) => `de ${name}`,
+    winner: "Ganadora",
+    here: "Estás aquí",
+    lost: "Perdió",
+    ahead: "Va por delante",
+    changes: "Tus últimos cambios",
+    refreshKeys: "Renovar las claves",
+    refresh: "Renovar",
+    refreshNote:
+      "Sustituye tu clave en este grupo, sin que nadie tenga que hacer nada. Las claves también se renuevan solas, por lo general una vez al día.",
+    refreshHint:
+      "No deja fuera a un equipo perdido. Para eso, abre a su dueño en la lista de miembros.",
+  },
+};

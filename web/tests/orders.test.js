@@ -1,0 +1,128 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { until } from "./harness/mesh.js";
+import { PHONE, phrase } from "./harness/responder.js";
+import { cast, testInEachBrowser } from "./harness/scene.js";
+
+const phone = { viewport: PHONE };
+
+testInEachBrowser("an order is acknowledged across a split", async (t) => {
+  const { mesh, nodes, open, openAt } = await cast(t, "Base", "Radio", "Logistics", "Medic 2");
+  const group = await nodes[0].found("North sector", nodes.slice(1));
+  const base = await openAt(nodes[0], "North sector", phone);
+  const medic = await open(nodes[3], phone);
+
+  // Saved on one side of a split does not pass for delivered.
+  await mesh.split(nodes[3]);
+  await base.say("@Medic 2 evacuate NOW");
+  await base.reads("evacuate NOW", "Saved. Who has it?");
+  await base.message("evacuate NOW").locator(".text").click();
+  await base.sees("Reached 2 of 3");
+  await base.lists("May not have it", ["Medic 2"]);
+  await base.confirm("Close");
+
+  await base.press("Order");
+  await base.sees("Everyone is asked to acknowledge");
+  await base.say("Leave the valley");
+  await base.reads("Leave the valley", "0 of 3 acknowledged");
+  const [{ orders }] = await nodes[0].api("GET", "/app/conversations");
+  const order = `/groups/${group}/messages/${orders[0].what.accepted.id}`;
+  const isPinned = async (node) => (await node.api("GET", "/app/conversations"))[0].pinned_count;
+  await until("the radio has it", () => isPinned(nodes[1]));
+  await nodes[1].api("POST", `${order}/acknowledge`);
+  await base.press("1 of 3 acknowledged");
+  await base.lists("Acknowledged", ["Radio"]);
+  await base.lists("Has it, but has not acknowledged", ["Logistics"]);
+  await base.lists("May not have it", ["Medic 2"]);
+
+  // It stays pinned through reading it and a reload.
+  await mesh.heal();
+  await base.lists("Has it, but has not acknowledged", ["Logistics", "Medic 2"]);
+  await base.confirm("Close");
+  await medic.pinned.getByText("Leave the valley").click();
+  await medic.reads("evacuate NOW", "To you");
+  await medic.page.reload();
+  await medic.pinned.getByText("Leave the valley").waitFor();
+
+  // The tap is made during another split, and arrives unasked after it.
+  await mesh.split(nodes[3]);
+  await medic.pinned.getByRole("button", { name: "Acknowledge" }).click();
+  await medic.pinned.waitFor({ state: "detached" });
+  await medic.reads("Leave the valley", "You acknowledged");
+  await nodes[2].api("POST", `${order}/acknowledge`);
+  await base.reads("Leave the valley", "2 of 3 acknowledged");
+  await mesh.heal();
+  await base.reads("Leave the valley", "3 of 3 acknowledged");
+  assert.equal((await base.transcript()).length, 2, "acknowledgements stay out of the timeline");
+});
+
+test("a jump past 141 messages leaves an urgent one and a mention unread and in view", async (t) => {
+  const { nodes, open } = await cast(t, "Base", "Medic 2");
+  const group = await nodes[0].found("North sector", [nodes[1]]);
+  const { id: me } = await nodes[1].api("GET", "/me");
+  const special = { 60: { urgent: true }, 90: { mentions: [me] } };
+  for (let n = 0; n < 141; n++) await nodes[0].say(group, `Report ${n}.`, special[n]);
+  const medic = await open(nodes[1], phone);
+  await medic.press("141 unread");
+  await medic.page.getByRole("button", { name: /^\d+ new/ }).click();
+  await until("the chatter is read", async () =>
+    /\([0-2]\)|^Tidewater/.test(await medic.page.title()),
+  );
+  assert.equal(await medic.page.title(), "URGENT · (2) Tidewater");
+
+  // The conversation still follows what comes next.
+  await nodes[0].say(group, "A long one.\n".repeat(12));
+  await medic.reads("A long one.");
+  await until("that is read", async () => (await medic.page.title()).includes("(2)"));
+  await medic.press("1 for you");
+  await until("the mention is read", async () => (await medic.page.title()).includes("(1)"));
+  await medic.page.reload();
+  await medic.pinned.getByText("Report 60.").waitFor();
+  await medic.press("Seen");
+  await until("all is dealt with", async () => (await medic.page.title()) === "Tidewater");
+});
+
+test("a double tap does not acknowledge the next order too", async (t) => {
+  const { nodes, open } = await cast(t, "Base", "Medic 2");
+  const group = await nodes[0].found("North sector", [nodes[1]]);
+  for (const text of ["First", "Second"])
+    await nodes[0].say(group, text, { acknowledge: "everyone" });
+  const medic = await open(nodes[1], phone);
+  await medic.sees("and 1 more");
+  const answerAtOnce = medic.page.evaluate(
+    () =>
+      new Promise((resolve) => {
+        const look = () => {
+          const bar = document.querySelector(".pinned");
+          if (bar.textContent.includes("First")) resolve(!bar.querySelector(".answer").disabled);
+        };
+        new MutationObserver(look).observe(document.body, { subtree: true, childList: true });
+      }),
+  );
+  await medic.press("Acknowledge");
+  assert.equal(await answerAtOnce, false);
+});
+
+test("a member is written to in one tap, and found in any group by name or without accents", async (t) => {
+  const { nodes, open, openAt } = await cast(t, "Base", "José", "Radio");
+  const group = await nodes[0].found("North sector", nodes.slice(1));
+  const base = await openAt(nodes[0], "North sector", phone);
+  const jose = await open(nodes[1], phone);
+  await base.press("Members and settings", "Write to José");
+  await base.page.getByRole("heading", { name: phrase("Private") }).waitFor();
+  await base.say("¿Dónde está el camión?");
+  await jose.openGroup("camión");
+  await jose.say("En la estación");
+  await base.reads("En la estación");
+  assert.equal((await nodes[2].api("GET", "/groups")).length, 1);
+
+  await nodes[1].say(group, "Bridge is clear");
+  await base.press("All groups");
+  await base.sees("Bridge is clear");
+  await base.press("Search all groups");
+  await base.type("Words or a name", "jose");
+  await base.sees("2 messages");
+  await base.type("Words or a name", "CAMION");
+  await base.page.locator("mark", { hasText: "camión" }).click();
+  await base.reads("En la estación");
+});
