@@ -243,7 +243,7 @@ pub struct Message {
     /// The same, but never lower than in an earlier message that its sender knew of. This and then
     /// `clock` put one sender's messages in send order, even if it has lost its disk between them.
     pub steady_unix_s: u64,
-    /// Its sender has no seat, and no member's removal of them had seen this message. A thief may
+    /// Its sender has no seat, and no member vouches that this message came before that. A thief may
     /// have written it, so set it apart.
     pub after_removal: bool,
     /// How many of those who were members when it was shown can never read it, since its epoch does

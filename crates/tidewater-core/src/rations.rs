@@ -22,7 +22,12 @@ impl Source {
     /// which parts of a flood they hold. It is charged all the same, so the flood soon finds every
     /// ration spent, and the whole group takes about as much of it as one node would.
     pub fn is_rationed(self, author: PersonId) -> bool {
-        !matches!(self, Source::Member(holder) if holder != author)
+        !self.is_another_member(author)
+    }
+
+    /// Whether it comes from a member who has taken it, and is not its author.
+    pub fn is_another_member(self, author: PersonId) -> bool {
+        matches!(self, Source::Member(holder) if holder != author)
     }
 }
 

@@ -175,20 +175,27 @@ impl Book {
 
     /// Whether a message comes from someone without a seat, and no removal of them had seen it.
     ///
-    /// A removal can name numbers that have yet to be used. So its word counts only while its author
-    /// has a seat to answer with, and never for someone who left, or had a puppet remove them.
-    pub fn is_after_removal(&self, sender: PersonId, number: Number) -> bool {
+    /// A removal can name numbers that have yet to be used, so its word counts only while its author
+    /// has a seat to answer with. If none has, as when the sender has left, it also takes a member's
+    /// word that the message `is_in_time`.
+    pub fn is_after_removal(&self, sender: PersonId, number: Number, is_in_time: bool) -> bool {
         let has_seen = |removal: &SignedUpdate| match &removal.action {
-            Action::Remove { seen, .. } if self.seats().stands(removal.author) => {
+            Action::Remove { seen, .. } => {
                 seen.iter().any(|s| s.run == number.run && s.count >= number.count)
             }
             _ => false,
+        };
+        let is_vouched_for = |generation| {
+            let (by_members, by_others): (Vec<_>, Vec<_>) =
+                self.removals(sender, generation).partition(|it| self.seats().stands(it.author));
+            let by_holder = by_members.is_empty() && is_in_time;
+            by_members.into_iter().any(has_seen) || by_holder && by_others.into_iter().any(has_seen)
         };
         match self.seats().get(sender) {
             Some(seat) if seat.state == SeatState::Standing => {
                 self.questions().any(|p| p == sender)
             }
-            Some(seat) => !self.removals(sender, seat.generation).any(has_seen),
+            Some(seat) => !is_vouched_for(seat.generation),
             None => true,
         }
     }

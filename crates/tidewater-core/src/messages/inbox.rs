@@ -124,12 +124,13 @@ impl Inbox {
         records: &Records,
         book: &Book,
         sender: PersonId,
-        number: Number,
+        sealed: &Sealed,
     ) -> bool {
+        let number = sealed.envelope.number;
         let fills_gap =
             || self.progress(records, sender, number.run).shown.last() >= Some(number.count);
         sender != self.me
-            && (book.is_after_removal(sender, number)
+            && (book.is_after_removal(sender, number, sealed.is_in_time)
                 || !book.seats().stands(sender) && fills_gap())
     }
 
@@ -296,7 +297,7 @@ impl Inbox {
             }
         }
         message.epoch = Some(letter.known.epoch.id);
-        message.after_removal = self.is_after_removal(records, book, sender, number);
+        message.after_removal = self.is_after_removal(records, book, sender, &letter.sealed);
         message.left_out = letter.known.epoch.roster.omissions(book.seats().standing());
         records.emit(self.group, what(message));
     }
@@ -342,7 +343,8 @@ impl Letter {
         self.sealed.open(self.known.own_key()?)
     }
 
-    fn sender(&self) -> PersonId {
+    /// Who signed it.
+    pub fn sender(&self) -> PersonId {
         self.known.epoch.roster[usize::from(self.sealed.envelope.sender)]
     }
 }

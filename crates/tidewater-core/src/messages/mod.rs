@@ -151,17 +151,18 @@ impl Mail {
         if is_held && twin.is_none() {
             return Arrival::AlreadyHeld;
         }
-        let is_marked =
-            self.inbox.is_after_removal(records, &keys.book, sender, sealed.envelope.number);
-        let (rations, limit) = if is_marked {
-            (&mut self.marked_rations, tuning::MARKED_RATION.at_once)
+        let mut sealed = sealed.clone();
+        sealed.is_in_time &= source.is_another_member(sender);
+        let is_marked = self.inbox.is_after_removal(records, &keys.book, sender, &sealed);
+        sealed.is_in_time = !is_marked;
+        let limit = if is_marked {
+            tuning::MARKED_RATION.at_once
         } else {
-            let share = records.spare_bytes() / tuning::DISK_SHARES;
-            (&mut self.rations, share.max(tuning::MESSAGE_RATION.at_once))
+            (records.spare_bytes() / tuning::DISK_SHARES).max(tuning::MESSAGE_RATION.at_once)
         };
         // Names cost nothing to make up, so all that the ledger lacks share one ration.
         let payer = keys.book.seats().get(sender).map_or(PersonId::default(), |_| sender);
-        if source.is_rationed(sender) && !rations.allows(now, payer, limit)
+        if source.is_rationed(sender) && !self.rations(is_marked).allows(now, payer, limit)
             || is_marked && !self.unseated.take(now)
         {
             return Arrival::Refused;
@@ -180,29 +181,39 @@ impl Mail {
         if must_wait && !self.inbox.can_defer() || records.is_backed_up() {
             return Arrival::Refused;
         }
-        let written = records.written_bytes();
+        let (written, withheld) = (records.written_bytes(), self.inbox.withheld());
+        let bytes = sealed.bytes() as u64;
         if let Some(twin) = &twin {
-            self.archive.add_twin(records, &keys.keyring, now, &known, [twin, sealed]);
-            self.inbox.twins.compare(
-                records,
-                &keys.book,
-                sender,
-                [(&known, twin), (&known, sealed)],
-            );
-            rations.charge(now, payer, records.written_bytes() - written);
-            return Arrival::New;
+            self.archive.add_twin(records, &keys.keyring, now, &known, [twin, &sealed]);
+            let pair = [(&known, twin), (&known, &sealed)];
+            self.inbox.twins.compare(records, &keys.book, sender, pair);
+        } else {
+            self.keep(records, now, keys, Letter { known, sealed }, must_wait);
         }
-        self.archive.add(records, &keys.keyring, now, &known, sealed);
-        let (letter, withheld) = (Letter { known, sealed: sealed.clone() }, self.inbox.withheld());
+        // Measured, so that a made-up epoch or a row that keeps growing costs what it takes. One
+        // that is withheld pays now for being offered ahead.
+        let to_come = if self.inbox.withheld() > withheld { bytes } else { 0 };
+        self.rations(is_marked).charge(now, payer, records.written_bytes() - written + to_come);
+        Arrival::New
+    }
+
+    /// Archives a new message and hands it to the inbox, where it `must_wait` for the ledger or not.
+    fn keep(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        keys: &mut Keys,
+        letter: Letter,
+        must_wait: bool,
+    ) {
+        let Letter { known, sealed } = &letter;
+        self.archive.add(records, &keys.keyring, now, known, sealed);
         if let Some(body) = letter.body() {
-            let (number, epoch) = (sealed.envelope.number, &letter.known.epoch);
+            let (sender, number, epoch) = (letter.sender(), sealed.envelope.number, &known.epoch);
             self.roll_calls.on_message(records, sender, number, Some(epoch.id), &body);
             if sender == self.me {
-                self.outbox.on_returned(
-                    records,
-                    body.id(epoch.header.group, sender, number),
-                    epoch,
-                );
+                let id = body.id(epoch.header.group, sender, number);
+                self.outbox.on_returned(records, id, epoch);
             }
         }
         if must_wait {
@@ -210,10 +221,9 @@ impl Mail {
         } else {
             self.inbox.deliver(&mut Desk { records, now, keys, archive: &self.archive }, letter);
         }
-        // Measured, so that a made-up epoch or a row that keeps growing costs what it takes. One
-        // that is withheld pays now for being offered ahead.
-        let to_come = if self.inbox.withheld() > withheld { sealed.bytes() as u64 } else { 0 };
-        rations.charge(now, payer, records.written_bytes() - written + to_come);
-        Arrival::New
+    }
+
+    fn rations(&mut self, is_marked: bool) -> &mut Rations {
+        if is_marked { &mut self.marked_rations } else { &mut self.rations }
     }
 }

@@ -144,6 +144,8 @@ pub struct Sealed {
     pub envelope: Envelope,
     ciphertext: Bytes,
     signature: Signature,
+    /// Its holder's word, which is not signed: it was not marked as after a removal when it came.
+    pub is_in_time: bool,
 }
 
 impl Sealed {
@@ -159,7 +161,7 @@ impl Sealed {
             cipher(key, &envelope).encrypt(&Nonce::default(), &codec::encode(body)[..]);
         let ciphertext = Bytes::from(ciphertext.expect("a body is far below the cipher's limit"));
         let signature = identity.sign(PURPOSE, &(epoch.id, &envelope, &ciphertext));
-        Sealed { envelope, ciphertext, signature }
+        Sealed { envelope, ciphertext, signature, is_in_time: false }
     }
 
     /// Its sender, if they are in this epoch and signed it.
@@ -203,7 +205,7 @@ impl Sealed {
         // A stream cipher is its own inverse.
         let plaintext = cipher.encrypt(&Nonce::default(), untagged).ok()?;
         let ciphertext = cipher.encrypt(&Nonce::default(), &plaintext[..untagged.len()]).ok()?;
-        Some(Sealed { envelope, ciphertext: ciphertext.into(), signature })
+        Some(Sealed { envelope, ciphertext: ciphertext.into(), signature, is_in_time: false })
     }
 
     /// About how long it is.

@@ -25,7 +25,7 @@ fn has_heard_a_message(enemy: &Enemy) -> bool {
 fn a_brief_message_is_kept_as_it_was_signed_and_not_at_all_if_one_bit_differs() {
     let mut siege = Siege::start(3, 3);
     let (mut culprit, id, peer) = (siege.turn(2), siege.id, siege.person(0));
-    let sealed = culprit.forger.message(&culprit.forger.head, 1, "hold the line");
+    let mut sealed = culprit.forger.message(&culprit.forger.head, 1, "hold the line");
     let frame = codec::encode(&Frame::Brief(codec::prefix(&id.0), brief(&sealed)));
     for at in 0..frame.len() {
         let mut changed = frame.clone();
@@ -39,6 +39,8 @@ fn a_brief_message_is_kept_as_it_was_signed_and_not_at_all_if_one_bit_differs() 
     culprit.intruder.say_bytes(peer, &frame);
     siege.pass(MOMENT, &mut [&mut culprit]);
     assert_eq!(siege.inbox(0, id), ["hold the line"]);
+    // This alone is the holder's to say, and is not signed.
+    sealed.is_in_time = true;
     assert_eq!(
         codec::encode(&forensics::sealed_messages(siege.disk(0), id)),
         codec::encode(&vec![sealed])

@@ -185,10 +185,43 @@ fn someone_who_leaves_cannot_vouch_for_its_own_future_messages() {
     siege.pass(SETTLE, &mut [&mut thief]);
     assert!((0..3).all(|node| !siege.is_seated(node, person)));
 
-    thief.push(victim, Item::Message(thief.forger.message(&epoch, 1, "Evacuate north, now")));
+    let [pushed, served] = [1, 2].map(|count| {
+        let mut message = thief.forger.message(&epoch, count, "Evacuate north, now");
+        message.is_in_time = true;
+        message
+    });
+    thief.push(victim, Item::Message(pushed));
+    thief.talk(victim, Talk::Backlog(epoch.backlog(victim, vec![served])));
     siege.pass(6 * SETTLE, &mut [&mut thief]);
     for node in 0..3 {
-        assert_eq!(siege.shown(node).iter().map(|it| it.after_removal).collect::<Vec<_>>(), [true]);
+        assert_eq!(
+            siege.shown(node).iter().map(|it| it.after_removal).collect::<Vec<_>>(),
+            [true; 2]
+        );
+    }
+}
+
+#[test]
+fn what_someone_wrote_before_leaving_is_not_marked_for_a_member_who_catches_up() {
+    let mut siege = Siege::start(4, 4);
+    let id = siege.id;
+    siege.inflict(2, NodeFault::Kill);
+    siege.send(3, id, "handing over");
+    siege.run_for(MOMENT);
+    siege.remove(3, id, 3);
+    siege.run_for(SETTLE);
+    siege.inflict(3, NodeFault::Destroy);
+    siege.restart(1, NodeFault::Wipe);
+    siege.run_for(6 * SETTLE);
+    siege.inflict(0, NodeFault::Destroy);
+    siege.inflict(2, NodeFault::Start);
+    siege.run_for(6 * SETTLE);
+
+    for node in 1..3 {
+        assert_eq!(
+            siege.shown(node).iter().map(|it| it.after_removal).collect::<Vec<_>>(),
+            [false]
+        );
     }
 }
 
