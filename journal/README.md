@@ -17,6 +17,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | messages | [spreading](spreading.md) | How does one message reach 500? |
 | | [repair](repair.md) | How do two members find what one lacks, for a few bytes? |
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
+| | [ahead](ahead.md) | What is a reader shown while an earlier message is missing? |
 | | [idling](idle.md) | What does it cost to stay ready? |
 | the network | [links](links.md) | When to send again, and how much at once? |
 | | [thin links](thin-links.md) | Why do small groups still miss the ten seconds at 256 kbit/s? |
