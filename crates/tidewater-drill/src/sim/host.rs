@@ -162,6 +162,10 @@ impl Host {
     fn work_until(&mut self, until: Micros, links: &Conditions) {
         while let Some(at) = self.wakes_at().filter(|at| *at <= until) {
             while let Some((_, arrival)) = self.arrivals.pop_due(at) {
+                // A node whose work takes no time keeps up with all that comes in one instant.
+                if self.waiting_datagrams >= SOCKET_DATAGRAMS {
+                    self.work_if_due(at, links);
+                }
                 match arrival {
                     Arrival::Flight(flight) => self.land(at, links, flight),
                     Arrival::Errand(errand) => self.take(at, Input::Errand(errand)),
@@ -477,4 +481,28 @@ impl Host {
 
 fn socket(links: &Conditions, address: Address) -> SocketAddr {
     links.layout().addresses.socket(address, PORT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::link::Layout;
+
+    #[test]
+    fn a_flood_in_one_instant_overflows_the_socket_only_if_work_takes_time() {
+        for (cpu_share, overflows) in [(None, 0), (Some(1.0), 200 - SOCKET_DATAGRAMS as u64)] {
+            let links = Conditions::new(Layout::flat(1, 2, <_>::default()));
+            let mut host = Host::new(1, 0);
+            host.suffer(0, &links, NodeFault::Start);
+            host.processor = Processor::new(Hardware { cpu_share, ..Hardware::FAST });
+            for _ in 0..200 {
+                let datagram =
+                    Datagram { from: Address::first(1), to: host.address, bytes: vec![] };
+                let flight = Flight { at: 1_000_000, stage: Stage::Arrived, datagram };
+                host.arrivals.push(flight.at, Arrival::Flight(flight));
+            }
+            host.run_until(2_000_000, &links);
+            assert_eq!((host.overflows, host.waiting.len()), (overflows, 0));
+        }
+    }
 }
