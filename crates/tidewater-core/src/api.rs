@@ -70,6 +70,7 @@ pub enum Error {
 /// What a message says.
 #[derive(Clone, Debug, PartialEq, Default, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct Content {
     /// At most [`MAX_TEXT_BYTES`].
     pub text: String,
@@ -129,6 +130,7 @@ impl Content {
 /// A place on Earth, in ten-millionths of a degree.
 #[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct Position {
     /// North is positive.
     pub lat_e7: i32,
@@ -241,7 +243,7 @@ pub struct Message {
     /// The same, but never lower than in an earlier message that its sender knew of. This and then
     /// `clock` put one sender's messages in send order, even if it has lost its disk between them.
     pub steady_unix_s: u64,
-    /// Its sender has no seat, and no member's removal of them had seen this message. A thief may
+    /// Its sender has no seat, and no member vouches that this message came before that. A thief may
     /// have written it, so set it apart.
     pub after_removal: bool,
     /// How many of those who were members when it was shown can never read it, since its epoch does
