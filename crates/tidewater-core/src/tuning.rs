@@ -168,6 +168,8 @@ pub const ROOT_WAIT: Duration = s(2);
 pub const DIRECT_COPIES: usize = 36;
 /// The same for the longest message, which takes longer to copy than to pass on.
 pub const FEWEST_COPIES: usize = 4;
+/// Those who are tried in turn for a copy that goes between places.
+pub const CARRIERS: usize = 3;
 /// The items whose duties are still done: two seconds of the busiest group.
 pub const RECENT_PUSHES: usize = 64;
 /// After this long a duty is not given to another, nor a push kept parked. Anti-entropy has it.
@@ -196,10 +198,15 @@ pub const FAR: (f32, Duration) = (1.5, ms(2));
 pub const FEWEST_FAR: usize = 3;
 /// How often a busy group's round trips are looked at: at first, and after many surveys.
 pub const SURVEY_RESTS: (Duration, Duration) = (ms(125), s(300));
-/// The further wait each time that a surveyor's rank doubles: time for the first to ping everyone.
-pub const SURVEY_TURN: Duration = s(2);
+/// The first of a place's members by ID, who begin a survey at once. Of twelve, each of three camps
+/// nearly always has one.
+pub const FIRST_SURVEYORS: usize = 12;
+/// How long the others wait each time that their rank doubles: time for one to ping everyone.
+pub const SURVEY_TURN: Duration = s(3);
 /// A survey's passes. It goes on beyond the least while it finds more who are near.
-pub const SURVEY_PASSES: (u32, u32) = (4, 12);
+pub const SURVEY_PASSES: (u32, u32) = (4, 24);
+/// How long each takes.
+pub const SURVEY_PASS_TRIPS: u32 = 3;
 
 // Receipts.
 

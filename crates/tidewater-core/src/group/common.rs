@@ -13,7 +13,7 @@ use crate::{
     messages::Mail,
     push::{Push, parking::Parking, places::Map},
     rations::Source,
-    sync::{Sync, Want, ledgers::Sighting, pull::Shared},
+    sync::{Sync, Want, asker::Peers, ledgers::Sighting, pull::Shared},
     time::{Instant, earliest},
     tuning,
 };
@@ -127,7 +127,9 @@ impl Common {
     pub fn note_ledger(&mut self, cx: &Context, theirs: Sighting) {
         if !self.sync.ledgers.is_exhausted(cx.me, &self.keys.book, theirs) {
             let is_member = self.seats(theirs.peer);
-            self.sync.asker.note(theirs.peer, is_member, Want::Ledger(theirs), cx.now);
+            // A whole ledger is long, and someone nearer may be about to offer it too.
+            let wait = cx.transport.distance(theirs.peer) * 2 * self.is_prospect().into();
+            self.sync.asker.note(theirs.peer, is_member, Want::Ledger(theirs), cx.now + wait);
         }
     }
 

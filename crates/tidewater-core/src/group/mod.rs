@@ -259,6 +259,7 @@ impl Group {
         }
         if seen.follow_head(cx, common, reports) {
             hellos.presence.poll(cx, &common.keys);
+            rounds::welcome(cx, common);
         }
         if reports.deadline().is_some_and(|at| at <= cx.now) {
             reports.review(cx, &common.keys, None);
@@ -428,10 +429,8 @@ impl Group {
                 common.mail.roll_calls.hurry(cx.now, peer);
                 post::promise_receipt(cx, common.id, &common.mail, peer, run);
             }
-            Talk::Survey if peer < cx.me && common.seats(peer) => {
-                common.push.survey.stand_down(cx.now)
-            }
-            Talk::Query(_) | Talk::Survey => {}
+            Talk::Query(_) => {}
+            Talk::Survey => surveyor::on_ping(cx, common, peer),
             Talk::Receipt(kind, run, counts) => {
                 let receipt =
                     Receipt { group: common.id, holder: peer, sender: cx.me, run, counts, kind };

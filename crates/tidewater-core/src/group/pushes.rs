@@ -9,7 +9,7 @@ use crate::{
     epochs::{
         Keys,
         door::SealedKey,
-        header::EpochTag,
+        header::{Epoch, EpochTag},
         keyring::Known,
         proof::{Commit, Missing},
         winner,
@@ -158,15 +158,17 @@ pub fn push_message(cx: &mut Context, common: &mut Common, known: &Known, sealed
 pub fn push_commit(cx: &mut Context, common: &mut Common, commit: Commit) {
     let keyring = &common.keys.keyring;
     let Some(known) = keyring.recent(commit.header.id().into()) else { return };
-    let parent = commit.header.parent_tag().and_then(|parent| keyring.recent(parent));
-    let is_newcomer = |&person: &PersonId| {
-        parent.is_some_and(|parent| !parent.epoch.roster.lists(person))
-            && common.keys.leaves.get(person).is_none()
-    };
-    let newcomers: Vec<_> = known.epoch.roster.iter().copied().filter(is_newcomer).collect();
+    let newcomers = newcomers(&common.keys, &known.epoch);
     let parcel = Arc::new(commit_parcel(known, commit));
     let copies = common.push.originate(&cx.transport, &parcel, &newcomers);
     send(cx, common, &parcel, copies, &[]);
+}
+
+/// Those whom an epoch lets in, and who have never been in the group.
+pub fn newcomers(keys: &Keys, epoch: &Epoch) -> Vec<PersonId> {
+    let parent = epoch.header.parent_tag().and_then(|parent| keys.keyring.recent(parent));
+    let added = parent.into_iter().flat_map(|parent| epoch.roster.without(&parent.epoch.roster));
+    added.filter(|&person| keys.leaves.get(person).is_none()).collect()
 }
 
 /// Gives a duty to another, because its relay is silent or does not know the group.

@@ -7,6 +7,7 @@ use rand::{RngExt, seq::IteratorRandom};
 use super::{
     common::Common,
     hellos::{self, Hellos},
+    pushes,
 };
 use crate::{
     context::Context,
@@ -41,12 +42,10 @@ impl Rounds {
             (self.troubled_at, self.is_walk_stale, self.unshared) = (Some(cx.now), true, 0);
         }
         self.is_cold = true;
-        // If everyone looked for all who are silent in another place, a heal would fill the link.
-        let is_mine = common.is_at_home(cx, peer) || common.sync.gossip.greeted_at(peer).is_some();
-        if is_owed && is_mine {
+        if is_owed {
             let is_news = common.sync.gossip.forget(peer);
             let wait = cx.transport.trips(2);
-            if is_news && common.seats(peer) {
+            if is_news && common.seats(peer) && is_mine(cx, common, peer) {
                 common.sync.gossip.tell(peer, cx.now + wait);
             }
             common.sync.gossip.have_round_by(cx.now + tuning::BUSY_ROUND);
@@ -57,11 +56,10 @@ impl Rounds {
     pub fn on_up(&mut self, cx: &Context, common: &mut Common, hellos: &Hellos, peer: PersonId) {
         let (walk, gossip) = (&common.sync.partners.walk, &common.sync.gossip);
         self.is_walk_stale |= walk.silent.contains(&peer) || walk.untried.contains(&peer);
-        if hellos.awaits(peer) && gossip.owed().any(|it| it == peer) {
+        let is_owed = gossip.owed().any(|it| it == peer) && is_mine(cx, common, peer);
+        if is_owed && hellos.awaits(peer) {
             common.sync.gossip.tell(peer, cx.now);
-        } else if gossip.owed().any(|it| it == peer)
-            || common.has_open_account(cx, peer) && !common.is_large()
-        {
+        } else if is_owed {
             self.welcome_at = self.welcome_at.max(cx.now);
             common.sync.gossip.tell(peer, self.welcome_at);
             self.welcome_at = self.welcome_at + cx.transport.trips(1);
@@ -155,8 +153,10 @@ impl Rounds {
     ) {
         common.expire(cx.now);
         let (partners, gossip) = (&common.sync.partners, &common.sync.gossip);
-        let (owed, silent): (Vec<_>, Vec<_>) =
-            gossip.owed().partition(|&it| cx.transport.net.reach(it) < Reach::Suspect);
+        let (owed, silent): (Vec<_>, Vec<_>) = gossip
+            .owed()
+            .filter(|&it| is_mine(cx, common, it))
+            .partition(|&it| cx.transport.net.reach(it) < Reach::Suspect);
         let told: Vec<_> =
             partners.successors().take(1).chain(gossip.followers()).chain(owed).collect();
         let sought: Vec<_> =
@@ -194,6 +194,16 @@ impl Rounds {
     }
 }
 
+/// Has each place's gateway greet a new head's newcomers, who then fetch from the nearest.
+pub fn welcome(cx: &mut Context, common: &mut Common) {
+    let Some(head) = common.keys.head.epoch() else { return };
+    if common.push.gateways(&cx.transport, &head.roster).first() == Some(&cx.me) {
+        for person in pushes::newcomers(&common.keys, head).into_iter().take(tuning::FIRST_GUESTS) {
+            common.sync.gossip.tell(person, cx.now);
+        }
+    }
+}
+
 /// Messages have been fetched, and are probably lacking all round.
 pub fn spread_backlog(cx: &Context, common: &mut Common) {
     let Sync { partners, gossip, .. } = &mut common.sync;
@@ -208,10 +218,13 @@ pub fn spread_backlog(cx: &Context, common: &mut Common) {
 /// Asks someone for its state. That is mostly one with whom there is a session already.
 pub fn check_in(cx: &mut Context, common: &mut Common, hellos: &Hellos) {
     let is_anyone = cx.rng.random_ratio(1, tuning::CHECK_INS_PER_STRANGER);
-    let is_fit =
-        |&it: &PersonId| it != cx.me && (is_anyone || cx.transport.net.reach(it) == Reach::Up);
+    let is_fit = |&it: &PersonId| {
+        it != cx.me
+            && (is_anyone || cx.transport.net.reach(it) == Reach::Up && common.is_at_home(cx, it))
+    };
     let people = common.keys.book.profiles().map(|profile| profile.person);
-    if let Some(peer) = people.filter(is_fit).choose(&mut cx.rng) {
+    let people: Vec<_> = people.filter(is_fit).collect();
+    if let Some(peer) = people.into_iter().choose(&mut cx.rng) {
         hellos.greet(cx, common, peer, Tone::Ask);
     }
 }
@@ -219,6 +232,16 @@ pub fn check_in(cx: &mut Context, common: &mut Common, hellos: &Hellos) {
 /// Those who count on this node for its news.
 fn listeners(common: &Common) -> Vec<PersonId> {
     common.sync.gossip.followers().chain(common.sync.partners.successors()).collect()
+}
+
+/// Whether it is for this node to see that a peer gets what it has missed. If everyone did so for
+/// those in another place, a heal would fill the link to it.
+fn is_mine(cx: &Context, common: &Common, peer: PersonId) -> bool {
+    let has_lead = || common.sync.asker.leads().any(|lead| lead.peer == peer);
+    common.is_at_home(cx, peer)
+        || !common.seats(peer)
+        || listeners(common).contains(&peer)
+        || has_lead()
 }
 
 fn is_stale(common: &Common, peer: PersonId) -> bool {
@@ -236,8 +259,8 @@ fn seek(cx: &mut Context, common: &Common, person: PersonId) {
     let (net, Sync { partners, gossip, .. }) = (&cx.transport.net, &common.sync);
     let is_behind =
         net.heard_at(person).is_none_or(|at| at < gossip.news_at + cx.transport.flight_time());
-    let is_mine = !common.is_large() || partners.walk.silent.contains(&person);
-    let is_eager = is_mine && is_behind && is_fresh(cx, common);
+    let is_next = !common.is_large() || partners.walk.silent.contains(&person);
+    let is_eager = is_next && is_behind && is_fresh(cx, common);
     cx.transport.seek(person, is_eager);
 }
 
@@ -245,7 +268,8 @@ fn seek(cx: &mut Context, common: &Common, person: PersonId) {
 fn warm_up(cx: &mut Context, common: &Common) {
     let Some(head) = common.keys.head.epoch() else { return };
     for person in common.push.neighbours(&cx.transport, &head.roster) {
-        if cx.transport.net.reach(person) == Reach::Unknown {
+        let reach = cx.transport.net.reach(person);
+        if reach == Reach::Unknown || reach == Reach::Down && !common.is_at_home(cx, person) {
             cx.transport.seek(person, false);
         }
     }
@@ -298,10 +322,12 @@ fn settle_accounts(
     };
     let is_turn = !common.is_large()
         || !common.seats(cx.me)
-        || cx.rng.random_range(0..members.len()) < tuning::OUTSIDERS_GREETED;
+        || cx.rng.random_range(0..members.len()) < tuning::SUCCESSORS;
     let (live, silent): (Vec<_>, Vec<_>) = (open.iter().copied())
         .filter(|person| is_turn || is_next(person))
         .partition(|&person| cx.transport.net.reach(person) < Reach::Suspect);
+    let is_pressing =
+        open.iter().any(|person| !common.is_large() || !common.seats(cx.me) || is_next(person));
     let is_eager = is_fresh(cx, common);
     for person in silent.into_iter().sample(&mut cx.rng, tuning::DIRECT_COPIES) {
         common.sync.gossip.forget(person);
@@ -316,5 +342,5 @@ fn settle_accounts(
     {
         cx.transport.seek(person, false);
     }
-    !open.is_empty()
+    is_pressing
 }

@@ -5,9 +5,12 @@ use rand::{RngExt, seq::SliceRandom};
 use super::common::Common;
 use crate::{
     context::Context,
+    epochs::roster::Roster,
+    ids::PersonId,
     net::{Class, Reach},
     positions::Positions,
     push::survey::{Sample, Step},
+    tuning,
     wire::Talk,
 };
 
@@ -15,35 +18,48 @@ use crate::{
 pub fn poll(cx: &mut Context, common: &mut Common) {
     let is_due = common.push.survey.is_due(cx.now);
     let Some(head) = common.keys.head.epoch().filter(|_| is_due).cloned() else { return };
-    let net = &cx.transport.net;
-    let sample = |&person| Sample {
-        person,
-        shares_label: common.is_at_home(cx, person),
-        trip: net.least_round_trip_to(person),
-    };
-    let samples: Vec<_> = common.sync.partners.ring().iter().map(sample).collect();
-    let goes_first =
-        |it: &&Sample| it.shares_label && it.person < cx.me && net.reach(it.person) != Reach::Down;
-    let rank = samples.iter().filter(goes_first).count();
-    let mut pinged =
-        match common.push.survey.poll(cx.now, &samples, rank, cx.transport.flight_time()) {
-            Some(Step::Begin(people)) => {
-                samples.iter().for_each(|sample| cx.transport.net.remeasure(sample.person));
-                people
+    let (samples, pause) = (samples(cx, common), cx.transport.trips(tuning::SURVEY_PASS_TRIPS));
+    match common.push.survey.poll(cx.now, &samples, pause) {
+        Some(Step::Ping(mut people)) => {
+            // Pings queue behind each other, and the same ones must not always be last.
+            people.shuffle(&mut cx.rng);
+            for person in people {
+                cx.transport.talk(person, Class::Keys, common.id, Talk::Survey);
             }
-            Some(Step::Ping(people)) => people,
-            Some(Step::Claim(near)) => {
-                tracing::debug!(near = near.len(), of = samples.len(), "claimed a place");
-            let near = near.into_iter().chain([cx.me]);
-                let near: Vec<_> = near.filter_map(|person| head.roster.position(person)).collect();
-                let map = vec![(common.push.places.fresh(cx.rng.random()), Positions::new(&near))];
-                return common.on_places(cx, &head.roster, &map);
-            }
-            None => return,
-        };
-    // Pings queue behind each other, and the same ones must not always be last.
-    pinged.shuffle(&mut cx.rng);
-    for person in pinged {
-        cx.transport.talk(person, Class::Keys, common.id, Talk::Survey);
+        }
+        Some(Step::Claim(near)) => claim(cx, common, &head.roster, near),
+        None => {}
     }
+}
+
+/// A member is measuring the way to this node.
+pub fn on_ping(cx: &Context, common: &mut Common, peer: PersonId) {
+    if peer < cx.me && common.seats(peer) {
+        let samples = samples(cx, common);
+        common.push.survey.on_ping(cx.now, peer, &samples);
+    }
+}
+
+/// Gives this node and those near it one label. If some have a higher one already, that will do.
+fn claim(cx: &mut Context, common: &mut Common, roster: &Roster, mut near: Vec<PersonId>) {
+    let places = &common.push.places;
+    let highest = near.iter().map(|&person| places.of(person).label).max();
+    let label =
+        highest.filter(|&it| it > places.of(cx.me).label).unwrap_or(places.fresh(cx.rng.random()));
+    tracing::debug!(near = near.len(), ?label, "claimed a place");
+    near.push(cx.me);
+    let near: Vec<_> = near.into_iter().filter_map(|person| roster.position(person)).collect();
+    common.on_places(cx, roster, &vec![(label, Positions::new(&near))]);
+}
+
+/// The other members, in order of ID.
+fn samples(cx: &Context, common: &Common) -> Vec<Sample> {
+    let net = &cx.transport.net;
+    let sample = |&person| {
+        let shares_label = common.is_at_home(cx, person);
+        let goes_first = shares_label && person < cx.me && net.reach(person) != Reach::Down;
+        let trips = net.least_round_trip_to(person).zip(net.round_trip_to(person));
+        Sample { person, shares_label, goes_first, trips }
+    };
+    common.keys.book.seats().standing().iter().filter(|&&it| it != cx.me).map(sample).collect()
 }

@@ -270,11 +270,6 @@ impl<T: Clone> Net<T> {
         self.table.get(person)?.distance.least.map(Duration::from_secs_f32)
     }
 
-    /// Forgets that, so that it can be compared with others that are measured at the same time.
-    pub fn remeasure(&mut self, person: PersonId) {
-        self.table.change(person, |link, _| link.distance.least = None);
-    }
-
     /// When the answer to a request is overdue. That moves on while a long answer is arriving.
     pub fn answer_due(&self, person: PersonId, asked_at: Instant) -> Instant {
         let (link, governor) = (self.table.get(person), &self.table.governor);

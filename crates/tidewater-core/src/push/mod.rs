@@ -5,16 +5,22 @@
 //! relay does not acknowledge its copy, the range is given to another. This makes delivery quick,
 //! and no promise rests on it: whatever it misses, [anti-entropy](crate::sync) brings.
 //!
-//! This module only says who is sent what duty. It alone knows of [places].
+//! What is for other [places] goes by way of this place's *gateway*, its first member who answers.
+//! So a thin link carries one copy, and has one sender, whose congestion control can keep it clear.
+//!
+//! This module only says who is sent what duty.
 
 pub mod parking;
 pub mod places;
 mod plan;
 pub mod survey;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
-use places::Places;
+use places::{Label, Places};
 use survey::Survey;
 
 use crate::{
@@ -57,12 +63,19 @@ impl Copy {
     }
 }
 
+/// Some readers who get one copy between them.
+struct Range {
+    readers: Vec<u16>,
+    /// Who may take it, best first, if it crosses between places. Otherwise any of the readers may.
+    carriers: Option<Vec<PersonId>>,
+}
+
 /// A duty that has been given out.
 struct Job {
     id: u64,
     parcel: Arc<Parcel>,
     relay: PersonId,
-    duty: Vec<u16>,
+    range: Range,
     /// Whether it has been given out before.
     is_repeat: bool,
     begun_at: Instant,
@@ -81,26 +94,41 @@ pub struct Push {
 }
 
 impl Push {
-    /// Sets off an item of this node's own, to all of its roster but those in `except`, which
-    /// are in order.
+    /// Sets off an item of this node's own, to all of its roster but those in `except`, which are
+    /// in order.
     pub fn originate(
         &mut self,
         transport: &Transport,
         parcel: &Arc<Parcel>,
         except: &[PersonId],
     ) -> Vec<Copy> {
-        let mut ranges = self.cut(transport.me, parcel, 0..parcel.roster.len() as u16);
-        let is_left =
-            |person: PersonId| person != transport.me && except.binary_search(&person).is_err();
-        for range in &mut ranges {
-            range.retain(|&position| is_left(parcel.roster[usize::from(position)]));
-        }
+        let (me, roster) = (transport.me, &parcel.roster);
+        let (mut ranges, abroad) = self.cut(me, parcel, 0..roster.len() as u16);
+        let mut gateways =
+            if abroad.is_empty() { Vec::new() } else { self.gateways(transport, roster) };
+        gateways.retain(|&gateway| gateway < me);
+        let is_left = |&position: &u16| {
+            let person = &roster[usize::from(position)];
+            *person != me
+                && Some(person) != gateways.first()
+                && except.binary_search(person).is_err()
+        };
+        ranges.iter_mut().for_each(|range| range.readers.retain(is_left));
+        let mut crossings = if gateways.is_empty() {
+            crossings(transport, roster, abroad)
+        } else {
+            vec![Range {
+                readers: abroad.into_values().flatten().collect(),
+                carriers: Some(gateways.clone()),
+            }]
+        };
+        crossings.iter_mut().for_each(|range| range.readers.retain(is_left));
         let assign = |range| self.assign(transport, parcel, range, None);
-        ranges.into_iter().filter_map(assign).collect()
+        crossings.into_iter().chain(ranges).filter_map(assign).collect()
     }
 
-    /// Does a duty that came with an item. One that is not `new` to this node is passed on only if
-    /// it came by the push a moment ago, so that nobody can have old ones sent round again.
+    /// Does a duty that came with an item. One that is not new to this node is passed on only if it
+    /// came by the push a moment ago, so that nobody can have old ones sent round again.
     pub fn relay(
         &mut self,
         transport: &Transport,
@@ -112,56 +140,42 @@ impl Push {
             self.served.truncate(tuning::RECENT_PUSHES - 1);
             self.served.push_front((parcel.id, Vec::new()));
         }
-        let Some((_, served)) = self.served.iter_mut().find(|(id, _)| *id == parcel.id) else {
-            return Vec::new();
-        };
-        if duty.is_empty() {
-            return Vec::new();
-        }
+        let served = self.served.iter_mut().find(|(id, _)| *id == parcel.id && !duty.is_empty());
+        let Some((_, served)) = served else { return Vec::new() };
         served.resize(parcel.roster.len(), false);
         let is_due = |&position: &u16| {
             let at = usize::from(position);
             parcel.roster[at] != transport.me && !std::mem::replace(&mut served[at], true)
         };
         let duty: Vec<_> = duty.within(parcel.roster.len()).filter(is_due).collect();
-        let ranges = self.cut(transport.me, parcel, duty.into_iter());
+        let (ranges, abroad) = self.cut(transport.me, parcel, duty.into_iter());
         let assign = |range| self.assign(transport, parcel, range, None);
-        ranges.into_iter().filter_map(assign).collect()
+        crossings(transport, &parcel.roster, abroad)
+            .into_iter()
+            .chain(ranges)
+            .filter_map(assign)
+            .collect()
     }
 
-    /// A few readers who answer, and are as near as any, in order.
-    pub fn nearest(&self, transport: &Transport, roster: &Roster, count: usize) -> Vec<PersonId> {
-        let (me, home) = (transport.me, self.places.of(transport.me));
-        let rank = |&person: &PersonId| {
-            let place = self.places.of(person);
-            let way = (transport.net.reach(person), transport.net.is_relayed(person));
-            (way, place.label != home.label, place != home, me.affinity(person))
-        };
-        let mut others: Vec<_> =
-            roster.iter().filter(|&&it| it != me).map(|it| (rank(it), *it)).collect();
-        if others.len() > count {
-            others.select_nth_unstable(count);
-        }
-        let mut nearest: Vec<_> =
-            others.into_iter().take(count).map(|(_, person)| person).collect();
-        nearest.sort_unstable();
-        nearest
-    }
-
-    /// Gives a duty to someone else. From the second time on it is halved each time, so that even
-    /// where most are out of reach, those who are not are found in a few steps.
+    /// Gives a duty to someone else. Within a place it is halved from the second time on, so that
+    /// even where most are out of reach, those who are not are found in a few steps.
     pub fn reassign(
         &mut self,
         transport: &Transport,
         job: u64,
     ) -> Option<(Arc<Parcel>, Vec<Copy>)> {
-        let job = self.jobs.remove(self.jobs.iter().position(|open| open.id == job)?)?;
-        (transport.now - job.begun_at < tuning::PUSH_LIFE).then_some(())?;
-        let length = if job.is_repeat { job.duty.len().div_ceil(2) } else { job.duty.len() };
-        let assign =
-            |range: &[u16]| self.assign(transport, &job.parcel, range.to_vec(), Some(job.begun_at));
-        let copies = job.duty.chunks(length).filter_map(assign).collect();
-        Some((job.parcel, copies))
+        let at = self.jobs.iter().position(|open| open.id == job)?;
+        let Job { parcel, range, is_repeat, begun_at, .. } = self.jobs.remove(at)?;
+        (transport.now - begun_at < tuning::PUSH_LIFE).then_some(())?;
+        let ranges = if is_repeat && range.carriers.is_none() {
+            let halves = range.readers.chunks(range.readers.len().div_ceil(2));
+            halves.map(|half| Range { readers: half.to_vec(), carriers: None }).collect()
+        } else {
+            vec![range]
+        };
+        let assign = |range| self.assign(transport, &parcel, range, Some(begun_at));
+        let copies = ranges.into_iter().filter_map(assign).collect();
+        Some((parcel, copies))
     }
 
     /// The duties that this member has lately been given.
@@ -169,23 +183,66 @@ impl Push {
         self.jobs.iter().filter(|job| job.relay == relay).map(|job| job.id).collect()
     }
 
-    /// Those to whom this node would send a short item for this roster, as its origin or as a
-    /// relay. It keeps sessions with them, so that no message waits for a handshake.
+    /// A few readers who answer, and are as near as any, in order.
+    pub fn nearest(&self, transport: &Transport, roster: &Roster, count: usize) -> Vec<PersonId> {
+        let (me, home) = (transport.me, self.places.of(transport.me));
+        let rank = |&person: &PersonId| {
+            let (place, (reach, is_relayed)) = (self.places.of(person), way(transport, person));
+            (
+                reach >= Reach::Suspect,
+                place.label != home.label,
+                reach,
+                is_relayed,
+                place != home,
+                me.affinity(person),
+                person,
+            )
+        };
+        let mut others: Vec<_> = roster.iter().filter(|&&it| it != me).map(rank).collect();
+        if others.len() > count {
+            others.select_nth_unstable(count);
+        }
+        let mut nearest: Vec<_> =
+            others.into_iter().take(count).map(|(.., person)| person).collect();
+        nearest.sort_unstable();
+        nearest
+    }
+
+    /// Those to whom this node would send a short item for this roster, as its origin, a relay or
+    /// a gateway. It keeps sessions with them, so that no message waits for a handshake.
     pub fn neighbours(&self, transport: &Transport, roster: &Roster) -> Vec<PersonId> {
-        let place = |position: u16| (self.places.of(roster[usize::from(position)]), position);
-        let audience = (0..roster.len() as u16).map(place);
+        let (me, person) = (transport.me, |&position: &u16| roster[usize::from(position)]);
+        let (home, abroad) = self.split(me, roster, 0..roster.len() as u16);
         let mut neighbours = Vec::new();
-        for range in plan::cut(self.places.of(transport.me), audience, tuning::DIRECT_COPIES) {
-            let people = range.iter().map(|&position| roster[usize::from(position)]);
-            if people.clone().any(|person| person == transport.me) {
-                neighbours.extend(people.filter(|&person| person != transport.me));
+        for range in plan::cut(self.places.of(me).subnet, home.into_iter(), tuning::DIRECT_COPIES) {
+            let people = range.iter().map(person);
+            if people.clone().any(|person| person == me) {
+                neighbours.extend(people);
             } else {
-                let is_silent = |person| transport.net.reach(person) == Reach::Down;
-                let rank = |&person: &PersonId| (is_silent(person), transport.me.affinity(person));
+                let rank =
+                    |&it: &PersonId| (transport.net.reach(it) == Reach::Down, me.affinity(it));
                 neighbours.extend(people.min_by_key(rank));
             }
         }
+        let gateways =
+            if abroad.is_empty() { Vec::new() } else { self.gateways(transport, roster) };
+        if gateways.contains(&me) {
+            let carriers =
+                abroad.values().map(|readers| carriers(transport, readers.iter().map(person)));
+            neighbours.extend(carriers.filter_map(|carriers| carriers.first().copied()));
+        }
+        neighbours.extend(gateways.first());
+        neighbours.retain(|&person| person != me);
         neighbours
+    }
+
+    /// The first few in this place who may answer. All members pick the same.
+    pub fn gateways(&self, transport: &Transport, roster: &[PersonId]) -> Vec<PersonId> {
+        let label = self.places.of(transport.me).label;
+        let is_fit = |&it: &PersonId| {
+            self.places.of(it).label == label && transport.net.reach(it) < Reach::Suspect
+        };
+        roster.iter().copied().filter(is_fit).take(tuning::CARRIERS).collect()
     }
 
     /// Forgets the duties that it is too late to give to another.
@@ -193,46 +250,68 @@ impl Push {
         self.jobs.retain(|job| now - job.begun_at < tuning::PUSH_LIFE);
     }
 
+    /// Those of an audience who have this node's label, with their subnets; and the rest by label.
+    fn split(
+        &self,
+        me: PersonId,
+        roster: &Roster,
+        audience: impl Iterator<Item = u16>,
+    ) -> (Vec<(u64, u16)>, Abroad) {
+        let (label, mut home, mut abroad) = (self.places.of(me).label, Vec::new(), Abroad::new());
+        for position in audience {
+            match self.places.of(roster[usize::from(position)]) {
+                place if place.label == label => home.push((place.subnet, position)),
+                place => abroad.entry(place.label).or_default().push(position),
+            }
+        }
+        (home, abroad)
+    }
+
     fn cut(
         &self,
         me: PersonId,
         parcel: &Parcel,
         audience: impl Iterator<Item = u16>,
-    ) -> Vec<Vec<u16>> {
+    ) -> (Vec<Range>, Abroad) {
         // A long item takes longer to copy than to pass on, so its tree is narrower and deeper.
         let width = tuning::DIRECT_COPIES / parcel.bytes.div_ceil(MAX_DATAGRAM_BYTES).max(1);
-        let place =
-            |position: u16| (self.places.of(parcel.roster[usize::from(position)]), position);
-        plan::cut(self.places.of(me), audience.map(place), width.max(tuning::FEWEST_COPIES))
+        let (home, abroad) = self.split(me, &parcel.roster, audience);
+        let ranges = plan::cut(
+            self.places.of(me).subnet,
+            home.into_iter(),
+            width.max(tuning::FEWEST_COPIES),
+        );
+        (ranges.into_iter().map(|readers| Range { readers, carriers: None }).collect(), abroad)
     }
 
-    /// Picks a range's relay: the one who answers best, and of those, one that differs by sender.
+    /// Picks a range's relay. Within a place that is the one who answers best, and of those, one
+    /// that differs by sender.
     fn assign(
         &mut self,
         transport: &Transport,
         parcel: &Arc<Parcel>,
-        mut range: Vec<u16>,
+        mut range: Range,
         begun_at: Option<Instant>,
     ) -> Option<Copy> {
-        let rank = |&at: &usize| {
-            let person = parcel.roster[usize::from(range[at])];
-            (
-                transport.net.reach(person),
-                transport.net.is_relayed(person),
-                transport.me.affinity(person),
-            )
+        let person = |&position: &u16| parcel.roster[usize::from(position)];
+        let relay = match &mut range.carriers {
+            Some(carriers) => (!carriers.is_empty()).then(|| carriers.remove(0))?,
+            None => {
+                let rank = |&it: &PersonId| (way(transport, it), transport.me.affinity(it));
+                range.readers.iter().map(person).min_by_key(rank)?
+            }
         };
-        let relay = parcel.roster[usize::from(range.remove((0..range.len()).min_by_key(rank)?))];
-        let readers = Positions::new(&range);
+        range.readers.retain(|position| person(position) != relay);
+        let readers = Positions::new(&range.readers);
         // If all of the range is down, the one copy only serves to notice a heal.
-        let job = (!range.is_empty() && transport.net.reach(relay) != Reach::Down).then(|| {
+        let job = (!readers.is_empty() && transport.net.reach(relay) != Reach::Down).then(|| {
             self.next_job += 1;
             self.jobs.truncate(tuning::MOST_OPEN_DUTIES - 1);
             self.jobs.push_front(Job {
                 id: self.next_job,
                 parcel: parcel.clone(),
                 relay,
-                duty: range,
+                range,
                 is_repeat: begun_at.is_some(),
                 begun_at: begun_at.unwrap_or(transport.now),
             });
@@ -240,4 +319,37 @@ impl Push {
         });
         Some(Copy { to: relay, readers, job })
     }
+}
+
+/// The readers in other places.
+type Abroad = BTreeMap<Label, Vec<u16>>;
+
+/// How well someone answers, best first.
+fn way(transport: &Transport, person: PersonId) -> (Reach, bool) {
+    (transport.net.reach(person), transport.net.is_relayed(person))
+}
+
+/// The few of some people who answer best.
+fn carriers(transport: &Transport, people: impl Iterator<Item = PersonId>) -> Vec<PersonId> {
+    let mut carriers: Vec<_> = people.collect();
+    carriers.sort_by_cached_key(|&person| way(transport, person));
+    carriers.truncate(tuning::CARRIERS);
+    carriers
+}
+
+/// One range for each other place. A place to which there is no direct way is left to the first to
+/// which there is, since camps often lie in a row.
+fn crossings(transport: &Transport, roster: &Roster, abroad: Abroad) -> Vec<Range> {
+    let (mut direct, mut beyond) = (Vec::new(), Vec::new());
+    for readers in abroad.into_values() {
+        let carriers = carriers(transport, readers.iter().map(|&at| roster[usize::from(at)]));
+        let is_direct = matches!(way(transport, carriers[0]), (Reach::Up | Reach::Unknown, false));
+        if is_direct { &mut direct } else { &mut beyond }
+            .push(Range { readers, carriers: Some(carriers) });
+    }
+    match direct.first_mut() {
+        Some(first) => first.readers.extend(beyond.into_iter().flat_map(|range| range.readers)),
+        None => direct = beyond,
+    }
+    direct
 }

@@ -33,13 +33,6 @@ pub struct Place {
     pub subnet: u64,
 }
 
-impl Place {
-    /// As much of it as matters from there: another label's subnets are its own business.
-    pub fn seen_from(self, home: Place) -> Place {
-        if self.label == home.label { self } else { Place { subnet: 0, ..self } }
-    }
-}
-
 /// One group's places.
 #[derive(Default)]
 pub struct Places {

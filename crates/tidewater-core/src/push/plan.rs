@@ -5,22 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use super::places::Place;
-
-/// Cuts an audience of roster positions, in ascending order, into ranges.
+/// Cuts an audience of roster positions, in ascending order and each with its subnet, into ranges.
 ///
-/// Each other place is one range, so that one copy crosses the link to it. Those at `home` are
+/// Each other subnet is one range, so that one copy crosses the link to it. Those at `home` are
 /// ranges of one if there are at most `width` of them, and otherwise about √n ranges. The ranges
 /// come in the order in which they are best sent.
-pub fn cut(
-    home: Place,
-    audience: impl Iterator<Item = (Place, u16)>,
-    width: usize,
-) -> Vec<Vec<u16>> {
-    let mut places = BTreeMap::<Place, Vec<u16>>::new();
-    for (place, position) in audience {
-        places.entry(place.seen_from(home)).or_default().push(position);
-    }
+pub fn cut(home: u64, audience: impl Iterator<Item = (u64, u16)>, width: usize) -> Vec<Vec<u16>> {
+    let mut places = BTreeMap::<u64, Vec<u16>>::new();
+    audience.for_each(|(subnet, position)| places.entry(subnet).or_default().push(position));
     let at_home = places.remove(&home).unwrap_or_default();
     let abroad: Vec<_> = places.into_values().collect();
     let per_range =
@@ -45,20 +37,16 @@ fn taper(positions: &[u16], count: usize) -> impl Iterator<Item = Vec<u16>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{api::MAX_MEMBERS, push::places::Label, tuning::DIRECT_COPIES};
+    use crate::{api::MAX_MEMBERS, tuning::DIRECT_COPIES};
 
-    fn place(label: u16, subnet: u16) -> Place {
-        Place { label: Label(label.into()), subnet: subnet.into() }
-    }
-
-    fn in_places(members: u16, places: u16) -> impl Iterator<Item = (Place, u16)> {
-        (0..members).map(move |position| (place(position % places, 0), position))
+    fn in_places(members: u16, places: u16) -> impl Iterator<Item = (u64, u16)> {
+        (0..members).map(move |position| (u64::from(position % places), position))
     }
 
     #[test]
     fn everyone_is_in_exactly_one_range_and_no_range_is_empty() {
         for (members, places, width) in [(1, 1, 36), (37, 1, 36), (500, 3, 4), (500, 500, 36)] {
-            let ranges = cut(place(0, 0), in_places(members, places), width);
+            let ranges = cut(0, in_places(members, places), width);
             let mut all = ranges.concat();
             all.sort_unstable();
             assert!(all.into_iter().eq(0..members));
@@ -69,15 +57,15 @@ mod tests {
     #[test]
     fn in_one_place_nobody_is_more_than_two_hops_away() {
         for members in 1..=MAX_MEMBERS as u16 {
-            let ranges = cut(place(0, 0), in_places(members, 1), DIRECT_COPIES);
+            let ranges = cut(0, in_places(members, 1), DIRECT_COPIES);
             assert!(ranges.iter().all(|range| range.len() <= DIRECT_COPIES + 1));
         }
     }
 
     #[test]
-    fn each_other_camp_gets_one_copy_and_so_does_each_other_subnet_of_this_one() {
-        let audience = (0..120).map(|position| (place(position / 40, position / 10), position));
-        let ranges = cut(place(1, 4), audience, DIRECT_COPIES);
-        assert!(ranges.iter().map(Vec::len).take(6).eq([40, 10, 10, 10, 40, 1]));
+    fn each_other_subnet_gets_one_copy() {
+        let ranges = cut(1, in_places(300, 3), DIRECT_COPIES);
+        let abroad = ranges.iter().filter(|range| range.iter().any(|position| position % 3 != 1));
+        assert!(abroad.map(Vec::len).eq([100, 100]));
     }
 }

@@ -4,22 +4,23 @@
 //! all, and gives those who are near a label of their own. So one member of each camp measures,
 //! and the rest only hear of it.
 //!
-//! A queue makes everyone seem far, and a survey then would lengthen it. So a few are first
-//! measured again side by side, which a queue that they share can't tell apart. And whatever comes
-//! of a survey, the next one waits longer.
+//! A queue makes everyone seem far, and a survey then would lengthen it. So a few are first pinged
+//! again, and it goes on only if the near ones answer as quickly as ever while the far ones still
+//! don't. And whatever comes of a survey, the next one waits longer.
 
 use std::time::Duration;
 
 use crate::{ids::PersonId, time::Instant, tuning};
 
+/// The first passes, which ping only a few.
+const TRIALS: u32 = 2;
+
 /// What a survey asks for.
 #[derive(Debug, PartialEq)]
 pub enum Step {
-    /// Forget the round trips to all, and ping these.
-    Begin(Vec<PersonId>),
     /// Ping these.
     Ping(Vec<PersonId>),
-    /// Give these, and this node, a new label.
+    /// These, and this node, are in one place.
     Claim(Vec<PersonId>),
 }
 
@@ -27,8 +28,10 @@ pub enum Step {
 pub struct Sample {
     pub person: PersonId,
     pub shares_label: bool,
-    /// The least round trip.
-    pub trip: Option<Duration>,
+    /// Whether it shares this node's label, and its turn to survey comes first.
+    pub goes_first: bool,
+    /// The least round trip, and that of late.
+    pub trips: Option<(Duration, Duration)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -47,6 +50,8 @@ pub struct Survey {
     due_at: Instant,
     /// How many surveys this node has made or heard the result of.
     surveys: u32,
+    /// Whether it has once left the survey to a near member who goes first.
+    has_yielded: bool,
 }
 
 impl Survey {
@@ -59,57 +64,75 @@ impl Survey {
         self.due_at <= now
     }
 
-    /// Someone whose turn comes earlier is measuring.
-    pub fn stand_down(&mut self, now: Instant) {
-        (self.stage, self.due_at) = (Stage::Resting, self.due_at.max(now + tuning::SURVEY_TURN));
+    /// This member, whose turn comes earlier, is measuring. That will do unless it is far away.
+    pub fn on_ping(&mut self, now: Instant, from: PersonId, samples: &[Sample]) {
+        let trip = samples.iter().find(|it| it.person == from).and_then(|it| it.trips);
+        let is_far = trip.zip(limit(samples)).is_some_and(|((trip, _), limit)| trip > limit);
+        if !is_far && !matches!(self.stage, Stage::Measuring(..)) {
+            self.stand_down(now);
+        }
     }
 
     /// Labels have changed.
     pub fn on_labels(&mut self, now: Instant) {
-        self.surveys += 1;
+        (self.surveys, self.has_yielded) = (self.surveys + 1, false);
         self.rest(now);
     }
 
-    /// Takes the next step. `rank` is how many go before this node, and a pass takes `pause`.
-    pub fn poll(
-        &mut self,
-        now: Instant,
-        samples: &[Sample],
-        rank: usize,
-        pause: Duration,
-    ) -> Option<Step> {
-        let Some(near) = near(samples) else {
+    /// Takes the next step. A pass takes `pause`.
+    pub fn poll(&mut self, now: Instant, samples: &[Sample], pause: Duration) -> Option<Step> {
+        let Some(limit) = limit(samples).filter(|&limit| is_split(samples, limit)) else {
             self.surveys += 2 * u32::from(matches!(self.stage, Stage::Measuring(..)));
             self.rest(now);
             return None;
         };
-        let people = |is_chosen: &dyn Fn(&Sample) -> bool| {
-            samples.iter().filter(|it| is_chosen(it)).map(|it| it.person).collect::<Vec<_>>()
-        };
-        let (step, passes) = match self.stage {
+        let is_near = |sample: &&Sample| sample.trips.is_some_and(|(least, _)| least <= limit);
+        let near: Vec<_> = samples.iter().filter(is_near).collect();
+        let passes = match self.stage {
             Stage::Resting => {
-                let turns = (1.0 + rank as f32).log2();
+                let rank = samples.iter().filter(|sample| sample.goes_first).count();
+                let turns = (1 + rank / tuning::FIRST_SURVEYORS) as f32;
                 (self.stage, self.due_at) =
-                    (Stage::Waiting, now + tuning::SURVEY_TURN.mul_f32(turns));
+                    (Stage::Waiting, now + tuning::SURVEY_TURN.mul_f32(turns.log2()));
                 return None;
             }
-            Stage::Waiting => {
-                let measured = people(&|sample| sample.trip.is_some());
-                let stride = measured.len().div_ceil(tuning::DIRECT_COPIES);
-                (Step::Begin(measured.into_iter().step_by(stride).collect()), 0)
-            }
-            Stage::Measuring(1, _) => (Step::Ping(people(&|sample| sample.trip.is_some())), 1),
+            Stage::Waiting => 0,
             Stage::Measuring(passes, before) => {
                 let (least, most) = tuning::SURVEY_PASSES;
-                if passes == most || passes >= least && near.len() <= before {
+                let prompt =
+                    near.iter().filter(|it| it.trips.is_some_and(|(_, late)| late <= limit));
+                if passes == TRIALS && 3 * prompt.count() < near.len() {
+                    self.surveys += 1;
                     self.rest(now);
-                    return Some(Step::Claim(near));
+                    return None;
+                } else if !self.has_yielded && near.iter().any(|sample| sample.goes_first) {
+                    self.has_yielded = true;
+                    self.stand_down(now);
+                    return None;
+                } else if passes == most || passes >= least && near.len() <= before {
+                    self.rest(now);
+                    return Some(Step::Claim(near.iter().map(|sample| sample.person).collect()));
                 }
-                (Step::Ping(people(&|it| it.shares_label && !near.contains(&it.person))), passes)
+                passes
             }
         };
         (self.stage, self.due_at) = (Stage::Measuring(passes + 1, near.len()), now + pause);
-        Some(step)
+        let pinged: Vec<_> = if passes < TRIALS {
+            let first = samples.iter().filter(|it| it.goes_first).take(tuning::FIRST_SURVEYORS);
+            let far = samples.iter().filter(|it| it.trips.is_some() && !is_near(it));
+            let few = tuning::FIRST_SURVEYORS;
+            first.chain(far.take(few)).chain(near.into_iter().take(few)).collect()
+        } else {
+            // Where a link is full, most who are beyond it are never heard, and needn't be.
+            let is_open = |it: &&Sample| it.shares_label && !is_near(it);
+            let is_due = |it: &&Sample| passes < tuning::SURVEY_PASSES.0 || it.trips.is_none();
+            samples.iter().filter(is_open).filter(is_due).collect()
+        };
+        Some(Step::Ping(pinged.iter().map(|sample| sample.person).collect()))
+    }
+
+    fn stand_down(&mut self, now: Instant) {
+        (self.stage, self.due_at) = (Stage::Resting, self.due_at.max(now + tuning::SURVEY_TURN));
     }
 
     fn rest(&mut self, now: Instant) {
@@ -119,18 +142,24 @@ impl Survey {
     }
 }
 
-/// Those who are near, if enough of those who share this node's label are clearly not.
+/// The longest round trip to someone who is near.
 ///
-/// The measure is the round trip of the nearest tenth, so one lucky sample does not set it.
-fn near(samples: &[Sample]) -> Option<Vec<PersonId>> {
-    let mut trips: Vec<Duration> = samples.iter().filter_map(|sample| sample.trip).collect();
+/// The measure is the nearest tenth, so that one lucky sample does not set it. But a node with the
+/// wrong label may know only one member of its own camp, which then has another.
+fn limit(samples: &[Sample]) -> Option<Duration> {
+    let least = |sample: &Sample| sample.trips.map(|(least, _)| least);
+    let mut trips: Vec<Duration> = samples.iter().filter_map(least).collect();
     trips.sort_unstable();
-    let (factor, margin) = tuning::FAR;
-    let limit = trips.get(1 + trips.len() / 10)?.mul_f32(factor) + margin;
-    let mates = || samples.iter().filter(|sample| sample.shares_label).filter_map(|it| it.trip);
-    let far = mates().filter(|&trip| trip > limit).count();
-    let near = samples.iter().filter(|sample| sample.trip.is_some_and(|trip| trip <= limit));
-    (far >= tuning::FEWEST_FAR.max(mates().count() / 4)).then(|| near.map(|it| it.person).collect())
+    let abroad = samples.iter().filter(|sample| !sample.shares_label).filter_map(least).min();
+    let (tenth, (factor, margin)) = (*trips.get(1 + trips.len() / 10)?, tuning::FAR);
+    Some(abroad.map_or(tenth, |abroad| abroad.min(tenth)).mul_f32(factor) + margin)
+}
+
+/// Whether enough of those who share this node's label are far.
+fn is_split(samples: &[Sample], limit: Duration) -> bool {
+    let mates = || samples.iter().filter(|sample| sample.shares_label).filter_map(|it| it.trips);
+    mates().filter(|&(least, _)| least > limit).count()
+        >= tuning::FEWEST_FAR.max(mates().count() / 4)
 }
 
 #[cfg(test)]
@@ -139,48 +168,58 @@ mod tests {
 
     const PAUSE: Duration = Duration::from_millis(100);
 
-    fn samples(trips_ms: impl Iterator<Item = u64>) -> Vec<Sample> {
+    /// Members with these least round trips, on a mesh whose queue adds this much.
+    fn samples(trips_ms: impl Iterator<Item = u64>, queue_ms: u64) -> Vec<Sample> {
         let sample = |(number, ms)| Sample {
             person: PersonId([number; 32]),
             shares_label: true,
-            trip: Some(Duration::from_millis(ms)),
+            goes_first: false,
+            trips: Some((Duration::from_millis(ms), Duration::from_millis(ms + queue_ms))),
         };
         (0..).zip(trips_ms).map(sample).collect()
     }
 
-    /// The steps of one survey, in which the samples depend on how many have been taken.
-    fn steps(survey: &mut Survey, samples: impl Fn(usize) -> Vec<Sample>) -> Vec<Step> {
-        let mut steps = Vec::from_iter(survey.poll(survey.due_at, &samples(0), 0, PAUSE));
+    fn steps(survey: &mut Survey, samples: &[Sample]) -> Vec<Step> {
+        let mut steps = Vec::from_iter(survey.poll(survey.due_at, samples, PAUSE));
         while let Some(now) = survey.deadline() {
-            steps.extend(survey.poll(now, &samples(steps.len()), 0, PAUSE));
+            steps.extend(survey.poll(now, samples, PAUSE));
         }
         steps
     }
 
+    fn has_claim(steps: &[Step]) -> bool {
+        matches!(steps.last(), Some(Step::Claim(_)))
+    }
+
     #[test]
     fn jitter_is_no_reason_for_a_survey() {
-        assert_eq!(steps(&mut Survey::default(), |_| samples(40..60)), []);
+        assert_eq!(steps(&mut Survey::default(), &samples(40..60, 0)), []);
     }
 
     #[test]
     fn the_near_camp_is_claimed_once_the_far_one_has_had_several_chances() {
-        let camps = |_| samples((40..50).chain(80..100));
-        let near = Vec::from_iter(camps(0)[..10].iter().map(|it| it.person));
-        let steps = steps(&mut Survey::default(), camps);
+        let camps = samples((40..50).chain(80..100), 0);
+        let near = Vec::from_iter(camps[..10].iter().map(|it| it.person));
+        let steps = steps(&mut Survey::default(), &camps);
         assert_eq!(steps.len(), tuning::SURVEY_PASSES.0 as usize + 1);
         assert_eq!(steps.last(), Some(&Step::Claim(near)));
     }
 
     #[test]
-    fn a_queue_that_made_some_seem_far_costs_a_few_pings_and_ever_more_seldom() {
-        let queued = |step| {
-            samples(if step == 0 { (40..50).chain(300..320) } else { (300..310).chain(300..320) })
-        };
+    fn a_near_member_who_goes_first_is_left_to_it_but_only_once() {
+        let (mut survey, mut camps) = (Survey::default(), samples((40..50).chain(80..100), 0));
+        camps[0].goes_first = true;
+        assert_eq!([(); 2].map(|()| has_claim(&steps(&mut survey, &camps))), [false, true]);
+    }
+
+    #[test]
+    fn a_queue_that_makes_some_seem_far_costs_a_few_pings_and_ever_more_seldom() {
         let (mut survey, mut surveys) = (Survey::default(), 0);
         while survey.due_at < Instant(0) + Duration::from_secs(60) {
-            assert!(matches!(steps(&mut survey, queued)[..], [Step::Begin(_)]));
+            let steps = steps(&mut survey, &samples((40..50).chain(300..320), 260));
+            assert!(steps.len() == TRIALS as usize && !has_claim(&steps));
             surveys += 1;
         }
-        assert!(surveys <= 5, "{surveys}");
+        assert!(surveys <= 10, "{surveys}");
     }
 }
