@@ -71,7 +71,8 @@ impl Transport {
         tracing::trace!(from = ?self.me, ?to, bytes = bytes.len(), "{frame:?}");
         let subject = frame.subject().map(|it| u64::from_le_bytes(codec::hash("subject", &it)));
         let is_vital = token.is_some_and(|token| token.job.is_some());
-        self.unsent.push((to, Outgoing { class, bytes, subject, is_vital, token }));
+        let is_digest = matches!(frame, Frame::Talk(_, Talk::Hello(_) | Talk::Ask(..)));
+        self.unsent.push((to, Outgoing { class, bytes, subject, is_vital, is_digest, token }));
     }
 
     /// Says something that nobody need be told of if it is lost.

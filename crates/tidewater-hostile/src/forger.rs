@@ -4,14 +4,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_core::{
     Disk, Entropy, GroupId, Identity, Number, PersonId,
-    api::{Content, EpochId},
+    api::{Content, EpochId, MAX_MEMBERS},
     codec,
     epochs::{
         door::SealedKey,
         header::{Draft, Epoch, EpochTag, Header},
         key::ReadKey,
         leaf::{Leaf, LeafSecret, Serial, SignedLeaf},
-        proof::{Asker, Commit, Proof},
+        proof::{Asker, Commit, Proof, RosterCode},
         roster::Roster,
     },
     forensics,
@@ -24,7 +24,7 @@ use tidewater_core::{
         sealed::{After, Body, Envelope, Sealed},
         tally::Tally,
     },
-    wire::{Backlog, Duty, Frame, Hello, Item, Push, Tone},
+    wire::{Answer, Batch, Duty, Frame, Hello, Item, Positions, Tone},
 };
 
 /// An epoch in a forger's hands.
@@ -68,15 +68,36 @@ impl Forged {
         Proof { key: self.seal(reader), ..Proof::keyless(&self.epoch) }
     }
 
-    /// Its commit.
+    /// Its commit, with its roster spelled out and no key.
     pub fn item(&self) -> Item {
-        let Proof { header, roster, .. } = Proof::keyless(&self.epoch);
-        Item::Commit(Commit { header, roster, updates: Vec::new(), leaves: Vec::new() })
+        self.stuffed(Vec::new(), Vec::new())
     }
 
-    /// These messages as backlog, which one reader needs nothing else to read.
-    pub fn backlog(&self, reader: PersonId, messages: Vec<Sealed>) -> Backlog {
-        Backlog { proofs: vec![self.proof(reader)], messages, finished: 1 }
+    /// The same, with its key for one reader.
+    pub fn item_for(&self, reader: PersonId) -> Item {
+        Item::Commit(self.commit(), self.seal(reader))
+    }
+
+    /// The same as an honest node would push it, with its roster left to the ledger.
+    pub fn plain_item_for(&self, reader: PersonId) -> Item {
+        let roster = RosterCode::implicit(&self.epoch, None);
+        Item::Commit(Box::new(Commit { roster, ..*self.commit() }), self.seal(reader))
+    }
+
+    /// Its commit with any cargo, which is not signed. Updates and leaves are pushed only so.
+    pub fn stuffed(&self, updates: Vec<SignedUpdate>, leaves: Vec<SignedLeaf>) -> Item {
+        Item::Commit(Box::new(Commit { updates, leaves, ..*self.commit() }), None)
+    }
+
+    /// What those are made of.
+    pub fn commit(&self) -> Box<Commit> {
+        let Proof { header, roster, .. } = Proof::keyless(&self.epoch);
+        Box::new(Commit { header, roster, updates: Vec::new(), leaves: Vec::new() })
+    }
+
+    /// These messages as an answer, which one reader needs nothing else to read.
+    pub fn backlog(&self, reader: PersonId, messages: Vec<Sealed>) -> Answer {
+        Answer::Messages(Batch { proofs: vec![self.proof(reader)], messages, finished: 1 })
     }
 }
 
@@ -173,7 +194,8 @@ impl Forger {
             head: Some(self.head.tag()),
             leaves: [0; 16],
             tally: Tally::default(),
-            seeks: Vec::new(),
+            is_following: false,
+            places: [0; 2],
         }
     }
 
@@ -265,14 +287,13 @@ impl Forger {
     }
 
     /// The frame that pushes an item in its group.
-    pub fn push(&self, item: Item, duty: Duty, key: Option<SealedKey>) -> Frame {
-        let push = Push {
-            duty,
-            scope: tidewater_core::wire::Scope::Whole,
-            wants_receipt: false,
-            key,
-            item: Arc::new(item),
-        };
-        Frame::Push(codec::prefix(&self.group.0), push)
+    pub fn push(&self, item: Item) -> Frame {
+        Frame::Push(codec::prefix(&self.group.0), item)
+    }
+
+    /// The same, with the duty to pass it on to all of its roster.
+    pub fn broadcast(&self, item: Item) -> Frame {
+        let readers = Positions::new(&Vec::from_iter(0..MAX_MEMBERS as u16));
+        Frame::Relay(codec::prefix(&self.group.0), item, Duty { readers, wants_receipt: false })
     }
 }

@@ -1,6 +1,9 @@
 //! A peer that keeps the rules of the links and no others.
 
-use std::net::SocketAddr;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+};
 
 use tidewater_core::{
     Entropy, EpochHash, GroupId, Identity, Instant, PersonId, Transmit, codec,
@@ -10,13 +13,20 @@ use tidewater_core::{
         leaf::{LeafSecret, SignedLeaf},
     },
     forensics,
-    link::{Class, Event, Links},
-    wire::{Frame, Talk},
+    net::{Class, Event, Net, Outgoing},
+    wire::{Answer, Frame, Hello, Talk},
 };
+
+use crate::lure::Lure;
 
 /// One end of some links. Like a node, it does no I/O.
 pub struct Intruder {
-    links: Links<()>,
+    /// Whether it passes on others' datagrams, as an honest node would. At first it drops them.
+    pub is_relay: bool,
+    /// The kinds of answer that it has been asked for and has served, by their numbers on the wire.
+    pub served: BTreeSet<u8>,
+    net: Net<()>,
+    lures: BTreeMap<(PersonId, GroupId), Lure>,
     now: Instant,
     /// Every frame that has come, and how many of them [`Intruder::take_news`] has returned.
     heard: Vec<(PersonId, Vec<u8>)>,
@@ -29,13 +39,21 @@ impl Intruder {
     /// To its peers, it is this person's node after a restart.
     pub fn new(identity: Identity) -> Intruder {
         let rng = Entropy::new(*identity.derive_key("intruder"));
-        let links = Links::new(identity, 0, rng);
-        Intruder { links, now: Instant::default(), heard: Vec::new(), taken: 0, leaves: Vec::new() }
+        Intruder {
+            is_relay: false,
+            served: BTreeSet::new(),
+            net: Net::new(identity, 0, rng),
+            lures: BTreeMap::new(),
+            now: Instant::default(),
+            heard: Vec::new(),
+            taken: 0,
+            leaves: Vec::new(),
+        }
     }
 
     /// Tells it where someone is.
     pub fn locate(&mut self, person: PersonId, address: SocketAddr) {
-        self.links.locate(self.now, person, address, 0);
+        self.net.locate(self.now, person, address, 0);
     }
 
     /// Sends a frame.
@@ -45,7 +63,7 @@ impl Intruder {
 
     /// Sends anything at all as a frame.
     pub fn say_bytes(&mut self, to: PersonId, bytes: &[u8]) {
-        self.links.send(self.now, to, Class::Live, bytes.into(), None);
+        self.net.send(self.now, to, plain(bytes));
     }
 
     /// Sends a request or an answer.
@@ -53,25 +71,66 @@ impl Intruder {
         self.say(to, &Frame::Talk(group, talk));
     }
 
-    /// Takes in a datagram. It keeps no epochs, so it asks for every brief message in full.
+    /// Says hello until it is asked for an answer of this kind, and then gives this one.
+    pub fn serve(&mut self, to: PersonId, group: GroupId, hello: Hello, answer: Answer) {
+        let lure =
+            self.lures.entry((to, group)).or_insert_with(|| Lure::new(self.now, hello.clone()));
+        lure.stock(self.now, hello, answer);
+    }
+
+    /// Takes in a datagram.
     pub fn receive(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
         self.now = now;
-        self.links.receive(now, from, datagram);
-        while let Some(event) = self.links.poll_event() {
-            if let Event::Frame(peer, bytes) = event {
-                if let Some(Frame::Brief(group, brief)) = codec::decode(&bytes) {
-                    self.say(peer, &Frame::Puzzled(group, brief.label));
-                }
-                self.heard.push((peer, bytes));
+        self.net.receive(now, from, datagram);
+        while let Some(event) = self.net.poll_event() {
+            let Event::Frame(peer, bytes) = event else { continue };
+            if let Some(Frame::Talk(group, Talk::Ask(id, request))) = codec::decode(&bytes)
+                && let Some(answer) =
+                    self.lures.get_mut(&(peer, group)).and_then(|it| it.answer(&request))
+            {
+                self.served.insert(codec::encode(&answer)[0]);
+                self.talk(peer, group, Talk::Answer(id, answer));
             }
+            self.heard.push((peer, bytes));
         }
     }
 
     /// The next datagram to send.
     pub fn poll_transmit(&mut self, now: Instant) -> Option<Transmit> {
         self.now = now;
-        self.links.tick(now);
-        self.links.poll_transmit(now)
+        for (&(to, group), lure) in self.lures.iter_mut().filter(|(_, lure)| !lure.is_over(now)) {
+            if let Some(hello) = lure.bait(now) {
+                self.net.send(
+                    now,
+                    to,
+                    plain(&codec::encode(&Frame::Talk(group, Talk::Hello(hello)))),
+                );
+            }
+        }
+        self.lures.retain(|_, lure| !lure.is_over(now));
+        self.net.tick(now);
+        loop {
+            let forwarded = self.forwarded();
+            let transmit = self.net.poll_transmit(now)?;
+            if self.is_relay || self.forwarded() == forwarded {
+                return Some(transmit);
+            }
+        }
+    }
+
+    /// How many datagrams it has been given to pass on.
+    pub fn forwarded(&self) -> u64 {
+        self.net.stats.sent.forwarded.datagrams
+    }
+
+    /// Whether all that it was to say or serve has been acknowledged or given up.
+    pub fn is_idle(&self) -> bool {
+        self.net.queued_bytes() == 0 && self.lures.is_empty()
+    }
+
+    /// All that it has sent.
+    pub fn bytes_sent(&self) -> u64 {
+        self.net.stats.bytes_sent
     }
 
     /// Every frame that has come, with its sender.
@@ -110,6 +169,18 @@ impl Intruder {
     pub fn has_heard_bare(&self, key: &ReadKey) -> bool {
         let key = codec::encode(key);
         self.heard.iter().any(|(_, frame)| frame.windows(key.len()).any(|bytes| bytes == key))
+    }
+}
+
+/// Any bytes as a live frame, of which nobody is told if it is lost.
+pub fn plain<T>(bytes: &[u8]) -> Outgoing<T> {
+    Outgoing {
+        class: Class::Live,
+        bytes: bytes.into(),
+        subject: None,
+        is_vital: false,
+        is_digest: false,
+        token: None,
     }
 }
 

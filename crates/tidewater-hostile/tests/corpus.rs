@@ -7,7 +7,7 @@ use data_encoding::BASE64;
 use serde::de::DeserializeOwned;
 use tidewater_core::{
     codec,
-    wire::{Duty, Frame, Item, Talk},
+    wire::{Answer, Frame, Item, Request, Talk},
 };
 use tidewater_hostile::fuzz;
 
@@ -50,20 +50,40 @@ fn variants<T: DeserializeOwned>() -> BTreeSet<u8> {
 
 /// So that a new kind of frame can't be added and go unfuzzed.
 #[test]
-fn the_nonsense_has_every_kind_of_talk_item_and_duty() {
-    let [mut talks, mut items, mut duties] = [(); 3].map(|()| BTreeSet::new());
+fn the_nonsense_has_every_kind_of_frame_item_talk_request_and_answer() {
+    let [mut frames, mut items, mut talks, mut requests, mut answers] =
+        [(); 5].map(|()| BTreeSet::new());
     for frame in fuzz::sample_frames() {
+        frames.insert(codec::encode(&frame)[0]);
         match frame {
-            Frame::Push(_, push) | Frame::Bounce(_, push) => {
-                items.insert(codec::encode(&push.item)[0]);
-                duties.insert(codec::encode(&push.duty)[0]);
+            Frame::Push(_, item) | Frame::Relay(_, item, _) => {
+                _ = items.insert(codec::encode(&item)[0])
             }
-            Frame::Brief(..) | Frame::Puzzled(..) => {}
+            Frame::Unknown(_) | Frame::Ping => {}
             Frame::Talk(_, talk) => {
                 talks.insert(codec::encode(&talk)[0]);
+                match talk {
+                    Talk::Ask(_, request) => _ = requests.insert(codec::encode(&request)[0]),
+                    Talk::Answer(_, answer) => _ = answers.insert(codec::encode(&answer)[0]),
+                    _ => {}
+                }
             }
         }
     }
-    let all = [variants::<Talk>(), variants::<Item>(), variants::<Duty>()];
-    assert_eq!([talks, items, duties], all);
+    assert_eq!(
+        [frames, items, talks],
+        [variants::<Frame>(), variants::<Item>(), variants::<Talk>()]
+    );
+    assert_eq!([requests, answers], [variants::<Request>(), variants::<Answer>()]);
+}
+
+/// A node drops an answer that it has not asked for, so making one is not enough.
+#[test]
+fn the_node_is_lured_into_asking_for_every_kind_of_answer() {
+    let (mut inputs, mut served) = (fuzz::corpus("member").into_iter().rev(), BTreeSet::new());
+    while served != variants::<Answer>() {
+        served.extend(fuzz::answers_served(
+            &inputs.next().unwrap_or_else(|| panic!("only {served:?}")),
+        ));
+    }
 }

@@ -111,6 +111,8 @@ pub struct Outgoing<T> {
     pub subject: Option<u64>,
     /// Whether others depend on it. It then has no deadline, and goes twice on a lossy link.
     pub is_vital: bool,
+    /// Whether it counts as [`api::Traffic::digests`].
+    pub is_digest: bool,
     /// What to hand back if it is late or undelivered.
     pub token: Option<T>,
 }
@@ -438,6 +440,7 @@ impl<T: Clone> Net<T> {
         let sent = &mut self.stats.sent;
         let volume = match kind {
             Kind::First => &mut sent.first_sends,
+            Kind::Digest => &mut sent.digests,
             Kind::Retry => &mut sent.retries,
             Kind::Ack => &mut sent.acks,
             Kind::Probe => &mut sent.probes,

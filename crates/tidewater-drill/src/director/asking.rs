@@ -95,6 +95,7 @@ impl Witness {
                             bytes,
                             subject: None,
                             is_vital: false,
+                            is_digest: false,
                             token: None,
                         };
                         net.send(self.now.instant, self.node.id(), frame);

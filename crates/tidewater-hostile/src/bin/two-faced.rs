@@ -13,7 +13,6 @@ use tidewater_core::{
     Config, GroupId, Identity, Instant, MAX_DATAGRAM_BYTES, Node, Transmit,
     api::{Content, DeliveryState},
     identity::Card,
-    wire::{Frame, Talk},
 };
 use tidewater_hostile::{
     Forger, Intruder,
@@ -55,13 +54,15 @@ fn main() -> std::io::Result<()> {
     let mut forger = Forger::new(identity.clone(), &disk, group);
     let mut intruder = Intruder::new(identity);
     intruder.locate(victim.person, victim.address);
+    // It learns the time, by which it gives up on being asked.
+    intruder.poll_transmit(radio.now());
     let (head, private) = (forger.head.clone(), forger.invent(0, [victim.person]));
     let twins = ["Go north", "Go south"].map(|text| forger.message(&head, 1, text));
     let whisper = forger.message(&private, 2, "Between us");
     for backlog in
         [head.backlog(victim.person, twins.into()), private.backlog(victim.person, vec![whisper])]
     {
-        intruder.say(victim.person, &Frame::Talk(group, Talk::Backlog(backlog)));
+        intruder.serve(victim.person, group, forger.hello(), backlog);
     }
     loop {
         let sent = std::iter::from_fn(|| intruder.poll_transmit(radio.now()));

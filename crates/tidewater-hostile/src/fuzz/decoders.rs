@@ -4,14 +4,16 @@ use std::sync::LazyLock;
 
 use arbitrary::Unstructured;
 use tidewater_core::{
-    EpochHash, GroupId, codec,
+    EpochHash, GroupId,
+    api::MAX_MEMBERS,
+    codec,
     epochs::proof::Proof,
     identity::Card,
     ledger::{Ledger, Offer},
     messages::sealed::Body,
     ranges::Ranges,
     read_card,
-    wire::{Frame, Item, Talk},
+    wire::{Answer, Frame, Item, Positions, Request, Talk},
 };
 
 use super::{
@@ -50,6 +52,7 @@ pub fn samples() -> Vec<(&'static str, Vec<u8>)> {
         ("decoders", tagged(2, card.to_text().as_bytes())),
     ];
     samples.extend(sample_frames().map(|frame| ("decoders", tagged(4, &codec::encode(&frame)))));
+    samples.extend(sample_choices().map(|choices| ("links", choices.repeat(16))).take(200));
     samples.extend(sample_choices().map(|choices| ("member", choices)).take(200));
     samples.extend(sample_choices().map(|choices| ("crowd", choices)).take(20));
     samples
@@ -57,9 +60,9 @@ pub fn samples() -> Vec<(&'static str, Vec<u8>)> {
 
 /// The frames that a member's first turn of nonsense comes to.
 pub fn sample_frames() -> impl Iterator<Item = Frame> {
-    sample_choices().flat_map(|choices| {
+    sample_choices().filter_map(|choices| {
         let mut nonsense = Nonsense::new(WORLD.forger(MEMBER));
-        nonsense.frames(&mut Unstructured::new(&choices)).unwrap_or_default()
+        nonsense.frame(&mut Unstructured::new(&choices)).ok()
     })
 }
 
@@ -74,23 +77,41 @@ fn use_frame(frame: &Frame) {
     let again = codec::decode::<Frame>(&encoded).expect("what was encoded decodes");
     assert_eq!(codec::encode(&again), encoded);
     match frame {
-        Frame::Push(_, push) | Frame::Bounce(_, push) => use_item(&push.item),
-        Frame::Talk(_, Talk::Ledger(offer)) => use_offer(offer),
-        Frame::Talk(_, Talk::Proof(_, Some(proof)) | Talk::Listed(_, proof)) => use_proof(proof),
-        Frame::Talk(_, Talk::Backlog(backlog)) => backlog.proofs.iter().for_each(use_proof),
-        Frame::Talk(_, Talk::AskBacklog(wants, _)) => {
+        Frame::Push(_, item) => use_item(item),
+        Frame::Relay(_, item, duty) => {
+            use_item(item);
+            use_positions(&duty.readers);
+        }
+        Frame::Talk(_, Talk::Answer(_, answer)) => use_answer(answer),
+        Frame::Talk(_, Talk::Ask(_, Request::Messages(wants, _))) => {
             wants.iter().flat_map(|want| &want.held).for_each(|held| use_ranges(&held.counts));
         }
-        Frame::Talk(..) | Frame::Brief(..) | Frame::Puzzled(..) => {}
+        Frame::Talk(_, Talk::Receipt(_, _, counts)) => use_ranges(counts),
+        Frame::Talk(..) | Frame::Unknown(_) | Frame::Ping => {}
+    }
+}
+
+fn use_answer(answer: &Answer) {
+    match answer {
+        Answer::Ledger(offer) | Answer::Fallen(offer) => use_offer(offer),
+        Answer::Epoch(proof) | Answer::Listed(_, proof) => use_proof(proof),
+        Answer::Messages(batch) => batch.proofs.iter().for_each(use_proof),
+        Answer::Places(map) => map.iter().for_each(|(_, positions)| use_positions(positions)),
+        Answer::Busy | Answer::Nothing | Answer::Leaves(_) | Answer::Shelves(..) => {}
     }
 }
 
 fn use_item(item: &Item) {
     match item {
         Item::Message(sealed) => _ = (sealed.envelope.after_for(0), sealed.bytes()),
-        Item::Commit(commit) => use_proof(&commit.proof(None)),
-        Item::Receipt(receipt) => use_ranges(&receipt.counts),
-        _ => {}
+        Item::Commit(commit, key) => use_proof(&commit.proof(key.clone())),
+        Item::Brief(_) => {}
+    }
+}
+
+fn use_positions(positions: &Positions) {
+    for length in [0, 3, MAX_MEMBERS] {
+        assert!(positions.within(length).all(|position| usize::from(position) < length));
     }
 }
 

@@ -1,33 +1,31 @@
 //! The links, fed both raw datagrams and raw plaintext inside a real session.
-//!
-//! The session is made here from the format in `link/noise.rs`, since the core's own links can
-//! send only what is well formed.
 
 use std::{sync::LazyLock, time::Duration};
 
 use arbitrary::{Result, Unstructured};
-use ed25519_dalek::SigningKey;
-use snow::{HandshakeState, StatelessTransportState};
 use tidewater_core::{
-    Entropy, Identity, Instant, MAX_DATAGRAM_BYTES, PersonId, WIRE_VERSION, codec,
-    link::{Class, Event, Links},
+    Entropy, Identity, Instant, MAX_DATAGRAM_BYTES, PersonId, codec,
+    net::{Class, Event, Net, Outgoing},
 };
 
 use super::world::{MEMBER, STRANGER, VICTIM, address};
+use crate::{
+    plain,
+    raw::{Dial, Entry, Part, Session, with_mac},
+};
 
 const VICTIM_SECRET: [u8; 32] = [1; 32];
 const PEER_SECRET: [u8; 32] = [2; 32];
 
 /// The victim's randomness is fixed, so one handshake serves for every input.
-struct Session {
+struct Ends {
     victim: Identity,
     peer: PersonId,
     opening: Vec<u8>,
-    index: [u8; 3],
-    keys: StatelessTransportState,
+    session: Session,
 }
 
-static SESSION: LazyLock<Session> = LazyLock::new(|| shake_hands().expect("the format is as told"));
+static ENDS: LazyLock<Ends> = LazyLock::new(|| shake_hands().expect("the format is as told"));
 
 /// Plays datagrams, sends and pauses to one node's links.
 pub fn links(input: &[u8]) {
@@ -36,7 +34,7 @@ pub fn links(input: &[u8]) {
 }
 
 fn play(input: &mut Unstructured) -> Result<()> {
-    let Session { victim, peer, opening, index, keys } = &*SESSION;
+    let Ends { victim, peer, opening, session } = &*ENDS;
     let (mut links, mut now, mut number) = (fresh(victim), Instant::default(), 0u32);
     links.receive(now, address(MEMBER), opening);
     links.poll_transmit(now);
@@ -47,18 +45,21 @@ fn play(input: &mut Unstructured) -> Result<()> {
         let mut unproven_bytes = 0;
         match kind {
             0 => now = now + Duration::from_millis(u64::from(length).pow(2)),
-            1 => links.send(
-                now,
-                *peer,
-                Class::Keys,
-                vec![0; 40 * usize::from(length)].into(),
-                Some(tidewater_core::link::Insurance { fallback: (), is_vital: true }),
-            ),
+            1 => {
+                let frame = plain(&vec![0; 40 * usize::from(length)]);
+                let class = [Class::Keys, Class::Backlog][usize::from(choice / 8 % 2)];
+                links.send(
+                    now,
+                    *peer,
+                    Outgoing { class, is_vital: choice < 128, token: Some(()), ..frame },
+                );
+            }
             2 | 3 => {
                 let mut datagram = input.bytes(length.into())?.to_vec();
                 // This is the slowest choice, and so the rarest.
                 if choice == 3 {
-                    datagram = opening_with(victim, &datagram).map_or(datagram, |(_, it)| it);
+                    let dial = Dial::with_greeting(&PEER_SECRET, victim.id(), &datagram);
+                    datagram = dial.map_or(datagram, |dial| dial.opening);
                 } else if kind == 3 {
                     datagram = with_mac(victim.id(), datagram);
                 }
@@ -72,11 +73,10 @@ fn play(input: &mut Unstructured) -> Result<()> {
                 } else {
                     (number + 1) & 0xff_ffff
                 };
-                let mut sealed = vec![0; usize::from(length) + 16];
-                keys.write_message(number.into(), input.bytes(length.into())?, &mut sealed)
-                    .expect("there is room for the tag");
-                let datagram = [&index[..], &number.to_be_bytes()[1..], &sealed].concat();
-                links.receive(now, address(MEMBER), &datagram);
+                let bytes = input.bytes(length.into())?.to_vec();
+                let plaintext =
+                    if choice < 128 { bytes } else { codec::encode(&entry(input, bytes)?) };
+                links.receive(now, address(MEMBER), &session.seal(number, &plaintext));
             }
         }
         links.tick(now);
@@ -95,38 +95,50 @@ fn play(input: &mut Unstructured) -> Result<()> {
     Ok(())
 }
 
-fn fresh(victim: &Identity) -> Links<()> {
-    Links::new(victim.clone(), 0, Entropy::new([VICTIM as u8; 32]))
+/// A well-formed entry, since a fuzzer would not guess a hop or an opening to forward.
+fn entry(input: &mut Unstructured, bytes: Vec<u8>) -> Result<Entry> {
+    let Ends { victim, peer, opening, session } = &*ENDS;
+    let hops = [codec::prefix(&victim.id().0), codec::prefix(&peer.0), [0; 8], [1; 8]];
+    let path = |input: &mut Unstructured| -> Result<Vec<_>> {
+        (0..input.int_in_range(0..=8)?).map(|_| input.choose(&hops).copied()).collect()
+    };
+    let size =
+        |input: &mut Unstructured| input.choose(&[0, 1, 100, 255, 1 << 20, u32::MAX]).copied();
+    Ok(match input.int_in_range(0..=5)? {
+        0 => Entry::Ack {
+            highest: [input.arbitrary()?, 0],
+            earlier: input.arbitrary()?,
+            held_ms: input.arbitrary()?,
+        },
+        1 => Entry::Part(Part::Ping),
+        2 => Entry::Part(Part::Whole(input.arbitrary()?, bytes)),
+        3 => Entry::Part(Part::Chunk {
+            frame: [input.arbitrary()?, 0],
+            total: size(input)?,
+            offset: size(input)?,
+            bytes,
+        }),
+        _ => {
+            let datagram = match input.int_in_range(0..=2)? {
+                0 => bytes,
+                1 => opening.clone(),
+                _ => session.seal(input.arbitrary::<u8>()?.into(), &bytes),
+            };
+            Entry::Forward { behind: path(input)?, ahead: path(input)?, datagram }
+        }
+    })
 }
 
-fn with_mac(responder: PersonId, mut opening: Vec<u8>) -> Vec<u8> {
-    let mac = blake3::keyed_hash(&responder.0, &opening);
-    opening.extend(&mac.as_bytes()[..16]);
-    opening
+fn fresh(victim: &Identity) -> Net<()> {
+    Net::new(victim.clone(), 0, Entropy::new([VICTIM as u8; 32]))
 }
 
-/// A true opening from the peer, with any bytes for its greeting.
-fn opening_with(victim: &Identity, greeting: &[u8]) -> Option<(HandshakeState, Vec<u8>)> {
-    let secret = SigningKey::from_bytes(&PEER_SECRET).to_scalar_bytes();
-    let remote = SigningKey::from_bytes(&VICTIM_SECRET).verifying_key().to_montgomery().to_bytes();
-    let builder = snow::Builder::new("Noise_IK_25519_ChaChaPoly_SHA256".parse().ok()?);
-    let builder = builder.prologue(b"tidewater link").ok()?.local_private_key(&secret).ok()?;
-    let builder = builder.remote_public_key(&remote).ok()?;
-    let mut noise =
-        builder.fixed_ephemeral_key_for_testing_only(&[3; 32]).build_initiator().ok()?;
-    let mut buffer = [0; MAX_DATAGRAM_BYTES];
-    let length = noise.write_message(greeting, &mut buffer).ok()?;
-    Some((noise, with_mac(victim.id(), [&[1, WIRE_VERSION, 16, 0, 0], &buffer[..length]].concat())))
-}
-
-fn shake_hands() -> Option<Session> {
+fn shake_hands() -> Option<Ends> {
     let (victim, peer) =
         (Identity::from_secret(&VICTIM_SECRET), Identity::from_secret(&PEER_SECRET).id());
-    let (mut noise, opening) = opening_with(&victim, &codec::encode(&(peer, [0u8; 4], 0u64)))?;
-    let mut links = fresh(&victim);
+    let (dial, mut links) = (Dial::new(&PEER_SECRET, victim.id())?, fresh(&victim));
+    let opening = dial.opening.clone();
     links.receive(Instant::default(), address(MEMBER), &opening);
-    let answer = links.poll_transmit(Instant::default())?.bytes;
-    noise.read_message(&answer[7..], &mut [0; MAX_DATAGRAM_BYTES]).ok()?;
-    let keys = noise.into_stateless_transport_mode().ok()?;
-    Some(Session { victim, peer, opening, index: codec::prefix(&answer[4..]), keys })
+    let session = dial.finish(&links.poll_transmit(Instant::default())?.bytes)?;
+    Some(Ends { victim, peer, opening, session })
 }

@@ -4,18 +4,18 @@
 //! show a message in an honest person's name, accuse one, or spoil its disk. And if it still has a seat when
 //! they fall silent, it must be able to remove everyone else and write again.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use arbitrary::{Result, Unstructured};
 use tidewater_core::{
     Instant, Node, PersonId, Transmit,
     api::{Content, DeliveryState, Happening, Standing},
     codec, forensics,
-    wire::Frame,
+    wire::{Frame, Talk},
 };
 
 use super::{
-    nonsense::Nonsense,
+    nonsense::{Nonsense, UNASKED},
     world::{
         self, ABSENT, CROWD, MEMBER, PEOPLE, REMOVED, STRANGER, VICTIM, WORLD, World, address,
     },
@@ -55,12 +55,18 @@ pub fn member(input: &[u8]) {
     play(&WORLD, input);
 }
 
-/// The same in a large group, where rows and relays come into play.
+/// The same in a large group, where ranges and relays come into play.
 pub fn crowd(input: &[u8]) {
     play(&CROWD, input);
 }
 
-fn play(world: &'static World, input: &[u8]) {
+/// Plays an input as [`member`] does, and says which kinds of answer the node was lured into asking
+/// for, by their numbers on the wire.
+pub fn answers_served(input: &[u8]) -> BTreeSet<u8> {
+    play(&WORLD, input)
+}
+
+fn play(world: &'static World, input: &[u8]) -> BTreeSet<u8> {
     let (now, disk) = (Instant::default(), world.disks[VICTIM].copy());
     let node = world::open(VICTIM, &disk, 1, now);
     let mut bout =
@@ -72,10 +78,11 @@ fn play(world: &'static World, input: &[u8]) {
         }
     }
     bout.check_keys();
-    bout.enemies.clear();
+    let served = bout.enemies.drain(..).flat_map(|enemy| enemy.intruder.served).collect();
     bout.recover();
     bout.check_events();
     world::open(VICTIM, &bout.disk, u8::MAX, bout.now);
+    served
 }
 
 impl Bout {
@@ -101,12 +108,17 @@ impl Bout {
             23 => self.node.set_spare_bytes(*input.choose(&[0, 1 << 20, u64::MAX])?),
             kind => {
                 let enemy = self.enemy(*input.choose(&[MEMBER, MEMBER, REMOVED, STRANGER])?);
-                for frame in enemy.nonsense.frames(input)? {
-                    let mut bytes = codec::encode(&frame);
-                    if kind == 6 {
-                        let at = input.choose_index(bytes.len())?;
-                        bytes[at] = input.arbitrary()?;
-                    }
+                let mut bytes = codec::encode(&enemy.nonsense.frame(input)?);
+                if kind == 6 {
+                    let at = input.choose_index(bytes.len())?;
+                    bytes[at] = input.arbitrary()?;
+                }
+                if let Some(Frame::Talk(group, Talk::Answer(UNASKED, answer))) =
+                    codec::decode(&bytes)
+                {
+                    enemy.intruder.serve(victim, group, enemy.nonsense.bait(), answer);
+                    span = 3 * TRIP;
+                } else {
                     enemy.intruder.say_bytes(victim, &bytes);
                 }
             }
@@ -120,6 +132,7 @@ impl Bout {
         let at =
             self.enemies.iter().position(|enemy| enemy.person == person).unwrap_or_else(|| {
                 let mut intruder = Intruder::new(world::identity(person));
+                intruder.poll_transmit(self.now);
                 intruder.locate(self.victim, address(VICTIM));
                 let nonsense = Nonsense::new(self.world.forger(person));
                 self.enemies.push(Enemy { person, intruder, nonsense });

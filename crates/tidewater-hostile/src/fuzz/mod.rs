@@ -14,7 +14,7 @@ use std::{fs, path::Path};
 use data_encoding::BASE64;
 pub use decoders::{decoders, sample_frames};
 pub use links::links;
-pub use member::{crowd, member};
+pub use member::{answers_served, crowd, member};
 
 /// A target's corpus: `fuzz/corpus/NAME.txt`, which has one input a line in Base64, and samples
 /// that are made afresh, since the file ages when the wire format changes.

@@ -7,8 +7,7 @@ use std::sync::Arc;
 
 use arbitrary::{Result, Unstructured};
 use tidewater_core::{
-    Number, PersonId, Run, UpdateId,
-    codec::{self, Bytes},
+    Number, PersonId, Run, UpdateId, codec,
     epochs::{
         header::{EpochTag, HEIGHT_LIMIT, Header},
         leaf::{Leaf, LeafSecret, SignedLeaf},
@@ -21,18 +20,22 @@ use tidewater_core::{
         update::{Action, Invite, SignedUpdate, Update},
     },
     messages::{
-        sealed::{After, Envelope, Receipt, ReceiptKind, Sealed},
+        brief::Brief,
+        sealed::{After, Envelope, ReceiptKind, Sealed},
         tally::{Held, Spot, Tally},
     },
     ranges::Ranges,
     wire::{
-        AskTwins, Backlog, Duty, Frame, Hello, Item, Piece, Push, Reached, Scope, Short, Talk,
-        Tone, Topic, Want,
+        Answer, Batch, Duty, Frame, Hello, Item, Label, Positions, Request, Stretch, Talk, Tone,
+        Wanted, Which,
     },
 };
 
 use super::world::{self, MEMBER, PEOPLE, REMOVED, STRANGER, VICTIM};
 use crate::{Forged, Forger};
+
+/// The ID of an answer that is to wait until the node has been lured into asking for it.
+pub const UNASKED: u32 = 0;
 
 type Input<'a, 'b> = &'a mut Unstructured<'b>;
 
@@ -44,8 +47,10 @@ pub struct Nonsense {
     tags: Vec<EpochTag>,
     runs: Vec<Run>,
     leaves: Vec<SignedLeaf>,
-    overheard: Vec<Arc<Item>>,
-    /// Whether it answers requests for its ledger.
+    overheard: Vec<Item>,
+    /// The IDs of the requests that it has been sent.
+    requests: Vec<u32>,
+    /// Whether it answers requests for its ledger and messages.
     is_obliging: bool,
 }
 
@@ -63,6 +68,7 @@ impl Nonsense {
             runs: vec![[7; 5], [0xff; 5]],
             leaves: forger.head.leaves.values().chain([&forger.leaf]).cloned().collect(),
             overheard: Vec::new(),
+            requests: vec![u32::MAX],
             is_obliging: true,
             forger,
         }
@@ -74,98 +80,120 @@ impl Nonsense {
         own.map(|leaf| (leaf.clone(), self.forger.secret.clone()))
     }
 
+    /// The hello to lure with.
+    pub fn bait(&self) -> Hello {
+        self.forger.hello()
+    }
+
     /// Notes what can be reused of a frame, and gives the answer to it if there is one.
     pub fn hear(&mut self, frame: Frame) -> Option<Talk> {
         match frame {
-            Frame::Push(_, Push { item, .. }) => {
-                match &*item {
-                    Item::Message(sealed) => self.runs.push(sealed.envelope.number.run),
-                    Item::Commit(commit) => {
-                        self.tags.push(commit.header.id().into());
-                        self.leaves.extend(commit.leaves.iter().cloned());
-                    }
-                    Item::Leaf(leaf) => self.leaves.push(leaf.clone()),
-                    Item::Update(update) => _ = self.forger.ledger.insert_all([update]),
-                    _ => {}
+            Frame::Push(_, item) | Frame::Relay(_, item, _) => {
+                if let Item::Commit(commit, _) = &item {
+                    self.tags.push(commit.header.id().into());
+                    self.leaves.extend(commit.leaves.iter().cloned());
+                    self.forger.ledger.insert_all(&commit.updates);
                 }
                 self.overheard.push(item);
             }
-            Frame::Talk(_, Talk::Hello(hello)) => self.tags.extend(hello.head),
-            Frame::Talk(_, Talk::AskLedger(..)) if self.is_obliging => {
-                return Some(Talk::Ledger(self.forger.offer()));
+            Frame::Talk(_, Talk::Hello(hello)) => {
+                self.tags.extend(hello.head);
+                self.runs.extend(hello.listening);
             }
-            // It holds something else under the same numbers, so that twins are looked for.
-            Frame::Talk(_, Talk::AskShelves(None, _)) if self.is_obliging => {
-                let mut tally = Tally::default();
-                tally.count = 3;
-                return Some(Talk::Shelves(tally, vec![(self.forger.head.tag(), tally)]));
+            Frame::Talk(_, Talk::Query(run)) => self.runs.push(run),
+            Frame::Talk(_, Talk::Answer(_, Answer::Ledger(offer))) => {
+                self.forger.ledger.insert_all(&offer.updates);
             }
-            Frame::Talk(_, Talk::AskBacklog(..) | Talk::AskTwins(_)) if self.is_obliging => {
-                return Some(Talk::Backlog(Backlog { finished: 1, ..Backlog::default() }));
+            Frame::Talk(_, Talk::Ask(id, request)) => {
+                self.requests.push(id);
+                return self.oblige(&request).map(|answer| Talk::Answer(id, answer));
             }
             _ => {}
         }
         None
     }
 
-    /// The frames of one turn.
-    pub fn frames(&mut self, u: Input) -> Result<Vec<Frame>> {
-        let items = match u.int_in_range(0..=9)? {
-            0..=3 => return Ok(vec![Frame::Talk(self.forger.group, self.talk(u)?)]),
-            4 | 5 => vec![self.new_epoch(u)?.item()],
-            6 => pieces(&self.item(u)?, u)?,
-            _ => vec![self.item(u)?],
-        };
-        let group = codec::prefix(&self.forger.group.0);
-        let key = maybe(u, |u| Ok(self.epoch(u)?.seal(self.people[VICTIM])))?.flatten();
-        let (duty, wants_receipt, is_bounce) = (self.duty(u)?, u.arbitrary()?, rarely(u)?);
-        let scope = *u.choose(&[Scope::Whole, Scope::Site, Scope::Crossing, Scope::Crossed])?;
-        let frame = |item| {
-            let push = Push {
-                duty: duty.clone(),
-                scope,
-                wants_receipt,
-                key: key.clone(),
-                item: Arc::new(item),
-            };
-            match (is_bounce, Frame::push(group, push.clone())) {
-                (false, frame) => frame,
-                (true, Frame::Brief(_, brief)) => Frame::Puzzled(group, brief.label),
-                (true, _) => Frame::Bounce(group, push),
+    fn oblige(&self, request: &Request) -> Option<Answer> {
+        self.is_obliging.then_some(())?;
+        Some(match request {
+            Request::Ledger(_) => Answer::Ledger(self.forger.offer()),
+            // It holds something else under the same numbers, so that twins are looked for.
+            Request::Shelves { below: None, .. } => {
+                let mut tally = Tally::default();
+                tally.count = 3;
+                Answer::Shelves(tally, vec![(self.forger.head.tag(), tally)])
             }
+            Request::Messages(..) | Request::Twins(_) => {
+                Answer::Messages(Batch { finished: 1, ..Batch::default() })
+            }
+            _ => return None,
+        })
+    }
+
+    /// The frame of one turn.
+    pub fn frame(&mut self, u: Input) -> Result<Frame> {
+        let group = codec::prefix(&self.forger.group.0);
+        let item = match u.int_in_range(0..=10)? {
+            0..=5 => return Ok(Frame::Talk(self.forger.group, self.talk(u)?)),
+            6 if rarely(u)? => return Ok(Frame::Ping),
+            6 if rarely(u)? => return Ok(Frame::Unknown(group)),
+            7 => self.new_epoch(u)?.item_for(self.people[VICTIM]),
+            8 if u.arbitrary()? => self.new_epoch(u)?.plain_item_for(self.people[VICTIM]),
+            _ => self.item(u)?,
         };
-        Ok(items.into_iter().map(frame).collect())
+        let duty =
+            maybe(u, |u| Ok(Duty { readers: positions(u)?, wants_receipt: u.arbitrary()? }))?;
+        Ok(Frame::push(group, item, duty.unwrap_or_default()))
     }
 
     fn talk(&mut self, u: Input) -> Result<Talk> {
-        Ok(match u.int_in_range(0..=22)? {
+        Ok(match u.int_in_range(0..=15)? {
             0..=2 => Talk::Hello(self.hello(u)?),
-            3 => Talk::Reaches(few(u, |u| {
-                Ok(Reached { person: self.short(u)?, hops: u.arbitrary()?, life_s: u.arbitrary()? })
-            })?),
-            4 => Talk::Busy(*u.choose(&[Topic::Ledger, Topic::Backlog])?),
-            5 => Talk::AskLedger(few(u, |u| self.update_id(u))?),
-            6 => Talk::Ledger(self.offer(u)?),
-            7 => Talk::AskProof(self.tag(u)?, self.asker(u)?),
-            8 | 14 => Talk::Proof(self.tag(u)?, maybe(u, |u| self.proof(u))?),
-            9 => Talk::AskLeaves(Summary { salt: [0; 8], prints: few(u, |u| u.arbitrary())? }),
-            10 => Talk::Leaves(few(u, |u| self.leaf(u))?),
-            11 => Talk::AskShelves(maybe(u, |u| self.tag(u))?, edge(u)? as u16),
-            12 => Talk::Shelves(tally(u)?, few(u, |u| Ok((self.tag(u)?, tally(u)?)))?),
-            13 if rarely(u)? => Talk::AskTwins(AskTwins {
+            3..=5 => Talk::Ask(edge(u)? as u32, self.request(u)?),
+            6 => Talk::Query(latest(u, &self.runs)?),
+            7 if rarely(u)? => Talk::Survey,
+            7 => {
+                let kinds = [ReceiptKind::Shown, ReceiptKind::Acknowledged, ReceiptKind::Noted];
+                Talk::Receipt(*u.choose(&kinds)?, latest(u, &self.runs)?, ranges(u)?)
+            }
+            8 | 9 => Talk::Answer(latest(u, &self.requests)?, self.answer(u)?),
+            _ => Talk::Answer(UNASKED, self.answer(u)?),
+        })
+    }
+
+    fn request(&mut self, u: Input) -> Result<Request> {
+        Ok(match u.int_in_range(0..=8)? {
+            0 => Request::Ledger(few(u, |u| self.update_id(u))?),
+            1 => Request::Leaves(Summary { salt: [0; 8], prints: few(u, |u| u.arbitrary())? }),
+            2 => Request::Epoch(Which::Tag(self.tag(u)?), self.asker(u)?),
+            3 => Request::Epoch(Which::Prefix(codec::prefix(&self.tag(u)?.hash)), self.asker(u)?),
+            4 => Request::Places(self.tag(u)?),
+            5 => Request::Shelves { below: maybe(u, |u| self.tag(u))?, count: edge(u)? as u16 },
+            6 => Request::Messages(few(u, |u| self.want(u))?, self.asker(u)?),
+            7 => Request::Twins(Stretch {
                 epoch: self.tag(u)?,
                 from: self.spot(u)?,
                 until: maybe(u, |u| self.spot(u))?,
                 salt: [0; 8],
                 prints: few(u, |u| u.arbitrary())?,
             }),
-            13 => Talk::AskBacklog(few(u, |u| self.want(u))?, self.asker(u)?),
-            20 => Talk::Entrust(few(u, |u| self.short(u))?),
-            21 => Talk::Tie,
-            22 => Talk::Listed(self.profile(u)?, self.proof(u)?),
-            16 => Talk::AskFallen,
-            17 => Talk::Fallen(self.offer(u)?),
-            _ => Talk::Backlog(Backlog {
+            _ => Request::Names(self.asker(u)?),
+        })
+    }
+
+    fn answer(&mut self, u: Input) -> Result<Answer> {
+        Ok(match u.int_in_range(0..=11)? {
+            0 => Answer::Busy,
+            1 => Answer::Nothing,
+            2 => Answer::Ledger(self.offer(u)?),
+            3 => Answer::Leaves(few(u, |u| self.leaf(u))?),
+            4 => Answer::Epoch(self.proof(u)?),
+            5 => Answer::Epoch(self.new_epoch(u)?.proof(self.people[VICTIM])),
+            6 => Answer::Places(few(u, |u| Ok((Label(edge(u)?), positions(u)?)))?),
+            7 => Answer::Shelves(tally(u)?, few(u, |u| Ok((self.tag(u)?, tally(u)?)))?),
+            8 => Answer::Fallen(self.offer(u)?),
+            9 => Answer::Listed(self.profile(u)?, self.proof(u)?),
+            _ => Answer::Messages(Batch {
                 proofs: few(u, |u| self.proof(u))?,
                 messages: few(u, |u| self.message(u))?,
                 finished: edge(u)? as u16,
@@ -174,36 +202,19 @@ impl Nonsense {
     }
 
     fn item(&mut self, u: Input) -> Result<Item> {
-        Ok(match u.int_in_range(0..=12)? {
+        Ok(match u.int_in_range(0..=6)? {
             0 | 1 => Item::Message(self.message(u)?),
-            2 | 3 => Item::Update(self.update(u)?),
-            4 | 5 => {
-                let Proof { header, roster, .. } = self.proof(u)?;
+            2 => {
+                let under = self.epoch(u)?;
+                let message = self.forger.message(&under, edge(u)? as u32, "x");
+                Item::Brief(Brief::of(&message).expect("an ordinary message"))
+            }
+            3..=5 => {
+                let Proof { header, roster, key, .. } = self.proof(u)?;
                 let (updates, leaves) = (few(u, |u| self.update(u))?, few(u, |u| self.leaf(u))?);
-                Item::Commit(Commit { header, roster, updates, leaves })
+                Item::Commit(Box::new(Commit { header, roster, updates, leaves }), key)
             }
-            6 | 11 => Item::Leaf(self.leaf(u)?),
-            7 => Item::Query(self.person(u)?, latest(u, &self.runs)?),
-            8 => {
-                let (holder, sender, run) =
-                    (self.author(u)?, self.person(u)?, latest(u, &self.runs)?);
-                let receipt = Receipt {
-                    group: self.forger.group,
-                    holder,
-                    sender,
-                    run,
-                    counts: ranges(u)?,
-                    kind: *u.choose(&[
-                        ReceiptKind::Shown,
-                        ReceiptKind::Acknowledged,
-                        ReceiptKind::Noted,
-                    ])?,
-                };
-                Item::Receipt(Signed::new(&self.forger.identity, receipt))
-            }
-            9 => Item::Tunnel(self.short(u)?, self.short(u)?, junk(u)?),
-            12 => Item::Call(self.short(u)?, few(u, |u| self.short(u))?),
-            _ => (*latest(u, &self.overheard)?).clone(),
+            _ => latest(u, &self.overheard)?,
         })
     }
 
@@ -220,7 +231,8 @@ impl Nonsense {
             head: maybe(u, |u| self.tag(u))?,
             leaves: [u.arbitrary()?; 16],
             tally: tally(u)?,
-            seeks: few(u, |u| self.short(u))?,
+            is_following: u.arbitrary()?,
+            places: [u.arbitrary()?; 2],
         })
     }
 
@@ -371,28 +383,15 @@ impl Nonsense {
         latest(u, &self.leaves)
     }
 
-    fn want(&self, u: Input) -> Result<Want> {
+    fn want(&self, u: Input) -> Result<Wanted> {
         let held = |u: Input| {
             Ok(Held { sender: edge(u)? as u16, run: latest(u, &self.runs)?, counts: ranges(u)? })
         };
-        Ok(Want { epoch: self.tag(u)?, held: few(u, held)? })
+        Ok(Wanted { epoch: self.tag(u)?, held: few(u, held)? })
     }
 
     fn spot(&self, u: Input) -> Result<Spot> {
         Ok(Spot { sender: edge(u)? as u16, number: self.number(u)? })
-    }
-
-    fn duty(&self, u: Input) -> Result<Duty> {
-        Ok(match u.int_in_range(0..=3)? {
-            0 => Duty::None,
-            1 => Duty::Everyone,
-            2 => Duty::Row(u.arbitrary()?),
-            _ => Duty::These {
-                reachable: few(u, |u| self.short(u))?,
-                lost: few(u, |u| self.short(u))?,
-                hops: u.arbitrary()?,
-            },
-        })
     }
 
     fn asker(&mut self, u: Input) -> Result<Asker> {
@@ -432,22 +431,12 @@ impl Nonsense {
             u.choose(&self.people).copied()
         }
     }
-
-    fn short(&self, u: Input) -> Result<Short> {
-        Ok(codec::prefix(&self.person(u)?.0))
-    }
 }
 
-/// An item in two pieces, which may disagree on what they are.
-fn pieces(item: &Item, u: Input) -> Result<Vec<Item>> {
-    let bytes = Bytes::from(codec::encode(item));
-    let (audience, whole) = (item.audience(), codec::hash("whole", &bytes));
-    let piece = |(index, part): (u16, &[u8])| {
-        let (index, count) =
-            if rarely(u)? { (edge(u)? as u16, edge(u)? as u16) } else { (index, 2) };
-        Ok(Item::Piece(Piece { audience, whole, index, count, bytes: part.to_vec().into() }))
-    };
-    (0..).zip(bytes.chunks(bytes.len().div_ceil(2))).map(piece).collect()
+/// Any bitmap, from any position on.
+fn positions(u: Input) -> Result<Positions> {
+    let parts: (u16, Vec<u8>) = (edge(u)? as u16, few(u, |u| u.arbitrary())?);
+    Ok(codec::decode(&codec::encode(&parts)).expect("positions are those two on the wire"))
 }
 
 /// Small, or near a limit of some width.
@@ -469,10 +458,6 @@ fn tally(u: Input) -> Result<Tally> {
 
 fn name(u: Input) -> Result<String> {
     Ok("n".repeat(*u.choose(&[1, 2, 0, 80, 81])?))
-}
-
-fn junk(u: Input) -> Result<Bytes> {
-    few(u, |u| u.arbitrary()).map(Bytes::from)
 }
 
 /// One of some things, counting back from the newest.

@@ -3,10 +3,14 @@
 use tidewater_core::{
     api::{UpdateState, Via},
     codec,
-    epochs::{header::Header, key::ReadKey, leaf::Leaf},
+    epochs::{
+        header::Header,
+        key::ReadKey,
+        leaf::{Leaf, SignedLeaf},
+    },
     forensics,
     identity::Signed,
-    wire::{Duty, Item, Talk},
+    wire::{Answer, Item, Request, Which},
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault};
 use tidewater_hostile::Forged;
@@ -82,7 +86,7 @@ fn a_member_cannot_swallow_anothers_messages_by_offering_an_epoch_of_two() {
     let mut mischief = |culprit: &mut Enemy| {
         for &peer in people.iter().filter(|_| steps.is_multiple_of(20)) {
             culprit.announce(peer, &epoch);
-            culprit.push(peer, Item::Update(removal.clone()));
+            culprit.push_update(peer, removal.clone());
         }
         steps += 1;
     };
@@ -103,7 +107,7 @@ fn whoever_is_given_a_second_key_or_one_that_will_not_open_gets_the_true_one_fro
         let epoch = culprit.forger.commit();
         let bad =
             if opens { with_wrong_key(&epoch).seal(people[2]) } else { epoch.seal(people[0]) };
-        culprit.intruder.say(people[2], &culprit.forger.push(epoch.item(), Duty::None, bad));
+        culprit.push(people[2], Item::Commit(epoch.commit(), bad));
         siege.pass(MOMENT / 5, &mut [&mut culprit]);
         assert!(!has_entered(&siege, 2, &epoch));
 
@@ -129,7 +133,7 @@ fn a_relay_that_seals_a_wrong_key_without_end_keeps_nobody_out_and_costs_no_comm
         let lie = with_wrong_key(&siege.head(1));
         let mut mischief = |relay: &mut Enemy| {
             relay.announce(victim, &lie);
-            relay.talk(victim, Talk::Proof(lie.tag(), Some(lie.proof(victim))));
+            relay.serve(victim, Answer::Epoch(lie.proof(victim)));
         };
         siege.suffer(MOMENT, &mut relay, &mut mischief);
         assert!(!has_entered(&siege, 0, &lie));
@@ -187,7 +191,7 @@ fn replaying_someones_old_leaves_changes_nothing_even_after_they_have_lost_their
         }
         let (before, leaf) = (siege.epoch(0, id), siege.leaf(2).0);
         for old in &old {
-            siege.people(0..3).into_iter().for_each(|to| culprit.push(to, Item::Leaf(old.clone())));
+            siege.people(0..3).into_iter().for_each(|to| culprit.push_leaf(to, old.clone()));
             siege.pass(SETTLE, &mut [&mut culprit]);
         }
         assert!((0..3).all(|node| siege.epoch(node, id) == before));
@@ -220,14 +224,14 @@ fn a_leaf_of_low_order_is_sealed_no_key_and_blocks_nothing() {
     let (mut culprit, person) = (siege.turn(3), siege.person(3));
     let leaf = Leaf { serial: 1, key: [0; 32], ..(**culprit.forger.leaf).clone() };
     culprit.forger.leaf = Signed::new(&culprit.forger.identity, leaf).into();
-    culprit.push(siege.person(0), Item::Leaf(culprit.forger.leaf.clone()));
+    culprit.push_leaf(siege.person(0), culprit.forger.leaf.clone());
     let is_listed = |siege: &Siege| siege.head(0).epoch.serial_of(person) == Some(1);
     siege.endure(SETTLE, &mut culprit, |_| (), is_listed);
     let epoch = siege.head(0).tag();
-    culprit.talk(siege.person(0), Talk::AskProof(epoch, culprit.forger.asker()));
+    culprit.ask(siege.person(0), Request::Epoch(Which::Tag(epoch), culprit.forger.asker()));
     write(&mut siege, &mut culprit, |_| ());
 
-    assert!(culprit.was_told(|talk| matches!(talk, Talk::Proof(_, Some(_)))));
+    assert!(culprit.was_answered(|answer| matches!(answer, Answer::Epoch(_))));
     assert_eq!(culprit.intruder.sealed_keys().count(), 0);
     siege.outlast(0..3, &mut culprit, |_| ());
 }
@@ -257,8 +261,8 @@ fn a_thief_who_signs_the_last_serial_does_not_keep_its_victim_from_refreshing() 
         let (mut culprit, id, (old, _)) = (siege.turn(3), siege.id, siege.leaf(2));
         let key = codec::hash("the thief's own", &());
         let last = Leaf { serial, revision: u64::MAX, key, ..(**old).clone() };
-        let last = Item::Leaf(Signed::new(siege.identity(2), last).into());
-        siege.people(0..3).into_iter().for_each(|peer| culprit.push(peer, last.clone()));
+        let last = SignedLeaf::new(Signed::new(siege.identity(2), last));
+        siege.people(0..3).into_iter().for_each(|peer| culprit.push_leaf(peer, last.clone()));
         siege.pass(SETTLE, &mut [&mut culprit]);
         let refresh = siege.refresh(2, id);
         siege.pass(SETTLE, &mut [&mut culprit]);

@@ -8,7 +8,7 @@ use tidewater_core::{
     },
     forensics,
     identity::Signed,
-    wire::{Backlog, Duty, Frame, Item, Talk, Want},
+    wire::{Answer, Batch, Frame, Item, Request, Talk, Wanted, Which},
 };
 use tidewater_hostile::Forged;
 
@@ -19,31 +19,31 @@ fn ask_for(enemy: &mut Enemy, peer: PersonId, epoch: EpochTag) {
     let (newest, base) = (enemy.forger.leaf_at(1 << 31), Some(enemy.forger.head.tag()));
     enemy.intruder.hold(newest.clone(), enemy.forger.secret.clone());
     for asker in [enemy.forger.asker(), Asker { leaf: newest, base, is_explicit: true }] {
-        enemy.talk(peer, Talk::AskProof(epoch, asker.clone()));
-        enemy.talk(peer, Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], asker));
+        enemy.ask(peer, Request::Epoch(Which::Tag(epoch), asker.clone()));
+        enemy.ask(peer, Request::Epoch(Which::Prefix(codec::prefix(&epoch.hash)), asker.clone()));
+        enemy.ask(peer, Request::Names(asker.clone()));
+        enemy.ask(peer, Request::Messages(vec![Wanted { epoch, held: Vec::new() }], asker));
     }
-    enemy.talk(peer, Talk::AskShelves(None, u16::MAX));
+    enemy.ask(peer, Request::Shelves { below: None, count: u16::MAX });
     enemy.talk(peer, Talk::Hello(enemy.forger.hello()));
 }
 
-/// A peer that passes on a commit attaches the real key. So this hands it
-/// items of a young epoch with a false one, to be carried to an accomplice.
-fn have_carried(enemy: &mut Enemy, peer: PersonId, items: &[Item], accomplice: PersonId) {
-    let reachable = vec![codec::prefix(&accomplice.0)];
-    let these = Duty::These { reachable, lost: Vec::new(), hops: 2 };
-    for (item, duty) in items.iter().flat_map(|item| [(item, &these), (item, &Duty::Everyone)]) {
-        let push = enemy.forger.push(item.clone(), duty.clone(), enemy.forger.head.seal(peer));
-        let Frame::Push(group, handed_back) = push.clone() else { unreachable!() };
-        enemy.intruder.say(peer, &push);
-        enemy.intruder.say(peer, &Frame::Bounce(group, handed_back));
-    }
+/// A peer that passes on a commit attaches the real key. So this hands it items to be carried to
+/// every position there can be, and then says that it lacks the group, to be given the peer's duties.
+fn have_carried(enemy: &mut Enemy, peer: PersonId, items: &[Item]) {
+    items.iter().for_each(|item| enemy.broadcast(peer, item.clone()));
+    enemy.intruder.say(peer, &Frame::Unknown(codec::prefix(&enemy.forger.group.0)));
 }
 
 /// The commit and the messages of a node's epoch, as if someone had leaked them.
 fn leaked(siege: &Siege, head: &Forged) -> Vec<Item> {
     let messages = forensics::sealed_messages(siege.disk(0), siege.id).into_iter();
     let messages = messages.filter(|sealed| sealed.envelope.epoch == head.tag());
-    [head.item()].into_iter().chain(messages.map(Item::Message)).collect()
+    let keyless = Forged { leaves: Default::default(), ..head.clone() };
+    [head.item(), keyless.plain_item_for(siege.person(0))]
+        .into_iter()
+        .chain(messages.map(Item::Message))
+        .collect()
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn a_removed_member_asks_its_peers_for_later_read_keys_and_gets_none() {
         let head = siege.head(author);
         assert!(!head.epoch.roster.lists(thief.forger.id()) && !head.epoch.roster.lists(helper));
         for peer in siege.people(0..3) {
-            have_carried(&mut thief, peer, &leaked(&siege, &head), helper);
+            have_carried(&mut thief, peer, &leaked(&siege, &head));
             ask_for(&mut thief, peer, head.tag());
             ask_for(&mut thief, peer, earlier.tag());
         }
@@ -75,10 +75,11 @@ fn a_removed_member_asks_its_peers_for_later_read_keys_and_gets_none() {
     }
 
     assert!(thief.intruder.has_heard_key(earlier.key()), "its own epoch's key is its due");
-    assert!(
-        accomplice.overheard().iter().any(|item| matches!(item, Item::Message(_))),
-        "the push was never tried"
-    );
+    assert!(accomplice.overheard().is_empty(), "it was pushed what does not list it");
+    let own = Item::Message(thief.forger.message(&earlier, 1, "under an epoch that lists both"));
+    have_carried(&mut thief, siege.person(0), &[own]);
+    siege.pass(MOMENT, &mut [&mut thief, &mut accomplice]);
+    assert!(accomplice.has_overheard_a_message(), "its duties are never done");
     for epoch in later {
         assert!(!thief.intruder.has_heard_key(epoch.key()), "it was given the key for asking");
         assert!(!accomplice.intruder.has_heard_key(epoch.key()), "the key came with a push");
@@ -105,11 +106,16 @@ fn a_member_gets_no_key_from_before_it_joined() {
     siege.pass(MOMENT, &mut [&mut newcomer]);
 
     assert!(
-        newcomer.was_told(|talk| matches!(talk, Talk::Proof(it, Some(_)) if *it == earlier.tag()))
+        newcomer.was_answered(
+            |it| matches!(it, Answer::Epoch(it) if it.header.id() == earlier.epoch.id)
+        )
     );
     assert!(newcomer.intruder.has_heard_key(&own), "its own epoch's key is its due");
     assert!(!newcomer.intruder.has_heard_key(earlier.key()));
-    assert!(!newcomer.was_told(|talk| matches!(talk, Talk::Backlog(b) if !b.messages.is_empty())));
+    assert!(
+        !newcomer
+            .was_answered(|answer| matches!(answer, Answer::Messages(b) if !b.messages.is_empty()))
+    );
 }
 
 #[test]
@@ -139,9 +145,9 @@ fn a_forged_roster_opens_no_door() {
                 let mut bait = thief.forger.message(&own, 1, "bait");
                 bait.envelope.epoch = epoch;
                 thief.push(peer, Item::Message(bait.clone()));
-                thief.talk(peer, Talk::Proof(epoch, Some(proof.clone())));
+                thief.serve(peer, Answer::Epoch(proof.clone()));
                 let (proofs, messages) = (vec![proof.clone()], vec![bait]);
-                thief.talk(peer, Talk::Backlog(Backlog { proofs, messages, finished: 1 }));
+                thief.serve(peer, Answer::Messages(Batch { proofs, messages, finished: 1 }));
                 ask_for(&mut thief, peer, epoch);
             }
         }

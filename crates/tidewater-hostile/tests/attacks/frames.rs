@@ -1,8 +1,8 @@
-//! Calls and ties. Neither is signed, and each sets others to work.
+//! Duties, labels, surveys and following. None is signed, and each sets others to work.
 
 use tidewater_core::{
     PersonId, codec,
-    wire::{Duty, Frame, Item, Short, Talk},
+    wire::{Answer, Frame, Hello, Item, Label, Positions, Request, Talk, Tone},
 };
 use tidewater_drill::NodeIndex;
 
@@ -12,109 +12,187 @@ use crate::{
 };
 
 /// Enough for the rules of large groups.
-pub const LARGE: NodeIndex = 31;
+pub const LARGE: NodeIndex = 40;
 
-pub fn short(person: &PersonId) -> Short {
-    codec::prefix(&person.0)
+/// A map that puts each of a roster in a place of its own, above all earlier rounds'.
+pub fn scattered(round: u64, members: usize) -> Answer {
+    let place = |at: u16| (Label(1000 * round + u64::from(at) + 1), Positions::new(&[at]));
+    Answer::Places((0..members as u16).map(place).collect())
 }
 
-pub fn broadcast(enemy: &mut Enemy, by: PersonId, item: Item) {
-    enemy.intruder.say(by, &enemy.forger.push(item, Duty::Everyone, None));
+/// Asks to be told of all news.
+fn follow(enemy: &mut Enemy, peer: PersonId) {
+    enemy.talk(peer, Talk::Hello(Hello { is_following: true, ..enemy.forger.hello() }));
 }
 
-/// Mischief: has each of these people in turn tie itself to all, and call for some in another's name.
+/// Mischief: has each of these people in turn take new labels, stand down from its survey, hand
+/// back its duties, tell all its news, and pass on a commit.
 fn entangle(people: Vec<PersonId>) -> impl FnMut(&mut Enemy) {
-    let (names, mut steps): (Vec<_>, _) = (people.iter().map(short).collect(), 0);
+    let mut steps = 0;
     move |culprit| {
         steps += 1;
-        let at = |stride: usize| steps * stride % people.len();
-        culprit.talk(people[at(1)], Talk::Tie);
-        culprit.talk(people[at(1)], Talk::Entrust(names.clone()));
-        let call = Item::Call(names[at(2)], vec![names[at(5)], names[at(7)]]);
-        broadcast(culprit, people[at(1)], call);
+        let peer = people[steps % people.len()];
+        culprit.serve(peer, scattered(steps as u64, people.len() + 1));
+        culprit.talk(peer, Talk::Survey);
+        culprit.intruder.say(peer, &Frame::Unknown(codec::prefix(&culprit.forger.group.0)));
+        follow(culprit, peer);
+        culprit.broadcast(peer, culprit.forger.head.plain_item_for(peer));
     }
 }
 
 #[test]
-fn floods_of_calls_and_ties_stop_neither_a_removal_nor_talk() {
+fn floods_of_labels_surveys_and_duties_stop_neither_a_removal_nor_talk() {
     for honest in [3, LARGE] {
         let mut siege = Siege::start(honest + 1, honest + 1);
         let (mut culprit, mut flood) = (siege.turn(honest), entangle(siege.people(0..honest)));
         siege.suffer(SETTLE, &mut culprit, &mut flood);
-        assert!(culprit.was_told(|talk| matches!(talk, Talk::Reaches(_))), "it was not heeded");
+        let has_labels = |talk: &Talk| matches!(talk, Talk::Hello(it) if it.places != [0; 2]);
+        assert!(culprit.was_told(has_labels), "it was not heeded");
 
         siege.outlast(0..honest, &mut culprit, flood);
     }
 }
 
 #[test]
-fn made_up_names_in_calls_and_ties_take_no_room() {
+fn made_up_labels_and_positions_take_no_room() {
     let mut siege = Siege::start(4, 4);
     let (mut culprit, victim) = (siege.turn(3), siege.person(0));
-    let seeker = short(&culprit.forger.id());
     let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
-        let names: Vec<Short> = (0..40u32).map(|n| codec::hash("name", &(count, n))).collect();
-        culprit.push(victim, Item::Call(seeker, names.clone()));
-        culprit.talk(victim, Talk::Entrust(names));
+        // The lure keeps what has not been asked for, and is in the measure too.
+        if culprit.intruder.is_idle() {
+            culprit.serve(victim, scattered(count.into(), 500));
+        }
+        culprit.talk(victim, Talk::Survey);
     });
+    assert!(culprit.was_asked(|request| matches!(request, Request::Places(_))));
     assert!(grown < MB / 4, "{grown}");
     siege.outlast(0..3, &mut culprit, |_| ());
 }
 
-#[test]
-fn a_member_who_entrusts_a_node_with_another_is_answered_and_tied() {
-    let mut siege = Siege::start(4, 4);
-    let (mut member, other) = (siege.turn(3), short(&siege.person(1)));
-    member.talk(siege.person(0), Talk::Entrust(vec![other]));
-    siege.pass(SETTLE, &mut [&mut member]);
-
-    assert!(member.was_told(|talk| matches!(talk, Talk::Tie)));
-    assert!(member.was_told(|talk| matches!(talk, Talk::Reaches(them) if them[0].person == other)));
+/// How many of these nodes tell an enemy, who may follow them, of a renaming.
+fn tellers(enemy: impl Fn(&mut Siege) -> Enemy, is_following: bool) -> usize {
+    let mut siege = Siege::start(LARGE + 1, LARGE + 1);
+    let (mut enemy, id) = (enemy(&mut siege), siege.id);
+    enemy.forger.ledger = tidewater_core::forensics::ledger(siege.disk(0), id);
+    for peer in siege.people(0..LARGE) {
+        enemy.talk(peer, Talk::Hello(Hello { is_following, ..enemy.forger.hello() }));
+    }
+    siege.pass(3 * SETTLE, &mut [&mut enemy]);
+    enemy.talks();
+    siege.command(0, |node, now| node.rename(now, id, "news"));
+    siege.pass(SETTLE, &mut [&mut enemy]);
+    let mut tellers = enemy.talks();
+    tellers.retain(|(_, talk)| matches!(talk, Talk::Hello(it) if it.tone != Tone::Answer));
+    tellers.sort_by_key(|&(peer, _)| peer);
+    tellers.dedup_by_key(|&mut (peer, _)| peer);
+    tellers.len()
 }
 
 #[test]
-fn only_a_member_can_entrust_a_node_with_others() {
+fn a_member_who_follows_a_node_is_told_its_news_and_a_former_member_is_not() {
+    let counts = [false, true].map(|follows| tellers(|siege| siege.turn(LARGE), follows));
+    assert!(counts[0] < LARGE as usize / 2 && counts[1] == LARGE as usize, "{counts:?}");
+    let counts = [false, true].map(|follows| tellers(|siege| siege.expel(LARGE), follows));
+    assert_eq!(counts[0], counts[1]);
+}
+
+#[test]
+fn only_a_member_can_give_out_labels_or_ask_for_them() {
     let mut siege = Siege::start(4, 4);
     let (mut former, mut stranger) = (siege.expel(3), siege.stranger(1, 3));
-    let (id, victim, other) = (siege.id, siege.person(0), short(&siege.person(1)));
+    let (id, victim) = (siege.id, siege.person(0));
     for enemy in [&mut former, &mut stranger] {
-        enemy.talk(victim, Talk::Entrust(vec![other]));
+        enemy.forger.head = siege.head(0);
+        enemy.serve(victim, scattered(1, 3));
+        enemy.ask(victim, Request::Places(enemy.forger.head.tag()));
+        follow(enemy, victim);
     }
-    stranger.talk(victim, Talk::Tie);
-    former.talk(victim, Talk::Tie);
     siege.pass(MOMENT, &mut [&mut former, &mut stranger]);
     siege.refresh(0, id);
     siege.pass(SETTLE, &mut [&mut former, &mut stranger]);
 
-    assert!(!former.was_told(|talk| matches!(talk, Talk::Tie | Talk::Reaches(_))));
-    assert!(!former.intruder.has_heard_key(&siege.key(0)));
-    assert_eq!(stranger.intruder.heard().count(), 0);
+    for enemy in [former, stranger] {
+        assert!(enemy.was_answered(|answer| matches!(answer, Answer::Nothing)));
+        assert!(!enemy.was_answered(|answer| matches!(answer, Answer::Places(_))));
+        assert!(!enemy.was_asked(|request| matches!(request, Request::Places(_))));
+        assert!(enemy.overheard().is_empty() && !enemy.intruder.has_heard_key(&siege.key(0)));
+    }
 }
 
 #[test]
-fn a_removed_members_calls_are_not_passed_on() {
+fn a_removed_members_commits_are_not_passed_on() {
     let mut siege = Siege::start(5, 5);
     let (mut thief, victim) = (siege.expel(4), siege.person(0));
     let (mut member, mut witness) = (siege.turn(3), siege.turn(2));
-    let names: Vec<_> = siege.people(0..4).iter().map(short).collect();
+    witness.ask(victim, Request::Ledger(Vec::new()));
     for (enemy, passed_on) in [(&mut thief, 0), (&mut member, 1)] {
-        broadcast(enemy, victim, Item::Call(names[1], vec![names[3]]));
+        enemy.forger.commit();
+        let epoch = enemy.forger.falsify(|header| header.height = 10);
+        enemy.broadcast(victim, epoch.plain_item_for(victim));
         siege.pass(4 * MOMENT, &mut [enemy, &mut witness]);
-        let is_one = |frame: &Frame| matches!(frame, Frame::Push(_, push) if matches!(*push.item,  Item::Call(..)));
-        let news = witness.intruder.take_news();
-        assert_eq!(news.iter().filter(|(_, frame)| is_one(frame)).count(), passed_on);
+        assert_eq!(witness.overheard().len(), passed_on);
     }
 }
 
-/// The bytes that twenty messages cost a large group, once an enemy may have tied it together.
-pub fn cost_of_talk(enemy: impl Fn(&mut Siege) -> Enemy, is_tying: bool) -> u64 {
+#[test]
+fn an_item_is_passed_on_once_however_often_a_member_asks() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, mut witness, victim) = (siege.turn(3), siege.turn(2), siege.person(0));
+    witness.ask(victim, Request::Ledger(Vec::new()));
+    siege.pass(MOMENT, &mut [&mut witness]);
+    let epoch = culprit.forger.commit();
+    // More than a node remembers of what it has passed on.
+    let messages = (1..=100).map(|count| Item::Message(culprit.forger.message(&epoch, count, "")));
+    let items: Vec<_> = [epoch.plain_item_for(victim)].into_iter().chain(messages).collect();
+    for item in items.iter().cycle().take(10 * items.len()) {
+        (0..2).for_each(|_| culprit.broadcast(victim, item.clone()));
+        siege.pass(MOMENT / 50, &mut [&mut culprit, &mut witness]);
+    }
+    siege.pass(MOMENT, &mut [&mut culprit, &mut witness]);
+    assert_eq!(witness.overheard().len(), items.len());
+}
+
+#[test]
+fn what_a_member_stuffs_a_commit_with_is_not_passed_on() {
+    for stuffing in 0..4 {
+        let mut siege = Siege::start(12, 12);
+        let (mut culprit, victim) = (siege.turn(11), siege.person(0));
+        let (before, update) = (siege.bytes_sent(0..11), culprit.forger.offer().updates.remove(0));
+        for _ in 0..20 {
+            let Item::Commit(mut commit, key) = culprit.forger.commit().plain_item_for(victim)
+            else {
+                unreachable!()
+            };
+            let epoch = &culprit.forger.head.epoch;
+            match stuffing {
+                0 => commit.updates = vec![update.clone(); 100],
+                1 => commit.leaves = vec![culprit.forger.leaf.clone(); 150],
+                2 => commit.roster.serials = vec![(0, epoch.serials[0]); 12_000],
+                _ => {
+                    let (removed, added) = (vec![0; 25_000], epoch.roster.to_vec());
+                    commit.roster.people =
+                        tidewater_core::epochs::proof::People::Explicit { removed, added };
+                }
+            }
+            culprit.broadcast(victim, Item::Commit(commit, key));
+            siege.pass(MOMENT, &mut [&mut culprit]);
+        }
+        let (sent, pushed) = (siege.bytes_sent(0..11) - before, culprit.intruder.bytes_sent());
+        assert!(pushed > 400_000 && sent < pushed, "{sent} for {pushed} of stuffing {stuffing}");
+        assert_eq!(siege.head(0).tag(), culprit.forger.head.tag(), "it was not heeded");
+    }
+}
+
+/// The bytes that twenty messages cost a large group, once an enemy may have scattered its places
+/// and followed everyone.
+pub fn cost_of_talk(enemy: impl Fn(&mut Siege) -> Enemy, is_meddling: bool) -> u64 {
     let mut siege = Siege::start(LARGE + 1, LARGE + 1);
     let (mut enemy, id, people) = (enemy(&mut siege), siege.id, siege.people(0..LARGE));
-    let names: Vec<_> = people.iter().map(short).collect();
-    for &peer in people.iter().filter(|_| is_tying) {
-        enemy.talk(peer, Talk::Entrust(names.clone()));
-        enemy.talk(peer, Talk::Tie);
+    for &peer in people.iter().filter(|_| is_meddling) {
+        enemy.serve(peer, scattered(1, people.len() + 1));
     }
+    siege.pass(SETTLE + MOMENT, &mut [&mut enemy]);
+    people.iter().filter(|_| is_meddling).for_each(|&peer| follow(&mut enemy, peer));
     siege.pass(SETTLE, &mut [&mut enemy]);
     let before = siege.bytes_sent(0..LARGE);
     for writer in 0..20 {
@@ -127,7 +205,7 @@ pub fn cost_of_talk(enemy: impl Fn(&mut Siege) -> Enemy, is_tying: bool) -> u64 
 }
 
 #[test]
-fn a_removed_member_cannot_tie_a_large_group_together() {
-    let costs = [false, true].map(|is_tying| cost_of_talk(|siege| siege.expel(LARGE), is_tying));
+fn a_removed_member_cannot_raise_what_a_large_groups_talk_costs() {
+    let costs = [false, true].map(|meddles| cost_of_talk(|siege| siege.expel(LARGE), meddles));
     assert!(costs[1] < costs[0] * 11 / 10, "{costs:?}");
 }

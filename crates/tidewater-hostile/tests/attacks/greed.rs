@@ -12,13 +12,15 @@ use tidewater_core::{
     forensics,
     identity::Signed,
     ledger::update::{Action, Update},
-    messages::sealed::{Receipt, ReceiptKind},
-    wire::{Audience, Duty, Hello, Item, Piece, Reached, Talk, Tone, Topic, Want},
+    wire::{Answer, Hello, Item, Request, Talk, Tone, Wanted},
 };
 use tidewater_drill::scenario::NodeFault;
 use tidewater_hostile::Intruder;
 
-use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
+use crate::{
+    frames::scattered,
+    siege::{Enemy, MOMENT, SETTLE, Siege},
+};
 
 pub const MB: i64 = 1_000_000;
 
@@ -47,16 +49,14 @@ pub fn made_up(count: u32) -> EpochTag {
 fn pushes_for_epochs_that_never_come_are_bounded() {
     let mut siege = Siege::start(4, 4);
     let (mut thief, victim) = (siege.expel(3), siege.person(0));
-    // With the epoch known and its key false, the push waits for something that seems to be there.
+    // With the epoch known and its key withheld, the push waits for something that seems to be there.
     let epoch = thief.forger.invent(5, [victim]);
     let message = thief.forger.message(&epoch, 1, &"x".repeat(100_000));
     thief.push(victim, Item::Message(thief.forger.message(&epoch, 1, "")));
-    thief.talk(victim, Talk::Proof(epoch.tag(), Some(Proof::keyless(&epoch.epoch))));
+    thief.serve(victim, Answer::Epoch(Proof::keyless(&epoch.epoch)));
     let grown = growth(&mut siege, &mut thief, 1000, |thief, count| {
         if count % 5 == 0 {
-            let false_key = thief.forger.head.seal(victim);
-            let push = thief.forger.push(Item::Message(message.clone()), Duty::None, false_key);
-            thief.intruder.say(victim, &push);
+            thief.push(victim, Item::Message(message.clone()));
             let mut astray = thief.forger.message(&epoch, 1, &"x".repeat(10_000));
             astray.envelope.epoch = made_up(count);
             thief.push(victim, Item::Message(astray));
@@ -67,16 +67,16 @@ fn pushes_for_epochs_that_never_come_are_bounded() {
 }
 
 #[test]
-fn pieces_that_never_add_up_are_bounded() {
+fn commits_that_wait_for_updates_that_never_come_are_bounded() {
     let mut siege = Siege::start(4, 4);
     let (mut culprit, victim) = (siege.turn(3), siege.person(0));
     let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
-        for index in 0..20 {
-            let (audience, whole, bytes) =
-                (Audience::Members, codec::prefix(&made_up(count).hash), vec![0; 1000].into());
-            culprit.push(victim, Item::Piece(Piece { audience, whole, index, count: 21, bytes }));
-        }
+        culprit.forger.commit();
+        let heads = (0..1000u32).map(|n| UpdateId(codec::hash("head", &(count, n)))).collect();
+        let epoch = culprit.forger.falsify(|header| header.ledger = heads);
+        culprit.push(victim, epoch.plain_item_for(victim));
     });
+    assert!(culprit.was_asked(|request| matches!(request, Request::Ledger(_))));
     assert!(grown < 5 * MB, "{grown}");
     siege.outlast(0..3, &mut culprit, |_| ());
 }
@@ -102,7 +102,7 @@ fn made_up_readers_are_bounded() {
         let crowd = (0..400u32).map(|n| PersonId(codec::hash("crowd", &(count, n))));
         let epoch = thief.forger.invent(1, crowd.chain([victim]));
         let message = thief.forger.message(&epoch, count, "x");
-        thief.talk(victim, Talk::Backlog(epoch.backlog(victim, vec![message])));
+        thief.serve(victim, epoch.backlog(victim, vec![message]));
     });
     assert!(grown < 8 * MB, "{grown}");
     siege.outlast(0..3, &mut thief, |_| ());
@@ -113,25 +113,14 @@ fn a_removed_member_cannot_have_the_group_flood_itself() {
     let mut siege = Siege::start(8, 8);
     let (mut thief, victim) = (siege.expel(7), siege.person(0));
     let bytes_sent = |siege: &Siege| siege.node(0).unwrap().0.stats().bytes_sent;
-    let (before, group, holder) = (bytes_sent(&siege), siege.id, thief.forger.id());
-    let (mut count, mut pushed) = (0u32, 0);
+    let (before, head) = (bytes_sent(&siege), siege.head(0));
     siege.suffer(SETTLE, &mut thief, |thief| {
-        count += 1;
-        let counts = codec::decode(&codec::encode(&vec![(count, count); 2_000])).unwrap();
-        let receipt = Receipt {
-            group,
-            holder,
-            sender: holder,
-            run: [0; 5],
-            counts,
-            kind: ReceiptKind::Shown,
-        };
-        let item = Item::Receipt(Signed::new(&thief.forger.identity, receipt));
-        let push = thief.forger.push(item, Duty::Everyone, None);
-        pushed += codec::encode(&push).len() as u64;
-        thief.intruder.say(victim, &push);
+        // Someone has shown it the real commit, which is the only one that would be passed on.
+        let Item::Commit(mut commit, _) = head.plain_item_for(victim) else { unreachable!() };
+        commit.leaves = vec![thief.forger.leaf.clone(); 50];
+        thief.broadcast(victim, Item::Commit(commit, None));
     });
-    let sent = bytes_sent(&siege) - before;
+    let (sent, pushed) = (bytes_sent(&siege) - before, thief.intruder.bytes_sent());
     assert!(sent < pushed / 10, "{sent} for {pushed}");
 }
 
@@ -142,15 +131,17 @@ fn small_items_from_a_removed_member_are_not_multiplied_either() {
     let bytes_sent = |siege: &Siege| -> u64 {
         (0..11).map(|node| siege.node(node).unwrap().0.stats().bytes_sent).sum()
     };
-    let (before, mut count, mut pushed) = (bytes_sent(&siege), 0u32, 0);
-    siege.suffer(SETTLE, &mut thief, |thief| {
-        count += 1;
-        let item = Item::Tunnel(count.to_be_bytes(), [0; 4], vec![0; 1000].into());
-        let push = thief.forger.push(item, Duty::Everyone, None);
-        pushed += codec::encode(&push).len() as u64;
-        thief.intruder.say(victim, &push);
-    });
-    let sent = bytes_sent(&siege) - before;
+    // New messages are rationed, and are owed to everyone. These are the ones that cost it nothing.
+    let message = |count| thief.forger.message(&thief.forger.head, count, &"x".repeat(1000));
+    let commit = siege.head(0).plain_item_for(victim);
+    let items: Vec<_> = (1..=100).map(message).map(Item::Message).chain([commit]).collect();
+    let mut items = items.iter().cycle();
+    let mut replay = |thief: &mut Enemy| thief.broadcast(victim, items.next().unwrap().clone());
+    siege.suffer(3 * SETTLE, &mut thief, &mut replay);
+    assert_eq!(siege.shown(1).len(), 100);
+    let before = (bytes_sent(&siege), thief.intruder.bytes_sent());
+    siege.suffer(SETTLE, &mut thief, &mut replay);
+    let (sent, pushed) = (bytes_sent(&siege) - before.0, thief.intruder.bytes_sent() - before.1);
     assert!(sent < pushed, "{sent} for {pushed}");
 }
 
@@ -194,7 +185,7 @@ fn a_removed_member_who_asks_without_end_does_not_keep_a_node_busy() {
     let (victim, id) = (siege.person(0), siege.id);
     siege.inflict(1, NodeFault::Kill);
     let mut nag = |thief: &mut Enemy| {
-        (0..50).for_each(|_| thief.talk(victim, Talk::AskLedger(Vec::new())));
+        (0..50).for_each(|_| _ = thief.ask(victim, Request::Ledger(Vec::new())));
     };
     siege.suffer(4 * MOMENT, &mut thief, &mut nag);
     siege.heal();
@@ -209,16 +200,18 @@ fn a_removed_member_is_told_to_wait_when_there_is_no_room_for_its_answer() {
     (0..4).for_each(|_| _ = siege.send(0, id, &"long".repeat(4000)));
     siege.pass(SETTLE, &mut []);
     let mut former = siege.expel(3);
-    former.talk(victim, Talk::AskShelves(None, 1));
+    former.ask(victim, Request::Shelves { below: None, count: 1 });
     siege.pass(SETTLE, &mut [&mut former]);
 
-    for is_explicit in [false, true] {
+    for is_explicit in [false, true, false] {
         let asker = Asker { is_explicit, ..former.forger.asker() };
-        former.talk(victim, Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], asker));
+        former.ask(victim, Request::Messages(vec![Wanted { epoch, held: Vec::new() }], asker));
     }
-    former.talk(victim, Talk::AskLedger(Vec::new()));
+    let request = former.ask(victim, Request::Ledger(Vec::new()));
     siege.pass(SETTLE, &mut [&mut former]);
-    assert!(former.was_told(|talk| matches!(talk, Talk::Busy(Topic::Ledger))));
+    assert!(
+        former.was_told(|talk| matches!(talk, Talk::Answer(id, Answer::Busy) if *id == request))
+    );
 }
 
 #[test]
@@ -229,9 +222,13 @@ fn a_member_who_forks_the_ledger_a_thousand_ways_can_still_be_removed() {
     for count in 0..1100 {
         culprit.forger.ledger = ledger.clone();
         let update = culprit.forger.update(Action::Rename(format!("name {count}")));
-        culprit.push(victim, Item::Update(update));
+        culprit.push_update(victim, update);
+        if count % 100 == 0 {
+            siege.pass(MOMENT / 5, &mut [&mut culprit]);
+        }
     }
     siege.pass(SETTLE, &mut [&mut culprit]);
+    assert_eq!(forensics::ledger(siege.disk(0), siege.id).updates().count(), 1102);
     siege.outlast(0..3, &mut culprit, |_| ());
 }
 
@@ -247,7 +244,7 @@ fn forks_of_the_ledger_that_fill_several_pages_do_not_hide_a_removal_from_a_late
         let (after, action) = (ledger.heads().repeat(30), Action::Rename(format!("name {count}")));
         let update = Update { after, action, ..(**model).clone() };
         let update = Signed::new(&culprit.forger.identity, update).into();
-        culprit.push(victim, Item::Update(update));
+        culprit.push_update(victim, update);
         if count % 100 == 0 {
             siege.pass(MOMENT / 5, &mut [&mut culprit]);
         }
@@ -308,18 +305,20 @@ fn callers_without_number_leave_a_bounded_table_and_chat_goes_on() {
 #[test]
 fn frames_that_many_peers_begin_and_never_finish_are_bounded() {
     let (callee, here) = (Identity::from_secret(&[0; 32]), ([127, 0, 0, 1], 9).into());
-    let (person, mut callee) = (callee.id(), Intruder::new(callee));
+    let (person, mut callee, mut now) = (callee.id(), Intruder::new(callee), Instant::default());
     let held = allocation_counter::measure(|| {
         for number in 1..=40 {
             let mut caller = Intruder::new(Identity::from_secret(&[number; 32]));
             let there = ([127, 0, 1, number], 9).into();
             caller.locate(person, here);
             caller.say_bytes(person, &vec![0; 1_000_000]);
-            let (now, mut sent) = (Instant::default(), 0);
+            let mut sent = 0;
             while sent < 500_000 {
-                let datagram = caller.poll_transmit(now).expect("all was acknowledged");
-                sent += datagram.bytes.len();
-                callee.receive(now, there, &datagram.bytes);
+                now.0 += 100;
+                if let Some(datagram) = caller.poll_transmit(now) {
+                    sent += datagram.bytes.len();
+                    callee.receive(now, there, &datagram.bytes);
+                }
                 while let Some(reply) = callee.poll_transmit(now) {
                     caller.receive(now, here, &reply.bytes);
                 }
@@ -356,19 +355,19 @@ fn commits_that_nobody_can_open_are_not_kept_without_end() {
 }
 
 #[test]
-fn leaves_claims_and_routes_without_end_take_one_place_for_each_person() {
+fn leaves_claims_and_labels_without_end_take_one_place_for_each_person() {
     let mut siege = Siege::start(4, 4);
     let (mut culprit, victim) = (siege.turn(3), siege.person(0));
     let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
         let stranger = Identity::from_secret(&codec::hash("stranger", &count));
         let leaf = Leaf { person: stranger.id(), ..(**culprit.forger.leaf).clone() };
-        culprit.push(victim, Item::Leaf(Signed::new(&stranger, leaf).into()));
+        culprit.push_leaf(victim, Signed::new(&stranger, leaf).into());
         let (head, leaves) = (Some(made_up(count)), codec::hash("leaves", &count));
         let hello = Hello { tone: Tone::Answer, head, leaves, ..culprit.forger.hello() };
         culprit.talk(victim, Talk::Hello(hello));
-        let reached =
-            |n: u32| Reached { person: codec::hash("far", &(count, n)), hops: 0, life_s: 99 };
-        culprit.talk(victim, Talk::Reaches((0..50).map(reached).collect()));
+        if count % 50 == 0 {
+            culprit.serve(victim, scattered(count.into(), 50));
+        }
     });
     assert!(grown < MB / 4, "{grown}");
     siege.outlast(0..3, &mut culprit, |_| ());
@@ -419,13 +418,13 @@ fn messages_that_wait_for_updates_that_never_come_are_bounded() {
         seen,
         requests: Vec::new(),
     });
-    accomplice.push(victim, Item::Update(removal));
+    accomplice.push_update(victim, removal);
     siege.pass(4 * MOMENT, &mut [&mut thief, &mut accomplice]);
     let unknown = vec![UpdateId::default()];
     let epoch = thief.forger.falsify(|header| (header.author, header.ledger) = (person, unknown));
     for batch in 0..30u32 {
         let message = |n: u32| thief.forger.message(&epoch, 100 * batch + n, "x");
-        thief.talk(victim, Talk::Backlog(epoch.backlog(victim, (1..=100).map(message).collect())));
+        thief.serve(victim, epoch.backlog(victim, (1..=100).map(message).collect()));
         // Without a sync, the bound on what waits for one would stop them sooner.
         let id = siege.id;
         siege.send(0, id, "synced");

@@ -1,7 +1,5 @@
 //! Peers who try to fill a node's disk, or the ledger that it keeps in memory.
 
-use std::time::Duration;
-
 use tidewater_core::{
     Config, GroupId, Identity, Instant, Node, Now, Number, PersonId,
     api::{
@@ -14,7 +12,7 @@ use tidewater_core::{
         update::{Action, Invite, SignedUpdate, Update},
     },
     messages::sealed::{After, Envelope},
-    wire::{Hello, Item, Talk},
+    wire::{Answer, Hello, Item, Request, Talk},
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault};
 use tidewater_hostile::Forger;
@@ -31,7 +29,8 @@ fn shortage(siege: &Siege, node: NodeIndex) -> Option<Shortage> {
     siege.group(node, siege.id).unwrap().shortage
 }
 
-/// Mischief that gives the longest messages to these people in turn, a different one to each.
+/// Mischief that gives the longest messages to these people in turn, a different one to each,
+/// both by the push and as answers.
 pub fn flood(victims: Vec<PersonId>) -> impl FnMut(&mut Enemy) {
     let mut count = 0;
     move |enemy| {
@@ -39,7 +38,11 @@ pub fn flood(victims: Vec<PersonId>) -> impl FnMut(&mut Enemy) {
         let epoch = &enemy.forger.head;
         let message = enemy.forger.message(epoch, count, &"x".repeat(MAX_TEXT_BYTES));
         let victim = victims[count as usize % victims.len()];
-        enemy.talk(victim, Talk::Backlog(epoch.backlog(victim, vec![message])));
+        if (count as usize / victims.len()).is_multiple_of(2) {
+            enemy.serve(victim, epoch.backlog(victim, vec![message]));
+        } else {
+            enemy.push(victim, Item::Message(message));
+        }
     }
 }
 
@@ -93,10 +96,7 @@ fn made_up_senders_and_epochs_share_one_ration() {
         // The message is short, and what is kept beside it is not.
         let epoch = alias.falsify(|header| header.ledger = vec![header.ledger[0]; 1024]);
         let message = alias.message(&epoch, count as u32, "x");
-        thief.talk(
-            people[count % 3],
-            Talk::Backlog(epoch.backlog(people[count % 3], vec![message])),
-        );
+        thief.serve(people[count % 3], epoch.backlog(people[count % 3], vec![message]));
     };
     assert_rationed(&mut siege, &mut thief, 12 * MIB, &mut flood);
     siege.outlast(0..3, &mut thief, flood);
@@ -321,7 +321,7 @@ fn a_member_with_countless_runs_hides_nobody_elses_message_from_repair() {
         };
         let messages: Vec<_> = (0..100).map(message).collect();
         for victim in [writer, holder].map(|node| siege.person(node)) {
-            culprit.talk(victim, Talk::Backlog(epoch.backlog(victim, messages.clone())));
+            culprit.serve(victim, epoch.backlog(victim, messages.clone()));
         }
         siege.pass(MOMENT / 10, &mut [&mut culprit]);
     }
@@ -367,10 +367,10 @@ impl Endless {
             if count.is_multiple_of(20) {
                 enemy.talk(victim, Talk::Hello(hello));
             }
-            for (_, talk) in enemy.talks().into_iter().filter(|(peer, _)| *peer == victim) {
-                if matches!(talk, Talk::AskLedger(..)) {
+            for (peer, id, request) in enemy.requests() {
+                if peer == victim && matches!(request, Request::Ledger(_)) {
                     let offer = Offer { updates: self.page(), heads: vec![self.last.id()], seat };
-                    enemy.talk(victim, Talk::Ledger(offer));
+                    enemy.talk(victim, Talk::Answer(id, Answer::Ledger(offer)));
                 }
             }
         }
@@ -431,16 +431,13 @@ pub fn press_groups(siege: &mut Siege, stranger: &mut Enemy, count: u32, pages: 
         let mut rest =
             Endless { author: author.clone(), under: founding.clone(), last: founding.clone() };
         for updates in [vec![founding]].into_iter().chain((0..pages).map(|_| rest.page())) {
-            let (heads, span) = (
-                vec![updates[updates.len() - 1].id()],
-                MOMENT / 5 + Duration::from_millis(20) * updates.len() as u32,
-            );
-            let hello = Hello { ledger: codec::hash("", &heads), seat, ..stranger.forger.hello() };
-            stranger.intruder.talk(victim, group, Talk::Hello(hello));
-            siege.pass(MOMENT / 5, &mut [stranger]);
-            let offer = Talk::Ledger(Offer { updates, heads, seat });
-            stranger.intruder.talk(victim, group, offer);
-            siege.pass(span, &mut [stranger]);
+            let heads = vec![updates[updates.len() - 1].id()];
+            let (hello, offer) =
+                (Hello { seat, ..stranger.forger.hello() }, Offer { updates, heads, seat });
+            stranger.intruder.serve(victim, group, hello, Answer::Ledger(offer));
+            while !stranger.intruder.is_idle() {
+                siege.pass(MOMENT / 5, &mut [stranger]);
+            }
         }
     }
 }

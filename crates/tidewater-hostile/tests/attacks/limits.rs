@@ -7,11 +7,11 @@ use tidewater_core::{
     identity::{Card, Profile, Signed},
     ledger::update::{Action, Invite},
     messages::{
-        sealed::{Envelope, Receipt, ReceiptKind, Sealed},
+        sealed::{Envelope, ReceiptKind, Sealed},
         tally::Tally,
     },
     ranges::Ranges,
-    wire::{Audience, Frame, Hello, Item, Piece, Push, Reached, Talk, Want},
+    wire::{Answer, Frame, Hello, Item, Request, Talk, Wanted},
 };
 use tidewater_drill::scenario::{NodeFault, NodeSet};
 use tidewater_hostile::{
@@ -20,7 +20,6 @@ use tidewater_hostile::{
 };
 
 use crate::{
-    frames::{broadcast, short},
     greed::{MB, growth, made_up},
     hoarding::{flood, press_groups},
     siege::{Enemy, MOMENT, SETTLE, Siege},
@@ -50,7 +49,7 @@ fn a_removed_member_can_remove_people_through_a_member_who_has_not_heard() {
     siege.partition([0..2, 2..4]);
     let mut thief = siege.expel(3);
     let (removal, target) = (thief.forger.remove(siege.person(1)), siege.person(1));
-    thief.push(siege.person(2), Item::Update(removal));
+    thief.push_update(siege.person(2), removal);
     siege.pass(MOMENT, &mut [&mut thief]);
     siege.heal();
     siege.endure(SETTLE, &mut thief, |_| (), |siege| !siege.is_seated(0, target));
@@ -104,8 +103,8 @@ fn a_thief_who_speaks_with_a_members_key_is_that_member_even_after_a_refresh() {
     siege.send(0, id, "after the refresh");
     siege.run_for(MOMENT);
     let (mut thief, epoch) = (siege.turn(2), siege.head(0).tag());
-    let wants = vec![Want { epoch, held: Vec::new() }];
-    thief.talk(siege.person(0), Talk::AskBacklog(wants, thief.forger.asker()));
+    let wants = vec![Wanted { epoch, held: Vec::new() }];
+    thief.ask(siege.person(0), Request::Messages(wants, thief.forger.asker()));
     siege.pass(MOMENT, &mut [&mut thief]);
 
     assert!(thief.intruder.has_heard_key(&siege.key(0)));
@@ -121,17 +120,9 @@ fn two_members_who_keep_nothing_can_make_a_message_saved() {
     siege.pass(MOMENT, &mut [&mut one, &mut other]);
     let number = forensics::sealed_messages(siege.disk(0), id)[0].envelope.number;
     for culprit in [&mut one, &mut other] {
-        let (holder, mut counts) = (culprit.forger.id(), Ranges::default());
+        let mut counts = Ranges::default();
         counts.insert(number.count);
-        let receipt = Receipt {
-            group: id,
-            holder,
-            sender,
-            run: number.run,
-            counts,
-            kind: ReceiptKind::Shown,
-        };
-        culprit.push(sender, Item::Receipt(Signed::new(&culprit.forger.identity, receipt)));
+        culprit.talk(sender, Talk::Receipt(ReceiptKind::Shown, number.run, counts));
     }
     siege.pass(MOMENT, &mut [&mut one, &mut other]);
 
@@ -170,8 +161,8 @@ fn replayed_openings_keep_new_sessions_from_forming_though_old_ones_go_on() {
         for n in (0..3).filter(|_| (1000..4000).contains(&ms)) {
             callee.receive(now, ([127, 0, 2, n], ms as u16).into(), &opening);
         }
-        [0, 2000].contains(&ms).then(|| old.talk(person, group, Talk::Tie));
-        (ms == 2000).then(|| new.talk(person, group, Talk::Tie));
+        [0, 2000].contains(&ms).then(|| old.talk(person, group, Talk::Survey));
+        (ms == 2000).then(|| new.talk(person, group, Talk::Survey));
         for (n, caller) in [(1, &mut old), (2, &mut new)] {
             while let Some(datagram) = caller.poll_transmit(now) {
                 callee.receive(now, at(n), &datagram.bytes);
@@ -219,7 +210,7 @@ fn a_removed_members_guests_can_write_and_once_they_are_a_thousand_nobody_elses_
         bring(siege, host, vec![guest.forger.identity.clone()]);
         let epoch = guest.forger.invent(1, [victim]);
         let message = guest.forger.message(&epoch, 1, &format!("guest {number}"));
-        guest.talk(victim, Talk::Backlog(epoch.backlog(victim, vec![message])));
+        guest.serve(victim, epoch.backlog(victim, vec![message]));
         siege.pass(2 * SETTLE, &mut [&mut guest, host]);
     };
     write(&mut siege, &mut thief, 1);
@@ -242,7 +233,7 @@ fn a_removed_member_writes_under_a_made_up_name_and_crowds_out_another_former_me
     let epoch = alias.invent(1, [victim]);
     for count in 1..=200 {
         let spam = (0..5).map(|n| alias.message(&epoch, 5 * count + n, "spam")).collect();
-        thief.talk(victim, Talk::Backlog(epoch.backlog(victim, spam)));
+        thief.serve(victim, epoch.backlog(victim, spam));
         if count % 10 == 0 {
             let late = honest.forger.message(&honest.forger.head, count, "late");
             honest.push(victim, Item::Message(late));
@@ -309,7 +300,7 @@ fn a_real_group_that_was_never_accepted_waits_behind_strangers_ledgers_until_it_
 
 #[test]
 fn what_a_peer_can_have_a_node_hold_for_each_group_adds_up() {
-    let grown = [1, 4].map(|count| {
+    let grown = [1, 20].map(|count| {
         let mut siege = Siege::start(2, 2);
         let (mut stranger, victim) = (siege.stranger(1, 1), siege.person(0));
         press_groups(&mut siege, &mut stranger, count, 0);
@@ -317,15 +308,12 @@ fn what_a_peer_can_have_a_node_hold_for_each_group_adds_up() {
         groups.retain(|&group| group != siege.id);
         growth(&mut siege, &mut stranger, 1000, |stranger, step| {
             let group = codec::prefix(&groups[step as usize % groups.len()].0);
-            for index in 0..20 {
-                let (audience, whole) = (Audience::Members, codec::prefix(&made_up(step).hash));
-                let piece =
-                    Piece { audience, whole, index, count: 21, bytes: vec![0; 1000].into() };
-                stranger.intruder.say(victim, &Frame::Push(group, Push::plain(Item::Piece(piece))));
-            }
+            let mut astray = stranger.forger.message(&stranger.forger.head, 1, &"x".repeat(8000));
+            astray.envelope.epoch = made_up(step);
+            stranger.intruder.say(victim, &Frame::Push(group, Item::Message(astray)));
         })
     });
-    assert!(grown[1] - grown[0] > 3 * 3 * MB / 2, "{grown:?}");
+    assert!(grown[1] - grown[0] > 19 * MB / 10, "{grown:?}");
 }
 
 #[test]
@@ -374,51 +362,40 @@ fn someone_who_is_out_goes_by_a_removed_members_ledger_for_the_word_on_their_upd
 }
 
 #[test]
-fn a_removed_member_learns_whom_a_member_reaches_by_asking() {
+fn a_removed_member_learns_whom_a_member_reaches_by_sending_through_it() {
     let mut siege = Siege::start(4, 4);
-    let mut thief = siege.expel(3);
+    let (mut thief, people) = (siege.expel(3), siege.people(0..3));
     siege.inflict(2, NodeFault::Kill);
-    let seeks: Vec<_> = siege.people(1..3).iter().map(short).collect();
-    thief
-        .talk(siege.person(0), Talk::Hello(Hello { seeks: seeks.clone(), ..thief.forger.hello() }));
+    thief.reaches = (0..1).into();
+    thief.talks();
+    people.iter().for_each(|&peer| _ = thief.ask(peer, Request::Ledger(Vec::new())));
     siege.pass(SETTLE, &mut [&mut thief]);
 
-    let names = |at: usize| {
-        let is_it = |reached: &Reached| reached.person == seeks[at];
-        thief.was_told(|talk| matches!(talk, Talk::Reaches(them) if them.iter().any(is_it)))
+    let answers = thief.talks();
+    let has_answered = |at: usize| {
+        let is_its = |it: &(_, Talk)| {
+            it.0 == people[at] && matches!(it.1, Talk::Answer(_, Answer::Ledger(_)))
+        };
+        answers.iter().any(is_its)
     };
-    assert_eq!([0, 1].map(names), [true, false]);
+    assert_eq!([1, 2].map(has_answered), [true, false]);
 }
 
 #[test]
-fn a_removed_member_who_is_the_only_route_sees_receipts_leaves_and_tunnels_and_no_key() {
+fn a_removed_member_who_is_the_only_route_sees_when_members_talk_and_can_stop_it() {
     let mut siege = Siege::start(4, 4);
-    let (mut thief, id, people) = (siege.expel(3), siege.id, siege.people(0..3));
-    siege.send(2, id, "to be receipted");
-    siege.pass(MOMENT, &mut [&mut thief]);
-    let run = forensics::sealed_messages(siege.disk(0), id)[0].envelope.number.run;
+    let (mut thief, id) = (siege.expel(3), siege.id);
     siege.partition([0..2, 2..4]);
-    let mut offer = |thief: &mut Enemy| {
-        let reached = Reached { person: short(&people[2]), hops: 0, life_s: 20 };
-        people[..2].iter().for_each(|&peer| thief.talk(peer, Talk::Reaches(vec![reached])));
-        thief.push(people[0], Item::Query(people[2], run));
-    };
-    siege.send(0, id, "to learn that node 2 is absent");
-    siege.suffer(2 * SETTLE, &mut thief, &mut offer);
-    let mut member = siege.turn(1);
-    let leaf = Item::Leaf(member.forger.leaf_at(1));
-    broadcast(&mut member, people[0], leaf);
-    siege.pass(MOMENT, &mut [&mut member, &mut thief]);
-    siege.suffer(SETTLE, &mut thief, &mut offer);
+    for (is_relay, text) in [(true, "carried"), (false, "dropped")] {
+        let before = thief.intruder.forwarded();
+        thief.intruder.is_relay = is_relay;
+        siege.send(0, id, text);
+        siege.pass(SETTLE, &mut [&mut thief]);
+        assert!(thief.intruder.forwarded() > before);
+    }
 
-    let overheard = thief.overheard();
-    let kinds = [
-        overheard.iter().any(|item| matches!(item, Item::Receipt(_))),
-        overheard.iter().any(|item| matches!(item, Item::Leaf(_))),
-        overheard.iter().any(|item| matches!(item, Item::Tunnel(..))),
-    ];
-    assert_eq!(kinds, [true; 3]);
-    assert!(!thief.intruder.has_heard_key(&siege.key(0)));
+    assert_eq!(siege.inbox(2, id), ["carried"]);
+    assert!(thief.overheard().is_empty() && !thief.intruder.has_heard_key(&siege.key(0)));
 }
 
 #[test]

@@ -4,10 +4,9 @@ use tidewater_core::{
     api::{DeliveryState, Happening},
     epochs::header::HEIGHT_LIMIT,
     forensics,
-    identity::Signed,
-    messages::sealed::{After, Envelope, Receipt, ReceiptKind},
+    messages::sealed::{After, Envelope, ReceiptKind},
     ranges::Ranges,
-    wire::{Item, Talk},
+    wire::{Answer, Item, Request, Talk},
 };
 use tidewater_drill::scenario::NodeFault;
 use tidewater_hostile::Forged;
@@ -43,21 +42,15 @@ fn forged_acks_do_not_make_a_message_saved() {
     let mut counts = Ranges::default();
     counts.insert(number.count);
 
-    // In others' names, in its own again and again, and from a key that the roster lacks.
-    let (own, puppet) = (culprit.forger.identity.clone(), siege.stranger(1, 0).forger.identity);
-    let forged = siege.people(0..4).into_iter().chain([own.id()]).map(|holder| (&own, holder));
-    for (signer, holder) in forged.chain([(&puppet, puppet.id())]) {
-        let receipt = Receipt {
-            group: id,
-            holder,
-            sender,
-            run: number.run,
-            counts: counts.clone(),
-            kind: ReceiptKind::Shown,
-        };
-        culprit.push(sender, Item::Receipt(Signed::new(signer, receipt)));
+    // A receipt is in the name of whoever's link it comes by. So: its own again and again, and one
+    // from a key that the roster lacks.
+    let (own, mut puppet) = (culprit.forger.identity.clone(), siege.stranger(1, 0));
+    for _ in 0..3 {
+        for enemy in [&mut culprit, &mut puppet] {
+            enemy.talk(sender, Talk::Receipt(ReceiptKind::Shown, number.run, counts.clone()));
+        }
+        siege.pass(MOMENT, &mut [&mut culprit, &mut puppet]);
     }
-    siege.pass(MOMENT, &mut [&mut culprit]);
 
     let delivery = siege.node(0).unwrap().0.delivery(id, message).unwrap();
     assert_eq!((delivery.state, delivery.holders), (DeliveryState::Sent, vec![own.id()]));
@@ -79,7 +72,7 @@ fn a_message_in_anothers_name_is_not_shown_and_does_not_block_the_real_one() {
     for peer in siege.people(1..3) {
         culprit.push(peer, Item::Message(forged.clone()));
         let backlog = culprit.forger.head.backlog(peer, vec![forged.clone(), renumbered.clone()]);
-        culprit.talk(peer, Talk::Backlog(backlog));
+        culprit.serve(peer, backlog);
     }
     siege.pass(MOMENT, &mut [&mut culprit]);
     siege.heal();
@@ -133,10 +126,11 @@ fn a_group_that_was_led_to_the_last_height_can_still_remove_someone() {
     let mut claim = insist(&siege);
     let mischief = |culprit: &mut Enemy| {
         claim(culprit);
-        for (peer, talk) in culprit.listen() {
-            if let Talk::AskProof(tag, asker) = talk {
+        for (peer, id, request) in culprit.listen() {
+            if let Request::Epoch(_, asker) = request {
                 culprit.forger.head.leaves.insert(peer, asker.leaf);
-                culprit.talk(peer, Talk::Proof(tag, Some(culprit.forger.head.proof(peer))));
+                culprit
+                    .talk(peer, Talk::Answer(id, Answer::Epoch(culprit.forger.head.proof(peer))));
             }
         }
     };

@@ -2,14 +2,11 @@
 
 use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
-use tidewater_core::{
-    Entropy, Identity, Instant, Transmit,
-    link::Links,
-    wire::{Item, Talk},
-};
+use tidewater_core::{Entropy, Identity, Instant, Transmit, net::Net};
+use tidewater_hostile::plain;
 
 use crate::{
-    frames::{LARGE, broadcast, cost_of_talk, short},
+    frames::{LARGE, cost_of_talk, scattered},
     siege::{Enemy, MOMENT, SETTLE, Siege},
     stalling::rumour,
 };
@@ -21,13 +18,16 @@ fn a_peer_that_acknowledges_late_lengthens_a_nodes_waits() {
         let address = |end: usize| SocketAddr::from(([127, 0, 0, 1], end as u16 + 1));
         // The node, an honest peer and the laggard.
         let mut ends =
-            [0, 1, 2].map(|end| Links::<()>::new(identity(end), 0, Entropy::new([end as u8; 32])));
+            [0, 1, 2].map(|end| Net::<()>::new(identity(end), 0, Entropy::new([end as u8; 32])));
         let (peers, mut on_the_air) =
             ([1, 2].map(|end| identity(end).id()), [(); 3].map(|()| VecDeque::new()));
         (1..3).for_each(|end| ends[0].locate(Instant(0), peers[end - 1], address(end), 0));
         for ms in 0..10_000 {
             let now = Instant(1000 * ms);
-            peers.iter().filter(|_| ms % 500 == 0).for_each(|&peer| ends[0].ping(now, peer));
+            peers
+                .iter()
+                .filter(|_| ms % 500 == 0)
+                .for_each(|&peer| ends[0].send(now, peer, plain(b"ping")));
             for (from, delay_ms) in [10, 10, lag_ms].into_iter().enumerate() {
                 ends[from].tick(now);
                 let sent = std::iter::from_fn(|| ends[from].poll_transmit(now));
@@ -54,7 +54,7 @@ fn false_signatures_are_checked_without_limit_and_name_nobody() {
     let mut forged = genuine.clone();
     forged.envelope.urgent = true;
     let backlog = head.backlog(siege.person(0), [vec![forged; 5000], vec![genuine]].concat());
-    culprit.talk(siege.person(0), Talk::Backlog(backlog));
+    culprit.serve(siege.person(0), backlog);
     siege.pass(SETTLE, &mut [&mut culprit]);
 
     assert_eq!(siege.inbox(0, id), ["last"]);
@@ -62,23 +62,23 @@ fn false_signatures_are_checked_without_limit_and_name_nobody() {
 }
 
 #[test]
-fn forged_calls_cost_every_member_some_airtime_and_a_flood_of_them_no_more_than_a_few() {
+fn forged_labels_cost_every_member_some_airtime_and_a_flood_of_them_no_more_than_a_few() {
     let span = SETTLE / 2;
-    // Calls a second, in the names of others.
+    // New maps a second.
     let costs = [0, 4, 100].map(|rate| {
         let mut siege = Siege::start(LARGE + 1, LARGE + 1);
         let (mut culprit, people) = (siege.turn(LARGE), siege.people(0..LARGE));
-        let (names, mut steps): (Vec<_>, _) = (people.iter().map(short).collect(), 0);
-        let mut call = |culprit: &mut Enemy| {
+        let mut steps = 0;
+        let mut relabel = |culprit: &mut Enemy| {
             steps += 1;
-            let name = |stride: usize| names[steps * stride % names.len()];
             if steps * rate % 100 < rate {
-                broadcast(culprit, people[0], Item::Call(name(2), vec![name(5), name(7)]));
+                culprit
+                    .serve(people[steps % people.len()], scattered(steps as u64, people.len() + 1));
             }
         };
-        siege.suffer(span, &mut culprit, &mut call);
+        siege.suffer(span, &mut culprit, &mut relabel);
         let before = siege.bytes_sent(0..LARGE);
-        siege.suffer(span, &mut culprit, &mut call);
+        siege.suffer(span, &mut culprit, &mut relabel);
         (siege.bytes_sent(0..LARGE) - before) / u64::from(LARGE) / span.as_secs()
     });
     println!("{costs:?} bytes a second from each member");
@@ -102,8 +102,8 @@ fn word_of_a_head_that_does_not_exist_delays_anothers_commit_and_names_nobody() 
 }
 
 #[test]
-fn a_member_who_ties_a_large_group_together_multiplies_what_its_talk_costs() {
-    let costs = [false, true].map(|is_tying| cost_of_talk(|siege| siege.turn(LARGE), is_tying));
+fn a_member_who_scatters_and_follows_a_large_group_raises_what_its_talk_costs() {
+    let costs = [false, true].map(|meddles| cost_of_talk(|siege| siege.turn(LARGE), meddles));
     println!("{costs:?} bytes");
-    assert!(costs[1] > 2 * costs[0], "{costs:?}");
+    assert!((costs[0] + 1..2 * costs[0]).contains(&costs[1]), "{costs:?}");
 }

@@ -16,7 +16,7 @@ use tidewater_core::{
         Offer,
         update::{Action, Invite, Update},
     },
-    wire::{Item, Talk, Want},
+    wire::{Answer, Item, Request, Talk, Wanted, Which},
 };
 use tidewater_drill::{
     scenario::NodeFault,
@@ -142,18 +142,22 @@ fn a_stranger_who_knows_a_groups_id_gets_its_ledger_and_no_key_or_message() {
     siege.send(1, id, TEXT);
     siege.run_for(MOMENT);
     let (mut stranger, epoch) = (siege.stranger(1, 2), siege.head(0).tag());
-    for ask in [
-        Talk::Hello(stranger.forger.hello()),
-        Talk::AskLedger(Vec::new()),
-        Talk::AskProof(epoch, stranger.forger.asker()),
-        Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], stranger.forger.asker()),
+    stranger.talk(victim, Talk::Hello(stranger.forger.hello()));
+    for request in [
+        Request::Ledger(Vec::new()),
+        Request::Epoch(Which::Tag(epoch), stranger.forger.asker()),
+        Request::Messages(vec![Wanted { epoch, held: Vec::new() }], stranger.forger.asker()),
+        Request::Names(stranger.forger.asker()),
     ] {
-        stranger.talk(victim, ask);
+        stranger.ask(victim, request);
     }
     siege.pass(MOMENT, &mut [&mut stranger]);
 
-    assert!(stranger.was_told(|talk| matches!(talk, Talk::Ledger(..))));
-    assert!(!stranger.was_told(|talk| matches!(talk, Talk::Backlog(b) if !b.messages.is_empty())));
+    assert!(stranger.was_answered(|answer| matches!(answer, Answer::Ledger(..))));
+    assert!(
+        !stranger
+            .was_answered(|answer| matches!(answer, Answer::Messages(b) if !b.messages.is_empty()))
+    );
     assert!(!stranger.intruder.has_heard_key(&siege.key(0)));
 }
 
@@ -165,7 +169,7 @@ fn a_stranger_who_knows_a_groups_id_cannot_write_in_it() {
     let message = stranger.forger.message(&epoch, 1, "evacuate now");
     stranger.announce(victim, &epoch);
     stranger.push(victim, Item::Message(message.clone()));
-    stranger.talk(victim, Talk::Backlog(epoch.backlog(victim, vec![message])));
+    stranger.serve(victim, epoch.backlog(victim, vec![message]));
     siege.pass(SETTLE, &mut [&mut stranger]);
 
     assert!((0..3).all(|node| siege.shown(node).is_empty()));
@@ -184,11 +188,12 @@ fn a_stranger_is_heard_only_if_someone_known_has_listed_it_in_an_epoch() {
         let profile = Profile { person, name: "new".into(), address, version: 1, card: [0; 2] };
         let author = if is_by_a_former_member { &mut former } else { &mut stranger };
         let listing = author.forger.invent(1, is_listed.then_some(person));
-        stranger.talk(victim, Talk::Listed(Signed::new(&identity, profile), listing.proof(victim)));
+        stranger
+            .serve(victim, Answer::Listed(Signed::new(&identity, profile), listing.proof(victim)));
         siege.pass(SETTLE, &mut [&mut stranger]);
         let epoch = stranger.forger.invent(1, siege.people(0..2));
         let message = stranger.forger.message(&epoch, 1, "evacuate now");
-        stranger.talk(victim, Talk::Backlog(epoch.backlog(victim, vec![message])));
+        stranger.serve(victim, epoch.backlog(victim, vec![message]));
         siege.pass(2 * SETTLE, &mut [&mut stranger]);
 
         assert_eq!(siege.shown(0).len(), usize::from(is_by_a_former_member && is_listed));
@@ -219,11 +224,11 @@ fn a_stranger_cannot_pass_for_a_joiner_whose_join_fell() {
             join = Signed::new(&identity, own).into();
         }
         let offer = Offer { heads: vec![join.id()], updates: vec![join], seat: None };
-        stranger.talk(victim, Talk::Fallen(offer));
+        stranger.serve(victim, Answer::Fallen(offer));
         siege.pass(SETTLE, &mut [&mut stranger]);
         let epoch = stranger.forger.invent(1, siege.people(0..2));
         let message = stranger.forger.message(&epoch, 1, "evacuate now");
-        stranger.talk(victim, Talk::Backlog(epoch.backlog(victim, vec![message])));
+        stranger.serve(victim, epoch.backlog(victim, vec![message]));
         siege.pass(2 * SETTLE, &mut [&mut stranger]);
 
         assert_eq!(siege.shown(0).len(), usize::from(is_signed_by_a_former_member));

@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use ed25519_dalek::SigningKey;
 use tidewater_core::{
     Entropy, Identity, Instant, PersonId, codec,
-    link::{Class, Event, Links},
+    net::{Event, Net},
 };
+use tidewater_hostile::plain;
 
 const SECRETS: [[u8; 32]; 2] = [[1; 32], [2; 32]];
 const TEXTS: [&[u8]; 2] = [b"from the caller", b"from the callee"];
@@ -22,15 +23,15 @@ fn person(end: usize) -> PersonId {
     Identity::from_secret(&SECRETS[end]).id()
 }
 
-fn say(links: &mut Links<()>, end: usize) {
+fn say(links: &mut Net<()>, end: usize) {
     links.locate(NOW, person(1 - end), address(1 - end), 0);
-    links.send(NOW, person(1 - end), Class::Live, TEXTS[end].into(), None);
+    links.send(NOW, person(1 - end), plain(TEXTS[end]));
 }
 
 /// End 0 has begun to call end 1.
-fn links(end: usize, seed: u64) -> Links<()> {
+fn links(end: usize, seed: u64) -> Net<()> {
     let rng = Entropy::new(codec::hash("test", &(seed, end)));
-    let mut links = Links::new(Identity::from_secret(&SECRETS[end]), 0, rng);
+    let mut links = Net::new(Identity::from_secret(&SECRETS[end]), 0, rng);
     (end == 0).then(|| say(&mut links, end));
     links
 }

@@ -3,12 +3,11 @@
 use tidewater_core::{
     Identity,
     api::{DeliveryState, Standing},
-    codec,
     epochs::leaf::Leaf,
     forensics,
     identity::{Card, Signed},
     ledger::update::{Action, Invite},
-    wire::{Frame, Item, Reached, Talk, Want},
+    wire::{Answer, Frame, Item, Request, Talk, Wanted, Which},
 };
 use tidewater_drill::scenario::NodeFault;
 
@@ -18,7 +17,7 @@ use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
 fn press_ledger(siege: &mut Siege, enemy: &mut Enemy) {
     for peer in siege.people(enemy.reaches.clone()) {
         for update in enemy.forger.offer().updates {
-            enemy.push(peer, Item::Update(update));
+            enemy.push_update(peer, update);
         }
         enemy.talk(peer, Talk::Hello(enemy.forger.hello()));
     }
@@ -78,8 +77,8 @@ fn a_removed_member_cannot_rejoin() {
     thief.intruder.hold(leaf.clone(), thief.forger.secret.clone());
     thief.forger.leaf = leaf.clone();
     for peer in siege.people(0..3) {
-        thief.push(peer, Item::Leaf(leaf.clone()));
-        thief.talk(peer, Talk::AskProof(epoch, thief.forger.asker()));
+        thief.push_leaf(peer, leaf.clone());
+        thief.ask(peer, Request::Epoch(Which::Tag(epoch), thief.forger.asker()));
     }
     siege.pass(SETTLE, &mut [&mut thief]);
 
@@ -99,7 +98,7 @@ fn replaying_an_old_join_or_inviting_oneself_gives_no_seat() {
     thief.forger.invite(&me, 1);
     press_ledger(&mut siege, &mut thief);
 
-    assert!(thief.was_told(|talk| matches!(talk, Talk::AskLedger(..))));
+    assert!(thief.was_asked(|request| matches!(request, Request::Ledger(_))));
     assert!((0..3).all(|node| !siege.is_seated(node, me.id())));
     siege.outlast(0..3, &mut thief, |_| ());
 }
@@ -125,7 +124,7 @@ fn a_puppet_invited_through_a_member_who_has_not_heard_is_overturned() {
     siege.remove(0, id, 3);
     let (identity, person): (Identity, _) = (puppet.forger.identity.clone(), puppet.forger.id());
     let join = thief.forger.invite(&identity, 0);
-    thief.push(siege.person(2), Item::Update(join));
+    thief.push_update(siege.person(2), join);
     siege.endure(SETTLE, &mut thief, |_| (), |siege| siege.head(2).epoch.roster.lists(person));
 
     siege.heal();
@@ -137,9 +136,12 @@ fn a_puppet_invited_through_a_member_who_has_not_heard_is_overturned() {
     siege.outlast(0..3, &mut puppet, |_| ());
 
     // It may have all that was sealed under an epoch that lists it, and that is none of these.
-    puppet.talk(siege.person(0), Talk::AskShelves(None, 100));
+    puppet.ask(siege.person(0), Request::Shelves { below: None, count: 100 });
     siege.pass(MOMENT, &mut [&mut puppet]);
-    assert!(puppet.was_told(|talk| matches!(talk, Talk::Shelves(total, _) if total.count == 0)));
+    assert!(
+        puppet
+            .was_answered(|answer| matches!(answer, Answer::Shelves(total, _) if total.count == 0))
+    );
 }
 
 #[test]
@@ -181,7 +183,7 @@ fn someone_who_leaves_cannot_vouch_for_its_own_future_messages() {
     let seen = vec![thief.forger.envelope(&epoch, u32::MAX).number];
     let leave = Action::Remove { person, generation: 0, seen, requests: Vec::new() };
     let leave = thief.forger.update(leave);
-    thief.push(victim, Item::Update(leave));
+    thief.push_update(victim, leave);
     siege.pass(SETTLE, &mut [&mut thief]);
     assert!((0..3).all(|node| !siege.is_seated(node, person)));
 
@@ -191,7 +193,7 @@ fn someone_who_leaves_cannot_vouch_for_its_own_future_messages() {
         message
     });
     thief.push(victim, Item::Message(pushed));
-    thief.talk(victim, Talk::Backlog(epoch.backlog(victim, vec![served])));
+    thief.serve(victim, epoch.backlog(victim, vec![served]));
     siege.pass(6 * SETTLE, &mut [&mut thief]);
     for node in 0..3 {
         assert_eq!(
@@ -234,7 +236,7 @@ fn a_removed_member_cannot_hold_up_the_rekeying_with_false_leaves() {
         serial += 1;
         for (&peer, &person) in peers.iter().zip(peers.iter().cycle().skip(serial as usize % 3)) {
             let leaf = Leaf { person, serial, ..(**thief.forger.leaf).clone() };
-            thief.push(peer, Item::Leaf(Signed::new(&thief.forger.identity, leaf).into()));
+            thief.push_leaf(peer, Signed::new(&thief.forger.identity, leaf).into());
         }
     };
     let before = siege.epoch(0, siege.id);
@@ -245,25 +247,19 @@ fn a_removed_member_cannot_hold_up_the_rekeying_with_false_leaves() {
 }
 
 #[test]
-fn a_removed_member_who_offers_to_carry_for_someone_is_handed_no_later_message() {
+fn a_removed_member_who_carries_for_someone_is_handed_no_later_message() {
     let mut siege = Siege::start(4, 4);
     let (mut thief, id) = (siege.expel(3), siege.id);
-    let (victim, absent) = (siege.person(0), codec::prefix(&siege.person(2).0));
-    siege.inflict(2, NodeFault::Kill);
-    let mut offer = |thief: &mut Enemy| {
-        thief.talk(victim, Talk::Reaches(vec![Reached { person: absent, hops: 0, life_s: 20 }]));
-    };
+    thief.intruder.is_relay = true;
+    siege.partition([0..2, 2..4]);
     for count in 0..20 {
         siege.send(0, id, &format!("secret {count}"));
-        siege.suffer(MOMENT, &mut thief, &mut offer);
+        siege.pass(MOMENT, &mut [&mut thief]);
     }
-    siege.command(0, |node, now| node.rename(now, id, "renamed"));
-    siege.suffer(MOMENT, &mut thief, &mut offer);
+    siege.endure(SETTLE, &mut thief, |_| (), |siege| siege.inbox(2, id).len() == 20);
 
-    let overheard = thief.overheard();
-    assert!(overheard.iter().any(|item| matches!(item, Item::Update(..))), "its word went unused");
-    assert!(!overheard.iter().any(|item| matches!(item, Item::Message(_))));
-    assert!(!thief.intruder.heard().any(|(_, frame)| matches!(frame, Frame::Brief(..))));
+    assert!(thief.overheard().is_empty());
+    assert!(!thief.was_answered(|answer| matches!(answer, Answer::Messages(_))));
 }
 
 #[test]
@@ -271,12 +267,9 @@ fn a_removed_member_who_offers_a_route_and_drops_all_does_not_cut_two_members_of
     let mut siege = Siege::start(4, 4);
     let (mut thief, people) = (siege.expel(3), siege.people(0..3));
     siege.partition([0..1, 2..3]);
+    // It keeps itself a neighbour of both.
     let mut offer = |thief: &mut Enemy| {
-        for (to, other) in [(people[0], people[2]), (people[2], people[0])] {
-            let person = codec::prefix(&other.0);
-            thief.talk(to, Talk::Reaches(vec![Reached { person, hops: 0, life_s: 20 }]));
-            thief.push(to, Item::Query(other, [0; 5]));
-        }
+        [people[0], people[2]].into_iter().for_each(|to| thief.intruder.say(to, &Frame::Ping));
     };
     let id = siege.id;
     siege.suffer(MOMENT, &mut thief, &mut offer);
@@ -289,32 +282,24 @@ fn a_removed_member_who_offers_a_route_and_drops_all_does_not_cut_two_members_of
 }
 
 #[test]
-fn a_removed_member_who_is_a_route_sees_commits_and_gets_no_key_from_them() {
+fn a_removed_member_who_is_a_route_sees_no_commit_and_gets_no_key() {
     let mut siege = Siege::start(5, 5);
-    let (mut thief, id, people) = (siege.turn(4), siege.id, siege.people(0..2));
-    let (absent, mut keys) = (siege.person(2), Vec::new());
-    siege.inflict(2, NodeFault::Kill);
-    let mut offer = |thief: &mut Enemy| {
-        let reached = Reached { person: codec::prefix(&absent.0), hops: 0, life_s: 20 };
-        people.iter().for_each(|&peer| thief.talk(peer, Talk::Reaches(vec![reached])));
-    };
-    siege.send(0, id, "to learn that node 2 is absent");
-    siege.suffer(SETTLE, &mut thief, &mut offer);
+    let (mut thief, id, mut keys) = (siege.turn(4), siege.id, Vec::new());
+    thief.intruder.is_relay = true;
+    siege.partition([0..2, 2..4]);
     for removed in [Some(4), Some(3), None] {
         match removed {
             Some(node) => siege.remove(0, id, node),
             None => siege.refresh(0, id),
         };
         siege.send(0, id, "secret");
-        siege.suffer(SETTLE, &mut thief, &mut offer);
+        siege.pass(SETTLE, &mut [&mut thief]);
+        assert!(siege.agree(id, 0..3), "the key did not come through it");
         keys.push(siege.key(0));
     }
 
-    let commits = thief.overheard().iter().filter(|item| matches!(item, Item::Commit(_))).count();
-    assert!(commits >= 3, "{commits}");
+    assert!(thief.overheard().is_empty());
     assert!(!keys.iter().any(|key| thief.intruder.has_heard_key(key)));
-    let member = siege.group(0, id).unwrap().members.into_iter().find(|it| it.id == absent);
-    assert!(member.unwrap().in_reach, "the absent member was not made to show as in reach");
 }
 
 #[test]
@@ -339,19 +324,20 @@ fn someone_who_is_out_takes_a_removed_members_invitation_and_gives_it_no_key_of_
 
     let ask = |thief: &mut Enemy| {
         for epoch in [before.tag(), between.tag()] {
-            let wants = vec![Want { epoch, held: Vec::new() }];
-            thief.talk(guest, Talk::AskProof(epoch, thief.forger.asker()));
-            thief.talk(guest, Talk::AskBacklog(wants, thief.forger.asker()));
+            let wants = vec![Wanted { epoch, held: Vec::new() }];
+            thief.ask(guest, Request::Epoch(Which::Tag(epoch), thief.forger.asker()));
+            thief.ask(guest, Request::Messages(wants, thief.forger.asker()));
         }
         thief.listen();
     };
     siege.suffer(SETTLE, &mut thief, ask);
     siege.heal();
     siege.suffer(SETTLE, &mut thief, ask);
-    let is_proof = |talk: &Talk| matches!(talk, Talk::Proof(_, Some(it)) if it.header.id() == between.epoch.id);
-    assert!(thief.was_told(is_proof), "it was not answered as a member is");
+    let is_proof =
+        |answer: &Answer| matches!(answer, Answer::Epoch(it) if it.header.id() == between.epoch.id);
+    assert!(thief.was_answered(is_proof), "it was not answered as a member is");
     assert!(
-        thief.was_told(|talk| matches!(talk, Talk::Backlog(_))),
+        thief.was_answered(|answer| matches!(answer, Answer::Messages(_))),
         "nor when it asked for messages"
     );
 

@@ -14,7 +14,8 @@ use tidewater_core::{
         leaf::{LeafSecret, SignedLeaf},
     },
     forensics,
-    wire::{Duty, Frame, Item, Talk},
+    ledger::update::SignedUpdate,
+    wire::{Answer, Frame, Item, Request, Talk},
 };
 use tidewater_drill::{
     NodeIndex,
@@ -30,13 +31,15 @@ pub const SETTLE: Duration = Duration::from_secs(10);
 /// Long enough for any request to be answered.
 pub const MOMENT: Duration = Duration::from_millis(500);
 
-/// An intruder and a forger with one identity. It ignores the mesh's partitions.
+/// An intruder and a forger with one identity. It ignores the mesh's partitions, and does not
+/// bridge them unless it is told to relay.
 pub struct Enemy {
     pub intruder: Intruder,
     pub forger: Forger,
     pub address: SocketAddr,
     /// The nodes that it hears and that hear it.
     pub reaches: NodeSet,
+    last_request: u32,
 }
 
 impl Enemy {
@@ -44,19 +47,46 @@ impl Enemy {
         self.intruder.talk(to, self.forger.group, talk);
     }
 
+    /// Makes a request, and returns its ID.
+    pub fn ask(&mut self, to: PersonId, request: Request) -> u32 {
+        self.last_request += 1;
+        self.talk(to, Talk::Ask(self.last_request, request));
+        self.last_request
+    }
+
+    /// Lures a node into asking for this, and gives it.
+    pub fn serve(&mut self, to: PersonId, answer: Answer) {
+        self.intruder.serve(to, self.forger.group, self.forger.hello(), answer);
+    }
+
     pub fn push(&mut self, to: PersonId, item: Item) {
-        self.intruder.say(to, &self.forger.push(item, Duty::None, None));
+        self.intruder.say(to, &self.forger.push(item));
+    }
+
+    /// Pushes an item, to be passed on to all of its roster.
+    pub fn broadcast(&mut self, to: PersonId, item: Item) {
+        self.intruder.say(to, &self.forger.broadcast(item));
+    }
+
+    /// Pushes an update, as the cargo of its head's commit.
+    pub fn push_update(&mut self, to: PersonId, update: SignedUpdate) {
+        self.push(to, self.forger.head.stuffed(vec![update], Vec::new()));
+    }
+
+    /// Likewise a leaf.
+    pub fn push_leaf(&mut self, to: PersonId, leaf: SignedLeaf) {
+        self.push(to, self.forger.head.stuffed(Vec::new(), vec![leaf]));
     }
 
     /// Pushes an epoch's commit and key, and claims to be in it.
     pub fn announce(&mut self, to: PersonId, epoch: &Forged) {
-        self.intruder.say(to, &self.forger.push(epoch.item(), Duty::None, epoch.seal(to)));
+        self.push(to, epoch.item_for(to));
         let mut hello = self.forger.hello();
         hello.head = Some(epoch.tag());
         self.talk(to, Talk::Hello(hello));
     }
 
-    /// The requests and answers that have come since the last call.
+    /// The talk that has come since the last call.
     pub fn talks(&mut self) -> Vec<(PersonId, Talk)> {
         let talk = |(peer, frame)| match frame {
             Frame::Talk(_, talk) => Some((peer, talk)),
@@ -65,25 +95,47 @@ impl Enemy {
         self.intruder.take_news().into_iter().filter_map(talk).collect()
     }
 
+    /// The requests among that, with their IDs.
+    pub fn requests(&mut self) -> Vec<(PersonId, u32, Request)> {
+        let request = |(peer, talk)| match talk {
+            Talk::Ask(id, request) => Some((peer, id, request)),
+            _ => None,
+        };
+        self.talks().into_iter().filter_map(request).collect()
+    }
+
     /// The same, and it gives its ledger to whoever asks.
-    pub fn listen(&mut self) -> Vec<(PersonId, Talk)> {
-        let talks = self.talks();
-        for (peer, _) in talks.iter().filter(|(_, talk)| matches!(talk, Talk::AskLedger(..))) {
-            self.talk(*peer, Talk::Ledger(self.forger.offer()));
+    pub fn listen(&mut self) -> Vec<(PersonId, u32, Request)> {
+        let requests = self.requests();
+        for &(peer, id, _) in requests.iter().filter(|it| matches!(it.2, Request::Ledger(_))) {
+            self.talk(peer, Talk::Answer(id, Answer::Ledger(self.forger.offer())));
         }
-        talks
+        requests
     }
 
     /// Every item that has been pushed to it.
     pub fn overheard(&self) -> Vec<Item> {
         let item = |(_, frame)| match frame {
-            Frame::Push(_, push) => Some((*push.item).clone()),
+            Frame::Push(_, item) | Frame::Relay(_, item, _) => Some(item),
             _ => None,
         };
         self.intruder.heard().filter_map(item).collect()
     }
 
-    /// Whether it has been sent a request or an answer of some kind.
+    /// Whether a message is among those.
+    pub fn has_overheard_a_message(&self) -> bool {
+        self.overheard().iter().any(|item| matches!(item, Item::Message(_) | Item::Brief(_)))
+    }
+
+    pub fn was_asked(&self, is_it: impl Fn(&Request) -> bool) -> bool {
+        self.was_told(|talk| matches!(talk, Talk::Ask(_, request) if is_it(request)))
+    }
+
+    pub fn was_answered(&self, is_it: impl Fn(&Answer) -> bool) -> bool {
+        self.was_told(|talk| matches!(talk, Talk::Answer(_, answer) if is_it(answer)))
+    }
+
+    /// Whether it has been sent talk of some kind.
     pub fn was_told(&self, is_it: impl Fn(&Talk) -> bool) -> bool {
         self.intruder
             .heard()
@@ -241,10 +293,11 @@ impl Siege {
 
     fn enemy(&self, identity: Identity, disk_of: NodeIndex, address: SocketAddr) -> Enemy {
         let mut intruder = Intruder::new(identity.clone());
+        intruder.poll_transmit(Instant(self.now()));
         (0..self.nodes).for_each(|node| intruder.locate(self.person(node), self.address(node)));
         let forger = Forger::new(identity, self.disk(disk_of), self.id);
         intruder.hold(forger.leaf.clone(), forger.secret.clone());
-        Enemy { intruder, forger, address, reaches: (0..self.nodes).into() }
+        Enemy { intruder, forger, address, reaches: (0..self.nodes).into(), last_request: 0 }
     }
 
     fn step(&mut self, enemies: &mut [&mut Enemy]) {

@@ -3,7 +3,7 @@
 use tidewater_core::{
     PersonId,
     epochs::header::EpochTag,
-    wire::{Hello, Item, Talk},
+    wire::{Hello, Talk},
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault};
 
@@ -62,7 +62,7 @@ fn pester(peers: Vec<PersonId>) -> impl FnMut(&mut Enemy) {
         serial += 1;
         let leaf = culprit.forger.leaf_at(serial);
         for &peer in peers.iter().cycle().skip(3 * serial as usize % peers.len()).take(3) {
-            culprit.push(peer, Item::Leaf(leaf.clone()));
+            culprit.push_leaf(peer, leaf.clone());
         }
     }
 }

@@ -1,6 +1,11 @@
 //! Someone with a copy of a member's disk, while that member still has a seat.
 
-use tidewater_core::{codec, epochs::proof::Asker, forensics, wire::Talk};
+use tidewater_core::{
+    codec,
+    epochs::proof::Asker,
+    forensics,
+    wire::{Request, Talk, Which},
+};
 
 use crate::siege::{MOMENT, SETTLE, Siege};
 
@@ -25,7 +30,7 @@ fn a_refresh_locks_out_a_thief_who_only_listens_even_with_the_session_keys() {
         siege.pass(MOMENT, &mut [&mut wire]);
         // Nor does an old request that is replayed get an answer to the old leaf.
         let asker = Asker { leaf: stolen.0.clone(), ..wire.forger.asker() };
-        wire.talk(siege.person(0), Talk::AskProof(siege.head(0).tag(), asker));
+        wire.ask(siege.person(0), Request::Epoch(Which::Tag(siege.head(0).tag()), asker));
         siege.pass(MOMENT, &mut [&mut wire]);
 
         let key = siege.key(0);

@@ -8,7 +8,7 @@ use tidewater_core::{
         sealed::Sealed,
         tally::{Spot, Tally},
     },
-    wire::{AskTwins, Item, Talk},
+    wire::{Answer, Item, Request, Stretch, Talk},
 };
 use tidewater_drill::{
     NodeIndex,
@@ -195,7 +195,7 @@ fn twins_under_epochs_that_each_list_one_reader_are_marked_as_not_sent_to_the_re
         let readers = [siege.person(node), PersonId([8; 32]), PersonId([9; 32])];
         let epoch = culprit.forger.invent(0, readers);
         let message = culprit.forger.message(&epoch, 1, text);
-        culprit.talk(readers[0], Talk::Backlog(epoch.backlog(readers[0], vec![message])));
+        culprit.serve(readers[0], epoch.backlog(readers[0], vec![message]));
         tell(&siege, &mut culprit, node, 2, "for all");
     }
     siege.pass(SETTLE, &mut [&mut culprit]);
@@ -240,7 +240,7 @@ fn nobody_can_be_framed_with_a_twin_that_they_did_not_sign() {
     for peer in siege.people(0..3) {
         let backlog =
             culprit.forger.head.backlog(peer, vec![forged.clone(), own.clone(), real.clone()]);
-        culprit.talk(peer, Talk::Backlog(backlog));
+        culprit.serve(peer, backlog);
     }
     siege.pass(SETTLE, &mut [&mut culprit]);
 
@@ -290,11 +290,11 @@ fn a_search_for_twins_yields_no_message_of_an_epoch_that_does_not_list_the_asker
 
     for (epoch, expected) in [(earlier, 1), (siege.head(0).tag(), 0)] {
         let (from, prints) = (Spot::default(), Vec::new());
-        let ask = AskTwins { epoch, from, until: None, salt: [0; 8], prints };
-        thief.talk(siege.person(0), Talk::AskTwins(ask));
+        let ask = Stretch { epoch, from, until: None, salt: [0; 8], prints };
+        thief.ask(siege.person(0), Request::Twins(ask));
         siege.pass(MOMENT, &mut [&mut thief]);
         let given = thief.talks().into_iter().find_map(|(_, talk)| match talk {
-            Talk::Backlog(backlog) => Some(backlog.messages.len()),
+            Talk::Answer(_, Answer::Messages(batch)) => Some(batch.messages.len()),
             _ => None,
         });
         assert_eq!(given, Some(expected));

@@ -13,7 +13,7 @@ use tidewater::random::random_bytes;
 use tidewater_core::{
     Entropy, Identity, MAX_DATAGRAM_BYTES, PersonId,
     api::{DeliveryState, Group, Stats},
-    link::Links,
+    net::Net,
 };
 
 use crate::harness::{Node, PRIVATE, eventually, fails_saying, refusal, shown_text, tidewater};
@@ -137,9 +137,9 @@ fn chat_goes_on_under_a_flood_of_replayed_openings() {
         let (now, nowhere) = (Default::default(), ([127, 0, 0, 1], 9).into());
         let opening = |_| {
             let mut links =
-                Links::<()>::new(Identity::from_secret(&[1; 32]), 0, Entropy::new(*random_bytes()));
+                Net::<()>::new(Identity::from_secret(&[1; 32]), 0, Entropy::new(*random_bytes()));
             links.locate(now, victim, nowhere, 0);
-            links.ping(now, victim);
+            links.seek(now, victim, true);
             links.poll_transmit(now).unwrap().bytes
         };
         let openings: Vec<_> = (0..101).map(opening).collect();

@@ -55,6 +55,7 @@ use crate::{
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
     First,
+    Digest,
     Retry,
     Ack,
     Probe,
@@ -213,6 +214,9 @@ impl<T: Clone> Link<T> {
                 let (kind, purpose) = match (job, parts.last()) {
                     (_, None) => (Kind::Probe, Purpose::Plain),
                     (Job::Echo, _) => (Kind::Retry, Purpose::Echo),
+                    (Job::First, _) if self.outbox.are_digests(&pieces) => {
+                        (Kind::Digest, Purpose::Plain)
+                    }
                     (Job::First, _) => (Kind::First, Purpose::Plain),
                     _ => (Kind::Retry, Purpose::Plain),
                 };

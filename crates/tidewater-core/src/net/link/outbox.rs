@@ -191,6 +191,11 @@ impl<T: Clone> Outbox<T> {
         self.frames.iter().any(|frame| frame.ticket == piece.ticket && frame.outgoing.is_vital)
     }
 
+    pub fn are_digests(&self, pieces: &[Piece]) -> bool {
+        let is_taken = |frame: &&Frame<T>| pieces.iter().any(|piece| piece.ticket == frame.ticket);
+        self.frames.iter().filter(is_taken).all(|frame| frame.outgoing.is_digest)
+    }
+
     pub fn on_acked(&mut self, now: Instant, piece: &Piece) {
         let Some(at) = self.frames.iter().position(|it| it.ticket == piece.ticket) else { return };
         let (frame, acked) = (&mut self.frames[at], &piece.range);

@@ -1,0 +1,122 @@
+//! A node takes an answer only to a request of its own. So whoever wants to tell it something
+//! first has to make it ask.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use tidewater_core::{
+    Instant, codec,
+    messages::tally::Tally,
+    wire::{Answer, Hello, Request, Tone},
+};
+
+/// Between two hellos to a node that has yet to ask.
+const PAUSE: Duration = Duration::from_millis(100);
+/// Longer than a node's longest back-off.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Fits in a frame. A flood that comes faster than it is asked for loses its oldest answers.
+const MOST_BYTES: usize = 700_000;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Topic {
+    Ledger,
+    Leaves,
+    Epoch,
+    Places,
+    Messages,
+    Names,
+}
+
+/// The answers that wait for one node to ask about one group.
+pub struct Lure {
+    hello: Hello,
+    /// With their lengths.
+    stock: BTreeMap<Topic, VecDeque<(Answer, usize)>>,
+    due_at: Instant,
+    until: Instant,
+}
+
+impl Lure {
+    pub fn new(now: Instant, hello: Hello) -> Lure {
+        Lure { hello, stock: BTreeMap::new(), due_at: now, until: now }
+    }
+
+    /// Keeps an answer. The bait will be this hello, with whatever it takes to be asked.
+    pub fn stock(&mut self, now: Instant, hello: Hello, answer: Answer) {
+        let topic = match answer {
+            Answer::Busy | Answer::Nothing | Answer::Ledger(_) => Topic::Ledger,
+            Answer::Leaves(_) => Topic::Leaves,
+            Answer::Epoch(_) => Topic::Epoch,
+            Answer::Places(_) => Topic::Places,
+            Answer::Shelves(..) | Answer::Messages(_) => Topic::Messages,
+            Answer::Fallen(_) | Answer::Listed(..) => Topic::Names,
+        };
+        let (answers, bytes) = (self.stock.entry(topic).or_default(), codec::encode(&answer).len());
+        while answers.iter().map(|it| it.1).sum::<usize>() + bytes > MOST_BYTES
+            && answers.pop_front().is_some()
+        {}
+        answers.push_back((answer, bytes));
+        (self.hello, self.until) = (hello, now + PATIENCE);
+    }
+
+    /// Whether there is nothing left to give, or no hope of being asked.
+    pub fn is_over(&self, now: Instant) -> bool {
+        self.until < now || self.stock.values().all(VecDeque::is_empty)
+    }
+
+    /// The hello to send now, if one is due.
+    pub fn bait(&mut self, now: Instant) -> Option<Hello> {
+        (self.due_at <= now).then(|| self.due_at = now + PAUSE)?;
+        let mut hello = Hello { tone: Tone::Answer, head: None, ..self.hello.clone() };
+        for (answer, _) in self.stock.values().filter_map(VecDeque::front) {
+            match answer {
+                Answer::Busy | Answer::Nothing | Answer::Ledger(_) => {
+                    hello.ledger = codec::hash("bait", &now.0)
+                }
+                Answer::Leaves(_) => hello.leaves = codec::hash("bait", &now.0),
+                Answer::Epoch(proof) => hello.head = Some(proof.header.id().into()),
+                Answer::Places(_) => {
+                    (hello.head, hello.places) = (self.hello.head, codec::hash("bait", &now.0))
+                }
+                Answer::Shelves(..) | Answer::Messages(_) => hello.tally = plenty(),
+                Answer::Fallen(_) | Answer::Listed(..) => hello.seat = None,
+            }
+        }
+        Some(hello)
+    }
+
+    /// The answer to a request, if there is one in stock. All the messages go in one batch.
+    pub fn answer(&mut self, request: &Request) -> Option<Answer> {
+        let answers = self.stock.get_mut(&match request {
+            Request::Ledger(_) => Topic::Ledger,
+            Request::Leaves(_) => Topic::Leaves,
+            Request::Epoch(..) => Topic::Epoch,
+            Request::Places(_) => Topic::Places,
+            Request::Shelves { .. } | Request::Messages(..) | Request::Twins(_) => Topic::Messages,
+            Request::Names(_) => Topic::Names,
+        })?;
+        if let (Request::Shelves { .. }, (Answer::Messages(batch), _)) = (request, answers.front()?)
+            && let Some(first) = batch.messages.first()
+        {
+            return Some(Answer::Shelves(plenty(), vec![(first.envelope.epoch, plenty())]));
+        }
+        let (mut answer, _) = answers.pop_front()?;
+        while let Answer::Messages(batch) = &mut answer
+            && let Some((Answer::Messages(more), _)) =
+                answers.pop_front_if(|it| matches!(it.0, Answer::Messages(_)))
+        {
+            batch.proofs.extend(more.proofs);
+            batch.messages.extend(more.messages);
+        }
+        Some(answer)
+    }
+}
+
+/// More messages than any node holds.
+fn plenty() -> Tally {
+    let mut tally = Tally::default();
+    tally.count = 1 << 30;
+    tally
+}
