@@ -270,6 +270,9 @@ pub const MOST_LEADS: usize = 48;
 pub const HOLDERS_ASKED: usize = 4;
 /// A lead waits this many of its own round trips for nearer ones that are noted later.
 pub const NEARNESS: u32 = 8;
+/// How long an answer may be arriving before another lead is asked as well. Two such waits fit in
+/// the promised ten seconds, and a page takes less on all but the thinnest link.
+pub const SOLE_ANSWER: Duration = s(4);
 /// How often a lead is asked that is down.
 pub const ASKS_OF_THE_SILENT: u32 = 2;
 /// How often a head's ledger is left to the request that is already under way.

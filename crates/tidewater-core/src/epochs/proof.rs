@@ -13,9 +13,11 @@ use super::{
 };
 use crate::{
     api::MAX_MEMBERS,
+    codec,
     identity::Signed,
     ids::PersonId,
     ledger::{Ledger, update::SignedUpdate},
+    tuning,
 };
 
 /// All that it takes to read under an epoch and, with the ledger, to enter it.
@@ -53,6 +55,15 @@ pub struct Commit {
 }
 
 impl Commit {
+    /// Whether it is no longer than an honest one for a roster of this length. Only its header is
+    /// signed, so whoever passes it on could stuff the rest.
+    pub fn is_lean(&self, members: usize) -> bool {
+        let cargo = [codec::encode(&self.updates), codec::encode(&self.leaves)];
+        matches!(self.roster.people, People::Standing)
+            && self.roster.serials.len() <= members
+            && cargo.iter().all(|bytes| bytes.len() <= tuning::CARRIED_BYTES + 1)
+    }
+
     /// As a proof, with the key that came beside it.
     pub fn proof(&self, key: Option<SealedKey>) -> Proof {
         Proof { header: self.header.clone(), roster: self.roster.clone(), key, newer_leaf: None }

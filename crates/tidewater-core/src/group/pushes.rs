@@ -39,12 +39,14 @@ pub struct Pushes {
     courtesy: Allowance,
     /// When each member's last new message came.
     spoke_at: BTreeMap<PersonId, Instant>,
+    /// The last commit that was worth passing on. It is new only once.
+    commit: Option<EpochTag>,
 }
 
 impl Pushes {
     pub fn new() -> Pushes {
         let courtesy = Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S);
-        Pushes { courtesy, spoke_at: BTreeMap::new() }
+        Pushes { courtesy, spoke_at: BTreeMap::new(), commit: None }
     }
 
     pub fn spoke_at(&self, person: PersonId) -> Option<Instant> {
@@ -59,7 +61,9 @@ impl Pushes {
             Item::Brief(brief) => restore(&common.keys, brief)
                 .and_then(|it| it.map_or(Ok(None), |it| self.on_message(cx, common, &pushed, &it))),
             Item::Message(sealed) => self.on_message(cx, common, &pushed, sealed),
-            Item::Commit(commit, key) => on_commit(cx, common, pushed.from, commit, key.clone()),
+            Item::Commit(commit, key) => {
+                self.on_commit(cx, common, pushed.from, commit, key.clone())
+            }
         };
         match taken {
             Ok(Some((parcel, is_new))) => {
@@ -101,6 +105,32 @@ impl Pushes {
         };
         for pushed in common.parking.take_ready(cx.now, is_met) {
             self.on_push(cx, common, pushed);
+        }
+    }
+
+    fn on_commit(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        from: PersonId,
+        commit: &Commit,
+        key: Option<SealedKey>,
+    ) -> Result<Taken, Need> {
+        let (tag, heads) = (EpochTag::from(commit.header.id()), &commit.header.ledger);
+        if codec::encode(commit).len() > tuning::MOST_COMMIT_BYTES {
+            return Ok(None);
+        }
+        commit.updates.iter().for_each(|update| offers::on_pushed(cx, common, from, update));
+        match common.keys.learn_commit(&mut cx.local(), from, commit, key) {
+            _ if is_beaten(&common.keys, tag) => Ok(None),
+            Ok(known) => Ok(commit.is_lean(known.epoch.roster.len()).then(|| {
+                (commit_parcel(&known, commit.clone()), self.commit.replace(tag) != Some(tag))
+            })),
+            Err(Missing::Ledger) if !common.keys.book.holds_all(heads) => {
+                Err(Need::Updates(heads.clone()))
+            }
+            Err(Missing::Roster | Missing::Key) => Err(Need::Epoch(Which::Tag(tag))),
+            Err(Missing::Ledger | Missing::Truth) => Ok(None),
         }
     }
 
@@ -185,29 +215,6 @@ fn restore(keys: &Keys, brief: &Brief) -> Result<Option<Sealed>, Need> {
         ref several => Ok(several.iter().find_map(|known| {
             brief.restore(known).filter(|sealed| sealed.verify(&known.epoch).is_some())
         })),
-    }
-}
-
-fn on_commit(
-    cx: &mut Context,
-    common: &mut Common,
-    from: PersonId,
-    commit: &Commit,
-    key: Option<SealedKey>,
-) -> Result<Taken, Need> {
-    let (tag, heads) = (EpochTag::from(commit.header.id()), &commit.header.ledger);
-    if codec::encode(commit).len() > tuning::MOST_COMMIT_BYTES {
-        return Ok(None);
-    }
-    commit.updates.iter().for_each(|update| offers::on_pushed(cx, common, from, update));
-    match common.keys.learn_commit(&mut cx.local(), from, commit, key) {
-        _ if is_beaten(&common.keys, tag) => Ok(None),
-        Ok(known) => Ok(Some((commit_parcel(&known, commit.clone()), true))),
-        Err(Missing::Ledger) if !common.keys.book.holds_all(heads) => {
-            Err(Need::Updates(heads.clone()))
-        }
-        Err(Missing::Roster | Missing::Key) => Err(Need::Epoch(Which::Tag(tag))),
-        Err(Missing::Ledger | Missing::Truth) => Ok(None),
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A *lead* is a peer who seems to have something that this node lacks. For each topic one member
 //! is asked at a time, so however many have it, it is sent once. Silence and "busy" put a lead
-//! back with a doubled wait, and the next best is asked meanwhile.
+//! back with a doubled wait, and the next best is asked meanwhile. So it is if an answer drags on.
 
 use std::time::Duration;
 
@@ -85,9 +85,15 @@ impl<W: Topical> Asker<W> {
         let state = State::DueAt(due_at);
         self.leads.push(Lead { peer, want, is_member, failures: 0, request: None, state });
         if self.leads.len() > tuning::MOST_LEADS {
-            let waiting = (0..self.leads.len()).filter(|&at| !self.leads[at].is_asked());
-            let worth = |&at: &usize| (self.leads[at].is_member, !self.leads[at].failures, at);
-            self.leads.remove(waiting.min_by_key(worth).unwrap_or(0));
+            // One peer can name any number of epochs, and be asked for them all at once.
+            let is_modest = |peer| {
+                self.leads.iter().filter(|it| it.peer == peer).count() <= tuning::MOST_LEADS / 4
+            };
+            let worth = |(at, it): &(usize, &Lead<W>)| {
+                (it.is_member, is_modest(it.peer), it.is_asked(), !it.failures, *at)
+            };
+            let least = self.leads.iter().enumerate().min_by_key(worth).map_or(0, |(at, _)| at);
+            self.leads.remove(least);
         }
     }
 
@@ -106,7 +112,7 @@ impl<W: Topical> Asker<W> {
     pub fn deadline(&self, peers: &impl Peers, is_open: impl Fn(&W) -> bool) -> Option<Instant> {
         let due_at = |lead: &Lead<W>| match lead.state {
             State::AskedAt(at) => Some(peers.answer_due(lead.peer, at)),
-            State::DueAt(at) => (is_open(&lead.want) && !self.is_taken(lead)).then_some(at),
+            State::DueAt(at) => is_open(&lead.want).then(|| Some(at.max(self.free_at(lead)?)))?,
         };
         self.leads.iter().filter_map(due_at).min()
     }
@@ -124,7 +130,7 @@ impl<W: Topical> Asker<W> {
         let is_due = |lead: &Lead<W>| {
             matches!(lead.state, State::DueAt(at) if at <= now)
                 && is_open(&lead.want)
-                && !self.is_taken(lead)
+                && self.free_at(lead).is_some_and(|at| at <= now)
         };
         let due = self.leads.iter().enumerate().filter(|(_, lead)| is_due(lead));
         // The nearest goes first, but not for ever.
@@ -176,12 +182,19 @@ impl<W: Topical> Asker<W> {
         self.leads.push(lead);
     }
 
-    fn is_taken(&self, lead: &Lead<W>) -> bool {
-        self.leads.iter().any(|other| {
-            other.is_asked()
-                && other.is_member == lead.is_member
+    /// When a lead's topic is free for it. An answer that keeps arriving is never overdue, so one
+    /// who drags it out is joined by another, after twice as long each time.
+    fn free_at(&self, lead: &Lead<W>) -> Option<Instant> {
+        let (mut free_at, mut patience) = (Instant::default(), tuning::SOLE_ANSWER);
+        for other in self.leads.iter().filter(|it| it.is_member == lead.is_member) {
+            if let State::AskedAt(at) = other.state
                 && other.want.topic() == lead.want.topic()
-        })
+            {
+                (other.peer != lead.peer).then_some(())?;
+                (free_at, patience) = (free_at.max(at + patience), patience * 2);
+            }
+        }
+        Some(free_at)
     }
 }
 

@@ -13,7 +13,7 @@ use tidewater::random::random_bytes;
 use tidewater_core::{
     Entropy, Identity, MAX_DATAGRAM_BYTES, PersonId,
     api::{DeliveryState, Group, Stats},
-    net::Net,
+    net::{Class, Net, Outgoing},
 };
 
 use crate::harness::{Node, PRIVATE, eventually, fails_saying, refusal, shown_text, tidewater};
@@ -139,7 +139,15 @@ fn chat_goes_on_under_a_flood_of_replayed_openings() {
             let mut links =
                 Net::<()>::new(Identity::from_secret(&[1; 32]), 0, Entropy::new(*random_bytes()));
             links.locate(now, victim, nowhere, 0);
-            links.seek(now, victim, true);
+            let ping = Outgoing {
+                class: Class::Live,
+                bytes: [].into(),
+                subject: None,
+                is_vital: false,
+                is_digest: false,
+                token: None,
+            };
+            links.send(now, victim, ping);
             links.poll_transmit(now).unwrap().bytes
         };
         let openings: Vec<_> = (0..101).map(opening).collect();
