@@ -342,7 +342,7 @@ impl<T: Clone> Net<T> {
         while let Some((_, person)) = self.table.first_timeout().filter(|&(at, _)| at <= now) {
             self.on_timeout(now, person);
         }
-        while let Some(probe) = self.search.next(now, self.relay.has_proven(now)) {
+        while let Some(probe) = self.search.next(now) {
             let bytes = self.probe(now, &probe);
             let weight = if self.is_congested(now) { tuning::CONGESTED_PROBE_WEIGHT } else { 1 };
             self.search.charge(now, &probe, bytes * weight);
@@ -488,7 +488,10 @@ impl<T: Clone> Net<T> {
         };
         let is_busy = !link.is_idle() && !link.path.is_relayed() && !link.detector.is_down();
         let direct = link.path.direct().filter(|_| !is_busy);
-        let relay = probe.is_relayed.then(|| self.relay.choose(now, probe, &self.table)).flatten();
+        let relay = probe
+            .is_relayed
+            .then(|| self.relay.choose(now, probe, &self.table, &mut self.search))
+            .flatten();
         let relayed = relay.map(|relay| Way::Relayed(vec![relay, Hop::of(probe.person)]));
         let mut bytes = 0;
         for way in direct.into_iter().chain(relayed) {

@@ -46,24 +46,21 @@ impl Relay {
         self.proven.retain(|&(proven, _)| proven != relay);
     }
 
-    pub fn has_proven(&self, now: Instant) -> bool {
-        self.proven.first().is_some_and(|&(_, until)| now < until)
-    }
-
-    /// The neighbour to send a probe through.
+    /// The neighbour to send a probe through. One who has not worked lately is a guess.
     pub fn choose<T: Clone>(
         &mut self,
         now: Instant,
         probe: &Probe,
         table: &Table<T>,
+        search: &mut Search,
     ) -> Option<Hop> {
-        let target = [Hop::of(probe.person)];
-        let proven = probe.prefers_proven.then(|| self.next_proven(now, &target, table));
-        proven.flatten().or_else(|| {
-            let mut others = table.iter_after(self.last_asked);
-            (self.last_asked, _) = others.find(|&(it, link)| it != probe.person && is_fit(link))?;
-            Some(Hop::of(self.last_asked))
-        })
+        let proven = self.next_proven(now, &[Hop::of(probe.person)], table);
+        if probe.prefers_proven && proven.is_some() || !search.guess(now) {
+            return proven;
+        }
+        let mut others = table.iter_after(self.last_asked);
+        (self.last_asked, _) = others.find(|&(it, link)| it != probe.person && is_fit(link))?;
+        Some(Hop::of(self.last_asked))
     }
 
     fn next_proven<T: Clone>(

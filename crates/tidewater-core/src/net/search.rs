@@ -50,7 +50,8 @@ pub struct Search {
     /// For each pace, longest untried first.
     lines: [BTreeSet<(Instant, PersonId)>; 3],
     allowances: [Bucket; 3],
-    probes: u32,
+    /// For trying neighbours who are not known to be of use as relays.
+    guesses: Bucket,
     sweep_at: Instant,
 }
 
@@ -61,7 +62,7 @@ impl Search {
             sought: BTreeMap::new(),
             lines: Default::default(),
             allowances: rates.map(Bucket::new),
-            probes: 0,
+            guesses: Bucket::new(tuning::RELAY_GUESSES),
             sweep_at: Instant::default(),
         }
     }
@@ -114,11 +115,14 @@ impl Search {
     }
 
     /// The next probe that is due and allowed.
-    pub fn next(&mut self, now: Instant, has_proven_relay: bool) -> Option<Probe> {
+    pub fn next(&mut self, now: Instant) -> Option<Probe> {
         loop {
             let due = |pace| Some((pace, self.head(pace).filter(|&(at, _)| at <= now)?.1));
             let (pace, person) = PACES.into_iter().find_map(due)?;
-            let is_few = self.sought.len() <= tuning::FEW_SOUGHT;
+            // One answer has all probed again, so the more are sought, the less often each need be.
+            let (least, most) = tuning::PROBE_INTERVALS;
+            let crowd = self.lines[Pace::Eager as usize].len().max(1) as u32;
+            let longest = (tuning::KNOCK_INTERVAL * crowd).min(most);
             let sought = self.sought.get_mut(&person)?;
             let [is_borrowed, is_suspected, is_idle, is_eager] = sought.until.map(|it| now < it);
             let is_own = is_suspected || is_idle || is_eager;
@@ -127,23 +131,27 @@ impl Search {
                 continue;
             }
             sought.probes += 1;
-            self.probes = self.probes.wrapping_add(1);
             let is_first_look = pace == Pace::First && sought.probes == 1;
-            let is_relays_turn = is_few || has_proven_relay || self.probes.is_multiple_of(8);
-            let is_relayed = is_own && !is_first_look && is_relays_turn;
+            let is_relayed = is_own && !is_first_look;
+            let interval = (least * (1 << (sought.probes / 2).min(8))).min(longest);
             let prefers_proven = pace == Pace::First || sought.probes % 2 == 1;
             let next = match sought.probes {
                 _ if is_first_look => Pace::First,
                 probes if is_eager || probes < tuning::EARLY_PROBES => Pace::Eager,
                 _ => Pace::Idle,
             };
-            self.requeue(person, next, now + tuning::PROBE_INTERVAL);
+            self.requeue(person, next, now + interval);
             return Some(Probe { person, is_relayed, prefers_proven, pace });
         }
     }
 
     pub fn charge(&mut self, now: Instant, probe: &Probe, bytes: usize) {
         self.allowances[probe.pace as usize].spend(now, bytes);
+    }
+
+    /// Pays for a probe through a neighbour who may have no path either, if there is allowance left.
+    pub fn guess(&mut self, now: Instant) -> bool {
+        self.guesses.take(now, tuning::PROBE_BYTES + tuning::FORWARDING_HEADER_BYTES)
     }
 
     /// Pays for passing on someone else's probe, if there is allowance left.

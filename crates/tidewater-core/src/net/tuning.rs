@@ -81,7 +81,7 @@ pub const PACING_QUANTUM: Duration = ms(8);
 
 /// What retries, hedges, pings and handshakes may spend: a few bursts lost whole, or a hundred
 /// openings. The trickle is a fifth of what a node sends in calm chat.
-pub const BUDGET: Rate = Rate { at_once: 24_000, per_s: 400 };
+pub const BUDGET: Rate = Rate { at_once: 24_000, per_s: 250 };
 /// The part of it that is kept for first retries, from peers who may be gone and from luxuries.
 pub const BUDGET_RESERVE_BYTES: usize = 6_000;
 /// What an acknowledged byte earns when no queue stands. At 30% loss each way it needs 1.04.
@@ -94,7 +94,7 @@ pub const CONGESTED_EARNINGS: f32 = 0.25;
 /// One timeout is chance. After two in a row a peer is suspect, and a vital frame is late.
 pub const SUSPECT_STRIKES: u8 = 2;
 /// After this many, a peer gets only pings until it answers: on a clean link, and on the worst.
-pub const TRIES: (u8, u8) = (3, 8);
+pub const TRIES: (u8, u8) = (2, 8);
 /// The pings that go unanswered after that before it is down.
 pub const LAST_PINGS: u8 = 4;
 /// The wait between them, so that a processor that stalls for a second is not taken for dead.
@@ -110,14 +110,16 @@ pub const FRAME_LIFE: Duration = s(30);
 
 /// For a first look at peers, and a second after a heal: 500 knocks in under three seconds.
 pub const FIRST_PROBES: Rate = Rate { at_once: 640, per_s: 6_400 };
-/// For peers who lack news: every path of a group of 24 at once, and then ten pings a second.
-pub const EAGER_PROBES: Rate = Rate { at_once: 4_000, per_s: 500 };
-/// For the others: a ping every two seconds.
-pub const IDLE_PROBES: Rate = Rate { at_once: 100, per_s: 25 };
-/// The least time between two probes of one peer.
-pub const PROBE_INTERVAL: Duration = ms(350);
-/// A peer's first probes are eager anyway: at 30% loss they find all but one in sixty.
-pub const EARLY_PROBES: u32 = 6;
+/// For peers who lack news: all of a group of 36 at once, and then each within five seconds.
+pub const EAGER_PROBES: Rate = Rate { at_once: 4_000, per_s: 400 };
+/// For the others: a ping every four seconds.
+pub const IDLE_PROBES: Rate = Rate { at_once: 100, per_s: 12 };
+/// For neighbours who are tried as relays: a small group's at once, and then one every three seconds.
+pub const RELAY_GUESSES: Rate = Rate { at_once: 1_200, per_s: 30 };
+/// The first and the longest time between two probes of one peer. Two fit in the ten seconds.
+pub const PROBE_INTERVALS: (Duration, Duration) = (ms(350), s(4));
+/// A peer's first probes are eager anyway: at 20% loss they find all but one in sixty.
+pub const EARLY_PROBES: u32 = 4;
 /// How long a peer is sought after the last call for it.
 pub const SEARCH_LIFE: Duration = s(30);
 /// And one that has just fallen silent, or that a neighbour seeks: for a few probes.
@@ -133,8 +135,6 @@ pub const KNOCK_INTERVAL: Duration = s(1);
 
 /// The links of the longest path.
 pub const MOST_HOPS: usize = 7;
-/// With more peers than this missing, the cause is seldom a bad link, and few probes are relayed.
-pub const FEW_SOUGHT: usize = 32;
 /// A relay with no more neighbours than this passes on a probe for which it has no path.
 pub const FEW_NEIGHBOURS: usize = 4;
 /// The relays that have worked lately, and are tried first.
