@@ -78,7 +78,7 @@ impl Governor {
     /// The timeouts in a row after which a peer is sent no more frames.
     pub fn tries(&self) -> u8 {
         let (least, most) = tuning::TRIES;
-        (least + (self.loss * 12.0) as u8).min(most)
+        (least + (self.loss * 12.0).round() as u8).min(most)
     }
 
     pub fn usual_round_trip(&self) -> Duration {
@@ -140,7 +140,7 @@ impl Governor {
         for is_lost in (0..=lost.min(4)).map(|count| count > 0) {
             lane.on_outcome(is_lost);
             if lane.is_clear() {
-                self.loss += (f32::from(is_lost) - self.loss) / 64.0;
+                self.loss += (f32::from(is_lost) - self.loss) / 48.0;
             }
         }
     }

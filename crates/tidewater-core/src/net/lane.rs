@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use super::{delays::Delays, tuning};
+use super::{Class, delays::Delays, tuning};
 use crate::time::Instant;
 
 const REST: f32 = tuning::RESTING_WINDOW_BYTES;
@@ -24,6 +24,8 @@ pub struct Lane {
     unheard_until: Instant,
     /// What has been sent ahead of the pace, as of `aged_at`.
     debt: f32,
+    /// The same with bulk weighed more heavily, so that it yields to other nodes' live frames too.
+    bulk_debt: f32,
     aged_at: Instant,
     /// When the last answer came, and when the newest datagram was sent that has had one.
     answered_at: Instant,
@@ -35,6 +37,8 @@ pub struct Lane {
     loss: f32,
     /// Whether frames are waiting for room.
     pub is_backlogged: bool,
+    /// The bytes of the live ones among them.
+    pub live_bytes: usize,
 }
 
 impl Lane {
@@ -46,6 +50,7 @@ impl Lane {
             unheard: 0,
             unheard_until: Instant::default(),
             debt: 0.0,
+            bulk_debt: 0.0,
             aged_at: Instant::default(),
             answered_at: Instant::default(),
             answered_up_to: Instant::default(),
@@ -53,6 +58,7 @@ impl Lane {
             backoff: 0.0,
             loss: 0.0,
             is_backlogged: false,
+            live_bytes: 0,
         }
     }
 
@@ -87,29 +93,44 @@ impl Lane {
         Duration::from_secs_f32(self.delays.margin(scatters) + self.backoff)
     }
 
-    pub fn bytes_per_s(&self) -> f32 {
-        (self.window / self.delays.round_trip()).max(tuning::LEAST_BYTES_PER_S)
+    /// The window, weighted by the live frames that wait. Some nodes have more to relay than others,
+    /// and a channel that is shared in proportion keeps all messages waiting equally long.
+    fn share(&self) -> f32 {
+        let weight =
+            (self.live_bytes as f32 / tuning::LIVE_LEAD_BYTES).clamp(1.0, tuning::MOST_WEIGHT);
+        (self.window * weight).min(self.window.max(REST))
     }
 
-    /// When there will be room, unless that takes an ack. Bulk leaves some for live frames.
-    pub fn room_at(&self, is_live: bool) -> Option<Instant> {
-        let window = self.window * if is_live { 1.0 } else { 0.75 };
-        let fits = |bytes: usize| (bytes as f32) < window;
-        let paced_at = self.aged_at + Duration::from_secs_f32(self.debt / self.bytes_per_s());
+    pub fn bytes_per_s(&self) -> f32 {
+        (self.share() / self.delays.round_trip()).max(tuning::LEAST_BYTES_PER_S)
+    }
+
+    /// When there will be room, unless that takes an ack. Live frames may run ahead of the window
+    /// and the pace by one message's copies, and more pressing ones by more. The less pressing then
+    /// have to make up for it.
+    pub fn room_at(&self, class: Class) -> Option<Instant> {
+        let lead =
+            tuning::LIVE_LEAD_BYTES * (Class::Request as u8).saturating_sub(class as u8) as f32;
+        let debt = if class.is_live() { self.debt } else { self.bulk_debt };
+        let fits = |bytes: usize| (bytes as f32) < self.share() + lead;
+        let paced_at =
+            self.aged_at + Duration::from_secs_f32((debt - lead).max(0.0) / self.bytes_per_s());
         match fits(self.in_flight + self.unheard) {
             true => Some(paced_at),
             false => fits(self.in_flight).then_some(paced_at.max(self.unheard_until)),
         }
     }
 
-    pub fn has_room(&self, now: Instant, is_live: bool) -> bool {
-        self.room_at(is_live).is_some_and(|at| at <= now + tuning::PACING_QUANTUM)
+    pub fn has_room(&self, now: Instant, class: Class) -> bool {
+        self.room_at(class).is_some_and(|at| at <= now + tuning::PACING_QUANTUM)
     }
 
     /// Lets time pass, in which the window returns to its resting size.
     pub fn age(&mut self, now: Instant) {
         let passed = (now - self.aged_at).as_secs_f32();
-        self.debt = (self.debt - passed * self.bytes_per_s()).max(0.0);
+        let paid = passed * self.bytes_per_s();
+        (self.debt, self.bulk_debt) =
+            ((self.debt - paid).max(0.0), (self.bulk_debt - paid).max(0.0));
         if self.window < REST {
             self.window = (self.window * self.growth(now)).min(REST);
         } else if self.in_flight == 0 && !self.is_backlogged {
@@ -133,10 +154,14 @@ impl Lane {
         ((now - self.aged_at).as_secs_f32() / doubling).exp2()
     }
 
-    pub fn on_sent(&mut self, now: Instant, bytes: usize) {
+    pub fn on_sent(&mut self, now: Instant, bytes: usize, is_live: bool) {
         self.age(now);
         self.in_flight += bytes;
         self.debt += bytes as f32;
+        let weight = (tuning::CONGESTED_WINDOW_BYTES / self.window)
+            .sqrt()
+            .clamp(1.0, tuning::MOST_BULK_WEIGHT);
+        self.bulk_debt += bytes as f32 * if is_live { 1.0 } else { weight };
     }
 
     /// A datagram is no longer in flight, for whatever reason.

@@ -377,7 +377,9 @@ impl<T: Clone> Net<T> {
             } else {
                 for lane in 0..governor::LANES {
                     let is_backlogged = self.table.schedule().has_first_sends(lane);
-                    self.table.governor.lanes[lane].is_backlogged = is_backlogged;
+                    let live_bytes = self.table.unsent_bytes(lane, Class::Live);
+                    let lane = &mut self.table.governor.lanes[lane];
+                    (lane.is_backlogged, lane.live_bytes) = (is_backlogged, live_bytes);
                 }
                 return None;
             };

@@ -48,7 +48,7 @@ impl Schedule {
     /// Who may send now, and at what cost.
     pub fn next(&self, now: Instant, governor: &Governor) -> Option<(PersonId, Cost)> {
         let may_go = |head: &Head| {
-            governor.lanes[head.lane].has_room(now, head.turn.class.is_live())
+            governor.lanes[head.lane].has_room(now, head.turn.class)
                 && governor.affords_at(head.cost) <= now
         };
         let best = self.heads().filter(may_go).min_by_key(|head| head.turn)?;
@@ -58,7 +58,7 @@ impl Schedule {
     /// When someone may, unless that takes an ack.
     pub fn deadline(&self, governor: &Governor) -> Option<Instant> {
         let ready_at = |head: Head| {
-            let room_at = governor.lanes[head.lane].room_at(head.turn.class.is_live())?;
+            let room_at = governor.lanes[head.lane].room_at(head.turn.class)?;
             Some(room_at.max(governor.affords_at(head.cost)))
         };
         self.heads().filter_map(ready_at).min()

@@ -46,6 +46,12 @@ pub const LONGEST_ROUND_TRIP: Duration = s(30);
 pub const RESTING_WINDOW_BYTES: f32 = 16_000.0;
 /// What it grows to while it is full and no queue stands: 20 Mbit/s at 100 ms.
 pub const MOST_WINDOW_BYTES: f32 = 256_000.0;
+/// How far live frames may run ahead: the copies that a relay makes of one message.
+pub const LIVE_LEAD_BYTES: f32 = 6_000.0;
+/// The most shares of a channel that a node takes, at one for each such lead that waits here.
+pub const MOST_WEIGHT: f32 = 8.0;
+/// The most by which bulk counts for more than its size, as the window shrinks.
+pub const MOST_BULK_WEIGHT: f32 = 4.0;
 /// Below this there is congestion: no luxuries are sent, and nobody is found to be down.
 pub const CONGESTED_WINDOW_BYTES: f32 = RESTING_WINDOW_BYTES / 4.0;
 /// The queue that a quarter of the resting window fits. Nine times this, and it is a hundredth.
@@ -95,12 +101,14 @@ pub const CONGESTED_EARNINGS: f32 = 0.25;
 pub const SUSPECT_STRIKES: u8 = 2;
 /// After this many, a peer gets only pings until it answers: on a clean link, and on the worst.
 pub const TRIES: (u8, u8) = (2, 8);
-/// The pings that go unanswered after that before it is down.
-pub const LAST_PINGS: u8 = 4;
+/// For each of those tries, the pings that go unanswered before it is down. Losses come in runs.
+pub const PINGS_PER_TRY: u8 = 2;
 /// The wait between them, so that a processor that stalls for a second is not taken for dead.
 pub const PING_WAIT: Duration = ms(300);
 /// From this share of round trips lost, a vital frame goes twice; and from this, a retry does.
 pub const LOSSY: (f32, f32) = (0.04, 0.25);
+/// After this many timeouts in a row the peer is more likely gone than unlucky, and one copy does.
+pub const ECHO_STRIKES: u8 = 4;
 /// What has been lost this often, to a peer who answers, will never get through.
 pub const MOST_LOSSES: u8 = 16;
 /// A frame that has made no progress for this long is left to anti-entropy.

@@ -74,8 +74,8 @@ impl Flights {
         self.flying.iter().filter(|flight| flight.lane == lane).map(|flight| flight.bytes).sum()
     }
 
-    pub fn launch(&mut self, flight: Flight, governor: &mut Governor) {
-        governor.lanes[flight.lane].on_sent(flight.sent_at, flight.bytes);
+    pub fn launch(&mut self, flight: Flight, is_live: bool, governor: &mut Governor) {
+        governor.lanes[flight.lane].on_sent(flight.sent_at, flight.bytes, is_live);
         self.flying.push_back(flight);
     }
 

@@ -174,7 +174,8 @@ impl<T: Clone> Link<T> {
         if self.sessions.is_wanted && !is_silent && cost == repeat_cost {
             return (!self.flights.has_opening()).then(|| (chore(), Job::Open));
         }
-        let most_flights = if is_suspect { 1 } else { tuning::MOST_FLIGHTS };
+        let most_flights =
+            if is_suspect { 1 + usize::from(!self.echo.is_empty()) } else { tuning::MOST_FLIGHTS };
         if self.flights.len() >= most_flights || self.sessions.is_empty() && !is_silent {
             return None;
         }
@@ -228,7 +229,8 @@ impl<T: Clone> Link<T> {
         }
         let flight = Flight { purpose, pieces, ..self.flight(now, number, &parcel) };
         governor.mtu.on_sent(now, flight.payload_bytes());
-        self.flights.launch(flight, governor);
+        let is_live = flight.pieces.first().is_none_or(|piece| self.outbox.is_live(piece));
+        self.flights.launch(flight, is_live, governor);
         Some(parcel)
     }
 
@@ -249,7 +251,10 @@ impl<T: Clone> Link<T> {
             true => governor.loss() >= tuning::LOSSY.1,
             false => governor.loss() >= tuning::LOSSY.0 && pieces.iter().any(is_pressing),
         };
-        if wants_echo && self.detector.reach() == Reach::Up && governor.has_surplus(now) {
+        if wants_echo
+            && self.detector.strikes() < tuning::ECHO_STRIKES as f32 as u8
+            && governor.has_surplus(now)
+        {
             self.echo = pieces.clone();
         }
         pieces
@@ -291,9 +296,8 @@ impl<T: Clone> Link<T> {
     /// Sends the ack that is owed, with frames if there is room for them.
     pub fn emit_ack(&mut self, now: Instant, governor: &mut Governor) -> Option<Parcel> {
         let way = self.owed_ack.as_ref()?.way.clone();
-        let has_room = |(turn, _): (Turn, Job)| {
-            governor.lanes[self.distance.lane].has_room(now, turn.class.is_live())
-        };
+        let has_room =
+            |(turn, _): (Turn, Job)| governor.lanes[self.distance.lane].has_room(now, turn.class);
         let is_own_way = self.path.way().as_ref() == Some(&way);
         if is_own_way && self.job(Cost::Free).is_some_and(has_room) {
             return self.emit(now, Job::First, governor);
@@ -402,7 +406,7 @@ impl<T: Clone> Link<T> {
             self.detour(now, way);
         }
         // An outage says nothing of how lossy links are.
-        if !self.detector.is_silent() && flight.purpose != Purpose::Trial {
+        if !self.detector.is_down() && flight.purpose != Purpose::Trial {
             let strikes = usize::from(self.detector.strikes_before(flight.sent_at));
             governor.on_outcome(flight.lane, overtaken.max(strikes));
         }
@@ -499,8 +503,8 @@ impl<T: Clone> Link<T> {
         let own = governor.own_timeout(&self.distance);
         let backoff = match self.detector.strikes() {
             0 | 1 => Duration::ZERO,
-            2 => tuning::PING_WAIT / 4,
-            _ => tuning::PING_WAIT,
+            _ if self.detector.is_silent() => tuning::PING_WAIT,
+            _ => tuning::PING_WAIT / 4,
         };
         let wait = own + backoff;
         Some((oldest.sent_at + wait).max(self.advanced_at) + held)

@@ -187,6 +187,12 @@ impl<T: Clone> Outbox<T> {
         self.frames.iter().any(|frame| frame.ticket == piece.ticket && frame.lacks(&piece.range))
     }
 
+    pub fn is_live(&self, piece: &Piece) -> bool {
+        self.frames
+            .iter()
+            .any(|frame| frame.ticket == piece.ticket && frame.outgoing.class.is_live())
+    }
+
     pub fn is_vital(&self, piece: &Piece) -> bool {
         self.frames.iter().any(|frame| frame.ticket == piece.ticket && frame.outgoing.is_vital)
     }
