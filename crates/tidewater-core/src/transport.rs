@@ -20,6 +20,7 @@ pub struct Token {
     pub group: GroupId,
     /// The duty that went with a push, if it can be given to another.
     pub job: Option<u64>,
+    pub is_hello: bool,
 }
 
 /// A frame that the network has yet to be given.

@@ -238,6 +238,9 @@ pub const SHORTCUTS: usize = 3;
 pub const SILENT_PER_PARTNER: usize = 32;
 /// The waves in which a node's partners are told.
 pub const GOSSIP_WAVES: usize = 3;
+/// The members whom a node greets for having missed a push. If more have, there has been a
+/// partition, and the ring repairs that with far fewer hellos.
+pub const MOST_OWED: usize = 3;
 /// The guests whom an inviter greets itself. They tell the rest.
 pub const FIRST_GUESTS: usize = 8;
 /// The former members that one round greets: a long partition's fifty within a few seconds.
@@ -290,9 +293,12 @@ pub const MOST_SHELVES_PULLED: usize = 4096;
 pub const MOST_SHELVES_WANTED: usize = 128;
 /// One batch of messages: an eighth of a second of the reference link.
 pub const PAGE_BYTES: usize = 32_000;
-/// An answer of more datagrams than this waits behind live messages,
+/// An answer about keys goes before live messages, unless it is longer than the largest group's
+/// first ledger. Its asker can't agree on an epoch without it.
+pub const MOST_PRESSING_BYTES: usize = 100_000;
+/// A batch of messages of more datagrams than this waits behind requests. Any answer so long
 pub const SHORT_ANSWER_DATAGRAMS: usize = 8;
-/// and is left to someone else if it would wait this long.
+/// is left to someone else if it would wait this long.
 pub const LONGEST_QUEUE: Duration = ms(600);
 /// The ledgers that are known to hold nothing new, so that a peer who lags is not asked again.
 pub const REMEMBERED_LEDGERS: usize = 32;

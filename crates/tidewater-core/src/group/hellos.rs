@@ -181,7 +181,7 @@ impl Hellos {
         };
         let is_about_keys = common.sync.gossip.told(peer).keys != summary.keys || echo.is_some();
         let class = if is_about_keys && hello.you_stand { Class::Keys } else { Class::Request };
-        let token = Token { group: common.id, job: None };
+        let token = Token { group: common.id, job: None, is_hello: true };
         cx.transport.send(peer, class, &Frame::Talk(common.id, Talk::Hello(hello)), Some(token));
         if common.knows(peer) {
             common.sync.gossip.on_told(cx.now, peer, summary);

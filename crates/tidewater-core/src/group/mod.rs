@@ -58,6 +58,7 @@ use crate::{
     records::{Key, Table},
     sync::Topic,
     time::{Instant, earliest},
+    transport::Token,
     tuning,
     wire::{Duty, Item, Talk, Tone},
 };
@@ -387,12 +388,14 @@ impl Group {
         &mut self,
         cx: &mut Context,
         peer: PersonId,
-        job: Option<u64>,
+        token: Token,
         is_given_up: bool,
     ) {
-        job.inspect(|&job| pushes::reassign(cx, &mut self.common, job));
+        token.job.inspect(|&job| pushes::reassign(cx, &mut self.common, job));
         if is_given_up && self.knows(peer) {
-            self.rounds.on_silence(cx, &mut self.common, peer, true);
+            let is_owed = token.is_hello
+                || self.common.sync.gossip.owed().count() < tuning::MOST_OWED as f32 as usize;
+            self.rounds.on_silence(cx, &mut self.common, peer, is_owed);
         }
     }
 

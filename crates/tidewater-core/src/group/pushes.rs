@@ -254,6 +254,11 @@ fn send(
         }
         let duty = Duty { readers, wants_receipt: witnesses.contains(&to) };
         let frame = Frame::push(common.id.short(), item, duty);
-        cx.transport.send(to, parcel.class, &frame, Some(Token { group: common.id, job }));
+        cx.transport.send(
+            to,
+            parcel.class,
+            &frame,
+            Some(Token { group: common.id, job, is_hello: false }),
+        );
     }
 }

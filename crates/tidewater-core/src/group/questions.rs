@@ -30,11 +30,11 @@ pub fn answer(
     if common.has_room_for(cx, peer) && !(is_backlog && is_busy(cx, Class::Backlog)) {
         answer = reply(cx, common, presence, peer, request).unwrap_or(Answer::Nothing);
     }
-    let is_long =
-        codec::encode(&answer).len() > tuning::SHORT_ANSWER_DATAGRAMS * MAX_DATAGRAM_BYTES;
+    let bytes = codec::encode(&answer).len();
+    let is_long = bytes > tuning::SHORT_ANSWER_DATAGRAMS * MAX_DATAGRAM_BYTES;
     let mut class = match request {
-        _ if !common.seats(peer) || is_backlog && !matches!(answer, Answer::Busy) => Class::Backlog,
-        _ if is_long => Class::Request,
+        _ if !common.seats(peer) || is_backlog && is_long => Class::Backlog,
+        _ if bytes > tuning::MOST_PRESSING_BYTES => Class::Request,
         _ => request.class(),
     };
     if is_long && is_busy(cx, class) {

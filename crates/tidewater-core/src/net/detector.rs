@@ -70,7 +70,8 @@ impl Detector {
         }
         (self.strikes, self.struck_at) = (self.strikes.saturating_add(1), now);
         self.pings_left = match self.pings_left {
-            None => (self.strikes >= tries).then_some((tries + 1) * tuning::PINGS_PER_TRY),
+            None => (self.strikes >= tries)
+                .then_some((2 * tries).saturating_sub(2).max(tuning::LAST_PINGS)),
             Some(left) => Some(left.saturating_sub(u8::from(!is_congested))),
         };
         if self.pings_left == Some(0) {
@@ -99,7 +100,7 @@ mod tests {
 
     #[test]
     fn a_peer_is_down_after_its_tries_and_its_last_pings_but_never_under_congestion() {
-        let last = 3 + 4 * u64::from(tuning::PINGS_PER_TRY);
+        let last = 3 + u64::from(tuning::LAST_PINGS);
         let reaches = [1, 2, last - 1, last].map(|count| after_timeouts(count, false).reach());
         assert_eq!(reaches, [Reach::Up, Reach::Suspect, Reach::Suspect, Reach::Down]);
         assert_eq!(after_timeouts(1000, true).reach(), Reach::Suspect);

@@ -89,7 +89,7 @@ impl Lane {
 
     /// How long after its peer's floor an ack is overdue. Under congestion, a false alarm costs more.
     pub fn margin(&self) -> Duration {
-        let scatters = if self.is_congested(self.aged_at) { 6.0 } else { 3.0 };
+        let scatters = if self.is_congested(self.aged_at) { 4.5 } else { 3.0 };
         Duration::from_secs_f32(self.delays.margin(scatters) + self.backoff)
     }
 

@@ -101,8 +101,8 @@ pub const CONGESTED_EARNINGS: f32 = 0.25;
 pub const SUSPECT_STRIKES: u8 = 2;
 /// After this many, a peer gets only pings until it answers: on a clean link, and on the worst.
 pub const TRIES: (u8, u8) = (2, 8);
-/// For each of those tries, the pings that go unanswered before it is down. Losses come in runs.
-pub const PINGS_PER_TRY: u8 = 2;
+/// The pings that go unanswered after that before it is down. A lossy link gets two more for each try.
+pub const LAST_PINGS: u8 = 4;
 /// The wait between them, so that a processor that stalls for a second is not taken for dead.
 pub const PING_WAIT: Duration = ms(300);
 /// From this share of round trips lost, a vital frame goes twice; and from this, a retry does.

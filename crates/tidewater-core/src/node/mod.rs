@@ -507,10 +507,9 @@ impl Node {
                         groups.on_frame(cx, consent, peer, frame);
                     }
                 }
-                net::Event::Late(peer, Token { group, job })
-                | net::Event::Undelivered(peer, Token { group, job }) => {
-                    groups.with(cx, group, |group, cx| {
-                        group.on_unanswered(cx, peer, job, is_given_up)
+                net::Event::Late(peer, token) | net::Event::Undelivered(peer, token) => {
+                    groups.with(cx, token.group, |group, cx| {
+                        group.on_unanswered(cx, peer, token, is_given_up)
                     });
                 }
                 net::Event::Up(peer) => {
