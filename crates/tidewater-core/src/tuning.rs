@@ -273,6 +273,8 @@ pub const MOST_LEADS: usize = 48;
 pub const HOLDERS_ASKED: usize = 4;
 /// A lead waits this many of its own round trips for nearer ones that are noted later.
 pub const NEARNESS: u32 = 8;
+/// The requests in a row that one lead is given: a listing and a few batches.
+pub const STEPS_PER_TURN: u32 = 8;
 /// How often a lead is asked that is down.
 pub const ASKS_OF_THE_SILENT: u32 = 2;
 /// How often a head's ledger is left to the request that is already under way.

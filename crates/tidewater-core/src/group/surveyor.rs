@@ -34,7 +34,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
             Some(Step::Ping(people)) => people,
             Some(Step::Claim(near)) => {
                 tracing::debug!(near = near.len(), of = samples.len(), "claimed a place");
-            let near = near.into_iter().chain([cx.me]);
+                let near = near.into_iter().chain([cx.me]);
                 let near: Vec<_> = near.filter_map(|person| head.roster.position(person)).collect();
                 let map = vec![(common.push.places.fresh(cx.rng.random()), Positions::new(&near))];
                 return common.on_places(cx, &head.roster, &map);

@@ -24,6 +24,8 @@ pub struct Lead<W> {
     is_member: bool,
     /// How often it has been asked in vain.
     failures: u32,
+    /// How often in a row it has yielded something, and had more.
+    steps: u32,
     /// The request that was last made of it, whose answer is good even if it comes late.
     request: Option<u32>,
     state: State,
@@ -69,10 +71,12 @@ impl<W: Topical> Asker<W> {
             .any(|lead| lead.is_member && lead.is_asked() && lead.want.topic() == topic)
     }
 
-    /// Notes a lead, to be followed from `due_at` on. It replaces what was known of that peer.
+    /// Notes a lead, to be followed from `due_at` on. It replaces what was known of that peer,
+    /// unless that is being followed already.
     pub fn note(&mut self, peer: PersonId, is_member: bool, want: W, due_at: Instant) {
         let is_same = |lead: &&mut Lead<W>| {
-            lead.peer == peer && lead.want.topic() == want.topic() && !lead.is_asked()
+            let is_begun = lead.is_asked() || lead.steps > 0;
+            lead.peer == peer && lead.want.topic() == want.topic() && !is_begun
         };
         if let Some(lead) = self.leads.iter_mut().find(is_same) {
             // Talking gets nobody out of a back-off.
@@ -83,7 +87,15 @@ impl<W: Topical> Asker<W> {
             return;
         }
         let state = State::DueAt(due_at);
-        self.leads.push(Lead { peer, want, is_member, failures: 0, request: None, state });
+        self.leads.push(Lead {
+            peer,
+            want,
+            is_member,
+            failures: 0,
+            steps: 0,
+            request: None,
+            state,
+        });
         if self.leads.len() > tuning::MOST_LEADS {
             let waiting = (0..self.leads.len()).filter(|&at| !self.leads[at].is_asked());
             let worth = |&at: &usize| (self.leads[at].is_member, !self.leads[at].failures, at);
@@ -159,15 +171,19 @@ impl<W: Topical> Asker<W> {
         self.leads.push(Lead { state: State::DueAt(until), ..lead });
     }
 
-    /// Puts back a lead that has yielded something, and has more.
+    /// Puts back a lead that has yielded something, and has more. It goes on at once, since what it
+    /// gives will make most others needless. But every few steps it queues, or it could do so for ever.
     pub fn resume(&mut self, now: Instant, lead: Lead<W>) {
         self.leads.retain(|other| other.is_asked() || !other.is_like(&lead));
-        self.leads.push(Lead { failures: 0, state: State::DueAt(now), ..lead });
+        let steps = lead.steps + 1;
+        let due_at = if steps.is_multiple_of(tuning::STEPS_PER_TURN) { now } else { Instant(0) };
+        self.leads.push(Lead { failures: 0, steps, state: State::DueAt(due_at), ..lead });
     }
 
     /// Puts back a lead that has yielded nothing this time.
     pub fn retry(&mut self, peers: &impl Peers, mut lead: Lead<W>) {
         let wait = (peers.round_trip() * (1 << lead.failures.min(10))).min(tuning::LONGEST_BACKOFF);
+        lead.steps = 0;
         (lead.failures, lead.state) = (lead.failures + 1, State::DueAt(peers.now() + wait));
         let is_same = |other: &mut Lead<W>| !other.is_asked() && other.is_like(&lead);
         if let Some(newer) = self.leads.extract_if(.., is_same).last() {
@@ -254,6 +270,20 @@ mod tests {
         assert_eq!(ask_all(&mut asker, &At(100)), [(2, 2)]);
         assert!(asker.answered(peer(1), 1).is_some(), "a late answer is still good");
         assert!(asker.answered(peer(1), 1).is_none() && asker.answered(peer(3), 2).is_none());
+    }
+
+    #[test]
+    fn a_lead_with_more_to_give_is_not_begun_anew_by_talk_nor_followed_for_ever() {
+        let (mut asker, mut asked) = (Asker::new(0), Vec::new());
+        for ms in 100..101 + u64::from(tuning::STEPS_PER_TURN) {
+            [1, 2].into_iter().for_each(|it| asker.note(peer(it), true, 'a', At(ms - 50).now()));
+            let (number, request) = ask_all(&mut asker, &At(ms + 50))[0];
+            let lead = asker.answered(peer(number), request).unwrap();
+            asked.push((number, lead.steps));
+            asker.resume(At(ms + 50).now(), lead);
+        }
+        let first = (0..tuning::STEPS_PER_TURN).map(|steps| (1, steps));
+        assert_eq!(asked, first.chain([(2, 0)]).collect::<Vec<_>>());
     }
 
     #[test]
