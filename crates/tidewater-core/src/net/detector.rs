@@ -70,7 +70,8 @@ impl Detector {
         }
         (self.strikes, self.struck_at) = (self.strikes.saturating_add(1), now);
         self.pings_left = match self.pings_left {
-            None => (self.strikes >= tries).then_some(tuning::LAST_PINGS),
+            None => (self.strikes >= tries)
+                .then_some((2 * tries).saturating_sub(2).max(tuning::LAST_PINGS)),
             Some(left) => Some(left.saturating_sub(u8::from(!is_congested))),
         };
         if self.pings_left == Some(0) {

@@ -46,6 +46,12 @@ pub const LONGEST_ROUND_TRIP: Duration = s(30);
 pub const RESTING_WINDOW_BYTES: f32 = 16_000.0;
 /// What it grows to while it is full and no queue stands: 20 Mbit/s at 100 ms.
 pub const MOST_WINDOW_BYTES: f32 = 256_000.0;
+/// How far live frames may run ahead: the copies that a relay makes of one message.
+pub const LIVE_LEAD_BYTES: f32 = 6_000.0;
+/// The most shares of a channel that a node takes, at one for each such lead that waits here.
+pub const MOST_WEIGHT: f32 = 8.0;
+/// The most by which bulk counts for more than its size, as the window shrinks.
+pub const MOST_BULK_WEIGHT: f32 = 4.0;
 /// Below this there is congestion: no luxuries are sent, and nobody is found to be down.
 pub const CONGESTED_WINDOW_BYTES: f32 = RESTING_WINDOW_BYTES / 4.0;
 /// The queue that a quarter of the resting window fits. Nine times this, and it is a hundredth.
@@ -81,7 +87,7 @@ pub const PACING_QUANTUM: Duration = ms(8);
 
 /// What retries, hedges, pings and handshakes may spend: a few bursts lost whole, or a hundred
 /// openings. The trickle is a fifth of what a node sends in calm chat.
-pub const BUDGET: Rate = Rate { at_once: 24_000, per_s: 400 };
+pub const BUDGET: Rate = Rate { at_once: 24_000, per_s: 250 };
 /// The part of it that is kept for first retries, from peers who may be gone and from luxuries.
 pub const BUDGET_RESERVE_BYTES: usize = 6_000;
 /// What an acknowledged byte earns when no queue stands. At 30% loss each way it needs 1.04.
@@ -94,13 +100,15 @@ pub const CONGESTED_EARNINGS: f32 = 0.25;
 /// One timeout is chance. After two in a row a peer is suspect, and a vital frame is late.
 pub const SUSPECT_STRIKES: u8 = 2;
 /// After this many, a peer gets only pings until it answers: on a clean link, and on the worst.
-pub const TRIES: (u8, u8) = (3, 8);
-/// The pings that go unanswered after that before it is down.
+pub const TRIES: (u8, u8) = (2, 8);
+/// The pings that go unanswered after that before it is down. A lossy link gets two more for each try.
 pub const LAST_PINGS: u8 = 4;
 /// The wait between them, so that a processor that stalls for a second is not taken for dead.
 pub const PING_WAIT: Duration = ms(300);
 /// From this share of round trips lost, a vital frame goes twice; and from this, a retry does.
 pub const LOSSY: (f32, f32) = (0.04, 0.25);
+/// After this many timeouts in a row the peer is more likely gone than unlucky, and one copy does.
+pub const ECHO_STRIKES: u8 = 4;
 /// What has been lost this often, to a peer who answers, will never get through.
 pub const MOST_LOSSES: u8 = 16;
 /// A frame that has made no progress for this long is left to anti-entropy.
@@ -110,14 +118,16 @@ pub const FRAME_LIFE: Duration = s(30);
 
 /// For a first look at peers, and a second after a heal: 500 knocks in under three seconds.
 pub const FIRST_PROBES: Rate = Rate { at_once: 640, per_s: 6_400 };
-/// For peers who lack news: every path of a group of 24 at once, and then ten pings a second.
-pub const EAGER_PROBES: Rate = Rate { at_once: 4_000, per_s: 500 };
-/// For the others: a ping every two seconds.
-pub const IDLE_PROBES: Rate = Rate { at_once: 100, per_s: 25 };
-/// The least time between two probes of one peer.
-pub const PROBE_INTERVAL: Duration = ms(350);
-/// A peer's first probes are eager anyway: at 30% loss they find all but one in sixty.
-pub const EARLY_PROBES: u32 = 6;
+/// For peers who lack news: all of a group of 36 at once, and then each within five seconds.
+pub const EAGER_PROBES: Rate = Rate { at_once: 4_000, per_s: 400 };
+/// For the others: a ping every four seconds.
+pub const IDLE_PROBES: Rate = Rate { at_once: 100, per_s: 12 };
+/// For neighbours who are tried as relays: a small group's at once, and then one every three seconds.
+pub const RELAY_GUESSES: Rate = Rate { at_once: 1_200, per_s: 30 };
+/// The first and the longest time between two probes of one peer. Two fit in the ten seconds.
+pub const PROBE_INTERVALS: (Duration, Duration) = (ms(350), s(4));
+/// A peer's first probes are eager anyway: at 20% loss they find all but one in sixty.
+pub const EARLY_PROBES: u32 = 4;
 /// How long a peer is sought after the last call for it.
 pub const SEARCH_LIFE: Duration = s(30);
 /// And one that has just fallen silent, or that a neighbour seeks: for a few probes.
@@ -133,8 +143,6 @@ pub const KNOCK_INTERVAL: Duration = s(1);
 
 /// The links of the longest path.
 pub const MOST_HOPS: usize = 7;
-/// With more peers than this missing, the cause is seldom a bad link, and few probes are relayed.
-pub const FEW_SOUGHT: usize = 32;
 /// A relay with no more neighbours than this passes on a probe for which it has no path.
 pub const FEW_NEIGHBOURS: usize = 4;
 /// The relays that have worked lately, and are tried first.
