@@ -60,6 +60,48 @@ is Linux only, and that two machines' shares need two network namespaces to run 
 All as root, where the relay gets priority. The last two rows miss the aim, which is why every report
 gives its own figure.
 
+### When the relay is the one who is late
+
+In overloaded runs the relay was itself up to 30 s late, and the run was then blamed on the nodes. Three things changed. Its threads ask
+for real-time priority, since a good niceness is only a weight, and hundreds of busy nodes outweigh it. Its queues are bounded. And a run in which
+over one datagram in a hundred was 250 ms late, or was dropped by the relay, has no verdict. Counting the drops matters: a relay that
+sheds its backlog looks punctual.
+
+| real processes on 8 cores, as root, one run each | datagrams sent | late p50 | p99 | max | dropped at the relay |
+|---|---|---|---|---|---|
+| channel.toml, 150 nodes, jammed | 3.1 million | 0.06 ms | 0.14 | 4.7 | 0 |
+| camps.toml, 480 nodes, jammed, with four simulations beside its second half (load over 100) | 3.0 million | 0.04 | 0.11 | 7.2 | 0 |
+| harsh.toml, 300 nodes | 1.2 million | 0.08 | 5.5 | 21 | 0 |
+| sites.toml, 300 nodes | 1.2 million | 0.06 | 6.8 | 40 | 0 |
+
+We don't know why the last two are worse. These runs were not repeated with niceness alone or without root, so the gain of each change is not known.
+The test stops the drill for half of every second, and expects status 2.
+
+## What a processor costs
+
+**Problem.** A heal that is quick when work is free can take for ever on a cheap device, and the simulator could not see it.
+
+Timing the node's real work would be exact, but a seed would no longer replay. So the core counts its signatures, key agreements and passes over
+a group, the simulator counts wakes, datagrams, client calls and syncs, and each has a fixed price. A node then works as the daemon does:
+it reads all that waits, runs its timers, and sends, and each step waits for the one before.
+
+The first prices were those of each operation alone. Held against whole runs they were **too low by half or more**. The error followed the number of
+wakes, so we raised a wake from 30 to 120 µs, and a client's event from 58 to 200. That was a fit to the first four rows. The last two were run afterwards, with flat commits.
+
+| ms of a core a second, the mean node | real | first prices | present prices | off by |
+|---|---|---|---|---|
+| 300 idle nodes | 1.29 | 0.36 | 0.90, computed | -30% |
+| 400 nodes with main.toml's chat | 4.81 | 2.43 | 4.66, computed | -3% |
+| smoke.toml | 8.29 | 2.84 | 5.78, computed | -30% |
+| channel.toml, jammed (the simulated jam sent a quarter more) | 20.6 | 11.6 | 26.0, computed | +26% |
+| harsh.toml | 9.15 | | 7.54 | -18% |
+| sites.toml | 12.9 | | 11.0 | -15% |
+
+All are from one virtual machine with 8 cores of an AMD EPYC. Only sums were checked: work that grows with a group's size and has no cryptography,
+such as walking a ledger, has one flat price. So the simulator flatters a node that does much of that.
+
+A first version dropped datagrams at a node whose work was free, if over 166 came in the same microsecond, as they do when a hold ends. Such a node now reads them as they come.
+
 ## Many machines
 
 One director that commands all machines would be simpler, but then the drill is a service that runs what
