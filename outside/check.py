@@ -67,11 +67,7 @@ def describe(history):
     print(f"{len(history.by_id)} messages, shown {sum(1 for _ in history.events('shown'))} times; "
           f"{len(sizes)} epochs under load, {sum(size >= SPLIT_FROM for size in sizes)} of them with "
           f"{SPLIT_FROM} or more")
-    announced = [(history.person[node], event.body) for node, _, event in history.events("stopgap")]
-    print(f"{len(history.stopgaps)} stopgaps, taken up by others "
-          f"{sum(person != body['author'] for person, body in announced)} times, with "
-          f"{sum(message.epoch in history.stopgaps for message in history.by_id.values())} messages; "
-          f"{sum(event.body['left_out'] > 0 for _, _, event in history.events('shown'))} shown with `left_out`")
+    print(f"{sum(event.body['left_out'] > 0 for _, _, event in history.events('shown'))} shown with `left_out`")
     surveys = [survey for survey in history.of("survey") if survey["began"] - quiet < judge.epochs.CONVERGENCE_S]
     print(f"the relay's own delay: {lag(history.of('quiet'))} until the quiet; {lag(surveys)} in its first ten seconds")
     print(*(f"{trial['trouble']}: {trial['seconds']:.1f} s;" for trial in history.of("exchange")), end=" ")

@@ -13,12 +13,10 @@ from mesh.node import search
 
 GROUP = "river"
 A, B, C, D = PEOPLE = ["ann", "bo", "cy", "di"]
-# Stands in for a height: the stopgap is a child of epoch 1, and a rival of none.
-STOPGAP = "stopgap"
 
 
 class Story:
-    """A small sound record: Ann adds three, writes twice, removes Di, and writes under a stopgap and after it.
+    """A small sound record: Ann adds three, writes twice, removes Di, and writes twice more.
 
     The entries that tests tamper with have names: `story["saved m1"]`.
     """
@@ -41,12 +39,10 @@ class Story:
         self.call("remove", "remove", {"update": "r"}, people=[D])
         for node in range(3):
             self.event(node, "seat", {"person": D, "generation": 0, "state": "removed"})
-        stopgap = {"id": epoch(STOPGAP), "author": A, "key_fingerprint": "random", "roster": [A, B, C]}
-        self.event(0, "stopgap", stopgap, "stopgap")
-        self.message("s1", STOPGAP, [1, 2])
         for node in range(3):
             self.epoch(node, 2, removed=[D])
         self.update("r", {"remove": D}, 2)
+        self.message("s1", 2, [1, 2])
         self.message("m3", 2, [1, 2])
         self.call("resend", "resend", {"id": "m1"}, body=self["send m1"]["body"])
         self.ending()
@@ -69,7 +65,8 @@ class Story:
         self.add("event", label, node=node, life=0, event=event, durable_by=1500, wall_ms=2000)
 
     def epoch(self, node, height, added=(), removed=()):
-        body = {"id": epoch(height), "added": added, "removed": removed, "key_fingerprint": height}
+        body = {"id": epoch(height), "added": added, "removed": removed, "key_fingerprint": height,
+                "leaf_serial": 0}
         self.event(node, "epoch", body, f"epoch {height} at {node}")
 
     def update(self, id_, kind, height):
@@ -139,7 +136,7 @@ class Story:
 
 
 def epoch(height):
-    return {"height": 2 if height == STOPGAP else height, "hash": f"hash {height}"}
+    return {"height": height, "hash": f"hash {height}"}
 
 
 def view(standing, height, roster):
@@ -163,20 +160,26 @@ def report_lost_in_another_group_only(story):
     story.update("l", {"remove": C}, 2)
 
 
-def join_only_a_stopgap(story):
-    story.body("j1").update(kind={"join": "eve"})
-    story.body("stopgap")["roster"].append("eve")
+def list_only(story, roster):
+    """Gives epoch 2 another roster, by everyone's account."""
+    for node in range(3):
+        story.body(f"epoch 2 at {node}").update(removed=[it for it in PEOPLE if it not in roster])
+        for survey in ("survey", "last survey"):
+            story.see(node, view("member", 2, roster), survey=survey)
 
 
-def make_a_stopgap_without_a_guest(story):
-    story.add("started", node=4, life=0, person="eve")
-    story["r"]["event"]["what"] = {"seat": {"person": "eve", "generation": 0, "state": "standing"}}
-    story.event(0, "stopgap", {**story.body("stopgap"), "id": epoch(3)})
+def refresh(story, serial):
+    report = {"id": "f", "kind": "refresh", "state": "pending", "settled": False, "epoch": epoch(2)}
+    story.event(0, "update", report)
+    story.epoch(0, 3)
+    story.body("epoch 3 at 0").update(leaf_serial=serial)
+    story.update("f", "refresh", 3)
 
 
 def overlook_a_late_joiners_member(story):
     story["load"].update(t=0)
-    story.body("stopgap").update(roster=[A, B])
+    list_only(story, [A, B])
+    story["last survey"]["views"][1][0]["members"].append({"id": C})
 
 
 # For each check, by its number in PROMISES.md, the lies that it must catch.
@@ -191,15 +194,13 @@ TAMPERINGS = {
     2: {
         "a member misses one": lambda s: s.drop("m2 at 1"),
         "a member since removed misses one": lambda s: s.drop("m2 at 3"),
-        "a member misses one under a stopgap": lambda s: s.drop("s1 at 1"),
-        "a stopgap that nobody announced": lambda s: s.drop("stopgap"),
+        "a member misses one after a removal": lambda s: s.drop("s1 at 1"),
         "a wiped member gets nothing back": lambda s: s.repeat("start 1", life=1),
         "an epoch that nobody entered": lambda s: s.body("saved m1").update(epoch=epoch(9)),
     },
     3: {
         "two keys": lambda s: s.body("epoch 2 at 1").update(key_fingerprint=9),
         "two rosters": lambda s: s.body("epoch 2 at 1").update(removed=[C]),
-        "a stopgap with two keys": lambda s: s.event(1, "stopgap", {**s.body("stopgap"), "key_fingerprint": 9}),
         "a view with another roster": lambda s: s.see(1, view("member", 2, [A, B])),
     },
     4: {
@@ -212,7 +213,7 @@ TAMPERINGS = {
     5: {"agreement comes late": lambda s: s.see(1, view("member", 1, PEOPLE), survey="survey")},
     6: {
         "sealed under the old epoch": lambda s: s.body("saved m3").update(epoch=epoch(1)),
-        "a stopgap lists the removed": lambda s: s.body("stopgap").update(roster=PEOPLE),
+        "the next epoch lists the removed": lambda s: list_only(s, PEOPLE),
         "shown to the removed": lambda s: s.repeat("m3 at 1", node=3),
     },
     7: {
@@ -229,8 +230,6 @@ TAMPERINGS = {
         "pending for good": lambda s: s.body("r").update(state="pending"),
         "applied in an epoch that lacks it": lambda s: s.body("r").update(epoch=epoch(1)),
         "a join that no epoch lists": lambda s: s.body("j1").update(kind={"join": "eve"}),
-        "a join that only a stopgap lists": join_only_a_stopgap,
-        "applied in a stopgap": lambda s: s.body("r").update(epoch=epoch(STOPGAP)),
         "a seat that was not lost": lambda s: s.body("j1").update(state={"refused": "starter_lost_seat"}),
         "done by nobody": lambda s: s.body("j1").update(state={"refused": "already_done"}),
         "a full group of four": lambda s: s.body("j1").update(state={"refused": "group_full"}),
@@ -248,11 +247,11 @@ TAMPERINGS = {
     12: {"nine old states": lambda s: s["stats"].update(stats={"old_states_max": 9})},
     13: {
         "shown to an outsider": lambda s: s.repeat("m3 at 1", node=3),
-        "shown to one whom a stopgap does not list": lambda s: s.repeat("s1 at 1", node=3),
+        "shown to one whom the next epoch does not list": lambda s: s.repeat("s1 at 1", node=3),
     },
     14: {
         "sealed under the old epoch": lambda s: s.body("saved m3").update(epoch=epoch(1)),
-        "a stopgap lists the removed": lambda s: s.body("stopgap").update(roster=PEOPLE),
+        "the next epoch lists the removed": lambda s: list_only(s, PEOPLE),
     },
     15: {
         "settled while cut off": lambda s: s["partition"].update(sides=[[0]]),
@@ -362,28 +361,15 @@ TAMPERINGS = {
         "saved with one holder": lambda s: s["death"].update(first="saved"),
     },
     42: {
-        "its author omits a guest": make_a_stopgap_without_a_guest,
-        "its author omits a member": lambda s: s.body("stopgap").update(roster=[A, B]),
-        "another's omits a member": lambda s: s.body("stopgap").update(author=B, roster=[A, B]),
-        "another's lists the removed": lambda s: s.body("stopgap").update(author=B, roster=PEOPLE),
+        "it omits a member": lambda s: list_only(s, [A, B]),
+        "it lists the removed": lambda s: list_only(s, PEOPLE),
     },
-    43: {
-        "entered": lambda s: s.body("epoch 2 at 1").update(id=epoch(STOPGAP)),
-        "in a view": lambda s: s.see(1, view("member", STOPGAP, [A, B, C])),
-        "committed on": lambda s: s.body("epoch 2 at 1").update(parent=epoch(STOPGAP)["hash"]),
-        "an update's epoch": lambda s: s.body("r").update(epoch=epoch(STOPGAP)),
-    },
-    44: {
-        "announced too late": lambda s: s.swap("stopgap", "r"),
-        "announced by another only": lambda s: s["stopgap"].update(node=1, life=1),
-        "announced by a reader": lambda s: s.repeat("stopgap", node=1),
-        "the next message is elsewhere": lambda s: s.body("saved s1").update(epoch=epoch(2)),
-        "too old": lambda s: s["stopgap"].update(t=s["send s1"]["began"] - 30.1),
-    },
+    43: {"the leaf is the same": lambda s: refresh(s, serial=0)},
+    44: {"a step back": lambda s: s.repeat("epoch 1 at 1")},
     45: {
         "too many": lambda s: s.body("m1 at 1").update(left_out=1),
         "the removed is counted": lambda s: s.body("m3 at 1").update(left_out=1),
-        "too few": lambda s: s.body("stopgap").update(roster=[A, B]),
+        "too few": lambda s: list_only(s, [A, B]),
         "too few, at a late joiner": overlook_a_late_joiners_member,
     },
     46: {
@@ -411,6 +397,11 @@ class Checks(unittest.TestCase):
                     story = Story()
                     tamper(story)
                     self.assertTrue(complaints(story, check))
+
+    def test_a_refresh_with_a_newer_leaf_is_sound(self):
+        story = Story()
+        refresh(story, serial=7)
+        self.assertEqual(complaints(story, judge.gate.a_refresh_is_applied_only_with_a_newer_leaf), [])
 
     def test_a_schism_that_both_sides_report_is_no_failure_to_converge(self):
         story = Story()

@@ -5,7 +5,7 @@ A check takes a `History` and yields (held, what to say if not) for each case th
 
 from dataclasses import dataclass
 
-from . import epochs, node, order, removal, saved, stopgaps, trials, updates, views
+from . import epochs, gate, node, order, removal, saved, trials, updates, views
 from .history import History
 
 # In the order of PROMISES.md: the first is number 1.
@@ -51,10 +51,10 @@ CHECKS = [
     views.nobody_honest_is_accused,
     trials.a_removal_from_a_backup_undoes_nothing,
     trials.the_dead_do_not_hold_up_saving,
-    stopgaps.stopgaps_list_those_with_seats,
-    stopgaps.nobody_enters_a_stopgap,
-    stopgaps.stopgaps_are_announced_by_their_senders,
-    stopgaps.left_out_counts_those_who_cannot_read,
+    gate.messages_are_sealed_for_those_with_seats,
+    gate.a_refresh_is_applied_only_with_a_newer_leaf,
+    gate.nobody_goes_back_to_an_earlier_epoch,
+    gate.left_out_counts_those_who_cannot_read,
     trials.a_removal_in_a_backup_is_signed_once,
 ]
 TIMED = [

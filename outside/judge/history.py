@@ -69,12 +69,8 @@ class History:
             [(kind, body)] = entry["event"]["what"].items()
             event = Event(entry["t"], entry["event"]["group"], kind, body)
             self.logs[entry["node"], entry["life"]].append(event)
-        entered, stopgaps = list(self._epoch_reports()), list(self._stopgap_reports())
-        self.epoch_reports = entered + stopgaps
-        # A stopgap says who is owed a message, but is no evidence that an update was carried out.
-        self.entered = {epoch: roster for _, epoch, roster, _ in entered}
-        self.stopgaps = {epoch: roster for _, epoch, roster, _ in stopgaps}
-        self.rosters = self.stopgaps | self.entered
+        self.epoch_reports = list(self._epoch_reports())
+        self.rosters = {epoch: roster for _, epoch, roster, _ in self.epoch_reports}
         self.by_text, self.by_id = {}, {}
         self._index_messages()
 
@@ -128,11 +124,6 @@ class History:
                     if epoch := view["epoch"]:
                         roster = frozenset(epoch["roster"])
                         yield node, epoch_key(group, epoch["id"]), roster, epoch["key_fingerprint"]
-
-    def _stopgap_reports(self):
-        for node, _, event in self.events("stopgap"):
-            body = event.body
-            yield node, epoch_key(event.group, body["id"]), frozenset(body["roster"]), body["key_fingerprint"]
 
     def _index_messages(self):
         for call in self.calls("send", "resend"):

@@ -24,7 +24,7 @@ def owed_messages_are_shown(history):
         if not message.epoch or not (message.saved or history.kept_disk(message.node, message.life)):
             continue
         if message.epoch not in history.rosters:
-            yield False, f"{message} is under an epoch that no node entered or announced"
+            yield False, f"{message} is under an epoch that no node entered"
         for person in history.rosters.get(message.epoch, ()):
             reader = history.node[person]
             if reader != message.node:

@@ -9,7 +9,10 @@ from .history import epoch_key
 
 
 def replay(history, *kinds):
-    """Yields (node, event, who surely stands, who may stand, its epoch's roster) at each such event."""
+    """Yields (node, event, who surely stands, who may stand, whom its epochs have listed) at each such event.
+
+    The last are only those who have stood ever since.
+    """
     founding = {epoch_key(event.group, event.body["id"]) for _, _, event in history.events("epoch")
                 if event.t < history.of("load")[0]["t"]}
     for (node, life), log in history.logs.items():
@@ -19,22 +22,23 @@ def replay(history, *kinds):
         for group, events in by_group.items():
             view = history.views()[group].get(node) if history.kept_disk(node, life) else None
             sure, possible = _first_ledger(history, events, founding, view)
-            head = frozenset()
+            listed = frozenset()
             for event in events:
                 if event.kind == "seat":
                     change = frozenset.union if event.body["state"] == "standing" else frozenset.difference
                     sure, possible = (change(people, [event.body["person"]]) for people in (sure, possible))
+                    listed &= sure
                 elif event.kind == "epoch":
-                    head = history.entered[epoch_key(group, event.body["id"])]
+                    listed |= sure & history.rosters[epoch_key(group, event.body["id"])]
                 elif event.kind in kinds:
-                    yield node, event, sure, possible, head
+                    yield node, event, sure, possible, listed
 
 
 def _first_ledger(history, events, founding, last_view):
     """Who surely stood before the first `seat` event, and who may have."""
     first = next((epoch_key(event.group, event.body["id"]) for event in events if event.kind == "epoch"), None)
     if first in founding:
-        return history.entered[first], history.entered[first]
+        return history.rosters[first], history.rosters[first]
     if not last_view:
         return frozenset(), frozenset(history.node)
     changed = {event.body["person"] for event in events if event.kind == "seat"}

@@ -121,13 +121,13 @@ def _invitations(history, group, person):
 
 
 def _carried_out(history, call, group, report):
-    roster = report["epoch"] and history.entered.get(epoch_key(group, report["epoch"]))
+    roster = report["epoch"] and history.rosters.get(epoch_key(group, report["epoch"]))
     # A starter that has lost its seat has no epoch to name. `rosters_follow_from_updates` then
     # holds the report against the epoch that the others end in.
     out = report["epoch"] is None and history.lost_seat(call["node"], group)
     match report["kind"]:
         case {"join": person}:
-            rosters = (listed for (at, *_), listed in history.entered.items() if at == group)
+            rosters = (listed for (at, *_), listed in history.rosters.items() if at == group)
             removed = _requests(history, group, "remove", person)
             ended = bool(removed) and history.lost_seat(history.node[person], group)
             return ended or any(person in listed for listed in rosters)

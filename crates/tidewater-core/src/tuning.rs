@@ -140,6 +140,9 @@ pub const RECENT_EPOCHS: usize = 160;
 pub const CARRIED_BYTES: usize = 600;
 /// A proof spells out this many new names, which costs less than a walk through the ledger.
 pub const FEW_NAMES: usize = 4;
+/// The ledger that a group goes through each second to decode rosters: a hundred rival commits in
+/// the largest group. Past this, rosters are asked for spelled out.
+pub const WALKED_KB_PER_S: u32 = 50_000;
 /// Up to this many who join together each push their first leaf. More are cheaper to fetch at once.
 pub const FEW_JOINERS: usize = 8;
 /// The most that a refresh raises a serial by. Two draws agree once in a million times.
@@ -277,8 +280,7 @@ pub const WATCHED_SILENCE_PER_MEMBER: Duration = ms(500);
 pub const WATCH_PINGS: usize = 4;
 /// How many times longer an answer from another site is waited for.
 pub const FAR_PATIENCE: u32 = 6;
-/// With several sites, how many times longer a claim or a ticket is given: hellos and Welcomes
-/// cross seldom and slowly.
+/// With several sites, how many times longer an envoy waits while the pipe is full.
 pub const SITES_PATIENCE: u32 = 3;
 /// Of a site's members, about this many follow up a hello from another site.
 pub const FAR_FETCHERS: usize = 4;

@@ -26,7 +26,7 @@ use crate::{
         update::{Action, SignedUpdate},
     },
     rations::Source,
-    time::{Instant, earliest},
+    time::{Allowance, Instant, earliest},
     tuning,
 };
 
@@ -93,6 +93,8 @@ pub(crate) struct Keys {
     expire_at: Option<Instant>,
     /// When an epoch by someone without a seat may next make this node replace its leaf.
     heeds_unseated_at: Instant,
+    /// In kilobytes of ledger. A short proof can ask who stood at any point of a long one.
+    walks: Allowance,
 }
 
 impl Keys {
@@ -116,6 +118,7 @@ impl Keys {
             has_new_key: false,
             expire_at: None,
             heeds_unseated_at: local.now,
+            walks: Allowance::per_second(tuning::WALKED_KB_PER_S),
         }
     }
 
@@ -357,6 +360,12 @@ impl Keys {
         if !header::is_well_formed(header, self.group) {
             return Err(Missing::Truth);
         }
+        let is_walk = matches!(code.people, People::Standing)
+            && self.book.holds_all(&header.ledger)
+            && header.ledger != self.book.heads();
+        if is_walk && !self.walks.take_many(local.now, (self.book.weight() / 1000) as u32) {
+            return Err(Missing::Roster);
+        }
         let base = code.base.and_then(|base| self.keyring.get(local.records, local.now, base));
         let base = base.as_ref().map(|known| &*known.epoch);
         let roster = code.roster(header, base, &self.book)?;
@@ -466,6 +475,7 @@ impl Keys {
         let epoch = Arc::new(Epoch::new(local.identity, draft, &key));
         tracing::debug!(epoch = ?epoch.id, members = epoch.roster.len(), "committed");
         self.head.enter(local, &mut self.keyring, &self.book, &epoch, &key, Via::Committed);
+        local.records.sync_before_sending();
         self.keyring.note_sound(epoch.tag());
         self.claims.prune(local.now, self.head.tag(), |_| true);
         self.claims.search_for(local.now, None);

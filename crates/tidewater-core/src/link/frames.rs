@@ -16,7 +16,7 @@ pub enum Class {
     Urgent,
     /// Messages on their first way out, and the small talk that keeps a group together.
     Live,
-    /// Commits and Welcomes on their first way out.
+    /// Large updates on their first way out.
     Keys,
     /// Ledgers and keys that one peer has asked for. Many are waiting for what is pushed.
     Fetched,

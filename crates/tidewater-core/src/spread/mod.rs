@@ -32,7 +32,7 @@ use crate::{
     wire::{Audience, Duty, Frame, Item, Push, Scope},
 };
 
-/// Whether this member can be handed pieces. All who are welcomed may be beyond a cut.
+/// Whether this member can be handed pieces.
 fn can_help(cx: &Context, book: &Book, person: PersonId) -> bool {
     person != cx.me && cx.links.reach(person) < Reach::Suspect && book.seats().stands(person)
 }
