@@ -22,6 +22,8 @@ pub mod leaves;
 pub mod proof;
 pub(crate) mod prover;
 pub mod roster;
+#[cfg(test)]
+mod tests;
 pub mod winner;
 
 use std::time::Duration;

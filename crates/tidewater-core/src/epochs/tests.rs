@@ -1,0 +1,313 @@
+//! A few members' [`Keys`], with everything handed from one to another by hand.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use super::{
+    Keys, Local, News, Situation,
+    header::EpochTag,
+    proof::{Commit, Missing, People, Proof},
+    prover::Prover,
+};
+use crate::{
+    codec,
+    disk::{Disk, Row},
+    entropy::Entropy,
+    identity::{Identity, Profile, Signed},
+    ids::{GroupId, PersonId},
+    ledger::update::{Action, Invite, SignedUpdate, Update},
+    rations::Source,
+    records::Records,
+    time::Instant,
+    tuning,
+};
+
+const TRIP: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+struct Rows(BTreeMap<Vec<u8>, Vec<u8>>);
+
+impl Disk for Rows {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get(key).cloned()
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<Row> {
+        let rows = self.0.range(from.to_vec()..to.to_vec()).take(limit);
+        rows.map(|(key, value)| (key.clone(), value.clone())).collect()
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.0.insert(key.to_vec(), value.to_vec());
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.0.remove(key);
+    }
+}
+
+fn identity(number: u8) -> Identity {
+    Identity::from_secret(&[number; 32])
+}
+
+fn invite(number: u8) -> Invite {
+    let (person, address) = (identity(number).id(), ([127, 0, 0, 1], 1).into());
+    let profile = Profile { person, name: "x".into(), address, version: 0, card: [0; 2] };
+    Invite { profile: Signed::new(&identity(number), profile), generation: 0 }
+}
+
+fn founding() -> SignedUpdate {
+    let action = Action::Found { name: "x".into(), nonce: [0; 16], founder: invite(0) };
+    let update = Update { author: identity(0).id(), under: None, after: Vec::new(), action };
+    Arc::new(Signed::new(&identity(0), update))
+}
+
+struct Member {
+    keys: Keys,
+    identity: Identity,
+    records: Records,
+    rng: Entropy,
+    now: Instant,
+}
+
+impl Member {
+    /// One with an empty disk, who has been given a ledger. Each `life` draws other secrets.
+    fn new<'a>(number: u8, life: u8, ledger: impl Iterator<Item = &'a SignedUpdate>) -> Member {
+        let (identity, now) = (identity(number), Instant(1));
+        let mut records = Records::new(Box::new(Rows::default()), 0);
+        let mut rng = Entropy::new(codec::hash("life", &(number, life)));
+        let mut local =
+            Local { now, trip: TRIP, identity: &identity, records: &mut records, rng: &mut rng };
+        let mut keys = Keys::load(GroupId(founding().id().0), &mut local);
+        ledger.for_each(|update| keys.book.add(&mut records, update));
+        Member { keys, identity, records, rng, now }
+    }
+
+    fn with<T>(&mut self, act: impl FnOnce(&mut Keys, &mut Local) -> T) -> T {
+        let Member { keys, identity, records, rng, now } = self;
+        act(keys, &mut Local { now: *now, trip: TRIP, identity, records, rng })
+    }
+
+    fn id(&self) -> PersonId {
+        self.identity.id()
+    }
+
+    fn head(&self) -> EpochTag {
+        self.keys.head.tag().expect("it is in an epoch")
+    }
+
+    fn poll(&mut self) -> News {
+        let situation = Situation {
+            may_commit: true,
+            is_fetching: false,
+            has_message: false,
+            is_lost: &|_| false,
+        };
+        self.with(|keys, local| keys.poll(local, &situation))
+    }
+
+    /// Its commit, if it makes one within five seconds.
+    fn await_commit(&mut self) -> Option<Commit> {
+        (0..100).find_map(|_| {
+            self.now = self.now + TRIP;
+            self.poll().commit
+        })
+    }
+
+    fn start(&mut self, action: Action) -> Commit {
+        let update = self.keys.book.draft(self.id(), action).expect("it stands");
+        let update = Arc::new(Signed::new(&self.identity, update));
+        self.keys.book.add(&mut self.records, &update);
+        self.keys.on_start(update);
+        self.poll().commit.expect("a starter commits at once")
+    }
+
+    fn refresh(&mut self) -> Commit {
+        self.with(Keys::refresh);
+        self.poll().commit.expect("a starter commits at once")
+    }
+
+    fn proof_for(&mut self, asker: &mut Member, epoch: EpochTag) -> Proof {
+        let (peer, asker) = (asker.id(), asker.with(|keys, local| keys.asker(local, false)));
+        let known = self.keys.keyring.recent(epoch).expect("it is in memory").clone();
+        self.with(|keys, local| Prover::new(local, keys, peer, &asker).prove(local, keys, &known))
+    }
+
+    /// Hears another's claim, asks once, and says what is still missing.
+    fn follow(&mut self, other: &mut Member) -> Option<Missing> {
+        let (peer, head) = (other.id(), other.head());
+        self.keys.claims.on_head(self.now, peer, Some(head));
+        let proof = other.proof_for(self, head);
+        let missing = self.with(|keys, local| keys.learn_answer(local, peer, head, Some(&proof)));
+        self.poll();
+        missing.err()
+    }
+
+    fn take_leaves_of(&mut self, other: &Member) -> usize {
+        let summary = self.keys.leaves.summary(&self.keys.book, [1; 8]);
+        let leaves = other.keys.leaves.beyond(&other.keys.book, &summary);
+        self.with(|keys, local| keys.take_leaves(local, &leaves, Source::Member(other.id())));
+        leaves.len()
+    }
+
+    fn take_ledger_of(&mut self, other: &Member) {
+        other.keys.book.updates().for_each(|update| self.keys.book.add(&mut self.records, update));
+    }
+}
+
+/// Members of one epoch, who hold each other's leaves.
+fn group<const N: usize>() -> [Member; N] {
+    let mut founder = Member::new(0, 0, [founding()].iter());
+    founder.with(Keys::found);
+    founder.start(Action::Join((1..N as u8).map(invite).collect()));
+    let mut members = Vec::new();
+    for number in 1..N as u8 {
+        let mut member = Member::new(number, 0, founder.keys.book.updates());
+        assert_eq!(member.follow(&mut founder), None);
+        members.push(member);
+    }
+    members.iter_mut().for_each(|member| _ = member.take_leaves_of(&founder));
+    members.insert(0, founder);
+    members.try_into().ok().expect("there are N")
+}
+
+#[test]
+fn a_pushed_commit_is_all_that_it_takes_to_enter_and_fits_a_datagram_in_any_group() {
+    let [mut author, mut reader, ..] = group::<40>();
+    for commit in [author.refresh(), author.start(Action::Join(vec![invite(99)]))] {
+        let (from, to, tag) = (author.id(), reader.id(), commit.header.id().into());
+        let key = author.with(|keys, local| keys.seal_for(local, tag, to));
+        assert!(matches!(commit.roster.people, People::Standing));
+        assert!(codec::encode(&(&commit, &key)).len() < 700);
+
+        commit.updates.iter().for_each(|update| reader.keys.book.add(&mut reader.records, update));
+        assert!(reader.with(|keys, local| keys.learn_commit(local, from, &commit, key)).is_ok());
+        assert!(reader.poll().commit.is_none());
+        assert_eq!(reader.keys.sealing_epoch().map(|known| known.epoch.tag()), Some(tag));
+    }
+}
+
+#[test]
+fn a_proof_says_what_is_missing_and_no_epoch_between_is_needed() {
+    let [mut author, mut away] = group();
+    author.start(Action::Join((10..20).map(invite).collect()));
+    (0..20).for_each(|_| _ = author.refresh());
+    assert_eq!(away.follow(&mut author), Some(Missing::Ledger));
+    away.take_ledger_of(&author);
+
+    let head = author.head();
+    let proof = author.proof_for(&mut away, head);
+    let mut learn = |proof: Proof| away.with(|keys, local| keys.learn(local, &proof)).err();
+    let (mut garbled, mut forged) = (proof.clone(), proof.clone());
+    garbled.roster.serials.clear();
+    forged.header = Signed::new(&identity(1), (*proof.header).clone());
+    assert_eq!(learn(garbled), Some(Missing::Roster));
+    assert_eq!(learn(forged), Some(Missing::Truth));
+    assert_eq!(learn(Proof { key: None, ..proof.clone() }), Some(Missing::Key));
+    assert_eq!(learn(proof), None);
+    away.poll();
+    assert_eq!(away.head(), head);
+}
+
+#[test]
+fn the_door_gives_a_removed_member_its_own_epochs_key_and_no_later_one() {
+    let [mut author, mut removed] = group();
+    let (before, person) = (author.head(), removed.id());
+    author.start(Action::Remove { person, generation: 0, seen: Vec::new(), requests: Vec::new() });
+    let has_key =
+        [before, author.head()].map(|epoch| author.proof_for(&mut removed, epoch).key.is_some());
+    assert_eq!(has_key, [true, false]);
+}
+
+#[test]
+fn a_member_with_an_empty_disk_signs_above_its_old_leaf_and_the_group_commits_nothing() {
+    let [mut holder, mut old] = group();
+    old.refresh();
+    assert_eq!(holder.follow(&mut old), None);
+    let (head, mut wiped) = (holder.head(), Member::new(1, 1, holder.keys.book.updates()));
+
+    assert_eq!(wiped.follow(&mut holder), Some(Missing::Key));
+    assert_eq!(wiped.follow(&mut holder), None);
+    assert!(holder.await_commit().is_none() && wiped.await_commit().is_none());
+    assert_eq!([holder.head(), wiped.head()], [head; 2]);
+}
+
+#[test]
+fn a_refresh_that_lost_shuts_the_gate_until_anyone_has_committed_it_again() {
+    let [mut winner, mut loser, mut other] = group();
+    let serial = loser.with(Keys::refresh);
+    loser.poll();
+    (0..2).for_each(|_| _ = winner.refresh());
+    other.follow(&mut winner);
+    other.take_leaves_of(&winner);
+    assert!(other.keys.sealing_epoch().is_some());
+
+    other.take_leaves_of(&loser);
+    assert!(other.keys.sealing_epoch().is_none());
+    other.await_commit().expect("the head lacks the refresh");
+    assert!(other.keys.sealing_epoch().is_some());
+    assert_eq!(loser.follow(&mut other), None);
+    assert_eq!(loser.keys.is_refreshed(serial), Some(true));
+}
+
+#[test]
+fn one_summary_each_way_makes_two_digests_equal_and_brings_only_what_differs() {
+    let [mut one, mut other, ..] = group::<6>();
+    one.refresh();
+    other.refresh();
+    let digest = |member: &Member| member.keys.leaves.digest(&member.keys.book);
+    assert_ne!(digest(&one), digest(&other));
+
+    assert_eq!([one.take_leaves_of(&other), other.take_leaves_of(&one)], [2, 1]);
+    assert_eq!(digest(&one), digest(&other));
+}
+
+#[test]
+fn a_head_and_those_whom_it_awaits_outlast_a_restart() {
+    let [mut member, _] = group();
+    let (head, guest) = (member.head(), invite(7));
+    let person = guest.profile.person;
+    let join = member.keys.book.draft(member.id(), Action::Join(vec![guest])).expect("it stands");
+    member.keys.book.add(&mut member.records, &Arc::new(Signed::new(&member.identity, join)));
+    assert!(member.keys.sealing_epoch().is_some(), "a join alone shuts no gate");
+    member.keys.head.await_readers(&mut member.records, [person].into_iter());
+
+    member.keys = member.with(|_, local| Keys::load(GroupId(founding().id().0), local));
+    assert_eq!(member.head(), head);
+    assert!(member.keys.sealing_epoch().is_none());
+}
+
+#[test]
+fn a_winner_whose_key_is_lost_is_committed_on_for_answers_and_never_for_silence() {
+    for is_answered in [false, true] {
+        let [mut author, mut member, one, other] = group();
+        let (commit, from, head) = (author.refresh(), author.id(), author.head());
+        _ = member.with(|keys, local| keys.learn_commit(local, from, &commit, None));
+        member.poll();
+        member.now = member.now + tuning::KEY_DOUBT.at(TRIP);
+        assert_eq!(member.keys.wants(member.now, TRIP)[0].holders.len(), 3);
+        for peer in [one.id(), other.id()].into_iter().filter(|_| is_answered) {
+            _ = member.with(|keys, local| keys.learn_answer(local, peer, head, None));
+        }
+        let is_due = |_: &_| {
+            member.now = member.now + TRIP;
+            member.poll().commit.is_some()
+        };
+        assert_eq!((0..25).find(is_due).is_some(), is_answered);
+    }
+}
+
+#[test]
+fn proofs_that_each_take_a_walk_through_the_ledger_are_soon_put_off() {
+    let [mut author, mut member] = group();
+    let stale = author.refresh().proof(None);
+    let mut garbled = stale.clone();
+    garbled.roster.serials.clear();
+    author.start(Action::Join((10..250).map(invite).collect()));
+    member.take_ledger_of(&author);
+    let walks = u64::from(tuning::WALKED_KB_PER_S) / (member.keys.book.weight() / 1000);
+    (0..2 * walks).for_each(|_| _ = member.with(|keys, local| keys.learn(local, &garbled)));
+
+    assert_eq!(member.with(|keys, local| keys.learn(local, &stale)).err(), Some(Missing::Roster));
+    member.now = member.now + Duration::from_secs(1);
+    assert_eq!(member.with(|keys, local| keys.learn(local, &stale)).err(), Some(Missing::Key));
+}
