@@ -483,7 +483,7 @@ pub struct Group {
     /// People whom this node removed before it was invited again, and who are still in the
     /// group. Its messages wait until each removal arrives, or is repeated or withdrawn.
     pub questions: Vec<PersonId>,
-    /// How many superseded key states this node holds.
+    /// How many read keys this node holds that its epoch has beaten, and that no message needs.
     pub old_states: usize,
     /// What this node lacks room for.
     pub shortage: Option<Shortage>,
@@ -634,8 +634,8 @@ pub struct Stats {
     pub sent: Traffic,
     /// Commits that this node made.
     pub commits_made: u64,
-    /// Other members' commits that it processed.
+    /// Other members' epochs that it entered. Each is one step, however far ahead it was.
     pub commits_processed: u64,
-    /// The most superseded key states that it has held for one group at once.
+    /// The most superseded read keys that it has held for one group at once.
     pub old_states_max: u64,
 }

@@ -12,7 +12,7 @@ use super::{
     header::{self, Draft, Epoch, EpochTag, HEIGHT_LIMIT},
     keyring::{Keyring, Known},
     leaf::{Serial, SignedLeaf, is_later},
-    leaves::Leaves,
+    leaves::{Cost, Leaves},
     proof::{self, Asker, Commit, Missing, People, Proof, RosterCode},
     roster::Roster,
     winner,
@@ -218,12 +218,16 @@ impl Keys {
     ) -> usize {
         let best = self.best(local.now, local.trip).and_then(|tag| self.keyring.recent(tag));
         let is_new = |leaf: &&SignedLeaf| {
-            // A refresh whose commit has been made costs the group nothing more.
-            let is_paid = best
-                .is_some_and(|it| it.epoch.serial_of(leaf.person) == Some(leaf.serial))
-                && leaf.serial != self.leaves.serial_of(leaf.person);
-            self.book.profile(leaf.person).is_some()
-                && self.leaves.take(local, leaf, source.is_rationed(leaf.person) && !is_paid)
+            let lists = |it: &&Known| {
+                it.epoch.serial_of(leaf.person) == Some(leaf.serial)
+                    && leaf.serial != self.leaves.serial_of(leaf.person)
+            };
+            let cost = match best.filter(lists).map(|known| known.epoch.header.author) {
+                Some(author) if author == leaf.person => Cost::Free,
+                None if source.is_rationed(leaf.person) => Cost::Rationed,
+                _ => Cost::Charged,
+            };
+            self.book.profile(leaf.person).is_some() && self.leaves.take(local, leaf, cost)
         };
         leaves.into_iter().filter(is_new).count()
     }

@@ -51,6 +51,18 @@ pub(crate) struct Own {
     first_drawn: Option<Serial>,
 }
 
+/// What a leaf takes of its owner's ration. A refresh shuts every gate until someone commits.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Cost {
+    /// Nothing: its owner has made that commit.
+    Free,
+    /// Another member has taken it, so it is taken here too. The charge has the whole group take
+    /// about as many as one node would.
+    Charged,
+    /// It is turned away if the ration is spent.
+    Rationed,
+}
+
 struct Held {
     leaf: SignedLeaf,
     hash: [u8; 32],
@@ -122,11 +134,10 @@ impl Leaves {
         })
     }
 
-    /// Keeps a leaf if it is genuine and its owner's latest, and says whether it did. A refresh
-    /// shuts every gate and costs the group a commit, so leaves may be `is_rationed`.
+    /// Keeps a leaf if it is genuine and its owner's latest, and says whether it did.
     ///
     /// The caller has checked that the ledger names the owner.
-    pub fn take(&mut self, local: &mut Local, leaf: &SignedLeaf, is_rationed: bool) -> bool {
+    pub fn take(&mut self, local: &mut Local, leaf: &SignedLeaf, cost: Cost) -> bool {
         if leaf.person == local.me() {
             self.own(local);
         }
@@ -137,12 +148,14 @@ impl Leaves {
             self.sign_above(local, leaf.serial, leaf.revision);
             return true;
         }
-        if is_rationed && !self.rations.allows(local.now, leaf.person, tuning::LEAF_RATION.at_once)
+        if cost == Cost::Rationed
+            && !self.rations.allows(local.now, leaf.person, tuning::LEAF_RATION.at_once)
         {
             return false;
         }
-        // It is charged in any case, so that the whole group takes about as many as one node would.
-        self.rations.charge(local.now, leaf.person, tuning::LEAF_WEIGHT);
+        if cost != Cost::Free {
+            self.rations.charge(local.now, leaf.person, tuning::LEAF_WEIGHT);
+        }
         local.records.put(&Key::of(Table::Leaf, self.group).and(leaf.person.0), leaf);
         self.hold(leaf.clone());
         true

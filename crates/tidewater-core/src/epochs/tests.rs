@@ -311,3 +311,22 @@ fn proofs_that_each_take_a_walk_through_the_ledger_are_soon_put_off() {
     member.now = member.now + Duration::from_secs(1);
     assert_eq!(member.with(|keys, local| keys.learn(local, &stale)).err(), Some(Missing::Key));
 }
+
+#[test]
+fn refreshes_that_their_starter_commits_use_none_of_its_ration() {
+    let [mut author, mut reader] = group();
+    let (from, to) = (author.id(), reader.id());
+    for _ in 0..100 {
+        let commit = author.refresh();
+        let key = author.with(|keys, local| keys.seal_for(local, commit.header.id().into(), to));
+        _ = reader.with(|keys, local| keys.learn_commit(local, from, &commit, key));
+        reader.poll();
+    }
+    let is_taken = |_: &_| {
+        author.with(Keys::refresh);
+        let leaf = author.keys.leaves.get(from);
+        reader.with(|keys, local| keys.take_leaves(local, leaf, Source::Unvouched)) == 1
+    };
+    // Its first leaf has used one.
+    assert_eq!((0..100).filter(is_taken).count(), 31);
+}
