@@ -9,6 +9,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | members | [ledger](ledger.md) | Who is in the group, whatever the order of arrival? |
 | | [long splits](long-splits.md) | What if nobody is left who knew both sides? |
 | epochs | [winner rule](winner-rule.md) | Which branch wins? |
+| | [flat commits](flat-commits.md) | What should a commit be? It overturns the five below. |
 | | [re-proposal](re-proposal.md) | Who commits what the winner lacks, and when? |
 | | [healing](healing.md) | How do hundreds of losers get onto the winner? |
 | | [bursts](bursts.md) | What if sixty start an update at once? |

@@ -1,5 +1,7 @@
 # Healing a large group: split commits, and losers who serve each other
 
+**Overturned by [flat commits](flat-commits.md).** Losers now enter the winner in one step.
+
 Simulator figures, one run a seed, unless they say otherwise. "Short storm" is storm.toml's first heal with half as
 many updates, and "short late" is late.toml's first hold with 20 small groups.
 

@@ -1,5 +1,7 @@
 # Messages do not wait for commits
 
+**Overturned by [flat commits](flat-commits.md).** A commit now is its key.
+
 ## The problem
 
 A commit takes half a second or more to reach 500 members, and a message 80 ms. Two waits follow. A message

@@ -1,5 +1,7 @@
 # Who commits, and when
 
+**Overturned by [flat commits](flat-commits.md).** Re-proposal is still a difference with ranked waits, but there are no tickets.
+
 Simulator figures, one run each, on cut-down versions of the scenarios. They are from before split commits, when
 the losers of a large group all rejoined. [healing.md](healing.md) has what replaced that, and later figures.
 

@@ -1,5 +1,7 @@
 # Stopgaps: messages do not wait for a commit to be made
 
+**Overturned by [flat commits](flat-commits.md).** There are no stopgaps any more.
+
 Figures are from the simulator, one run each. [Performance](../docs/performance.md) has those of real processes.
 
 ## The problem, and how we knew

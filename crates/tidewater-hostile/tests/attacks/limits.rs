@@ -454,6 +454,28 @@ fn a_member_can_have_one_reader_told_late_of_a_message_that_another_is_shown() {
 }
 
 #[test]
+fn a_member_who_commits_on_stale_heads_keeps_a_joiner_from_reading_what_is_sealed_meanwhile() {
+    let mut siege = Siege::start(4, 5);
+    let (mut culprit, id, joiner) = (siege.turn(3), siege.id, siege.person(4));
+    culprit.forger.commit();
+    let stale = culprit.forger.falsify(|header| header.height = 1000);
+    culprit.announce(siege.person(0), &stale);
+    siege.partition([0..1, 1..5]);
+    siege.pass(MOMENT, &mut [&mut culprit]);
+    siege.add(1, id, 4);
+    siege.pass(MOMENT, &mut [&mut culprit]);
+    let join = forensics::ledger(siege.disk(1), id).updates().last().cloned().unwrap();
+    culprit.push(siege.person(0), Item::Update(join));
+    siege.endure(SETTLE, &mut culprit, |_| (), |siege| siege.is_seated(0, joiner));
+    siege.send(0, id, "meanwhile");
+    siege.heal();
+    siege.pass(SETTLE, &mut [&mut culprit]);
+
+    assert!(siege.agree(id, [0, 1, 2, 4]) && siege.inbox(4, id).is_empty());
+    assert_eq!(siege.shown(1).iter().map(|it| it.left_out).collect::<Vec<_>>(), [1]);
+}
+
+#[test]
 fn one_memory_that_is_run_twice_signs_twins() {
     let [one, other] = ["go north", "go south"].map(|text| {
         let (disk, now) = (Memory::default(), at(Instant(0)));

@@ -76,7 +76,7 @@ fn register_levels(registry: &mut Registry, groups: &[Group], peers: &[Peer]) {
         ("flooding", "Members who send more than is taken", sum(|g| g.flooding.len() as u64)),
         ("two_faced", "Members who have signed twins", sum(|g| g.two_faced.len() as u64)),
         ("messages_to_go", "Messages known and not yet fetched", sum(|g| g.to_go)),
-        ("old_states", "Superseded key states held", sum(|g| g.old_states as u64)),
+        ("old_states", "Superseded read keys held", sum(|g| g.old_states as u64)),
         ("peers", "People this node has tried to talk to", peers.len() as u64),
         ("peers_in_reach", "Those of them who answer", in_reach as u64),
     ] {
