@@ -1,8 +1,9 @@
 //! What a thief would find on a disk or in a frame, or be handed at the door. This is for testing
 //! the promises from outside: it only reads, and nothing that a node does depends on it.
 
-use std::{cell::RefCell, collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
+pub use crate::epochs::handovers::{Handover, watch_door};
 use crate::{
     disk::Disk,
     epochs::{
@@ -16,33 +17,12 @@ use crate::{
         proof::Proof,
         roster::Roster,
     },
-    ids::{EpochHash, GroupId, KeyFingerprint, PersonId},
+    ids::{EpochHash, GroupId},
     ledger::{Ledger, book},
     messages::sealed::Sealed,
     records::{Key, Table},
     wire::{Frame, Item, Talk},
 };
-
-/// That a key was sealed to one of a person's leaves. It holds no secret.
-pub type Handover = (PersonId, KeyFingerprint);
-
-thread_local! {
-    static HANDOVERS: RefCell<Option<Vec<Handover>>> = const { RefCell::new(None) };
-}
-
-/// Makes a call, and says whom it sealed which keys to, whatever frames they then left in.
-pub fn watch_door<T>(call: impl FnOnce() -> T) -> (T, Vec<Handover>) {
-    let outer = HANDOVERS.replace(Some(Vec::new()));
-    let result = call();
-    (result, HANDOVERS.replace(outer).unwrap_or_default())
-}
-
-/// Tells whoever watches the door on this thread. Outside a drill, nobody does.
-pub(crate) fn note(person: PersonId, key: &ReadKey) {
-    HANDOVERS.with_borrow_mut(|watch| {
-        watch.iter_mut().for_each(|seen| seen.push((person, key.fingerprint())))
-    });
-}
 
 /// Every read key of a group that is on a disk: with messages, and the head's.
 pub fn read_keys(disk: &dyn Disk, group: GroupId) -> Vec<ReadKey> {

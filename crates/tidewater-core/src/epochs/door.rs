@@ -13,11 +13,12 @@ use serde_bytes::ByteArray;
 use zeroize::Zeroizing;
 
 use super::{
+    handovers,
     header::Epoch,
     key::ReadKey,
     leaf::{Kem, Leaf, LeafSecret, is_later},
 };
-use crate::{codec, forensics, ids::EpochHash, work};
+use crate::{codec, ids::EpochHash, work};
 
 /// Whether an epoch's key may be sealed to a leaf: only if the epoch lists its owner, and it is
 /// not from before the refresh that the epoch lists.
@@ -57,7 +58,7 @@ impl SealedKey {
             )
             .ok()?;
         let ciphertext = ByteArray::new(ciphertext.try_into().ok()?);
-        forensics::note(leaf.person, key);
+        handovers::note(leaf.person, key);
         Some(SealedKey { encapsulated: encapsulated.to_bytes().into(), ciphertext })
     }
 
