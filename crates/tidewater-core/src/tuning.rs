@@ -147,8 +147,9 @@ pub const WALKED_KB_PER_S: u32 = 50_000;
 pub const FEW_JOINERS: usize = 8;
 /// The most that a refresh raises a serial by. Two draws agree once in a million times.
 pub const MOST_SERIAL_STEP: u64 = 1 << 20;
-/// How often an epoch by someone without a seat can make a node replace its leaf.
-pub const UNSEATED_LEAF_WAIT: Duration = s(4);
+/// How often a serial that nobody can show makes a node replace its leaf, which the whole group
+/// then fetches: if someone without a seat has listed it, and if a member has.
+pub const ANSWER_WAITS: [Duration; 2] = [s(60), s(4)];
 /// A daily refresh that is overdue waits this long after a start, when clocks are least reliable.
 pub const LEAST_REFRESH_WAIT: Duration = s(600);
 /// How long a member's word on its head counts without being repeated.

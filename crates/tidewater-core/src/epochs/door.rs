@@ -26,8 +26,8 @@ use crate::{codec, ids::EpochHash, work};
 /// That includes members who have since been removed or who were on another branch, and excludes
 /// later joiners.
 pub fn admits(epoch: &Epoch, leaf: &Leaf) -> bool {
-    leaf.group == epoch.header.group
-        && epoch.serial_of(leaf.person).is_some_and(|listed| !is_later(listed, leaf.serial))
+    let is_fresh = |listed| !is_later(listed, leaf.serial) || leaf.answers == Some(listed);
+    leaf.group == epoch.header.group && epoch.serial_of(leaf.person).is_some_and(is_fresh)
 }
 
 /// A read key that only the holder of one leaf's secret can open.

@@ -2,7 +2,7 @@
 
 use super::{
     header::Epoch,
-    leaf::{Serial, is_later},
+    leaf::{Serial, is_current},
 };
 use crate::{ids::PersonId, ledger::Ledger};
 
@@ -10,7 +10,8 @@ use crate::{ids::PersonId, ledger::Ledger};
 ///
 /// - everyone whom the epoch lists must stand, or a rebase onto a branch that lacks a removal
 ///   would let the removed member read on;
-/// - none of them may have refreshed since, by the serial of their `latest` leaf;
+/// - the serial that it lists for each must be current for their `latest` leaf, so none of them has
+///   refreshed since;
 /// - and none of the `awaited`, whom an earlier epoch of this node's listed, may stand and be
 ///   left out. A committer chooses the ledger heads, and may choose stale ones.
 ///
@@ -23,6 +24,6 @@ pub fn is_open(
 ) -> bool {
     let stands = |person| ledger.seats().stands(person);
     ledger.holds_all(&epoch.header.ledger)
-        && epoch.members().all(|(it, listed)| stands(it) && !is_later(latest(it), listed))
+        && epoch.members().all(|(it, listed)| stands(it) && is_current(listed, latest(it)))
         && awaited.all(|person| epoch.roster.lists(person) || !stands(person))
 }

@@ -6,12 +6,12 @@ use super::{
     Local,
     claims::Claims,
     committer::{self, Committer, Facts, Turn},
-    door::SealedKey,
+    door::{self, SealedKey},
     gate,
     head::Head,
     header::{self, Draft, Epoch, EpochTag, HEIGHT_LIMIT},
     keyring::{Keyring, Known},
-    leaf::{Serial, SignedLeaf, is_later},
+    leaf::{Serial, SignedLeaf, is_current},
     leaves::{Cost, Leaves},
     proof::{self, Asker, Commit, Missing, People, Proof, RosterCode},
     roster::Roster,
@@ -91,8 +91,9 @@ pub(crate) struct Keys {
     /// Whether a key has come, or the head has moved, since the old keys were last counted.
     has_new_key: bool,
     expire_at: Option<Instant>,
-    /// When an epoch by someone without a seat may next make this node replace its leaf.
-    heeds_unseated_at: Instant,
+    /// When a shut door may next make this node replace its leaf: that of an epoch by someone
+    /// without a seat, and by a member.
+    answers_at: [Instant; 2],
     /// In kilobytes of ledger. A short proof can ask who stood at any point of a long one.
     walks: Allowance,
 }
@@ -117,7 +118,7 @@ impl Keys {
             started: Vec::new(),
             has_new_key: false,
             expire_at: None,
-            heeds_unseated_at: local.now,
+            answers_at: [local.now; 2],
             walks: Allowance::per_second(tuning::WALKED_KB_PER_S),
         }
     }
@@ -249,16 +250,14 @@ impl Keys {
             return Ok(known);
         };
         let key = proof.key.as_ref().and_then(|sealed| self.leaves.open(&known.epoch, sealed));
-        key.inspect(|key| self.keyring.add_key(local.now, &known.epoch, key));
+        key.as_ref().inspect(|key| self.keyring.add_key(local.now, &known.epoch, key));
         self.has_new_key = true;
-        // The door is shut to this node's leaf until it has signed above what is listed.
-        let is_seated = self.book.seats().stands(proof.header.author);
-        if is_later(listed, self.leaves.serial_of(me))
-            && (is_seated || self.heeds_unseated_at <= local.now)
-        {
-            self.leaves.sign_above(local, listed, 0);
-            if !is_seated {
-                self.heeds_unseated_at = local.now + tuning::UNSEATED_LEAF_WAIT;
+        let own = self.leaves.own(local);
+        if key.is_none() && !door::admits(&known.epoch, &own) {
+            let by = usize::from(self.book.seats().stands(proof.header.author));
+            if self.answers_at[by] <= local.now {
+                self.answers_at[by] = local.now + tuning::ANSWER_WAITS[by];
+                self.leaves.replace(local, own.answering(listed));
             }
         }
         self.keyring.recent(tag).filter(|it| it.own_key().is_some()).cloned().ok_or(Missing::Key)
@@ -409,6 +408,7 @@ impl Keys {
         {
             let via = if self.head.tag().is_some() { Via::Followed } else { Via::Joined };
             self.head.enter(local, &mut self.keyring, &self.book, &known.epoch, key, via);
+            self.leaves.keep_abreast(local, &known.epoch);
             self.has_new_key = true;
         }
         self.claims.prune(local.now, self.head.tag(), |member| !(situation.is_lost)(member));
@@ -459,9 +459,12 @@ impl Keys {
             epoch: epoch.tag(),
             against,
             lacks: epoch.roster[..] != *self.book.seats().standing()
-                || epoch.members().any(|(it, listed)| is_later(latest(it), listed)),
-            is_ahead: (epoch.members())
-                .any(|(it, listed)| is_later(listed, latest(it)) && self.book.seats().stands(it)),
+                || epoch.members().any(|(it, listed)| !is_current(listed, latest(it))),
+            is_ahead: (epoch.members()).any(|(it, listed)| {
+                listed != latest(it)
+                    && is_current(listed, latest(it))
+                    && self.book.seats().stands(it)
+            }),
         })
     }
 

@@ -24,10 +24,17 @@ pub type Serial = u64;
 
 /// Whether one serial, or revision, comes after another.
 ///
-/// One that is absurdly far ahead comes before instead, as with heights. So there is no last one:
-/// 0 comes after the highest.
+/// They lie on a circle, as in RFC 1982, so there is no last one: 0 comes after the highest.
 pub fn is_later(this: u64, that: u64) -> bool {
-    if this.abs_diff(that) >= ABSURD_LEAD { this < that } else { this > that }
+    if this.abs_diff(that) >= 1 << 63 { this < that } else { this > that }
+}
+
+/// Whether a serial that an epoch lists is that of a leaf, or may be that of a later one.
+///
+/// It is only the author's word. One that is absurdly far ahead is not believed, or a few lies
+/// could drive a serial round the circle, and behind the leaves that it had replaced.
+pub fn is_current(listed: Serial, leaf: Serial) -> bool {
+    listed.wrapping_sub(leaf) < ABSURD_LEAD
 }
 
 /// One person's key in one group.
@@ -41,6 +48,9 @@ pub struct Leaf {
     pub serial: Serial,
     /// Rises when a secret was merely lost, which takes none.
     pub revision: u64,
+    /// A later serial that an epoch had listed when this leaf was made. So the leaf is no older
+    /// than that listing, true or false, and may have the keys of the epochs that share it.
+    pub answers: Option<Serial>,
     /// An X25519 public key.
     pub key: [u8; 32],
 }
@@ -69,6 +79,47 @@ impl Leaf {
             self != other && self.hash() > other.hash()
         }
     }
+
+    /// How its owner gets above another leaf in its name, from a disk that it has lost.
+    ///
+    /// That takes no commit, unless this disk `has_refreshed` too. The other leaf may then be the
+    /// very one that the refresh was to be rid of.
+    pub fn above(&self, has_refreshed: bool, serial: Serial, revision: u64) -> Successor {
+        match has_refreshed && serial != self.serial {
+            true => Successor::Drawn { above: serial },
+            false => {
+                Successor::Revised { serial, revision: revision.wrapping_add(1), answers: None }
+            }
+        }
+    }
+
+    /// The same for a leaf that the owner's head lists and nobody has shown, if there is one.
+    pub fn abreast(&self, has_refreshed: bool, listed: Serial) -> Option<Successor> {
+        let is_behind = listed != self.serial && is_current(listed, self.serial);
+        is_behind.then(|| self.above(has_refreshed, listed, 0))
+    }
+
+    /// How its owner gets through a door that lists a later serial. Anyone can sign such a header,
+    /// so it must not move the serial.
+    pub fn answering(&self, listed: Serial) -> Successor {
+        let revision = self.revision.wrapping_add(1);
+        Successor::Revised { serial: self.serial, revision, answers: Some(listed) }
+    }
+}
+
+/// What a node's next leaf is to say. It has a new secret in any case.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)] // The fields are a leaf's.
+pub enum Successor {
+    /// A refresh, with a serial that is drawn above this one.
+    Drawn { above: Serial },
+    /// No refresh.
+    Revised { serial: Serial, revision: u64, answers: Option<Serial> },
+}
+
+impl Successor {
+    /// That of an empty disk.
+    pub const FIRST: Successor = Successor::Revised { serial: 0, revision: 0, answers: None };
 }
 
 /// The secret half of a leaf: the input of HPKE's `DeriveKeyPair`.
@@ -110,8 +161,14 @@ mod tests {
     #[test]
     fn of_two_different_leaves_exactly_one_supersedes_the_other() {
         let (group, person) = Default::default();
-        let leaf =
-            |(serial, revision, key)| Leaf { group, person, serial, revision, key: [key; 32] };
+        let leaf = |(serial, revision, key)| Leaf {
+            group,
+            person,
+            serial,
+            revision,
+            answers: None,
+            key: [key; 32],
+        };
         let leaves = [(0, 0, 1), (0, 0, 2), (0, 9, 1), (5, 0, 1), (u64::MAX, 0, 1)].map(leaf);
         for (a, b) in leaves.iter().flat_map(|a| leaves.iter().map(move |b| (a, b))) {
             assert_eq!(u8::from(a.supersedes(b)) + u8::from(b.supersedes(a)), u8::from(a != b));

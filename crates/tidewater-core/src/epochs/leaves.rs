@@ -16,7 +16,7 @@ use super::{
     door::SealedKey,
     header::Epoch,
     key::{ReadKey, mix},
-    leaf::{Leaf, LeafSecret, Serial, SignedLeaf, is_later},
+    leaf::{Leaf, LeafSecret, Serial, SignedLeaf, Successor, is_later},
 };
 use crate::{
     codec,
@@ -110,7 +110,7 @@ impl Leaves {
     pub fn own(&mut self, local: &mut Local) -> SignedLeaf {
         match &self.own {
             Some(own) => own.leaf.clone(),
-            None => self.replace(local, 0, 0, None),
+            None => self.replace(local, Successor::FIRST),
         }
     }
 
@@ -121,9 +121,7 @@ impl Leaves {
 
     /// Replaces this node's leaf with one that takes a commit, and returns its serial.
     pub fn refresh(&mut self, local: &mut Local) -> Serial {
-        let serial = draw_above(local, self.serial_of(local.me()));
-        let first_drawn = self.own.as_ref().and_then(|own| own.first_drawn);
-        self.replace(local, serial, 0, first_drawn.or(Some(serial))).serial
+        self.replace(local, Successor::Drawn { above: self.serial_of(local.me()) }).serial
     }
 
     /// Whether an epoch carries out the refresh of this node's that drew `serial`.
@@ -145,7 +143,8 @@ impl Leaves {
             return false;
         }
         if leaf.person == local.me() {
-            self.sign_above(local, leaf.serial, leaf.revision);
+            let own = self.own(local);
+            self.replace(local, own.above(self.has_refreshed(), leaf.serial, leaf.revision));
             return true;
         }
         if cost == Cost::Rationed
@@ -168,22 +167,12 @@ impl Leaves {
             && leaf.is_genuine()
     }
 
-    /// Replaces this node's leaf with one that supersedes another in its name: from a disk that it
-    /// has lost, or one that an epoch only claims to have seen.
-    ///
-    /// That takes no commit, unless this disk has refreshed too. The other leaf may then be the
-    /// very one that the refresh was to be rid of.
-    pub fn sign_above(&mut self, local: &mut Local, serial: Serial, revision: u64) {
-        match &self.own {
-            Some(Own { leaf, first_drawn: Some(_), .. }) if leaf.serial != serial => {
-                let serial = draw_above(local, serial);
-                self.replace(local, serial, 0, Some(serial))
-            }
-            own => {
-                let first_drawn = own.as_ref().and_then(|own| own.first_drawn);
-                self.replace(local, serial, revision.wrapping_add(1), first_drawn)
-            }
-        };
+    /// This node has entered an epoch, which may list a leaf from a disk that it has lost.
+    pub fn keep_abreast(&mut self, local: &mut Local, head: &Epoch) {
+        let (own, listed) = (self.own(local), head.serial_of(local.me()));
+        if let Some(successor) = listed.and_then(|it| own.abreast(self.has_refreshed(), it)) {
+            self.replace(local, successor);
+        }
     }
 
     /// The key of an epoch, if it was sealed to this node's leaf and is the one in the header.
@@ -238,18 +227,26 @@ impl Leaves {
         ledger.seats().standing().iter().filter_map(|person| self.held.get(person))
     }
 
+    fn has_refreshed(&self) -> bool {
+        self.own.as_ref().is_some_and(|own| own.first_drawn.is_some())
+    }
+
     /// The new secret is synced, and the old one erased, before anyone hears of the leaf.
-    fn replace(
-        &mut self,
-        local: &mut Local,
-        serial: Serial,
-        revision: u64,
-        first_drawn: Option<Serial>,
-    ) -> SignedLeaf {
+    pub(super) fn replace(&mut self, local: &mut Local, successor: Successor) -> SignedLeaf {
+        let mut first_drawn = self.own.as_ref().and_then(|own| own.first_drawn);
+        let (serial, revision, answers) = match successor {
+            Successor::Revised { serial, revision, answers } => (serial, revision, answers),
+            Successor::Drawn { above } => {
+                let (serial, was_behind) =
+                    (draw_above(local, above), above != self.serial_of(local.me()));
+                first_drawn = first_drawn.filter(|_| !was_behind).or(Some(serial));
+                (serial, 0, None)
+            }
+        };
         let secret =
             LeafSecret::draw(&mut *local.rng, &local.identity.derive_key("tidewater leaf"));
         let (group, person) = (self.group, local.me());
-        let leaf = Leaf { group, person, serial, revision, key: secret.public() };
+        let leaf = Leaf { group, person, serial, revision, answers, key: secret.public() };
         let leaf = Arc::new(Signed::new(local.identity, leaf));
         let own = Own { leaf: leaf.clone(), secret, first_drawn };
         local.records.replace_secret(&Key::of(Table::LeafSecret, group), Some(&own));

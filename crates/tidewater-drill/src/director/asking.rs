@@ -68,6 +68,7 @@ impl Witness {
             person: thief.id(),
             serial: THIEFS_SERIAL,
             revision: 0,
+            answers: None,
             key: secret.public(),
         };
         let asker =

@@ -365,7 +365,9 @@ impl Nonsense {
         if u.arbitrary()? {
             let key = if rarely(u)? { [0; 32] } else { self.forger.leaf.key };
             let (group, person) = (self.forger.group, self.author(u)?);
-            let leaf = Leaf { group, person, serial: edge(u)?, revision: edge(u)?, key };
+            let (serial, revision) = (edge(u)?, edge(u)?);
+            let answers = u.arbitrary::<bool>()?.then_some(edge(u)?);
+            let leaf = Leaf { group, person, serial, revision, answers, key };
             self.leaves.push(Arc::new(Signed::new(&self.forger.identity, leaf)));
         }
         latest(u, &self.leaves)

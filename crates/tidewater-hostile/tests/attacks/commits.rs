@@ -234,7 +234,7 @@ fn a_leaf_of_low_order_is_sealed_no_key_and_blocks_nothing() {
 
 #[test]
 fn a_listed_serial_that_nobody_holds_shuts_out_neither_its_owner_nor_their_next_refresh() {
-    for serial in [1, 1 << 31, (1 << 32) - 1, 1 << 32, u64::MAX] {
+    for serial in [1, 1 << 31, (1 << 32) - 1, 1 << 32, 1 << 62, u64::MAX] {
         let mut siege = Siege::start(4, 4);
         let (mut culprit, id, victim) = (siege.turn(3), siege.id, siege.person(2));
         let epoch = culprit.forger.commit_with_serial(victim, serial);
@@ -268,5 +268,30 @@ fn a_thief_who_signs_the_last_serial_does_not_keep_its_victim_from_refreshing() 
         assert!((0..2).all(|node| forensics::leaves(siege.disk(node), id).contains(&leaf)));
         assert_eq!(siege.entered(0).pop().unwrap().via, Via::Followed);
         siege.outlast(0..3, &mut culprit, |_| ());
+    }
+}
+
+/// Serials are compared on a circle, so one that is driven far enough is behind its own past.
+#[test]
+fn a_removed_member_cannot_drive_a_serial_on_and_its_reader_still_gets_every_key() {
+    for lead in [1 << 20, (1 << 32) - 1, 1 << 62] {
+        let mut siege = Siege::start(4, 4);
+        let (mut culprit, id, victim) = (siege.expel(3), siege.id, siege.person(2));
+        siege.refresh(2, id);
+        siege.pass(SETTLE, &mut [&mut culprit]);
+        let (before, serial) = (siege.epoch(0, id), siege.leaf(2).0.serial);
+        let mut epoch = culprit.forger.commit_with_serial(victim, serial + lead);
+        epoch.leaves = siege.head(0).leaves;
+        // The victim is shown the header, and can have the key only through another node's door.
+        let message = Item::Message(culprit.forger.message(&epoch, 1, "late"));
+        for peer in [siege.person(0), victim] {
+            culprit.push(peer, message.clone());
+            siege.pass(MOMENT / 5, &mut [&mut culprit]);
+            culprit.talk(peer, Talk::Proof(epoch.tag(), Some(epoch.proof(peer))));
+        }
+        siege.pass(6 * SETTLE, &mut [&mut culprit]);
+
+        assert!([0, 2].iter().all(|&node| siege.inbox(node, id) == ["late"]));
+        assert_eq!((siege.epoch(0, id), siege.leaf(2).0.serial), (before, serial));
     }
 }
