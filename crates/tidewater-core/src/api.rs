@@ -190,6 +190,8 @@ pub enum Happening {
     Epoch(EpochEntry),
     /// This node's ledger changed someone's seat.
     Seat(SeatChange),
+    /// Someone is still a member though another had removed them, and had lost their own seat.
+    RemovalFell(FallenRemoval),
     /// This node's own place in the group changed.
     Standing(Standing),
     /// The group has this name now.
@@ -425,6 +427,16 @@ pub struct SeatChange {
     /// What became of it.
     pub state: SeatState,
     /// Who invited or removed them.
+    pub by: PersonId,
+}
+
+/// A removal that did not count. One of the two people may be a thief, so someone should find out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct FallenRemoval {
+    /// Whom it would have removed.
+    pub person: PersonId,
+    /// Who made it.
     pub by: PersonId,
 }
 

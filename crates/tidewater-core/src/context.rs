@@ -97,6 +97,8 @@ pub struct Context {
     pub group_count: u32,
     /// The weight of the ledgers of the groups that the user has never touched.
     pub untouched_weight: u64,
+    /// The weight of the pages that wait for the rest of their ledgers, in those groups.
+    pub gathered_weight: u64,
     /// Receipts that may be signed once a sync has made them true.
     pub receipts: Vec<(SyncMark, Receipt)>,
     /// When a message first had to wait for this start's listening.
@@ -133,6 +135,7 @@ impl Context {
             stats: Stats::default(),
             group_count: 0,
             untouched_weight: 0,
+            gathered_weight: 0,
             receipts: Vec::new(),
             pressed_at: None,
             addresses: moved.into_iter().collect(),

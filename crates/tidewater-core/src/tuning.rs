@@ -28,8 +28,10 @@ pub const PROSPECT_LIFE: Duration = s(60);
 pub const LEAST_SETTLE_WAIT: Duration = Duration::from_micros(100);
 /// Every member can add a head at once, with room to spare.
 pub const MOST_HEADS: usize = 1024;
-/// Half a frame. Heads beyond these are sent again with every page, and could fill it.
-pub const MOST_LANDMARKS: usize = 32_000;
+/// The fallen removals by one person that a group is told of. More would say nothing new of them.
+pub const MOST_RECALLS: usize = 16;
+/// The fallen removals that one node keeps until the group has been told.
+pub const MOST_UNTOLD: usize = 64;
 /// The runs of a sender that a removal speaks for, so that messages of others are marked; and
 /// those whose ends a message names, so that a backup may be this many starts old.
 pub const MOST_RUNS_SEEN: usize = 16;
@@ -90,6 +92,21 @@ pub const FLOOD_MEMORY: Duration = s(300);
 pub const TRIMMED_LEDGER_WAIT: Duration = s(30);
 /// About what an update, and each person that it invites, takes in memory beyond its bytes.
 pub const ENTRY_WEIGHT: u64 = 512;
+/// The work of checking an update counts towards its weight, at this many steps to the byte. So
+/// the fullest ledger can be checked again, as at a start, in a second or two.
+pub const STEPS_PER_WEIGHT: u64 = 16;
+/// The steps that it takes to build a ledger anew, for each byte of its weight.
+pub const STEPS_TO_REBUILD: usize = 2;
+/// The work that is done on one offer before the rest of it is put off: some tens of milliseconds,
+/// beside what would weigh twice as much as the offer.
+pub const STEPS_PER_OFFER: u64 = 16 << 20;
+/// The steps that one member's offers may cost, and those of all others together: half a second
+/// at once, and then a twentieth of a core. Honest offers cost much only where a ledger is rebuilt.
+pub const WORK_RATION: Ration = Ration { at_once: 256 << 20, per_s: 32 << 20 };
+/// The peers whose pages of a ledger are kept at one time. Only one is asked, unless it is slow.
+pub const MOST_LEDGER_FETCHES: usize = 4;
+/// How long those pages wait for the next: several retries on the worst link.
+pub const LEDGER_PAGE_WAIT: Duration = s(60);
 /// From this weight on, a node adds no joins or names: some 30,000 updates, of which a joiner
 /// has to fetch 8 MB.
 pub const FULL_LEDGER: u64 = 32 << 20;

@@ -15,7 +15,7 @@ use crate::{
     },
     identity::{Profile, Signed},
     ids::{GroupId, PersonId, Run, UpdateId},
-    ledger::{LedgerDigest, Offer, update::SignedUpdate},
+    ledger::{LedgerDigest, Offer, pages::Bookmark, update::SignedUpdate},
     messages::{
         brief::{Brief, Label},
         sealed::{Receipt, Sealed},
@@ -191,8 +191,8 @@ pub enum Talk {
     Reaches(Vec<Reached>),
     /// "Ask someone else, or later."
     Busy(Topic),
-    /// "Send the updates beyond these landmarks."
-    AskLedger(Vec<UpdateId>),
+    /// "Send the updates beyond this bookmark."
+    AskLedger(Bookmark),
     /// The answer.
     Ledger(Offer),
     /// "Prove this epoch."
@@ -215,6 +215,8 @@ pub enum Talk {
     AskFallen,
     /// Joins that the group never took, with their past.
     Fallen(Offer),
+    /// "I am out, and have dropped these removals. Tell the group."
+    Untold(Vec<SignedUpdate>),
     /// "Our numbers agree and our tallies don't. Send what else you have here." It gets a backlog.
     AskTwins(AskTwins),
     /// Members whom the sender can't reach, and whom the receiver is to stand between if it can.
@@ -375,6 +377,7 @@ impl fmt::Debug for Frame {
                 Talk::Backlog(_) => "backlog",
                 Talk::AskFallen => "ask-fallen",
                 Talk::Fallen(_) => "fallen",
+                Talk::Untold(_) => "untold",
                 Talk::Entrust(_) => "entrust",
                 Talk::Tie => "tie",
                 Talk::Listed(..) => "listed",

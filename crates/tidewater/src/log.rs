@@ -44,6 +44,9 @@ pub(crate) fn event(event: &Event) {
         Happening::Acknowledged(it) => debug!(?group, id = ?it.id, "message acknowledged"),
         Happening::Deleted => debug!(?group, "group deleted"),
         Happening::Named(_) => debug!(?group, "group renamed"),
+        Happening::RemovalFell(it) => {
+            warn!(?group, person = ?it.person, by = ?it.by, "a removal did not count");
+        }
         Happening::Twins(twins) => {
             warn!(?group, sender = ?twins.sender, "two messages were signed under one number");
         }

@@ -185,6 +185,8 @@ export default {
   directNote: "Only the two of you can read this.",
   twins: (name, one, other) =>
     `${name} told members different things: some were shown “${one}”, and others ${other ? `“${other}”` : "nothing"}.`,
+  removalFell: (name, other) =>
+    `${name} had removed ${other}, but was removed too, so that did not count. Find out why, and remove again if need be.`,
   unreadable: (name) =>
     `${name} sent a message that can't be opened. Their device is faulty, or has been tampered with.`,
 

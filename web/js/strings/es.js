@@ -185,6 +185,8 @@ export default {
   directNote: "Solo lo pueden leer las dos personas que están aquí.",
   twins: (name, one, other) =>
     `${name} dijo cosas distintas a los miembros: unos vieron «${one}», y otros ${other ? `«${other}»` : "nada"}.`,
+  removalFell: (name, other) =>
+    `${name} había quitado a ${other}, pero perdió su propio lugar, así que no contó. Averigüe por qué y repítalo si hace falta.`,
   unreadable: (name) =>
     `${name} envió un mensaje que no se puede abrir. Su equipo falla o ha sido manipulado.`,
 

@@ -35,8 +35,9 @@ function seatSentence(group, { person, state, by }, also) {
 }
 
 export function notice(group, { what, also }) {
-  const { seat, standing, named, update, twins, unreadable } = what;
+  const { seat, standing, named, update, twins, unreadable, removal_fell: fell } = what;
   if (unreadable) return t.unreadable(doer(group, unreadable));
+  if (fell) return t.removalFell(doer(group, fell.by), whom(group, fell.person));
   if (twins) return t.twins(doer(group, twins.sender), ...twins.contents.map(gist));
   if (seat) return seatSentence(group, seat, also);
   if (standing) return t.standing[standing];

@@ -15,6 +15,7 @@ use crate::{
     ids::{GroupId, PersonId, UpdateId},
     ledger::{
         Ledger,
+        book::Book,
         seats::Seat,
         update::{Action, Invite, Update},
     },
@@ -176,8 +177,28 @@ pub fn introduce(cx: &mut Context, common: &mut Common) -> bool {
     is_outdated
 }
 
-/// Signs an update, and takes it. It is pushed when the group settles, in a commit if it can be.
+/// Starts the updates that the ledger itself calls for, and says whether there were any: word of
+/// the removals that have fallen, and a merge if an epoch could not name all the heads that matter.
+pub fn mend(cx: &mut Context, common: &mut Common) -> bool {
+    let due = |book: &Book| {
+        let recall = book.untold().find_map(|removal| book.recall_of(removal));
+        recall.or(book.hides_seats().then_some(Action::Merge))
+    };
+    let digest = common.keys.book.digest();
+    while due(&common.keys.book).is_some_and(|action| start(cx, common, action).is_ok()) {}
+    common.keys.book.digest() != digest
+}
+
+/// Starts an update that follows all that this node holds, however many heads that has.
 fn start(cx: &mut Context, common: &mut Common, action: Action) -> Result<UpdateId, Error> {
+    while common.keys.book.is_frayed() {
+        sign(cx, common, Action::Merge)?;
+    }
+    sign(cx, common, action)
+}
+
+/// Signs an update, and takes it. It is pushed when the group settles, in a commit if it can be.
+fn sign(cx: &mut Context, common: &mut Common, action: Action) -> Result<UpdateId, Error> {
     let update = common.keys.book.draft(cx.me, action).ok_or(Error::NotAMember)?;
     let (id, update) = (update.id(), Arc::new(Signed::new(&cx.identity, update)));
     common.keys.book.add(&mut cx.records, &update);

@@ -52,6 +52,7 @@ impl Common {
 
     /// Forgets what is kept only for a while.
     pub fn expire(&mut self, now: Instant) {
+        self.keys.book.expire(now);
         self.mail.expire(now);
         self.quota.updates.expire(now);
     }

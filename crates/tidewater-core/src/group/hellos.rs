@@ -115,6 +115,10 @@ impl Hellos {
         if is_member && has_my_ledger && reports.needs_witness() {
             reports.review(cx, keys, Some(Witness { head: hello.head }));
         }
+        if is_member && has_my_ledger && !common.seats(cx.me) && keys.book.untold().next().is_some()
+        {
+            cx.talk(common.id, peer, Talk::Untold(keys.book.untold().cloned().collect()));
+        }
         if !is_member && hello.seat.is_none() {
             common.repair.rounds.on_aware(peer);
         }
@@ -209,8 +213,11 @@ impl Hellos {
     /// Whether this node needs answers to its hellos even when nothing differs.
     pub fn tone(&self, cx: &Context, common: &Common, reports: &Reports) -> Tone {
         let is_joining = common.seats(cx.me) && common.keys.head.epoch().is_none();
-        let needs_answers =
-            self.is_listening() || reports.needs_witness() || self.presence.rivals().len() > 0;
+        let has_untold = common.keys.book.untold().next().is_some();
+        let needs_answers = has_untold
+            || self.is_listening()
+            || reports.needs_witness()
+            || self.presence.rivals().len() > 0;
         if is_joining || needs_answers { Tone::Ask } else { Tone::Tell }
     }
 

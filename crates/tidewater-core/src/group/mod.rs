@@ -114,7 +114,9 @@ impl Group {
     /// Whether this is a prospect that has come to nothing.
     pub fn is_abandoned(&self, now: Instant) -> bool {
         let is_fetching = self.common.repair.updates.is_pending();
-        self.is_prospect() && (!is_fetching || now - self.opened_at > tuning::PROSPECT_LIFE)
+        let is_stale = now - self.opened_at > tuning::PROSPECT_LIFE
+            && !self.common.keys.book.gathering().is_under_way(now);
+        self.is_prospect() && (!is_fetching || is_stale)
     }
 
     /// The user has done something in the group.
@@ -129,6 +131,11 @@ impl Group {
     /// Its part of [`Context::untouched_weight`].
     pub fn untouched_weight(&self) -> u64 {
         if self.is_touched() { 0 } else { self.common.keys.book.weight() }
+    }
+
+    /// Its part of [`Context::gathered_weight`].
+    pub fn gathered_weight(&self) -> u64 {
+        if self.is_touched() { 0 } else { self.common.keys.book.gathering().weight() }
     }
 
     pub fn seats(&self, person: PersonId) -> bool {
@@ -207,7 +214,8 @@ impl Group {
     /// Enters the best head, commits what it lacks, and tells the client what has come of that.
     fn settle_epoch(&mut self, cx: &mut Context) {
         let Group { common, reports, hellos, seen, .. } = self;
-        if !hellos.is_listening() && commands::introduce(cx, common) {
+        if !hellos.is_listening() && (commands::introduce(cx, common) | commands::mend(cx, common))
+        {
             seen.follow_ledger(cx, common, reports, hellos.is_abreast());
         }
         let Common { id, keys, mail, repair, .. } = common;
@@ -443,6 +451,8 @@ impl Group {
                 let is_met = strangers.hear_out(cx, common, peer, &offer);
                 hellos.greet(cx, common, is_met.then_some(peer), Tone::Ask);
             }
+            Talk::Untold(removals) if is_known => keys.book.hear_of_fallen(&removals),
+            Talk::Untold(_) => {}
             Talk::Listed(profile, proof) => {
                 let is_met = strangers.look_up(cx, common, peer, (&profile, &proof));
                 hellos.greet(cx, common, is_met.then_some(peer), Tone::Ask);

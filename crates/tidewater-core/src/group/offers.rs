@@ -8,10 +8,11 @@ use crate::{
     ids::PersonId,
     ledger::{
         Ledger, Offer,
+        pages::Gathered,
         update::{self, SignedUpdate},
     },
     rations::Source,
-    repair::updates::{self, Lead},
+    repair::updates::Lead,
     time::Allowance,
     tuning,
     wire::Tone,
@@ -44,7 +45,7 @@ pub fn on_pushed(
         if offer.updates.is_empty() {
             return false;
         }
-        let new = common.keys.book.take(&mut cx.records, cx.me, from, &offer);
+        let new = common.keys.book.take(&mut cx.records, cx.now, cx.me, from, &offer);
         common.on_updates(cx, &new);
     }
     if !common.keys.book.holds(id) {
@@ -53,7 +54,7 @@ pub fn on_pushed(
     is_by_member || common.keys.book.holds(id)
 }
 
-/// Takes in an offer, unless it was not asked for or is unsound.
+/// Takes in a page that was asked for, and says what came of the offer if that was its last.
 pub fn on_fetched(
     cx: &mut Context,
     common: &mut Common,
@@ -61,31 +62,32 @@ pub fn on_fetched(
     peer: PersonId,
     offer: &Offer,
 ) -> Option<Taken> {
-    let is_sound = |update: &SignedUpdate| {
-        common.keys.book.holds(update.id()) || update::is_well_formed(update)
+    if !common.repair.updates.expects(peer) {
+        return None;
+    }
+    let room = common.quota.room_to_gather(cx, &common.keys.book);
+    let offer = match common.keys.book.gather(cx.now, cx.me, (peer, offer), room) {
+        Gathered::Offer(offer) => offer,
+        Gathered::More => {
+            common.repair.updates.on_offer(cx, &common.keys, (peer, offer), true);
+            return None;
+        }
+        Gathered::Astray => return None,
     };
-    if !common.repair.updates.expects(peer) || !offer.updates.iter().all(is_sound) {
-        return None;
-    }
-    // This answers a question from before a restore, or from before this node went out and dropped
-    // some updates. Taken for the answer to the present one, it would end the search for those.
-    if !updates::is_answer(&common.keys.book, offer) {
-        return None;
-    }
     let (offered, source) = (offer.updates.len(), common.source(peer));
-    let offer = &common.quota.trim(cx, &common.keys.book, source, offer);
+    let offer = &common.quota.trim(cx, &common.keys.book, source, &offer);
     if offer.updates.len() < offered {
         common.repair.updates.on_trimmed(cx.now);
     }
-    let mut new = common.keys.book.take(&mut cx.records, cx.me, peer, offer);
+    let mut new = common.keys.book.take(&mut cx.records, cx.now, cx.me, peer, offer);
     if hellos.presence.is_stranded_with(cx, &common.keys, peer) {
-        new.extend(common.keys.book.cross_over(&mut cx.records, cx.me, peer, offer));
+        new.extend(common.keys.book.cross_over(&mut cx.records, cx.now, cx.me, peer, offer));
     }
     common.on_updates(cx, &new);
-    let is_whole = common.keys.book.holds_all(&offer.heads);
+    let is_whole = !offer.heads.is_empty() && common.keys.book.holds_all(&offer.heads);
     common.repair.updates.on_offer(cx, &common.keys, (peer, offer), !is_whole && !new.is_empty());
     if (!is_whole || hellos.presence.has_alias(peer))
-        && let Some(theirs) = common.keys.book.theirs(offer)
+        && let Some(theirs) = common.keys.book.theirs(cx.now, cx.me, offer)
     {
         on_refused(cx, common, hellos, peer, &theirs);
     }
@@ -132,7 +134,7 @@ impl Strangers {
     ) -> bool {
         let is_heard = self.0.take(cx.now)
             && offer.updates.iter().all(|update| update::is_well_formed(update));
-        let theirs = is_heard.then(|| common.keys.book.theirs(offer)).flatten();
+        let theirs = is_heard.then(|| common.keys.book.theirs(cx.now, cx.me, offer)).flatten();
         let Some(theirs) = theirs else { return false };
         let met = common.keys.book.meet(&mut cx.records, &theirs);
         met.iter().for_each(|profile| cx.learn_address(profile));

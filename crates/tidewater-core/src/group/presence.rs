@@ -18,13 +18,14 @@ use crate::{
 /// One group's presence.
 pub struct Presence {
     group: GroupId,
-    /// Those who believe that they are members and this node is not, while it believes the
-    /// opposite: since when, and whether that has lasted.
+    /// Those who are members of another group by this name: since when, and whether that has lasted.
     rivals: BTreeMap<PersonId, (Instant, bool)>,
     /// The joins that seat this node in the ledgers that it has refused.
     aliases: BTreeMap<PersonId, UpdateId>,
     /// Those who stand here, and last said that they are out.
     resigned: BTreeSet<PersonId>,
+    /// Those who stand here, and go by a ledger that this node has refused, which lacks its seat.
+    strays: BTreeSet<PersonId>,
     told: Option<Standing>,
 }
 
@@ -35,6 +36,7 @@ impl Presence {
             rivals: BTreeMap::new(),
             aliases: BTreeMap::new(),
             resigned: BTreeSet::new(),
+            strays: BTreeSet::new(),
             told: cx.records.get(&Key::of(Table::Told, group).and("standing")),
         }
     }
@@ -67,6 +69,7 @@ impl Presence {
     pub fn on_hello(&mut self, cx: &Context, keys: &Keys, peer: PersonId, hello: &Hello) {
         if hello.ledger == keys.book.digest() {
             self.aliases.remove(&peer);
+            self.strays.remove(&peer);
         }
         self.resigned.remove(&peer);
         if hello.seat.is_none() && keys.book.seats().stands(peer) {
@@ -76,13 +79,25 @@ impl Presence {
         if !keys.book.seats().stands(cx.me) && keys.book.seats().stands_under(peer, hello.seat) {
             self.rivals.clear();
         }
-        let is_rival = hello.seat.is_some() && !hello.you_stand && !keys.book.seats().stands(peer);
-        if !is_rival {
+        if !self.is_rival(cx, keys, peer, hello) {
             self.rivals.remove(&peer);
         } else if self.rivals.len() < MAX_MEMBERS {
             let (since, has_lasted) = self.rivals.entry(peer).or_insert((cx.now, false));
             *has_lasted = cx.now - *since >= tuning::SCHISM_WAIT;
         }
+    }
+
+    /// Whether a peer is a member by its own account, of a group that this node is not in.
+    fn is_rival(&self, cx: &Context, keys: &Keys, peer: PersonId, hello: &Hello) -> bool {
+        let seats = keys.book.seats();
+        let is_apart = if seats.stands(peer) {
+            self.strays.contains(&peer)
+        } else {
+            // That it lists this node is of no use if this node is out, or there by another join.
+            let is_elsewhere = self.aliases.get(&peer).is_some_and(|&join| !keys.book.holds(join));
+            !hello.you_stand || !seats.stands(cx.me) || is_elsewhere
+        };
+        hello.seat.is_some() && is_apart
     }
 
     /// A ledger that this node refuses may give it a seat. If it speaks under that join, the
@@ -95,6 +110,13 @@ impl Presence {
         peer: PersonId,
         theirs: &Ledger,
     ) -> Vec<PersonId> {
+        self.strays.remove(&peer);
+        if let Some(mine) = keys.book.seats().standing_seat(cx.me)
+            && !theirs.seats().stands_under(cx.me, Some(mine.join))
+            && !keys.book.holds_all(&theirs.heads())
+        {
+            self.strays.insert(peer);
+        }
         let Some(seat) = theirs.seats().standing_seat(cx.me) else {
             self.aliases.remove(&peer);
             return Vec::new();
@@ -126,7 +148,8 @@ impl Presence {
     /// Tells the client if this node's place has changed.
     pub fn poll(&mut self, cx: &mut Context, keys: &Keys) {
         let seats = keys.book.seats();
-        self.rivals.retain(|&rival, _| !seats.stands(rival));
+        self.strays.retain(|&person| seats.stands(person) && seats.stands(cx.me));
+        self.rivals.retain(|rival, _| !seats.stands(*rival) || self.strays.contains(rival));
         self.resigned.retain(|&person| seats.stands(person));
         let standing = self.standing(cx, keys);
         let told = self.told.replace(standing);

@@ -42,8 +42,8 @@ fn reply(
         Talk::AskShelves(..) | Talk::AskBacklog(..) | Talk::AskTwins(_) if !has_room => {
             Talk::Busy(Topic::Backlog)
         }
-        Talk::AskLedger(landmarks) => {
-            updates::serve(cx, keys, presence.seat_for(cx, keys, peer), &landmarks)
+        Talk::AskLedger(bookmark) => {
+            updates::serve(cx, keys, presence.seat_for(cx, keys, peer), &bookmark)
         }
         Talk::AskShelves(above, count) => {
             backlog::serve_shelves(cx, keys, mail, peer, above, count)

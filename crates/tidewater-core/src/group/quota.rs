@@ -83,6 +83,16 @@ impl Quota {
         }
     }
 
+    /// What the pages of others' ledgers may weigh while they wait for the last.
+    pub fn room_to_gather(&self, cx: &Context, book: &Book) -> u64 {
+        let others = if self.is_touched {
+            0
+        } else {
+            cx.gathered_weight.saturating_sub(book.gathering().weight())
+        };
+        (tuning::MOST_LEDGER_WEIGHT + tuning::ROOM_FOR_REMOVALS).saturating_sub(others)
+    }
+
     /// The offer without the updates that there is no room or ration for.
     pub fn trim(&mut self, cx: &Context, book: &Book, source: Source, offer: &Offer) -> Offer {
         let seats = book.seats();
@@ -123,7 +133,7 @@ impl Quota {
     /// Charges updates to their authors. The history that a joiner fetches is nobody's flood.
     pub fn charge(&mut self, now: Instant, keys: &Keys, new: &[SignedUpdate]) {
         for update in new.iter().filter(|_| keys.head.epoch().is_some()) {
-            self.updates.charge(now, update.author, update.weight());
+            self.updates.charge(now, update.author, keys.book.weight_of(update.id()));
         }
     }
 

@@ -6,26 +6,30 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Ledger, Offer,
-    seats::Outcome,
-    update::{Action, SignedUpdate},
+    graph::Entry,
+    pages::{Bookmark, Gathered, Gathering},
+    seats::{Outcome, Seat},
+    update::{self, Action, SignedUpdate},
 };
 use crate::{
-    api::{Happening, SeatChange, SeatState},
+    api::{FallenRemoval, Happening, SeatChange, SeatState},
     identity::{Card, Profile, Signed},
     ids::{GroupId, Number, PersonId, UpdateId},
+    rations::Rations,
     records::{Key, Records, Table},
+    time::Instant,
     tuning,
 };
 
 /// What has to outlast the updates that a node drops when it is out.
 #[derive(Default, Serialize, Deserialize)]
 struct Aside {
-    /// Seats whose removal this node had applied, and the group lacks.
-    questions: BTreeSet<(PersonId, u32)>,
+    /// The latest seats whose removal this node had applied, and the group lacks.
+    questions: BTreeMap<PersonId, u32>,
     /// The last join that this node stood under and lost.
     lost: Option<UpdateId>,
-    /// People whom only dropped or refused updates name.
-    profiles: Vec<Signed<Profile>>,
+    /// The latest removals that this node has dropped, or has been told that another has.
+    untold: Vec<SignedUpdate>,
 }
 
 /// One group's ledger and its surroundings.
@@ -35,8 +39,13 @@ pub struct Book {
     aside: Aside,
     /// The newest profile of everyone who has ever been named.
     profiles: BTreeMap<PersonId, Signed<Profile>>,
-    /// The weight of the ledger's updates.
-    weight: u64,
+    /// Those of them whom only dropped or refused updates name. Each has a row on the disk.
+    strangers: BTreeSet<PersonId>,
+    /// Everyone's seat as the client last heard of it.
+    told: BTreeMap<PersonId, Seat>,
+    gathering: Gathering,
+    /// The steps that each member's offers have cost. All others share this node's own account.
+    work: Rations,
     /// The authors of the updates that have fallen since this was last taken.
     pub overruled: BTreeSet<PersonId>,
 }
@@ -49,23 +58,79 @@ impl std::ops::Deref for Book {
     }
 }
 
+/// As much of a ledger as is needed to say what a change has done, and cheap to note.
+struct Before {
+    len: usize,
+    overturned: usize,
+    name: String,
+    standing: Vec<PersonId>,
+    my_seat: Option<Seat>,
+}
+
 impl Book {
     /// Loads a book, which is empty for a group that is new to this node.
     pub fn load(group: GroupId, records: &Records) -> Book {
         let rows = records.scan(&Key::of(Table::Update, group), usize::MAX);
         let ledger = ledger_of_rows(group, rows);
-        let aside: Aside = records.get(&Key::of(Table::Aside, group)).unwrap_or_default();
+        let strangers: Vec<Signed<Profile>> = records.scan(&strangers_key(group), usize::MAX);
         let mut profiles = BTreeMap::new();
-        let named = ledger.updates().flat_map(|update| update.profiles()).chain(&aside.profiles);
+        let named = ledger.updates().flat_map(|update| update.profiles()).chain(&strangers);
         named.for_each(|profile| keep_newest(&mut profiles, profile));
-        let weight = ledger.updates().map(|update| update.weight()).sum();
-        Book { group, ledger, aside, profiles, weight, overruled: BTreeSet::new() }
+        Book {
+            group,
+            aside: records.get(&Key::of(Table::Aside, group)).unwrap_or_default(),
+            profiles,
+            strangers: strangers.iter().map(|profile| profile.person).collect(),
+            told: ledger.seats.all().collect(),
+            ledger,
+            gathering: Gathering::default(),
+            work: Rations::new(tuning::WORK_RATION.per_s),
+            overruled: BTreeSet::new(),
+        }
+    }
+
+    /// What to ask this peer for, to have the next page of its ledger.
+    pub fn bookmark(&self, peer: PersonId) -> Bookmark {
+        self.gathering.bookmark(&self.ledger, peer)
+    }
+
+    /// Takes in a page that was asked for, and keeps it if it weighs no more than `room` with the
+    /// rest. An offer that comes of it is for [`Book::take`].
+    pub fn gather(
+        &mut self,
+        now: Instant,
+        me: PersonId,
+        (peer, page): (PersonId, &Offer),
+        room: u64,
+    ) -> Gathered {
+        let account = self.account(me, peer);
+        if self.is_overworked(now, account) {
+            return Gathered::Astray;
+        }
+        let gathered = self.gathering.add(&self.ledger, now, (peer, page), room);
+        // A short page can name much that others have sent, all of which is then read again.
+        if let Gathered::Offer(offer) = &gathered {
+            self.work.charge(now, account, offer.updates.iter().map(|it| it.weight()).sum());
+        }
+        gathered
+    }
+
+    /// The fetches that are under way.
+    pub fn gathering(&self) -> &Gathering {
+        &self.gathering
+    }
+
+    /// Forgets what is kept only for a while.
+    pub fn expire(&mut self, now: Instant) {
+        self.gathering.expire(now);
+        self.work.expire(now);
     }
 
     /// Takes what it may of an offer, and returns the updates that are new.
     pub fn take(
         &mut self,
         records: &mut Records,
+        now: Instant,
         me: PersonId,
         peer: PersonId,
         offer: &Offer,
@@ -74,32 +139,44 @@ impl Book {
             return Vec::new();
         }
         let lost = self.aside.lost;
-        self.change(records, me, |ledger| ledger.take((me, lost), peer, offer))
+        let take = |ledger: &mut Ledger| ledger.take((me, lost), peer, offer);
+        let account = self.account(me, peer);
+        self.metered(now, account, |book| book.change(records, me, take)).unwrap_or_default()
     }
 
     /// Goes by a rival's ledger: see [`Ledger::cross_over`].
     pub fn cross_over(
         &mut self,
         records: &mut Records,
+        now: Instant,
         me: PersonId,
         peer: PersonId,
         offer: &Offer,
     ) -> Vec<SignedUpdate> {
-        self.change(records, me, |ledger| ledger.cross_over(me, peer, offer))
+        let cross = |ledger: &mut Ledger| ledger.cross_over(me, peer, offer);
+        self.metered(now, me, |book| book.change(records, me, cross)).unwrap_or_default()
+    }
+
+    /// The ledger that an offer comes from, if it can be worked out, and there is time to.
+    pub fn theirs(&mut self, now: Instant, me: PersonId, offer: &Offer) -> Option<Ledger> {
+        self.metered(now, me, |book| book.ledger.theirs(offer))?
     }
 
     /// Adds an update of this node's own.
     pub fn add(&mut self, records: &mut Records, update: &SignedUpdate) {
-        self.change(records, update.author, |ledger| _ = ledger.insert_all([update]));
+        self.change(records, update.author, |ledger| {
+            ledger.insert_all([update]);
+            None
+        });
         records.sync_before_sending();
     }
 
     /// Keeps the profiles of those who have had a seat in a ledger that this one has refused, and
     /// returns the new ones. Only a chain of invitations from the founder gives such a seat.
     pub fn meet(&mut self, records: &mut Records, theirs: &Ledger) -> Vec<Signed<Profile>> {
-        let seated = theirs.entries.iter().flat_map(|entry| {
-            let profiles = entry.update.invites().iter().map(|invite| &invite.profile);
-            profiles.filter(|it| theirs.seats.outcome(it.person, entry.id) != Outcome::Void)
+        let seated = theirs.listed().flat_map(|(id, update)| {
+            let profiles = update.invites().iter().map(|invite| &invite.profile);
+            profiles.filter(move |it| theirs.seats.outcome(it.person, id) != Outcome::Void)
         });
         self.meet_all(records, seated)
     }
@@ -113,23 +190,19 @@ impl Book {
         let mut met = Vec::new();
         for profile in profiles {
             if !self.profiles.contains_key(&profile.person)
-                && self.aside.profiles.len() < tuning::MOST_STRANGERS
+                && self.strangers.len() < tuning::MOST_STRANGERS
             {
-                keep_newest(&mut self.profiles, profile);
-                self.aside.profiles.push(profile.clone());
+                self.keep_stranger(records, profile);
                 met.push(profile.clone());
             }
-        }
-        if !met.is_empty() {
-            records.put(&Key::of(Table::Aside, self.group), &self.aside);
         }
         met
     }
 
     /// About how many bytes it takes up.
     pub fn weight(&self) -> u64 {
-        self.weight
-            + tuning::ENTRY_WEIGHT * (self.aside.profiles.len() + self.aside.questions.len()) as u64
+        self.ledger.weight
+            + tuning::ENTRY_WEIGHT * (self.strangers.len() + self.aside.questions.len()) as u64
     }
 
     /// The updates that this node last dropped with all word of someone, who may be itself. They
@@ -161,16 +234,31 @@ impl Book {
 
     /// The members whose removal this node had applied before it was invited again.
     pub fn questions(&self) -> impl Iterator<Item = PersonId> + '_ {
-        let is_open = |&&(person, generation): &&(PersonId, u32)| {
-            self.seats().standing_seat(person).is_some_and(|seat| seat.generation <= generation)
-        };
-        self.aside.questions.iter().filter(is_open).map(|&(person, _)| person)
+        let standing = if self.aside.questions.is_empty() { &[] } else { self.seats().standing() };
+        standing.iter().copied().filter(|&person| self.is_in_question(person))
     }
 
     /// Withdraws such a removal.
     pub fn withdraw(&mut self, records: &mut Records, person: PersonId) {
-        self.aside.questions.retain(|&(asked_about, _)| asked_about != person);
+        self.aside.questions.remove(&person);
         records.put(&Key::of(Table::Aside, self.group), &self.aside);
+    }
+
+    /// The fallen removals that the group has yet to be told of: see [`Ledger::recall_of`].
+    pub fn untold(&self) -> impl Iterator<Item = &SignedUpdate> {
+        self.aside.untold.iter().filter(|removal| self.recall_of(removal).is_some())
+    }
+
+    /// Someone who is out has dropped these removals, and can't tell the group of that themselves.
+    pub fn hear_of_fallen(&mut self, removals: &[SignedUpdate]) {
+        for removal in removals.iter().take(tuning::MOST_UNTOLD) {
+            if self.recall_of(removal).is_some()
+                && self.profiles.contains_key(&removal.author)
+                && update::is_well_formed(removal)
+            {
+                self.keep_untold(removal);
+            }
+        }
     }
 
     /// Whether a message comes from someone without a seat, and no removal of them had seen it.
@@ -192,98 +280,204 @@ impl Book {
             by_members.into_iter().any(has_seen) || by_holder && by_others.into_iter().any(has_seen)
         };
         match self.seats().get(sender) {
-            Some(seat) if seat.state == SeatState::Standing => {
-                self.questions().any(|p| p == sender)
-            }
+            Some(seat) if seat.state == SeatState::Standing => self.is_in_question(sender),
             Some(seat) => !is_vouched_for(seat.generation),
             None => true,
         }
+    }
+
+    fn is_in_question(&self, person: PersonId) -> bool {
+        let asked = self.aside.questions.get(&person).zip(self.seats().standing_seat(person));
+        asked.is_some_and(|(&generation, seat)| seat.generation <= generation)
+    }
+
+    fn keep_untold(&mut self, removal: &SignedUpdate) {
+        let untold = &mut self.aside.untold;
+        untold.retain(|kept| kept != removal);
+        untold.push(removal.clone());
+        untold.drain(..untold.len().saturating_sub(tuning::MOST_UNTOLD));
+    }
+
+    fn keep_stranger(&mut self, records: &mut Records, profile: &Signed<Profile>) {
+        keep_newest(&mut self.profiles, profile);
+        self.strangers.insert(profile.person);
+        let newest = &self.profiles[&profile.person];
+        records.put(&strangers_key(self.group).and(profile.person.0), newest);
+    }
+
+    /// Who pays for the work on a peer's offers. Anyone can make up keys, and a node that is out
+    /// rebuilds its ledger for each offer, so only between members has each peer its own account.
+    fn account(&self, me: PersonId, peer: PersonId) -> PersonId {
+        if self.seats().stands(me) && self.seats().stands(peer) { peer } else { me }
+    }
+
+    fn is_overworked(&self, now: Instant, account: PersonId) -> bool {
+        self.work.owed(now, account) >= tuning::WORK_RATION.at_once
+    }
+
+    /// Does some work and charges it to an account, unless that is overdrawn.
+    fn metered<T>(
+        &mut self,
+        now: Instant,
+        account: PersonId,
+        work: impl FnOnce(&mut Book) -> T,
+    ) -> Option<T> {
+        (!self.is_overworked(now, account)).then_some(())?;
+        let meter = self.ledger.graph.meter.clone();
+        let began = meter.read();
+        let result = work(self);
+        self.work.charge(now, account, meter.read() - began);
+        Some(result)
     }
 
     fn fallen_key(&self) -> Key {
         Key::of(Table::Aside, self.group).and("fallen")
     }
 
-    /// Changes the ledger, and brings the disk and the client into step with it.
+    fn update_key(&self, id: UpdateId) -> Key {
+        Key::of(Table::Update, self.group).and(id.0)
+    }
+
+    /// Changes the ledger, and brings the disk and the client into step with it. A change that puts
+    /// another ledger in its place returns the old one, and only then is more read than what is new.
     fn change(
         &mut self,
         records: &mut Records,
         me: PersonId,
-        change: impl FnOnce(&mut Ledger),
+        change: impl FnOnce(&mut Ledger) -> Option<Ledger>,
     ) -> Vec<SignedUpdate> {
-        let before = self.ledger.clone();
-        change(&mut self.ledger);
-        if self.digest() == before.digest() {
+        let before = Before {
+            len: self.len(),
+            overturned: self.seats.overturned.len(),
+            name: self.name().to_owned(),
+            standing: self.seats.standing().to_vec(),
+            my_seat: self.seats.standing_seat(me),
+        };
+        let old = change(&mut self.ledger);
+        if old.is_none() && self.len() == before.len {
             return Vec::new();
         }
-        let key = |id: UpdateId| Key::of(Table::Update, self.group).and(id.0);
+        let was_held = |id| old.as_ref()?.graph.position(id).filter(|&at| at < before.len);
+        let entries = &self.ledger.graph.entries[if old.is_some() { 0 } else { before.len }..];
         let mut new = Vec::new();
-        for entry in self.ledger.entries.iter().filter(|entry| !before.holds(entry.id)) {
-            records.put(&key(entry.id), &(entry.depth, &entry.update));
+        for entry in entries.iter().filter(|entry| was_held(entry.id).is_none()) {
+            records.put(&self.update_key(entry.id), &(entry.depth, &entry.update));
             entry.update.profiles().for_each(|profile| keep_newest(&mut self.profiles, profile));
-            self.weight += entry.update.weight();
             new.push(entry.update.clone());
         }
-        for entry in before.entries.iter().filter(|entry| !self.ledger.holds(entry.id)) {
-            records.delete(&key(entry.id));
-            self.weight -= entry.update.weight();
-            let forgotten =
-                |profile: &&Signed<Profile>| self.ledger.seats.get(profile.person).is_none();
-            let fresh = entry
-                .update
-                .profiles()
-                .filter(forgotten)
-                .filter(|p| !self.aside.profiles.contains(p));
-            self.aside.profiles.extend(fresh.cloned().collect::<Vec<_>>());
-            if let Action::Remove { person, generation, .. } = entry.update.action
-                && person != me
-            {
-                self.aside.questions.insert((person, generation));
-            }
-            records.put(&Key::of(Table::Aside, self.group), &self.aside);
+        self.note_overruled(old.as_ref(), &before);
+        if let Some(old) = &old {
+            // The pages that wait may follow updates that are gone.
+            self.gathering = Gathering::default();
+            self.set_aside(records, me, &old.graph.entries[..before.len]);
         }
-        // While this node is not named, its own invitation matters more than anyone's.
-        let is_gone = |person| self.seats().get(person).is_none();
-        if before.seats.get(me).is_some() && before.seats.all().any(|(person, _)| is_gone(person)) {
-            let dropped = before.updates().filter(|update| !self.holds(update.id()));
-            let fallen =
-                Offer { updates: dropped.cloned().collect(), heads: before.heads(), seat: None };
-            records.put(&self.fallen_key(), &fallen);
-        }
-        let fallen = before
-            .entries
-            .iter()
-            .filter(|entry| before.counts(entry) && !self.ledger.counts(entry));
-        self.overruled.extend(fallen.map(|entry| entry.update.author));
-        let join = before.seats.standing_seat(me).map(|seat| seat.join);
+        let join = before.my_seat.map(|seat| seat.join);
         if join.is_some() && !self.seats().stands_under(me, join) {
             self.aside.lost = join;
             records.put(&Key::of(Table::Aside, self.group), &self.aside);
         }
-        self.report(records, me, &before, &new);
+        // Whom it may have changed anything for.
+        let mut people: BTreeSet<_> =
+            before.standing.iter().chain(self.seats.standing()).copied().collect();
+        people.extend(new.iter().flat_map(|update| update.concerns()));
+        if old.is_some() {
+            people.extend(self.told.keys().copied().chain(self.seats.all().map(|it| it.0)));
+        }
+        self.report(records, me, (old.as_ref().unwrap_or(self), &before), &new, &people);
+        for person in people {
+            match self.ledger.seats.get(person) {
+                Some(seat) => self.told.insert(person, seat),
+                None => self.told.remove(&person),
+            };
+        }
         new
     }
 
-    fn report(&self, records: &mut Records, me: PersonId, before: &Ledger, new: &[SignedUpdate]) {
-        if self.name() != before.name() {
+    /// Notes the authors of the updates that counted before a change, and no longer do.
+    fn note_overruled(&mut self, old: Option<&Ledger>, before: &Before) {
+        let grown = old.unwrap_or(&self.ledger);
+        let overturned = grown.seats.overturned[before.overturned..].iter().copied();
+        let counted = |&at: &usize| grown.counts(&grown.graph.entries[at]);
+        let replaced = (0..old.map_or(0, |_| before.len)).filter(counted);
+        let doubtful = overturned.chain(replaced).filter(|&at| at < before.len);
+        let fallen =
+            doubtful.map(|at| &grown.graph.entries[at]).filter(|it| !self.ledger.counts(it));
+        self.overruled.extend(fallen.map(|entry| entry.update.author));
+    }
+
+    /// Deletes those of these entries that the ledger has dropped, and keeps what must outlast them.
+    fn set_aside(&mut self, records: &mut Records, me: PersonId, held: &[Entry]) {
+        let dropped: Vec<_> = held.iter().filter(|entry| !self.holds(entry.id)).collect();
+        let mut is_anyone_gone = false;
+        for Entry { id, update, .. } in &dropped {
+            records.delete(&self.update_key(*id));
+            for profile in update.profiles() {
+                if self.seats().get(profile.person).is_none() {
+                    self.keep_stranger(records, profile);
+                    is_anyone_gone = true;
+                }
+            }
+            if let Action::Remove { person, generation, .. } = update.action {
+                self.keep_untold(update);
+                if person != me {
+                    let latest = self.aside.questions.entry(person).or_default();
+                    *latest = generation.max(*latest);
+                }
+            }
+        }
+        if !dropped.is_empty() {
+            records.put(&Key::of(Table::Aside, self.group), &self.aside);
+        }
+        // While this node is not named, its own invitation matters more than anyone's.
+        if is_anyone_gone && self.told.contains_key(&me) {
+            let mut heads: BTreeSet<_> = held.iter().map(|entry| entry.id).collect();
+            held.iter()
+                .flat_map(|it| it.update.predecessors())
+                .for_each(|id| _ = heads.remove(&id));
+            let heads = heads.into_iter().take(tuning::MOST_HEADS).collect();
+            let updates = dropped.iter().map(|entry| entry.update.clone()).collect();
+            records.put(&self.fallen_key(), &Offer { updates, heads, seat: None });
+        }
+    }
+
+    /// Tells the client what has become of these people's seats. `grown` begins with all the
+    /// entries that there were before.
+    fn report(
+        &self,
+        records: &mut Records,
+        me: PersonId,
+        (grown, before): (&Ledger, &Before),
+        new: &[SignedUpdate],
+        people: &BTreeSet<PersonId>,
+    ) {
+        if self.name() != before.name {
             records.emit(self.group, Happening::Named(self.name().to_owned()));
+        }
+        for update in new.iter().filter(|_| before.len > 0) {
+            if let Action::Recall { person, generation, by } = update.action
+                && self.seats().stands(person)
+                && self.graph.entries[self.recalled[&(person, generation)]].update == *update
+                && grown.recalled.get(&(person, generation)).is_none_or(|&at| at >= before.len)
+            {
+                records.emit(self.group, Happening::RemovalFell(FallenRemoval { person, by }));
+            }
         }
         let mut tell = |person, generation, state, by| {
             records.emit(self.group, Happening::Seat(SeatChange { person, generation, state, by }));
         };
-        if before.entries.is_empty() {
+        if before.len == 0 {
             return;
         }
         // A seat can also vanish, with the updates that a node drops when it is out.
-        for (person, old) in before.seats.all().filter(|(_, old)| old.state == SeatState::Standing)
-        {
+        for &person in &before.standing {
+            let old = self.told[&person];
             if self.seats().get(person).is_none_or(|seat| seat.generation < old.generation) {
                 tell(person, old.generation, SeatState::Overturned, old.inviter);
             }
         }
         // This node's keys and updates go with the join that it acted under, even if it has the
         // same seat by another.
-        if let Some((old, new)) = before.seats.standing_seat(me).zip(self.seats().standing_seat(me))
+        if let Some((old, new)) = before.my_seat.zip(self.seats().standing_seat(me))
             && old.generation == new.generation
             && !self.seats().stands_under(me, Some(old.join))
         {
@@ -292,28 +486,31 @@ impl Book {
         }
         // Several may remove one person, and each of them did. But once that person is back, one
         // more removal of the old seat would read as the end of the new.
+        let had_ended = |person, generation| {
+            grown.seats.removals_of(person, generation).next().is_some_and(|at| at < before.len)
+        };
         let mut ended = BTreeSet::new();
         for update in new {
             if let Action::Remove { person, generation, .. } = update.action
-                && (!before.seats.has_ended(person, generation)
-                    && ended.insert((person, generation))
+                && (!had_ended(person, generation) && ended.insert((person, generation))
                     || !self.seats().stands(person))
             {
                 tell(person, generation, SeatState::Removed, update.author);
             }
         }
-        for (person, seat) in
-            self.seats().all().filter(|(_, seat)| seat.state != SeatState::Removed)
-        {
-            if before
-                .seats
-                .get(person)
-                .is_none_or(|old| (old.generation, old.state) != (seat.generation, seat.state))
+        let gist = |seat: &Seat| (seat.generation, seat.state);
+        for &person in people {
+            if let Some(seat) = self.seats().get(person).filter(|it| it.state != SeatState::Removed)
+                && self.told.get(&person).map(gist) != Some(gist(&seat))
             {
                 tell(person, seat.generation, seat.state, seat.inviter);
             }
         }
     }
+}
+
+fn strangers_key(group: GroupId) -> Key {
+    Key::of(Table::Aside, group).and("stranger")
 }
 
 /// The ledger of some updates from a disk, each with its depth.

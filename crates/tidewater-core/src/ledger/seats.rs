@@ -1,8 +1,20 @@
 //! Who has a seat, given a set of updates. The order in which they came plays no part.
+//!
+//! Each invite of a join is a *grant*, and grants form a tree, in which each hangs from the one
+//! that its inviter acted under. A grant is *live* until its seat is removed, or a removal of
+//! someone above it turns out not to have seen the join that leads down to it. Nothing makes a
+//! grant live again, so each update's effect is worked out once, when it comes.
 
-use std::collections::BTreeMap;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use super::{Entry, update::Action};
+use super::{
+    graph::{Meter, Past},
+    update::{Invite, Update},
+};
 use crate::{
     api::{MAX_MEMBERS, SeatState},
     ids::{PersonId, UpdateId},
@@ -35,76 +47,83 @@ pub enum Outcome {
     Void,
 }
 
+/// Orders grants alike at every node: by their joins' depths and IDs, and then as each lists them.
+/// The last is the grant's index.
+type Rank = (u32, UpdateId, usize);
+
+#[derive(Clone, Debug)]
+struct Grant {
+    rank: Rank,
+    /// The position of its join.
+    at: usize,
+    tenure: usize,
+    inviter: PersonId,
+    /// The grant that its inviter acted under, and which of that tenure's joins it is in.
+    from: Option<(usize, usize)>,
+    /// Whether it names a generation whose forerunner its join had not seen end.
+    skips: bool,
+    /// Whether its inviter had the right to it.
+    holds: bool,
+    /// The grants that were made under it.
+    guests: Vec<Range<usize>>,
+}
+
+/// All that concerns one generation of one person's seat.
+#[derive(Clone, Debug)]
+struct Tenure {
+    person: PersonId,
+    generation: u32,
+    /// The position and the grants of each join that they made from it.
+    joins: Vec<(usize, Range<usize>)>,
+    /// The position of each of its removals, and which of those joins it had seen.
+    removals: Vec<(usize, Sight)>,
+}
+
+/// Which of a tenure's joins a removal had seen: the first `had`, but for those with a bit in
+/// `missed`. That is nearly always empty.
+#[derive(Clone, Debug)]
+struct Sight {
+    had: usize,
+    missed: Vec<u8>,
+}
+
+impl Sight {
+    fn has_seen(&self, join: usize) -> bool {
+        join < self.had && self.missed.get(join / 8).is_none_or(|bits| bits >> (join % 8) & 1 == 0)
+    }
+
+    /// Leaves what the other had seen as well.
+    fn narrow(&mut self, other: &Sight) {
+        self.had = self.had.min(other.had);
+        self.missed.resize(self.missed.len().max(other.missed.len()), 0);
+        self.missed.iter_mut().zip(&other.missed).for_each(|(bits, more)| *bits |= more);
+    }
+}
+
 /// The seats of a ledger.
 #[derive(Clone, Debug, Default)]
 pub struct Seats {
-    latest: BTreeMap<PersonId, Seat>,
+    /// Each after the one that it hangs from.
+    grants: Vec<Grant>,
+    by_join: BTreeMap<(PersonId, UpdateId), usize>,
+    tenures: Vec<Tenure>,
+    by_generation: BTreeMap<(PersonId, u32), usize>,
+    /// For everyone whom a join has named, the first grant of their highest generation.
+    latest: BTreeMap<PersonId, (Reverse<u32>, Rank)>,
+    /// The live grants, by tenure.
+    live: BTreeSet<(usize, Rank)>,
+    /// The first of each tenure's. Those at the front stand.
+    queue: BTreeSet<Rank>,
     standing: Vec<PersonId>,
-    /// The generation of each join that its inviter had the right to make.
-    rightful: BTreeMap<(PersonId, UpdateId), u32>,
-    /// For each ended seat, where its removals are among the entries.
-    removals: BTreeMap<(PersonId, u32), Vec<usize>>,
+    /// The grant of each of those.
+    seated: Vec<usize>,
+    is_stale: bool,
+    /// The positions of the joins that held and have fallen, in the order in which they fell.
+    pub(super) overturned: Vec<usize>,
 }
 
+/// Who has a seat now.
 impl Seats {
-    pub(super) fn of(entries: &[Entry]) -> Seats {
-        let mut seats = Seats::default();
-        for (at, entry) in entries.iter().enumerate() {
-            if let Action::Remove { person, generation, .. } = entry.update.action {
-                seats.removals.entry((person, generation)).or_default().push(at);
-            }
-        }
-        // An order that every node agrees on, in which inviters come before their guests.
-        let mut joins: Vec<_> = entries.iter().filter(|e| !e.update.invites().is_empty()).collect();
-        joins.sort_by_key(|entry| (entry.depth, entry.id));
-        for entry in joins {
-            let is_rightful = seats.is_rightful(entries, entry);
-            for invite in entry.update.invites() {
-                let (person, generation) = (invite.profile.person, invite.generation);
-                let holds = is_rightful && !entry.skips.contains(&person);
-                seats.add(entry, person, generation, holds);
-            }
-        }
-        seats.standing.sort();
-        seats
-    }
-
-    /// A join holds only if its inviter acted under a join that holds, and every removal of that
-    /// inviter had seen it. So a removed member can't bring anyone in, whoever carries the join.
-    fn is_rightful(&self, entries: &[Entry], join: &Entry) -> bool {
-        let inviter = join.update.author;
-        let Some(under) = join.update.under else { return true };
-        self.rightful.get(&(inviter, under)).is_some_and(|&generation| {
-            self.removals_of(inviter, generation)
-                .iter()
-                .all(|&at| entries[at].saw.contains(&join.id))
-        })
-    }
-
-    fn add(&mut self, join: &Entry, person: PersonId, generation: u32, holds: bool) {
-        if holds {
-            self.rightful.entry((person, join.id)).or_insert(generation);
-        }
-        let state = if self.has_ended(person, generation) {
-            SeatState::Removed
-        } else if holds && self.standing.len() < MAX_MEMBERS {
-            SeatState::Standing
-        } else {
-            SeatState::Overturned
-        };
-        let is_superseded = |old: &Seat| {
-            old.state != SeatState::Standing
-                && (state == SeatState::Standing || old.generation < generation)
-        };
-        if self.latest.get(&person).is_none_or(is_superseded) {
-            self.standing.extend((state == SeatState::Standing).then_some(person));
-            self.latest.insert(
-                person,
-                Seat { generation, state, join: join.id, inviter: join.update.author },
-            );
-        }
-    }
-
     /// Everyone whose seat stands, in order of ID.
     pub fn standing(&self) -> &[PersonId] {
         &self.standing
@@ -117,17 +136,23 @@ impl Seats {
 
     /// Everyone whom a join has named, with their latest seat.
     pub fn all(&self) -> impl Iterator<Item = (PersonId, Seat)> + '_ {
-        self.latest.iter().map(|(&person, &seat)| (person, seat))
+        self.latest.keys().filter_map(|&person| Some((person, self.get(person)?)))
     }
 
     /// A person's latest seat.
     pub fn get(&self, person: PersonId) -> Option<Seat> {
-        self.latest.get(&person).copied()
+        self.standing_seat(person).or_else(|| {
+            let &(Reverse(generation), (_, _, grant)) = self.latest.get(&person)?;
+            let has_ended = self.has_ended(person, generation);
+            let state = if has_ended { SeatState::Removed } else { SeatState::Overturned };
+            Some(self.seat(grant, state))
+        })
     }
 
     /// A person's seat, if it stands.
     pub fn standing_seat(&self, person: PersonId) -> Option<Seat> {
-        self.get(person).filter(|seat| seat.state == SeatState::Standing)
+        let at = self.standing.binary_search(&person).ok()?;
+        Some(self.seat(self.seated[at], SeatState::Standing))
     }
 
     /// Whether a person's seat stands.
@@ -142,9 +167,9 @@ impl Seats {
 
     /// What became of a join of this person.
     pub fn outcome(&self, person: PersonId, join: UpdateId) -> Outcome {
-        match self.rightful.get(&(person, join)) {
+        match self.by_join.get(&(person, join)).filter(|&&grant| self.grants[grant].holds) {
             None => Outcome::Void,
-            Some(&generation) if self.has_ended(person, generation) => Outcome::Ended,
+            Some(&grant) if !self.is_live(grant) => Outcome::Ended,
             Some(_) if self.stands(person) => Outcome::Stands,
             Some(_) => Outcome::NoRoom,
         }
@@ -152,15 +177,220 @@ impl Seats {
 
     /// Whether a removal has ended this seat.
     pub fn has_ended(&self, person: PersonId, generation: u32) -> bool {
-        self.removals.contains_key(&(person, generation))
+        self.removals_of(person, generation).next().is_some()
     }
 
     /// The generation that a join of this person has to name.
     pub fn next_generation(&self, person: PersonId) -> u32 {
-        (0..).find(|&generation| !self.has_ended(person, generation)).unwrap_or(u32::MAX)
+        // Generations end in order, so the first that has not can be found by halving.
+        let (mut low, mut high) = (0, self.tenures.len() as u32);
+        while low < high {
+            let middle = low.midpoint(high);
+            (low, high) =
+                if self.has_ended(person, middle) { (middle + 1, high) } else { (low, middle) };
+        }
+        low
     }
 
-    pub(super) fn removals_of(&self, person: PersonId, generation: u32) -> &[usize] {
-        self.removals.get(&(person, generation)).map_or(&[], Vec::as_slice)
+    /// The positions of a seat's removals, in order.
+    pub(super) fn removals_of(
+        &self,
+        person: PersonId,
+        generation: u32,
+    ) -> impl Iterator<Item = usize> + '_ {
+        let tenure = self.by_generation.get(&(person, generation));
+        tenure.into_iter().flat_map(|&at| &self.tenures[at].removals).map(|&(at, _)| at)
+    }
+
+    /// The grant that an update's author claims to act under, if there is such a thing.
+    pub(super) fn grant_of(&self, update: &Update) -> Option<usize> {
+        self.by_join.get(&(update.author, update.under?)).copied()
+    }
+
+    pub(super) fn is_live(&self, grant: usize) -> bool {
+        let Grant { holds, tenure, .. } = self.grants[grant];
+        holds && self.tenures[tenure].removals.is_empty()
+    }
+
+    fn seat(&self, grant: usize, state: SeatState) -> Seat {
+        let Grant { rank: (_, join, _), tenure, inviter, .. } = self.grants[grant];
+        Seat { generation: self.tenures[tenure].generation, state, join, inviter }
+    }
+}
+
+/// Who had a seat then. These read every grant, so the common cases are answered without them.
+impl Seats {
+    /// For each grant, whether it would be live if the only removals were those that `count`, which
+    /// is given the person and the position of each.
+    pub(super) fn live_given(
+        &self,
+        count: impl Fn(PersonId, usize) -> bool,
+        meter: &Meter,
+    ) -> Vec<bool> {
+        let mut steps = 4 * (self.grants.len() + self.tenures.len());
+        let sight = |tenure: &Tenure| {
+            let mut sight: Option<Sight> = None;
+            for (at, own) in &tenure.removals {
+                steps += 1 + own.missed.len() / 8;
+                if count(tenure.person, *at) {
+                    sight.get_or_insert(Sight { had: own.had, missed: Vec::new() }).narrow(own);
+                }
+            }
+            sight
+        };
+        let sights: Vec<_> = self.tenures.iter().map(sight).collect();
+        meter.add(steps);
+        let mut holds = Vec::with_capacity(self.grants.len());
+        for grant in &self.grants {
+            let is_rightful = grant.from.is_none_or(|(above, join)| {
+                let sight = sights[self.grants[above].tenure].as_ref();
+                holds[above] && sight.is_none_or(|sight| sight.has_seen(join))
+            });
+            holds.push(is_rightful && !grant.skips);
+        }
+        self.grants.iter().zip(holds).map(|(it, is)| is && sights[it.tenure].is_none()).collect()
+    }
+
+    /// Everyone who stands in a past, in order of ID.
+    pub(super) fn standing_in(&self, past: &Past, meter: &Meter) -> Vec<PersonId> {
+        let is_live = self.live_given(|_, at| past.has(at), meter);
+        let live = self.grants.iter().zip(is_live).filter(|(grant, is)| *is && past.has(grant.at));
+        let mut live: Vec<_> =
+            live.map(|(it, _)| (it.rank, self.tenures[it.tenure].person)).collect();
+        live.sort_unstable();
+        let mut standing = BTreeSet::new();
+        for (_, person) in live {
+            if standing.len() < MAX_MEMBERS {
+                standing.insert(person);
+            }
+        }
+        standing.into_iter().collect()
+    }
+}
+
+/// What each new update does. [`Seats::settle`] must follow before anyone asks who stands.
+impl Seats {
+    /// A founding or a join, with its position, depth and ID. Each invite says whether it skips.
+    ///
+    /// A join holds only if its inviter acted under a join that holds, and every removal of that
+    /// inviter had seen it. So a removed member can't bring anyone in, whoever carries the join.
+    pub(super) fn on_join<'a>(
+        &mut self,
+        (at, depth, id): (usize, u32, UpdateId),
+        join: &Update,
+        invites: impl Iterator<Item = (&'a Invite, bool)>,
+    ) {
+        let (first, above) = (self.grants.len(), self.grant_of(join));
+        let from = above.map(|above| (above, self.tenures[self.grants[above].tenure].joins.len()));
+        // A removal that is here already can't have seen it.
+        let is_rightful = above.is_none_or(|above| self.is_live(above));
+        for (invite, skips) in invites {
+            let (person, index) = (invite.profile.person, self.grants.len());
+            if *self.by_join.entry((person, id)).or_insert(index) != index {
+                continue;
+            }
+            let (rank, tenure) = ((depth, id, index), self.tenure(person, invite.generation));
+            let (inviter, holds, guests) = (join.author, is_rightful && !skips, Vec::new());
+            self.grants.push(Grant { rank, at, tenure, inviter, from, skips, holds, guests });
+            let own = (Reverse(invite.generation), rank);
+            self.latest.entry(person).and_modify(|it| *it = own.min(*it)).or_insert(own);
+            if self.is_live(index) {
+                self.change_live(tenure, |live| _ = live.insert((tenure, rank)));
+            }
+        }
+        if let Some(above) = above {
+            let made = first..self.grants.len();
+            self.tenures[self.grants[above].tenure].joins.push((at, made.clone()));
+            self.grants[above].guests.push(made);
+        }
+    }
+
+    /// Whether the holder of this seat has invited anyone, so that a removal's past matters.
+    pub(super) fn has_invited(&self, person: PersonId, generation: u32) -> bool {
+        let tenure = self.by_generation.get(&(person, generation));
+        tenure.is_some_and(|&at| !self.tenures[at].joins.is_empty())
+    }
+
+    /// A removal at this position, whose past lacks the entries at the `unseen` ones.
+    pub(super) fn on_removal(
+        &mut self,
+        at: usize,
+        (person, generation): (PersonId, u32),
+        unseen: impl Iterator<Item = usize>,
+        meter: &Meter,
+    ) {
+        let tenure = self.tenure(person, generation);
+        let joins = &self.tenures[tenure].joins;
+        let (mut sight, mut fallen) = (Sight { had: joins.len(), missed: Vec::new() }, Vec::new());
+        let (mut next, mut steps) = (None, 0);
+        for position in unseen {
+            let next = next.get_or_insert_with(|| joins.partition_point(|it| it.0 < position));
+            while joins.get(*next).is_some_and(|join| join.0 < position) {
+                (*next, steps) = (*next + 1, steps + 1);
+            }
+            if let Some((_, made)) = joins.get(*next).filter(|join| join.0 == position) {
+                sight.missed.resize(*next / 8 + 1, 0);
+                sight.missed[*next / 8] |= 1 << (*next % 8);
+                fallen.push(made.clone());
+                steps += made.len();
+            }
+            steps += 1;
+        }
+        // The bits are kept, so they are made to weigh what they take up.
+        meter.add(steps + sight.missed.len() * tuning::STEPS_PER_WEIGHT as usize);
+        self.tenures[tenure].removals.push((at, sight));
+        while let Some(rank) = self.first_live(tenure) {
+            self.change_live(tenure, |live| _ = live.remove(&(tenure, rank)));
+        }
+        while let Some(made) = fallen.pop() {
+            for index in made {
+                let grant = &mut self.grants[index];
+                if std::mem::take(&mut grant.holds) {
+                    let (tenure, rank) = (grant.tenure, grant.rank);
+                    fallen.extend(grant.guests.iter().cloned());
+                    self.overturned.push(grant.at);
+                    self.change_live(tenure, |live| _ = live.remove(&(tenure, rank)));
+                }
+            }
+        }
+    }
+
+    /// Seats as many as there is room for.
+    pub(super) fn settle(&mut self) {
+        if std::mem::take(&mut self.is_stale) {
+            let seat =
+                |&(_, _, grant): &Rank| (self.tenures[self.grants[grant].tenure].person, grant);
+            let mut seated: Vec<_> = self.queue.iter().take(MAX_MEMBERS).map(seat).collect();
+            seated.sort_unstable();
+            debug_assert!(seated.is_sorted_by(|a, b| a.0 < b.0), "nobody has two live generations");
+            (self.standing, self.seated) = seated.into_iter().unzip();
+        }
+    }
+
+    fn tenure(&mut self, person: PersonId, generation: u32) -> usize {
+        *self.by_generation.entry((person, generation)).or_insert_with(|| {
+            self.tenures.push(Tenure {
+                person,
+                generation,
+                joins: Vec::new(),
+                removals: Vec::new(),
+            });
+            self.tenures.len() - 1
+        })
+    }
+
+    fn first_live(&self, tenure: usize) -> Option<Rank> {
+        let &(of, rank) = self.live.range((tenure, (0, UpdateId::default(), 0))..).next()?;
+        (of == tenure).then_some(rank)
+    }
+
+    /// Changes one tenure's live grants, and keeps its place in the queue in step.
+    fn change_live(&mut self, tenure: usize, change: impl FnOnce(&mut BTreeSet<(usize, Rank)>)) {
+        if let Some(first) = self.first_live(tenure) {
+            self.queue.remove(&first);
+        }
+        change(&mut self.live);
+        self.queue.extend(self.first_live(tenure));
+        self.is_stale = true;
     }
 }

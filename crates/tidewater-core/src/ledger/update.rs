@@ -59,6 +59,18 @@ pub enum Action {
     Rename(String),
     /// The author's new name or address.
     Introduce(Signed<Profile>),
+    /// Changes nothing, and only follows its predecessors.
+    Merge,
+    /// Changes nothing, and tells the group of a removal that did not count because its author had
+    /// lost their seat. They may have been a thief, or a thief's victim.
+    Recall {
+        /// Whom it would have removed.
+        person: PersonId,
+        /// From which seat.
+        generation: u32,
+        /// Its author.
+        by: PersonId,
+    },
 }
 
 /// One seat of a join.
@@ -99,6 +111,18 @@ impl Update {
         self.after.iter().copied().chain(self.under)
     }
 
+    /// Whether it is a removal of this person.
+    pub fn removes(&self, whom: PersonId) -> bool {
+        matches!(self.action, Action::Remove { person, .. } if person == whom)
+    }
+
+    /// Those whom it invites or removes.
+    pub fn concerns(&self) -> impl Iterator<Item = PersonId> + '_ {
+        let removed =
+            if let Action::Remove { person, .. } = self.action { Some(person) } else { None };
+        self.invites().iter().map(|invite| invite.profile.person).chain(removed)
+    }
+
     /// The seats that it gives.
     pub fn invites(&self) -> &[Invite] {
         match &self.action {
@@ -127,6 +151,7 @@ pub fn is_well_formed(update: &Signed<Update>) -> bool {
         }
         Action::Rename(name) => is_name(name),
         Action::Introduce(profile) => profile.person == update.author,
+        Action::Merge | Action::Recall { .. } => true,
     };
     makes_sense
         && update.under.is_none() == matches!(update.action, Action::Found { .. })

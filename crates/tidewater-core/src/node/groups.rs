@@ -60,6 +60,7 @@ impl Groups {
         if let Some((group, due_at)) = self.table.remove(&id) {
             self.timers.remove(&(due_at, id));
             cx.untouched_weight -= group.untouched_weight();
+            cx.gathered_weight -= group.gathered_weight();
             cx.group_count = self.table.len() as u32;
         }
     }
@@ -73,13 +74,15 @@ impl Groups {
     ) -> Option<T> {
         let (group, due_at) = self.table.get_mut(&id)?;
         let _span = tracing::debug_span!("group", ?id).entered();
-        let weight = group.untouched_weight();
+        let (weight, gathered) = (group.untouched_weight(), group.gathered_weight());
         let result = act(group, cx);
         self.timers.remove(&(*due_at, id));
         work::count(|work| work.settlings += 1);
         *due_at = group.settle(cx);
         cx.untouched_weight = cx.untouched_weight - weight + group.untouched_weight();
+        cx.gathered_weight = cx.gathered_weight - gathered + group.gathered_weight();
         if group.is_abandoned(cx.now) {
+            cx.gathered_weight -= group.gathered_weight();
             self.table.remove(&id);
         } else {
             self.timers.insert((*due_at, id));

@@ -1,9 +1,6 @@
 //! Fetching the updates that a ledger lacks, and serving them to others.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeSet, VecDeque},
-};
+use std::{cmp::Reverse, collections::VecDeque};
 
 use super::reluctance;
 use crate::{
@@ -11,7 +8,7 @@ use crate::{
     context::Context,
     epochs::Keys,
     ids::{GroupId, PersonId, UpdateId},
-    ledger::{Ledger, Offer},
+    ledger::{Offer, pages::Bookmark},
     link::{Class, Reach},
     time::{Instant, earliest},
     tuning,
@@ -169,8 +166,9 @@ impl UpdateFetch {
         // Whoever was asked in its place has been overtaken.
         self.leads.extend(self.asking.take().map(|(lead, _)| (lead, cx.now)));
         if has_more {
-            self.leads.push((Lead { digest: None, ..lead }, cx.now));
-        } else if keys.book.holds_all(&offer.heads) {
+            // Ahead of the rest, since nothing is taken until some peer has sent its last page.
+            self.leads.insert(0, (Lead { digest: None, ..lead }, cx.now));
+        } else if !offer.heads.is_empty() && keys.book.holds_all(&offer.heads) {
             self.on_change(offer.digest(), true);
         }
         self.followed.truncate(tuning::REMEMBERED_LEDGERS);
@@ -223,7 +221,7 @@ impl UpdateFetch {
             if let Some(at) = due.min_by_key(|&at| rank(&self.leads[at].0)) {
                 let (lead, _) = self.leads.remove(at);
                 self.asking = Some((lead, cx.now));
-                let ask = Talk::AskLedger(keys.book.landmarks());
+                let ask = Talk::AskLedger(keys.book.bookmark(lead.peer));
                 cx.talk(self.group, lead.peer, ask);
             }
         }
@@ -260,50 +258,10 @@ impl UpdateFetch {
 }
 
 /// The answer to a request for updates.
-pub fn serve(cx: &Context, keys: &Keys, seat: Option<UpdateId>, landmarks: &[UpdateId]) -> Talk {
-    let (mut updates, mut bytes) = (Vec::new(), 0);
-    for update in keys.book.beyond(landmarks) {
-        if bytes > tuning::LEDGER_PAGE_BYTES {
-            break;
-        }
-        bytes += codec::encode(update).len();
-        updates.push(update.clone());
-    }
-    if cx.is_too_busy_for(Class::Fetched, bytes) {
+pub fn serve(cx: &Context, keys: &Keys, seat: Option<UpdateId>, bookmark: &Bookmark) -> Talk {
+    let page = keys.book.page(bookmark, seat, tuning::LEDGER_PAGE_BYTES);
+    if cx.is_too_busy_for(Class::Fetched, codec::encode(&page).len()) {
         return Talk::Busy(Topic::Ledger);
     }
-    Talk::Ledger(Offer { updates, heads: keys.book.heads(), seat })
-}
-
-/// Whether an offer can be what [`serve`] makes of this ledger's landmarks. That begins where the
-/// ledger ends, and goes on to its own heads unless the page is full.
-pub fn is_answer(ledger: &Ledger, offer: &Offer) -> bool {
-    let offered: BTreeSet<_> = offer.updates.iter().map(|update| update.id()).collect();
-    let is_at_hand = |id: UpdateId| ledger.holds(id) || offered.contains(&id);
-    let is_full = || {
-        let updates = offer.updates.iter().map(|update| codec::encode(update).len());
-        let bytes: usize = updates.sum();
-        bytes > tuning::LEDGER_PAGE_BYTES
-    };
-    offer.updates.iter().flat_map(|update| update.predecessors()).all(is_at_hand)
-        && (offer.heads.iter().copied().all(is_at_hand) || is_full())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::ledger::tests::Forked;
-
-    #[test]
-    fn an_offer_that_leaves_out_a_dropped_head_is_no_answer() {
-        let Forked { group, root, left, right, .. } = Forked::new();
-        let heads = vec![left.id(), right.id()];
-        let offer = Offer { updates: vec![right], heads, seat: None };
-        assert!(is_answer(&Ledger::of(group, [&root, &left]), &offer));
-        assert!(!is_answer(&Ledger::of(group, [&root]), &offer));
-
-        let size = codec::encode(&offer.updates[0]).len();
-        let updates = vec![offer.updates[0].clone(); tuning::LEDGER_PAGE_BYTES / size + 1];
-        assert!(is_answer(&Ledger::of(group, [&root]), &Offer { updates, ..offer }));
-    }
+    Talk::Ledger(page)
 }

@@ -6,7 +6,11 @@ use std::{
 };
 
 use stateright::{Model, Property};
-use tidewater_core::{UpdateId, epochs::winner::winner, ledger::seats::Outcome};
+use tidewater_core::{
+    UpdateId,
+    epochs::winner::winner,
+    ledger::{Ledger, seats::Outcome},
+};
 
 use crate::{
     properties,
@@ -38,7 +42,8 @@ pub struct Node {
 pub struct State {
     pub nodes: Vec<Node>,
     updates_left: usize,
-    /// Updates by someone whom all others with a seat in any ledger had removed, and by whom.
+    /// Updates by someone whose removal all others with a seat in any ledger held, or were invited
+    /// after; and those under the seats that came of such updates. Each with that person.
     pub powerless: BTreeSet<(UpdateId, Person)>,
     /// Every invitation, and all other removals.
     pub asked: BTreeSet<Change>,
@@ -124,10 +129,18 @@ impl State {
             Step::Commit(me) => self.commit(rules, me),
             Step::Fetch { me, peer } => self.fetch(rules, me, peer, self.seat(rules, peer, peer)),
             Step::FetchUnderAlias { me, peer } => {
-                self.seat(rules, peer, peer).filter(|_| self.seat(rules, peer, me).is_none())?;
-                let alias = self.seat(rules, me, peer)?;
+                let seat = self.seat(rules, peer, peer)?;
+                let alias = self.seat(rules, me, peer).filter(|&alias| alias != seat)?;
                 let has_refused =
                     self.clone().take(rules, Step::Fetch { me: peer, peer: me }).is_none();
+                // A removed member can lead away someone whom it has validly removed, by inviting
+                // them again. They still vouch under their old join: see docs/threat-model.md.
+                let outcome =
+                    rules.ledger(self.nodes[peer].ledger).seats().outcome(rules.ids[peer], alias);
+                if has_refused && outcome == Outcome::Ended && self.seat(rules, peer, me).is_some()
+                {
+                    self.powerless.clear();
+                }
                 has_refused.then(|| self.fetch(rules, me, peer, Some(alias)))?
             }
             Step::CrossOver { me, peer } => {
@@ -150,15 +163,29 @@ impl State {
         };
         is_needed.then_some(())?;
         let (ledger, update) = rules.draft(me, self.nodes[me].ledger, change);
-        let is_seated = |person| self.people().any(|p| self.seat(rules, p, person).is_some());
-        let mut others = self.people().filter(|&person| person != me && is_seated(person));
-        let has_removed_me = |other: Person| {
-            let seats = rules.ledger(self.nodes[other].ledger).seats();
-            seats.outcome(rules.ids[me], seat) == Outcome::Ended
+        let thief_behind = |join| self.powerless.iter().find(|it| it.0 == join).map(|it| it.1);
+        // Each real seat of each other person, with a ledger that has it.
+        let seats = self.people().flat_map(|viewer| self.people().map(move |it| (viewer, it)));
+        let others = seats.filter(|&(_, other)| other != me).filter_map(|(viewer, other)| {
+            let join = self.seat(rules, viewer, other).filter(|&it| thief_behind(it).is_none())?;
+            Some((other, join, rules.ledger(self.nodes[viewer].ledger)))
+        });
+        let is_beyond_me = |(other, join, ledger): (Person, UpdateId, &Ledger)| {
+            let has_removed_me =
+                |ledger: &Ledger| ledger.seats().outcome(rules.ids[me], seat) == Outcome::Ended;
+            let own = rules.ledger(self.nodes[other].ledger);
+            has_removed_me(own)
+                || has_removed_me(ledger)
+                    && !ledger.standing_at(&[join]).unwrap().contains(&rules.ids[me])
         };
-        let is_powerless = others.next().is_some_and(has_removed_me) && others.all(has_removed_me);
-        self.powerless.extend(is_powerless.then_some((update, me)));
-        if !is_powerless || matches!(change, Change::Invite(_)) {
+        let mut others = others.peekable();
+        let is_alone = others.peek().is_some() && others.all(is_beyond_me);
+        let thief = thief_behind(seat).or(is_alone.then_some(me));
+        let is_powerless = thief.is_some();
+        self.powerless.extend(thief.map(|thief| (update, thief)));
+        // On its own side the removed member can leave, or be removed by those who joined there.
+        let is_at_home = thief.is_some_and(|thief| change == Change::Remove(thief));
+        if !is_powerless || is_at_home || matches!(change, Change::Invite(_)) {
             self.asked.insert(change);
         }
         self.updates_left -= 1;

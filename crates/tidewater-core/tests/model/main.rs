@@ -41,6 +41,7 @@ fn four_members_agree_on_seats_after_any_three_updates() {
     check(
         Limits { people: 4, founders: 4, updates: 3, commits: false },
         &[
+            "a seat that is taken again",
             "a mutual removal",
             "a second seat",
             "a dropped update",
@@ -62,5 +63,13 @@ fn two_members_and_an_outsider_agree_on_an_epoch_after_any_three_updates_and_any
     check(
         Limits { people: 3, founders: 2, updates: 3, commits: true },
         &["a fork", "a gate shut by a rebase", "a schism", "an overturned join"],
+    );
+}
+
+#[test]
+fn a_removed_member_gains_nothing_through_a_later_joiner_in_any_four_updates() {
+    check(
+        Limits { people: 3, founders: 2, updates: 4, commits: false },
+        &["a joiner whom a removed member got to first"],
     );
 }

@@ -14,7 +14,7 @@ use tidewater_core::{
 };
 
 use crate::{
-    group::{Group, Node, State},
+    group::{Group, Node, State, Step},
     rules::{Change, Person, Rules},
 };
 
@@ -23,15 +23,30 @@ type Condition = (&'static str, fn(&Group, &State) -> bool);
 /// A heal that takes more rounds than this is going in circles.
 const MOST_ROUNDS: usize = 12;
 
-pub const INVARIANTS: [Condition; 5] = [
+pub const INVARIANTS: [Condition; 6] = [
     ("a heal ends in one epoch or a schism", converges),
+    ("whoever is gone, nobody stays out whom the rest list", nobody_is_left_out),
     ("no open gate lets a removed member read", gates_keep_out_the_removed),
     ("a member never drops an update", members_keep_their_updates),
     ("no join stands that its inviter's removal had not seen", has_no_puppets),
     ("a removed member alone can do nothing", removed_members_are_powerless),
 ];
 
-pub const SITUATIONS: [Condition; 8] = [
+pub const SITUATIONS: [Condition; 10] = [
+    ("a joiner whom a removed member got to first", |group, state| {
+        let rules = &mut *group.rules();
+        healed(rules, state).is_some_and(|end| {
+            members(rules, &end).any(|(a, b)| is_led_away(rules, &end, a, b))
+                && !end.powerless.is_empty()
+        })
+    }),
+    ("a seat that is taken again", |group, state| {
+        let rules = &mut *group.rules();
+        state.pairs().any(|(me, peer)| {
+            let mut next = state.clone();
+            next.take(rules, Step::CrossOver { me, peer }).and(next.seat(rules, me, me)).is_some()
+        })
+    }),
     ("a removed member who goes on asking", |_, state| {
         state.powerless.iter().any(|&(_, by)| state.asked.iter().eq([&Change::Remove(by)]))
     }),
@@ -80,6 +95,8 @@ fn converges(group: &Group, state: &State) -> bool {
     let Some(end) = healed(rules, state) else { return false };
     let agree = members(rules, &end).all(|(a, b)| {
         let is_schism = end.seat(rules, a, b).is_none() && end.seat(rules, b, a).is_none();
+        let is_schism =
+            is_schism || is_led_away(rules, &end, a, b) || is_led_away(rules, &end, b, a);
         let [a, b] = [a, b].map(|person| (end.nodes[person].ledger, end.nodes[person].head));
         is_schism || a == b
     });
@@ -89,6 +106,55 @@ fn converges(group: &Group, state: &State) -> bool {
             || end.seat(rules, b, b).is_some()
     });
     agree && nobody_is_left_out && end.people().all(can_send)
+}
+
+/// Whether `a` has invited `b` after some removal, and `b` goes by a ledger in which that removed
+/// person has done more, and which does not give `a` its seat. `b` can't vouch for that, or disown it.
+fn is_led_away(rules: &Rules, state: &State, a: Person, b: Person) -> bool {
+    let [mine, theirs] = [a, b].map(|person| rules.ledger(state.nodes[person].ledger));
+    let Some(join) = state.seat(rules, a, b) else { return false };
+    let later: Vec<_> = mine.beyond(&[join]).collect();
+    let mut removed = removals(mine).filter(|(it, _)| !later.contains(it)).map(|(_, seat)| seat.0);
+    !theirs.seats().stands_under(rules.ids[a], state.seat(rules, a, a))
+        && removed
+            .any(|person| theirs.updates().any(|it| it.author == person && !mine.holds(it.id())))
+}
+
+/// With any one person gone for good, those who are out cross over when no member of their own
+/// ledger answers. Then none of them is still listed by a member, unless one of their own does
+/// answer, or has signed something that this member refuses.
+fn nobody_is_left_out(group: &Group, state: &State) -> bool {
+    let rules = &mut *group.rules();
+    state.people().all(|gone| {
+        let mut state = state.clone();
+        state.nodes[gone] = Node::default();
+        for _ in 0..MOST_ROUNDS {
+            let is_wrong = |&(me, peer): &_| me != gone && is_left_out(rules, &state, me, peer);
+            let Some((me, peer)) = state.pairs().find(is_wrong) else { return true };
+            let before = state.clone();
+            for step in before.fetches() {
+                state.take(rules, step);
+                state.nodes[gone] = Node::default();
+            }
+            if state == before {
+                state.take(rules, Step::CrossOver { me, peer });
+            }
+        }
+        false
+    })
+}
+
+fn is_left_out(rules: &Rules, state: &State, me: Person, peer: Person) -> bool {
+    let seat = |viewer, whom| state.seat(rules, viewer, whom);
+    let [mine, theirs] = [me, peer].map(|person| rules.ledger(state.nodes[person].ledger));
+    let is_backed = |it: &SignedUpdate| {
+        mine.seats().stands_under(it.author, it.under) && !theirs.holds(it.id())
+    };
+    seat(me, me).is_none()
+        && seat(peer, peer).and(seat(peer, me)).is_some()
+        && state.people().all(|other| seat(me, other).and(seat(other, other)).is_none())
+        && !removals(mine).any(|(by, (whom, _))| by.author == whom && whom == rules.ids[me])
+        && !mine.updates().any(is_backed)
 }
 
 fn gates_keep_out_the_removed(group: &Group, state: &State) -> bool {

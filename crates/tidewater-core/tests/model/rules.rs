@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use tidewater_core::{
-    GroupId, Identity, PersonId, UpdateId,
+    GroupId, Identity, Instant, PersonId, UpdateId,
     epochs::{
         header::{Draft, Epoch},
         roster::Roster,
@@ -11,6 +11,7 @@ use tidewater_core::{
     identity::{Profile, Signed},
     ledger::{
         Ledger, Offer,
+        pages::{Gathered, Gathering},
         update::{Action, Invite, Update},
     },
 };
@@ -126,13 +127,12 @@ impl Rules {
         }
         let [(me, mine), (peer, theirs)] = pair;
         let (mut mine, theirs) = (self.ledger(mine).clone(), self.ledger(theirs));
-        let updates = theirs.beyond(&mine.landmarks()).cloned().collect();
         let (me, peer) = (self.ids[me], self.ids[peer]);
-        let offer = Offer { updates, heads: theirs.heads(), seat: None };
-        match hearing {
+        let offer = fetch(&mine, peer, theirs);
+        _ = match hearing {
             Hearing::Usual { lost, seat } => mine.take((me, lost), peer, &Offer { seat, ..offer }),
             Hearing::Stranded => mine.cross_over(me, peer, &offer),
-        }
+        };
         let taken = self.store(mine);
         *self.takes.entry((pair, hearing)).or_insert(taken)
     }
@@ -168,12 +168,41 @@ impl Rules {
         let next = LedgerRef(self.ledgers.len() as u32);
         let stored = *self.by_digest.entry(ledger.digest()).or_insert(next);
         if stored == next {
+            // The same goes for the seats in each update's past, and its author must have one.
+            for update in ledger.updates().filter(|update| update.under.is_some()) {
+                let heads: Vec<_> = update.predecessors().collect();
+                let later: Vec<_> = ledger.beyond(&heads).collect();
+                let past =
+                    Ledger::of(self.group, ledger.updates().filter(|it| !later.contains(it)));
+                assert!(past.seats().stands_under(update.author, update.under));
+                assert_eq!(ledger.standing_at(&heads).unwrap(), past.seats().standing());
+            }
             self.ledgers.push(ledger);
         } else {
             assert!(self.ledger(stored).seats().all().eq(ledger.seats().all()), "{ledger:#?}");
         }
         stored
     }
+}
+
+/// Fetches a ledger in pages of one update, which must come to the same as one page of all.
+fn fetch(mine: &Ledger, peer: PersonId, theirs: &Ledger) -> Offer {
+    let mut gathering = Gathering::default();
+    let whole = theirs.page(&gathering.bookmark(mine, peer), None, usize::MAX);
+    let new = whole.updates.iter().filter(|update| !mine.holds(update.id()));
+    // One page is the whole offer as it is, and checking signatures is slow.
+    while whole.updates.len() > 1 {
+        let page = theirs.page(&gathering.bookmark(mine, peer), None, 0);
+        match gathering.add(mine, Instant::default(), (peer, &page), u64::MAX) {
+            Gathered::More => {}
+            Gathered::Offer(offer) => {
+                assert!(offer.updates.iter().eq(new) && offer.heads == whole.heads);
+                return offer;
+            }
+            Gathered::Astray => panic!("an honest page was refused"),
+        }
+    }
+    whole
 }
 
 fn invite(guest: &Identity, generation: u32) -> Invite {

@@ -48,7 +48,10 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
             by: people.node(change.by)?,
         },
         api::Happening::Standing(place) => Happening::Standing(standing(*place)),
-        api::Happening::Named(_) | api::Happening::Acknowledged(_) | api::Happening::Deleted => {
+        api::Happening::Named(_)
+        | api::Happening::RemovalFell(_)
+        | api::Happening::Acknowledged(_)
+        | api::Happening::Deleted => {
             return Ok(None);
         }
         api::Happening::Unreadable(sender) => {

@@ -43,9 +43,10 @@ fn both_sides_report_a_schism_when_everyone_who_knew_both_is_out() {
     (4..6).for_each(|heir| assert_eq!(mesh.standing(heir, group), Some(Standing::Schism)));
 }
 
+/// Either founder could be a thief who has got to these people first, so they vouch for neither.
 #[test]
-fn people_with_a_seat_on_each_side_of_a_schism_all_go_with_the_longer_ledger() {
-    for (longer, shorter) in [(0, 1), (1, 0)] {
+fn people_with_a_seat_on_each_side_of_a_schism_stay_where_they_are_and_report_it() {
+    for longer in [0, 1] {
         let (mut mesh, group) = settled(10, 2);
         mesh.partition([NodeSet::from([0, 2, 4, 6, 8]), NodeSet::from([1, 3, 5, 7, 9])]);
         for (founder, other) in [(0, 1), (1, 0)] {
@@ -58,9 +59,12 @@ fn people_with_a_seat_on_each_side_of_a_schism_all_go_with_the_longer_ledger() {
 
         mesh.heal();
         mesh.run_for(secs(10));
-        assert!(mesh.agree(group, 2..10));
-        let roster = mesh.roster(2, group);
-        assert!(roster.contains(longer) && !roster.contains(shorter), "{roster}");
+        for (side, founder, other) in [([2, 4, 6, 8], 0, 1), ([3, 5, 7, 9], 1, 0)] {
+            let roster = mesh.roster(side[0], group);
+            assert!(mesh.agree(group, side));
+            assert!(roster.contains(founder) && !roster.contains(other), "{roster}");
+        }
+        (2..10).for_each(|node| assert_eq!(mesh.standing(node, group), Some(Standing::Schism)));
     }
 }
 

@@ -1,6 +1,6 @@
 //! Nodes that are out: whose ledger they go by, and what they say of their updates.
 
-use tidewater_core::api::{Refusal, Standing, UpdateState};
+use tidewater_core::api::{FallenRemoval, Happening, Refusal, Standing, UpdateState};
 use tidewater_drill::scenario::{NodeFault, NodeSet};
 
 use crate::{secs, settled};
@@ -104,4 +104,46 @@ fn two_rivals_who_invite_each_other_at_once_end_in_one_group() {
     mesh.add(0, group, 1);
     mesh.add(1, group, 0);
     mesh.wait_for(secs(10), |mesh| mesh.agree(group, 0..2));
+}
+
+/// Node 3 would take neither removal by node 2, and node 2 has given them up. Nodes 0 and 1, who
+/// could say which side is right, are gone.
+#[test]
+fn someone_whose_removal_the_only_members_in_reach_refuse_takes_their_seat_again() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.partition([NodeSet::from([1, 3]), NodeSet::from([2, 4])]);
+    mesh.remove(1, group, 2);
+    mesh.remove(2, group, 3);
+    mesh.remove(2, group, 4);
+    mesh.run_for(secs(5));
+    assert_eq!(mesh.standing(4, group), Some(Standing::Out));
+    mesh.partition([1..3, 3..4, 4..5]);
+    mesh.wait_for(secs(10), |mesh| mesh.standing(2, group) == Some(Standing::Out));
+    mesh.inflict(1, NodeFault::Destroy);
+
+    mesh.heal();
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, 3..5));
+    assert_eq!(mesh.group(4, group).unwrap().questions, [mesh.person(3)]);
+}
+
+/// Nodes 0 and 1 never hold the removal, and those who do are put out before they can pass it on.
+#[test]
+fn every_member_is_told_once_when_a_settled_removal_falls() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.partition([0..2, 2..4, 4..5]);
+    let removal = mesh.remove(2, group, 4);
+    (2..4).for_each(|whom| _ = mesh.remove(0, group, whom));
+    mesh.run_for(secs(5));
+    assert!(!mesh.roster(3, group).contains(4));
+    mesh.partition([0..4, 4..5]);
+    mesh.run_for(secs(10));
+    mesh.heal();
+    mesh.run_for(secs(10));
+
+    assert_eq!(mesh.update(2, group, removal), LOST_SEAT);
+    let told = Happening::RemovalFell(FallenRemoval { person: mesh.person(4), by: mesh.person(2) });
+    for member in [0, 1, 4] {
+        assert_eq!(mesh.events(member, group).iter().filter(|it| **it == told).count(), 1);
+    }
 }

@@ -18,6 +18,7 @@ use tidewater_core::{
     identity::{Profile, Signed},
     ledger::{
         Offer,
+        pages::Bookmark,
         update::{Action, Invite, SignedUpdate, Update},
     },
     messages::{
@@ -144,7 +145,10 @@ impl Nonsense {
                 Ok(Reached { person: self.short(u)?, hops: u.arbitrary()?, life_s: u.arbitrary()? })
             })?),
             4 => Talk::Busy(*u.choose(&[Topic::Ledger, Topic::Backlog])?),
-            5 => Talk::AskLedger(few(u, |u| self.update_id(u))?),
+            5 => {
+                let landmarks = few(u, |u| self.update_id(u))?;
+                Talk::AskLedger(Bookmark { resume: landmarks.get(2).copied(), landmarks })
+            }
             6 => Talk::Ledger(self.offer(u)?),
             7 => Talk::AskProof(self.tag(u)?, self.asker(u)?),
             8 | 14 => Talk::Proof(self.tag(u)?, maybe(u, |u| self.proof(u))?),

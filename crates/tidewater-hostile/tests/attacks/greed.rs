@@ -194,7 +194,7 @@ fn a_removed_member_who_asks_without_end_does_not_keep_a_node_busy() {
     let (victim, id) = (siege.person(0), siege.id);
     siege.inflict(1, NodeFault::Kill);
     let mut nag = |thief: &mut Enemy| {
-        (0..50).for_each(|_| thief.talk(victim, Talk::AskLedger(Vec::new())));
+        (0..50).for_each(|_| thief.talk(victim, Talk::AskLedger(Default::default())));
     };
     siege.suffer(4 * MOMENT, &mut thief, &mut nag);
     siege.heal();
@@ -216,7 +216,7 @@ fn a_removed_member_is_told_to_wait_when_there_is_no_room_for_its_answer() {
         let asker = Asker { is_explicit, ..former.forger.asker() };
         former.talk(victim, Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], asker));
     }
-    former.talk(victim, Talk::AskLedger(Vec::new()));
+    former.talk(victim, Talk::AskLedger(Default::default()));
     siege.pass(SETTLE, &mut [&mut former]);
     assert!(former.was_told(|talk| matches!(talk, Talk::Busy(Topic::Ledger))));
 }

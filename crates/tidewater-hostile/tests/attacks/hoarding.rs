@@ -397,8 +397,10 @@ fn a_member_who_floods_the_ledger_is_held_back_named_and_removed_also_at_a_latec
 fn a_ledger_that_is_filled_in_anothers_name_stops_growing_says_so_and_still_takes_a_removal() {
     let mut siege = Siege::start(3, 3);
     let (mut culprit, id) = (siege.turn(2), siege.id);
-    let join = culprit.forger.offer().updates.pop().unwrap();
     let author = Identity::from_secret(&[9; 32]);
+    let (puppet, join) = (author.id(), culprit.forger.invite(&author, 0));
+    culprit.push(siege.person(0), Item::Update(join.clone()));
+    siege.pass(MOMENT, &mut [&mut culprit]);
     let mut flood = Endless { author, under: join.clone(), last: join }.serve(siege.person(0));
     siege.suffer(15 * SETTLE, &mut culprit, &mut flood);
 
@@ -411,6 +413,7 @@ fn a_ledger_that_is_filled_in_anothers_name_stops_growing_says_so_and_still_take
         assert_eq!(shortage(&siege, node), Some(Shortage::Ledger));
     }
     assert_eq!(siege.call(0, |node, now| node.rename(now, id, "y")), Some(Err(Error::LedgerFull)));
+    siege.command(0, |node, now| node.remove(now, id, puppet));
     siege.outlast(0..2, &mut culprit, flood);
 }
 

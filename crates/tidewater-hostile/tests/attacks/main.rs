@@ -8,6 +8,7 @@ mod frames;
 mod greed;
 mod grinding;
 mod hoarding;
+mod ledger;
 mod limits;
 mod member;
 mod nuisance;

@@ -144,7 +144,7 @@ fn a_stranger_who_knows_a_groups_id_gets_its_ledger_and_no_key_or_message() {
     let (mut stranger, epoch) = (siege.stranger(1, 2), siege.head(0).tag());
     for ask in [
         Talk::Hello(stranger.forger.hello()),
-        Talk::AskLedger(Vec::new()),
+        Talk::AskLedger(Default::default()),
         Talk::AskProof(epoch, stranger.forger.asker()),
         Talk::AskBacklog(vec![Want { epoch, held: Vec::new() }], stranger.forger.asker()),
     ] {

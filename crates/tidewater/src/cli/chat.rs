@@ -108,6 +108,11 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
             }
             Happening::Late(it) => (it.sender, format!("(OUT OF ORDER) {}", describe(it))),
             Happening::Unreadable(sender) => (*sender, "(A MESSAGE THAT CAN'T BE OPENED)".into()),
+            Happening::RemovalFell(it) => {
+                names.learn(client, event.group, it.by)?;
+                let by = &names.people[&it.by];
+                (it.person, format!("(STILL A MEMBER, THOUGH {by} HAD REMOVED THEM)"))
+            }
             Happening::Twins(twins) => (twins.sender, describe_twins(twins)),
             other => {
                 if matches!(other, Happening::Named(_)) {

@@ -29,6 +29,7 @@ pub(super) fn events(db: &Connection, me: PersonId, events: &[Event]) -> Result<
             Happening::Epoch(_) | Happening::Standing(Standing::Joining) => {}
             Happening::Standing(_)
             | Happening::Named(_)
+            | Happening::RemovalFell(_)
             | Happening::Twins(_)
             | Happening::Unreadable(_) => notice(db, event, None)?,
         }

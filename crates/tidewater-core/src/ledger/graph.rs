@@ -1,0 +1,157 @@
+//! A ledger's updates as a graph: which of them lead up to which.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use super::update::{SignedUpdate, Update};
+use crate::{ids::UpdateId, tuning};
+
+/// Counts the work that does not follow from an update's size, in *steps* of a nanosecond or two.
+/// A ledger shares it with those that are built from it, so that one reading covers them all.
+#[derive(Clone, Debug, Default)]
+pub struct Meter(Arc<AtomicU64>);
+
+impl Meter {
+    pub fn add(&self, steps: usize) {
+        self.0.fetch_add(steps as u64, Relaxed);
+    }
+
+    pub fn read(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Entry {
+    pub id: UpdateId,
+    pub update: SignedUpdate,
+    /// The length of the longest chain of predecessors.
+    pub depth: u32,
+    /// What it costs to hold, and to check again at each start.
+    pub weight: u64,
+    /// The positions of its predecessors.
+    parents: Box<[u32]>,
+    /// Whether every earlier entry leads up to it, as is usual. A walk into the past can end here.
+    follows_all: bool,
+}
+
+/// Some entries, with all that lead up to them.
+pub struct Past {
+    /// Every entry before this position is in it.
+    floor: usize,
+    marks: Vec<bool>,
+}
+
+impl Past {
+    pub fn has(&self, at: usize) -> bool {
+        at < self.floor || self.marks[at]
+    }
+
+    /// The positions of the entries that are not in it.
+    pub fn rest(self) -> impl Iterator<Item = usize> {
+        (self.floor..self.marks.len()).filter(move |&at| !self.marks[at])
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Graph {
+    /// In the order taken, so each is after its predecessors.
+    pub entries: Vec<Entry>,
+    pub meter: Meter,
+    positions: BTreeMap<UpdateId, usize>,
+    heads: BTreeMap<UpdateId, usize>,
+}
+
+impl Graph {
+    pub fn position(&self, id: UpdateId) -> Option<usize> {
+        self.positions.get(&id).copied()
+    }
+
+    /// Every update that no other comes after, in order of ID.
+    pub fn heads(&self) -> impl ExactSizeIterator<Item = UpdateId> + '_ {
+        self.heads.keys().copied()
+    }
+
+    /// As many of those as may be named, the latest to be taken, in order of ID.
+    pub fn latest_heads(&self, most: usize) -> Vec<UpdateId> {
+        let Some(spare) = self.heads.len().checked_sub(most) else { return self.heads().collect() };
+        let mut positions: Vec<_> = self.heads.values().copied().collect();
+        let (_, &mut first, _) = positions.select_nth_unstable(spare);
+        self.heads.iter().filter(|(_, at)| **at >= first).map(|(&id, _)| id).collect()
+    }
+
+    /// The positions of an update's predecessors, if they are all here.
+    pub fn parents(&self, update: &Update) -> Option<Vec<usize>> {
+        let parents: Option<Vec<_>> = update.predecessors().map(|id| self.position(id)).collect();
+        let mut parents = parents?;
+        parents.sort_unstable();
+        parents.dedup();
+        Some(parents)
+    }
+
+    /// The depth of an update with these parents.
+    pub fn depth_after(&self, parents: &[usize]) -> u32 {
+        parents.iter().map(|&at| self.entries[at].depth + 1).max().unwrap_or(0)
+    }
+
+    pub fn push(&mut self, id: UpdateId, update: &SignedUpdate, parents: &[usize], steps: u64) {
+        let (at, depth) = (self.entries.len(), self.depth_after(parents));
+        parents.iter().for_each(|&parent| _ = self.heads.remove(&self.entries[parent].id));
+        self.heads.insert(id, at);
+        self.positions.insert(id, at);
+        self.entries.push(Entry {
+            id,
+            update: update.clone(),
+            depth,
+            weight: update.weight() + steps / tuning::STEPS_PER_WEIGHT,
+            parents: parents.iter().map(|&parent| parent as u32).collect(),
+            follows_all: self.heads.len() == 1,
+        });
+    }
+
+    /// The past of those of these updates that are here.
+    pub fn past_of(&self, ids: &[UpdateId]) -> Past {
+        self.past(&ids.iter().filter_map(|&id| self.position(id)).collect::<Vec<_>>())
+    }
+
+    /// The past of the entries at these positions. The walk goes back only as far as the last
+    /// moment at which the ledger had one head.
+    pub fn past(&self, tips: &[usize]) -> Past {
+        let mut marks = vec![false; self.entries.len()];
+        tips.iter().for_each(|&at| marks[at] = true);
+        if tips.len() >= self.heads.len() && self.heads.values().all(|&at| marks[at]) {
+            return Past { floor: marks.len(), marks };
+        }
+        let (mut floor, mut steps) = (0, 0);
+        for at in (0..tips.iter().max().map_or(0, |last| last + 1)).rev() {
+            steps += 1;
+            if !marks[at] {
+                continue;
+            }
+            let Entry { parents, follows_all, .. } = &self.entries[at];
+            if *follows_all {
+                floor = at;
+                break;
+            }
+            parents.iter().for_each(|&parent| marks[parent as usize] = true);
+            steps += parents.len();
+        }
+        self.meter.add(steps);
+        Past { floor, marks }
+    }
+
+    /// The entries that come after the one at this position, in order.
+    pub fn future(&self, start: usize) -> impl Iterator<Item = &Entry> {
+        let mut marks = vec![false; self.entries.len()];
+        marks[start] = true;
+        self.entries.iter().enumerate().skip(start + 1).filter_map(move |(at, entry)| {
+            marks[at] = entry.parents.iter().any(|&parent| marks[parent as usize]);
+            marks[at].then_some(entry)
+        })
+    }
+}

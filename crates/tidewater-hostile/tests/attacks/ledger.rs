@@ -1,0 +1,276 @@
+//! Attacks on the ledger's rules: private ledgers, updates by nobody, and more heads than can be named.
+
+use std::{ops::Range, time::Duration};
+
+use tidewater_core::{
+    Identity, PersonId, UpdateId,
+    api::{Happening, Standing, UpdateState},
+    forensics,
+    identity::{Card, Signed},
+    ledger::{
+        Ledger,
+        update::{Action, Invite, SignedUpdate, Update},
+    },
+    wire::{Hello, Item, Talk},
+};
+use tidewater_drill::scenario::NodeFault;
+
+use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn invite(siege: &Siege, nodes: impl IntoIterator<Item = u32>) -> Action {
+    let profile = |node| Card::from_text(&siege.card(node)).unwrap().profile;
+    Action::Join(
+        nodes.into_iter().map(|it| Invite { profile: profile(it), generation: 0 }).collect(),
+    )
+}
+
+fn remove(person: PersonId) -> Action {
+    Action::Remove { person, generation: 0, seen: Vec::new(), requests: Vec::new() }
+}
+
+fn signed(by: &Identity, under: UpdateId, after: Vec<UpdateId>, action: Action) -> SignedUpdate {
+    Signed::new(by, Update { author: by.id(), under: Some(under), after, action }).into()
+}
+
+/// Says hello to one node, and when it asks, gives it the enemy's ledger and these updates too.
+fn hand_over(siege: &mut Siege, enemy: &mut Enemy, to: u32, more: &[SignedUpdate]) {
+    let mut offer = enemy.forger.offer();
+    offer.updates.extend_from_slice(more);
+    offer.heads.extend(more.iter().rev().take(100).map(|update| update.id()));
+    enemy.reaches = (to..to + 1).into();
+    let hello = Hello { ledger: offer.digest(), head: None, ..enemy.forger.hello() };
+    enemy.talk(siege.person(to), Talk::Hello(hello));
+    let mut was_asked = false;
+    siege.suffer(4 * MOMENT, enemy, |enemy| {
+        for (peer, _) in enemy.talks().iter().filter(|it| matches!(it.1, Talk::AskLedger(..))) {
+            enemy.talk(*peer, Talk::Ledger(offer.clone()));
+            was_asked = true;
+        }
+    });
+    assert!(was_asked);
+}
+
+/// `members` honest members, who have all heard that the next node was stolen and removed.
+fn after_a_theft(members: u32, spare_nodes: u32) -> (Siege, Enemy) {
+    let mut siege = Siege::start(members + 1, members + 1 + spare_nodes);
+    let (id, thief) = (siege.id, siege.turn(members));
+    siege.remove(0, id, members);
+    siege.run_for(2 * SETTLE);
+    assert!((0..members).all(|node| !siege.is_seated(node, thief.forger.id())));
+    (siege, thief)
+}
+
+#[track_caller]
+fn assert_nobody_is_out(siege: &Siege, nodes: Range<u32>) {
+    for (viewer, node) in nodes.clone().flat_map(|a| nodes.clone().map(move |b| (a, b))) {
+        assert!(siege.is_seated(viewer, siege.person(node)), "{node} is out at {viewer}");
+    }
+    assert!(siege.agree(siege.id, nodes));
+}
+
+/// The thief talks to no member. It needs only the card of a colleague who is added later.
+fn recruit_a_later_joiner(members: u32, wait: Duration) {
+    let (mut siege, mut thief) = after_a_theft(members, 1);
+    let (id, colleague) = (siege.id, members + 1);
+    siege.people(0..members).into_iter().for_each(|person| _ = thief.forger.remove(person));
+    thief.forger.update(invite(&siege, [colleague]));
+    hand_over(&mut siege, &mut thief, colleague, &[]);
+    siege.run_for(wait);
+
+    siege.add(1, id, colleague);
+    siege.run_for(6 * SETTLE);
+    assert_nobody_is_out(&siege, 0..members);
+    // The colleague can't tell which side is the thief's. Both say that something is wrong.
+    assert_eq!([1, colleague].map(|node| siege.standing(node, id)), [Some(Standing::Schism); 2]);
+}
+
+#[test]
+fn a_removal_that_every_member_has_heard_is_not_undone_through_someone_who_joins_later() {
+    recruit_a_later_joiner(6, HOUR);
+}
+
+#[test]
+fn nor_is_it_in_a_group_of_a_hundred() {
+    recruit_a_later_joiner(100, SETTLE);
+}
+
+#[test]
+fn a_removed_thief_does_not_read_again_through_a_second_key_and_a_later_joiner() {
+    let (stolen, colleague, spare) = (6, 7, 8);
+    let (mut siege, mut thief) = after_a_theft(6, 2);
+    // The spare node is the thief's own radio, with the shipped program and a new identity.
+    let (id, second) = (siege.id, siege.identity(spare).clone());
+    let join = thief.forger.update(invite(&siege, [spare, colleague])).id();
+    for person in siege.people(0..stolen + 1) {
+        let removal = signed(&second, join, thief.forger.ledger.heads(), remove(person));
+        thief.forger.ledger.insert_all([&removal]);
+    }
+    hand_over(&mut siege, &mut thief, colleague, &[]);
+    siege.run_for(HOUR);
+    assert!(siege.agree(id, [colleague, spare]));
+
+    siege.add(1, id, colleague);
+    siege.run_for(SETTLE);
+    let cards: Vec<_> = (0..stolen).map(|node| siege.card(node)).collect();
+    siege.command(spare, |node, now| node.add(now, id, &cards));
+    siege.run_for(SETTLE);
+    siege.send(0, id, "the safe house is at 12 Mill Lane");
+    siege.run_for(SETTLE);
+    assert_eq!(siege.inbox(spare, id), [""; 0]);
+    assert_nobody_is_out(&siege, 0..stolen);
+}
+
+/// The thief greets a joiner before any member does, with the real ledger and one removal more.
+/// That is of the inviter, whose join it overturns, or of a bystander.
+#[test]
+fn a_joiner_who_hears_a_thief_first_neither_offers_nor_builds_on_what_it_was_told() {
+    for victim in [1, 2] {
+        let (mut siege, mut thief) = after_a_theft(4, 1);
+        let (id, joiner) = (siege.id, 5);
+        siege.partition([0..5, 5..6]);
+        siege.add(1, id, joiner);
+        siege.run_for(SETTLE);
+        thief.forger.remove(siege.person(victim));
+        thief.forger.ledger.insert_all(siege.stranger(1, 0).forger.ledger.updates());
+        hand_over(&mut siege, &mut thief, joiner, &[]);
+        _ = siege.call(joiner, |node, now| node.rename(now, id, "built on it"));
+
+        siege.heal();
+        siege.run_for(6 * SETTLE);
+        assert_nobody_is_out(&siege, 0..4);
+        assert!(siege.agree(id, [0, joiner]) && siege.roster(joiner, id).contains(victim));
+    }
+}
+
+#[test]
+fn a_key_that_never_had_a_seat_removes_nobody_through_a_joiner() {
+    let mut siege = Siege::start(6, 7);
+    let id = siege.id;
+    siege.partition([0..6, 6..7]);
+    siege.add(1, id, 6);
+    siege.run_for(SETTLE);
+    // Anyone who knows the group's ID can fetch its ledger.
+    let mut stranger = siege.stranger(1, 0);
+    let (key, ledger) = (&stranger.forger.identity, &stranger.forger.ledger);
+    let removal = |person| signed(key, UpdateId(id.0), ledger.heads(), remove(person));
+    let removals: Vec<_> = siege.people(0..6).into_iter().map(removal).collect();
+    hand_over(&mut siege, &mut stranger, 6, &removals);
+
+    siege.heal();
+    siege.run_for(12 * SETTLE);
+    assert_nobody_is_out(&siege, 0..7);
+}
+
+#[test]
+fn a_member_cannot_remove_anyone_under_a_made_up_name() {
+    let mut siege = Siege::start(5, 5);
+    let (mut culprit, id) = (siege.turn(4), siege.id);
+    let (nobody, heads) = (Identity::from_secret(&[77; 32]), culprit.forger.ledger.heads());
+    let removal = signed(&nobody, UpdateId(id.0), heads, remove(siege.person(1)));
+    hand_over(&mut siege, &mut culprit, 3, &[removal]);
+
+    siege.run_for(SETTLE);
+    assert_nobody_is_out(&siege, 0..4);
+}
+
+/// Pushes these updates to the first three nodes.
+fn push_all(siege: &mut Siege, culprit: &mut Enemy, updates: &[SignedUpdate]) {
+    for update in updates {
+        for peer in siege.people(0..3) {
+            culprit.push(peer, Item::Update(update.clone()));
+        }
+        siege.pass(MOMENT / 25, &mut [culprit]);
+    }
+    siege.pass(SETTLE, &mut [culprit]);
+}
+
+/// One update for each action, none of which has seen another.
+fn forks(culprit: &Enemy, actions: impl Iterator<Item = Action>) -> Vec<SignedUpdate> {
+    let (key, ledger): (_, &Ledger) = (&culprit.forger.identity, &culprit.forger.ledger);
+    actions.map(|it| Signed::new(key, ledger.draft(key.id(), it).unwrap()).into()).collect()
+}
+
+#[test]
+fn a_removal_outlasts_a_night_with_the_radios_off_however_many_heads_the_ledger_has() {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, id) = (siege.turn(3), siege.id);
+    let mut forks = forks(&thief, (0..1025).map(|count| Action::Rename(format!("{count}"))));
+    forks.sort_by_key(|fork| fork.id());
+    let lowest = forks[..1024].iter().map(|fork| fork.id()).collect();
+    let (key, seat) = (&thief.forger.identity, forks[0].under.unwrap());
+    forks.push(signed(key, seat, lowest, Action::Rename("test".into())));
+    push_all(&mut siege, &mut thief, &forks);
+    let removal = siege.remove(0, id, 3);
+    siege.run_for(6 * SETTLE);
+    assert_eq!(siege.update(0, id, removal), UpdateState::Applied);
+
+    // The stolen radio runs the shipped program, and the remover's stays off.
+    (0..3).for_each(|node| siege.inflict(node, NodeFault::Kill));
+    siege.run_for(HOUR);
+    (1..4).for_each(|node| siege.inflict(node, NodeFault::Start));
+    siege.run_for(6 * SETTLE);
+    siege.send(1, id, "sent after the removal");
+    siege.run_for(6 * SETTLE);
+    assert_eq!(siege.inbox(2, id), ["sent after the removal"]);
+    assert_eq!((siege.inbox(3, id).len(), siege.standing(3, id)), (0, Some(Standing::Out)));
+}
+
+#[test]
+fn a_removal_that_is_buried_under_more_heads_than_an_epoch_can_name_is_in_the_past_of_one() {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, id) = (siege.turn(3), siege.id);
+    let names = (0..1100).map(|count| Action::Rename(format!("{count}")));
+    let forks = forks(&thief, [remove(siege.person(3))].into_iter().chain(names));
+    thief.forger.ledger.insert_all(&forks);
+    hand_over(&mut siege, &mut thief, 0, &[]);
+    siege.run_for(3 * SETTLE);
+
+    assert!(siege.agree(id, 0..3) && siege.roster(0, id) == (0..3).into());
+    for node in 0..3 {
+        let ledger = forensics::ledger(siege.disk(node), id);
+        assert!(ledger.holds(forks[0].id()) && ledger.heads().len() < 1024);
+    }
+}
+
+#[test]
+fn a_removed_member_has_the_group_told_of_only_a_few_of_its_removals_and_of_nobody_elses() {
+    let (mut siege, mut thief) = after_a_theft(20, 0);
+    let (id, people) = (siege.id, siege.people(0..20));
+    let mut removals: Vec<_> = people.iter().map(|&person| thief.forger.remove(person)).collect();
+    let forged =
+        Update { author: people[0], under: Some(removals[0].id()), ..(**removals[1]).clone() };
+    removals.insert(0, Signed::new(&thief.forger.identity, forged).into());
+    siege.suffer(SETTLE, &mut thief, |thief| thief.talk(people[0], Talk::Untold(removals.clone())));
+
+    let by = |what| if let Happening::RemovalFell(it) = what { Some(it.by) } else { None };
+    let told: Vec<_> = siege.events(5, id).into_iter().filter_map(by).collect();
+    assert_eq!(told, [thief.forger.id(); 16]);
+    assert_nobody_is_out(&siege, 0..20);
+}
+
+/// Each of many removals of one person has seen each of that person's many joins.
+#[test]
+fn a_ledger_takes_memory_in_proportion_to_its_bytes() {
+    let mut siege = Siege::start(3, 3);
+    let (mut culprit, id) = (siege.turn(2), siege.id);
+    let (key, puppet) = (culprit.forger.identity.clone(), Identity::from_secret(&[9; 32]));
+    let seat = culprit.forger.invite(&puppet, 0);
+    let (mut last, under) = (seat.id(), seat.under.unwrap());
+    let mut next = |count| {
+        let update = if count < 1500 {
+            signed(&puppet, seat.id(), vec![last], seat.action.clone())
+        } else {
+            signed(&key, under, vec![last], remove(puppet.id()))
+        };
+        last = update.id();
+        update
+    };
+    let updates: Vec<_> = (0..3500).map(&mut next).collect();
+    siege.partition([0..1, 1..2]);
+    let grown = allocation_counter::measure(|| hand_over(&mut siege, &mut culprit, 0, &updates));
+
+    assert!(forensics::ledger(siege.disk(0), id).holds(updates[3499].id()));
+    assert!(grown.bytes_max < 20_000_000, "{} bytes", grown.bytes_max);
+}
