@@ -64,10 +64,24 @@ A leaver can still be heard unmarked through a member who has not heard that it 
 
 ## The swarm
 
-Seeds 42000000 to 42019999 ran before flat commits: two agreed late, and two broke a promise about messages. A scratch change drew 12,000 more,
-of 4 to 8 nodes with 6 to 14 troubles, most of them lost disks: three broke one. Nothing was left unshown or unsaved, shown out of order, or leaked.
+A scratch change drew the dense seeds: 4 to 8 nodes with 6 to 14 troubles, most of them lost disks.
 
-Those five have one cause, which is the price of waiting to hear a member. In 42009970 and 42010988, a cut parts a node that has just started from
-all whom it takes for members. Beyond the cut, someone on its side has been invited again, and neither of the two can ever hear of that. The verdict
-sees a member in reach, and a message that is never sent. One of the dense three has a first invitation instead, and one a rival in a schism.
-Taking a former member's answer for enough would pass some of them, but that answer shows nothing of removals since. So they still count as broken.
+| seeds | commits | how many | never sent | other promises about messages | other failures |
+|---|---|---|---|---|---|
+| from 41000000 | MLS | 6,000 | 0 | 0 | 2 agreed late |
+| from 42000000 | MLS | 20,000 | 2 | 0 | 2 agreed late |
+| dense | MLS | 12,000 | 3 | 0 | 2 late; a wrong roster and a wrong word, both in schisms |
+| from 43000000 | flat | 24,000 | 3 | 0 | 0 |
+| dense | flat | 12,000 | 7 | 0 | a wrong roster |
+
+We read the histories of all fifteen. They are the price of waiting to hear a member. In each, a node has started, and nobody whom its
+ledger seats is in its reach, but the verdict counts someone who is.
+
+| that one is | for example |
+|---|---|
+| invited from beyond a cut, and neither of the two can ever hear of it | 42009970, 42010988 |
+| removed by the sender, but still listed beyond a cut | 43016554, 43023017 |
+| on the other side of a schism | three of the dense seeds |
+| invited only after it was last in reach | 43022085 |
+
+Taking a former member's answer for enough would pass some of them, but that answer shows nothing of the removals since. So they still count as broken.
