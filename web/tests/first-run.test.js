@@ -67,3 +67,11 @@ test("three strangers name themselves, swap cards and chat", async (t) => {
   assert.equal(numbers[0].replace(/\s/g, "").length, 60);
   assert.equal(numbers[0], numbers[1]);
 });
+
+test("a quiet event stream begins at once, since Firefox draws nothing until it has", async (t) => {
+  const [{ url, token }] = (await cast(t, "Base")).nodes;
+  const headers = { authorization: `Bearer ${token}` };
+  const reader = (await fetch(`${url}/v1/events/stream`, { headers })).body.getReader();
+  assert.equal(new TextDecoder().decode((await reader.read()).value), ": open\n\n");
+  await reader.cancel();
+});

@@ -32,12 +32,12 @@ testInEachBrowser("an order is acknowledged across a split", async (t) => {
   await nodes[1].api("POST", `${order}/acknowledge`);
   await base.press("1 of 3 acknowledged");
   await base.lists("Acknowledged", ["Radio"]);
-  await base.lists("Has it, but has not acknowledged", ["Logistics"]);
+  await base.lists("Has it, no acknowledgement yet", ["Logistics"]);
   await base.lists("May not have it", ["Medic 2"]);
 
   // It stays pinned through reading it and a reload.
   await mesh.heal();
-  await base.lists("Has it, but has not acknowledged", ["Logistics", "Medic 2"]);
+  await base.lists("Has it, no acknowledgement yet", ["Logistics", "Medic 2"]);
   await base.confirm("Close");
   await medic.pinned.getByText("Leave the valley").click();
   await medic.reads("evacuate NOW", "To you");
@@ -65,8 +65,9 @@ test("a jump past 141 messages leaves an urgent one and a mention unread and in 
   const medic = await open(nodes[1], phone);
   await medic.press("141 unread");
   await medic.page.getByRole("button", { name: /^\d+ new/ }).click();
-  await until("the chatter is read", async () =>
-    /\([0-2]\)|^Tidewater/.test(await medic.page.title()),
+  await until(
+    "the chatter is read",
+    async () => !/\(([3-9]|\d\d+)\)/.test(await medic.page.title()),
   );
   assert.equal(await medic.page.title(), "URGENT · (2) Tidewater");
 

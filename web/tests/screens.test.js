@@ -56,6 +56,7 @@ async function strays({ page }, code, written) {
   return wordsOf(plain).filter((word) => english.includes(word) && !allowed.includes(word));
 }
 
+const ABOVE_KEYBOARD_PX = 360;
 const ROUNDS = [
   [PHONE, "en"],
   [DESKTOP, "en"],
@@ -76,6 +77,14 @@ for (const [viewport, code] of ROUNDS) {
       await medic.sees(landmark);
       await inspect(medic, `${code}-${name}`);
       assert.deepEqual(await strays(medic, code, written), [], name);
+    }
+
+    async function withKeyboard(name) {
+      await medic.page.setViewportSize({ ...viewport, height: ABOVE_KEYBOARD_PX });
+      await inspect(medic, `${code}-${name}`);
+      const { y, height } = await medic.page.getByRole("textbox").boundingBox();
+      assert.ok(y + height <= ABOVE_KEYBOARD_PX, `${name}: the text is hidden`);
+      await medic.page.setViewportSize(viewport);
     }
 
     await visit("welcome", [], s.welcome);
@@ -101,6 +110,7 @@ for (const [viewport, code] of ROUNDS) {
     await visit("pinned", [s.morePinned(1)], s.waitingForYou);
     await medic.press(s.urgentIn("North sector"));
     await visit("order", [], s.orderIn("North sector"));
+    await withKeyboard("keyboard");
     await medic.message("担架").locator(".text").click();
     await visit("their-message", [], s.notation.grid);
     await medic.press(s.close, s.acknowledge);
@@ -111,6 +121,7 @@ for (const [viewport, code] of ROUNDS) {
     await mesh.split(nodes[3]);
     await medic.page.locator(".tools").getByRole("button", { name: s.order }).click();
     await visit("mention", [s.mention], s.everyoneMustAcknowledge);
+    await withKeyboard("keyboard-mention");
     await medic.press("Base");
     await visit("order-composer", [], s.askEveryone);
     await medic.say(wrote("Report headcounts"));

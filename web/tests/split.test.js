@@ -22,7 +22,7 @@ test("after a split and a heal, both sides have the same conversation and member
   for (let n = 0; n < 30; n++) await nodes[1].say(group, `From the west, ${n}.`);
   await west.press("3 of 5 members in reach");
   await west.lists("Out of reach", ["Ferry", "Medic 2"]);
-  await west.sees("Out of reach, last heard");
+  await west.sees("No answer. Heard");
   await west.remove("Radio");
   // A second epoch makes the west's branch the higher one.
   await west.press("in reach", "Technical details", "Refresh keys");

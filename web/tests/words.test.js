@@ -79,8 +79,8 @@ test("only those who were lately heard count as in reach, and the count says how
   const some = (n, in_reach, last_heard_ms_ago) => Array(n).fill({ in_reach, last_heard_ms_ago });
   const line = (...kinds) => headcount(kinds.flat());
   assert.equal(line(some(2, true, 900), some(2, false, 9000)), "3 of 5 members in reach");
-  assert.equal(line(some(1, true, 900), some(1, true, 40_000)), "3 of 3 in reach, as of 40 s ago");
+  assert.equal(line(some(1, true, 900), some(1, true, 40_000)), "3 of 3 in reach 40 s ago");
   // Half of 300 were killed three minutes ago, and the node has bad news of only a few.
   const crowd = [some(149, true, 60_000), some(100, true, 180_000), some(27, true, null)];
-  assert.equal(line(...crowd, some(23, false, 180_000)), "150 of 300 heard in the last 2 min");
+  assert.equal(line(...crowd, some(23, false, 180_000)), "150 of 300 heard in last 2 min");
 });

@@ -20,6 +20,9 @@ const MAX_TEXT_BYTES = 16 * 1024;
 const MOST_SUGGESTIONS = 3;
 const touchScreen = matchMedia("(pointer: coarse)");
 
+/** A button that took the focus from the text would close a phone's keyboard. */
+const keepKeyboard = (event) => event.preventDefault();
+
 /** What is sent. An order is for those whom it mentions, or for everyone if that is nobody. */
 function finished({ text, acknowledge, mentions, ...rest }) {
   const who = acknowledge && (mentions.length > 0 ? acknowledge : "everyone");
@@ -99,11 +102,16 @@ export function Composer({ group, onSend }) {
       </div>
       ${
         suggested.length > 0 &&
-        html`<div class="suggestions" role="group" aria-label=${t.mention}>
+        html`<div
+          class="suggestions"
+          role="group"
+          aria-label=${t.mention}
+          onMouseDown=${keepKeyboard}
+        >
           ${suggested.map((person) => html`<${PersonRow} key=${person.id} person=${person} onClick=${() => mention(person)} />`)}
         </div>`
       }
-      <div class="tools">
+      <div class="tools" onMouseDown=${keepKeyboard}>
         <${Toggle}
           icon="warning"
           label=${t.urgent}

@@ -41,7 +41,7 @@ export function RollCall({ group, message: { id, content } }) {
     order: (a, b) => isNamed(b) - isNamed(a),
     row: (person) => html`
       <${PersonRow} person=${person} onClick=${() => openPerson(group, person.id)}>
-        ${ids === missing && html`<small class="wraps">${lastHeard(person)}</small>`}
+        ${tone && html`<small class="wraps">${lastHeard(person)}</small>`}
       <//>
     `,
   });

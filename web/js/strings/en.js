@@ -99,7 +99,7 @@ export default {
   asking: "The others are being asked while this is open.",
   roll: {
     missing: "May not have it",
-    awaited: "Has it, but has not acknowledged",
+    awaited: "Has it, no acknowledgement yet",
     acknowledged: "Acknowledged",
     reached: "On their device",
     leftOut: "Joined too late to read it",
@@ -140,14 +140,14 @@ export default {
   reachTitle: "Who is in reach",
   onlyYou: "Only you so far",
   inReachCount: (n, of) => `${number(n)} of ${number(of)} members in reach`,
-  heardCount: (n, of, minutes) => `${number(n)} of ${number(of)} heard in the last ${minutes} min`,
-  asOf: (n, of, age) => `${number(n)} of ${number(of)} in reach, as of ${age}`,
+  heardCount: (n, of, minutes) => `${number(n)} of ${number(of)} heard in last ${minutes} min`,
+  asOf: (n, of, age) => `${number(n)} of ${number(of)} in reach ${age}`,
   noneInReach: (of) => `No one in reach, of ${count(of, "member")}`,
   presence: { out: "Out of reach", unknown: "No news", in: "In reach" },
   reachNote:
     "Your device checks on people while you look. Whoever is out of reach gets your messages once they are back.",
   heard: (age) => `Heard ${age}`,
-  lastHeard: (age) => `Out of reach, last heard ${age}`,
+  lastHeard: (age) => `No answer. Heard ${age}`,
   notHeard: "Not heard since this device started",
 
   // A conversation.

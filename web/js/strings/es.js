@@ -98,7 +98,7 @@ export default {
   asking: "Se pregunta a los demás mientras esto esté abierto.",
   roll: {
     missing: "Puede que no lo tenga",
-    awaited: "Lo tiene, sin enterado",
+    awaited: "Lo tiene, aún sin enterado",
     acknowledged: "Ha dado el enterado",
     reached: "Está en su equipo",
     leftOut: "Entró tarde para leerlo",
@@ -147,7 +147,7 @@ export default {
   reachNote:
     "Tu equipo comprueba quién está mientras miras. Quien esté fuera de alcance recibirá tus mensajes al volver.",
   heard: (age) => `Oído ${age}`,
-  lastHeard: (age) => `Fuera de alcance, oído ${age}`,
+  lastHeard: (age) => `No responde. Oído ${age}`,
   notHeard: "Sin oír desde que arrancó este equipo",
 
   // A conversation.

@@ -11,8 +11,10 @@ const FRESH_MS = 15_000;
 
 /** "in", "out" or "unknown". */
 export function presence({ in_reach, last_heard_ms_ago: ms }) {
+  // Someone who was never heard may never have been tried.
+  if (ms === null) return "unknown";
   if (!in_reach) return "out";
-  return ms !== null && ms <= LATELY_MIN * 60_000 ? "in" : "unknown";
+  return ms <= LATELY_MIN * 60_000 ? "in" : "unknown";
 }
 
 export function lastHeard({ in_reach, last_heard_ms_ago: ms }) {

@@ -9,6 +9,7 @@ use axum::{
         sse::{self, KeepAlive, Sse},
     },
 };
+use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use tidewater_core::api::Event;
 use tokio::sync::broadcast::{self, error::RecvError};
@@ -76,7 +77,7 @@ async fn stream_events(
 ) -> Result<impl IntoResponse, Problem> {
     let resumed = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
     let follower = Follower::start(api.node.clone(), resumed.unwrap_or(after)).await?;
-    let stream = futures_util::stream::unfold(follower, async |mut follower| {
+    let events = stream::unfold(follower, async |mut follower| {
         let event = follower.next().await?;
         let mut frame = sse::Event::default();
         if let Some(at) = follower.node.durable_by(event.cursor) {
@@ -85,7 +86,9 @@ async fn stream_events(
         }
         Some((frame.id(event.cursor.to_string()).json_data(&*event), follower))
     });
-    Ok(Sse::new(stream).keep_alive(KeepAlive::default()))
+    // Firefox gives a page no response until some of its body has come.
+    let opening = stream::iter([Ok(sse::Event::default().comment("open"))]);
+    Ok(Sse::new(opening.chain(events)).keep_alive(KeepAlive::default()))
 }
 
 /// Gives every event after a cursor once and in order: from the live feed while it keeps up, and
