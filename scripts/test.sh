@@ -2,7 +2,7 @@
 # Runs Tidewater's tests, after installing what they need. It goes on after a part has failed, and
 # names the failed parts at the end.
 #
-#     scripts/test.sh             rust, browser, api and outside
+#     scripts/test.sh             rust, browser, api, outside and second
 #     scripts/test.sh PART...     any of those, and of format, lint, docs and sabotage
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -18,12 +18,13 @@ part_outside() {
         python3 -m unittest discover -s outside &&
         python3 outside/check.py --ci --binary "$programs/tidewater"
 }
+part_second() { outside/second/test.sh; }
 part_format() { cargo fmt --all --check; }
 part_lint() { cargo clippy --locked --workspace --all-targets -- -D warnings; }
 part_docs() { scripts/check_docs.py; }
 part_sabotage() { sabotage/run.py; }
 
-[ $# -gt 0 ] || set -- rust browser api outside
+[ $# -gt 0 ] || set -- rust browser api outside second
 for part; do
     declare -F "part_$part" >/dev/null || { echo "There is no part called $part." >&2 && exit 2; }
 done

@@ -186,7 +186,8 @@ impl Leaves {
     pub fn draw_key(&mut self, local: &mut Local) -> ReadKey {
         self.own(local);
         let secret = &self.own.as_ref().expect("it has just been made").secret;
-        let fresh = zeroize::Zeroizing::new(local.rng.random::<[u8; 32]>());
+        let mut fresh = zeroize::Zeroizing::new([0; 32]);
+        local.rng.fill_bytes(&mut *fresh);
         ReadKey(mix("tidewater read key", &[&*fresh, &*secret.0]))
     }
 

@@ -1,0 +1,171 @@
+//! The test vectors of `docs/protocol.md`, which are read from that file.
+
+use std::{collections::BTreeMap, convert::Infallible};
+
+use data_encoding::HEXLOWER;
+use rand::{TryCryptoRng, TryRng};
+use tidewater_core::{
+    EpochHash, GroupId, Identity, Number, PersonId, UpdateId,
+    api::{Addressees, Content, EpochId, Position},
+    codec,
+    epochs::{
+        door::SealedKey,
+        header::{self, Draft, Epoch},
+        key::ReadKey,
+        leaf::{Leaf, LeafSecret},
+        roster::Roster,
+    },
+    identity::Signed,
+    messages::sealed::{After, Body, Envelope, Sealed},
+};
+
+const GROUP: GroupId = GroupId([0x47; _]);
+
+/// Gives HPKE the input of its ephemeral key.
+struct Repeat(u8);
+
+impl TryRng for Repeat {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        Ok(u32::from_ne_bytes([self.0; _]))
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        Ok(u64::from_ne_bytes([self.0; _]))
+    }
+
+    fn try_fill_bytes(&mut self, out: &mut [u8]) -> Result<(), Infallible> {
+        out.fill(self.0);
+        Ok(())
+    }
+}
+
+impl TryCryptoRng for Repeat {}
+
+/// Each is a name and its hex, which goes on in indented lines.
+fn documented() -> BTreeMap<&'static str, String> {
+    let (_, block) = include_str!("../../../docs/protocol.md").split_once("```vectors\n").unwrap();
+    let (mut vectors, mut name) = (BTreeMap::<_, String>::new(), "");
+    for line in block.lines().take_while(|line| *line != "```") {
+        let (start, hex) = line.split_once(' ').unwrap();
+        name = if start.is_empty() { name } else { start };
+        vectors.entry(name).or_default().push_str(hex.trim());
+    }
+    vectors
+}
+
+fn people() -> [Identity; 3] {
+    [1, 2, 3].map(|seed| Identity::from_secret(&[seed; 32]))
+}
+
+fn key() -> ReadKey {
+    ReadKey::from([0x0c; 32])
+}
+
+fn leaf() -> (Signed<Leaf>, LeafSecret) {
+    let ([_, bob, _], secret) = (people(), LeafSecret::from([0x0b; 32]));
+    let (person, key) = (bob.id(), secret.public());
+    let leaf = Leaf { group: GROUP, person, serial: 300, revision: 2, answers: Some(70_000), key };
+    (Signed::new(&bob, leaf), secret)
+}
+
+fn epoch(parent: Option<EpochId>, listed: BTreeMap<PersonId, u64>) -> Epoch {
+    let draft = Draft {
+        group: GROUP,
+        parent,
+        ledger: vec![UpdateId([0x11; _]), UpdateId([0x22; _])],
+        roster: Roster::new(listed.keys().copied().collect()),
+        serials: listed.into_values().collect(),
+    };
+    Epoch::new(&people()[0], draft, &key())
+}
+
+fn messages(epoch: &Epoch) -> [(Envelope, Body); 2] {
+    let [alice, bob, carol] = people().map(|person| person.id());
+    let (number, earlier) = (Number { run: [5; _], count: 2 }, Number { run: [6; _], count: 9 });
+    let envelope = Envelope {
+        epoch: epoch.tag(),
+        sender: epoch.roster.position(bob).unwrap(),
+        number,
+        after: After::Previous,
+        except: Vec::new(),
+        run_ends: Vec::new(),
+        urgent: false,
+        is_leftover: false,
+    };
+    let content = Content { text: "Bridge is out".into(), ..Content::default() };
+    let body = Body { content, clock: 7, sent_at_unix_s: 1_800_000_000, set_back_s: 0 };
+    let full_envelope = Envelope {
+        number: Number { count: 1000, ..number },
+        after: After::Messages(vec![earlier]),
+        except: vec![(epoch.roster.position(carol).unwrap(), After::Nothing)],
+        run_ends: vec![earlier],
+        urgent: true,
+        is_leftover: true,
+        ..envelope
+    };
+    let content = Content {
+        text: "¿Dónde estás?".into(),
+        reply_to: Some(body.id(GROUP, bob, number)),
+        position: Some(Position { lat_e7: -334_489_000, lon_e7: 1_512_093_000 }),
+        urgent: true,
+        mentions: vec![alice],
+        acknowledge: Some(Addressees::Mentioned),
+    };
+    let full_body = Body { content, set_back_s: 60, ..body };
+    [(envelope, body), (full_envelope, full_body)]
+}
+
+fn child() -> Epoch {
+    let listed = people().iter().map(Identity::id).zip([0, 300, 1 << 40]).collect();
+    epoch(Some(EpochId { height: 199, hash: EpochHash([0x33; _]) }), listed)
+}
+
+fn root() -> Epoch {
+    let other = |n: u16| (PersonId(std::array::from_fn(|at| n.to_be_bytes()[at % 2])), n.into());
+    epoch(None, (0..499).map(other).chain([(people()[0].id(), 0)]).collect())
+}
+
+#[test]
+fn the_node_makes_the_documents_vectors() {
+    let ([_, bob, _], (leaf, _), child) = (people(), leaf(), child());
+    let [(message, id), (mut full, full_id)] = messages(&child).map(|(envelope, body)| {
+        let id = body.id(GROUP, bob.id(), envelope.number);
+        (Sealed::new(&bob, &child, &key(), envelope, &body), id)
+    });
+    full.is_in_time = true;
+    let sealed_key = SealedKey::new(&child, &key(), &leaf, Repeat(0x0e)).unwrap();
+    let made = [
+        ("leaf", codec::encode(&leaf)),
+        ("leaf_hash", leaf.hash().into()),
+        ("header", codec::encode(&child.header)),
+        ("epoch_hash", child.id.hash.0.into()),
+        ("root_hash", root().id.hash.0.into()),
+        ("fingerprint", key().fingerprint().0.into()),
+        ("sealed_key", codec::encode(&sealed_key)),
+        ("message", codec::encode(&message)),
+        ("message_id", id.0.into()),
+        ("full_message", codec::encode(&full)),
+        ("full_message_id", full_id.0.into()),
+    ];
+    let made = made.map(|(name, bytes)| (name, HEXLOWER.encode(&bytes)));
+    made.iter().for_each(|(name, hex)| println!("{name} {hex}"));
+    assert_eq!(BTreeMap::from(made), documented());
+}
+
+#[test]
+fn the_node_opens_the_documents_vectors() {
+    fn read<T: serde::de::DeserializeOwned>(name: &str) -> T {
+        codec::decode(&HEXLOWER.decode(documented()[name].as_bytes()).unwrap()).unwrap()
+    }
+    let (header, leaf): (Signed<header::Header>, Signed<Leaf>) = (read("header"), read("leaf"));
+    assert!(header::is_well_formed(&header, GROUP) && leaf.is_genuine());
+    let key =
+        read::<SealedKey>("sealed_key").open(header.id().hash, &leaf, &self::leaf().1).unwrap();
+    assert_eq!(header.commitment_for(&key), header.commitment);
+    for (name, (_, body)) in ["message", "full_message"].into_iter().zip(messages(&child())) {
+        let sealed: Sealed = read(name);
+        assert_eq!((sealed.verify(&child()), sealed.open(&key)), (Some(leaf.person), Some(body)));
+    }
+}

@@ -1,0 +1,178 @@
+"""Leaves, headers, the door and messages, as sections 5 and 6 of docs/protocol.md give them.
+
+It shares no code with the node, nor any library: signatures are libsodium's, and HPKE and the
+cipher are on OpenSSL. What a node must refuse raises `Refused`.
+"""
+
+import nacl.exceptions
+import nacl.signing
+import pyhpke
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+
+import blake3
+from encoding import BOOL, BYTES, I32, STRING, U16, U32, U64, UNIT, Refused
+from encoding import array, choice, decode, listof, optional, record, require, sequence
+
+PERSON, GROUP, UPDATE_ID, MESSAGE_ID, HASH = map(array, (32, 20, 20, 16, 32))
+NUMBER = record(run=array(5), count=U32)
+LEAF = record(
+    group=GROUP, person=PERSON, serial=U64, revision=U64, answers=optional(U64), key=array(32)
+)
+HEADER = record(
+    group=GROUP, height=U64, parent=optional(HASH), author=PERSON, ledger=listof(UPDATE_ID),
+    roster=array(20), serials=array(20), commitment=array(32),
+)
+EPOCH_ID = record(height=U64, hash=HASH)
+SEALED_KEY = record(enc=array(32), ciphertext=BYTES)
+AFTER = choice(Nothing=UNIT, Previous=UNIT, Messages=listof(NUMBER))
+ENVELOPE = record(
+    epoch=record(height=U64, hash=array(20)), sender=U16, number=NUMBER, after=AFTER,
+    exceptions=listof(sequence(U16, AFTER)), run_ends=listof(NUMBER), urgent=BOOL, is_leftover=BOOL,
+)
+SEALED = record(envelope=ENVELOPE, ciphertext=BYTES, signature=BYTES, is_in_time=BOOL)
+CONTENT = record(
+    text=STRING, reply_to=optional(MESSAGE_ID), position=optional(record(lat_e7=I32, lon_e7=I32)),
+    urgent=BOOL, mentions=listof(PERSON), acknowledge=optional(choice(Everyone=UNIT, Mentioned=UNIT)),
+)
+BODY = record(content=CONTENT, clock=U64, sent_at_unix_s=U64, set_back_s=U64)
+
+HPKE = pyhpke.CipherSuite.new(pyhpke.KEMId(0x0020), pyhpke.KDFId(0x0001), pyhpke.AEADId(0x0003))
+
+
+def hashed(size, purpose, encoded):
+    return blake3.digest(STRING.encode("tidewater") + STRING.encode(purpose) + encoded)[:size]
+
+
+def person_of(seed):
+    return bytes(nacl.signing.SigningKey(seed).verify_key)
+
+
+def sign(seed, purpose, encoded):
+    return nacl.signing.SigningKey(seed).sign(hashed(32, purpose, encoded)).signature
+
+
+def verify(person, purpose, encoded, signature):
+    try:
+        nacl.signing.VerifyKey(person).verify(hashed(32, purpose, encoded), signature)
+    except (nacl.exceptions.BadSignatureError, ValueError):
+        raise Refused(f"a {purpose} is signed") from None
+
+
+def make_signed(kind, purpose, seed, value):
+    return sequence(kind, BYTES).encode((value, sign(seed, purpose, kind.encode(value))))
+
+
+def read_signed(kind, purpose, signer, data):
+    value, signature = decode(sequence(kind, BYTES), data)
+    verify(value[signer], purpose, kind.encode(value), signature)
+    return value
+
+
+def is_later(this, that):
+    return this < that if abs(this - that) >= 2**63 else this > that
+
+
+def leaf_key(secret):
+    return HPKE.kem.derive_key_pair(secret).public_key.to_public_bytes()
+
+
+def leaf_hash(leaf):
+    return hashed(32, "leaf id", LEAF.encode(leaf))
+
+
+def fingerprint(key):
+    return blake3.derive_key("tidewater key fingerprint", key)[:16]
+
+
+def _listing(serials):
+    roster = sorted(serials)
+    return {
+        "roster": hashed(20, "roster", listof(PERSON).encode(roster)),
+        "serials": hashed(20, "serials", listof(U64).encode([serials[it] for it in roster])),
+    }
+
+
+def _commitment(header, key):
+    blank = HEADER.encode(header | {"commitment": bytes(32)})
+    return blake3.derive_key("tidewater key commitment", key + blank)
+
+
+def make_header(seed, key, serials, **fields):
+    """`serials` has each member's, and `fields` are the group, height, parent and ledger."""
+    header = fields | _listing(serials) | {"author": person_of(seed)}
+    return make_signed(HEADER, "header", seed, header | {"commitment": _commitment(header, key)})
+
+
+class Epoch:
+    """A header that has been checked, with its roster and serials."""
+
+    def __init__(self, group, signed_header, serials):
+        self.header = header = read_signed(HEADER, "header", "author", signed_header)
+        require(header["group"] == group, "the group is this one")
+        require(header["height"] < 2**53, "the height is below 2^53")
+        require((header["height"] == 0) == (header["parent"] is None), "only a root has no parent")
+        require(len(header["ledger"]) <= 1024 and len(serials) <= 500, "it is within bounds")
+        require(header["author"] in serials, "the author is listed")
+        require(_listing(serials).items() <= header.items(), "the header names the listing")
+        self.serials, self.roster = serials, sorted(serials)
+        self.hash = hashed(32, "epoch", HEADER.encode(header))
+        self.tag = {"height": header["height"], "hash": self.hash[:20]}
+
+    def seal_key(self, key, leaf, ephemeral_secret):
+        listed = self.serials.get(leaf["person"])
+        require(leaf["group"] == self.header["group"] and listed is not None, "its owner is listed")
+        require(not is_later(listed, leaf["serial"]) or leaf["answers"] == listed, "it is not old")
+        try:
+            enc, sender = HPKE.create_sender_context(
+                HPKE.kem.deserialize_public_key(leaf["key"]),
+                self._info(leaf),
+                eks=HPKE.kem.derive_key_pair(ephemeral_secret),
+            )
+        except ValueError:
+            raise Refused("the leaf's key is not of low order") from None
+        return SEALED_KEY.encode({"enc": enc, "ciphertext": sender.seal(key)})
+
+    def open_key(self, data, leaf, secret):
+        sealed, private = decode(SEALED_KEY, data), HPKE.kem.derive_key_pair(secret).private_key
+        try:
+            receiver = HPKE.create_recipient_context(sealed["enc"], private, self._info(leaf))
+            key = receiver.open(sealed["ciphertext"])
+        except (pyhpke.OpenError, ValueError):
+            raise Refused("it was sealed for this epoch and leaf") from None
+        require(_commitment(self.header, key) == self.header["commitment"], "it is the header's key")
+        return key
+
+    def seal_message(self, seed, key, body, is_in_time, **envelope):
+        envelope |= {"epoch": self.tag, "sender": self.roster.index(person_of(seed))}
+        ciphertext = _cipher(key, envelope).encrypt(bytes(12), BODY.encode(body), None)
+        signature = sign(seed, "message", self._signed_part(envelope, ciphertext))
+        sealed = {"envelope": envelope, "ciphertext": ciphertext, "signature": signature}
+        return SEALED.encode(sealed | {"is_in_time": is_in_time})
+
+    def open_message(self, key, data):
+        """Its sender, its ID and its body."""
+        sealed = decode(SEALED, data)
+        envelope, ciphertext = sealed["envelope"], sealed["ciphertext"]
+        require(envelope["sender"] < len(self.roster), "the sender is listed")
+        sender = self.roster[envelope["sender"]]
+        verify(sender, "message", self._signed_part(envelope, ciphertext), sealed["signature"])
+        try:
+            plaintext = _cipher(key, envelope).decrypt(bytes(12), ciphertext, None)
+        except InvalidTag:
+            raise Refused("it opens") from None
+        body = decode(BODY, plaintext)
+        named = self.header["group"] + sender + NUMBER.encode(envelope["number"]) + BODY.encode(body)
+        return sender, hashed(16, "message id", named), body
+
+    def _info(self, leaf):
+        return hashed(32, "door", self.header["group"] + self.hash + leaf_hash(leaf))
+
+    def _signed_part(self, envelope, ciphertext):
+        name = {"height": self.header["height"], "hash": self.hash}
+        return sequence(EPOCH_ID, ENVELOPE, BYTES).encode((name, envelope, ciphertext))
+
+
+def _cipher(key, envelope):
+    name = sequence(U16, NUMBER).encode((envelope["sender"], envelope["number"]))
+    return ChaCha20Poly1305(blake3.keyed(key, name))

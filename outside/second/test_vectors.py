@@ -1,0 +1,112 @@
+"""Holds the second implementation to the vectors in docs/protocol.md, as the node is held."""
+
+import re
+import unittest
+from pathlib import Path
+
+import protocol
+from encoding import Refused
+from protocol import LEAF, Epoch
+
+DOCUMENT = (Path(__file__).parents[2] / "docs/protocol.md").read_text(encoding="utf-8")
+BLOCK = DOCUMENT.split("```vectors\n")[1].split("```")[0]
+VECTORS = {
+    name: bytes.fromhex(digits) for name, digits in re.findall(r"^(\w+)(.*(?:\n .*)*)", BLOCK, re.M)
+}
+
+SEEDS = [bytes([byte]) * 32 for byte in (1, 2, 3)]
+ALICE, BOB, CAROL = map(protocol.person_of, SEEDS)
+GROUP, KEY, SECRET, EPHEMERAL = b"\x47" * 20, b"\x0c" * 32, b"\x0b" * 32, b"\x0e" * 32
+SERIALS = {ALICE: 0, BOB: 300, CAROL: 2**40}
+BOBS_LEAF = dict(
+    group=GROUP, person=BOB, serial=300, revision=2, answers=70_000, key=protocol.leaf_key(SECRET)
+)
+
+
+def header(serials=SERIALS, **changes):
+    fields = dict(group=GROUP, height=200, parent=b"\x33" * 32, ledger=[b"\x11" * 20, b"\x22" * 20])
+    return protocol.make_header(SEEDS[0], KEY, serials, **fields | changes)
+
+
+def messages(epoch):
+    """The two of them, each with its body."""
+    run, earlier = b"\x05" * 5, dict(run=b"\x06" * 5, count=9)
+    content = dict(
+        text="Bridge is out", reply_to=None, position=None, urgent=False, mentions=[], acknowledge=None
+    )
+    body = dict(content=content, clock=7, sent_at_unix_s=1_800_000_000, set_back_s=0)
+    yield body, epoch.seal_message(
+        SEEDS[1], KEY, body, is_in_time=False, number=dict(run=run, count=2),
+        after=("Previous", None), exceptions=[], run_ends=[], urgent=False, is_leftover=False,
+    )
+    content = dict(
+        text="¿Dónde estás?", reply_to=VECTORS["message_id"], urgent=True, mentions=[ALICE],
+        position=dict(lat_e7=-334_489_000, lon_e7=1_512_093_000), acknowledge=("Mentioned", None),
+    )
+    body = body | dict(content=content, set_back_s=60)
+    yield body, epoch.seal_message(
+        SEEDS[1], KEY, body, is_in_time=True, number=dict(run=run, count=1000),
+        after=("Messages", [earlier]), exceptions=[(epoch.roster.index(CAROL), ("Nothing", None))],
+        run_ends=[earlier], urgent=True, is_leftover=True,
+    )
+
+
+def damaged(data):
+    """With one bit changed, in each byte in turn."""
+    return (data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :] for at in range(len(data)))
+
+
+class Vectors(unittest.TestCase):
+    def setUp(self):
+        self.epoch = Epoch(GROUP, VECTORS["header"], SERIALS)
+
+    def test_it_makes_the_same_bytes_as_the_node(self):
+        epoch = Epoch(GROUP, header(), SERIALS)
+        (_, message), (_, full_message) = messages(epoch)
+        crowd = {number.to_bytes(2, "big") * 16: number for number in range(499)} | {ALICE: 0}
+        made = {
+            "leaf": protocol.make_signed(LEAF, "leaf", SEEDS[1], BOBS_LEAF),
+            "leaf_hash": protocol.leaf_hash(BOBS_LEAF),
+            "header": header(),
+            "epoch_hash": epoch.hash,
+            "root_hash": Epoch(GROUP, header(crowd, height=0, parent=None), crowd).hash,
+            "fingerprint": protocol.fingerprint(KEY),
+            "sealed_key": epoch.seal_key(KEY, BOBS_LEAF, EPHEMERAL),
+            "message": message,
+            "message_id": epoch.open_message(KEY, message)[1],
+            "full_message": full_message,
+            "full_message_id": epoch.open_message(KEY, full_message)[1],
+        }
+        self.assertEqual(made.keys(), VECTORS.keys())
+        for name, data in made.items():
+            with self.subTest(name):
+                self.assertEqual(data.hex(), VECTORS[name].hex())
+
+    def test_it_reads_the_nodes_messages_with_nothing_but_a_leafs_secret(self):
+        leaf = protocol.read_signed(LEAF, "leaf", "person", VECTORS["leaf"])
+        key = self.epoch.open_key(VECTORS["sealed_key"], leaf, SECRET)
+        for name, (body, _) in zip(["message", "full_message"], messages(self.epoch)):
+            read = self.epoch.open_message(key, VECTORS[name])
+            self.assertEqual(read, (BOB, VECTORS[f"{name}_id"], body))
+
+    def test_no_byte_can_be_changed_but_the_one_that_is_not_signed(self):
+        for data in damaged(VECTORS["header"]):
+            self.assertRaises(Refused, Epoch, GROUP, data, SERIALS)
+        for data in damaged(VECTORS["sealed_key"]):
+            self.assertRaises(Refused, self.epoch.open_key, data, BOBS_LEAF, SECRET)
+        *signed, in_time = damaged(VECTORS["full_message"])
+        for data in signed:
+            self.assertRaises(Refused, self.epoch.open_message, KEY, data)
+        self.epoch.open_message(KEY, in_time)
+
+    def test_the_door_is_shut_to_a_stranger_an_old_leaf_and_a_key_of_low_order(self):
+        for change in [{"person": bytes(32)}, {"serial": 299}, {"key": bytes(32)}]:
+            self.assertRaises(Refused, self.epoch.seal_key, KEY, BOBS_LEAF | change, EPHEMERAL)
+        self.epoch.seal_key(KEY, BOBS_LEAF | {"serial": 299, "answers": 300}, EPHEMERAL)
+
+    def test_a_sealed_key_serves_for_one_epoch_one_leaf_and_the_committed_key(self):
+        other, sealed = Epoch(GROUP, header(height=201), SERIALS), VECTORS["sealed_key"]
+        self.assertRaises(Refused, other.open_key, sealed, BOBS_LEAF, SECRET)
+        self.assertRaises(Refused, self.epoch.open_key, sealed, BOBS_LEAF | {"revision": 3}, SECRET)
+        wrong = self.epoch.seal_key(bytes(32), BOBS_LEAF, EPHEMERAL)
+        self.assertRaises(Refused, self.epoch.open_key, wrong, BOBS_LEAF, SECRET)
