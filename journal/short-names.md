@@ -16,6 +16,12 @@ and 2^64 for sixteen, which money can buy. So a name must be one of three things
 | a group, in a push | 4 | The group went deaf. | A hint. Each group that it fits gets the frame. |
 | an update, a group | 16 | Two ledgers that differ for good under the same heads, and so no epoch that both halves enter. | 20 |
 | a ledger's digest | 12 | Two members who never compare their ledgers, and a change that is never written. | 20 |
+| an epoch's tag | 12 | Two epochs in one place on the disk, and a tie in the winner rule. | 20, since flat commits. |
+| a key's commitment | 16 | Two keys for one header. | 32, likewise. |
+| a person, in a roster or a route | 4 | A roster that would not decode, or a member who could not be routed to. | Rosters come from the ledger. The rest goes with the old push. |
+| an epoch, in a brief message | 3 | Every message of that epoch is asked for again in full. | It has to be a hint: the signature decides. |
+| the prints of leaves | 3 | | Salted. |
+| the digest of leaves | 16 | Two members differ over the colliders' own leaves, until anyone else's changes. | Unchanged. |
 | a roster | 20 | | Unchanged. |
 | a tally's hint | 8, an XOR | A needless repair. | A hint already: a sum of curve points decides. |
 | the prints of twins | 4 | | Salted already. |
