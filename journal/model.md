@@ -35,6 +35,11 @@ Five properties hold in every state: secrecy after a removal, recovery after a r
 that the group heals if it is left alone. The last is checked by one fair order of events from each state, not by all. Fifteen rules are taken out in turn, in 17 pairs of rule and property,
 and the test fails unless the search finds an attack on each.
 
+**What is written again** is covered less thoroughly, by [random walks](../crates/tidewater-core/src/epochs/tests/walks.rs) of the same attacker on the shipped `Keys`, with real cryptography and
+wipes but no restores. The tests take 100 walks of 100 steps, and 1,000 found nothing. We broke the shipped code by hand in eight ways: the author's listing, the roster's check, the
+commitment, two clauses of the door, two of the gate, and a refresh that keeps its secret. The walks caught seven. They missed the last because the attacker tried a secret only with the leaf that it
+was stolen with. The thief below had the like fault, and both now catch it.
+
 ### What it found
 
 **One header undid a refresh.** Serials were compared on a circle, with anything 2^32 ahead counted as behind, so that they can't run out. And a node that was shown a header with a later serial for itself

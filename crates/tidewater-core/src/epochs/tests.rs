@@ -1,5 +1,7 @@
 //! A few members' [`Keys`], with everything handed from one to another by hand.
 
+mod walks;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use super::{

@@ -70,7 +70,7 @@ impl Thief {
             headers.filter(Signed::is_genuine).map(|it| (it.id().hash, it)).collect();
         let leaves = of_group().filter_map(|(at, _)| decode::<Signed<Leaf>>(&seen[at..]));
         let leaves: BTreeMap<_, _> =
-            leaves.filter(Signed::is_genuine).map(|leaf| (leaf.key, leaf)).collect();
+            leaves.filter(Signed::is_genuine).map(|leaf| (leaf.hash(), leaf)).collect();
         let slots: Vec<SealedKey> = (0..seen.len()).filter_map(|at| decode(&seen[at..])).collect();
 
         // A secret may lie in the copy or in a frame, or follow from what a generator will give.
@@ -79,9 +79,11 @@ impl Thief {
         let draws = self.foretell();
         let own = self.identity.derive_key("tidewater leaf");
         let drawn = draws.iter().map(|draw| mix("tidewater leaf secret", draw, &own));
-        let opened: Vec<_> = (lying.iter().copied().chain(drawn))
-            .filter_map(|secret| Some((leaves.get(&LeafSecret::from(secret).public())?, secret)))
-            .collect();
+        let fitting = |secret| {
+            let key = LeafSecret::from(secret).public();
+            leaves.values().filter(move |leaf| leaf.key == key).map(move |leaf| (leaf, secret))
+        };
+        let opened: Vec<_> = lying.iter().copied().chain(drawn).flat_map(fitting).collect();
 
         let mut keys = lying;
         for &(leaf, secret) in &opened {
