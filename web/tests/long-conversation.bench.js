@@ -87,7 +87,7 @@ try {
   );
   for (const text of ["bridge", "clinic roof", "Report 777:", "zz"]) {
     await timed(`searching for "${text}"`, () =>
-      reader.api("GET", `/app/conversations/${group}/search?text=${text}`),
+      reader.api("GET", `/app/search?text=${text}`),
     );
   }
   await timed("exporting", () =>
