@@ -31,7 +31,9 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [local secrets](local-secrets.md) | How are the identity and the API's token kept? |
 | | [randomness](randomness.md) | What does one copy of a node's memory foretell? |
 | | [app](app.md) | What is the app made of? |
+| | [orders](orders.md) | How does a sender learn that an order has arrived, and been read? |
 | attacks | [hostile peers](hostile-peers.md) | What does a lying peer get away with? |
+| | [requests](requests.md) | What may a stranger's group do, and how are false names told from true? |
 | | [twins](twins.md) | How is a sender caught who tells two people different things? |
 | | [short names](short-names.md) | Which IDs and hashes are worth grinding? |
 | | [bounds](bounds.md) | What can a peer make a node keep? |

@@ -86,9 +86,7 @@ try {
     medic.say("Still here").then(() => medic.reads("Still here")),
   );
   for (const text of ["bridge", "clinic roof", "Report 777:", "zz"]) {
-    await timed(`searching for "${text}"`, () =>
-      reader.api("GET", `/app/search?text=${text}`),
-    );
+    await timed(`searching for "${text}"`, () => reader.api("GET", `/app/search?text=${text}`));
   }
   await timed("exporting", () =>
     medic.download("Members and settings", "Export conversation", "Export"),

@@ -205,8 +205,7 @@ export default {
   changeRefused: (what, why) => `${what} was refused, because ${why}.`,
   changePending: (what, again) => `${what} is being applied${again ? " again" : ""}.`,
   changeUnsettled: (what) => `${what} has reached no other member yet.`,
-  changeApplied: (what, again) =>
-    again ? `${what} was applied again, and now counts for everyone.` : `${what} is applied.`,
+  changeApplied: (what, again) => `${what} ${again ? "was applied again" : "is applied"}.`,
   changesUnderWay: (n) => `${number(n)} of your changes to the group are still under way.`,
 
   // Banners above a conversation.

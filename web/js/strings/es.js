@@ -205,8 +205,7 @@ export default {
   changeRefused: (what, why) => `${what} fue rechazada, porque ${why}.`,
   changePending: (what, again) => `${what} se está aplicando${again ? " de nuevo" : ""}.`,
   changeUnsettled: (what) => `${what} aún no ha llegado a ningún otro miembro.`,
-  changeApplied: (what, again) =>
-    again ? `${what} se aplicó de nuevo, y ya vale para todos.` : `${what} está aplicada.`,
+  changeApplied: (what, again) => `${what} ${again ? "se aplicó de nuevo" : "está aplicada"}.`,
   changesUnderWay: (n) => `${number(n)} de tus cambios en el grupo siguen en curso.`,
 
   // Banners above a conversation.
