@@ -9,6 +9,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | members | [ledger](ledger.md) | Who is in the group, whatever the order of arrival? |
 | | [long splits](long-splits.md) | What if nobody is left who knew both sides? |
 | epochs | [winner rule](winner-rule.md) | Which branch wins? |
+| | [flat commits](flat-commits.md) | What should a commit be? It overturns the five below. |
 | | [re-proposal](re-proposal.md) | Who commits what the winner lacks, and when? |
 | | [healing](healing.md) | How do hundreds of losers get onto the winner? |
 | | [bursts](bursts.md) | What if sixty start an update at once? |
@@ -30,7 +31,9 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [local secrets](local-secrets.md) | How are the identity and the API's token kept? |
 | | [randomness](randomness.md) | What does one copy of a node's memory foretell? |
 | | [app](app.md) | What is the app made of? |
+| | [orders](orders.md) | How does a sender learn that an order has arrived, and been read? |
 | attacks | [hostile peers](hostile-peers.md) | What does a lying peer get away with? |
+| | [requests](requests.md) | What may a stranger's group do, and how are false names told from true? |
 | | [twins](twins.md) | How is a sender caught who tells two people different things? |
 | | [short names](short-names.md) | Which IDs and hashes are worth grinding? |
 | | [bounds](bounds.md) | What can a peer make a node keep? |
@@ -38,5 +41,6 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [verdict](verdict.md) | How is a run judged? |
 | | [swarm](swarm.md) | What did random disasters find? |
 | | [testing the promises](testing-the-promises.md) | Can the tests fail? |
+| | [model](model.md) | What stands in for the proofs that went with MLS? |
 | | [outside check](outside-check.md) | What does a checker find that knows only the documents? |
 | | [peers](peers.md) | How to compare fairly with other systems? |

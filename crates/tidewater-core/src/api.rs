@@ -190,6 +190,8 @@ pub enum Happening {
     Epoch(EpochEntry),
     /// This node's ledger changed someone's seat.
     Seat(SeatChange),
+    /// Someone is still a member though another had removed them, and had lost their own seat.
+    RemovalFell(FallenRemoval),
     /// This node's own place in the group changed.
     Standing(Standing),
     /// The group has this name now.
@@ -428,6 +430,16 @@ pub struct SeatChange {
     pub by: PersonId,
 }
 
+/// A removal that did not count. One of the two people may be a thief, so someone should find out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct FallenRemoval {
+    /// Whom it would have removed.
+    pub person: PersonId,
+    /// Who made it.
+    pub by: PersonId,
+}
+
 /// The states of a seat.
 #[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
@@ -483,7 +495,7 @@ pub struct Group {
     /// People whom this node removed before it was invited again, and who are still in the
     /// group. Its messages wait until each removal arrives, or is repeated or withdrawn.
     pub questions: Vec<PersonId>,
-    /// How many superseded key states this node holds.
+    /// How many read keys this node holds that its epoch has beaten, and that no message needs.
     pub old_states: usize,
     /// What this node lacks room for.
     pub shortage: Option<Shortage>,
@@ -634,8 +646,8 @@ pub struct Stats {
     pub sent: Traffic,
     /// Commits that this node made.
     pub commits_made: u64,
-    /// Other members' commits that it processed.
+    /// Other members' epochs that it entered. Each is one step, however far ahead it was.
     pub commits_processed: u64,
-    /// The most superseded key states that it has held for one group at once.
+    /// The most superseded read keys that it has held for one group at once.
     pub old_states_max: u64,
 }

@@ -45,6 +45,8 @@ pub struct Context {
     pub stats: Stats,
     /// The weight of the ledgers of the groups that the user has never touched.
     pub untouched_weight: u64,
+    /// The weight of the pages that wait for the rest of their ledgers, in those groups.
+    pub gathered_weight: u64,
     /// Receipts that may be sent once a sync has made them true.
     pub receipts: Vec<(SyncMark, Receipt)>,
 }
@@ -74,6 +76,7 @@ impl Context {
             rng,
             stats: Stats::default(),
             untouched_weight: 0,
+            gathered_weight: 0,
             receipts: Vec::new(),
         }
     }

@@ -15,7 +15,7 @@ use crate::{
     },
     identity::{Profile, Signed},
     ids::{GroupId, Run, UpdateId},
-    ledger::{LedgerDigest, Offer},
+    ledger::{LedgerDigest, Offer, pages::Bookmark, update::SignedUpdate},
     messages::{
         brief::Brief,
         sealed::{ReceiptKind, Sealed},
@@ -83,6 +83,8 @@ pub enum Talk {
     Query(Run),
     /// "This holds for these messages of that run, and is on my disk."
     Receipt(ReceiptKind, Run, Ranges),
+    /// "I am out, and have dropped these removals. Tell the group."
+    Untold(Vec<SignedUpdate>),
     /// A ping, from a member who is finding out who is near, so that others need not.
     Survey,
 }
@@ -128,8 +130,8 @@ pub enum Tone {
 /// What can be asked for.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
-    /// The updates beyond these landmarks.
-    Ledger(Vec<UpdateId>),
+    /// A page of the updates beyond this bookmark.
+    Ledger(Bookmark),
     /// The leaves that this omits.
     Leaves(Summary),
     /// The proof of an epoch.
@@ -280,6 +282,7 @@ impl fmt::Debug for Frame {
             }
             Frame::Talk(_, Talk::Ask(_, request)) => write!(f, "ask {request:?}"),
             Frame::Talk(_, Talk::Answer(_, answer)) => write!(f, "answer {answer:?}"),
+            Frame::Talk(_, Talk::Untold(_)) => f.write_str("untold"),
             Frame::Talk(_, Talk::Query(_)) => f.write_str("query"),
             Frame::Talk(_, Talk::Receipt(..)) => f.write_str("receipt"),
         }

@@ -99,7 +99,7 @@ export default {
   asking: "The others are being asked while this is open.",
   roll: {
     missing: "May not have it",
-    awaited: "Has it, but has not acknowledged",
+    awaited: "Has it, no acknowledgement yet",
     acknowledged: "Acknowledged",
     reached: "On their device",
     leftOut: "Joined too late to read it",
@@ -140,14 +140,14 @@ export default {
   reachTitle: "Who is in reach",
   onlyYou: "Only you so far",
   inReachCount: (n, of) => `${number(n)} of ${number(of)} members in reach`,
-  heardCount: (n, of, minutes) => `${number(n)} of ${number(of)} heard in the last ${minutes} min`,
-  asOf: (n, of, age) => `${number(n)} of ${number(of)} in reach, as of ${age}`,
+  heardCount: (n, of, minutes) => `${number(n)} of ${number(of)} heard in last ${minutes} min`,
+  asOf: (n, of, age) => `${number(n)} of ${number(of)} in reach ${age}`,
   noneInReach: (of) => `No one in reach, of ${count(of, "member")}`,
   presence: { out: "Out of reach", unknown: "No news", in: "In reach" },
   reachNote:
     "Your device checks on people while you look. Whoever is out of reach gets your messages once they are back.",
   heard: (age) => `Heard ${age}`,
-  lastHeard: (age) => `Out of reach, last heard ${age}`,
+  lastHeard: (age) => `No answer. Heard ${age}`,
   notHeard: "Not heard since this device started",
 
   // A conversation.
@@ -185,6 +185,8 @@ export default {
   directNote: "Only the two of you can read this.",
   twins: (name, one, other) =>
     `${name} told members different things: some were shown “${one}”, and others ${other ? `“${other}”` : "nothing"}.`,
+  removalFell: (name, other) =>
+    `${name} had removed ${other}, but was removed too, so that did not count. Find out why, and remove again if need be.`,
   unreadable: (name) =>
     `${name} sent a message that can't be opened. Their device is faulty, or has been tampered with.`,
 
@@ -203,8 +205,7 @@ export default {
   changeRefused: (what, why) => `${what} was refused, because ${why}.`,
   changePending: (what, again) => `${what} is being applied${again ? " again" : ""}.`,
   changeUnsettled: (what) => `${what} has reached no other member yet.`,
-  changeApplied: (what, again) =>
-    again ? `${what} was applied again, and now counts for everyone.` : `${what} is applied.`,
+  changeApplied: (what, again) => `${what} ${again ? "was applied again" : "is applied"}.`,
   changesUnderWay: (n) => `${number(n)} of your changes to the group are still under way.`,
 
   // Banners above a conversation.

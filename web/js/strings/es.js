@@ -98,7 +98,7 @@ export default {
   asking: "Se pregunta a los demás mientras esto esté abierto.",
   roll: {
     missing: "Puede que no lo tenga",
-    awaited: "Lo tiene, sin enterado",
+    awaited: "Lo tiene, aún sin enterado",
     acknowledged: "Ha dado el enterado",
     reached: "Está en su equipo",
     leftOut: "Entró tarde para leerlo",
@@ -147,7 +147,7 @@ export default {
   reachNote:
     "Tu equipo comprueba quién está mientras miras. Quien esté fuera de alcance recibirá tus mensajes al volver.",
   heard: (age) => `Oído ${age}`,
-  lastHeard: (age) => `Fuera de alcance, oído ${age}`,
+  lastHeard: (age) => `No responde. Oído ${age}`,
   notHeard: "Sin oír desde que arrancó este equipo",
 
   // A conversation.
@@ -185,6 +185,8 @@ export default {
   directNote: "Solo lo pueden leer las dos personas que están aquí.",
   twins: (name, one, other) =>
     `${name} dijo cosas distintas a los miembros: unos vieron «${one}», y otros ${other ? `«${other}»` : "nada"}.`,
+  removalFell: (name, other) =>
+    `${name} había quitado a ${other}, pero perdió su propio lugar, así que no contó. Averigüe por qué y repítalo si hace falta.`,
   unreadable: (name) =>
     `${name} envió un mensaje que no se puede abrir. Su equipo falla o ha sido manipulado.`,
 
@@ -203,8 +205,7 @@ export default {
   changeRefused: (what, why) => `${what} fue rechazada, porque ${why}.`,
   changePending: (what, again) => `${what} se está aplicando${again ? " de nuevo" : ""}.`,
   changeUnsettled: (what) => `${what} aún no ha llegado a ningún otro miembro.`,
-  changeApplied: (what, again) =>
-    again ? `${what} se aplicó de nuevo, y ya vale para todos.` : `${what} está aplicada.`,
+  changeApplied: (what, again) => `${what} ${again ? "se aplicó de nuevo" : "está aplicada"}.`,
   changesUnderWay: (n) => `${number(n)} de tus cambios en el grupo siguen en curso.`,
 
   // Banners above a conversation.

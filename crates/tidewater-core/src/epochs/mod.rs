@@ -12,6 +12,7 @@ pub(crate) mod claims;
 pub(crate) mod committer;
 pub mod door;
 pub mod gate;
+pub(crate) mod handovers;
 pub(crate) mod head;
 pub mod header;
 pub mod key;
@@ -22,6 +23,8 @@ pub mod leaves;
 pub mod proof;
 pub(crate) mod prover;
 pub mod roster;
+#[cfg(test)]
+mod tests;
 pub mod winner;
 
 use std::time::Duration;

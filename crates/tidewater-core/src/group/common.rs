@@ -56,6 +56,7 @@ impl Common {
 
     /// Forgets what is kept only for a while.
     pub fn expire(&mut self, now: Instant) {
+        self.keys.book.expire(now);
         self.mail.expire(now);
         self.push.expire(now);
         self.sync.spent_leaves.clear();

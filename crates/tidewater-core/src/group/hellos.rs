@@ -103,6 +103,7 @@ impl Hellos {
     pub fn needs_answers(&self, cx: &Context, common: &Common, reports: &Reports) -> bool {
         let is_joining = common.seats(cx.me) && common.keys.head.epoch().is_none();
         is_joining
+            || common.keys.book.untold().next().is_some()
             || self.is_listening()
             || reports.needs_witness()
             || self.presence.rivals().len() > 0
@@ -140,8 +141,14 @@ impl Hellos {
         if hello.seat.is_none() && common.lacks_a_name(peer) {
             common.sync.asker.note(peer, false, Want::Names, cx.now);
         }
-        if is_member && hello.ledger == common.keys.book.digest() && reports.needs_witness() {
+        let (book, is_level) =
+            (&common.keys.book, is_member && hello.ledger == common.keys.book.digest());
+        if is_level && reports.needs_witness() {
             reports.review(cx, &common.keys, Some(Witness { head: hello.head }));
+        }
+        if is_level && !common.seats(cx.me) && book.untold().next().is_some() {
+            let untold = Talk::Untold(book.untold().cloned().collect());
+            cx.transport.talk(peer, Class::Keys, common.id, untold);
         }
         let is_due = hello.tone == Tone::Ask
             || hello.tone == Tone::Tell && has_news(cx, common, peer, hello);

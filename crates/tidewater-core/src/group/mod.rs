@@ -124,7 +124,9 @@ impl Group {
     /// Whether this is a prospect that has come to nothing.
     pub fn is_abandoned(&self, now: Instant) -> bool {
         let is_fetching = self.common.sync.asker.leads().next().is_some();
-        self.is_prospect() && (!is_fetching || now - self.opened_at > tuning::PROSPECT_LIFE)
+        let is_stale = now - self.opened_at > tuning::PROSPECT_LIFE
+            && !self.common.keys.book.gathering().is_under_way(now);
+        self.is_prospect() && (!is_fetching || is_stale)
     }
 
     /// The user has done something in the group.
@@ -139,6 +141,11 @@ impl Group {
     /// Its part of [`Context::untouched_weight`].
     pub fn untouched_weight(&self) -> u64 {
         if self.is_touched() { 0 } else { self.common.keys.book.weight() }
+    }
+
+    /// Its part of [`Context::gathered_weight`].
+    pub fn gathered_weight(&self) -> u64 {
+        if self.is_touched() { 0 } else { self.common.keys.book.gathering().weight() }
     }
 
     pub fn seats(&self, person: PersonId) -> bool {
@@ -230,7 +237,8 @@ impl Group {
     /// Enters the best head, commits what it lacks, and tells the client what has come of that.
     fn settle_epoch(&mut self, cx: &mut Context) {
         let Group { common, reports, hellos, seen, .. } = self;
-        if !hellos.is_listening() && commands::introduce(cx, common) {
+        if !hellos.is_listening() && (commands::introduce(cx, common) | commands::mend(cx, common))
+        {
             seen.follow_ledger(cx, common, reports, hellos.is_abreast());
         }
         let Common { keys, mail, sync, .. } = common;
@@ -394,8 +402,8 @@ impl Group {
     ) {
         token.job.inspect(|&job| pushes::reassign(cx, &mut self.common, job));
         if is_given_up && self.knows(peer) {
-            let is_owed = token.is_hello
-                || self.common.sync.gossip.owed().count() < tuning::MOST_OWED;
+            let is_owed =
+                token.is_hello || self.common.sync.gossip.owed().count() < tuning::MOST_OWED;
             self.rounds.on_silence(cx, &mut self.common, peer, is_owed);
         }
     }
@@ -432,7 +440,8 @@ impl Group {
                 common.mail.roll_calls.hurry(cx.now, peer);
                 post::promise_receipt(cx, common.id, &common.mail, peer, run);
             }
-            Talk::Query(_) => {}
+            Talk::Untold(removals) if is_known => common.keys.book.hear_of_fallen(&removals),
+            Talk::Query(_) | Talk::Untold(_) => {}
             Talk::Survey => surveyor::on_ping(cx, common, peer),
             Talk::Receipt(kind, run, counts) => {
                 let receipt =

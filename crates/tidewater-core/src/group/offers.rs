@@ -8,10 +8,11 @@ use crate::{
     ids::PersonId,
     ledger::{
         Ledger, Offer,
+        pages::Gathered,
         update::{self, SignedUpdate},
     },
     rations::Source,
-    sync::ledgers::{self, Sighting},
+    sync::ledgers::Sighting,
     time::Allowance,
     tuning,
 };
@@ -23,7 +24,7 @@ pub fn on_pushed(cx: &mut Context, common: &mut Common, from: PersonId, update: 
     if is_by_member && !book.holds(id) && update::is_well_formed(update) {
         let offer = Offer { updates: vec![update.clone()], heads: vec![id], seat: None };
         let offer = common.quota.trim(cx, book, Source::Unvouched, &offer);
-        let new = common.keys.book.take(&mut cx.records, cx.me, from, &offer);
+        let new = common.keys.book.take(&mut cx.records, cx.now, cx.me, from, &offer);
         common.on_updates(cx, &new);
     }
 }
@@ -36,24 +37,22 @@ pub fn on_fetched(
     peer: PersonId,
     offer: &Offer,
 ) -> Yield {
-    let book = &common.keys.book;
-    let is_sound =
-        |update: &SignedUpdate| book.holds(update.id()) || update::is_well_formed(update);
-    // The question may be from before this node went out and dropped some updates. Taken for the
-    // answer to the present one, this would end the search for those.
-    if !ledgers::is_page(book, offer) || !offer.updates.iter().all(is_sound) {
-        return Yield::Retry;
-    }
+    let room = common.quota.room_to_gather(cx, &common.keys.book);
+    let offer = match common.keys.book.gather(cx.now, cx.me, (peer, offer), room) {
+        Gathered::Offer(offer) => offer,
+        Gathered::More => return Yield::More,
+        Gathered::Astray => return Yield::Retry,
+    };
     let (offered, source) = (offer.updates.len(), common.source(peer));
-    let offer = &common.quota.trim(cx, book, source, offer);
-    let mut new = common.keys.book.take(&mut cx.records, cx.me, peer, offer);
+    let offer = &common.quota.trim(cx, &common.keys.book, source, &offer);
+    let mut new = common.keys.book.take(&mut cx.records, cx.now, cx.me, peer, offer);
     if presence.is_stranded_with(cx, &common.keys, peer) {
-        new.extend(common.keys.book.cross_over(&mut cx.records, cx.me, peer, offer));
+        new.extend(common.keys.book.cross_over(&mut cx.records, cx.now, cx.me, peer, offer));
     }
     common.on_updates(cx, &new);
-    let is_whole = common.keys.book.holds_all(&offer.heads);
+    let is_whole = !offer.heads.is_empty() && common.keys.book.holds_all(&offer.heads);
     if (!is_whole || presence.has_alias(peer))
-        && let Some(theirs) = common.keys.book.theirs(offer)
+        && let Some(theirs) = common.keys.book.theirs(cx.now, cx.me, offer)
     {
         on_refused(cx, common, presence, peer, &theirs);
     }
@@ -114,7 +113,7 @@ impl Strangers {
     pub fn hear_out(&mut self, cx: &mut Context, common: &mut Common, offer: &Offer) {
         let is_heard = self.0.take(cx.now)
             && offer.updates.iter().all(|update| update::is_well_formed(update));
-        let theirs = is_heard.then(|| common.keys.book.theirs(offer)).flatten();
+        let theirs = is_heard.then(|| common.keys.book.theirs(cx.now, cx.me, offer)).flatten();
         let met = theirs.map(|theirs| common.keys.book.meet(&mut cx.records, &theirs));
         on_met(cx, common, &met.unwrap_or_default());
     }

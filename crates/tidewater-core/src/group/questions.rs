@@ -11,7 +11,6 @@ use crate::{
     },
     ids::PersonId,
     net::Class,
-    sync::ledgers,
     tuning,
     wire::{Answer, Batch, Request, Talk, Wanted, Which},
 };
@@ -53,9 +52,11 @@ fn reply(
     let is_member = common.seats(peer);
     let Common { keys, push, .. } = &*common;
     Some(match request {
-        Request::Ledger(landmarks) => {
-            Answer::Ledger(ledgers::page(&keys.book, landmarks, presence.seat_for(cx, keys, peer)))
-        }
+        Request::Ledger(bookmark) => Answer::Ledger(keys.book.page(
+            bookmark,
+            presence.seat_for(cx, keys, peer),
+            tuning::LEDGER_PAGE_BYTES,
+        )),
         Request::Leaves(summary) if is_member => {
             Answer::Leaves(keys.leaves.beyond(&keys.book, summary))
         }

@@ -25,7 +25,6 @@ use crate::{
     net::{self, Class, Transmit},
     records::{DISK_VERSION, Key, Records, Table},
     time::{Instant, Now, earliest},
-    transport::Token,
     wire::Talk,
 };
 

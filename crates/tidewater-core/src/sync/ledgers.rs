@@ -3,12 +3,11 @@
 //! A digest says only that two ledgers differ, and two honest nodes may differ for good, since
 //! each refuses what the other has taken. So a node remembers what it has been through.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use crate::{
-    codec,
     ids::{PersonId, UpdateId},
-    ledger::{Ledger, LedgerDigest, Offer},
+    ledger::{Ledger, LedgerDigest},
     tuning,
 };
 
@@ -61,47 +60,5 @@ impl Ledgers {
         theirs.digest.is_some_and(|digest| {
             digest == mine.digest() || is_contained(digest) || self.fetched.iter().any(is_same)
         })
-    }
-}
-
-/// A page of the updates beyond some landmarks, from a node that speaks under `seat`.
-pub fn page(ledger: &Ledger, landmarks: &[UpdateId], seat: Option<UpdateId>) -> Offer {
-    let (mut updates, mut bytes) = (Vec::new(), 0);
-    for update in ledger.beyond(landmarks) {
-        if bytes > tuning::LEDGER_PAGE_BYTES {
-            break;
-        }
-        bytes += codec::encode(update).len();
-        updates.push(update.clone());
-    }
-    Offer { updates, heads: ledger.heads(), seat }
-}
-
-/// Whether an offer can be the [`page`] beyond this ledger's landmarks. That begins where the
-/// ledger ends, and goes on to its own heads unless it is full.
-pub fn is_page(ledger: &Ledger, offer: &Offer) -> bool {
-    let offered: BTreeSet<_> = offer.updates.iter().map(|update| update.id()).collect();
-    let is_at_hand = |id: UpdateId| ledger.holds(id) || offered.contains(&id);
-    let bytes = || offer.updates.iter().map(|update| codec::encode(update).len()).sum::<usize>();
-    offer.updates.iter().flat_map(|update| update.predecessors()).all(is_at_hand)
-        && (offer.heads.iter().copied().all(is_at_hand) || bytes() > tuning::LEDGER_PAGE_BYTES)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::ledger::tests::Forked;
-
-    #[test]
-    fn an_offer_that_leaves_out_a_dropped_head_is_no_answer() {
-        let Forked { group, root, left, right, .. } = Forked::new();
-        let heads = vec![left.id(), right.id()];
-        let offer = Offer { updates: vec![right], heads, seat: None };
-        assert!(is_page(&Ledger::of(group, [&root, &left]), &offer));
-        assert!(!is_page(&Ledger::of(group, [&root]), &offer));
-
-        let size = codec::encode(&offer.updates[0]).len();
-        let updates = vec![offer.updates[0].clone(); tuning::LEDGER_PAGE_BYTES / size + 1];
-        assert!(is_page(&Ledger::of(group, [&root]), &Offer { updates, ..offer }));
     }
 }

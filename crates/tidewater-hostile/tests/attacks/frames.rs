@@ -124,7 +124,7 @@ fn a_removed_members_commits_are_not_passed_on() {
     let mut siege = Siege::start(5, 5);
     let (mut thief, victim) = (siege.expel(4), siege.person(0));
     let (mut member, mut witness) = (siege.turn(3), siege.turn(2));
-    witness.ask(victim, Request::Ledger(Vec::new()));
+    witness.ask(victim, Request::Ledger(Default::default()));
     for (enemy, passed_on) in [(&mut thief, 0), (&mut member, 1)] {
         enemy.forger.commit();
         let epoch = enemy.forger.falsify(|header| header.height = 10);
@@ -138,7 +138,7 @@ fn a_removed_members_commits_are_not_passed_on() {
 fn an_item_is_passed_on_once_however_often_a_member_asks() {
     let mut siege = Siege::start(4, 4);
     let (mut culprit, mut witness, victim) = (siege.turn(3), siege.turn(2), siege.person(0));
-    witness.ask(victim, Request::Ledger(Vec::new()));
+    witness.ask(victim, Request::Ledger(Default::default()));
     siege.pass(MOMENT, &mut [&mut witness]);
     let epoch = culprit.forger.commit();
     // More than a node remembers of what it has passed on.

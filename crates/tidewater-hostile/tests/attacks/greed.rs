@@ -185,7 +185,7 @@ fn a_removed_member_who_asks_without_end_does_not_keep_a_node_busy() {
     let (victim, id) = (siege.person(0), siege.id);
     siege.inflict(1, NodeFault::Kill);
     let mut nag = |thief: &mut Enemy| {
-        (0..50).for_each(|_| _ = thief.ask(victim, Request::Ledger(Vec::new())));
+        (0..50).for_each(|_| _ = thief.ask(victim, Request::Ledger(Default::default())));
     };
     siege.suffer(4 * MOMENT, &mut thief, &mut nag);
     siege.heal();
@@ -207,7 +207,7 @@ fn a_removed_member_is_told_to_wait_when_there_is_no_room_for_its_answer() {
         let asker = Asker { is_explicit, ..former.forger.asker() };
         former.ask(victim, Request::Messages(vec![Wanted { epoch, held: Vec::new() }], asker));
     }
-    let request = former.ask(victim, Request::Ledger(Vec::new()));
+    let request = former.ask(victim, Request::Ledger(Default::default()));
     siege.pass(SETTLE, &mut [&mut former]);
     assert!(
         former.was_told(|talk| matches!(talk, Talk::Answer(id, Answer::Busy) if *id == request))

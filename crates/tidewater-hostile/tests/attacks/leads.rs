@@ -160,7 +160,7 @@ fn an_answer_counts_only_from_the_peer_who_was_asked_and_only_once() {
     let (mut asked, mut other, victim) = (siege.turn(3), siege.turn(2), siege.person(0));
     let mut hello = asked.forger.hello();
     hello.tally.count = 1000;
-    other.ask(victim, Request::Ledger(Vec::new()));
+    other.ask(victim, Request::Ledger(Default::default()));
     asked.talk(victim, Talk::Hello(hello));
     siege.pass(MOMENT, &mut [&mut asked, &mut other]);
     let mut requests = asked.requests().into_iter();

@@ -9,6 +9,7 @@ mod greed;
 mod grinding;
 mod hoarding;
 mod leads;
+mod ledger;
 mod limits;
 mod member;
 mod nuisance;

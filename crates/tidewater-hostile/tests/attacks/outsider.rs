@@ -144,7 +144,7 @@ fn a_stranger_who_knows_a_groups_id_gets_its_ledger_and_no_key_or_message() {
     let (mut stranger, epoch) = (siege.stranger(1, 2), siege.head(0).tag());
     stranger.talk(victim, Talk::Hello(stranger.forger.hello()));
     for request in [
-        Request::Ledger(Vec::new()),
+        Request::Ledger(Default::default()),
         Request::Epoch(Which::Tag(epoch), stranger.forger.asker()),
         Request::Messages(vec![Wanted { epoch, held: Vec::new() }], stranger.forger.asker()),
         Request::Names(stranger.forger.asker()),
