@@ -5,6 +5,41 @@ in the core, and what still fails. A seed is named where its file is in `scenari
 it showed the bug best. Any change of timing sends a run another way, so a kept file guards its scenario
 more than it guards one bug.
 
+There have been two draws. The present one is described next. Seeds in all later sections, and in the rest of the journal unless it says otherwise,
+are the first swarm's: its draw is at 94afb9c, and the seeds that the tests ran are kept in `crates/tidewater-drill/tests/first-swarm.toml`.
+
+## One swarm
+
+**Problem.** The first swarm failed 48 seeds in 100,000, while 150 nodes on one channel jammed with no fault at all. It never drew a channel that all share, cells, a
+queue of another length, a slow device, a burst, or a group of 25 to 59 or over 140. Its rate said more about its draw than about the node.
+
+A wider draw has the opposite danger: it asks for the impossible, and then any failure can be waved away. So fairness is arithmetic on the scenario and its plan,
+with no figure of the node's in it, and it was fixed before the first seed was run. [The drill's page](../docs/drill.md#the-swarm) has the three rules.
+
+| choice | taken | not taken |
+|---|---|---|
+| how to be fair | Draw freely, and draw again if a rule is broken. The rules are one file with its own tests. | Capacities that are safe by construction, as before: that is how the hard networks were left out. |
+| small and large | A seed fixes its group's size, and options pass over other seeds. A number names one scenario. | Two draws, in which one number meant two things. |
+| which key changes count | One for each group, and one for each update of the busiest ten seconds, as if none were merged. | One for each heal, which would pass 24 updates at once on any channel. |
+| loss | The floors leave it out, as FORMAT.md does, so 30% loss on a thin channel is drawn. | |
+| bursts | Ten seconds of floor in all, which is rush.toml's. This rule is our own. | No limit, since the drain ends. |
+
+A failure is *late*, *stuck* or *wrong*, and the summary counts each for every trait of the networks. On the node that still had its first links:
+
+| | seeds | wrong | stuck | late | without pipes or uplinks: wrong, stuck, late |
+|---|---|---|---|---|---|
+| MLS, before the calm rule; groups of 3 to 24 | 1,000 | 2 | 62 | 54 | 2, 50, 23 of 665 |
+| the same; 25 to 140 | 24 | 0 | 7 | 2 | 0, 6, 1 of 16 |
+| flat commits and the calm rule; 3 to 24 | 1,000 | 1 | 44 | 34 | 1, 37, 22 of 665 |
+
+In the last row 22% of the seeds with a shared channel failed, 15% of those with short queues, and 3% of those with pipes. We traced one, to see that the simulator was not at fault. In seed 127,
+eleven nodes on one slow access point with no loss send 800 datagrams a second from the fifth second on, and its queue drops three in four. That is the jam.
+
+The wrong ones (123 and 374) are jams too, in which most members were restored from backups. Restored senders then sealed for someone whom they had removed, while a member who knew
+better was in reach by the verdict's rule. We take it that the jam kept them from hearing that member, and did not trace it.
+
+A jam is also dear to simulate: 1,000 small seeds took 15 minutes of one core, and one stuck group of 130 about six.
+
 ## Failure rates
 
 The ranges differ, and the links were being reworked meanwhile, so only the trend means anything.

@@ -1,13 +1,13 @@
 //! The simulator, and the nodes under it.
 
-use std::{fs, path::Path, time::Duration};
+use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
 use rayon::prelude::*;
 use tidewater_drill::{
     director::Log,
     scenario::{NodeFault, Scenario},
     sim::{self, Script},
-    swarm::{self, Outlook, Scale},
+    swarm::{self, Outlook},
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -44,20 +44,33 @@ fn the_promises_hold_through_every_kind_of_event() {
 }
 
 #[test]
-fn the_promises_hold_for_three_hundred_seeds_of_the_swarm() {
-    let summary = swarm::run(Scale::Small, 0..300, |_, _, _| ());
-    assert!(summary.seeds == 300 && summary.failed == 0, "{summary}");
+fn the_promises_hold_for_three_hundred_small_seeds_of_the_swarm_and_twelve_larger_ones() {
+    let some = |count, sizes| swarm::seeds(0, sizes).take(count);
+    let seeds = some(1, 141..=200).chain(some(3, 61..=140)).chain(some(8, 25..=60));
+    let summary = swarm::run(seeds.chain(some(300, 3..=24)), |_, _, _| ());
+    assert!(summary.seeds == 312 && summary.failed == 0, "{summary}");
 }
 
-/// Each of these broke one before there were ties and proxies.
+fn the_promises_hold_in_the_first_swarm(table: &str, count: usize) {
+    let all: BTreeMap<String, BTreeMap<String, toml::Table>> =
+        toml::from_str(include_str!("first-swarm.toml")).unwrap();
+    assert_eq!(all[table].len(), count);
+    all[table].par_iter().for_each(|(_, keys)| {
+        let file = keys.to_string();
+        let failures = swarm::trial(&file.parse().unwrap()).failures;
+        assert!(failures.is_empty(), "{failures:#?}\n{file}");
+    });
+}
+
+#[test]
+fn the_promises_hold_for_three_hundred_seeds_of_the_first_swarm() {
+    the_promises_hold_in_the_first_swarm("small", 300);
+}
+
+/// Each of these once broke one.
 #[test]
 fn the_promises_hold_in_large_groups_with_chains_stars_outposts_and_bridges() {
-    let (chains, stars, outposts, bridges) = ([5], [6, 14], [18, 23, 56], [19, 29, 37]);
-    let seeds = [&chains[..], &stars, &outposts, &bridges].concat();
-    seeds.into_par_iter().for_each(|seed| {
-        let failures = swarm::trial(&Scale::Large.scenario(seed).parse().unwrap()).failures;
-        assert!(failures.is_empty(), "seed {seed}: {failures:#?}");
-    });
+    the_promises_hold_in_the_first_swarm("large", 9);
 }
 
 #[test]

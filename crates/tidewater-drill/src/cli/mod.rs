@@ -33,8 +33,13 @@ pub struct Cli {
 enum Command {
     /// Starts a dozen real nodes, and prints the link to a page that splits and heals their mesh.
     Demo(demo::Demo),
-    /// Simulates many small scenarios, each drawn from its seed.
+    /// Simulates many short scenarios, each drawn from its seed.
     Swarm(swarm::Swarm),
+    /// Prints the scenario file of one of the swarm's seeds.
+    Draw {
+        /// The seed.
+        seed: u64,
+    },
     /// Judges a history again.
     Check {
         /// The history.
@@ -68,6 +73,10 @@ impl Cli {
             None => self.play.context("name a scenario file")?.run(),
             Some(Command::Demo(demo)) => demo.run(),
             Some(Command::Swarm(swarm)) => swarm.run(),
+            Some(Command::Draw { seed }) => {
+                print!("{}", tidewater_drill::swarm::scenario(seed));
+                Ok(true)
+            }
             Some(Command::Check { history, out }) => judge(&history, &out),
             Some(Command::Merge { parts, out }) => {
                 create_folder(&out)?;

@@ -2,9 +2,12 @@
 
 use std::{fs, panic, path::PathBuf};
 
-use anyhow::Result;
-use clap::Args;
-use tidewater_drill::swarm::{self, Scale, Trial};
+use anyhow::{Result, ensure};
+use clap::{Args, value_parser};
+use tidewater_drill::{
+    NodeIndex,
+    swarm::{self, Trial},
+};
 
 use super::{create_folder, progress::Progress};
 
@@ -15,13 +18,16 @@ const SHOWN_OF_A_KIND: usize = 3;
 pub struct Swarm {
     /// How many seeds to run.
     #[arg(long, value_name = "N", default_value_t = 1000)]
-    seeds: u64,
+    seeds: usize,
     /// The first seed.
     #[arg(long, value_name = "N", default_value_t = 0)]
     from: u64,
-    /// Draw groups of 60 to 140, on meshes with outposts, chains, bridges, stars and sites.
-    #[arg(long)]
-    large: bool,
+    /// Passes over the seeds whose main group is smaller.
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u32).range(3..=500))]
+    min_members: NodeIndex,
+    /// Passes over those whose main group is larger.
+    #[arg(long, value_name = "N", default_value_t = 500)]
+    max_members: NodeIndex,
     /// The folder for the scenario files of seeds that fail.
     #[arg(long, value_name = "DIR", default_value = "target/swarm")]
     out: PathBuf,
@@ -29,12 +35,13 @@ pub struct Swarm {
 
 impl Swarm {
     pub fn run(self) -> Result<bool> {
+        ensure!(self.min_members <= self.max_members, "--max-members is under --min-members");
         create_folder(&self.out)?;
         // A panic is reported as a failure, and its replay shows where it was.
         panic::set_hook(Box::new(|_| ()));
         let (mut progress, mut failed_seeds) = (Progress::new(), Vec::new());
-        let seeds = self.from..self.from + self.seeds;
-        let summary = swarm::run(self.scale(), seeds, |seed, trial, summary| {
+        let seeds = swarm::seeds(self.from, self.min_members..=self.max_members);
+        let summary = swarm::run(seeds.take(self.seeds), |seed, trial, summary| {
             let (done, failed) = (summary.seeds, summary.failed);
             progress.show(&format_args!("{done} of {} seeds, {failed} failed", self.seeds));
             if !trial.failures.is_empty() {
@@ -52,15 +59,11 @@ impl Swarm {
         Ok(summary.failed == 0)
     }
 
-    fn scale(&self) -> Scale {
-        if self.large { Scale::Large } else { Scale::Small }
-    }
-
     /// Writes a seed's scenario file, and returns the command that replays it.
     fn keep(&self, seed: u64) -> Result<String> {
-        let run = self.out.join(self.scale().name(seed));
+        let run = self.out.join(format!("swarm-{seed}"));
         let file = run.with_extension("toml");
-        fs::write(&file, self.scale().scenario(seed))?;
+        fs::write(&file, swarm::scenario(seed))?;
         Ok(format!("tidewater-drill {} --out {} --simulated", file.display(), run.display()))
     }
 }

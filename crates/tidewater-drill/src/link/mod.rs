@@ -35,7 +35,7 @@ use serde::{Deserialize, Serialize};
 use crate::time::Micros;
 
 /// IPv4's and UDP's.
-const HEADER_BYTES: u64 = 28;
+pub(crate) const HEADER_BYTES: u64 = 28;
 
 /// A UDP datagram between two nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -278,7 +278,7 @@ impl Scenario {
         events.sort_by_key(|event| time::from_seconds(event.at_s));
         for event in events {
             let (nodes, to) = match &event.action {
-                Action::Move(Targets { nodes }) => (nodes, None),
+                Action::Move(Targets { nodes }) if !places.is_empty() => (nodes, None),
                 Action::Roam { nodes, to } => (nodes, tree.find(to)),
                 _ => continue,
             };

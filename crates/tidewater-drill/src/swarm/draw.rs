@@ -7,13 +7,13 @@ use std::fmt::Write;
 
 use fastrand::Rng;
 
-use super::shapes;
+use super::{fairness, networks};
 use crate::{NodeIndex, chance, scenario::NodeSet};
 
 /// Adds one kind of trouble, starting at the given time.
 type Trouble = fn(&mut Draft, f64);
 
-const TROUBLES: [Trouble; 13] = [
+const TROUBLES: [Trouble; 15] = [
     Draft::partition,
     Draft::partition,
     Draft::hold,
@@ -24,87 +24,83 @@ const TROUBLES: [Trouble; 13] = [
     Draft::wipe,
     Draft::destroy,
     Draft::relocate,
+    Draft::roam,
     Draft::clock,
     Draft::updates,
     Draft::messages,
+    Draft::burst,
 ];
 
-/// The two kinds of seed.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Scale {
-    /// Up to 24 nodes.
-    Small,
-    /// A group of 60 to 140, which relays by rows, splits its commits and sends envoys.
-    Large,
+/// A larger group gets a shorter run and less chat, so that a seed takes seconds and not minutes.
+const MOST_IN_A_SMALL_GROUP: NodeIndex = 24;
+
+/// How many members a seed's main group has. Most seeds are small, since those are cheap.
+pub fn members(seed: u64) -> NodeIndex {
+    let mut rng = chance::stream(seed, "swarm's size", 0);
+    let sizes = match rng.u32(..200) {
+        0..160 => 3..=12,
+        160..180 => 13..=MOST_IN_A_SMALL_GROUP,
+        180..190 => 25..=60,
+        190..197 => 61..=140,
+        197 | 198 => 141..=500,
+        // Half of the largest groups may be full by the end.
+        _ if rng.bool() => 497..=500,
+        _ => 141..=500,
+    };
+    rng.u32(sizes)
 }
 
-impl Scale {
-    /// What a seed's scenario is called.
-    pub fn name(self, seed: u64) -> String {
-        match self {
-            Scale::Small => format!("swarm-{seed}"),
-            Scale::Large => format!("large-{seed}"),
-        }
-    }
-
-    /// The scenario file of one seed.
-    pub fn scenario(self, seed: u64) -> String {
-        let mut draft = match self {
-            Scale::Small => Draft::small(seed),
-            Scale::Large => Draft::large(seed),
-        };
-        draft.troubles();
-        draft.text
-    }
+/// The scenario file of one seed: the first of its drafts that is fair.
+pub fn scenario(seed: u64) -> String {
+    let is_fair = |text: &String| {
+        fairness::is_fair(&text.parse().expect("the swarm drafts only usable scenarios"))
+    };
+    (0..).map(|attempt| Draft::write(seed, attempt)).find(is_fair).expect("some drafts are fair")
 }
 
 struct Draft {
-    scale: Scale,
     rng: Rng,
     nodes: NodeIndex,
+    is_small: bool,
+    access_points: NodeIndex,
     duration_s: f64,
     has_moved: bool,
     text: String,
 }
 
 impl Draft {
-    fn small(seed: u64) -> Draft {
-        let mut rng = chance::stream(seed, "swarm", 0);
-        let nodes = if rng.u32(..20) == 0 { rng.u32(13..=24) } else { rng.u32(3..=12) };
-        let duration_s = rng.u32(5..=40);
-        let mut draft = Draft::new(Scale::Small, (seed, rng), nodes, duration_s);
-        draft.link(Some([256.0, 2000.0]));
-        draft.exception();
-        draft.groups();
-        draft.load([0.0, 2.0, 6.0, 6.0, 20.0]);
-        draft
-    }
-
-    /// Half of the groups are within a few updates of 64 or 128, where commits are split anew.
-    fn large(seed: u64) -> Draft {
-        let mut rng = chance::stream(seed, "large swarm", 0);
-        let sizes = [62..=66, 62..=66, 126..=130, 60..=90, 60..=90, 60..=140];
-        let size = rng.choice(sizes).map_or(0, |sizes| rng.u32(sizes));
-        let (nodes, duration_s) = (size + rng.u32(0..=6), rng.u32(3..=15));
-        let shape = shapes::draw(&mut rng, nodes);
-        let mut draft = Draft::new(Scale::Large, (seed, rng), nodes, duration_s);
-        draft.link((!shape.has_hubs).then_some([512.0, 2000.0]));
-        draft.text += &shape.text;
-        draft.line(format!("\n[[groups]]\nname = \"main\"\nsize = {size}"));
-        draft.load([0.0, 0.0, 0.5, 2.0, 2.0]);
-        draft
-    }
-
-    fn new(scale: Scale, (seed, rng): (u64, Rng), nodes: NodeIndex, duration_s: u32) -> Draft {
-        let name = scale.name(seed);
+    fn write(seed: u64, attempt: u64) -> String {
+        let (mut rng, members) = (chance::stream(seed, "swarm", attempt), members(seed));
+        let (nodes, is_small) = (members + rng.u32(0..=6), members <= MOST_IN_A_SMALL_GROUP);
+        let duration_s = if is_small { rng.u32(5..=40) } else { rng.u32(3..=20) }.into();
+        let networks::Network { text: network, access_points } = networks::draw(&mut rng, nodes);
         let text = format!(
-            "name = \"{name}\"\nseed = {seed}\nnodes = {nodes}\nduration_s = {duration_s}\n"
+            "name = \"swarm-{seed}\"\nseed = {seed}\nnodes = {nodes}\nduration_s = {duration_s}\n"
         );
-        Draft { scale, rng, nodes, duration_s: duration_s.into(), has_moved: false, text }
+        let mut draft =
+            Draft { rng, nodes, is_small, access_points, duration_s, has_moved: false, text };
+        draft.devices();
+        draft.link();
+        draft.text += &network;
+        draft.groups(members);
+        draft.load();
+        draft.troubles();
+        draft.text
     }
 
-    /// Half of all seeds have one of the `caps` on their radios, if any are given.
-    fn link(&mut self, caps: Option<[f64; 2]>) {
+    fn devices(&mut self) {
+        if self.rng.u32(..4) == 0 {
+            self.key("cpu_share", [0.01, 0.05, 0.05, 0.2]);
+        }
+        if self.rng.u32(..4) == 0 {
+            self.key("sync_ms", [20.0, 150.0, 150.0, 300.0]);
+        }
+        if self.access_points > 1 && self.rng.u32(..3) == 0 {
+            self.line("bridged = true");
+        }
+    }
+
+    fn link(&mut self) {
         self.line("\n[link]");
         self.key("delay_ms", [0.0, 1.0, 5.0, 20.0, 20.0, 60.0]);
         self.key("jitter_ms", [0.0, 2.0, 10.0, 50.0]);
@@ -112,34 +108,31 @@ impl Draft {
         self.key("loss_burst", [1.0, 1.0, 2.0, 3.0]);
         self.key("duplicate", [0.0, 0.01, 0.2]);
         self.key("corrupt", [0.0, 0.0, 0.02]);
-        if let Some(caps) = caps.filter(|_| self.rng.bool()) {
-            self.key("node_kbit_s", caps);
+        if self.rng.bool() {
+            self.key("node_kbit_s", [256.0, 256.0, 512.0, 2000.0, 2000.0]);
+            let queue = networks::queue(&mut self.rng);
+            self.line(queue);
         }
         self.key("mtu", [1200.0, 1200.0, 1200.0, 1200.0, 1000.0, 600.0]);
     }
 
-    fn exception(&mut self) {
-        if self.rng.u32(..4) == 0 {
-            let [a, b] = self.sides(true);
-            self.line(format!("\n[[between]]\na = \"{a}\"\nb = \"{b}\""));
-            let exception = self.pick(["cut = true", "shared_kbit_s = 512", "delay_ms = 100"]);
-            self.line(exception);
-        }
-    }
-
-    fn groups(&mut self) {
-        let (nodes, size) = (self.nodes, self.rng.u32(self.nodes.div_ceil(2)..=self.nodes));
-        self.line(format!("\n[[groups]]\nname = \"main\"\nsize = {size}"));
+    fn groups(&mut self, members: NodeIndex) {
+        self.line(format!("\n[[groups]]\nname = \"main\"\nsize = {members}"));
         if self.rng.u32(..3) == 0 {
-            let count = self.rng.u32(1..=3);
+            let (count, most) = (self.rng.u32(1..=3), self.nodes.min(MOST_IN_A_SMALL_GROUP));
             self.line(format!("\n[[groups]]\nname = \"side\"\ncount = {count}"));
-            self.line(format!("size = [1, {nodes}]\nsize_skew = 0.5"));
+            self.line(format!("size = [1, {most}]\nsize_skew = 0.5"));
+            if self.access_points > 1 {
+                self.key("local", [0.0, 0.8]);
+            }
         }
     }
 
-    fn load(&mut self, messages_per_min: [f64; 5]) {
+    fn load(&mut self) {
         self.line("\n[load]");
-        self.key("messages_per_node_per_min", messages_per_min);
+        let small = [0.0, 2.0, 6.0, 6.0, 20.0, 40.0];
+        let rates = if self.is_small { small } else { [0.0, 0.0, 0.5, 0.5, 2.0, 3.0] };
+        self.key("messages_per_node_per_min", rates);
         self.key("sender_skew", [0.0, 1.0]);
         self.key("updates_per_group_per_hour", [0.0, 120.0, 600.0, 1800.0]);
         let mix = self.mix();
@@ -225,6 +218,16 @@ impl Draft {
         }
     }
 
+    /// A person or a team. Where there is nowhere to walk to, somebody moves instead.
+    fn roam(&mut self, at_s: f64) {
+        if self.access_points < 2 {
+            return self.relocate(at_s);
+        }
+        let (first, team) = (self.rng.u32(..self.nodes), self.pick([1, 1, 3, 12]));
+        let (end, to) = (self.nodes.min(first + team), self.rng.u32(..self.access_points));
+        self.event(at_s, "roam", format!("nodes = \"{first}..{end}\"\nto = \"ap/{to}\""));
+    }
+
     fn clock(&mut self, at_s: f64) {
         let (nodes, offset_s) =
             (self.some_nodes(), self.pick([-1e9, -86_400.0, -5.0, 3600.0, 1e9]));
@@ -232,7 +235,7 @@ impl Draft {
     }
 
     fn updates(&mut self, at_s: f64) {
-        let most = if self.scale == Scale::Large { self.pick([6, 6, 24]) } else { 6 };
+        let most = if self.is_small { 6 } else { self.pick([6, 6, 24]) };
         let (batch, mix) = (self.batch(most), self.mix());
         self.event(at_s, "updates", format!("{batch}\nmix = {mix}"));
     }
@@ -240,6 +243,17 @@ impl Draft {
     fn messages(&mut self, at_s: f64) {
         let (batch, bytes) = (self.batch(6), self.pick(["[1, 100]", "[1, 100]", "[500, 16384]"]));
         self.event(at_s, "messages", format!("{batch}\nbytes = {bytes}"));
+    }
+
+    /// Everyone talks at once, which may be more than the network can carry.
+    fn burst(&mut self, at_s: f64) {
+        let (most, over_s) = (self.pick([30, 100, 200]), self.pick([0, 2, 10]));
+        let count = self.rng.u32(10..=most);
+        self.event(
+            at_s,
+            "messages",
+            format!("group = \"main\"\ncount = {count}\nover_s = {over_s}"),
+        );
     }
 
     fn outage(&mut self, at_s: f64, begins: &str, ends: &str, nodes: &str) {
@@ -296,9 +310,9 @@ impl Draft {
         let mut side_of: Vec<usize> = (0..N).collect();
         side_of.resize_with(self.nodes as usize, || self.rng.usize(..N + usize::from(strays)));
         // Chance alone would only ever halve a large group, and never along its shape.
-        let cleft = if self.scale == Scale::Large { self.rng.u32(..3) } else { 0 };
+        let cleft = self.rng.u32(..3);
         if cleft == 1 {
-            side_of[self.rng.usize(N..N + 12)..].fill(self.rng.usize(..N));
+            side_of[self.rng.usize(N..N + 12).min(self.nodes as usize)..].fill(self.rng.usize(..N));
         }
         if cleft == 2 {
             side_of.sort_unstable()
@@ -315,7 +329,7 @@ impl Draft {
     }
 
     fn pick<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
-        choices[self.rng.usize(..N)]
+        networks::pick(&mut self.rng, choices)
     }
 
     fn line(&mut self, line: impl AsRef<str>) {
@@ -325,24 +339,31 @@ impl Draft {
 
 #[cfg(test)]
 mod tests {
-    use super::Scale;
-    use crate::scenario::Scenario;
+    use std::collections::BTreeSet;
+
+    use crate::swarm::Traits;
 
     #[test]
-    fn every_draw_is_a_usable_scenario_and_together_they_have_every_event() {
-        [Scale::Small, Scale::Large].into_iter().for_each(has_every_event);
-    }
-
-    fn has_every_event(scale: Scale) {
-        let texts: Vec<String> = (0..500).map(|seed| scale.scenario(seed)).collect();
-        texts.iter().for_each(|text| drop(text.parse::<Scenario>().expect(text)));
+    fn the_draws_together_have_every_event_and_every_kind_of_network() {
+        let texts: Vec<String> = (0..1000).map(super::scenario).collect();
         let events = "partition heal hold set_link kill power_loss pause resume start backup \
-            restore wipe destroy move clock updates messages";
+            restore wipe destroy move roam clock updates messages";
         for event in events.split(' ') {
             assert!(
                 texts.iter().any(|text| text.contains(&format!("do = \"{event}\""))),
                 "{event}"
             );
         }
+        let traits: Vec<_> = texts.iter().map(|text| Traits::of(&text.parse().unwrap())).collect();
+        let names: BTreeSet<_> = traits.iter().flat_map(Traits::names).collect();
+        let wanted = "cuts, radio caps, shared channel, pipes, air, uplinks, bridged, burst, \
+            short queues, long queues, slow processors, slow disks";
+        wanted.split(", ").for_each(|name| assert!(names.contains(name), "{name}"));
+    }
+
+    #[test]
+    fn groups_of_every_size_are_drawn() {
+        let sizes: BTreeSet<_> = (0..300_000).map(super::members).collect();
+        assert_eq!(sizes, (3..=500).collect());
     }
 }

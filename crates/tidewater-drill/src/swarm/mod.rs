@@ -1,29 +1,30 @@
 //! Many short simulated runs, each with its own groups, load, links and faults.
 
 mod draw;
+mod fairness;
+mod networks;
 mod outlook;
-mod shapes;
 mod summary;
 mod traits;
 
 use std::{
     any::Any,
     collections::BTreeSet,
-    ops::Range,
+    ops::RangeInclusive,
     panic::{self, AssertUnwindSafe},
     sync::mpsc,
     thread,
 };
 
 use anyhow::{Context, Result};
-pub use draw::Scale;
+pub use draw::{members, scenario};
 pub use outlook::Outlook;
 use rayon::prelude::*;
 pub use summary::Summary;
 use tidewater_verdict::Report;
 pub use traits::Traits;
 
-use crate::{director::Log, scenario::Scenario, sim};
+use crate::{NodeIndex, director::Log, scenario::Scenario, sim};
 
 /// One way in which a run went wrong.
 #[derive(Clone, Debug)]
@@ -69,10 +70,14 @@ pub fn trial(scenario: &Scenario) -> Trial {
     }
 }
 
+/// The seeds from `first` on whose main group has one of these sizes. There must be some.
+pub fn seeds(first: u64, sizes: RangeInclusive<NodeIndex>) -> impl Iterator<Item = u64> + Send {
+    (first..).filter(move |seed| sizes.contains(&members(*seed)))
+}
+
 /// Tries the seeds on all cores, and tells `each` of every one as it ends.
 pub fn run(
-    scale: Scale,
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     mut each: impl FnMut(u64, &Trial, &Summary),
 ) -> Summary {
     let (done, trials) = mpsc::channel();
@@ -80,7 +85,7 @@ pub fn run(
     thread::scope(|scope| {
         scope.spawn(move || {
             seeds.par_bridge().try_for_each(|seed| {
-                let text = scale.scenario(seed);
+                let text = scenario(seed);
                 let scenario = text.parse().expect("the swarm draws only usable scenarios");
                 done.send((seed, text.len(), trial(&scenario))).ok()
             })

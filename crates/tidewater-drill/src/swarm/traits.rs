@@ -39,8 +39,8 @@ impl Traits {
         let members = scenario.groups.iter().map(|groups| groups.size.min).max().unwrap_or(0);
         let class = match members {
             ..=24 => "small group",
-            25..=59 => "medium group",
-            60..=140 => "large group",
+            25..=60 => "medium group",
+            61..=140 => "large group",
             _ => "huge group",
         };
         self.add(class, Some(format!("{members} of {}", scenario.nodes)));
