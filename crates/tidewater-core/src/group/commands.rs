@@ -15,7 +15,6 @@ use crate::{
     ids::{GroupId, PersonId, UpdateId},
     ledger::{
         Ledger,
-        book::Book,
         seats::Seat,
         update::{Action, Invite, Update},
     },
@@ -177,15 +176,12 @@ pub fn introduce(cx: &mut Context, common: &mut Common) -> bool {
     is_outdated
 }
 
-/// Starts the updates that the ledger itself calls for, and says whether there were any: word of
-/// the removals that have fallen, and a merge if an epoch could not name all the heads that matter.
+/// Starts the updates that the ledger itself calls for, and says whether there were any.
 pub fn mend(cx: &mut Context, common: &mut Common) -> bool {
-    let due = |book: &Book| {
-        let recall = book.untold().find_map(|removal| book.recall_of(removal));
-        recall.or(book.hides_seats().then_some(Action::Merge))
-    };
     let digest = common.keys.book.digest();
-    while due(&common.keys.book).is_some_and(|action| start(cx, common, action).is_ok()) {}
+    while let Some(chore) = common.keys.book.next_chore(cx.now, cx.me)
+        && start(cx, common, chore).is_ok()
+    {}
     common.keys.book.digest() != digest
 }
 

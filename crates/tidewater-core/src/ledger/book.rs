@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Ledger, Offer,
+    Ledger, LedgerDigest, Offer,
     graph::Entry,
     pages::{Bookmark, Gathered, Gathering},
     seats::{Outcome, Seat},
@@ -44,6 +44,8 @@ pub struct Book {
     /// Everyone's seat as the client last heard of it.
     told: BTreeMap<PersonId, Seat>,
     gathering: Gathering,
+    /// The ledger in which a chore was last looked for.
+    checked: Option<LedgerDigest>,
     /// The steps that each member's offers have cost. All others share this node's own account.
     work: Rations,
     /// The authors of the updates that have fallen since this was last taken.
@@ -84,6 +86,7 @@ impl Book {
             told: ledger.seats.all().collect(),
             ledger,
             gathering: Gathering::default(),
+            checked: None,
             work: Rations::new(tuning::WORK_RATION.per_s),
             overruled: BTreeSet::new(),
         }
@@ -160,6 +163,21 @@ impl Book {
     /// The ledger that an offer comes from, if it can be worked out, and there is time to.
     pub fn theirs(&mut self, now: Instant, me: PersonId, offer: &Offer) -> Option<Ledger> {
         self.metered(now, me, |book| book.ledger.theirs(offer))?
+    }
+
+    /// The next update that the ledger itself calls for from a member: word of a removal that has
+    /// fallen, or a merge. A merge is due if an epoch could not name all the heads that matter, or
+    /// to [vouch](Ledger::needs_word_of). A large group has earlier members enough to do without that.
+    pub fn next_chore(&mut self, now: Instant, me: PersonId) -> Option<Action> {
+        self.seats().stands(me).then_some(())?;
+        let recall = self.untold().find_map(|removal| self.recall_of(removal));
+        if recall.is_some() || self.checked == Some(self.digest()) {
+            return recall;
+        }
+        let is_due = self.hides_seats()
+            || !self.seats().is_large() && self.metered(now, me, |book| book.needs_word_of(me))?;
+        self.checked = Some(self.digest());
+        is_due.then_some(Action::Merge)
     }
 
     /// Adds an update of this node's own.

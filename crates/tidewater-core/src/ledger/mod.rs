@@ -131,7 +131,7 @@ impl Ledger {
     }
 
     /// Whether it is so frayed that other people stand in the past of its [heads](Self::heads).
-    pub fn hides_seats(&self) -> bool {
+    fn hides_seats(&self) -> bool {
         self.hides_seats
     }
 

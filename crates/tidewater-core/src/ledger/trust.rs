@@ -114,6 +114,19 @@ impl Ledger {
         both.holds_all(&offer.heads).then(|| both.part(|at| past.has(at)))
     }
 
+    /// Whether some later joiner could pass all of this ledger on only if `me` had built on it.
+    ///
+    /// Without that signature it could take updates from `me` that nobody would take from it.
+    pub fn needs_word_of(&self, me: PersonId) -> bool {
+        let Some(mine) = self.join_of(me).map(|join| (me, join)) else { return false };
+        let mut members =
+            self.seats.standing().iter().filter_map(|&it| Some((it, self.join_of(it)?)));
+        members.any(|member| {
+            self.cleared_for(member, None, &[]).is_some()
+                && self.cleared_for(member, Some(mine), &self.heads()).is_none()
+        })
+    }
+
     fn join_of(&self, person: PersonId) -> Option<UpdateId> {
         self.seats.standing_seat(person).map(|seat| seat.join)
     }

@@ -147,3 +147,23 @@ fn every_member_is_told_once_when_a_settled_removal_falls() {
         assert_eq!(mesh.events(member, group).iter().filter(|it| **it == told).count(), 1);
     }
 }
+
+/// Node 3 took a removal from node 2 before it heard that node 2 was out. Node 5 joined after that,
+/// so it can't vouch for the removal, and is the only one to hear of it before node 3 is gone.
+#[test]
+fn a_later_joiner_can_pass_on_what_an_earlier_member_took_from_someone_since_removed() {
+    let (mut mesh, group) = settled(6, 5);
+    mesh.partition([NodeSet::from([0, 1, 5]), NodeSet::from(2..5)]);
+    mesh.remove(0, group, 2);
+    mesh.add(0, group, 5);
+    mesh.remove(2, group, 4);
+    mesh.run_for(secs(5));
+    [2, 4].into_iter().for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+    mesh.partition([NodeSet::from(0..2), NodeSet::from([3, 5])]);
+    mesh.wait_for(secs(30), |mesh| mesh.agree(group, [3, 5]));
+    mesh.inflict(3, NodeFault::Destroy);
+
+    mesh.heal();
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, [0, 1, 5]));
+    assert!(!mesh.roster(0, group).contains(4));
+}
