@@ -7,6 +7,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | on | read | which asks |
 |---|---|---|
 | members | [ledger](ledger.md) | Who is in the group, whatever the order of arrival? |
+| | [vouching](vouching.md) | Whose word counts for an update, and what may checking it cost? |
 | | [long splits](long-splits.md) | What if nobody is left who knew both sides? |
 | epochs | [winner rule](winner-rule.md) | Which branch wins? |
 | | [flat commits](flat-commits.md) | What should a commit be? It overturns the five below. |

@@ -4,6 +4,8 @@ The design gives the rules for a member. It says less about a node that is out, 
 ledger bug that the swarm or the model found was there. Seeds are those of `tidewater-drill swarm`;
 [swarm.md](swarm.md) has the whole list.
 
+[Vouching](vouching.md) has since narrowed the take rule, and changed how some schisms end.
+
 ## The take rule
 
 As designed: an update is taken if its author stands, with its predecessors, or from a peer who stands.
@@ -167,7 +169,7 @@ The other failures of the last row are lost or unsent messages. No harsh seed wa
 | 12006044, 12026139; 12021426 | As 8018067; as 8014593. | |
 | 12019091 | A node moved, and knew only a member whom it could not reach. | [No protocol can](../docs/promises.md#what-no-protocol-can-do). |
 | 12004405, harsh 13002447 | The checker. A waiting removal was "already done" by its starter's ledger, while a newer seat had been given out of its reach, or in its own earlier life. | That word is judged by the starter's ledger when it is said, as it already was at the call. |
-| harsh 13001480 | A node went out, and dropped its own removal with the ledger. Then came the answer to a question from before, which named that removal as a head and left it out. The group's ledger counted as fetched, and the removal stayed "refused" for good. | A short answer has to reach its own heads: `updates::is_answer`. Its test is of that function; we have none of the whole race. |
+| harsh 13001480 | A node went out, and dropped its own removal with the ledger. Then came the answer to a question from before, which named that removal as a head and left it out. The group's ledger counted as fetched, and the removal stayed "refused" for good. | A short answer has to reach its own heads: `Gathering::add`. Its test is of that function; we have none of the whole race. |
 | four more harsh ones | Our first change to the checker, for 8014593. It gave a removal that was long pending the seat that its starter's next one ended. | Only reports before that next call count. |
 | harsh 13013319, 13006997 | The checker. A node's old seat came back, since its removal was refused, and its next loss was taken for late news. | It goes by the seat that the node last had. |
 

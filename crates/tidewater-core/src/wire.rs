@@ -215,8 +215,6 @@ pub enum Talk {
     AskFallen,
     /// Joins that the group never took, with their past.
     Fallen(Offer),
-    /// "I am out, and have dropped these removals. Tell the group."
-    Untold(Vec<SignedUpdate>),
     /// "Our numbers agree and our tallies don't. Send what else you have here." It gets a backlog.
     AskTwins(AskTwins),
     /// Members whom the sender can't reach, and whom the receiver is to stand between if it can.
@@ -225,6 +223,8 @@ pub enum Talk {
     Tie,
     /// "I dropped nothing, and never saw my own invitation. But this epoch lists us both."
     Listed(Signed<Profile>, Proof),
+    /// "I am out, and have dropped these removals. Tell the group."
+    Untold(Vec<SignedUpdate>),
 }
 
 impl Talk {

@@ -26,7 +26,7 @@ use crate::{
 const TRIP: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
-struct Rows(BTreeMap<Vec<u8>, Vec<u8>>);
+pub struct Rows(BTreeMap<Vec<u8>, Vec<u8>>);
 
 impl Disk for Rows {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {

@@ -12,7 +12,7 @@ use super::{
     update::{self, Action, SignedUpdate},
 };
 use crate::{
-    api::{FallenRemoval, Happening, SeatChange, SeatState},
+    api::{FallenRemoval, Happening, MAX_MEMBERS, SeatChange, SeatState},
     identity::{Card, Profile, Signed},
     ids::{GroupId, Number, PersonId, UpdateId},
     rations::Rations,
@@ -292,8 +292,10 @@ impl Book {
             _ => false,
         };
         let is_vouched_for = |generation| {
-            let (by_members, by_others): (Vec<_>, Vec<_>) =
-                self.removals(sender, generation).partition(|it| self.seats().stands(it.author));
+            let (by_members, by_others): (Vec<_>, Vec<_>) = self
+                .removals(sender, generation)
+                .take(MAX_MEMBERS)
+                .partition(|it| self.seats().stands(it.author));
             let by_holder = by_members.is_empty() && is_in_time;
             by_members.into_iter().any(has_seen) || by_holder && by_others.into_iter().any(has_seen)
         };

@@ -7,6 +7,7 @@ use super::{
 };
 use crate::{
     identity::{Identity, Profile, Signed},
+    records::Records,
     time::Instant,
 };
 
@@ -393,4 +394,25 @@ fn one_peer_goes_on_where_another_left_off_and_offers_nothing_that_only_the_othe
     };
     (0..10).for_each(|_| assert!(matches!(ask(1, &first), Gathered::More)));
     assert!(matches!(ask(2, &second), Gathered::Offer(it) if it.updates == shared));
+}
+
+#[test]
+fn offers_that_each_take_a_rebuilding_of_the_ledger_are_soon_put_off() {
+    let (cast, start) = (Cast::new(3), Instant::default());
+    let join = cast.sign(0, &cast.founding, &[], cast.join(&[1]));
+    let history = cast.chain(1, &join, names(3000));
+    let ledger = cast.ledger([&join].into_iter().chain(&history));
+    let records = &mut Records::new(Box::new(crate::epochs::tests::Rows::default()), 0);
+    let (me, stranger) = (cast.id(0), cast.id(2));
+    let mut book = book::Book::load(ledger.group, records);
+    book.take(records, start, me, stranger, &whole(&ledger, None));
+
+    let offer = Offer { updates: Vec::new(), heads: vec![history[2990].id()], seat: None };
+    let rebuilt = (0..200).filter(|_| book.theirs(start, me, &offer).is_some()).count();
+    assert!((10..100).contains(&rebuilt), "{rebuilt}");
+    // That holds up no member's update, and passes.
+    let removal = cast.sign(1, &join, &[&history[2999]], cast.remove(1, 0));
+    let pushed = Offer { heads: vec![removal.id()], updates: vec![removal], seat: None };
+    assert_eq!(book.take(records, start, me, cast.id(1), &pushed).len(), 1);
+    assert!(book.theirs(start + std::time::Duration::from_secs(1), me, &offer).is_some());
 }

@@ -160,7 +160,8 @@ fn a_later_joiner_can_pass_on_what_an_earlier_member_took_from_someone_since_rem
     mesh.run_for(secs(5));
     [2, 4].into_iter().for_each(|node| mesh.inflict(node, NodeFault::Destroy));
     mesh.partition([NodeSet::from(0..2), NodeSet::from([3, 5])]);
-    mesh.wait_for(secs(30), |mesh| mesh.agree(group, [3, 5]));
+    mesh.run_for(secs(30));
+    assert!(mesh.agree(group, [3, 5]) && !mesh.roster(5, group).contains(4));
     mesh.inflict(3, NodeFault::Destroy);
 
     mesh.heal();

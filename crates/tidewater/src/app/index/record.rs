@@ -2,7 +2,10 @@
 
 use tidewater_core::{
     GroupId, PersonId,
-    api::{Event, Happening, Message, SeatChange, SeatState, Standing, UpdateReport, UpdateState},
+    api::{
+        Event, Happening, MAX_MEMBERS, Message, SeatChange, SeatState, Standing, UpdateReport,
+        UpdateState,
+    },
 };
 use tidewater_store::rusqlite::{Connection, OptionalExtension, Result, params};
 
@@ -78,12 +81,15 @@ fn message(
     read_marks::count_unread(db, event.group, unread.into())
 }
 
-/// Adding three hundred people makes one notice. Each removal keeps its own.
+/// Adding three hundred people makes one notice. Each removal keeps its own. A notice is written
+/// anew for each person, so it names no more than a group can hold.
 fn seat(db: &Connection, event: &Event, change: &SeatChange) -> Result<()> {
     let joined = |seat: &SeatChange| (seat.state == SeatState::Standing).then_some(seat.by);
     match window::last(db, event.group)? {
         Some(Entry { what: Happening::Seat(first), mut also, arrival, .. })
-            if joined(change).is_some() && joined(change) == joined(&first) =>
+            if joined(change).is_some()
+                && joined(change) == joined(&first)
+                && also.len() < MAX_MEMBERS =>
         {
             also.push(change.person);
             db.prepare_cached("UPDATE entry SET also = ? WHERE arrival = ?")?

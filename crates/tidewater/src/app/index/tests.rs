@@ -334,3 +334,11 @@ fn a_sender_who_has_lost_its_disk_is_listed_in_send_order_whatever_the_order_of_
         }
     }
 }
+
+#[test]
+fn one_notice_of_joins_names_no_more_people_than_a_group_can_hold() {
+    use tidewater_core::api::{MAX_MEMBERS, SeatChange, SeatState};
+    let join = SeatChange { person: ME, generation: 0, state: SeatState::Standing, by: ME };
+    let fixture = Fixture::with(vec![Happening::Seat(join); 2 * MAX_MEMBERS]);
+    assert_eq!(fixture.end().entries.len(), 2);
+}
