@@ -377,6 +377,8 @@ pub const LEDGER_PATIENCE: (Duration, Duration) = (s(6), s(10));
 pub const GAP_PATIENCE: Duration = s(15);
 /// The same if one of those is urgent: time for a retry or two, within the promised 2 s.
 pub const URGENT_GAP_PATIENCE: Duration = s(1);
+/// A member who has not taken this node's ledger for this long, though in touch, has refused it.
+pub const REFUSAL_WAIT: Duration = s(3);
 /// Two who exclude each other for this long, though in touch, are in a schism.
 pub const SCHISM_WAIT: Duration = ms(1500);
 /// A node that is out asks this long for a member who will carry out its updates, and then calls

@@ -146,7 +146,9 @@ impl Hellos {
     ) {
         let had_rivals = self.presence.rivals().len() > 0;
         self.presence.on_hello(cx, &common.keys, peer, hello);
-        if self.presence.is_stranded_with(cx, &common.keys, peer) {
+        if self.presence.is_stranded_with(cx, &common.keys, peer)
+            || self.presence.is_lagging(cx, peer)
+        {
             common.repair.updates.note(cx, &common.keys, Lead::unspoken(peer));
         } else if !common.seats(cx.me) && !had_rivals && self.presence.rivals().len() > 0 {
             self.ask_neighbours(cx, common);
@@ -215,6 +217,7 @@ impl Hellos {
         let is_joining = common.seats(cx.me) && common.keys.head.epoch().is_none();
         let has_untold = common.keys.book.untold().next().is_some();
         let needs_answers = has_untold
+            || self.presence.has_laggards(cx)
             || self.is_listening()
             || reports.needs_witness()
             || self.presence.rivals().len() > 0;

@@ -83,6 +83,9 @@ pub fn on_fetched(
     if hellos.presence.is_stranded_with(cx, &common.keys, peer) {
         new.extend(common.keys.book.cross_over(&mut cx.records, cx.now, cx.me, peer, offer));
     }
+    if hellos.presence.has_refused(cx, peer, offer.digest()) {
+        common.keys.book.give_way(&mut cx.records, cx.now, cx.me, peer, offer);
+    }
     common.on_updates(cx, &new);
     let is_whole = !offer.heads.is_empty() && common.keys.book.holds_all(&offer.heads);
     common.repair.updates.on_offer(cx, &common.keys, (peer, offer), !is_whole && !new.is_empty());

@@ -8,7 +8,7 @@ use crate::{
     context::Context,
     epochs::Keys,
     ids::{GroupId, PersonId, UpdateId},
-    ledger::Ledger,
+    ledger::{Ledger, LedgerDigest},
     records::{Key, Table},
     time::Instant,
     tuning,
@@ -26,6 +26,8 @@ pub struct Presence {
     resigned: BTreeSet<PersonId>,
     /// Those who stand here, and go by a ledger that this node has refused, which lacks its seat.
     strays: BTreeSet<PersonId>,
+    /// Members whose ledger differs from this one: their digest, and since when it has been that.
+    laggards: BTreeMap<PersonId, (LedgerDigest, Instant)>,
     told: Option<Standing>,
 }
 
@@ -37,6 +39,7 @@ impl Presence {
             aliases: BTreeMap::new(),
             resigned: BTreeSet::new(),
             strays: BTreeSet::new(),
+            laggards: BTreeMap::new(),
             told: cx.records.get(&Key::of(Table::Told, group).and("standing")),
         }
     }
@@ -48,6 +51,22 @@ impl Presence {
     /// Whether this node is out, and has for some time heard this rival and none of its own side.
     pub fn is_stranded_with(&self, cx: &Context, keys: &Keys, peer: PersonId) -> bool {
         !keys.book.seats().stands(cx.me) && self.rivals.get(&peer).is_some_and(|rival| rival.1)
+    }
+
+    /// Whether some member may be about to turn out so. One that has fallen silent is not waited for.
+    pub fn has_laggards(&self, cx: &Context) -> bool {
+        self.laggards.values().any(|&(_, since)| cx.now - since < 3 * tuning::REFUSAL_WAIT)
+    }
+
+    /// Whether this member has for some time kept to a ledger that is not this node's.
+    pub fn is_lagging(&self, cx: &Context, peer: PersonId) -> bool {
+        self.laggards.get(&peer).is_some_and(|&(_, since)| cx.now - since >= tuning::REFUSAL_WAIT)
+    }
+
+    /// Whether the peer's ledger, which has just been fetched, is that one. It is looked at again only
+    /// after another wait.
+    pub fn has_refused(&mut self, cx: &Context, peer: PersonId, theirs: LedgerDigest) -> bool {
+        self.is_lagging(cx, peer) && self.laggards.remove(&peer).is_some_and(|it| it.0 == theirs)
     }
 
     /// Whether others take updates on this person's word, as far as this node can tell.
@@ -70,6 +89,14 @@ impl Presence {
         if hello.ledger == keys.book.digest() {
             self.aliases.remove(&peer);
             self.strays.remove(&peer);
+        }
+        let seats = keys.book.seats();
+        let earlier = self.laggards.remove(&peer).filter(|&(digest, _)| digest == hello.ledger);
+        if hello.ledger != keys.book.digest()
+            && seats.stands_under(peer, hello.seat)
+            && keys.book.doubts_own_word()
+        {
+            self.laggards.insert(peer, earlier.unwrap_or((hello.ledger, cx.now)));
         }
         self.resigned.remove(&peer);
         if hello.seat.is_none() && keys.book.seats().stands(peer) {
@@ -150,6 +177,7 @@ impl Presence {
         let seats = keys.book.seats();
         self.strays.retain(|&person| seats.stands(person) && seats.stands(cx.me));
         self.rivals.retain(|rival, _| !seats.stands(*rival) || self.strays.contains(rival));
+        self.laggards.retain(|&person, _| seats.stands(person) && keys.book.doubts_own_word());
         self.resigned.retain(|&person| seats.stands(person));
         let standing = self.standing(cx, keys);
         let told = self.told.replace(standing);

@@ -34,12 +34,13 @@ impl Seen {
         let Common { keys, repair, .. } = common;
         // The author of an update is owed the last word on it, even long after going out.
         repair.formers.add_errands(std::mem::take(&mut keys.book.overruled));
+        let has_shrunk = std::mem::take(&mut keys.book.has_shrunk);
         let (digest, seats) = (keys.book.digest(), keys.book.seats());
         if self.ledger.replace(digest) == Some(digest) {
             return;
         }
         let has_lost_seat = self.seat.is_some() && !seats.stands_under(cx.me, self.seat);
-        repair.updates.on_change(digest, self.seat.is_some() && !has_lost_seat);
+        repair.updates.on_change(digest, self.seat.is_some() && !has_lost_seat && !has_shrunk);
         let seat = seats.standing_seat(cx.me);
         let generation = std::mem::replace(&mut self.generation, seat.map(|seat| seat.generation));
         self.seat = seat.map(|seat| seat.join);

@@ -46,10 +46,13 @@ pub struct Book {
     gathering: Gathering,
     /// The ledger in which a chore was last looked for.
     checked: Option<LedgerDigest>,
+    doubts_own_word: bool,
     /// The steps that each member's offers have cost. All others share this node's own account.
     work: Rations,
     /// The authors of the updates that have fallen since this was last taken.
     pub overruled: BTreeSet<PersonId>,
+    /// Whether it has dropped an update since this was last taken.
+    pub has_shrunk: bool,
 }
 
 impl std::ops::Deref for Book {
@@ -87,8 +90,10 @@ impl Book {
             ledger,
             gathering: Gathering::default(),
             checked: None,
+            doubts_own_word: false,
             work: Rations::new(tuning::WORK_RATION.per_s),
             overruled: BTreeSet::new(),
+            has_shrunk: false,
         }
     }
 
@@ -160,6 +165,19 @@ impl Book {
         self.metered(now, me, |book| book.change(records, me, cross)).unwrap_or_default()
     }
 
+    /// Drops what a member refuses: see [`Ledger::give_way`].
+    pub fn give_way(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        me: PersonId,
+        peer: PersonId,
+        offer: &Offer,
+    ) {
+        let give_way = |ledger: &mut Ledger| ledger.give_way(me, peer, offer);
+        self.metered(now, me, |book| book.change(records, me, give_way));
+    }
+
     /// The ledger that an offer comes from, if it can be worked out, and there is time to.
     pub fn theirs(&mut self, now: Instant, me: PersonId, offer: &Offer) -> Option<Ledger> {
         self.metered(now, me, |book| book.ledger.theirs(offer))?
@@ -176,8 +194,14 @@ impl Book {
         }
         let is_due = self.hides_seats()
             || !self.seats().is_large() && self.metered(now, me, |book| book.needs_word_of(me))?;
+        self.doubts_own_word = self.metered(now, me, |book| book.exceeds_word_of(me))?;
         self.checked = Some(self.digest());
         is_due.then_some(Action::Merge)
+    }
+
+    /// Whether this member, when it last looked for a chore, held more than it could pass on.
+    pub fn doubts_own_word(&self) -> bool {
+        self.doubts_own_word
     }
 
     /// Adds an update of this node's own.
@@ -446,6 +470,7 @@ impl Book {
             }
         }
         if !dropped.is_empty() {
+            self.has_shrunk = true;
             records.put(&Key::of(Table::Aside, self.group), &self.aside);
         }
         // While this node is not named, its own invitation matters more than anyone's.

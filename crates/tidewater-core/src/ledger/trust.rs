@@ -55,7 +55,9 @@ impl Ledger {
             if is_torn && is_shorter {
                 let mut mine = self.part(|at| at < had.0);
                 mine.absorb(&offered, None);
-                if mine.seats.stands_under(me, my_join) {
+                // To hold out is of no use unless this node can then draw the peer.
+                let can_draw = || mine.as_taken_by(theirs.clone(), me).len() >= self.len();
+                if mine.seats.stands_under(me, my_join) && can_draw() {
                     return Some(mine);
                 }
             }
@@ -100,6 +102,18 @@ impl Ledger {
         Some(std::mem::replace(self, cleared.unwrap_or(theirs)))
     }
 
+    /// Drops what the member whose whole ledger this offer completes would not take from `me`. It
+    /// returns what it was before.
+    ///
+    /// This is for a later joiner who has long been alone in holding what it can't vouch for. The
+    /// others would refuse that for ever, and with it all that this node goes on to sign.
+    pub fn give_way(&mut self, me: PersonId, peer: PersonId, offer: &Offer) -> Option<Ledger> {
+        (self.seats.stands_under(peer, offer.seat) && self.holds_all(&offer.heads)).then_some(())?;
+        let taken = self.as_taken_by(self.theirs(offer)?, me);
+        let is_due = taken.len() < self.len() && taken.seats.stands_under(me, self.join_of(me));
+        is_due.then(|| std::mem::replace(self, taken))
+    }
+
     /// The ledger that an offer comes from, if this one and the offer together have all of it.
     pub fn theirs(&self, offer: &Offer) -> Option<Ledger> {
         let offered: Vec<_> = offer.updates.iter().map(|update| (update.id(), update)).collect();
@@ -125,6 +139,18 @@ impl Ledger {
             self.cleared_for(member, None, &[]).is_some()
                 && self.cleared_for(member, Some(mine), &self.heads()).is_none()
         })
+    }
+
+    /// Whether this ledger has updates that `me` can't vouch for, and nobody's signature does.
+    pub fn exceeds_word_of(&self, me: PersonId) -> bool {
+        self.join_of(me).is_some_and(|join| self.cleared_for((me, join), None, &[]).is_some())
+    }
+
+    /// What `theirs` would become, if `me` offered this ledger under the best join that it has.
+    fn as_taken_by(&self, mut theirs: Ledger, me: PersonId) -> Ledger {
+        let join = theirs.join_of(me).or(self.join_of(me));
+        theirs.absorb(&self.listed().collect::<Vec<_>>(), join.map(|join| (me, join)));
+        theirs
     }
 
     fn join_of(&self, person: PersonId) -> Option<UpdateId> {

@@ -168,3 +168,28 @@ fn a_later_joiner_can_pass_on_what_an_earlier_member_took_from_someone_since_rem
     mesh.wait_for(secs(10), |mesh| mesh.agree(group, [0, 1, 5]));
     assert!(!mesh.roster(0, group).contains(4));
 }
+
+/// The same, but node 3 has been removed on the other side, so its signature is worth nothing there.
+#[test]
+fn a_later_joiner_gives_up_what_nobody_will_take_from_it_and_is_asked_about_the_removal() {
+    let (mut mesh, group) = settled(6, 5);
+    mesh.partition([NodeSet::from([0, 1, 5]), NodeSet::from(2..5)]);
+    mesh.remove(0, group, 2);
+    mesh.add(0, group, 5);
+    mesh.remove(2, group, 4);
+    mesh.run_for(secs(5));
+    [2, 4].into_iter().for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+    mesh.partition([NodeSet::from(0..2), NodeSet::from([3, 5])]);
+    mesh.run_for(secs(30));
+    assert!(!mesh.roster(5, group).contains(4));
+    mesh.inflict(3, NodeFault::Destroy);
+    mesh.remove(0, group, 3);
+    let removal = mesh.remove(5, group, 1);
+
+    mesh.heal();
+    mesh.wait_for(secs(10), |mesh| {
+        mesh.agree(group, [0, 5]) && mesh.standing(1, group) == Some(Standing::Out)
+    });
+    assert_eq!(mesh.group(5, group).unwrap().questions, [mesh.person(4)]);
+    assert_eq!(mesh.update(5, group, removal), UpdateState::Applied);
+}
