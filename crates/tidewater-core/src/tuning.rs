@@ -28,6 +28,8 @@ pub const PROSPECT_LIFE: Duration = s(60);
 pub const LEAST_SETTLE_WAIT: Duration = Duration::from_micros(100);
 /// Every member can add a head at once, with room to spare.
 pub const MOST_HEADS: usize = 1024;
+/// Of the joins that give a node one seat, those under which it checks what it can vouch for.
+pub const MOST_JOINS_TRIED: usize = 8;
 /// The fallen removals by one person that a group is told of. More would say nothing new of them.
 pub const MOST_RECALLS: usize = 16;
 /// The fallen removals that one node keeps until the group has been told.

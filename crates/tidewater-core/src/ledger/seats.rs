@@ -202,6 +202,16 @@ impl Seats {
         tenure.into_iter().flat_map(|&at| &self.tenures[at].removals).map(|&(at, _)| at)
     }
 
+    /// The joins that a person stands under.
+    pub(super) fn live_joins(&self, person: PersonId) -> impl Iterator<Item = UpdateId> + '_ {
+        let at = self.standing.binary_search(&person).ok();
+        let first = at.map(|at| &self.grants[self.seated[at]]);
+        first.into_iter().flat_map(|first| {
+            let live = self.live.range((first.tenure, first.rank)..);
+            live.take_while(|(tenure, _)| *tenure == first.tenure).map(|&(_, (_, join, _))| join)
+        })
+    }
+
     /// The grant that an update's author claims to act under, if there is such a thing.
     pub(super) fn grant_of(&self, update: &Update) -> Option<usize> {
         self.by_join.get(&(update.author, update.under?)).copied()

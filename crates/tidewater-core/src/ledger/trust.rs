@@ -110,7 +110,7 @@ impl Ledger {
     pub fn give_way(&mut self, me: PersonId, peer: PersonId, offer: &Offer) -> Option<Ledger> {
         (self.seats.stands_under(peer, offer.seat) && self.holds_all(&offer.heads)).then_some(())?;
         let taken = self.as_taken_by(self.theirs(offer)?, me);
-        let is_due = taken.len() < self.len() && taken.seats.stands_under(me, self.join_of(me));
+        let is_due = taken.len() < self.len() && taken.seats.stands(me);
         is_due.then(|| std::mem::replace(self, taken))
     }
 
@@ -143,7 +143,9 @@ impl Ledger {
 
     /// Whether this ledger has updates that `me` can't vouch for, and nobody's signature does.
     pub fn exceeds_word_of(&self, me: PersonId) -> bool {
-        self.join_of(me).is_some_and(|join| self.cleared_for((me, join), None, &[]).is_some())
+        // Where two joins give it one seat, the others may hold only the second.
+        let mut joins = self.seats.live_joins(me).take(tuning::MOST_JOINS_TRIED);
+        joins.any(|join| self.cleared_for((me, join), None, &[]).is_some())
     }
 
     /// What `theirs` would become, if `me` offered this ledger under the best join that it has.

@@ -63,6 +63,8 @@ pub enum Step {
     FetchUnderAlias { me: Person, peer: Person },
     /// Someone who is out, and hears nobody of their own side, goes by a rival's ledger.
     CrossOver { me: Person, peer: Person },
+    /// A member drops what another would not take from it.
+    GiveWay { me: Person, peer: Person },
     /// A member moves to another's head.
     Follow { me: Person, peer: Person },
 }
@@ -149,6 +151,13 @@ impl State {
                     pair[0].1 != LedgerRef::default() && self.seat(rules, me, me).is_none();
                 (is_out && self.seat(rules, me, peer).is_none()).then_some(())?;
                 let ledger = rules.take(pair, Hearing::Stranded);
+                self.change_ledger(rules, me, ledger)
+            }
+            Step::GiveWay { me, peer } => {
+                let pair = [me, peer].map(|person| (person, self.nodes[person].ledger));
+                self.seat(rules, me, me).and(self.seat(rules, peer, peer))?;
+                rules.ledger(pair[0].1).holds_all(&rules.ledger(pair[1].1).heads()).then_some(())?;
+                let ledger = rules.take(pair, Hearing::Refused);
                 self.change_ledger(rules, me, ledger)
             }
             Step::Follow { me, peer } => self.follow(rules, me, peer),
@@ -260,6 +269,7 @@ impl Model for Group {
         steps.extend(state.fetches());
         // In a heal everyone hears their own side, so this is no step of one.
         steps.extend(state.pairs().map(|(me, peer)| Step::CrossOver { me, peer }));
+        steps.extend(state.pairs().map(|(me, peer)| Step::GiveWay { me, peer }));
         steps.extend(state.rebases().filter(|_| self.limits.commits));
         for me in state.people().filter(|_| state.updates_left > 0) {
             let changes = state.people().flat_map(|p| [Change::Invite(p), Change::Remove(p)]);

@@ -37,6 +37,8 @@ pub enum Hearing {
     Usual { lost: Option<UpdateId>, seat: Option<UpdateId> },
     /// By someone who hears nobody of their own side.
     Stranded,
+    /// By a member whose ledger the peer has long refused.
+    Refused,
 }
 
 /// A change of seats.
@@ -131,6 +133,10 @@ impl Rules {
         let offer = fetch(&mine, peer, theirs);
         _ = match hearing {
             Hearing::Usual { lost, seat } => mine.take((me, lost), peer, &Offer { seat, ..offer }),
+            Hearing::Refused => {
+                let seat = theirs.seats().standing_seat(peer).map(|seat| seat.join);
+                mine.give_way(me, peer, &Offer { seat, ..offer })
+            }
             Hearing::Stranded => mine.cross_over(me, peer, &offer),
         };
         let taken = self.store(mine);
