@@ -73,3 +73,13 @@ Our first version kept each peer's pages apart, and a latecomer that changed pee
 
 ## The swarm
 
+Small seeds, each run once. The last change, for the joiner's guest, came after all three rows, and was tried only on five of the seeds named here.
+
+| seeds | code | failed | in the ledger | the rest |
+|---|---|---|---|---|
+| 31000000..31020000 | the first rule, and dropping at a new seat | 4 | 1 schism that lists someone (31013731) | 3 messages never sent |
+| 31020000..31044000 | and recalls, and countersigning | 12 | 31024014 and 31030557, as above. 31033673 was a wrong roster, which we did not trace, and which passes now | 7 never sent, 1 out of order, 1 late |
+| 31050000..31066000 | and giving way | 6 | 1 schism that lists someone (31050034) | 4 never sent, 1 sealed for someone removed |
+
+We read three of those never sent. In each the sender had restarted, and was cut off for good from the rest of its group. In 31060689 nine of twelve nodes were restored
+to before a removal, and one of them was cut off, with another that lacked it too, when it sealed. Neither comes of the ledger's rules.

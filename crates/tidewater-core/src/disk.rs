@@ -50,3 +50,33 @@ pub enum SyncNeed {
 /// Stands for all writes made before [`Node::begin_sync`](crate::Node::begin_sync) returned it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SyncMark(pub(crate) u64);
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    /// A disk in memory.
+    #[derive(Default)]
+    pub struct Rows(BTreeMap<Vec<u8>, Vec<u8>>);
+
+    impl Disk for Rows {
+        fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+            self.0.get(key).cloned()
+        }
+
+        fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<Row> {
+            let rows = self.0.range(from.to_vec()..to.to_vec()).take(limit);
+            rows.map(|(key, value)| (key.clone(), value.clone())).collect()
+        }
+
+        fn put(&mut self, key: &[u8], value: &[u8]) {
+            self.0.insert(key.to_vec(), value.to_vec());
+        }
+
+        fn delete(&mut self, key: &[u8]) {
+            self.0.remove(key);
+        }
+    }
+}

@@ -24,7 +24,7 @@ pub mod proof;
 pub(crate) mod prover;
 pub mod roster;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 pub mod winner;
 
 use std::time::Duration;

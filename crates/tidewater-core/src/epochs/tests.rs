@@ -2,7 +2,7 @@
 
 mod walks;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use super::{
     Keys, Local, News, Situation,
@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     codec,
-    disk::{Disk, Row},
+    disk::tests::Rows,
     entropy::Entropy,
     identity::{Identity, Profile, Signed},
     ids::{GroupId, PersonId},
@@ -24,28 +24,6 @@ use crate::{
 };
 
 const TRIP: Duration = Duration::from_millis(50);
-
-#[derive(Default)]
-pub struct Rows(BTreeMap<Vec<u8>, Vec<u8>>);
-
-impl Disk for Rows {
-    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.0.get(key).cloned()
-    }
-
-    fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<Row> {
-        let rows = self.0.range(from.to_vec()..to.to_vec()).take(limit);
-        rows.map(|(key, value)| (key.clone(), value.clone())).collect()
-    }
-
-    fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.0.insert(key.to_vec(), value.to_vec());
-    }
-
-    fn delete(&mut self, key: &[u8]) {
-        self.0.remove(key);
-    }
-}
 
 fn identity(number: u8) -> Identity {
     Identity::from_secret(&[number; 32])

@@ -402,7 +402,7 @@ fn offers_that_each_take_a_rebuilding_of_the_ledger_are_soon_put_off() {
     let join = cast.sign(0, &cast.founding, &[], cast.join(&[1]));
     let history = cast.chain(1, &join, names(3000));
     let ledger = cast.ledger([&join].into_iter().chain(&history));
-    let records = &mut Records::new(Box::new(crate::epochs::tests::Rows::default()), 0);
+    let records = &mut Records::new(Box::new(crate::disk::tests::Rows::default()), 0);
     let (me, stranger) = (cast.id(0), cast.id(2));
     let mut book = book::Book::load(ledger.group, records);
     book.take(records, start, me, stranger, &whole(&ledger, None));
