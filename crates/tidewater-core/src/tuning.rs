@@ -28,6 +28,8 @@ pub const PROSPECT_LIFE: Duration = s(60);
 pub const LEAST_SETTLE_WAIT: Duration = Duration::from_micros(100);
 /// Every member can add a head at once, with room to spare.
 pub const MOST_HEADS: usize = 1024;
+/// Of the joins that give a node one seat, those under which it checks what it can vouch for.
+pub const MOST_JOINS_TRIED: usize = 8;
 /// The fallen removals by one person that a group is told of. More would say nothing new of them.
 pub const MOST_RECALLS: usize = 16;
 /// The fallen removals that one node keeps until the group has been told.
@@ -358,6 +360,8 @@ pub const LEDGER_PATIENCE: (Duration, Duration) = (s(6), s(10));
 pub const GAP_PATIENCE: Duration = s(15);
 /// The same if one of those is urgent: time for a retry or two, within the promised 2 s.
 pub const URGENT_GAP_PATIENCE: Duration = s(1);
+/// A member who has not taken this node's ledger for this long, though in touch, has refused it.
+pub const REFUSAL_WAIT: Duration = s(3);
 /// Two who exclude each other for this long, though in touch, are in a schism.
 pub const SCHISM_WAIT: Duration = ms(1500);
 /// A node that is out asks this long for a member who will carry out its updates, and then calls

@@ -103,6 +103,7 @@ impl Hellos {
     pub fn needs_answers(&self, cx: &Context, common: &Common, reports: &Reports) -> bool {
         let is_joining = common.seats(cx.me) && common.keys.head.epoch().is_none();
         is_joining
+            || self.presence.has_laggards(cx)
             || common.keys.book.untold().next().is_some()
             || self.is_listening()
             || reports.needs_witness()
@@ -205,7 +206,9 @@ impl Hellos {
     ) {
         let had_rivals = self.presence.rivals().len() > 0;
         self.presence.on_hello(cx, &common.keys, peer, hello);
-        if self.presence.is_stranded_with(cx, &common.keys, peer) {
+        if self.presence.is_stranded_with(cx, &common.keys, peer)
+            || self.presence.is_lagging(cx, peer)
+        {
             common.note_ledger(cx, Sighting { peer, digest: None, seat: None });
         } else if !had_rivals && self.presence.rivals().len() > 0 {
             common.sync.gossip.quicken(cx.now, std::time::Duration::ZERO);

@@ -49,6 +49,9 @@ pub fn on_fetched(
     if presence.is_stranded_with(cx, &common.keys, peer) {
         new.extend(common.keys.book.cross_over(&mut cx.records, cx.now, cx.me, peer, offer));
     }
+    if presence.has_refused(cx, peer, offer.digest()) {
+        common.keys.book.give_way(&mut cx.records, cx.now, cx.me, peer, offer);
+    }
     common.on_updates(cx, &new);
     let is_whole = !offer.heads.is_empty() && common.keys.book.holds_all(&offer.heads);
     if (!is_whole || presence.has_alias(peer))
@@ -63,8 +66,9 @@ pub fn on_fetched(
     if !new.is_empty() && common.knows(peer) {
         common.sync.gossip.tell(peer, cx.now);
     }
-    // What there was no room or ration for is asked for again.
-    if offer.updates.len() < offered {
+    // What there was no room, ration or time for is asked for again.
+    if offer.updates.len() < offered || !is_whole && common.keys.book.puts_off(cx.now, cx.me, peer)
+    {
         return Yield::Retry;
     }
     let theirs = Sighting { peer, digest: Some(offer.digest()), seat: offer.seat };

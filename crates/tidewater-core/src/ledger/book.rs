@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Ledger, Offer,
+    Ledger, LedgerDigest, Offer,
     graph::Entry,
     pages::{Bookmark, Gathered, Gathering},
     seats::{Outcome, Seat},
     update::{self, Action, SignedUpdate},
 };
 use crate::{
-    api::{FallenRemoval, Happening, SeatChange, SeatState},
+    api::{FallenRemoval, Happening, MAX_MEMBERS, SeatChange, SeatState},
     identity::{Card, Profile, Signed},
     ids::{GroupId, Number, PersonId, UpdateId},
     rations::Rations,
@@ -44,10 +44,15 @@ pub struct Book {
     /// Everyone's seat as the client last heard of it.
     told: BTreeMap<PersonId, Seat>,
     gathering: Gathering,
+    /// The ledger in which a chore was last looked for.
+    checked: Option<LedgerDigest>,
+    doubts_own_word: bool,
     /// The steps that each member's offers have cost. All others share this node's own account.
     work: Rations,
     /// The authors of the updates that have fallen since this was last taken.
     pub overruled: BTreeSet<PersonId>,
+    /// Whether it has dropped an update since this was last taken.
+    pub has_shrunk: bool,
 }
 
 impl std::ops::Deref for Book {
@@ -84,8 +89,11 @@ impl Book {
             told: ledger.seats.all().collect(),
             ledger,
             gathering: Gathering::default(),
+            checked: None,
+            doubts_own_word: false,
             work: Rations::new(tuning::WORK_RATION.per_s),
             overruled: BTreeSet::new(),
+            has_shrunk: false,
         }
     }
 
@@ -157,9 +165,43 @@ impl Book {
         self.metered(now, me, |book| book.change(records, me, cross)).unwrap_or_default()
     }
 
+    /// Drops what a member refuses: see [`Ledger::give_way`].
+    pub fn give_way(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        me: PersonId,
+        peer: PersonId,
+        offer: &Offer,
+    ) {
+        let give_way = |ledger: &mut Ledger| ledger.give_way(me, peer, offer);
+        self.metered(now, me, |book| book.change(records, me, give_way));
+    }
+
     /// The ledger that an offer comes from, if it can be worked out, and there is time to.
     pub fn theirs(&mut self, now: Instant, me: PersonId, offer: &Offer) -> Option<Ledger> {
         self.metered(now, me, |book| book.ledger.theirs(offer))?
+    }
+
+    /// The next update that the ledger itself calls for from a member: word of a removal that has
+    /// fallen, or a merge. A merge is due if an epoch could not name all the heads that matter, or
+    /// to [vouch](Ledger::needs_word_of). A large group has earlier members enough to do without that.
+    pub fn next_chore(&mut self, now: Instant, me: PersonId) -> Option<Action> {
+        self.seats().stands(me).then_some(())?;
+        let recall = self.untold().find_map(|removal| self.recall_of(removal));
+        if recall.is_some() || self.checked == Some(self.digest()) {
+            return recall;
+        }
+        let is_due = self.hides_seats()
+            || !self.seats().is_large() && self.metered(now, me, |book| book.needs_word_of(me))?;
+        self.doubts_own_word = self.metered(now, me, |book| book.exceeds_word_of(me))?;
+        self.checked = Some(self.digest());
+        is_due.then_some(Action::Merge)
+    }
+
+    /// Whether this member, when it last looked for a chore, held more than it could pass on.
+    pub fn doubts_own_word(&self) -> bool {
+        self.doubts_own_word
     }
 
     /// Adds an update of this node's own.
@@ -268,8 +310,10 @@ impl Book {
             _ => false,
         };
         let is_vouched_for = |generation| {
-            let (by_members, by_others): (Vec<_>, Vec<_>) =
-                self.removals(sender, generation).partition(|it| self.seats().stands(it.author));
+            let (by_members, by_others): (Vec<_>, Vec<_>) = self
+                .removals(sender, generation)
+                .take(MAX_MEMBERS)
+                .partition(|it| self.seats().stands(it.author));
             let by_holder = by_members.is_empty() && is_in_time;
             by_members.into_iter().any(has_seen) || by_holder && by_others.into_iter().any(has_seen)
         };
@@ -303,6 +347,11 @@ impl Book {
     /// rebuilds its ledger for each offer, so only between members has each peer its own account.
     fn account(&self, me: PersonId, peer: PersonId) -> PersonId {
         if self.seats().stands(me) && self.seats().stands(peer) { peer } else { me }
+    }
+
+    /// Whether this peer's offers are not looked at just now, because they have cost too much.
+    pub fn puts_off(&self, now: Instant, me: PersonId, peer: PersonId) -> bool {
+        self.is_overworked(now, self.account(me, peer))
     }
 
     fn is_overworked(&self, now: Instant, account: PersonId) -> bool {
@@ -420,6 +469,7 @@ impl Book {
             }
         }
         if !dropped.is_empty() {
+            self.has_shrunk = true;
             records.put(&Key::of(Table::Aside, self.group), &self.aside);
         }
         // While this node is not named, its own invitation matters more than anyone's.

@@ -164,7 +164,10 @@ impl Nonsense {
 
     fn request(&mut self, u: Input) -> Result<Request> {
         Ok(match u.int_in_range(0..=8)? {
-            0 => Request::Ledger(few(u, |u| self.update_id(u))?),
+            0 => {
+                let landmarks = few(u, |u| self.update_id(u))?;
+                Request::Ledger(Bookmark { resume: landmarks.get(2).copied(), landmarks })
+            }
             1 => Request::Leaves(Summary { salt: [0; 8], prints: few(u, |u| u.arbitrary())? }),
             2 => Request::Epoch(Which::Tag(self.tag(u)?), self.asker(u)?),
             3 => Request::Epoch(Which::Prefix(codec::prefix(&self.tag(u)?.hash)), self.asker(u)?),
