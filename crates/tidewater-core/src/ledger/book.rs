@@ -193,7 +193,8 @@ impl Book {
             return recall;
         }
         let is_due = self.hides_seats()
-            || !self.seats().is_large() && self.metered(now, me, |book| book.needs_word_of(me))?;
+            || !self.seats().standing().len() > tuning::DIRECT_COPIES
+                && self.metered(now, me, |book| book.needs_word_of(me))?;
         self.doubts_own_word = self.metered(now, me, |book| book.exceeds_word_of(me))?;
         self.checked = Some(self.digest());
         is_due.then_some(Action::Merge)
