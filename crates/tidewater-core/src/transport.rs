@@ -55,9 +55,10 @@ impl Transport {
         self.trips(if self.net.is_congested(self.now) { congested } else { usual })
     }
 
-    /// Whether this much can be queued for someone without a seat, and leave room for members.
+    /// Whether someone without a seat can be answered, and leave room for members. Their answers are
+    /// all backlog. What waits for silent members must not count, or a partition would shut them out.
     pub fn has_room_to_spare(&self) -> bool {
-        self.net.queued_bytes() < tuning::UNSEATED_QUEUE_BYTES
+        self.net.backlog_bytes() < tuning::UNSEATED_QUEUE_BYTES
     }
 
     /// Whether a new message of this class would have to wait so long that its sender should.

@@ -15,7 +15,7 @@ use crate::{
     ids::{GroupId, PersonId, Run},
     net::{Class, Reach},
     sync::{
-        Topic, Want,
+        Sync, Topic, Want,
         asker::{Lead, Topical},
         gossip::Summary,
         ledgers::Sighting,
@@ -120,16 +120,19 @@ impl Hellos {
         hello: &Hello,
     ) {
         let ledger = Sighting { peer, digest: Some(hello.ledger), seat: hello.seat };
-        common.note_ledger(cx, ledger);
+        let is_heeded = self.is_listening() || is_heeded(cx, common, peer, hello);
+        if is_heeded {
+            common.note_ledger(cx, ledger);
+        }
         if common.is_prospect() {
             return;
         }
         self.compare_seats(cx, common, peer, hello);
         let is_member = common.seats(peer);
-        if is_member && common.seats(cx.me) {
+        if is_heeded && is_member && common.seats(cx.me) {
             compare_keys(cx, common, peer, hello);
         }
-        if common.knows(peer) {
+        if is_heeded && common.knows(peer) {
             if let Some(listening) = &mut self.listening
                 && hello.echo == Some(cx.run)
                 && hello.seat.is_some()
@@ -227,6 +230,17 @@ pub fn summary(common: &Common, peer: PersonId) -> Summary {
     let tally = common.mail.archive.total_for(peer);
     let is_following = common.sync.partners.follows(peer);
     Summary { keys: keys_digest(common), messages: (tally.count, tally.hint), is_following }
+}
+
+/// Whether to fetch what a hello offers. From another place only the ring's links do, which join all
+/// members by themselves. The rest get it from them, so that it crosses the link once or twice.
+fn is_heeded(cx: &Context, common: &Common, peer: PersonId, hello: &Hello) -> bool {
+    let Sync { partners, gossip, .. } = &common.sync;
+    common.is_at_home(cx, peer)
+        || common.is_outsider(cx, peer)
+        || hello.places != common.push.places.digest()
+        || hello.is_following
+        || partners.successors().chain(gossip.followers()).any(|partner| partner == peer)
 }
 
 /// Whether the peer may lack something other than messages, and has not just been told of it.

@@ -126,12 +126,17 @@ impl Rounds {
         });
         let (partners, gossip) = (&common.sync.partners, &mut common.sync.gossip);
         for &person in partners.walk.untried.iter().filter(|it| !before.untried.contains(it)) {
-            gossip.forget(person);
-            gossip.tell(person, cx.now);
+            // Past a silent member most may be, and would all find a hello waiting at the heal.
+            if partners.walk.silent.len() < tuning::SUCCESSORS {
+                gossip.forget(person);
+                gossip.tell(person, cx.now);
+            } else {
+                cx.transport.ping(person);
+            }
         }
         for &person in partners.walk.partners.iter().chain(&before.partners) {
-            let is_new = !before.partners.contains(&person) && !before.untried.contains(&person);
-            let is_up = net.reach(person) == Reach::Up;
+            let is_new = !before.partners.contains(&person);
+            let is_up = cx.transport.net.reach(person) == Reach::Up;
             if is_new || is_up && gossip.told(person).is_following != partners.follows(person) {
                 gossip.tell(person, cx.now);
             }

@@ -299,6 +299,11 @@ impl<T: Clone> Net<T> {
         self.table.held_bytes()
     }
 
+    /// Those of them that are [`Class::Backlog`].
+    pub fn backlog_bytes(&self) -> usize {
+        self.table.backlog_bytes()
+    }
+
     /// Every peer whose address is known, for people to look at.
     pub fn peers(&self, now: Instant) -> Vec<api::Peer> {
         let describe = |(id, link): (PersonId, &Link<T>)| {

@@ -49,6 +49,7 @@ struct Booking {
     expires_at: Option<Instant>,
     unsent: ByClass,
     held_bytes: usize,
+    backlog_bytes: usize,
     reassembly_bytes: usize,
 }
 
@@ -65,7 +66,8 @@ impl Booking {
             timeout_at,
             expires_at: link.expires_at(),
             unsent: if is_moving { link.outbox.unsent_bytes() } else { ByClass::default() },
-            held_bytes: link.outbox.bytes(),
+            held_bytes: link.outbox.bytes(Class::Keys),
+            backlog_bytes: link.outbox.bytes(Class::Backlog),
             reassembly_bytes: link.reassembly.bytes(),
         }
     }
@@ -89,6 +91,7 @@ struct Books {
     expiries: Timers,
     unsent: [ByClass; LANES],
     held_bytes: usize,
+    backlog_bytes: usize,
     reassembly_bytes: usize,
 }
 
@@ -111,6 +114,7 @@ impl Books {
             self.unsent[new.places.lane][class] += new.unsent[class];
         }
         self.held_bytes = self.held_bytes - old.held_bytes + new.held_bytes;
+        self.backlog_bytes = self.backlog_bytes - old.backlog_bytes + new.backlog_bytes;
         self.reassembly_bytes = self.reassembly_bytes - old.reassembly_bytes + new.reassembly_bytes;
     }
 }
@@ -157,6 +161,10 @@ impl<T: Clone> Table<T> {
     /// The bytes of all frames that have not been acknowledged.
     pub fn held_bytes(&self) -> usize {
         self.books.held_bytes
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.books.backlog_bytes
     }
 
     /// What waits for its first send in this class and those before it.

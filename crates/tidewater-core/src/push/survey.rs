@@ -50,8 +50,6 @@ pub struct Survey {
     due_at: Instant,
     /// How many surveys this node has made or heard the result of.
     surveys: u32,
-    /// Whether it has once left the survey to a near member who goes first.
-    has_yielded: bool,
 }
 
 impl Survey {
@@ -64,19 +62,26 @@ impl Survey {
         self.due_at <= now
     }
 
-    /// This member, whose turn comes earlier, is measuring. That will do unless it is far away.
+    /// This member, whose turn comes earlier, is measuring. That will do if it is near. One that has
+    /// yet to be measured may be in another camp, which the first few don't wait to find out.
     pub fn on_ping(&mut self, now: Instant, from: PersonId, samples: &[Sample]) {
-        let trip = samples.iter().find(|it| it.person == from).and_then(|it| it.trips);
-        let is_far = trip.zip(limit(samples)).is_some_and(|((trip, _), limit)| trip > limit);
-        if !is_far && !matches!(self.stage, Stage::Measuring(..)) {
-            self.stand_down(now);
+        let trips = samples.iter().find(|it| it.person == from).and_then(|it| it.trips);
+        let will_do = match trips.zip(limit(samples)) {
+            Some(((trip, _), limit)) => trip <= limit,
+            None => rank(samples) >= tuning::FIRST_SURVEYORS,
+        };
+        if will_do {
+            (self.stage, self.due_at) =
+                (Stage::Resting, self.due_at.max(now + tuning::SURVEY_TURN));
         }
     }
 
     /// Labels have changed.
     pub fn on_labels(&mut self, now: Instant) {
-        (self.surveys, self.has_yielded) = (self.surveys + 1, false);
-        self.rest(now);
+        self.surveys += 1;
+        if !matches!(self.stage, Stage::Measuring(..)) {
+            self.rest(now);
+        }
     }
 
     /// Takes the next step. A pass takes `pause`.
@@ -90,8 +95,7 @@ impl Survey {
         let near: Vec<_> = samples.iter().filter(is_near).collect();
         let passes = match self.stage {
             Stage::Resting => {
-                let rank = samples.iter().filter(|sample| sample.goes_first).count();
-                let turns = (1 + rank / tuning::FIRST_SURVEYORS) as f32;
+                let turns = (1 + rank(samples) / tuning::FIRST_SURVEYORS) as f32;
                 (self.stage, self.due_at) =
                     (Stage::Waiting, now + tuning::SURVEY_TURN.mul_f32(turns.log2()));
                 return None;
@@ -105,10 +109,6 @@ impl Survey {
                     self.surveys += 1;
                     self.rest(now);
                     return None;
-                } else if !self.has_yielded && near.iter().any(|sample| sample.goes_first) {
-                    self.has_yielded = true;
-                    self.stand_down(now);
-                    return None;
                 } else if passes == most || passes >= least && near.len() <= before {
                     self.rest(now);
                     return Some(Step::Claim(near.iter().map(|sample| sample.person).collect()));
@@ -116,6 +116,9 @@ impl Survey {
                 passes
             }
         };
+        // Those who are near and go first have time to be heard from, before this node pings everyone.
+        let ahead = near.iter().filter(|it| it.goes_first && passes + 1 == TRIALS).count() as u32;
+        let pause = pause * (1 + tuning::SURVEY_PASSES.0 * ahead.min(2));
         (self.stage, self.due_at) = (Stage::Measuring(passes + 1, near.len()), now + pause);
         let pinged: Vec<_> = if passes < TRIALS {
             let first = samples.iter().filter(|it| it.goes_first).take(tuning::FIRST_SURVEYORS);
@@ -131,15 +134,15 @@ impl Survey {
         Some(Step::Ping(pinged.iter().map(|sample| sample.person).collect()))
     }
 
-    fn stand_down(&mut self, now: Instant) {
-        (self.stage, self.due_at) = (Stage::Resting, self.due_at.max(now + tuning::SURVEY_TURN));
-    }
-
     fn rest(&mut self, now: Instant) {
         let (least, most) = tuning::SURVEY_RESTS;
         let rest = (least * (1 << self.surveys.min(16))).min(most);
         (self.stage, self.due_at) = (Stage::Resting, now + rest);
     }
+}
+
+fn rank(samples: &[Sample]) -> usize {
+    samples.iter().filter(|sample| sample.goes_first).count()
 }
 
 /// The longest round trip to someone who is near.
@@ -206,10 +209,14 @@ mod tests {
     }
 
     #[test]
-    fn a_near_member_who_goes_first_is_left_to_it_but_only_once() {
-        let (mut survey, mut camps) = (Survey::default(), samples((40..50).chain(80..100), 0));
-        camps[0].goes_first = true;
-        assert_eq!([(); 2].map(|()| has_claim(&steps(&mut survey, &camps))), [false, true]);
+    fn a_survey_is_left_to_a_near_member_who_goes_first_and_not_to_a_far_one() {
+        let camps = samples((40..50).chain(80..100), 0);
+        for (surveyor, is_left) in [(0, true), (29, false)] {
+            let mut survey = Survey::default();
+            survey.poll(Instant(0), &camps, PAUSE);
+            survey.on_ping(Instant(0), camps[surveyor].person, &camps);
+            assert_eq!(survey.deadline().is_none(), is_left);
+        }
     }
 
     #[test]

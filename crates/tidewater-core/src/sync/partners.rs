@@ -14,6 +14,8 @@ pub struct Partners {
     ring: Vec<PersonId>,
     /// Those of them in this node's place, in an order of its own.
     shortcuts: Vec<PersonId>,
+    /// Those of the next few in the ring who are in another place.
+    abroad: Vec<PersonId>,
     pub walk: Walk,
 }
 
@@ -31,6 +33,8 @@ impl Partners {
         let before = self.ring.partition_point(|&person| (place(person), person) < (place(me), me));
         self.ring.rotate_left(before);
         self.shortcuts = self.ring.iter().copied().filter(|&it| place(it) == place(me)).collect();
+        self.abroad = self.ring.iter().copied().take(tuning::SUCCESSORS).collect();
+        self.abroad.retain(|&person| place(person) != place(me));
         self.shortcuts.sort_by_cached_key(|&person| me.affinity(person));
         self.shortcuts.truncate(tuning::SILENT_PER_PARTNER);
     }
@@ -61,8 +65,10 @@ impl Partners {
 
     /// Whether to ask this member to pass on its news. Those who come before this node in the ring
     /// would, but where members have been passed over, they may be cut off from all news too.
+    /// And between places, only those who have asked are heeded.
     pub fn follows(&self, person: PersonId) -> bool {
-        !self.walk.silent.is_empty() && self.walk.partners.contains(&person)
+        (!self.walk.silent.is_empty() || self.abroad.contains(&person))
+            && self.walk.partners.contains(&person)
     }
 }
 

@@ -83,8 +83,10 @@ impl<T: Clone> Outbox<T> {
         self.frames.is_empty()
     }
 
-    pub fn bytes(&self) -> usize {
-        self.frames.iter().map(|frame| frame.outgoing.bytes.len()).sum()
+    /// The bytes of the frames of this class and of those less pressing.
+    pub fn bytes(&self, class: Class) -> usize {
+        let frames = self.frames.iter().rev().take_while(|frame| frame.outgoing.class >= class);
+        frames.map(|frame| frame.outgoing.bytes.len()).sum()
     }
 
     /// What waits for its first send.
