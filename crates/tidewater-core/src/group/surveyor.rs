@@ -1,5 +1,7 @@
 //! Carrying out a [survey](crate::push::survey).
 
+use std::time::Duration;
+
 use rand::{RngExt, seq::SliceRandom};
 
 use super::common::Common;
@@ -13,6 +15,9 @@ use crate::{
     tuning,
     wire::Talk,
 };
+
+/// Stands for the round trip to a member to whom there is no direct way.
+const BEYOND: Duration = Duration::from_secs(3600);
 
 /// Begins a survey if the round trips call for one, and takes its next step.
 pub fn poll(cx: &mut Context, common: &mut Common) {
@@ -54,11 +59,14 @@ fn claim(cx: &mut Context, common: &mut Common, roster: &Roster, mut near: Vec<P
 
 /// The other members, in order of ID.
 fn samples(cx: &Context, common: &Common) -> Vec<Sample> {
-    let net = &cx.transport.net;
+    let (net, has_labels) = (&cx.transport.net, common.push.places.has_labels());
     let sample = |&person| {
         let shares_label = common.is_at_home(cx, person);
         let goes_first = shares_label && person < cx.me && net.reach(person) != Reach::Down;
         let trips = net.least_round_trip_to(person).zip(net.round_trip_to(person));
+        // Where there are camps, two that can't hear each other at all are two places as well.
+        let is_beyond = net.is_relayed(person) || has_labels && net.reach(person) >= Reach::Suspect;
+        let trips = if is_beyond { Some((BEYOND, BEYOND)) } else { trips };
         Sample { person, shares_label, goes_first, trips }
     };
     common.keys.book.seats().standing().iter().filter(|&&it| it != cx.me).map(sample).collect()

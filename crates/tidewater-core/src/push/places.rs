@@ -51,6 +51,11 @@ impl Places {
         self.digest
     }
 
+    /// Whether any survey has found a place.
+    pub fn has_labels(&self) -> bool {
+        self.highest > Label(0)
+    }
+
     /// A label above all that are known. `lot` keeps it apart from one that is made at the same time.
     pub fn fresh(&self, lot: u16) -> Label {
         Label(self.highest.0.saturating_add(1 + u64::from(lot)))

@@ -105,11 +105,12 @@ impl Survey {
                 let (least, most) = tuning::SURVEY_PASSES;
                 let prompt =
                     near.iter().filter(|it| it.trips.is_some_and(|(_, late)| late <= limit));
-                if passes == TRIALS && 3 * prompt.count() < near.len() {
+                let is_prompt = 3 * prompt.count() >= near.len();
+                if !is_prompt && (passes == TRIALS || passes == most) {
                     self.surveys += 1;
                     self.rest(now);
                     return None;
-                } else if passes == most || passes >= least && near.len() <= before {
+                } else if passes == most || is_prompt && passes >= least && near.len() <= before {
                     self.rest(now);
                     return Some(Step::Claim(near.iter().map(|sample| sample.person).collect()));
                 }
