@@ -69,6 +69,11 @@ impl Delays {
         (self.standing() - self.leap()).max(0.0)
     }
 
+    /// Whether the delay looks like a short buffer that is full: steady, and no more than a few floors.
+    pub fn has_short_queue(&self) -> bool {
+        ((self.noise() / 2.0).max(2.0 * self.jitter)..2.5 * self.floor()).contains(&self.standing())
+    }
+
     fn leap(&self) -> f32 {
         self.spell.filter(|spell| spell.is_leap).map_or(0.0, |spell| spell.least)
     }
@@ -104,7 +109,7 @@ impl Delays {
     }
 
     /// An answer took this much more than its peer's floor, and was `held` by the peer besides.
-    pub fn on_answer(&mut self, now: Instant, excess: f32, held: f32) {
+    pub fn on_answer(&mut self, now: Instant, excess: f32, held: f32, is_backlogged: bool) {
         self.on_lateness(now, excess.max(0.0) + held);
         let step = (excess - self.latest[0]).abs().min(2.0 * self.jitter + 0.005);
         self.jitter += (step - self.jitter) / 32.0;
@@ -118,8 +123,8 @@ impl Delays {
         } else if excess < self.noise() {
             self.spell = None;
         } else {
-            let is_leap =
-                excess > tuning::LEAP * self.floor() + 2.0 * tuning::LEAST_QUEUE.as_secs_f32();
+            let is_leap = !is_backlogged
+                && excess > tuning::LEAP * self.floor() + 2.0 * tuning::LEAST_QUEUE.as_secs_f32();
             let spell = self.spell.get_or_insert(Spell {
                 answers: 0,
                 least: excess,
@@ -162,7 +167,7 @@ mod tests {
     fn after(floor: f32, excesses: &[f32]) -> Delays {
         let mut delays = Delays::new();
         delays.on_floor(floor);
-        excesses.iter().for_each(|&excess| delays.on_answer(Instant(1), excess, 0.0));
+        excesses.iter().for_each(|&excess| delays.on_answer(Instant(1), excess, 0.0, false));
         delays
     }
 
@@ -183,10 +188,10 @@ mod tests {
         for is_backlogged in [false, true] {
             let mut delays = after(0.0625, &[0.125; 10]);
             delays.age(tuning::DISTANCE_PATIENCE.0.as_secs_f32(), is_backlogged);
-            delays.on_answer(Instant(2), 0.125, 0.0);
+            delays.on_answer(Instant(2), 0.125, 0.0, false);
             assert_eq!(delays.floor(), if is_backlogged { 0.0625 } else { 0.1875 });
             let excess = 0.0625 - delays.floor();
-            (0..3).for_each(|_| delays.on_answer(Instant(3), excess, 0.0));
+            (0..3).for_each(|_| delays.on_answer(Instant(3), excess, 0.0, false));
             assert_eq!(delays.floor(), 0.0625);
         }
     }

@@ -139,9 +139,9 @@ impl Governor {
         let lane = &mut self.lanes[lane];
         for is_lost in (0..=lost.min(4)).map(|count| count > 0) {
             lane.on_outcome(is_lost);
-            if lane.is_clear() {
-                self.loss += (f32::from(is_lost) - self.loss) / 48.0;
-            }
+            // Under congestion it is learned slowly, and not never: the link may have turned bad.
+            let memory = if lane.is_clear() { 48.0 } else { 512.0 };
+            self.loss += (f32::from(is_lost) - self.loss) / memory;
         }
     }
 
@@ -177,7 +177,7 @@ impl Governor {
         let floor = match known {
             // It creeps up, so that one freak does not stand for ever.
             Some(_) if is_prompt => Some(trip.min(floor + excess / 32.0)),
-            None if is_prompt => Some(floor + excess / 2.0),
+            None if is_prompt => Some(floor + excess / 8.0),
             _ => distance.floor.is_none().then(|| trip - delays.standing()),
         };
         if let Some(floor) = floor {
@@ -188,6 +188,7 @@ impl Governor {
         let is_alone = was_clear && delays.standing() < noise;
         if distance.lane == OPEN && is_alone && excess > tuning::NARROW_EXCESS * noise {
             distance.lane = NARROW;
+            self.lanes[NARROW].is_backlogged |= self.lanes[OPEN].is_backlogged;
             self.lanes[NARROW].on_overrun(now);
             self.lanes[NARROW].delays.on_floor(trip - excess);
             self.lanes[NARROW].on_delay(now, excess, held, self.loss);

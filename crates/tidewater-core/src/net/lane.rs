@@ -202,7 +202,7 @@ impl Lane {
     /// An answer has been timed: see [`Delays::on_answer`]. `calm_loss` is the usual share lost.
     pub fn on_delay(&mut self, now: Instant, excess: f32, held: f32, calm_loss: f32) {
         self.age(now);
-        self.delays.on_answer(now, excess, held);
+        self.delays.on_answer(now, excess, held, self.is_backlogged);
         // However many answers come, the window takes one step in a round trip.
         let stride = self.delays.round_trip().max(tuning::STANDING_TIME.as_secs_f32());
         let step = ((now - self.answered_at).as_secs_f32() / stride).min(1.0);
@@ -227,10 +227,9 @@ impl Lane {
     }
 
     fn is_overflowing(&self, calm_loss: f32) -> bool {
-        let (unusual, intolerable) = tuning::OVERFLOW_LOSS;
-        let is_short_queue = (self.delays.noise() / 2.0..2.5 * self.delays.floor())
-            .contains(&self.delays.standing());
-        is_short_queue && self.loss > unusual.max(calm_loss * 1.4 + 0.12)
-            || self.loss > intolerable && self.bytes_per_s() > tuning::LOSSY_BYTES_PER_S
+        let (least, most) = tuning::UNUSUAL_LOSS;
+        self.delays.has_short_queue() && self.loss > (calm_loss * 1.4 + 0.12).clamp(least, most)
+            || self.loss > tuning::INTOLERABLE_LOSS
+                && self.bytes_per_s() > tuning::LOSSY_BYTES_PER_S
     }
 }

@@ -134,6 +134,9 @@ impl Search {
             let is_first_look = pace == Pace::First && sought.probes == 1;
             let is_relayed = is_own && !is_first_look;
             let interval = (least * (1 << (sought.probes / 2).min(8))).min(longest);
+            // Peers who fell silent together must not be probed together, with long gaps between.
+            let lot = person.0[sought.probes as usize % person.0.len()];
+            let interval = interval.mul_f32(1.0 - f32::from(lot) / 512.0).max(least);
             let prefers_proven = pace == Pace::First || sought.probes % 2 == 1;
             let next = match sought.probes {
                 _ if is_first_look => Pace::First,

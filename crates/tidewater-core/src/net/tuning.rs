@@ -74,10 +74,12 @@ pub const DISTANCE_PATIENCE: (Duration, Duration) = (s(6), s(30));
 pub const LEAP: f32 = 16.0;
 /// A peer who alone meets this many times the noise is behind a queue of its own.
 pub const NARROW_EXCESS: f32 = 4.0;
-/// The share of round trips lost that shows a full buffer: with a short queue, and whatever the delay.
-pub const OVERFLOW_LOSS: (f32, f32) = (0.25, 0.5);
+/// The share of round trips lost that shows a short queue to be full: on a good link, and on a bad one.
+pub const UNUSUAL_LOSS: (f32, f32) = (0.25, 0.35);
+/// And the share that counts as congestion whatever the delay. 20% each way is 0.36.
+pub const INTOLERABLE_LOSS: f32 = 0.5;
 /// What is left of the window after a round trip of that.
-pub const LOSS_SHARE: f32 = 0.7;
+pub const LOSS_SHARE: f32 = 0.6;
 /// Loss without delay slows a node to no less than this, since the link may only be very bad.
 pub const LOSSY_BYTES_PER_S: f32 = 2_000.0;
 /// However deep the queue, this much is sent, to measure it.
@@ -192,7 +194,9 @@ pub const MOST_ANSWERED: usize = 512;
 pub const HINTS_PER_S: u32 = 500;
 /// The neighbours of a hundred groups.
 pub const MOST_PEERS: usize = 4096;
-/// The datagrams in flight to one peer: as many as one ack can cover.
+/// The datagrams in flight to one peer at first, as in TCP (RFC 6928),
+pub const FIRST_FLIGHTS: usize = 8;
+/// and at most: as many as one ack can cover.
 pub const MOST_FLIGHTS: usize = 64;
 /// The largest frame, and the most that waits for one peer.
 pub const MOST_FRAME_BYTES: usize = 1 << 20;

@@ -112,6 +112,8 @@ pub struct Link<T> {
     /// The tokens of frames that a hedge has been bought for.
     pub late: Vec<T>,
     flights: Flights,
+    /// Slow start, since a lane's window says nothing of a pipe that only this peer is behind.
+    most_flights: usize,
     /// When an ack last came for something ahead of all that is in flight.
     advanced_at: Instant,
     /// What has just been sent, and is to go once more.
@@ -133,6 +135,7 @@ impl<T: Clone> Link<T> {
             forwarding: Bucket::new(tuning::FORWARDING),
             late: Vec::new(),
             flights: Flights::default(),
+            most_flights: tuning::FIRST_FLIGHTS,
             advanced_at: Instant::default(),
             echo: Vec::new(),
             owed_ack: None,
@@ -176,7 +179,7 @@ impl<T: Clone> Link<T> {
             return (!self.flights.has_opening()).then(|| (chore(), Job::Open));
         }
         let most_flights =
-            if is_suspect { 1 + usize::from(!self.echo.is_empty()) } else { tuning::MOST_FLIGHTS };
+            if is_suspect { 1 + usize::from(!self.echo.is_empty()) } else { self.most_flights };
         if self.flights.len() >= most_flights || self.sessions.is_empty() && !is_silent {
             return None;
         }
@@ -379,6 +382,10 @@ impl<T: Clone> Link<T> {
             }
         }
         let Some(newest) = landed.iter().max_by_key(|flight| flight.number) else { return };
+        let most =
+            if self.outbox.is_empty() { tuning::FIRST_FLIGHTS } else { tuning::MOST_FLIGHTS };
+        self.most_flights =
+            (self.most_flights + landed.len()).clamp(tuning::FIRST_FLIGHTS / 2, most);
         self.echo.retain(|piece| self.outbox.lacks(piece));
         if self.flights.oldest().is_some_and(|oldest| oldest.number > newest.number) {
             self.advanced_at = now;
@@ -525,6 +532,7 @@ impl<T: Clone> Link<T> {
             lane.on_unheard(now, flight.bytes);
             if self.detector.strikes() > strikes {
                 lane.on_strike(flight.sent_at);
+                self.most_flights = 2;
             }
         }
         if flight.purpose != Purpose::Echo {

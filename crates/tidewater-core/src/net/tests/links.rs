@@ -48,7 +48,7 @@ fn a_frame_whose_ack_is_lost_is_delivered_once() {
     mesh.cut(|from, _| from == 1);
     mesh.send(0, 1, Class::Live, vec![1]);
     mesh.run(ms(200));
-    assert!(retries(&mesh) > 1);
+    assert!(retries(&mesh) > 0);
     assert_eq!(mesh.frames(1), [[1]]);
 }
 

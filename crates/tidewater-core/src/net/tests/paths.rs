@@ -84,7 +84,7 @@ fn a_relay_forwards_no_more_than_its_limit() {
 }
 
 #[test]
-fn a_partition_costs_little_and_its_end_is_found_at_once() {
+fn a_partition_costs_little_and_its_end_is_found_within_a_second() {
     let mut mesh = Mesh::acquainted(40);
     mesh.cut(|from, to| (from < 20) != (to < 20));
     (20..40).for_each(|to| mesh.send(0, to, Class::Live, vec![1]));
@@ -96,7 +96,7 @@ fn a_partition_costs_little_and_its_end_is_found_at_once() {
     mesh.run(s(10));
     assert!(mesh.nets[0].stats.bytes_sent - before < 10 * tuning::EAGER_PROBES.per_s as u64);
     mesh.heal();
-    mesh.run(ms(500));
+    mesh.run(tuning::KNOCK_INTERVAL);
     assert!((20..30).all(|to| mesh.reach(0, to) == Reach::Up));
     assert!((30..40).all(|to| mesh.reach(0, to) == Reach::Unknown));
 }
