@@ -230,6 +230,8 @@ pub const SURVEY_TURN: Duration = s(3);
 pub const SURVEY_PASSES: (u32, u32) = (4, 24);
 /// How long each takes.
 pub const SURVEY_PASS_TRIPS: u32 = 3;
+/// How often a node asks for labels. Honestly they change once for each place.
+pub const MAPS_PER_S: u32 = 2;
 
 // Receipts.
 

@@ -73,9 +73,8 @@ impl Intruder {
 
     /// Says hello until it is asked for an answer of this kind, and then gives this one.
     pub fn serve(&mut self, to: PersonId, group: GroupId, hello: Hello, answer: Answer) {
-        let lure =
-            self.lures.entry((to, group)).or_insert_with(|| Lure::new(self.now, hello.clone()));
-        lure.stock(self.now, hello, answer);
+        let lure = self.lures.entry((to, group)).or_insert_with(|| Lure::new(hello.clone()));
+        lure.stock(hello, answer);
     }
 
     /// Takes in a datagram.
@@ -172,13 +171,13 @@ impl Intruder {
     }
 }
 
-/// Any bytes as a live frame, of which nobody is told if it is lost.
+/// Any bytes as a live frame, which has no deadline.
 pub fn plain<T>(bytes: &[u8]) -> Outgoing<T> {
     Outgoing {
         class: Class::Live,
         bytes: bytes.into(),
         subject: None,
-        is_vital: false,
+        is_vital: true,
         is_digest: false,
         token: None,
     }

@@ -35,16 +35,17 @@ pub struct Lure {
     /// With their lengths.
     stock: BTreeMap<Topic, VecDeque<(Answer, usize)>>,
     due_at: Instant,
-    until: Instant,
+    /// Counted from the first bait since the last answer was added.
+    until: Option<Instant>,
 }
 
 impl Lure {
-    pub fn new(now: Instant, hello: Hello) -> Lure {
-        Lure { hello, stock: BTreeMap::new(), due_at: now, until: now }
+    pub fn new(hello: Hello) -> Lure {
+        Lure { hello, stock: BTreeMap::new(), due_at: Instant::default(), until: None }
     }
 
     /// Keeps an answer. The bait will be this hello, with whatever it takes to be asked.
-    pub fn stock(&mut self, now: Instant, hello: Hello, answer: Answer) {
+    pub fn stock(&mut self, hello: Hello, answer: Answer) {
         let topic = match answer {
             Answer::Busy | Answer::Nothing | Answer::Ledger(_) => Topic::Ledger,
             Answer::Leaves(_) => Topic::Leaves,
@@ -58,17 +59,18 @@ impl Lure {
             && answers.pop_front().is_some()
         {}
         answers.push_back((answer, bytes));
-        (self.hello, self.until) = (hello, now + PATIENCE);
+        (self.hello, self.until) = (hello, None);
     }
 
     /// Whether there is nothing left to give, or no hope of being asked.
     pub fn is_over(&self, now: Instant) -> bool {
-        self.until < now || self.stock.values().all(VecDeque::is_empty)
+        self.until.is_some_and(|until| until < now) || self.stock.values().all(VecDeque::is_empty)
     }
 
     /// The hello to send now, if one is due.
     pub fn bait(&mut self, now: Instant) -> Option<Hello> {
         (self.due_at <= now).then(|| self.due_at = now + PAUSE)?;
+        self.until.get_or_insert(now + PATIENCE);
         let mut hello = Hello { tone: Tone::Answer, head: None, ..self.hello.clone() };
         for (answer, _) in self.stock.values().filter_map(VecDeque::front) {
             match answer {

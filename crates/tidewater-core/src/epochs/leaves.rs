@@ -196,11 +196,16 @@ impl Leaves {
         if let Some((_, digest)) = self.digest.get().filter(|(of, _)| *of == ledger.digest()) {
             return digest;
         }
-        let mut hasher = blake3::Hasher::new_derive_key("tidewater leaves");
-        self.standing(ledger).for_each(|held| _ = hasher.update(&held.hash));
-        let digest = codec::prefix(hasher.finalize().as_bytes());
+        let digest = digest_of(self.standing(ledger).map(|held| held.hash));
         self.digest.set(Some((ledger.digest(), digest)));
         digest
+    }
+
+    /// What that would be with these leaves in place of their owners'.
+    pub fn digest_with(&self, ledger: &Ledger, leaves: &[SignedLeaf]) -> LeavesDigest {
+        let theirs: BTreeMap<_, _> = leaves.iter().map(|leaf| (leaf.person, leaf.hash())).collect();
+        let hash = |person| theirs.get(person).or(self.held.get(person).map(|held| &held.hash));
+        digest_of(ledger.seats().standing().iter().filter_map(hash).copied())
     }
 
     /// The request for what a member with another digest may have.
@@ -273,4 +278,10 @@ impl Held {
 /// does not draw one that its earlier life has had listed.
 fn draw_above(local: &mut Local, serial: Serial) -> Serial {
     serial.wrapping_add(local.rng.random_range(1..tuning::MOST_SERIAL_STEP))
+}
+
+fn digest_of(hashes: impl Iterator<Item = [u8; 32]>) -> LeavesDigest {
+    let mut hasher = blake3::Hasher::new_derive_key("tidewater leaves");
+    hashes.for_each(|hash| _ = hasher.update(&hash));
+    codec::prefix(hasher.finalize().as_bytes())
 }

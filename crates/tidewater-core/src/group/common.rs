@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rand::RngExt;
+use rand::{RngExt, seq::IteratorRandom};
 
 use super::quota::Quota;
 use crate::{
@@ -52,6 +52,14 @@ impl Common {
             self.mail.roll_calls.deadline(),
             Some(self.sync.gossip.deadline()),
         ])
+    }
+
+    /// Whether those who were removed have heard is not kept on disk, so a few are told again.
+    pub fn greet_formers(&mut self, cx: &mut Context) {
+        let people = self.keys.book.profiles().map(|profile| profile.person);
+        let formers = people.filter(|&person| !self.seats(person));
+        let formers = formers.sample(&mut cx.rng, tuning::OUTSIDERS_GREETED);
+        self.sync.outsiders.tell(formers);
     }
 
     /// Forgets what is kept only for a while.

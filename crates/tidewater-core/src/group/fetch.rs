@@ -27,7 +27,7 @@ use crate::{
         asker::Lead,
         pull::{Difference, Pull},
     },
-    time::Instant,
+    time::{Allowance, Instant},
     tuning,
     wire::{Answer, Batch, Request, Talk, Which},
 };
@@ -49,11 +49,18 @@ pub struct Fetch {
     early: Option<(PersonId, Proof)>,
     /// Whether the last roster could not be decoded, so that the next is asked for in full.
     is_explicit: bool,
+    /// Any member can make up labels, and each new one sets the whole group gossiping.
+    maps: Allowance,
 }
 
 impl Fetch {
     pub fn new() -> Fetch {
-        Fetch { strangers: Strangers::new(), early: None, is_explicit: false }
+        Fetch {
+            strangers: Strangers::new(),
+            early: None,
+            is_explicit: false,
+            maps: Allowance::per_second(tuning::MAPS_PER_S),
+        }
     }
 
     pub fn deadline(&self, cx: &Context, common: &Common) -> Option<Instant> {
@@ -167,7 +174,7 @@ impl Fetch {
 
     /// What to ask of a lead, unless it is better to wait.
     fn request(
-        &self,
+        &mut self,
         cx: &mut Context,
         common: &mut Common,
         lead: &mut Lead<Want>,
@@ -191,7 +198,7 @@ impl Fetch {
             &mut Want::Epoch(which) => {
                 Request::Epoch(which, keys.asker(&mut cx.local(), self.is_explicit))
             }
-            &mut Want::Places(tag, _) => Request::Places(tag),
+            &mut Want::Places(tag, _) => self.maps.take(cx.now).then_some(Request::Places(tag))?,
             Want::Messages(pull) => {
                 let (asker, salt) =
                     (keys.asker(&mut cx.local(), self.is_explicit), cx.rng.random());
@@ -254,6 +261,7 @@ impl Fetch {
         if gained > 0 {
             common.on_message(cx);
             rounds::spread_backlog(cx, common);
+            common.sync.on_gained(gained);
         }
         // The same request will do better with full rosters, or with a leaf that the door admits.
         self.is_explicit = is_undecoded;
@@ -335,10 +343,9 @@ fn on_leaves(
     if leaves.iter().any(is_left) {
         return Yield::Retry;
     }
-    // An empty answer to a digest that differs may be a lie, or a print that was taken for another.
-    if !leaves.is_empty() {
-        common.sync.spent_leaves.truncate(tuning::REMEMBERED_LEDGERS);
-        common.sync.spent_leaves.extend([before, digest]);
-    }
+    // Others with the peer's digest need not be asked, unless it has lied about what that stands for.
+    let is_true = keys.leaves.digest_with(&keys.book, leaves) == digest;
+    common.sync.spent_leaves.truncate(tuning::REMEMBERED_LEDGERS);
+    common.sync.spent_leaves.extend([before].into_iter().chain(is_true.then_some(digest)));
     Yield::Spent
 }

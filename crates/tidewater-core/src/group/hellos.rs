@@ -125,6 +125,12 @@ impl Hellos {
             return;
         }
         self.compare_seats(cx, common, peer, hello);
+        // Someone who is out may know of a guest to whom only this node has a way, so each is asked once.
+        if hello.seat.is_none()
+            && (common.lacks_a_name(peer) || common.sync.outsiders.is_untold(peer))
+        {
+            common.sync.asker.note(peer, false, Want::Names, cx.now);
+        }
         let is_member = common.seats(peer);
         if is_member && common.seats(cx.me) {
             compare_keys(cx, common, peer, hello);
@@ -139,9 +145,7 @@ impl Hellos {
             }
             compare_messages(cx, common, peer, hello);
         }
-        if hello.seat.is_none() && common.lacks_a_name(peer) {
-            common.sync.asker.note(peer, false, Want::Names, cx.now);
-        }
+
         let (book, is_level) =
             (&common.keys.book, is_member && hello.ledger == common.keys.book.digest());
         if is_level && reports.needs_witness() {

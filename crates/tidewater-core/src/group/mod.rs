@@ -82,11 +82,7 @@ impl Group {
     /// Loads a group. One that is not on the disk is a *prospect* until its ledger has come.
     pub fn load(cx: &mut Context, id: GroupId) -> Group {
         let mut common = Common::load(cx, id);
-        // Whether those who were removed have heard is not kept on disk, so a few are told again.
-        let people = common.keys.book.profiles().map(|profile| profile.person);
-        let formers = people.filter(|&person| !common.seats(person));
-        let formers = formers.sample(&mut cx.rng, tuning::OUTSIDERS_GREETED);
-        common.sync.outsiders.tell(formers);
+        common.greet_formers(cx);
         let mut group = Group::around(cx, common);
         group.hellos.listen(cx.now, false);
         group
@@ -452,6 +448,7 @@ impl Group {
         if was_prospect && !common.is_prospect() {
             cx.records.put(&Key::own(Table::Group).and(common.id.0), &common.id);
             hellos.listen(cx.now, true);
+            common.greet_formers(cx);
         }
     }
 }

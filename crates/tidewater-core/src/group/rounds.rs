@@ -38,7 +38,9 @@ pub struct Rounds {
 impl Rounds {
     /// This peer does not answer. It `is_owed` a hello if a frame for it has been lost.
     pub fn on_silence(&mut self, cx: &Context, common: &mut Common, peer: PersonId, is_owed: bool) {
-        if common.sync.partners.successors().any(|successor| successor == peer) {
+        // In a quiet group, a check-in that fails may be the only sign that many are gone.
+        let is_sign = is_owed && !common.is_large() && common.seats(peer);
+        if is_sign || common.sync.partners.successors().any(|successor| successor == peer) {
             (self.troubled_at, self.is_walk_stale, self.unshared) = (Some(cx.now), true, 0);
         }
         self.is_cold = true;
@@ -157,8 +159,11 @@ impl Rounds {
             .owed()
             .filter(|&it| is_mine(cx, common, it))
             .partition(|&it| cx.transport.net.reach(it) < Reach::Suspect);
+        // A successor may take every hello and pass nothing on, so the next has its turns too.
+        let is_told = partners.successors().next().is_some_and(|it| !is_stale(common, it));
+        let count = if is_told || cx.rng.random_ratio(1, 4) { tuning::SUCCESSORS } else { 1 };
         let told: Vec<_> =
-            partners.successors().take(1).chain(gossip.followers()).chain(owed).collect();
+            partners.successors().take(count).chain(gossip.followers()).chain(owed).collect();
         let sought: Vec<_> =
             silent.into_iter().chain(partners.walk.silent.iter().copied()).collect();
         told.iter().for_each(|&peer| common.sync.gossip.tell(peer, cx.now));

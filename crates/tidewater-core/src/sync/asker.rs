@@ -64,6 +64,11 @@ impl<W: Topical> Asker<W> {
         self.leads.iter()
     }
 
+    /// The same wants, to be brought up to date.
+    pub fn wants_mut(&mut self) -> impl Iterator<Item = &mut W> {
+        self.leads.iter_mut().map(|lead| &mut lead.want)
+    }
+
     /// Whether a member has been asked about this topic, and has yet to answer.
     pub fn is_asking(&self, topic: W::Topic) -> bool {
         self.leads

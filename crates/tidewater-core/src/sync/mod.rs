@@ -121,6 +121,15 @@ impl Sync {
         self.asker.leads().any(|it| topics.contains(&it.want.topic()) && !peers.is_down(it.peer))
     }
 
+    /// One peer has given this many new messages, which the others who wait probably have too.
+    pub fn on_gained(&mut self, gained: usize) {
+        for want in self.asker.wants_mut() {
+            if let Want::Messages(pull) = want {
+                pull.count_down(gained);
+            }
+        }
+    }
+
     /// How many messages are known to be still to fetch.
     pub fn to_go(&self) -> u64 {
         let to_go = |want: &Want| if let Want::Messages(pull) = want { pull.to_go() } else { 0 };

@@ -34,6 +34,11 @@ impl Outsiders {
         self.untold.extend(people);
     }
 
+    /// Whether this is one of those.
+    pub fn is_untold(&self, person: PersonId) -> bool {
+        self.untold.contains(&person)
+    }
+
     /// An outsider has said hello, with its tally beside this node's. It `has_heard` if it no longer
     /// believes that both have seats.
     pub fn on_hello(
@@ -55,7 +60,6 @@ impl Outsiders {
 
     /// Whether an outsider, for whom this node holds `mine`, is still to be greeted.
     pub fn is_open(&self, person: PersonId, mine: Tally) -> bool {
-        self.untold.contains(&person)
-            || mine != self.level.get(&person).copied().unwrap_or_default()
+        self.is_untold(person) || mine != self.level.get(&person).copied().unwrap_or_default()
     }
 }

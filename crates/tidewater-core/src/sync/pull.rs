@@ -175,6 +175,11 @@ impl Pull {
         self.to_go
     }
 
+    /// This many of them have come.
+    pub fn count_down(&mut self, gained: usize) {
+        self.to_go = self.to_go.saturating_sub(gained as u64);
+    }
+
     /// Whether the peer waits to hear if it lacks anything itself. That is said once.
     pub fn take_owed_answer(&mut self) -> bool {
         std::mem::take(&mut self.owes_answer)
@@ -274,7 +279,7 @@ impl Pull {
 
     /// A batch has had `gained` new messages, and has met `finished` wants. `lot` is random.
     pub fn on_messages(&mut self, shared: Shared, gained: usize, finished: u16, lot: u32) -> bool {
-        self.to_go = self.to_go.saturating_sub(gained as u64);
+        self.count_down(gained);
         self.has_gained |= gained > 0;
         match self.stage {
             Stage::Heard(..) | Stage::Listing(..) => false,

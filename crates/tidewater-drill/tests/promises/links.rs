@@ -159,7 +159,7 @@ fn one_tunnel_serves_all_the_groups_of_two_readers_who_meet_only_through_later_j
 }
 
 #[test]
-fn a_tunnel_that_one_group_has_opened_joins_nobody_in_another() {
+fn a_relay_that_one_group_has_brought_joins_another_and_learns_nothing_of_it() {
     let mut mesh = Script::start(3);
     let (bridged, split) = (mesh.create_group(0..2), mesh.create_group(0..2));
     mesh.partition([0..1, 1..2]);
@@ -170,11 +170,11 @@ fn a_tunnel_that_one_group_has_opened_joins_nobody_in_another() {
     mesh.wait_for(secs(20), |mesh| mesh.inbox(1, bridged).len() == 1);
     mesh.refresh(0, split);
     mesh.run_for(secs(30));
-    assert!(!mesh.agree(split, 0..2));
+    assert!(mesh.agree(split, 0..2) && mesh.group(2, split).is_none());
 }
 
 #[test]
-fn a_tunnel_stays_open_when_the_group_that_carried_it_loses_its_route() {
+fn when_a_relay_is_lost_one_that_another_group_brings_takes_its_place() {
     let mut mesh = Script::start(4);
     let groups = [mesh.create_group(0..2), mesh.create_group(0..2)];
     mesh.partition([0..1, 1..2]);

@@ -54,8 +54,7 @@ fn main() -> std::io::Result<()> {
     let mut forger = Forger::new(identity.clone(), &disk, group);
     let mut intruder = Intruder::new(identity);
     intruder.locate(victim.person, victim.address);
-    // It learns the time, by which it gives up on being asked.
-    intruder.poll_transmit(radio.now());
+
     let (head, private) = (forger.head.clone(), forger.invent(0, [victim.person]));
     let twins = ["Go north", "Go south"].map(|text| forger.message(&head, 1, text));
     let whisper = forger.message(&private, 2, "Between us");

@@ -132,7 +132,6 @@ impl Bout {
         let at =
             self.enemies.iter().position(|enemy| enemy.person == person).unwrap_or_else(|| {
                 let mut intruder = Intruder::new(world::identity(person));
-                intruder.poll_transmit(self.now);
                 intruder.locate(self.victim, address(VICTIM));
                 let nonsense = Nonsense::new(self.world.forger(person));
                 self.enemies.push(Enemy { person, intruder, nonsense });

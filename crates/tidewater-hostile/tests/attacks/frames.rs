@@ -2,6 +2,8 @@
 
 use tidewater_core::{
     PersonId, codec,
+    epochs::proof::People,
+    forensics,
     wire::{Answer, Frame, Hello, Item, Label, Positions, Request, Talk, Tone},
 };
 use tidewater_drill::NodeIndex;
@@ -73,7 +75,7 @@ fn made_up_labels_and_positions_take_no_room() {
 fn tellers(enemy: impl Fn(&mut Siege) -> Enemy, is_following: bool) -> usize {
     let mut siege = Siege::start(LARGE + 1, LARGE + 1);
     let (mut enemy, id) = (enemy(&mut siege), siege.id);
-    enemy.forger.ledger = tidewater_core::forensics::ledger(siege.disk(0), id);
+    enemy.forger.ledger = forensics::ledger(siege.disk(0), id);
     for peer in siege.people(0..LARGE) {
         enemy.talk(peer, Talk::Hello(Hello { is_following, ..enemy.forger.hello() }));
     }
@@ -170,8 +172,7 @@ fn what_a_member_stuffs_a_commit_with_is_not_passed_on() {
                 2 => commit.roster.serials = vec![(0, epoch.serials[0]); 12_000],
                 _ => {
                     let (removed, added) = (vec![0; 25_000], epoch.roster.to_vec());
-                    commit.roster.people =
-                        tidewater_core::epochs::proof::People::Explicit { removed, added };
+                    commit.roster.people = People::Explicit { removed, added };
                 }
             }
             culprit.broadcast(victim, Item::Commit(commit, key));

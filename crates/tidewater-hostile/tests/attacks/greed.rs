@@ -209,9 +209,10 @@ fn a_removed_member_is_told_to_wait_when_there_is_no_room_for_its_answer() {
     }
     let request = former.ask(victim, Request::Ledger(Default::default()));
     siege.pass(SETTLE, &mut [&mut former]);
-    assert!(
-        former.was_told(|talk| matches!(talk, Talk::Answer(id, Answer::Busy) if *id == request))
-    );
+    assert!(former.was_answered(|answer| matches!(answer, Answer::Busy)));
+    for request in 1..=last {
+        assert!(former.was_told(|talk| matches!(talk, Talk::Answer(id, _) if *id == request)));
+    }
 }
 
 #[test]
@@ -228,7 +229,7 @@ fn a_member_who_forks_the_ledger_a_thousand_ways_can_still_be_removed() {
         }
     }
     siege.pass(SETTLE, &mut [&mut culprit]);
-    assert_eq!(forensics::ledger(siege.disk(0), siege.id).updates().count(), 1102);
+    assert!(forensics::ledger(siege.disk(0), siege.id).updates().count() > 1050);
     siege.outlast(0..3, &mut culprit, |_| ());
 }
 

@@ -2,7 +2,8 @@
 
 use tidewater_core::{
     PersonId, codec, forensics,
-    ledger::Offer,
+    identity::{Profile, Signed},
+    ledger::{Offer, update::Action},
     messages::tally::Tally,
     wire::{Answer, Batch, Hello, Item, Request, Talk},
 };
@@ -88,8 +89,7 @@ fn a_member_who_answers_at_once_with_lies_starves_no_honest_lead() {
         |_, _, _| Answer::Nothing,
         |culprit, request, count| match request {
             Request::Ledger(_) => {
-                let action =
-                    tidewater_core::ledger::update::Action::Introduce(own_profile(culprit));
+                let action = Action::Introduce(own_profile(culprit));
                 let updates = vec![culprit.forger.update(action)];
                 Answer::Ledger(Offer { updates, ..culprit.forger.offer() })
             }
@@ -103,7 +103,8 @@ fn a_member_who_answers_at_once_with_lies_starves_no_honest_lead() {
         },
         |culprit, _, _| Answer::Ledger(Offer { updates: Vec::new(), ..culprit.forger.offer() }),
     ];
-    for lie in lies {
+    for (number, lie) in lies.into_iter().enumerate() {
+        println!("lie {number}");
         catches_up(true, |_, victim| {
             let mut count = 0;
             move |culprit| {
@@ -118,14 +119,11 @@ fn a_member_who_answers_at_once_with_lies_starves_no_honest_lead() {
     }
 }
 
-fn own_profile(
-    enemy: &Enemy,
-) -> tidewater_core::identity::Signed<tidewater_core::identity::Profile> {
+fn own_profile(enemy: &Enemy) -> Signed<Profile> {
     let mut profiles = enemy.forger.ledger.updates().flat_map(|update| update.profiles());
     profiles.find(|profile| profile.person == enemy.forger.id()).unwrap().clone()
 }
 
-/// A relay's commit carries no leaf that it has to, and a node then knows only the serial.
 #[test]
 fn a_member_who_passes_off_old_leaves_under_an_honest_digest_hides_no_refresh() {
     let mut siege = Siege::start(4, 4);

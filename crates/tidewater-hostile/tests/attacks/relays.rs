@@ -141,7 +141,22 @@ fn a_relay_that_only_replays_is_left_for_another() {
     is_left(|datagram| vec![first.get_or_insert(datagram).clone()]);
 }
 
+/// This attack works, in part. A relay is left only when the far end falls silent.
 #[test]
-fn a_relay_that_passes_only_pings_and_acks_is_left_for_another() {
-    is_left(|datagram| Vec::from_iter((datagram.len() < 40).then_some(datagram)));
+fn a_relay_that_passes_only_pings_and_acks_keeps_its_place_but_not_a_third_member_from_gossiping() {
+    for is_member in [false, true] {
+        let mut gap = Gap::new(is_member);
+        let id = gap.siege.id;
+        let mut meddle =
+            |datagram: Vec<u8>| Vec::from_iter((datagram.len() < 40).then_some(datagram));
+        assert!(gap.talk("through the meddler", &mut |datagram| vec![datagram]));
+        assert!(!gap.talk("held up", &mut meddle));
+
+        gap.siege.inflict(2, NodeFault::Start);
+        gap.pass(SETTLE, &mut meddle);
+        assert!((0..2).all(|node| gap.siege.inbox(node, id).len() == 2));
+        gap.siege.send(0, id, "by gossip");
+        gap.pass(SETTLE, &mut meddle);
+        assert_eq!(gap.siege.inbox(1, id).len(), 3);
+    }
 }

@@ -293,7 +293,7 @@ impl Siege {
 
     fn enemy(&self, identity: Identity, disk_of: NodeIndex, address: SocketAddr) -> Enemy {
         let mut intruder = Intruder::new(identity.clone());
-        intruder.poll_transmit(Instant(self.now()));
+
         (0..self.nodes).for_each(|node| intruder.locate(self.person(node), self.address(node)));
         let forger = Forger::new(identity, self.disk(disk_of), self.id);
         intruder.hold(forger.leaf.clone(), forger.secret.clone());

@@ -196,6 +196,7 @@ fn twins_under_epochs_that_each_list_one_reader_are_marked_as_not_sent_to_the_re
         let epoch = culprit.forger.invent(0, readers);
         let message = culprit.forger.message(&epoch, 1, text);
         culprit.serve(readers[0], epoch.backlog(readers[0], vec![message]));
+        siege.pass(MOMENT, &mut [&mut culprit]);
         tell(&siege, &mut culprit, node, 2, "for all");
     }
     siege.pass(SETTLE, &mut [&mut culprit]);
