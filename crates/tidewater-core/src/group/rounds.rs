@@ -265,7 +265,9 @@ fn seek(cx: &mut Context, common: &Common, person: PersonId) {
     let is_behind =
         net.heard_at(person).is_none_or(|at| at < gossip.news_at + cx.transport.flight_time());
     let is_next = !common.is_large() || partners.walk.silent.contains(&person);
-    let is_eager = is_next && is_behind && is_fresh(cx, common);
+    // A node that is alone may be the only one with a disk.
+    let is_alone = partners.successors().next().is_none();
+    let is_eager = is_next && (is_behind || is_alone) && is_fresh(cx, common);
     cx.transport.seek(person, is_eager);
 }
 

@@ -207,7 +207,7 @@ fn a_removed_member_is_told_to_wait_when_there_is_no_room_for_its_answer() {
         let asker = Asker { is_explicit, ..former.forger.asker() };
         former.ask(victim, Request::Messages(vec![Wanted { epoch, held: Vec::new() }], asker));
     }
-    let request = former.ask(victim, Request::Ledger(Default::default()));
+    let last = former.ask(victim, Request::Ledger(Default::default()));
     siege.pass(SETTLE, &mut [&mut former]);
     assert!(former.was_answered(|answer| matches!(answer, Answer::Busy)));
     for request in 1..=last {
