@@ -183,8 +183,9 @@ pub const KEYLESS_WITNESSES: usize = 2;
 pub const STILLNESS: Wait = Wait { trips: 2, least: ms(50), most: ms(500) };
 /// or has gone on changing for this long.
 pub const LONGEST_GATHER: Wait = Wait { trips: 16, least: ms(400), most: s(2) };
-/// The further wait each time that a rank doubles: a sync, and a push of two hops with one loss.
-pub const RANK_STEP: Wait = Wait { trips: 4, least: ms(100), most: ms(480) };
+/// The further wait each time that a rank doubles: a sync, and a push of two hops. The commit after
+/// a storm names dozens of ledger heads, and takes its author four round trips just to send.
+pub const RANK_STEP: Wait = Wait { trips: 6, least: ms(100), most: ms(480) };
 /// A member who is in no epoch, and hears of none, begins a new root after this and its rank.
 pub const ROOT_WAIT: Duration = s(2);
 

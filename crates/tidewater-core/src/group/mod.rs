@@ -461,6 +461,7 @@ impl Group {
                 repair.leaves.on_answer(cx, keys, peer);
                 if keys.take_leaves(&mut cx.local(), &leaves, Source::Member(peer)) > 0 {
                     repair.rounds.on_change(cx);
+                    hellos.spread_rumour(cx, common);
                 }
             }
             Talk::Entrust(names) if is_member => {
