@@ -346,6 +346,9 @@ fn compare_heads(cx: &mut Context, common: &mut Common, peer: PersonId, hello: &
     });
     if is_member && keys.book.seats().stands(cx.me) {
         keys.claims.on_head(cx.now, peer, hello.head.filter(|_| is_current));
-        repair.leaves.note(cx, keys, peer, hello.leaves);
+        // Someone in no epoch is still fetching leaves, and its own comes with its request for a key.
+        if hello.head.is_some() || keys.head.tag().is_none() {
+            repair.leaves.note(cx, keys, peer, hello.leaves);
+        }
     }
 }

@@ -76,7 +76,12 @@ impl HeadFetch {
             self.tried.clear();
         }
         self.asking.take_if(|&mut (peer, epoch, at)| {
-            due_at(cx, peer, at) <= cx.now || !winner::beats(epoch, state.0)
+            let is_spare = |(other, head)| {
+                head == epoch && cx.reach(other) <= Reach::Far && !self.tried.contains(&other)
+            };
+            due_at(cx, peer, at) <= cx.now
+                || !winner::beats(epoch, state.0)
+                || cx.reach(peer) >= Reach::Suspect && keys.claims.all().any(is_spare)
         });
         self.pause.take_if(|at| *at <= cx.now || before != state);
         if self.asking.is_some() || self.pause.is_some() {

@@ -151,12 +151,12 @@ impl Nonsense {
             }
             6 => Talk::Ledger(self.offer(u)?),
             7 => Talk::AskProof(self.tag(u)?, self.asker(u)?),
-            8 | 14 => Talk::Proof(self.tag(u)?, maybe(u, |u| self.proof(u))?),
+            8 => Talk::Proof(self.tag(u)?, maybe(u, |u| self.proof(u))?),
             9 => Talk::AskLeaves(Summary { salt: [0; 8], prints: few(u, |u| u.arbitrary())? }),
             10 => Talk::Leaves(few(u, |u| self.leaf(u))?),
             11 => Talk::AskShelves(maybe(u, |u| self.tag(u))?, edge(u)? as u16),
             12 => Talk::Shelves(tally(u)?, few(u, |u| Ok((self.tag(u)?, tally(u)?)))?),
-            13 if rarely(u)? => Talk::AskTwins(AskTwins {
+            14 => Talk::AskTwins(AskTwins {
                 epoch: self.tag(u)?,
                 from: self.spot(u)?,
                 until: maybe(u, |u| self.spot(u))?,
