@@ -164,6 +164,7 @@ impl Nonsense {
                 prints: few(u, |u| u.arbitrary())?,
             }),
             13 => Talk::AskBacklog(few(u, |u| self.want(u))?, self.asker(u)?),
+            19 => Talk::Untold(few(u, |u| self.update(u))?),
             20 => Talk::Entrust(few(u, |u| self.short(u))?),
             21 => Talk::Tie,
             22 => Talk::Listed(self.profile(u)?, self.proof(u)?),
