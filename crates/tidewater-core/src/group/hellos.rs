@@ -270,8 +270,13 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
         !keys.book.holds(seat) || keys.book.seats().stands_under(peer, Some(seat))
     });
     keys.claims.on_head(cx.now, peer, hello.head.filter(|_| is_current));
+    // Someone in no epoch is still fetching leaves, and its own comes with its request for a key.
+    let has_leaves = hello.head.is_some() || keys.head.tag().is_none();
     // Each of these is asked for once the larger difference is settled, which brings another hello.
-    if hello.ledger == keys.book.digest() && hello.leaves != keys.leaves.digest(&keys.book) {
+    if has_leaves
+        && hello.ledger == keys.book.digest()
+        && hello.leaves != keys.leaves.digest(&keys.book)
+    {
         sync.asker.note(peer, true, Want::Leaves(hello.leaves), cx.now);
     }
     if let Some(head) = hello.head.filter(|&head| keys.keyring.recent(head).is_some())
