@@ -84,6 +84,9 @@ impl Fetch {
         let (is_open, mut behind) = (is_open(cx, common), Vec::new());
         while let Some(mut lead) = common.sync.asker.next(&cx.transport, is_open) {
             let peer = lead.peer;
+            if matches!(lead.want, Want::Names) && !common.lacks_a_name(peer) {
+                continue;
+            }
             if let Want::Messages(pull) = &mut lead.want {
                 let difference = pull.difference(common.shared(cx, peer));
                 behind.extend(

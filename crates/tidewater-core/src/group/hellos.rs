@@ -1,6 +1,6 @@
 //! Hellos: what this node says of itself, and what it learns from its peers'.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use super::{
     common::Common,
@@ -132,7 +132,9 @@ impl Hellos {
         if hello.seat.is_none()
             && (common.lacks_a_name(peer) || common.sync.outsiders.is_untold(peer))
         {
-            common.sync.asker.note(peer, false, Want::Names, cx.now);
+            // A reader's name is far more often in an update that is on its way.
+            let wait = if common.knows(peer) { tuning::PRECEDENCE } else { Duration::ZERO };
+            common.sync.asker.note(peer, false, Want::Names, cx.now + wait);
         }
         let is_member = common.seats(peer);
         if is_heeded && is_member && common.seats(cx.me) {
@@ -218,7 +220,7 @@ impl Hellos {
         {
             common.note_ledger(cx, Sighting { peer, digest: None, seat: None });
         } else if !had_rivals && self.presence.rivals().len() > 0 {
-            common.sync.gossip.quicken(cx.now, std::time::Duration::ZERO);
+            common.sync.gossip.quicken(cx.now, Duration::ZERO);
         }
     }
 }

@@ -345,7 +345,12 @@ fn settle_accounts(
         common.sync.gossip.forget(person);
         cx.transport.seek(person, is_eager);
     }
-    for person in live.into_iter().sample(&mut cx.rng, tuning::OUTSIDERS_GREETED) {
+    // Members pass on to each other what any of them gets, so in a large group one at a time will do.
+    let (seated, others): (Vec<_>, Vec<_>) =
+        live.into_iter().partition(|&it| common.is_large() && common.seats(it));
+    let mut greeted = others.into_iter().sample(&mut cx.rng, tuning::OUTSIDERS_GREETED);
+    greeted.extend(seated.into_iter().choose(&mut cx.rng));
+    for person in greeted {
         hellos.greet(cx, common, person, Tone::Ask);
     }
     // A former member may be the only way to someone who is silent, and only a neighbour can relay.

@@ -1,6 +1,6 @@
 //! Carrying out a [survey](crate::push::survey).
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{RngExt, seq::SliceRandom};
 
@@ -11,7 +11,10 @@ use crate::{
     ids::PersonId,
     net::{Class, Reach},
     positions::Positions,
-    push::survey::{Sample, Step},
+    push::{
+        places::Label,
+        survey::{Sample, Step},
+    },
     tuning,
     wire::Talk,
 };
@@ -60,14 +63,20 @@ fn claim(cx: &mut Context, common: &mut Common, roster: &Roster, mut near: Vec<P
 /// The other members, in order of ID.
 fn samples(cx: &Context, common: &Common) -> Vec<Sample> {
     let (net, has_labels) = (&cx.transport.net, common.push.places.has_labels());
+    let (label, mut counts) = (|person| common.push.places.of(person).label, BTreeMap::new());
     let sample = |&person| {
+        let count: &mut usize = counts.entry(label(person)).or_default();
+        let is_live = net.reach(person) < Reach::Suspect;
+        *count += usize::from(is_live);
+        let is_first = is_live && *count <= tuning::CARRIERS;
+        let is_landmark = is_first && label(cx.me) == Label(0) && label(person) > Label(0);
         let shares_label = common.is_at_home(cx, person);
         let goes_first = shares_label && person < cx.me && net.reach(person) != Reach::Down;
         let trips = net.least_round_trip_to(person).zip(net.round_trip_to(person));
         // Where there are camps, two that can't hear each other at all are two places as well.
-        let is_beyond = net.is_relayed(person) || has_labels && net.reach(person) >= Reach::Suspect;
+        let is_beyond = net.is_relayed(person) || has_labels && !is_live;
         let trips = if is_beyond { Some((BEYOND, BEYOND)) } else { trips };
-        Sample { person, shares_label, goes_first, trips }
+        Sample { person, shares_label, goes_first, is_landmark, trips }
     };
     common.keys.book.seats().standing().iter().filter(|&&it| it != cx.me).map(sample).collect()
 }

@@ -30,6 +30,8 @@ pub struct Sample {
     pub shares_label: bool,
     /// Whether it shares this node's label, and its turn to survey comes first.
     pub goes_first: bool,
+    /// Whether this node has no label and it is one of the first with its own, which may fit.
+    pub is_landmark: bool,
     /// The least round trip, and that of late.
     pub trips: Option<(Duration, Duration)>,
 }
@@ -125,7 +127,8 @@ impl Survey {
             let first = samples.iter().filter(|it| it.goes_first).take(tuning::FIRST_SURVEYORS);
             let far = samples.iter().filter(|it| it.trips.is_some() && !is_near(it));
             let few = tuning::FIRST_SURVEYORS;
-            first.chain(far.take(few)).chain(near.into_iter().take(few)).collect()
+            let landmarks = samples.iter().filter(|sample| sample.is_landmark);
+            first.chain(landmarks).chain(far.take(few)).chain(near.into_iter().take(few)).collect()
         } else {
             // Where a link is full, most who are beyond it are never heard, and needn't be.
             let is_open = |it: &&Sample| it.shares_label && !is_near(it);
@@ -159,8 +162,11 @@ fn limit(samples: &[Sample]) -> Option<Duration> {
     Some(abroad.map_or(tenth, |abroad| abroad.min(tenth)).mul_f32(factor) + margin)
 }
 
-/// Whether enough of those who share this node's label are far.
+/// Whether enough of those who share this node's label are far, or it has none though others have.
 fn is_split(samples: &[Sample], limit: Duration) -> bool {
+    if samples.iter().any(|sample| sample.is_landmark) {
+        return true;
+    }
     let mates = || samples.iter().filter(|sample| sample.shares_label).filter_map(|it| it.trips);
     mates().filter(|&(least, _)| least > limit).count()
         >= tuning::FEWEST_FAR.max(mates().count() / 4)
@@ -178,6 +184,7 @@ mod tests {
             person: PersonId([number; 32]),
             shares_label: true,
             goes_first: false,
+            is_landmark: false,
             trips: Some((Duration::from_millis(ms), Duration::from_millis(ms + queue_ms))),
         };
         (0..).zip(trips_ms).map(sample).collect()
