@@ -219,7 +219,7 @@ pub const MOST_HELD_FRAMES: usize = 4096;
 /// Jitter alone seldom does that, and a pipe that adds a few milliseconds to a quick mesh does.
 pub const FAR: (f32, Duration) = (1.5, ms(2));
 /// For fewer who are far, a label would save less than its survey costs.
-pub const FEWEST_FAR: usize = 3;
+pub const FEWEST_FAR: usize = 6;
 /// How often a busy group's round trips are looked at: at first, and after many surveys.
 pub const SURVEY_RESTS: (Duration, Duration) = (ms(125), s(300));
 /// The first of a place's members by ID, who begin a survey at once. Of twelve, each of three camps
