@@ -12,8 +12,8 @@ pub struct Detector {
     /// Timeouts since the last answer, counted once for all that was in flight together.
     strikes: u8,
     struck_at: Instant,
-    /// Once frames are no longer repeated: the pings that it has yet to miss before it is down.
-    pings_left: Option<u8>,
+    /// Once frames are no longer repeated: the pings that it has missed since.
+    missed_pings: Option<u8>,
     pub answered_at: Option<Instant>,
 }
 
@@ -23,7 +23,7 @@ impl Detector {
             verdict: Reach::Unknown,
             strikes: 0,
             struck_at: Instant::default(),
-            pings_left: None,
+            missed_pings: None,
             answered_at: None,
         }
     }
@@ -55,7 +55,7 @@ impl Detector {
 
     /// Whether it has used up its tries, so that nothing is repeated until it answers.
     pub fn is_silent(&self) -> bool {
-        self.pings_left.is_some()
+        self.missed_pings.is_some()
     }
 
     /// The way there and back works.
@@ -69,19 +69,18 @@ impl Detector {
             return;
         }
         (self.strikes, self.struck_at) = (self.strikes.saturating_add(1), now);
-        self.pings_left = match self.pings_left {
-            None => (self.strikes >= tries)
-                .then_some((2 * tries).saturating_sub(2).max(tuning::LAST_PINGS)),
-            Some(left) => Some(left.saturating_sub(u8::from(!is_congested))),
+        self.missed_pings = match self.missed_pings {
+            None => (self.strikes >= tries).then_some(0),
+            Some(missed) => Some(missed.saturating_add(u8::from(!is_congested))),
         };
-        if self.pings_left == Some(0) {
+        if self.missed_pings >= Some((2 * tries).saturating_sub(2).max(tuning::LAST_PINGS)) {
             self.verdict = Reach::Down;
         }
     }
 
     /// There is reason to think that it is back, and no proof.
     pub fn pardon(&mut self, now: Instant) {
-        (self.strikes, self.struck_at, self.pings_left) = (0, now, None);
+        (self.strikes, self.struck_at, self.missed_pings) = (0, now, None);
         self.verdict = self.verdict.min(Reach::Unknown);
     }
 }

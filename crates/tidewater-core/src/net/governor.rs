@@ -78,7 +78,8 @@ impl Governor {
     /// The timeouts in a row after which a peer is sent no more frames.
     pub fn tries(&self) -> u8 {
         let (least, most) = tuning::TRIES;
-        (least + (self.loss * 12.0).round() as u8).min(most)
+        let loss = self.lanes.iter().map(Lane::loss).fold(self.loss, f32::max);
+        (least + (loss * 12.0).round() as u8).min(most)
     }
 
     pub fn usual_round_trip(&self) -> Duration {

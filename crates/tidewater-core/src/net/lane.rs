@@ -67,8 +67,18 @@ impl Lane {
         self.in_flight
     }
 
+    pub fn loss(&self) -> f32 {
+        self.loss
+    }
+
     pub fn is_congested(&self, now: Instant) -> bool {
         self.window * self.growth(now) < tuning::CONGESTED_WINDOW_BYTES
+    }
+
+    /// Whether an answer has just met a queue, even a short one.
+    pub fn is_queued_lately(&self, now: Instant) -> bool {
+        now - self.answered_at < tuning::MOST_BACKOFF
+            && (!self.is_clear() || self.delays.has_short_queue())
     }
 
     /// Whether it has met no queue for some time.

@@ -527,7 +527,12 @@ impl<T: Clone> Link<T> {
         self.echo.clear();
         let (strikes, tries) = (self.detector.strikes(), governor.tries());
         let lane = &mut governor.lanes[flight.lane];
-        self.detector.on_timeout(now, flight.sent_at, tries, lane.is_congested(now));
+        self.detector.on_timeout(
+            now,
+            flight.sent_at,
+            tries,
+            lane.is_congested(now) || lane.is_queued_lately(now),
+        );
         if strikes < tuning::SUSPECT_STRIKES {
             lane.on_unheard(now, flight.bytes);
             if self.detector.strikes() > strikes {

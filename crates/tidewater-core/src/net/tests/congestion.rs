@@ -8,9 +8,10 @@ const CHANNEL_KBIT_S: u64 = 2000;
 
 #[test]
 fn a_rush_drains_at_any_depth_of_queue_and_then_all_is_as_calm_as_before() {
-    // Where the buffer holds only a dozen datagrams, loss is the only signal, and a late one.
-    let depths = [ms(50), ms(150), ms(500), s(10)].map(|queue| (queue, 0.995, s(20)));
-    for (queue, least_share, slowest) in depths.into_iter().chain([(ms(20), 0.99, s(30))]) {
+    // The last of the rush would ideally wait about ten seconds. The two shortest buffers
+    // overflow before their queues can steer anyone, so there much is sent twice.
+    let depths = [(20, 30), (50, 30), (150, 20), (500, 20), (10_000, 20)];
+    for (queue, slowest) in depths.map(|(queue, slowest)| (ms(queue), s(slowest))) {
         let mut chat = Chat::new(NODES);
         chat.mesh.shared = Some((Channel::new(CHANNEL_KBIT_S, queue), Box::new(|_, _, _| true)));
         let start = chat.mesh.now;
@@ -24,7 +25,7 @@ fn a_rush_drains_at_any_depth_of_queue_and_then_all_is_as_calm_as_before() {
         let (all, after) =
             (chat.outcome(start..chat.mesh.now), chat.outcome(calm_from..chat.mesh.now));
         assert!(offered < 2 * 125 * CHANNEL_KBIT_S as usize, "{queue:?}: {offered}");
-        assert!(all.share_delivered > least_share && all.p99 < slowest, "{queue:?}: {all:?}");
+        assert!(all.share_delivered > 0.995 && all.p99 < slowest, "{queue:?}: {all:?}");
         assert!(after.median < ms(200) && after.p99 < s(1), "{queue:?}: {after:?}");
         let is_down = |(from, to)| chat.mesh.reach(from, to) == Reach::Down;
         assert!(!(0..NODES).flat_map(|from| (0..NODES).map(move |to| (from, to))).any(is_down));
