@@ -21,7 +21,9 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
 | | [ahead](ahead.md) | What is a reader shown while an earlier message is missing? |
 | | [idling](idle.md) | What does it cost to stay ready? |
-| the network | [links](links.md) | When to send again, and how much at once? |
+| the network | [congestion](congestion.md) | How do hundreds of senders share a channel that none of them can measure? |
+| | [paths](paths.md) | Who is down, how are they found again, and through whom? |
+| | [links](links.md) | When did the first design send again, and how much at once? |
 | | [thin links](thin-links.md) | Why do small groups still miss the ten seconds at 256 kbit/s? |
 | | [sites](sites.md) | How does a group share a thin pipe? |
 | | [large meshes](large-meshes.md) | How does a large group find its bridges? |
