@@ -10,7 +10,7 @@ use tidewater_core::{
     },
     forensics,
     identity::Signed,
-    wire::{Answer, Item, Request, Which},
+    wire::{Answer, Item, Request, Talk, Which},
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault};
 use tidewater_hostile::Forged;
@@ -291,7 +291,13 @@ fn a_removed_member_cannot_drive_a_serial_on_and_its_reader_still_gets_every_key
         for peer in [siege.person(0), victim] {
             culprit.push(peer, message.clone());
             siege.pass(MOMENT / 5, &mut [&mut culprit]);
-            culprit.talk(peer, Talk::Proof(epoch.tag(), Some(epoch.proof(peer))));
+            siege.suffer(MOMENT, &mut culprit, |culprit| {
+                for (peer, id, _) in
+                    culprit.requests().into_iter().filter(|it| matches!(it.2, Request::Epoch(..)))
+                {
+                    culprit.talk(peer, Talk::Answer(id, Answer::Epoch(epoch.proof(peer))));
+                }
+            });
         }
         siege.pass(6 * SETTLE, &mut [&mut culprit]);
 

@@ -399,7 +399,7 @@ fn a_ledger_that_is_filled_in_anothers_name_stops_growing_says_so_and_still_take
     let (mut culprit, id) = (siege.turn(2), siege.id);
     let author = Identity::from_secret(&[9; 32]);
     let (puppet, join) = (author.id(), culprit.forger.invite(&author, 0));
-    culprit.push(siege.person(0), Item::Update(join.clone()));
+    culprit.push_update(siege.person(0), join.clone());
     siege.pass(MOMENT, &mut [&mut culprit]);
     let mut flood = Endless { author, under: join.clone(), last: join }.serve(siege.person(0));
     siege.suffer(15 * SETTLE, &mut culprit, &mut flood);

@@ -11,7 +11,7 @@ use tidewater_core::{
         Ledger,
         update::{Action, Invite, SignedUpdate, Update},
     },
-    wire::{Hello, Item, Talk},
+    wire::{Answer, Hello, Request, Talk},
 };
 use tidewater_drill::scenario::NodeFault;
 
@@ -44,8 +44,10 @@ fn hand_over(siege: &mut Siege, enemy: &mut Enemy, to: u32, more: &[SignedUpdate
     enemy.talk(siege.person(to), Talk::Hello(hello));
     let mut was_asked = false;
     siege.suffer(4 * MOMENT, enemy, |enemy| {
-        for (peer, _) in enemy.talks().iter().filter(|it| matches!(it.1, Talk::AskLedger(..))) {
-            enemy.talk(*peer, Talk::Ledger(offer.clone()));
+        for (peer, id, _) in
+            enemy.requests().into_iter().filter(|it| matches!(it.2, Request::Ledger(_)))
+        {
+            enemy.talk(peer, Talk::Answer(id, Answer::Ledger(offer.clone())));
             was_asked = true;
         }
     });
@@ -179,7 +181,7 @@ fn a_member_cannot_remove_anyone_under_a_made_up_name() {
 fn push_all(siege: &mut Siege, culprit: &mut Enemy, updates: &[SignedUpdate]) {
     for update in updates {
         for peer in siege.people(0..3) {
-            culprit.push(peer, Item::Update(update.clone()));
+            culprit.push_update(peer, update.clone());
         }
         siege.pass(MOMENT / 25, &mut [culprit]);
     }

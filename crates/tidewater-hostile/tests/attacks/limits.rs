@@ -442,7 +442,7 @@ fn a_member_who_commits_on_stale_heads_keeps_a_joiner_from_reading_what_is_seale
     siege.add(1, id, 4);
     siege.pass(MOMENT, &mut [&mut culprit]);
     let join = forensics::ledger(siege.disk(1), id).updates().last().cloned().unwrap();
-    culprit.push(siege.person(0), Item::Update(join));
+    culprit.push_update(siege.person(0), join);
     siege.endure(SETTLE, &mut culprit, |_| (), |siege| siege.is_seated(0, joiner));
     siege.send(0, id, "meanwhile");
     siege.heal();
