@@ -15,7 +15,7 @@ use crate::{
     ids::{GroupId, PersonId, Run},
     net::{Class, Reach},
     sync::{
-        Topic, Want,
+        Sync, Topic, Want,
         asker::{Lead, Topical},
         gossip::Summary,
         ledgers::Sighting,
@@ -120,7 +120,10 @@ impl Hellos {
         hello: &Hello,
     ) {
         let ledger = Sighting { peer, digest: Some(hello.ledger), seat: hello.seat };
-        common.note_ledger(cx, ledger);
+        let is_heeded = self.is_listening() || is_heeded(cx, common, peer, hello);
+        if is_heeded {
+            common.note_ledger(cx, ledger);
+        }
         if common.is_prospect() {
             return;
         }
@@ -132,10 +135,10 @@ impl Hellos {
             common.sync.asker.note(peer, false, Want::Names, cx.now);
         }
         let is_member = common.seats(peer);
-        if is_member && common.seats(cx.me) {
+        if is_heeded && is_member && common.seats(cx.me) {
             compare_keys(cx, common, peer, hello);
         }
-        if common.knows(peer) {
+        if is_heeded && common.knows(peer) {
             if let Some(listening) = &mut self.listening
                 && hello.echo == Some(cx.run)
                 && hello.seat.is_some()
@@ -233,6 +236,17 @@ pub fn summary(common: &Common, peer: PersonId) -> Summary {
     Summary { keys: keys_digest(common), messages: (tally.count, tally.hint), is_following }
 }
 
+/// Whether to fetch what a hello offers. From another place only the ring's links do, which join all
+/// members by themselves. The rest get it from them, so that it crosses the link once or twice.
+fn is_heeded(cx: &Context, common: &Common, peer: PersonId, hello: &Hello) -> bool {
+    let Sync { partners, gossip, .. } = &common.sync;
+    common.is_at_home(cx, peer)
+        || common.is_outsider(cx, peer)
+        || hello.places != common.push.places.digest()
+        || hello.is_following
+        || partners.successors().chain(gossip.followers()).any(|partner| partner == peer)
+}
+
 /// Whether the peer may lack something other than messages, and has not just been told of it.
 fn has_news(cx: &Context, common: &Common, peer: PersonId, hello: &Hello) -> bool {
     let Common { keys, mail, push, sync, .. } = common;
@@ -256,8 +270,13 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
         !keys.book.holds(seat) || keys.book.seats().stands_under(peer, Some(seat))
     });
     keys.claims.on_head(cx.now, peer, hello.head.filter(|_| is_current));
+    // Someone in no epoch is still fetching leaves, and its own comes with its request for a key.
+    let has_leaves = hello.head.is_some() || keys.head.tag().is_none();
     // Each of these is asked for once the larger difference is settled, which brings another hello.
-    if hello.ledger == keys.book.digest() && hello.leaves != keys.leaves.digest(&keys.book) {
+    if has_leaves
+        && hello.ledger == keys.book.digest()
+        && hello.leaves != keys.leaves.digest(&keys.book)
+    {
         sync.asker.note(peer, true, Want::Leaves(hello.leaves), cx.now);
     }
     if let Some(head) = hello.head.filter(|&head| keys.keyring.recent(head).is_some())
