@@ -11,6 +11,7 @@ use crate::{
     },
     ids::PersonId,
     net::Class,
+    sync::Topic,
     tuning,
     wire::{Answer, Batch, Request, Talk, Wanted, Which},
 };
@@ -82,6 +83,10 @@ fn reply(
             Some(fallen) => Answer::Fallen(fallen),
             None => Answer::Listed(cx.own.profile().clone(), listing(cx, common, peer, asker)?),
         },
+        // The ledger that names the asker may be on its way.
+        Request::Names(_) if common.sync.is_fetching(&cx.transport, &[Topic::Ledger]) => {
+            Answer::Busy
+        }
         Request::Leaves(_) | Request::Places(_) | Request::Names(_) => return None,
     })
 }

@@ -13,6 +13,11 @@ pub trait Topical {
     /// Wants of one topic stand in for each other: only one is asked for at a time.
     type Topic: PartialEq + Copy;
     fn topic(&self) -> Self::Topic;
+
+    /// How long an answer may be arriving before another lead is asked as well.
+    fn patience(&self) -> Duration {
+        tuning::SOLE_ANSWER.0
+    }
 }
 
 /// A peer who seems to have something.
@@ -206,7 +211,7 @@ impl<W: Topical> Asker<W> {
     /// When a lead's topic is free for it. An answer that keeps arriving is never overdue, so one
     /// who drags it out is joined by another, after twice as long each time.
     fn free_at(&self, lead: &Lead<W>) -> Option<Instant> {
-        let (mut free_at, mut patience) = (Instant::default(), tuning::SOLE_ANSWER);
+        let (mut free_at, mut patience) = (Instant::default(), lead.want.patience());
         for other in self.leads.iter().filter(|it| it.is_member == lead.is_member) {
             if let State::AskedAt(at) = other.state
                 && other.want.topic() == lead.want.topic()

@@ -22,6 +22,8 @@ pub mod outsiders;
 pub mod partners;
 pub mod pull;
 
+use std::time::Duration;
+
 use asker::{Asker, Peers, Topical};
 use gossip::Gossip;
 use ledgers::{Ledgers, Sighting};
@@ -34,6 +36,7 @@ use crate::{
     ids::{GroupId, UpdateId},
     records::Records,
     time::Instant,
+    tuning,
     wire::Which,
 };
 
@@ -84,6 +87,11 @@ impl Topical for Want {
             Want::Messages(_) => Topic::Messages,
             Want::Names => Topic::Names,
         }
+    }
+
+    fn patience(&self) -> Duration {
+        let (keys, messages) = tuning::SOLE_ANSWER;
+        if matches!(self, Want::Messages(_)) { messages } else { keys }
     }
 }
 

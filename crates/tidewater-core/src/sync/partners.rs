@@ -177,8 +177,9 @@ mod tests {
 
     #[test]
     fn a_few_members_find_the_one_thread_that_joins_them_to_the_rest() {
+        // The last of the camp walks over all the others. A thread of another's serves it as a relay.
         for (camp, far_end) in [(1, 150), (3, 77), (5, 199)] {
-            let is_thread = |a: u8, b: u8| (a.min(b), a.max(b)) == (0, far_end);
+            let is_thread = |a: u8, b: u8| (a.min(b), a.max(b)) == (camp - 1, far_end);
             assert!(is_connected(200, |a, b| (a < camp) == (b < camp) || is_thread(a, b)));
         }
     }

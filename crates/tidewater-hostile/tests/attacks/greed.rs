@@ -203,7 +203,7 @@ fn a_removed_member_is_told_to_wait_when_there_is_no_room_for_its_answer() {
     former.ask(victim, Request::Shelves { below: None, count: 1 });
     siege.pass(SETTLE, &mut [&mut former]);
 
-    for is_explicit in [false, true, false] {
+    for is_explicit in [false, true].repeat(4) {
         let asker = Asker { is_explicit, ..former.forger.asker() };
         former.ask(victim, Request::Messages(vec![Wanted { epoch, held: Vec::new() }], asker));
     }

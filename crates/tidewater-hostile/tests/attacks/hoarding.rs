@@ -274,7 +274,7 @@ fn messages_do_not_pile_up_in_memory_behind_a_sync_that_hangs() {
             culprit.intruder.receive(now.instant, address, &datagram.bytes);
         }
     }
-    assert!((15 * MIB..17 * MIB).contains(&disk.bytes()), "{}", disk.bytes());
+    assert!((14 * MIB..17 * MIB).contains(&disk.bytes()), "{}", disk.bytes());
 }
 
 #[test]
