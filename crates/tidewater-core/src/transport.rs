@@ -93,6 +93,12 @@ impl Transport {
         self.net.seek(self.now, person, is_eager);
     }
 
+    /// Has one of many looked for, for a while.
+    pub fn scan(&mut self, person: PersonId) {
+        self.introduce(person);
+        self.net.scan(self.now, person);
+    }
+
     /// Gives the network some frames.
     pub fn release(&mut self, frames: impl IntoIterator<Item = Unsent>) {
         for (to, frame) in frames {
@@ -105,6 +111,12 @@ impl Transport {
     pub fn watch(&mut self, people: Vec<PersonId>) {
         people.iter().for_each(|&person| self.introduce(person));
         self.net.watch(people);
+    }
+
+    /// Has these people hailed in turn, in case this node is the only one whom they hear.
+    pub fn hail(&mut self, people: Vec<PersonId>) {
+        people.iter().for_each(|&person| self.introduce(person));
+        self.net.hail(people);
     }
 
     /// Notes the address in a profile, if it is the newest.

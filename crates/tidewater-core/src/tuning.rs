@@ -287,6 +287,10 @@ pub const MESSAGE_ROUND: Duration = s(12);
 pub const IDLE_ROUND: Duration = s(20);
 /// For this long after a group's last news, those who lack it are looked for eagerly.
 pub const FRESH_NEWS: Duration = s(600);
+/// The followers whom a node knocks at. One who has more is a hub, which the others' knocks pass.
+pub const WATCHED_FOLLOWERS: usize = 6;
+/// After a start, a node hails a large group's members for this long: two or three times each.
+pub const HAILS_AFTER_A_START: Duration = s(12);
 /// How often a node renews the list of those whom it knocks at, and leaves unwanted groups.
 pub const SWEEP_INTERVAL: Duration = s(2);
 /// How often one of its groups compares with someone though nothing has changed: 12 bytes a second.

@@ -88,6 +88,7 @@ impl Group {
         let formers = formers.sample(&mut cx.rng, tuning::OUTSIDERS_GREETED);
         common.sync.outsiders.tell(formers);
         let mut group = Group::around(cx, common);
+        group.rounds.was_on_disk = !group.is_prospect();
         group.hellos.listen(cx.now, false);
         group
     }
@@ -167,13 +168,20 @@ impl Group {
         self.common.knows(person)
     }
 
-    /// Whom to knock at, in case they have lost their disks: the next members in the ring, and a
-    /// former one.
+    /// Whom to knock at, in case they have lost their disks: the next members in the ring, some
+    /// followers, and a former member.
     pub fn watched(&self, cx: &mut Context) -> Vec<PersonId> {
         let people = self.common.keys.book.profiles().map(|profile| profile.person);
         let is_former = |&it: &PersonId| !self.seats(it) && cx.transport.net.heard_at(it).is_some();
         let former = people.filter(is_former).choose(&mut cx.rng);
-        self.common.sync.partners.successors().take(tuning::SUCCESSORS).chain(former).collect()
+        let followers = self.common.sync.gossip.followers().take(tuning::WATCHED_FOLLOWERS);
+        let next = self.common.sync.partners.successors().take(tuning::SUCCESSORS);
+        next.chain(followers).chain(former).collect()
+    }
+
+    /// Whom to hail, in case they know nobody and hear only this node.
+    pub fn hailed(&self, cx: &Context) -> Vec<PersonId> {
+        self.rounds.hailed(cx, &self.common, self.opened_at)
     }
 
     /// Compares with someone though nothing has changed, in case a peer has dropped what it was told.
@@ -386,10 +394,8 @@ impl Group {
         self.rounds.on_silence(cx, &mut self.common, peer, is_owed);
     }
 
-    /// The peer may have lost its disk, and with it all word of the group.
     pub fn on_restarted(&mut self, cx: &mut Context, peer: PersonId) {
-        self.common.sync.gossip.forget(peer);
-        self.common.sync.gossip.tell(peer, cx.now);
+        self.rounds.on_restarted(cx, &mut self.common, peer);
     }
 
     /// A push is late, or has been given up. So has a hello, if there is no job.

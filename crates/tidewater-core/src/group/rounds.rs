@@ -13,7 +13,10 @@ use crate::{
     context::Context,
     ids::PersonId,
     net::Reach,
-    sync::{Sync, Topic, partners},
+    sync::{
+        Sync, Topic,
+        partners::{self, Heard},
+    },
     time::Instant,
     tuning,
     wire::Tone,
@@ -33,11 +36,16 @@ pub struct Rounds {
     is_cold: bool,
     /// When the next peer who comes back may be greeted. At a heal dozens do, with the same news.
     welcome_at: Instant,
+    /// Whether the group was on the disk when this node started.
+    pub was_on_disk: bool,
+    /// When a follower last started anew.
+    restarted_at: Option<Instant>,
 }
 
 impl Rounds {
     /// This peer does not answer. It `is_owed` a hello if a frame for it has been lost.
     pub fn on_silence(&mut self, cx: &Context, common: &mut Common, peer: PersonId, is_owed: bool) {
+        self.is_walk_stale |= common.sync.partners.walk.untried.contains(&peer);
         if common.sync.partners.successors().any(|successor| successor == peer) {
             (self.troubled_at, self.is_walk_stale, self.unshared) = (Some(cx.now), true, 0);
         }
@@ -64,6 +72,38 @@ impl Rounds {
             common.sync.gossip.tell(peer, self.welcome_at);
             self.welcome_at = self.welcome_at + cx.transport.trips(1);
         }
+    }
+
+    /// This peer may have lost its disk, and with it all word of the group.
+    pub fn on_restarted(&mut self, cx: &Context, common: &mut Common, peer: PersonId) {
+        let gossip = &mut common.sync.gossip;
+        if gossip.followers().any(|follower| follower == peer) {
+            self.restarted_at = Some(cx.now);
+        }
+        gossip.forget(peer);
+        gossip.tell(peer, cx.now);
+    }
+
+    /// Those who may have no way into a large group but this node, and can't say so.
+    ///
+    /// The ring looks for them too, but only from the member before them. Whoever has never shown a
+    /// leaf has not been found yet. If one follower has started anew, others may have. And after
+    /// a start, this node has forgotten its followers.
+    pub fn hailed(&self, cx: &Context, common: &Common, opened_at: Instant) -> Vec<PersonId> {
+        let Common { keys, push, sync, .. } = common;
+        if !common.is_large() || !is_fresh(cx, common) {
+            return Vec::new();
+        }
+        let is_back = self.was_on_disk || keys.leaves.get(cx.me).is_some_and(|it| it.revision > 0);
+        let has_forgotten = is_back && cx.now - opened_at < tuning::HAILS_AFTER_A_START;
+        let is_missed = |&person: &PersonId| {
+            keys.leaves.get(person).is_none()
+                || has_forgotten && push.places.of(person) == push.places.of(cx.me)
+        };
+        let is_recent = |at| cx.now - at < tuning::HAILS_AFTER_A_START;
+        let followers =
+            sync.gossip.followers().filter(|_| self.restarted_at.is_some_and(is_recent));
+        sync.partners.ring().iter().copied().filter(is_missed).chain(followers).collect()
     }
 
     /// Says the hellos that are due. They ask for an answer if this node `needs_answers`.
@@ -120,9 +160,13 @@ impl Rounds {
             let heard_at = net.heard_at(person).unwrap_or_default();
             self.troubled_at.is_some_and(|at| at - heard_at > tuning::BUSY_ROUND)
         };
+        let is_large = common.is_large();
         let before = common.sync.partners.rewalk(|person| match net.reach(person) {
-            Reach::Up if is_doubtful(person) => Reach::Unknown,
-            reach => reach,
+            Reach::Up if net.is_relayed(person) => Heard::Relayed,
+            Reach::Up if is_doubtful(person) => Heard::Earlier,
+            Reach::Up => Heard::Directly,
+            Reach::Unknown => Heard::Untried,
+            Reach::Suspect | Reach::Down => Heard::Not,
         });
         let (partners, gossip) = (&common.sync.partners, &mut common.sync.gossip);
         for &person in partners.walk.untried.iter().filter(|it| !before.untried.contains(it)) {
@@ -130,12 +174,14 @@ impl Rounds {
             if partners.walk.silent.len() < tuning::SUCCESSORS {
                 gossip.forget(person);
                 gossip.tell(person, cx.now);
+            } else if is_large && cx.transport.net.reach(person) == Reach::Unknown {
+                cx.transport.scan(person);
             } else {
                 cx.transport.ping(person);
             }
         }
-        for &person in partners.walk.partners.iter().chain(&before.partners) {
-            let is_new = !before.partners.contains(&person);
+        for person in partners.walk.answering().chain(before.answering()) {
+            let is_new = before.answering().all(|it| it != person);
             let is_up = cx.transport.net.reach(person) == Reach::Up;
             if is_new || is_up && gossip.told(person).is_following != partners.follows(person) {
                 gossip.tell(person, cx.now);
@@ -259,14 +305,21 @@ fn is_fresh(cx: &Context, common: &Common) -> bool {
 }
 
 /// Has someone looked for: eagerly if it has not been heard since the last news. In a large group
-/// that is left to those who come before it in the ring.
+/// that is left to those who come before it in the ring, and those whom it follows. A long walk
+/// only scans for strangers beyond the first few, or each member would open a relayed path to all.
 fn seek(cx: &mut Context, common: &Common, person: PersonId) {
     let (net, Sync { partners, gossip, .. }) = (&cx.transport.net, &common.sync);
     let is_behind =
         net.heard_at(person).is_none_or(|at| at < gossip.news_at + cx.transport.flight_time());
-    let is_next = !common.is_large() || partners.walk.silent.contains(&person);
+    let rank = partners.walk.silent.iter().position(|&it| it == person);
+    let is_next = !common.is_large() || rank.is_some() || gossip.followers().any(|it| it == person);
     let is_eager = is_next && is_behind && is_fresh(cx, common);
-    cx.transport.seek(person, is_eager);
+    let is_remote = common.is_large() && rank >= Some(tuning::SUCCESSORS) && !net.has_met(person);
+    if is_eager && is_remote {
+        cx.transport.scan(person);
+    } else {
+        cx.transport.seek(person, is_eager);
+    }
 }
 
 /// Opens sessions with this node's neighbours in the push, so that no message waits for one.

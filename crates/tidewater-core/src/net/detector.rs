@@ -79,6 +79,12 @@ impl Detector {
         }
     }
 
+    /// It has never been sent a frame, and does not answer probes.
+    pub fn give_up(&mut self) {
+        (self.verdict, self.pings_left) = (Reach::Down, Some(0));
+        self.strikes = self.strikes.max(tuning::SUSPECT_STRIKES);
+    }
+
     /// There is reason to think that it is back, and no proof.
     pub fn pardon(&mut self, now: Instant) {
         (self.strikes, self.struck_at, self.pings_left) = (0, now, None);

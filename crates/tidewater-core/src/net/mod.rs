@@ -127,7 +127,7 @@ pub enum Event<T> {
     Undelivered(PersonId, T),
     /// A peer answers that was down or unknown.
     Up(PersonId),
-    /// A peer has started anew since its last session.
+    /// A peer has started anew since its last session, or has answered a hail.
     Restarted(PersonId),
     /// A peer has stopped answering.
     Down(PersonId),
@@ -141,10 +141,12 @@ pub struct Net<T> {
     handshakes: Handshakes,
     search: Search,
     watch: Watch,
+    hailed: Watch,
     relay: Relay,
     /// Replies and probes, which have been paid for and take no room in a window.
     ready: VecDeque<Parcel>,
     hints: Allowance,
+    hails: Allowance,
     /// Counts the bytes of all frames, and so tells their age.
     ticket: u64,
     /// The counts that concern datagrams.
@@ -159,9 +161,11 @@ impl<T: Clone> Net<T> {
             relay: Relay::new(identity.id()),
             handshakes: Handshakes::new(identity, profile_version, rng),
             search: Search::new(),
-            watch: Watch::default(),
+            watch: Watch::new(tuning::KNOCK_INTERVAL),
+            hailed: Watch::new(tuning::HAIL_GAP),
             ready: VecDeque::new(),
             hints: Allowance::per_second(tuning::HINTS_PER_S),
+            hails: Allowance::per_second(tuning::HAILS_ANSWERED_PER_S),
             ticket: 0,
             stats: Stats::default(),
         }
@@ -217,12 +221,22 @@ impl<T: Clone> Net<T> {
     /// Looks for a person for a while, directly and through relays, until they are up. An `eager`
     /// search is for someone who lacks news.
     pub fn seek(&mut self, now: Instant, person: PersonId, eager: bool) {
+        self.look_for(now, person, if eager { Interest::Eager } else { Interest::Idle });
+    }
+
+    /// Looks for one of many people, directly and with what the other searches leave. One who has
+    /// not been tried is down unless it answers soon, which costs a knock where a frame would cost
+    /// several openings.
+    pub fn scan(&mut self, now: Instant, person: PersonId) {
+        self.look_for(now, person, Interest::Scanned);
+    }
+
+    fn look_for(&mut self, now: Instant, person: PersonId, interest: Interest) {
         let reach = self.table.change(person, |link, _| {
             link.is_wanted = true;
             link.detector.reach()
         });
         if let Some(reach) = reach.filter(|&reach| reach != Reach::Up) {
-            let interest = if eager { Interest::Eager } else { Interest::Idle };
             self.search.add(now, person, interest, reach == Reach::Unknown);
         }
     }
@@ -230,6 +244,17 @@ impl<T: Clone> Net<T> {
     /// Says at whom to knock in turn, so that one who has lost its disk or was cut off is found.
     pub fn watch(&mut self, people: Vec<PersonId>) {
         self.watch.replace(people);
+    }
+
+    /// Says whom to hail in turn. Only those answer who have few neighbours and no session with this
+    /// node, so a whole group can be searched for them without a handshake with each member.
+    pub fn hail(&mut self, people: Vec<PersonId>) {
+        self.hailed.replace(people);
+    }
+
+    /// Whether this person has been a neighbour since this node started.
+    pub fn has_met(&self, person: PersonId) -> bool {
+        self.table.get(person).is_some_and(|link| link.path.has_been_direct())
     }
 
     /// Whether anything is known of how to reach this person.
@@ -331,6 +356,7 @@ impl<T: Clone> Net<T> {
             self.handshakes.deadline(),
             self.search.deadline(),
             self.watch.deadline(),
+            self.hailed.deadline(),
         ])
     }
 
@@ -344,7 +370,7 @@ impl<T: Clone> Net<T> {
         while let Some((_, person)) = self.table.first_timeout().filter(|&(at, _)| at <= now) {
             self.on_timeout(now, person);
         }
-        while let Some(probe) = self.search.next(now) {
+        while let Some(probe) = self.search.next(now, self.round_trip()) {
             let bytes = self.probe(now, &probe);
             let weight = if self.is_congested(now) { tuning::CONGESTED_PROBE_WEIGHT } else { 1 };
             self.search.charge(now, &probe, bytes * weight);
@@ -357,6 +383,13 @@ impl<T: Clone> Net<T> {
             && let Some(way) = link.path.way()
         {
             self.enqueue(Parcel { way, bytes: link.sessions.knock(), kind: Kind::Probe });
+        }
+        if let Some(person) = self.hailed.next(now, |it| self.table.get(it).is_some_and(is_quiet))
+            && let Some(link) = self.table.get(person).filter(|_| !self.is_congested(now))
+            && let Some(way) = link.path.direct()
+        {
+            let bytes = noise::hail(link.sessions.remote_index());
+            self.enqueue(Parcel { way, bytes, kind: Kind::Probe });
         }
     }
 
@@ -493,6 +526,9 @@ impl<T: Clone> Net<T> {
         };
         let is_busy = !link.is_idle() && !link.path.is_relayed() && !link.detector.is_down();
         let direct = link.path.direct().filter(|_| !is_busy);
+        if probe.is_overdue && link.is_idle() && !self.is_congested(now) {
+            self.table.change(probe.person, |link, _| link.detector.give_up());
+        }
         let relay = probe
             .is_relayed
             .then(|| self.relay.choose(now, probe, &self.table, &mut self.search))
@@ -523,6 +559,7 @@ impl<T: Clone> Net<T> {
             Datagram::Answer { to, from, noise } => self.on_answer(now, way, (to, from), noise),
             Datagram::Unknown { to } => self.on_hint(now, way, to),
             Datagram::Knock { to } => self.on_knock(now, way, to),
+            Datagram::Hail { to } => self.on_hail(now, way, to),
             Datagram::Sealed { to, number, ciphertext } => {
                 self.on_sealed(now, way, (to, number), ciphertext)
             }
@@ -571,6 +608,7 @@ impl<T: Clone> Net<T> {
             link.sessions.remote_index() == remote && link.path.may_have_come(person, way)
         };
         let (person, _) = self.table.iter().find(is_meant)?;
+        self.table.events.extend(self.hailed.contains(person).then_some(Event::Restarted(person)));
         self.table.change(person, |link, governor| link.on_hint(now, way, governor))
     }
 
@@ -584,6 +622,16 @@ impl<T: Clone> Net<T> {
             Some(person) if self.reach(person) == Reach::Up => {}
             Some(person) => self.search.hurry(now, person),
             None => self.hint(now, way, index),
+        }
+        Some(())
+    }
+
+    fn on_hail(&mut self, now: Instant, way: &Way, index: Index) -> Option<()> {
+        if self.table.owner(index).is_none()
+            && relay::has_few_neighbours(&self.table)
+            && self.hails.take(now)
+        {
+            self.hint(now, way, index);
         }
         Some(())
     }

@@ -107,6 +107,11 @@ impl Path {
         self.detour.is_some()
     }
 
+    /// Whether a handshake has ever come straight from it.
+    pub fn has_been_direct(&self) -> bool {
+        self.source.is_some()
+    }
+
     /// Whether a datagram that came this way may be from this peer, as far as is known.
     pub fn may_have_come(&self, person: PersonId, way: &Way) -> bool {
         match *way {

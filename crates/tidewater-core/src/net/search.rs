@@ -3,7 +3,10 @@
 //! Each pace has an allowance of its own that needs no acks, so a heal is always found, and a
 //! partition costs the same however many peers lie behind it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use super::{bucket::Bucket, tuning};
 use crate::{ids::PersonId, time::Instant};
@@ -16,21 +19,35 @@ pub enum Interest {
     /// It has just fallen silent, and the fault may be in the direct way alone.
     Suspected,
     Idle,
+    /// It is one of many, of whom any that answers directly will do.
+    Scanned,
     Eager,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Pace {
     First,
     Eager,
+    Scan,
     Idle,
 }
 
-const PACES: [Pace; 3] = [Pace::First, Pace::Eager, Pace::Idle];
+const PACES: [Pace; 4] = [Pace::First, Pace::Eager, Pace::Scan, Pace::Idle];
+
+impl Pace {
+    /// Which allowance pays. A scan gets what the eager searches leave of theirs.
+    fn allowance(self) -> usize {
+        match self {
+            Pace::First => 0,
+            Pace::Eager | Pace::Scan => 1,
+            Pace::Idle => 2,
+        }
+    }
+}
 
 struct Sought {
     /// When each interest ends.
-    until: [Instant; 4],
+    until: [Instant; 5],
     probes: u32,
     pace: Pace,
     due_at: Instant,
@@ -42,13 +59,15 @@ pub struct Probe {
     /// Whether to try through a relay too, and whether one that has worked lately comes first.
     pub is_relayed: bool,
     pub prefers_proven: bool,
+    /// Whether it is scanned for, and has had time to answer an earlier probe.
+    pub is_overdue: bool,
     pace: Pace,
 }
 
 pub struct Search {
     sought: BTreeMap<PersonId, Sought>,
     /// For each pace, longest untried first.
-    lines: [BTreeSet<(Instant, PersonId)>; 3],
+    lines: [BTreeSet<(Instant, PersonId)>; 4],
     allowances: [Bucket; 3],
     /// For trying neighbours who are not known to be of use as relays.
     guesses: Bucket,
@@ -69,7 +88,8 @@ impl Search {
 
     /// Seeks a peer, or goes on doing so. One who `is_untried` gets a quick first look.
     pub fn add(&mut self, now: Instant, person: PersonId, interest: Interest, is_untried: bool) {
-        let pace = if is_untried { Pace::First } else { Pace::Eager };
+        let later = if interest == Interest::Scanned { Pace::Scan } else { Pace::Eager };
+        let pace = if is_untried { Pace::First } else { later };
         let sought = self.sought.entry(person).or_insert_with(|| {
             self.lines[pace as usize].insert((now, person));
             Sought { until: Default::default(), probes: 0, pace, due_at: now }
@@ -77,9 +97,9 @@ impl Search {
         let life =
             if interest < Interest::Idle { tuning::BRIEF_SEARCH_LIFE } else { tuning::SEARCH_LIFE };
         sought.until[interest as usize] = now + life;
-        if interest == Interest::Eager && sought.pace == Pace::Idle {
+        if interest > Interest::Idle && sought.pace > later {
             let due_at = sought.due_at;
-            self.requeue(person, Pace::Eager, due_at);
+            self.requeue(person, later, due_at);
         }
     }
 
@@ -115,7 +135,7 @@ impl Search {
     }
 
     /// The next probe that is due and allowed.
-    pub fn next(&mut self, now: Instant) -> Option<Probe> {
+    pub fn next(&mut self, now: Instant, round_trip: Duration) -> Option<Probe> {
         loop {
             let due = |pace| Some((pace, self.head(pace).filter(|&(at, _)| at <= now)?.1));
             let (pace, person) = PACES.into_iter().find_map(due)?;
@@ -124,9 +144,10 @@ impl Search {
             let crowd = self.lines[Pace::Eager as usize].len().max(1) as u32;
             let longest = (tuning::KNOCK_INTERVAL * crowd).min(most);
             let sought = self.sought.get_mut(&person)?;
-            let [is_borrowed, is_suspected, is_idle, is_eager] = sought.until.map(|it| now < it);
+            let [is_borrowed, is_suspected, is_idle, is_scanned, is_eager] =
+                sought.until.map(|it| now < it);
             let is_own = is_suspected || is_idle || is_eager;
-            if !(is_borrowed || is_own) {
+            if !(is_borrowed || is_scanned || is_own) {
                 self.remove(person);
                 continue;
             }
@@ -134,19 +155,24 @@ impl Search {
             let is_first_look = pace == Pace::First && sought.probes == 1;
             let is_relayed = is_own && !is_first_look;
             let interval = (least * (1 << (sought.probes / 2).min(8))).min(longest);
+            let interval = if is_scanned { interval.max(2 * round_trip) } else { interval };
+            let is_overdue = is_scanned && sought.probes > 1;
             let prefers_proven = pace == Pace::First || sought.probes % 2 == 1;
             let next = match sought.probes {
                 _ if is_first_look => Pace::First,
-                probes if is_eager || probes < tuning::EARLY_PROBES => Pace::Eager,
+                _ if is_eager => Pace::Eager,
+                _ if is_scanned && !is_own => Pace::Scan,
+                probes if probes < tuning::EARLY_PROBES => Pace::Eager,
+                _ if is_scanned => Pace::Scan,
                 _ => Pace::Idle,
             };
             self.requeue(person, next, now + interval);
-            return Some(Probe { person, is_relayed, prefers_proven, pace });
+            return Some(Probe { person, is_relayed, prefers_proven, is_overdue, pace });
         }
     }
 
     pub fn charge(&mut self, now: Instant, probe: &Probe, bytes: usize) {
-        self.allowances[probe.pace as usize].spend(now, bytes);
+        self.allowances[probe.pace.allowance()].spend(now, bytes);
     }
 
     /// Pays for a probe through a neighbour who may have no path either, if there is allowance left.
@@ -156,12 +182,12 @@ impl Search {
 
     /// Pays for passing on someone else's probe, if there is allowance left.
     pub fn sponsor(&mut self, now: Instant, bytes: usize) -> bool {
-        self.allowances[Pace::First as usize].take(now, bytes)
+        self.allowances[Pace::First.allowance()].take(now, bytes)
     }
 
     fn head(&self, pace: Pace) -> Option<(Instant, PersonId)> {
         let &(due_at, person) = self.lines[pace as usize].first()?;
-        Some((due_at.max(self.allowances[pace as usize].holds_at(0)), person))
+        Some((due_at.max(self.allowances[pace.allowance()].holds_at(0)), person))
     }
 
     fn requeue(&mut self, person: PersonId, pace: Pace, due_at: Instant) {
@@ -174,18 +200,27 @@ impl Search {
 
 /// The peers who are knocked at in turn. A knock gets no answer unless its session is unknown,
 /// which is how a node with an empty disk, who knows nobody, is found.
-#[derive(Default)]
 pub struct Watch {
     people: VecDeque<PersonId>,
     knock_at: Instant,
+    /// The least time between two knocks, however many take turns.
+    gap: Duration,
 }
 
 impl Watch {
+    pub fn new(gap: Duration) -> Watch {
+        Watch { people: VecDeque::new(), knock_at: Instant::default(), gap }
+    }
+
     /// Those who stay keep their turns.
     pub fn replace(&mut self, people: Vec<PersonId>) {
         let mut new: BTreeSet<_> = people.into_iter().collect();
         self.people.retain(|person| new.remove(person));
         self.people.extend(new);
+    }
+
+    pub fn contains(&self, person: PersonId) -> bool {
+        self.people.contains(&person)
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -195,7 +230,7 @@ impl Watch {
     /// The next who is silent, if it is time.
     pub fn next(&mut self, now: Instant, is_silent: impl Fn(PersonId) -> bool) -> Option<PersonId> {
         self.deadline().filter(|&at| at <= now)?;
-        self.knock_at = now + tuning::KNOCK_INTERVAL;
+        self.knock_at = now + (tuning::KNOCK_INTERVAL / self.people.len() as u32).max(self.gap);
         let at = self.people.iter().position(|&person| is_silent(person))?;
         self.people.rotate_left(at + 1);
         self.people.back().copied()

@@ -138,6 +138,10 @@ pub const CONGESTED_PROBE_WEIGHT: usize = 4;
 pub const SWEEP_INTERVAL: Duration = s(4);
 /// Between knocks at watched peers, which then cost 32 bytes a second.
 pub const KNOCK_INTERVAL: Duration = s(1);
+/// Between hails: a group of a hundred in five seconds, for half of what calm chat costs.
+pub const HAIL_GAP: Duration = ms(50);
+/// The hails that a node answers each second. A whole group may be hailing it, and one is enough.
+pub const HAILS_ANSWERED_PER_S: u32 = 2;
 
 // Paths.
 

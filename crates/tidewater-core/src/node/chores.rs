@@ -39,6 +39,8 @@ impl Chores {
             consent.poll(cx, groups);
             let watched = groups.iter().flat_map(|group| group.watched(cx)).collect();
             cx.transport.watch(watched);
+            let hailed = groups.iter().flat_map(|group| group.hailed(cx)).collect();
+            cx.transport.hail(hailed);
             if self.check_in_at <= cx.now {
                 self.check_in_at =
                     cx.now + tuning::CHECK_IN_INTERVAL / 2 + cx.up_to(tuning::CHECK_IN_INTERVAL);

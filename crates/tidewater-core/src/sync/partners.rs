@@ -4,8 +4,22 @@
 //! which everyone hears everyone, then each camp's walks together pass over every member outside
 //! it, so anyone who joins two camps is found by the one before it in each. A few long links, as
 //! in a small-world graph, then let gossip cross the group in about four steps.
+//!
+//! Only a direct answer counts. News that goes from neighbour to neighbour crosses a bridge or a hub
+//! once, and each hop repairs its own losses, where a relayed path does neither.
 
 use crate::{ids::PersonId, net::Reach, tuning};
+
+/// How a member has been heard.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Heard {
+    Directly,
+    /// Directly, but not since others fell silent.
+    Earlier,
+    Relayed,
+    Untried,
+    Not,
+}
 
 /// One group's ring, as this node sees it.
 #[derive(Default)]
@@ -45,16 +59,16 @@ impl Partners {
     }
 
     /// Finds the successors anew, and returns the last walk.
-    pub fn rewalk(&mut self, reach: impl Fn(PersonId) -> Reach) -> Walk {
+    pub fn rewalk(&mut self, heard: impl Fn(PersonId) -> Heard) -> Walk {
         std::mem::replace(
             &mut self.walk,
-            walk(self.ring.iter().copied(), tuning::SUCCESSORS, reach),
+            walk(self.ring.iter().copied(), tuning::SUCCESSORS, heard),
         )
     }
 
     /// Those who come next, and are not known to be silent.
     pub fn successors(&self) -> impl Iterator<Item = PersonId> {
-        self.walk.partners.iter().chain(&self.walk.untried).copied()
+        self.walk.answering().chain(self.walk.untried.iter().copied().take(tuning::SUCCESSORS))
     }
 
     /// The long links.
@@ -67,8 +81,8 @@ impl Partners {
     /// would, but where members have been passed over, they may be cut off from all news too.
     /// And between places, only those who have asked are heeded.
     pub fn follows(&self, person: PersonId) -> bool {
-        (!self.walk.silent.is_empty() || self.abroad.contains(&person))
-            && self.walk.partners.contains(&person)
+        (self.walk.passed_over() > 0 || self.abroad.contains(&person))
+            && self.walk.answering().any(|it| it == person)
     }
 }
 
@@ -81,28 +95,47 @@ pub struct Walk {
     pub untried: Vec<PersonId>,
     /// Those who were passed over.
     pub silent: Vec<PersonId>,
+    /// Those who were passed over, and answer through a relay.
+    relayed: Vec<PersonId>,
+}
+
+impl Walk {
+    /// The partners, and the first who are relayed, since their relay may be no member.
+    pub fn answering(&self) -> impl Iterator<Item = PersonId> {
+        self.partners.iter().chain(self.relayed.iter().take(tuning::SUCCESSORS)).copied()
+    }
+
+    fn passed_over(&self) -> usize {
+        self.silent.len() + self.relayed.len()
+    }
 }
 
 /// Walks along `candidates` until `wanted` of them answer.
 ///
 /// The more are silent, the more are tried at once. Where nearly all are, this node may be in a
-/// camp with one thin thread to the rest, so it does not stop at its own camp's members.
+/// camp with one thin thread to the rest, so it does not stop at its own camp's members. Until
+/// it has found the next who answer, later ones who are known to stand in for them.
 fn walk(
     candidates: impl Iterator<Item = PersonId>,
     wanted: usize,
-    reach: impl Fn(PersonId) -> Reach,
+    heard: impl Fn(PersonId) -> Heard,
 ) -> Walk {
     let mut walk = Walk::default();
     for person in candidates {
-        let lacking = (wanted + walk.silent.len() / tuning::SILENT_PER_PARTNER)
-            .saturating_sub(walk.partners.len());
-        if lacking == 0 || walk.untried.len() >= lacking.max(walk.silent.len()) {
+        let passed_over = walk.passed_over();
+        let lacking =
+            (wanted + passed_over / tuning::SILENT_PER_PARTNER).saturating_sub(walk.partners.len());
+        let is_held_up = walk.untried.len() >= lacking.max(2 * passed_over);
+        if lacking == 0 || is_held_up && passed_over < wanted {
             break;
         }
-        match reach(person) {
-            Reach::Up => walk.partners.push(person),
-            Reach::Unknown => walk.untried.push(person),
-            Reach::Suspect | Reach::Down => walk.silent.push(person),
+        match heard(person) {
+            Heard::Directly => walk.partners.push(person),
+            Heard::Earlier if is_held_up => walk.partners.push(person),
+            _ if is_held_up => {}
+            Heard::Earlier | Heard::Untried => walk.untried.push(person),
+            Heard::Relayed => walk.relayed.push(person),
+            Heard::Not => walk.silent.push(person),
         }
     }
     walk
@@ -150,7 +183,7 @@ mod tests {
         let mut links = Vec::new();
         for me in 0..members {
             let reach =
-                |other: PersonId| if hears(me, other.0[0]) { Reach::Up } else { Reach::Down };
+                |other: PersonId| if hears(me, other.0[0]) { Heard::Directly } else { Heard::Not };
             let walk = walk(ring_after(me, members), tuning::SUCCESSORS, reach);
             links.extend(walk.partners.iter().flat_map(|it| [(me, it.0[0]), (it.0[0], me)]));
         }
@@ -184,9 +217,9 @@ mod tests {
     }
 
     #[test]
-    fn a_walk_tries_twice_as_many_after_each_silence() {
-        let reach = |other: PersonId| if other.0[0] <= 16 { Reach::Down } else { Reach::Unknown };
-        assert_eq!(walk(ring_after(0, 200), 2, reach).untried.len(), 16);
+    fn a_walk_tries_twice_as_many_as_it_has_passed_over() {
+        let reach = |other: PersonId| if other.0[0] <= 16 { Heard::Not } else { Heard::Untried };
+        assert_eq!(walk(ring_after(0, 200), 2, reach).untried.len(), 32);
         assert_eq!(walk(ring_after(100, 200), 2, reach).untried.len(), 2);
     }
 
