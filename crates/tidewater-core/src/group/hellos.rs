@@ -11,7 +11,7 @@ use super::{
 use crate::{
     codec,
     context::Context,
-    epochs::{header::Epoch, winner},
+    epochs::winner,
     ids::{GroupId, PersonId, Run},
     net::{Class, Reach},
     sync::{

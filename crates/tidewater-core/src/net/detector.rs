@@ -80,7 +80,7 @@ impl Detector {
 
     /// It has never been sent a frame, and does not answer probes.
     pub fn give_up(&mut self) {
-        (self.verdict, self.pings_left) = (Reach::Down, Some(0));
+        (self.verdict, self.missed_pings) = (Reach::Down, Some(tuning::LAST_PINGS));
         self.strikes = self.strikes.max(tuning::SUSPECT_STRIKES);
     }
 
