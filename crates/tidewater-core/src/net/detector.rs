@@ -64,7 +64,13 @@ impl Detector {
     }
 
     /// What was sent at `sent_at` has had no answer.
-    pub fn on_timeout(&mut self, now: Instant, sent_at: Instant, tries: u8, is_congested: bool) {
+    pub fn on_timeout(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        (tries, pings): (u8, u8),
+        is_congested: bool,
+    ) {
         if sent_at < self.struck_at || self.answered_at.is_some_and(|at| at > sent_at) {
             return;
         }
@@ -73,7 +79,7 @@ impl Detector {
             None => (self.strikes >= tries).then_some(0),
             Some(missed) => Some(missed.saturating_add(u8::from(!is_congested))),
         };
-        if self.missed_pings >= Some((2 * tries).saturating_sub(2).max(tuning::LAST_PINGS)) {
+        if self.missed_pings >= Some(pings) {
             self.verdict = Reach::Down;
         }
     }
@@ -98,8 +104,9 @@ mod tests {
     fn after_timeouts(count: u64, is_congested: bool) -> Detector {
         let mut detector = Detector::new();
         detector.on_answer(Instant(0));
-        (0..count)
-            .for_each(|at| detector.on_timeout(Instant(at + 1), Instant(at), 3, is_congested));
+        (0..count).for_each(|at| {
+            detector.on_timeout(Instant(at + 1), Instant(at), (3, tuning::LAST_PINGS), is_congested)
+        });
         detector
     }
 
@@ -114,10 +121,12 @@ mod tests {
     #[test]
     fn a_window_that_is_lost_whole_counts_once_and_not_at_all_if_something_was_answered_since() {
         let mut detector = Detector::new();
-        (0..20).for_each(|at| detector.on_timeout(Instant(100 + at), Instant(at), 3, false));
+        (0..20).for_each(|at| {
+            detector.on_timeout(Instant(100 + at), Instant(at), (3, tuning::LAST_PINGS), false)
+        });
         assert_eq!(detector.strikes(), 1);
         detector.on_answer(Instant(200));
-        detector.on_timeout(Instant(300), Instant(150), 3, false);
+        detector.on_timeout(Instant(300), Instant(150), (3, tuning::LAST_PINGS), false);
         assert_eq!(detector.strikes(), 0);
     }
 }

@@ -23,10 +23,13 @@ pub enum Cost {
     Budget,
     /// Anything more speculative. It leaves the budget's reserve alone.
     Surplus,
+    /// A ping for a peer who has used up its tries. If other peers' acks paid for those, a full
+    /// pipe beside a healthy mesh could be kept full with pings alone.
+    Doubt,
 }
 
 impl Cost {
-    pub const ALL: [Cost; 3] = [Cost::Free, Cost::Budget, Cost::Surplus];
+    pub const ALL: [Cost; 4] = [Cost::Free, Cost::Budget, Cost::Surplus, Cost::Doubt];
 }
 
 /// What is known of the way to one peer, in seconds.
@@ -46,6 +49,7 @@ pub struct Governor {
     pub lanes: [Lane; LANES],
     pub mtu: Mtu,
     budget: Bucket,
+    doubts: Bucket,
     /// The share of round trips that fail, among peers who do answer in the end.
     loss: f32,
     usual: Option<f32>,
@@ -57,6 +61,7 @@ impl Governor {
             lanes: [Lane::new(), Lane::new()],
             mtu: Mtu::new(),
             budget: Bucket::new(tuning::BUDGET),
+            doubts: Bucket::new(tuning::DOUBTS),
             loss: tuning::LOSSY.0 * 2.0,
             usual: None,
         }
@@ -109,6 +114,7 @@ impl Governor {
     pub fn affords_at(&self, cost: Cost) -> Instant {
         match cost {
             Cost::Free => Instant::default(),
+            Cost::Doubt => self.doubts.holds_at(0),
             Cost::Budget => self.budget.holds_at(0),
             Cost::Surplus => self.budget.holds_at(tuning::BUDGET_RESERVE_BYTES),
         }
@@ -116,6 +122,23 @@ impl Governor {
 
     pub fn spend(&mut self, now: Instant, bytes: usize) {
         self.budget.spend(now, bytes);
+    }
+
+    pub fn spend_on_doubt(&mut self, now: Instant, bytes: usize) {
+        self.doubts.spend(now, bytes);
+    }
+
+    /// A peer who had used up its tries has answered a datagram of this size after all.
+    pub fn on_doubt_dispelled(&mut self, now: Instant, bytes: usize) {
+        self.doubts.earn(now, bytes.min(2 * tuning::PROBE_BYTES) * usize::from(self.tries()));
+    }
+
+    /// The pings that a peer must miss after its tries. Where many fall silent at once and the rest
+    /// answer as usual, that is no chance, and one is enough.
+    pub fn last_pings(&self, now: Instant) -> u8 {
+        let is_as_usual = self.lanes.iter().all(|lane| lane.loss() < self.loss + 0.1);
+        let is_outage = is_as_usual && now < self.doubts.holds_at(tuning::DOUBTS.at_once / 2);
+        if is_outage { 1 } else { (2 * self.tries()).saturating_sub(2).max(tuning::LAST_PINGS) }
     }
 
     /// Pays for a hedge, if there is a surplus and no congestion.

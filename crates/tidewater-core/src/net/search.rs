@@ -71,7 +71,8 @@ pub struct Search {
     allowances: [Bucket; 3],
     /// For trying neighbours who are not known to be of use as relays.
     guesses: Bucket,
-    sweep_at: Instant,
+    /// When the next sweep may be, and how long the last was before that.
+    sweep_at: (Instant, Duration),
 }
 
 impl Search {
@@ -82,7 +83,7 @@ impl Search {
             lines: Default::default(),
             allowances: rates.map(Bucket::new),
             guesses: Bucket::new(tuning::RELAY_GUESSES),
-            sweep_at: Instant::default(),
+            sweep_at: Default::default(),
         }
     }
 
@@ -121,10 +122,12 @@ impl Search {
 
     /// One peer is back, so the others may be too. Says whether it was time for another look at all.
     pub fn sweep(&mut self, now: Instant) -> bool {
-        if now < self.sweep_at {
+        let ((sweep_at, wait), (least, most)) = (self.sweep_at, tuning::SWEEP_INTERVALS);
+        if now < sweep_at {
             return false;
         }
-        self.sweep_at = now + tuning::SWEEP_INTERVAL;
+        let wait = if now - sweep_at < least { (2 * wait).clamp(least, most) } else { least };
+        self.sweep_at = (now + wait, wait);
         let swept: Vec<_> = self.sought.iter().map(|(&it, sought)| (it, sought.due_at)).collect();
         swept.into_iter().for_each(|(it, due_at)| self.requeue(it, Pace::First, due_at.min(now)));
         true

@@ -105,6 +105,8 @@ pub const SUSPECT_STRIKES: u8 = 2;
 pub const TRIES: (u8, u8) = (2, 8);
 /// The pings that go unanswered after that before it is down. A lossy link gets two more for each try.
 pub const LAST_PINGS: u8 = 4;
+/// What those pings may spend, besides what their answers earn: for ten peers at once.
+pub const DOUBTS: Rate = Rate { at_once: 3_000, per_s: 100 };
 /// The wait between them, so that a processor that stalls for a second is not taken for dead.
 pub const PING_WAIT: Duration = ms(300);
 /// From this share of round trips lost, a vital frame goes twice; and from this, a retry does.
@@ -137,7 +139,8 @@ pub const BRIEF_SEARCH_LIFE: Duration = s(2);
 /// Under congestion a probe counts for this many, which slows discovery and does not stop it.
 pub const CONGESTED_PROBE_WEIGHT: usize = 4;
 /// How often all who are sought are probed out of turn because one peer has returned.
-pub const SWEEP_INTERVAL: Duration = s(4);
+/// Peers who keep coming and going have it double, up to the second.
+pub const SWEEP_INTERVALS: (Duration, Duration) = (s(4), s(32));
 /// Between knocks at watched peers, which then cost 32 bytes a second.
 pub const KNOCK_INTERVAL: Duration = s(1);
 /// Between hails: a group of a hundred in five seconds, for half of what calm chat costs.

@@ -193,7 +193,8 @@ impl<T: Clone> Link<T> {
         }
         let is_unsettled = strikes > 0 && !self.detector.is_down() && self.flights.is_empty();
         let job = if is_unsettled && retry().is_none() { Job::Ping } else { Job::Echo };
-        let is_due = cost == Cost::Surplus && (job == Job::Ping || !self.echo.is_empty());
+        let price = if is_silent { Cost::Doubt } else { Cost::Surplus };
+        let is_due = cost == price && (job == Job::Ping || !self.echo.is_empty());
         is_due.then_some((
             if job == Job::Ping { chore() } else { Turn { class: Class::Live, ticket: u64::MAX } },
             job,
@@ -231,7 +232,9 @@ impl<T: Clone> Link<T> {
             }
         };
         let parcel = Parcel { way, bytes, kind };
-        if job != Job::First {
+        if job == Job::Ping && self.detector.is_silent() {
+            governor.spend_on_doubt(now, parcel.air_bytes());
+        } else if job != Job::First {
             governor.spend(now, parcel.air_bytes());
         }
         let flight = Flight { purpose, pieces, ..self.flight(now, number, &parcel) };
@@ -416,6 +419,9 @@ impl<T: Clone> Link<T> {
         } else if is_same_way && (self.path.is_relayed() || self.detector.reach() != Reach::Up) {
             self.detour(now, way);
         }
+        if self.detector.is_silent() && !self.detector.is_down() {
+            governor.on_doubt_dispelled(now, flight.bytes);
+        }
         // An outage says nothing of how lossy links are.
         if !self.detector.is_down() && flight.purpose != Purpose::Trial {
             let strikes = usize::from(self.detector.strikes_before(flight.sent_at));
@@ -525,7 +531,8 @@ impl<T: Clone> Link<T> {
     pub fn on_timeout(&mut self, now: Instant, governor: &mut Governor) {
         let Some(flight) = self.flights.time_out(governor) else { return };
         self.echo.clear();
-        let (strikes, tries) = (self.detector.strikes(), governor.tries());
+        let (strikes, tries) =
+            (self.detector.strikes(), (governor.tries(), governor.last_pings(now)));
         let lane = &mut governor.lanes[flight.lane];
         self.detector.on_timeout(
             now,

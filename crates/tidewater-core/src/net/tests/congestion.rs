@@ -28,7 +28,10 @@ fn a_rush_drains_at_any_depth_of_queue_and_then_all_is_as_calm_as_before() {
         assert!(all.share_delivered > 0.995 && all.p99 < slowest, "{queue:?}: {all:?}");
         assert!(after.median < ms(200) && after.p99 < s(1), "{queue:?}: {after:?}");
         let is_down = |(from, to)| chat.mesh.reach(from, to) == Reach::Down;
-        assert!(!(0..NODES).flat_map(|from| (0..NODES).map(move |to| (from, to))).any(is_down));
+        assert!(
+            !(0..NODES).flat_map(|from| (0..NODES).map(move |to| (from, to))).any(is_down),
+            "{queue:?}"
+        );
     }
 }
 
