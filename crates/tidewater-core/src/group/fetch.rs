@@ -84,7 +84,7 @@ impl Fetch {
         let (is_open, mut behind) = (is_open(cx, common), Vec::new());
         while let Some(mut lead) = common.sync.asker.next(&cx.transport, is_open) {
             let peer = lead.peer;
-            if matches!(lead.want, Want::Names) && !common.lacks_a_name(peer) {
+            if matches!(lead.want, Want::Names { is_first: false }) && !common.lacks_a_name(peer) {
                 continue;
             }
             if let Want::Messages(pull) = &mut lead.want {
@@ -158,11 +158,11 @@ impl Fetch {
             (Want::Messages(pull), Answer::Messages(batch)) => {
                 self.on_batch(cx, common, peer, pull, &batch)
             }
-            (Want::Names, Answer::Fallen(offer)) => {
+            (Want::Names { .. }, Answer::Fallen(offer)) => {
                 self.strangers.hear_out(cx, common, &offer);
                 Yield::Spent
             }
-            (Want::Names, Answer::Listed(profile, proof)) => {
+            (Want::Names { .. }, Answer::Listed(profile, proof)) => {
                 self.strangers.look_up(cx, common, peer, &profile, &proof);
                 Yield::Spent
             }
@@ -207,7 +207,7 @@ impl Fetch {
                     (keys.asker(&mut cx.local(), self.is_explicit), cx.rng.random());
                 pull.request(common.shared(cx, peer), asker, salt)
             }
-            Want::Names => Request::Names(keys.asker(&mut cx.local(), true)),
+            Want::Names { .. } => Request::Names(keys.asker(&mut cx.local(), true)),
         })
     }
 
@@ -325,7 +325,7 @@ fn drop_needless(cx: &Context, common: &mut Common, heads: &[epochs::Want]) {
         }
         Want::Epoch(which) => parking.needs(&Need::Epoch(*which)),
         Want::Places(_, digest) => *digest != push.places.digest(),
-        Want::Messages(_) | Want::Names => true,
+        Want::Messages(_) | Want::Names { .. } => true,
     });
 }
 

@@ -129,12 +129,11 @@ impl Hellos {
         }
         self.compare_seats(cx, common, peer, hello);
         // Someone who is out may know of a guest to whom only this node has a way, so each is asked once.
-        if hello.seat.is_none()
-            && (common.lacks_a_name(peer) || common.sync.outsiders.is_untold(peer))
-        {
+        let is_first = !common.is_large() && common.sync.outsiders.is_untold(peer);
+        if hello.seat.is_none() && (common.lacks_a_name(peer) || is_first) {
             // A reader's name is far more often in an update that is on its way.
             let wait = if common.knows(peer) { tuning::PRECEDENCE } else { Duration::ZERO };
-            common.sync.asker.note(peer, false, Want::Names, cx.now + wait);
+            common.sync.asker.note(peer, false, Want::Names { is_first }, cx.now + wait);
         }
         let is_member = common.seats(peer);
         if is_heeded && is_member && common.seats(cx.me) {
@@ -275,10 +274,17 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
     // Someone in no epoch is still fetching leaves, and its own comes with its request for a key.
     let has_leaves = hello.head.is_some() || keys.head.tag().is_none();
     // Each of these is asked for once the larger difference is settled, which brings another hello.
-    if has_leaves
-        && hello.ledger == keys.book.digest()
-        && hello.leaves != keys.leaves.digest(&keys.book)
-    {
+    // A member can keep the ledger changing, so it is enough that the two agree on who stands.
+    let ledger = Sighting { peer, digest: Some(hello.ledger), seat: hello.seat };
+    let lists_all = |head: &Epoch| {
+        Some(head.tag()) == hello.head && head.roster[..] == *keys.book.seats().standing()
+    };
+    let has_same_members = || {
+        hello.ledger == keys.book.digest()
+            || keys.head.epoch().is_some_and(|head| lists_all(head))
+                && sync.ledgers.is_exhausted(cx.me, &keys.book, ledger)
+    };
+    if has_leaves && hello.leaves != keys.leaves.digest(&keys.book) && has_same_members() {
         sync.asker.note(peer, true, Want::Leaves(hello.leaves), cx.now);
     }
     if let Some(head) = hello.head.filter(|&head| keys.keyring.recent(head).is_some())

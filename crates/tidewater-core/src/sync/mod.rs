@@ -56,8 +56,8 @@ pub enum Want {
     Places(EpochTag, [u8; 2]),
     /// Messages.
     Messages(Box<Pull>),
-    /// Word of someone whom the ledger does not name.
-    Names,
+    /// Word of someone whom the ledger does not name. The first time, none need be known to lack.
+    Names { is_first: bool },
 }
 
 /// Wants of one topic stand in for each other.
@@ -85,7 +85,7 @@ impl Topical for Want {
             Want::Epoch(which) => Topic::Epoch(which),
             Want::Places(..) => Topic::Places,
             Want::Messages(_) => Topic::Messages,
-            Want::Names => Topic::Names,
+            Want::Names { .. } => Topic::Names,
         }
     }
 

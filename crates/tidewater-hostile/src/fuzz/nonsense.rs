@@ -153,6 +153,7 @@ impl Nonsense {
             3..=5 => Talk::Ask(edge(u)? as u32, self.request(u)?),
             6 => Talk::Query(latest(u, &self.runs)?),
             7 if rarely(u)? => Talk::Survey,
+            7 if u.arbitrary()? => Talk::Untold(few(u, |u| self.update(u))?),
             7 => {
                 let kinds = [ReceiptKind::Shown, ReceiptKind::Acknowledged, ReceiptKind::Noted];
                 Talk::Receipt(*u.choose(&kinds)?, latest(u, &self.runs)?, ranges(u)?)
