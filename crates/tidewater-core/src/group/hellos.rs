@@ -11,7 +11,7 @@ use super::{
 use crate::{
     codec,
     context::Context,
-    epochs::winner,
+    epochs::{header::Epoch, winner},
     ids::{GroupId, PersonId, Run},
     net::{Class, Reach},
     sync::{
