@@ -1,6 +1,6 @@
 //! Hellos: what this node says of itself, and what it learns from its peers'.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use super::{
     common::Common,
@@ -128,6 +128,14 @@ impl Hellos {
             return;
         }
         self.compare_seats(cx, common, peer, hello);
+        // Someone who is out may know of a guest to whom only this node has a way, so each is asked once.
+        if hello.seat.is_none()
+            && (common.lacks_a_name(peer) || common.sync.outsiders.is_untold(peer))
+        {
+            // A reader's name is far more often in an update that is on its way.
+            let wait = if common.knows(peer) { tuning::PRECEDENCE } else { Duration::ZERO };
+            common.sync.asker.note(peer, false, Want::Names, cx.now + wait);
+        }
         let is_member = common.seats(peer);
         if is_heeded && is_member && common.seats(cx.me) {
             compare_keys(cx, common, peer, hello);
@@ -142,9 +150,7 @@ impl Hellos {
             }
             compare_messages(cx, common, peer, hello);
         }
-        if hello.seat.is_none() && common.lacks_a_name(peer) {
-            common.sync.asker.note(peer, false, Want::Names, cx.now);
-        }
+
         let (book, is_level) =
             (&common.keys.book, is_member && hello.ledger == common.keys.book.digest());
         if is_level && reports.needs_witness() {
@@ -214,7 +220,7 @@ impl Hellos {
         {
             common.note_ledger(cx, Sighting { peer, digest: None, seat: None });
         } else if !had_rivals && self.presence.rivals().len() > 0 {
-            common.sync.gossip.quicken(cx.now, std::time::Duration::ZERO);
+            common.sync.gossip.quicken(cx.now, Duration::ZERO);
         }
     }
 }
@@ -266,8 +272,13 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
         !keys.book.holds(seat) || keys.book.seats().stands_under(peer, Some(seat))
     });
     keys.claims.on_head(cx.now, peer, hello.head.filter(|_| is_current));
+    // Someone in no epoch is still fetching leaves, and its own comes with its request for a key.
+    let has_leaves = hello.head.is_some() || keys.head.tag().is_none();
     // Each of these is asked for once the larger difference is settled, which brings another hello.
-    if hello.ledger == keys.book.digest() && hello.leaves != keys.leaves.digest(&keys.book) {
+    if has_leaves
+        && hello.ledger == keys.book.digest()
+        && hello.leaves != keys.leaves.digest(&keys.book)
+    {
         sync.asker.note(peer, true, Want::Leaves(hello.leaves), cx.now);
     }
     if let Some(head) = hello.head.filter(|&head| keys.keyring.recent(head).is_some())

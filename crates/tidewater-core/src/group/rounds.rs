@@ -46,7 +46,9 @@ impl Rounds {
     /// This peer does not answer. It `is_owed` a hello if a frame for it has been lost.
     pub fn on_silence(&mut self, cx: &Context, common: &mut Common, peer: PersonId, is_owed: bool) {
         self.is_walk_stale |= common.sync.partners.walk.untried.contains(&peer);
-        if common.sync.partners.successors().any(|successor| successor == peer) {
+        // In a quiet group, a check-in that fails may be the only sign that many are gone.
+        let is_sign = is_owed && common.seats(peer);
+        if is_sign || common.sync.partners.successors().any(|successor| successor == peer) {
             (self.troubled_at, self.is_walk_stale, self.unshared) = (Some(cx.now), true, 0);
         }
         self.is_cold = true;
@@ -208,8 +210,11 @@ impl Rounds {
             .owed()
             .filter(|&it| is_mine(cx, common, it))
             .partition(|&it| cx.transport.net.reach(it) < Reach::Suspect);
+        // A successor may take every hello and pass nothing on, so the next has its turns too.
+        let is_told = partners.successors().next().is_some_and(|it| !is_stale(common, it));
+        let count = if is_told || cx.rng.random_ratio(1, 4) { tuning::SUCCESSORS } else { 1 };
         let told: Vec<_> =
-            partners.successors().take(1).chain(gossip.followers()).chain(owed).collect();
+            partners.successors().take(count).chain(gossip.followers()).chain(owed).collect();
         let sought: Vec<_> =
             silent.into_iter().chain(partners.walk.silent.iter().copied()).collect();
         told.iter().for_each(|&peer| common.sync.gossip.tell(peer, cx.now));
@@ -313,7 +318,9 @@ fn seek(cx: &mut Context, common: &Common, person: PersonId) {
         net.heard_at(person).is_none_or(|at| at < gossip.news_at + cx.transport.flight_time());
     let rank = partners.walk.silent.iter().position(|&it| it == person);
     let is_next = !common.is_large() || rank.is_some() || gossip.followers().any(|it| it == person);
-    let is_eager = is_next && is_behind && is_fresh(cx, common);
+    // A node that is alone may be the only one with a disk.
+    let is_alone = partners.successors().next().is_none();
+    let is_eager = is_next && (is_behind || is_alone) && is_fresh(cx, common);
     let is_remote = common.is_large() && rank >= Some(tuning::SUCCESSORS) && !net.has_met(person);
     if is_eager && is_remote {
         cx.transport.scan(person);
@@ -391,7 +398,12 @@ fn settle_accounts(
         common.sync.gossip.forget(person);
         cx.transport.seek(person, is_eager);
     }
-    for person in live.into_iter().sample(&mut cx.rng, tuning::OUTSIDERS_GREETED) {
+    // Members pass on to each other what any of them gets, so in a large group one at a time will do.
+    let (seated, others): (Vec<_>, Vec<_>) =
+        live.into_iter().partition(|&it| common.is_large() && common.seats(it));
+    let mut greeted = others.into_iter().sample(&mut cx.rng, tuning::OUTSIDERS_GREETED);
+    greeted.extend(seated.into_iter().choose(&mut cx.rng));
+    for person in greeted {
         hellos.greet(cx, common, person, Tone::Ask);
     }
     // A former member may be the only way to someone who is silent, and only a neighbour can relay.
