@@ -60,7 +60,7 @@ fn claim(cx: &mut Context, common: &mut Common, roster: &Roster, mut near: Vec<P
     common.on_places(cx, roster, &vec![(label, Positions::new(&near))]);
 }
 
-/// The other members, in order of ID.
+/// The other members who may answer directly, in order of ID.
 fn samples(cx: &Context, common: &Common) -> Vec<Sample> {
     let (net, has_labels) = (&cx.transport.net, common.push.places.has_labels());
     let (label, mut counts) = (|person| common.push.places.of(person).label, BTreeMap::new());
@@ -71,14 +71,15 @@ fn samples(cx: &Context, common: &Common) -> Vec<Sample> {
         let is_first = is_live && *count <= tuning::CARRIERS;
         let is_landmark = is_first && label(cx.me) == Label(0) && label(person) > Label(0);
         let shares_label = common.is_at_home(cx, person);
-        let goes_first = shares_label && person < cx.me && net.reach(person) != Reach::Down;
+        let goes_first = shares_label && person < cx.me;
         let trips = net.least_round_trip_to(person).zip(net.round_trip_to(person));
-        // A relay adds delay, and says nothing of where a thin link is.
-        let trips = trips.filter(|_| !net.is_relayed(person));
         // Where there are camps, two that can't hear each other at all are two places as well.
         let is_beyond = net.is_relayed(person) || has_labels && !is_live;
         let trips = if is_beyond { Some((BEYOND, BEYOND)) } else { trips };
         Sample { person, shares_label, goes_first, is_landmark, trips }
     };
-    common.keys.book.seats().standing().iter().filter(|&&it| it != cx.me).map(sample).collect()
+    // A relay's delay, or the last word of someone who has gone, says nothing of where a thin link is.
+    let is_heard = |&&it: &&PersonId| net.reach(it) != Reach::Down && !net.is_relayed(it);
+    let members = common.keys.book.seats().standing().iter();
+    members.filter(|&&it| it != cx.me).filter(is_heard).map(sample).collect()
 }
