@@ -73,6 +73,8 @@ fn samples(cx: &Context, common: &Common) -> Vec<Sample> {
         let shares_label = common.is_at_home(cx, person);
         let goes_first = shares_label && person < cx.me;
         let trips = net.least_round_trip_to(person).zip(net.round_trip_to(person));
+        let is_late = net.reach(person) == Reach::Suspect;
+        let trips = trips.map(|(least, late)| (least, if is_late { Duration::MAX } else { late }));
         // Where there are camps, two that can't hear each other at all are two places as well.
         let is_beyond = net.is_relayed(person) || has_labels && !is_live;
         let trips = if is_beyond { Some((BEYOND, BEYOND)) } else { trips };

@@ -149,6 +149,8 @@ pub struct Net<T> {
     hails: Allowance,
     /// Counts the bytes of all frames, and so tells their age.
     ticket: u64,
+    /// When a peer last showed that it can reach this node directly.
+    reached_at: Instant,
     /// The counts that concern datagrams.
     pub stats: Stats,
 }
@@ -167,6 +169,7 @@ impl<T: Clone> Net<T> {
             hints: Allowance::per_second(tuning::HINTS_PER_S),
             hails: Allowance::per_second(tuning::HAILS_ANSWERED_PER_S),
             ticket: 0,
+            reached_at: Instant::default(),
             stats: Stats::default(),
         }
     }
@@ -275,6 +278,11 @@ impl<T: Clone> Net<T> {
     /// When anything last came from a peer.
     pub fn heard_at(&self, person: PersonId) -> Option<Instant> {
         self.table.get(person)?.heard_at
+    }
+
+    /// Whether not even a knock has come for a while. Every node is knocked at about once a second.
+    pub fn is_unvisited(&self, now: Instant) -> bool {
+        now - self.reached_at > tuning::UNVISITED
     }
 
     /// Where a peer is thought to be.
@@ -619,7 +627,7 @@ impl<T: Clone> Net<T> {
             self.table.get(it).is_some_and(|link| link.path.may_have_come(it, way))
         };
         match self.table.owner(index).filter(is_there) {
-            Some(person) if self.reach(person) == Reach::Up => {}
+            Some(person) if self.reach(person) == Reach::Up => self.on_reached(now, way),
             Some(person) => self.search.hurry(now, person),
             None => self.hint(now, way, index),
         }
@@ -685,7 +693,14 @@ impl<T: Clone> Net<T> {
         Some(())
     }
 
+    fn on_reached(&mut self, now: Instant, way: &Way) {
+        if way.route().is_none() {
+            self.reached_at = now;
+        }
+    }
+
     fn on_heard(&mut self, now: Instant, person: PersonId, way: &Way, was_down: bool) {
+        self.on_reached(now, way);
         let Some(link) = self.table.get(person).filter(|it| it.detector.reach() == Reach::Up)
         else {
             return;
