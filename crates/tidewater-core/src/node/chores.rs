@@ -41,6 +41,11 @@ impl Chores {
             cx.transport.watch(watched);
             let hailed = groups.iter().flat_map(|group| group.hailed(cx)).collect();
             cx.transport.hail(hailed);
+            if cx.transport.net.is_unvisited(cx.now)
+                && let Some(largest) = groups.iter().max_by_key(|it| it.size()).map(Group::id)
+            {
+                groups.with(cx, largest, Group::on_unvisited);
+            }
             if self.check_in_at <= cx.now {
                 self.check_in_at =
                     cx.now + tuning::CHECK_IN_INTERVAL / 2 + cx.up_to(tuning::CHECK_IN_INTERVAL);
