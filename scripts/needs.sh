@@ -10,14 +10,15 @@ need() {
     "${@:2}" >/dev/null 2>&1 || missing+=("${packages[@]}")
 }
 
+as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }
+
 install_missing() {
     [ ${#missing[@]} -gt 0 ] || return 0
     if ! command -v apt-get >/dev/null; then
         echo "Install your system's equivalent of: ${missing[*]}. Then run this again." >&2
         exit 2
     fi
-    local apt=(env DEBIAN_FRONTEND=noninteractive apt-get -y -qq)
-    [ "$(id -u)" = 0 ] || apt=(sudo "${apt[@]}")
+    local apt=(as_root env DEBIAN_FRONTEND=noninteractive apt-get -y -qq)
     echo "Installing ${missing[*]}" >&2
     "${apt[@]}" update
     "${apt[@]}" install "${missing[@]}"

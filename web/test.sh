@@ -8,6 +8,7 @@ source ../scripts/needs.sh
 need "nodejs npm" command -v npm
 need chromium command -v "${CHROMIUM:-chromium}"
 need firefox-esr command -v "${FIREFOX:-$(command -v firefox-esr || echo firefox)}"
+need libnss3-tools command -v certutil
 install_missing
 # Playwright refuses the Node.js 18 of Debian 12 and Ubuntu 24.04, so npm fetches a later one.
 if [ "$(node -p 'parseInt(process.versions.node)')" -lt 20 ]; then

@@ -41,9 +41,11 @@ pub fn bind_mesh(settings: &Settings) -> Result<Socket> {
 /// Binds the API's socket, by the same rule.
 pub async fn bind_api(settings: &Settings) -> Result<TcpListener> {
     let address = settings.api.unwrap_or((Ipv4Addr::LOCALHOST, API_PORT).into());
-    if !address.ip().is_loopback() {
-        tracing::warn!(%address, "the API is open to the network, without encryption");
-    }
+    ensure!(
+        address.ip().is_loopback(),
+        "at {address} the token and every message would cross the network in the clear; keep \
+         --api on loopback, and use `tidewater pair` for another device"
+    );
     match TcpListener::bind(address).await {
         Err(error) if error.kind() == ErrorKind::AddrInUse && settings.api.is_none() => {
             tracing::warn!(port = API_PORT, "the usual API port is taken, so another is used");
@@ -92,15 +94,6 @@ pub fn advertised(settings: &Settings, bound: SocketAddr) -> Result<SocketAddr> 
     Ok((ip, bound.port()).into())
 }
 
-/// Where a client on this machine finds a server that is bound to `bound`.
-pub fn from_this_machine(bound: SocketAddr) -> SocketAddr {
-    match bound.ip() {
-        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => (Ipv4Addr::LOCALHOST, bound.port()).into(),
-        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => (Ipv6Addr::LOCALHOST, bound.port()).into(),
-        _ => bound,
-    }
-}
-
 /// The addresses of this machine's links that are up, loopback aside.
 pub fn of_this_machine() -> Vec<IpAddr> {
     let links = if_addrs::get_if_addrs().unwrap_or_default();
@@ -136,6 +129,12 @@ mod tests {
         for listener in [bind_api(&settings).await, bind_api(&settings).await] {
             assert!(listener.unwrap().local_addr().unwrap().ip().is_loopback());
         }
+    }
+
+    #[tokio::test]
+    async fn the_api_is_never_offered_to_the_network_in_the_clear() {
+        let settings = Settings { api: "0.0.0.0:0".parse().ok(), ..Settings::default() };
+        assert!(bind_api(&settings).await.is_err_and(|error| error.to_string().contains("pair")));
     }
 
     #[test]

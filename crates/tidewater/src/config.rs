@@ -31,7 +31,7 @@ pub struct Settings {
     /// The address that others should send to [default: this machine's]
     #[arg(long, value_name = "ADDR")]
     pub advertise: Option<SocketAddr>,
-    /// The address of the app and the HTTP API [default: 127.0.0.1:4748]
+    /// The loopback address of the app and the HTTP API [default: 127.0.0.1:4748]
     #[arg(long, value_name = "ADDR")]
     pub api: Option<SocketAddr>,
     /// Neither look for people on the local network nor be found there

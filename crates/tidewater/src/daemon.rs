@@ -2,6 +2,7 @@
 
 use std::{
     io::{IsTerminal, Write},
+    sync::Arc,
     time::Duration,
 };
 
@@ -20,6 +21,7 @@ use crate::{
     driver::{Driver, Recipe},
     folder::{Claim, Endpoint, Folder},
     identity::{Passphrase, Secret},
+    phones::Phones,
 };
 
 /// How long a stop waits for the last answers to reach their clients.
@@ -45,7 +47,7 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
     let listen = socket.address();
     let advertise = addresses::advertised(settings, listen)?;
     let endpoint = Endpoint {
-        url: format!("http://{}", addresses::from_this_machine(listener.local_addr()?)),
+        url: format!("http://{}", listener.local_addr()?),
         token: claim.token()?,
         listen,
         pid: std::process::id(),
@@ -59,7 +61,10 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
     let node = driver.handle();
     let is_findable = !settings.no_discovery && !folder.is_hidden();
     let discovery = Discovery::spawn(node.clone(), listen, is_findable);
-    let router = app::router(api::Context { node, identity, folder, discovery }, &endpoint.token);
+    let phones = Arc::new(Phones::load(folder.phones()));
+    let context = api::Context { node, identity, folder, discovery, phones: phones.clone() };
+    let router = app::router(context, &endpoint.token);
+    tokio::spawn(phones.server(router.clone()));
     // Without this, an event could sit for 40 ms behind the unacknowledged one before it.
     let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
     let (close, closed) = oneshot::channel::<()>();

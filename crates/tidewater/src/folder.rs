@@ -74,6 +74,11 @@ impl Folder {
         self.0.join("identity")
     }
 
+    /// The file of paired phones.
+    pub fn phones(&self) -> PathBuf {
+        self.0.join("phones.json")
+    }
+
     /// Whether a node has kept its database here.
     pub fn has_store(&self) -> bool {
         self.0.join("store").exists()

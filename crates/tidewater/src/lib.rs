@@ -2,7 +2,7 @@
 //!
 //! The protocol is in [`tidewater_core`]. This crate gives it a socket, a clock and a disk
 //! ([`driver`]), puts an [`api`] in front of it, and is started by [`daemon`]. The [`cli`] is a
-//! [`client`] of that API like any other.
+//! [`client`] of that API like any other, and so are its owner's [`phones`].
 
 pub mod addresses;
 pub mod api;
@@ -17,4 +17,5 @@ pub mod folder;
 pub mod identity;
 mod log;
 pub mod names;
+pub mod phones;
 pub mod random;

@@ -1,5 +1,6 @@
 // Calls the node's HTTP API.
 
+import { change } from "../state.js";
 import { t } from "../strings/index.js";
 
 /** The node said no (`status` is HTTP's), or did not answer (`status` is 0). */
@@ -15,8 +16,14 @@ export class ApiError extends Error {
   }
 }
 
+/** Whether the node is another device than the one that shows this page. */
+export const onPhone = location.protocol === "https:";
+
+const fromLink = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
+export const pairingCode = () => fromLink("pair");
+
 function findToken() {
-  const given = new URLSearchParams(location.hash.slice(1)).get("token");
+  const given = fromLink("token");
   // A page that frames the app has to bring the token, so one without it has nothing to
   // trick the user into clicking.
   if (top !== self) return given;
@@ -28,17 +35,30 @@ function findToken() {
 }
 
 let token = findToken();
-addEventListener("hashchange", () => (token = findToken()));
+addEventListener("hashchange", () => {
+  token = findToken();
+  change({});
+});
+
+/** Trades a pairing code for this phone's own token. */
+export async function pair(code) {
+  ({ token } = await (await send("POST", "/pair", { code })).json());
+  localStorage.setItem("token", token);
+  history.replaceState(history.state, "", location.pathname);
+  change({ link: "starting" });
+}
 
 /** The response to a call that succeeded. Throws an `ApiError` otherwise. */
-export async function request(method, path, body) {
+export const request = (method, path, body) => send(method, `/v1${path}`, body);
+
+async function send(method, path, body) {
   const headers = { authorization: `Bearer ${token}` };
   if (body) headers["content-type"] = "application/json";
   let response;
   try {
-    response = await fetch(`/v1${path}`, { method, headers, body: body && JSON.stringify(body) });
+    response = await fetch(path, { method, headers, body: body && JSON.stringify(body) });
   } catch {
-    throw new ApiError(0, t.errors.no_answer);
+    throw new ApiError(0, onPhone ? t.errors.out_of_reach : t.errors.no_answer);
   }
   if (response.ok) return response;
   const { error, message = response.statusText } = await response.json().catch(() => ({}));

@@ -85,7 +85,10 @@ export async function followNode(onEvent) {
     } catch (error) {
       // The disk was restored or wiped, and its log is another one.
       if (error.status === 409) cursor = null;
-      change({ link: error.status === 401 ? "locked" : "down" });
+      // A phone that has been unpaired shows nothing more of what it knew.
+      if (error.status === 401)
+        change({ link: "locked", me: null, groups: [], conversations: {}, dialog: null });
+      else change({ link: "down" });
     }
     await sleep(RECONNECT_MS);
   }

@@ -36,6 +36,10 @@ export default {
   needsLink: "This page needs its link",
   needsLinkNote:
     "Open the link that Tidewater printed when it started. It ends in “#token=…”, which keeps other programs away from your messages.",
+  notPaired: "This phone is not paired",
+  notPairedNote: "Run “tidewater pair” on your Tidewater device, and scan its second code.",
+  pairNote: "Once it is paired, whoever can unlock this phone can read and write as you.",
+  pair: "Pair this phone",
   noGroups: "No groups yet",
   noGroupsNote: "To join a group, show your card to one of its members. Or start your own.",
   showMyCard: "Show my card",
@@ -43,6 +47,7 @@ export default {
   chooseGroup: "Choose a group to read it.",
   conversationsHere: "Your conversations will be here.",
   stopped: "Tidewater has stopped on this device. Reconnecting…",
+  outOfReach: "Your Tidewater device is out of reach. Nothing comes in or goes out. Reconnecting…",
   notConnected: "Not connected",
 
   // The list of groups.
@@ -385,6 +390,8 @@ export default {
   // Why the node said no, by its code. For any other, its own English words are shown.
   errors: {
     no_answer: "Tidewater is not answering on this device. Start it, and try again.",
+    out_of_reach: "Your Tidewater device is out of reach. Get on its Wi-Fi, and try again.",
+    bad_code: "This code has been used, or is too old. Run “tidewater pair” again.",
     bad_card:
       "This is not a valid contact card. Ask its owner to show it again, and copy all of it.",
     bad_name: "That name is empty or too long. Choose another.",

@@ -36,6 +36,11 @@ export default {
   needsLink: "Esta página necesita su enlace",
   needsLinkNote:
     "Abre el enlace que Tidewater mostró al arrancar. Termina en «#token=…», y eso impide que otros programas lean tus mensajes.",
+  notPaired: "Este teléfono no está vinculado",
+  notPairedNote: "Ejecuta «tidewater pair» en tu equipo Tidewater y escanea su segundo código.",
+  pairNote:
+    "Una vez vinculado, quien pueda desbloquear este teléfono podrá leer y escribir en tu nombre.",
+  pair: "Vincular este teléfono",
   noGroups: "Aún no hay grupos",
   noGroupsNote:
     "Para entrar en un grupo, muestra tu tarjeta a uno de sus miembros. O crea el tuyo.",
@@ -44,6 +49,7 @@ export default {
   chooseGroup: "Elige un grupo para leerlo.",
   conversationsHere: "Aquí estarán tus conversaciones.",
   stopped: "Tidewater se ha detenido en este equipo. Reconectando…",
+  outOfReach: "Tu equipo Tidewater está fuera de alcance. No entra ni sale nada. Reconectando…",
   notConnected: "Sin conexión",
 
   // The list of groups.
@@ -386,6 +392,9 @@ export default {
   // Why the node said no, by its code. For any other, its own English words are shown.
   errors: {
     no_answer: "Tidewater no responde en este equipo. Arráncalo e inténtalo de nuevo.",
+    out_of_reach:
+      "Tu equipo Tidewater está fuera de alcance. Conéctate a su wifi e inténtalo de nuevo.",
+    bad_code: "Este código ya se usó o ha caducado. Ejecuta «tidewater pair» de nuevo.",
     bad_card:
       "Esta tarjeta de contacto no es válida. Pide que te la muestren de nuevo, y cópiala entera.",
     bad_name: "Ese nombre está vacío o es demasiado largo. Elige otro.",

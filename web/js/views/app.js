@@ -1,10 +1,12 @@
 // The whole page: which screen is shown, and what lies on top of it.
 
 import { Conversation } from "../conversation/conversation.js";
+import { onPhone } from "../node/api.js";
 import { acceptedGroups, groupById, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { classes, html } from "../ui.js";
 import { GroupList } from "./group-list.js";
+import { Pair } from "./pair.js";
 import { PinnedBar, isUrgent, pinnedEntries } from "./pinned.js";
 import { Request } from "./request.js";
 import { SearchPanel } from "./search.js";
@@ -14,7 +16,7 @@ export function App() {
   showTitle();
   return html`
     <div role="alert">
-      ${state.link === "down" && html`<p class="strip">${t.stopped}</p>`}
+      ${state.link === "down" && html`<p class="strip">${onPhone ? t.outOfReach : t.stopped}</p>`}
       <${PinnedBar} />
     </div>
     <${Screen} />
@@ -24,7 +26,7 @@ export function App() {
 }
 
 function Screen() {
-  if (state.link === "locked") return html`<${Locked} />`;
+  if (state.link === "locked") return html`<${onPhone ? Pair : Locked} />`;
   if (!state.me) return null;
   if (!state.me.name) return html`<${Welcome} />`;
   const group = groupById(state.route.group);

@@ -8,7 +8,7 @@ import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { NameField, Problem } from "../widgets/dialog.js";
 
-const Logo = () => html`<img src="icon.svg" alt="" width="72" height="72" />`;
+export const Logo = () => html`<img src="icon.svg" alt="" width="72" height="72" />`;
 
 export function Welcome() {
   const { run, busy, error } = useCommand();

@@ -12,9 +12,13 @@ export function phrase(text) {
 }
 
 export class Responder {
-  /** Everything that the page must never do is noted in `faults`. */
   static async open(browser, link, faults, options) {
     const context = await browser.newContext({ viewport: DESKTOP, locale: "en-GB", ...options });
+    return Responder.openIn(context, link, faults);
+  }
+
+  /** Everything that the page must never do is noted in `faults`. */
+  static async openIn(context, link, faults) {
     context.setDefaultTimeout(PATIENCE_MS);
     const page = await context.newPage();
     page.on("pageerror", (error) => faults.push(error.stack));
@@ -24,7 +28,7 @@ export class Responder {
       (line) => /Security Policy|Trusted/.test(line.text()) && faults.push(line.text()),
     );
     page.on("request", (request) => {
-      if (!/^(blob:)?http:\/\/127\.0\.0\.1:/.test(request.url()))
+      if (!/^(blob:)?https?:\/\/127\.0\.0\.1:/.test(request.url()))
         faults.push(`fetched ${request.url()}`);
     });
     await page.goto(link);

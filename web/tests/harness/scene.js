@@ -47,8 +47,12 @@ export async function beside(t, count) {
   const path = (program) => join(process.env.TIDEWATER_BIN, program);
   const children = [];
   function run(program, ...args) {
-    const child = spawn(path(program), args, { stdio: ["ignore", "ignore", "inherit"] });
+    start(program, args, "ignore");
+  }
+  function start(program, args, stdout) {
+    const child = spawn(path(program), args, { stdio: ["ignore", stdout, "inherit"] });
     children.push({ child, exited: once(child, "exit") });
+    return child;
   }
   t.after(async () => {
     children.forEach(({ child }) => child.kill("SIGKILL"));
@@ -62,7 +66,8 @@ export async function beside(t, count) {
     run("tidewater", "node", "--data", data, ...ports, "--no-discovery", "--log", "error");
     await until("a node has started", () => existsSync(join(data, "api.json")));
     const node = new Node(JSON.parse(readFileSync(join(data, "api.json"))), index);
-    node.cli = (command) => String(spawnSync(path("tidewater"), [command, "--data", data]).stdout);
+    node.cli = (...args) => String(spawnSync(path("tidewater"), [...args, "--data", data]).stdout);
+    node.spawn = (...args) => start("tidewater", [...args, "--data", data], "pipe");
     await node.api("PUT", "/me", { name: `Boat ${index + 1}` });
     nodes.push(node);
   }

@@ -14,6 +14,7 @@ use axum::{
 use subtle::ConstantTimeEq;
 
 use super::Problem;
+use crate::phones::{OverTheAir, Phones};
 
 /// Set on every response that has not chosen its own, as the app's page does for its policy.
 const HEADERS: [(HeaderName, &str); 5] = [
@@ -24,15 +25,24 @@ const HEADERS: [(HeaderName, &str); 5] = [
     (HeaderName::from_static("cross-origin-resource-policy"), "same-origin"),
 ];
 
-/// Lets through only requests that carry the token.
+/// The node's own token counts only on this machine, and a phone's only over TLS.
+#[derive(Clone)]
+pub(super) struct Tokens {
+    pub local: Arc<str>,
+    pub phones: Arc<Phones>,
+}
+
+/// Lets through only requests that carry a token.
 pub(super) async fn require_token(
-    State(token): State<Arc<str>>,
+    State(tokens): State<Tokens>,
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     let offered = text(request.headers(), header::AUTHORIZATION).and_then(|v| v.split_once(' '));
-    let is_right = offered.is_some_and(|(scheme, offered)| {
-        scheme.eq_ignore_ascii_case("bearer") && offered.as_bytes().ct_eq(token.as_bytes()).into()
+    let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    let is_right = offered.is_some_and(|(_, offered)| match request.extensions().get() {
+        Some(OverTheAir) => tokens.phones.admits(offered),
+        None => offered.as_bytes().ct_eq(tokens.local.as_bytes()).into(),
     });
     if !is_right {
         let advice = "send `Authorization: Bearer TOKEN`; `tidewater link` shows the token";
@@ -43,7 +53,8 @@ pub(super) async fn require_token(
 
 /// Turns away what another web page made the browser send, and hardens every response.
 pub(super) async fn refuse_other_pages(request: Request, next: Next) -> Response {
-    let mut response = match check_source(request.headers()) {
+    let scheme = request.extensions().get().map_or("http://", |OverTheAir| "https://");
+    let mut response = match check_source(request.headers(), scheme) {
         Ok(()) => next.run(request).await,
         Err(problem) => problem.into_response(),
     };
@@ -53,13 +64,14 @@ pub(super) async fn refuse_other_pages(request: Request, next: Next) -> Response
     response
 }
 
-fn check_source(headers: &HeaderMap) -> Result<(), Problem> {
+fn check_source(headers: &HeaderMap, scheme: &str) -> Result<(), Problem> {
     let Some(host) = text(headers, header::HOST).filter(|host| cannot_be_rebound(host)) else {
         let advice = "open the node by its IP address or as localhost, not by another name";
         return Err(Problem::new(StatusCode::FORBIDDEN, "bad_host", advice));
     };
     let origin = headers.get(header::ORIGIN).map(HeaderValue::as_bytes);
-    if origin.is_some_and(|origin| origin.strip_prefix(b"http://") != Some(host.as_bytes())) {
+    if origin.is_some_and(|origin| origin.strip_prefix(scheme.as_bytes()) != Some(host.as_bytes()))
+    {
         let advice = "other web pages may not use this node; open the link that it printed";
         return Err(Problem::new(StatusCode::FORBIDDEN, "bad_origin", advice));
     }
@@ -86,7 +98,7 @@ mod tests {
     fn verdict(host: &str, origin: Option<&str>) -> Result<(), String> {
         let mut headers = HeaderMap::from_iter([(header::HOST, host.parse().unwrap())]);
         headers.extend(origin.map(|origin| (header::ORIGIN, origin.parse().unwrap())));
-        check_source(&headers).map_err(|problem| problem.error)
+        check_source(&headers, "http://").map_err(|problem| problem.error)
     }
 
     #[test]

@@ -8,6 +8,7 @@ pub mod messages;
 mod metrics;
 pub mod node;
 pub mod people;
+pub mod phones;
 mod problem;
 mod retry;
 mod schema;
@@ -21,13 +22,13 @@ use axum::{
     extract::DefaultBodyLimit,
     http::{StatusCode, header},
     middleware,
-    routing::{MethodRouter, get},
+    routing::{MethodRouter, get, post},
 };
 pub use problem::{Json, Path, Problem, Query, Reply};
 use tidewater_core::Identity;
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::{discovery::Discovery, driver::NodeHandle, folder::Folder};
+use crate::{discovery::Discovery, driver::NodeHandle, folder::Folder, phones::Phones};
 
 /// The longest request body: the cards of a full group, with room to spare.
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -42,6 +43,8 @@ pub struct Context {
     pub folder: Folder,
     /// The search for people nearby.
     pub discovery: Discovery,
+    /// Its owner's phones.
+    pub phones: Arc<Phones>,
 }
 
 /// The extractor that gives a handler its [`Context`].
@@ -58,6 +61,7 @@ pub fn routes() -> Routes {
         .merge(messages::routes())
         .merge(events::routes())
         .merge(people::routes())
+        .merge(phones::routes())
         .merge(metrics::routes())
 }
 
@@ -78,11 +82,13 @@ pub fn router(
         ([(header::CONTENT_TYPE, "application/json")], Bytes::from(document))
     };
     let grammar = Arc::new(strict::Grammar::of(&openapi(routes())));
+    let tokens = guard::Tokens { local: token.into(), phones: context.phones.clone() };
     Router::from(routes())
         .route("/v1/openapi.json", get(describe))
         .method_not_allowed_fallback(wrong_method)
         .route_layer(middleware::from_fn_with_state(grammar, strict::refuse_extras))
-        .route_layer(middleware::from_fn_with_state(Arc::from(token), guard::require_token))
+        .route_layer(middleware::from_fn_with_state(tokens, guard::require_token))
+        .route("/pair", post(phones::redeem))
         .fallback(public)
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::from_fn(guard::refuse_other_pages))

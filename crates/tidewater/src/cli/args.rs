@@ -1,6 +1,6 @@
 //! The command line's grammar. The doc comments here are its help.
 
-use std::{path::PathBuf, sync::LazyLock};
+use std::{net::SocketAddr, path::PathBuf, sync::LazyLock};
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use tidewater_core::{
@@ -9,6 +9,7 @@ use tidewater_core::{
 };
 use tidewater_store::FORMAT_VERSION;
 
+use super::{handout, phones};
 use crate::config::Settings;
 
 static VERSION: LazyLock<String> = LazyLock::new(|| {
@@ -63,6 +64,20 @@ pub enum Remote {
     Status,
     /// Print the link that opens the app. Whoever has it can read and write as you
     Link,
+    /// Show the QR codes that put the app on a phone
+    Pair {
+        /// What to call the phone
+        #[arg(default_value = "Phone")]
+        name: String,
+        /// This machine's address on the phone's Wi-Fi [default: as before, or its only one]
+        #[arg(long, value_name = "IP[:PORT]")]
+        #[arg(value_parser = |text: &str| handout::with_port(text, phones::PORT))]
+        address: Option<SocketAddr>,
+    },
+    /// List the paired phones
+    Phones,
+    /// Lock out a phone, given by its name or the start of its ID
+    Unpair { phone: String },
     /// Stop the node cleanly
     Stop,
     /// Choose the name on your card

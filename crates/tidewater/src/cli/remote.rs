@@ -14,6 +14,7 @@ use super::{
     args::{OnOff, Remote, Retry},
     chat, groups, lookup,
     output::{Output, heard, lines, short},
+    phones,
 };
 use crate::{
     api::{
@@ -37,6 +38,9 @@ pub fn run(command: Remote, client: &Client, folder: &Folder, out: Output) -> Re
             let link = client.endpoint().link();
             out.show(json!({ "link": link }), |_| link.clone())
         }
+        Remote::Pair { name, address } => phones::pair(name, address, client, out),
+        Remote::Phones => phones::list(client, out),
+        Remote::Unpair { phone } => phones::unpair(&phone, client, out),
         Remote::Stop => stop(client, folder, out),
         Remote::Name { name } => {
             let me: Me = client.put("/v1/me", Name { name })?;

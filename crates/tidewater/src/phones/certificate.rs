@@ -1,0 +1,147 @@
+//! The certificate that a phone is asked to trust, which is good for this node alone.
+//!
+//! Phones let their owner install only an authority, and then believe it about every site in the
+//! world. So ours signs one certificate, for one address, and its key is never kept. It also
+//! carries name constraints, so that whoever inspects it need not take our word for that.
+
+use std::{net::IpAddr, sync::Arc};
+
+use anyhow::Result;
+use data_encoding::{BASE64, HEXLOWER};
+use rcgen::{
+    BasicConstraints, CertificateParams, CidrSubnet, DistinguishedName, DnType,
+    ExtendedKeyUsagePurpose, GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    NameConstraints, SanType,
+};
+use rustls::{ServerConfig, crypto::CryptoProvider, pki_types::PrivatePkcs8KeyDer};
+use serde::{Deserialize, Serialize};
+use time::{Duration, OffsetDateTime};
+
+use crate::random::random_bytes;
+
+/// Apple's systems refuse a server's certificate that is valid for more than 825 days.
+const LIFETIME: Duration = Duration::days(820);
+/// How far behind the node's clock a phone's may be.
+const BACKDATING: Duration = Duration::days(30);
+
+/// An authority, the one certificate that it signed, and that one's key. Each is DER in base 64.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Certificates {
+    pub authority: String,
+    leaf: String,
+    leaf_key: String,
+    pub expires_unix_s: i64,
+}
+
+impl Certificates {
+    pub fn issue(ip: IpAddr, now: OffsetDateTime) -> Result<Certificates> {
+        let common = |name: String| {
+            let mut params = CertificateParams::default();
+            params.distinguished_name = DistinguishedName::new();
+            params.distinguished_name.push(DnType::CommonName, name);
+            params.not_before = now - BACKDATING;
+            params.not_after = params.not_before + LIFETIME;
+            params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+            params
+        };
+        // Many nodes have the same address, each on its own Wi-Fi, and a phone may know several.
+        let tag = HEXLOWER.encode(&*random_bytes::<4>());
+
+        let mut authority = common(format!("Tidewater {tag}, only for {ip}"));
+        authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        authority.name_constraints = Some(only(ip));
+        let authority_key = KeyPair::generate()?;
+        let authority_der = authority.self_signed(&authority_key)?;
+
+        let mut leaf = common(format!("Tidewater node {tag}"));
+        leaf.is_ca = IsCa::ExplicitNoCa;
+        leaf.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        leaf.subject_alt_names = vec![SanType::IpAddress(ip)];
+        leaf.use_authority_key_identifier_extension = true;
+        let leaf_key = KeyPair::generate()?;
+        let leaf_der = leaf.signed_by(&leaf_key, &Issuer::new(authority, authority_key))?;
+
+        Ok(Certificates {
+            authority: BASE64.encode(authority_der.der()),
+            leaf: BASE64.encode(leaf_der.der()),
+            leaf_key: BASE64.encode(leaf_key.serialized_der()),
+            expires_unix_s: leaf.not_after.unix_timestamp(),
+        })
+    }
+
+    /// TLS 1.3 only: every browser that can run the app has it.
+    pub fn server_config(&self) -> Result<Arc<ServerConfig>> {
+        let leaf = BASE64.decode(self.leaf.as_bytes())?;
+        let key = PrivatePkcs8KeyDer::from(BASE64.decode(self.leaf_key.as_bytes())?);
+        let config = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])?;
+        Ok(Arc::new(config.with_no_client_auth().with_single_cert(vec![leaf.into()], key.into())?))
+    }
+}
+
+#[expect(deprecated, reason = "ring has no post-quantum exchange, but nor has the mesh")]
+fn provider() -> Arc<CryptoProvider> {
+    rustls::crypto::ring::default_provider().into()
+}
+
+/// A kind of name that constraints don't mention is not constrained, so the other kinds are held
+/// to a domain that can never exist (RFC 6761).
+fn only(ip: IpAddr) -> NameConstraints {
+    let every_bit = if ip.is_ipv4() { 32 } else { 128 };
+    NameConstraints {
+        permitted_subtrees: vec![
+            GeneralSubtree::IpAddress(CidrSubnet::from_addr_prefix(ip, every_bit)),
+            GeneralSubtree::DnsName("invalid".into()),
+            GeneralSubtree::Rfc822Name("invalid".into()),
+        ],
+        excluded_subtrees: Vec::new(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::{
+        RootCertStore,
+        client::{WebPkiServerVerifier, danger::ServerCertVerifier},
+        pki_types::{CertificateDer, UnixTime},
+    };
+
+    use super::*;
+
+    const NODE: &str = "192.0.2.1";
+
+    fn is_believed(authority: &[u8], leaf: &[u8], name: &str) -> bool {
+        let mut roots = RootCertStore::empty();
+        roots.add(authority.into()).unwrap();
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider());
+        let verifier = verifier.build().unwrap();
+        let (leaf, name) = (CertificateDer::from(leaf), name.try_into().unwrap());
+        verifier.verify_server_cert(&leaf, &[], &name, &[], UnixTime::now()).is_ok()
+    }
+
+    #[test]
+    fn an_authority_vouches_for_its_own_node_and_no_other_at_the_same_address() {
+        let issue = || Certificates::issue(NODE.parse().unwrap(), OffsetDateTime::now_utc());
+        let (ours, theirs) = (issue().unwrap(), issue().unwrap());
+        let der = |text: &str| BASE64.decode(text.as_bytes()).unwrap();
+        assert!(is_believed(&der(&ours.authority), &der(&ours.leaf), NODE));
+        assert!(!is_believed(&der(&ours.authority), &der(&ours.leaf), "192.0.2.2"));
+        assert!(!is_believed(&der(&ours.authority), &der(&theirs.leaf), NODE));
+    }
+
+    #[test]
+    fn even_with_the_authoritys_key_no_other_site_could_be_forged() {
+        let mut params = CertificateParams::default();
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.name_constraints = Some(only(NODE.parse().unwrap()));
+        let key = KeyPair::generate().unwrap();
+        let authority = params.self_signed(&key).unwrap();
+        let issuer = Issuer::new(params, key);
+        for name in [NODE, "192.0.2.2", "2001:db8::1", "bank.example"] {
+            let leaf = CertificateParams::new([name.to_owned()]).unwrap();
+            let leaf = leaf.signed_by(&KeyPair::generate().unwrap(), &issuer).unwrap();
+            assert_eq!(is_believed(authority.der(), leaf.der(), name), name == NODE, "{name}");
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! The pocket node: it serves the app to its owner's phones, over TLS and with no internet.
+//!
+//! A phone first trusts the node's `certificate`, and then trades a code that it has scanned for a
+//! token of its own (`pairings`). The `server` listens only while a phone is paired or expected.
+//! See `journal/phone.md`.
+
+mod certificate;
+mod pairings;
+mod server;
+
+use std::{
+    fs, io,
+    net::{SocketAddr, TcpListener},
+    path::PathBuf,
+    sync::{Mutex, MutexGuard},
+    time::Instant,
+};
+
+use axum::Router;
+use certificate::Certificates;
+use pairings::Pairings;
+pub use pairings::{CODE_LIFETIME, Phone};
+use serde::{Deserialize, Serialize};
+pub use server::OverTheAir;
+use server::Site;
+use time::OffsetDateTime;
+use tokio::sync::watch;
+
+use crate::{addresses, folder::write_private};
+
+/// A small computer has no clock battery. One that says an earlier year has not been set.
+const EARLIEST_YEAR: i32 = 2026;
+
+/// Why something was not done.
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    /// The address is not this machine's, or its port is taken.
+    #[error("can't serve phones at {0} ({1}); give this machine's address on the phone's Wi-Fi")]
+    Address(SocketAddr, io::Error),
+    /// A new certificate would lock out the phones that trust the old one.
+    #[error("another address, or an expired certificate, means pairing anew; unpair every phone")]
+    PhonesPaired,
+    /// A certificate made now would have expired by the phone's clock.
+    #[error("this machine's clock has not been set; set it with `date -s`, and try again")]
+    Clock,
+    /// A code was asked for before [`Phones::listen`].
+    #[error("the node does not listen for phones; use `tidewater pair`")]
+    NotListening,
+    /// The code is wrong, used or too old.
+    #[error("this code has been used, or is too old; run `tidewater pair` again")]
+    Code,
+    /// No such phone is paired.
+    #[error("no such phone is paired; `tidewater phones` lists them")]
+    UnknownPhone,
+    /// The change could not be saved, and so was not made.
+    #[error("{0:#}")]
+    Failed(#[from] anyhow::Error),
+}
+
+/// Where phones find the node, and what they must trust.
+#[derive(Debug, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Listener {
+    /// An IP address and a TCP port.
+    #[schema(value_type = String)]
+    pub address: SocketAddr,
+    /// The authority's certificate, as DER in base 64.
+    pub certificate: String,
+    /// When it expires.
+    pub expires_unix_s: i64,
+}
+
+/// What `phones.json` holds.
+#[derive(Clone, Serialize, Deserialize)]
+struct Saved {
+    address: SocketAddr,
+    certificates: Certificates,
+    pairings: Pairings,
+}
+
+/// A node's phones. Every change is on the disk before it counts.
+pub struct Phones {
+    path: PathBuf,
+    saved: Mutex<Option<Saved>>,
+    site: watch::Sender<Option<Site>>,
+}
+
+impl Phones {
+    /// Reads the file at `path`. A damaged one admits no phone, and does not stop the node.
+    pub fn load(path: PathBuf) -> Phones {
+        let phones = Phones { path, saved: Mutex::default(), site: watch::Sender::default() };
+        let restore = || {
+            let saved: Saved = serde_json::from_slice(&fs::read(&phones.path)?)?;
+            phones.serve_if(!saved.pairings.phones.is_empty(), &saved)?;
+            anyhow::Ok(saved)
+        };
+        match phones.path.exists().then(restore).transpose() {
+            Ok(saved) => *phones.saved() = saved,
+            Err(_) => tracing::warn!("phones.json can't be read, so phones must be paired anew"),
+        }
+        phones
+    }
+
+    /// The server, which answers phones with `router` until it is dropped.
+    pub fn server(&self, router: Router) -> impl Future<Output = ()> + use<> {
+        server::run(self.site.subscribe(), router)
+    }
+
+    /// Where phones were last served, and those that are paired.
+    pub fn list(&self) -> (Option<Listener>, Vec<Phone>) {
+        let saved = self.saved();
+        let phones = saved.iter().flat_map(|it| it.pairings.phones.clone()).collect();
+        (saved.as_ref().map(Saved::listener), phones)
+    }
+
+    /// Whether this is the token of a paired phone.
+    pub fn admits(&self, token: &str) -> bool {
+        self.saved().as_ref().is_some_and(|saved| saved.pairings.admits(token))
+    }
+
+    /// Listens at `address`, with the certificate that phones already trust if that will do.
+    pub fn listen(&self, address: SocketAddr, now: OffsetDateTime) -> Result<Listener, Refusal> {
+        let mut saved = self.saved();
+        let will_do = |it: &&Saved| {
+            it.address == address && now.unix_timestamp() < it.certificates.expires_unix_s
+        };
+        let serving = self.site.borrow().as_ref().map(|site| site.address);
+        let kept = saved.as_ref().filter(will_do);
+        if let Some(kept) = kept.filter(|_| serving.is_some()) {
+            return Ok(kept.listener());
+        }
+        if saved.as_ref().is_some_and(|it| !it.pairings.phones.is_empty()) {
+            return Err(Refusal::PhonesPaired);
+        }
+        let address = if serving == Some(address) { address } else { try_out(address)? };
+        let next = match kept {
+            Some(kept) => kept.clone(),
+            None if now.year() < EARLIEST_YEAR => return Err(Refusal::Clock),
+            None => {
+                let certificates = Certificates::issue(address.ip(), now)?;
+                Saved { address, certificates, pairings: Pairings::default() }
+            }
+        };
+        self.write(&next)?;
+        self.serve_if(true, &next)?;
+        Ok(saved.insert(next).listener())
+    }
+
+    /// The link that pairs one phone. A browser sends no fragment, so the code is in no request
+    /// until the page, by then known to be the node's, puts it there.
+    pub fn offer(&self, name: String) -> Result<String, Refusal> {
+        let mut saved = self.saved();
+        let is_listening = self.site.borrow().is_some();
+        let saved = saved.as_mut().filter(|_| is_listening).ok_or(Refusal::NotListening)?;
+        let code = saved.pairings.offer(name, Instant::now());
+        Ok(format!("https://{}/#pair={code}", saved.address))
+    }
+
+    /// Trades a code for a token.
+    pub fn redeem(&self, code: &str) -> Result<String, Refusal> {
+        let redeemed = self.change(|pairings| pairings.redeem(code, Instant::now()))?;
+        redeemed.map(|(token, _)| token).ok_or(Refusal::Code)
+    }
+
+    /// Voids a phone's token, and ends its connections.
+    pub fn unpair(&self, id: &str) -> Result<Phone, Refusal> {
+        let (phone, saved) = self.change(|it| it.unpair(id))?.ok_or(Refusal::UnknownPhone)?;
+        self.serve_if(!saved.pairings.phones.is_empty(), &saved)?;
+        Ok(phone)
+    }
+
+    fn change<T>(
+        &self,
+        change: impl FnOnce(&mut Pairings) -> Option<T>,
+    ) -> anyhow::Result<Option<(T, Saved)>> {
+        let mut saved = self.saved();
+        let Some(mut next) = saved.clone() else { return Ok(None) };
+        let Some(outcome) = change(&mut next.pairings) else { return Ok(None) };
+        self.write(&next)?;
+        Ok(Some((outcome, saved.insert(next).clone())))
+    }
+
+    fn serve_if(&self, is_wanted: bool, saved: &Saved) -> anyhow::Result<()> {
+        let site = Site { address: saved.address, tls: saved.certificates.server_config()? };
+        self.site.send_replace(is_wanted.then_some(site));
+        Ok(())
+    }
+
+    fn write(&self, saved: &Saved) -> anyhow::Result<()> {
+        write_private(&self.path, &serde_json::to_vec(saved)?)
+    }
+
+    fn saved(&self) -> MutexGuard<'_, Option<Saved>> {
+        self.saved.lock().expect("nothing panics while it holds the lock")
+    }
+}
+
+impl Saved {
+    fn listener(&self) -> Listener {
+        let Certificates { authority, expires_unix_s, .. } = self.certificates.clone();
+        Listener { address: self.address, certificate: authority, expires_unix_s }
+    }
+}
+
+/// Finds out whether the server could bind `address`, and which port it gets if that is 0.
+fn try_out(address: SocketAddr) -> Result<SocketAddr, Refusal> {
+    let bound = TcpListener::bind(address).and_then(|listener| listener.local_addr());
+    let one_host = |bound| {
+        let is_one = addresses::can_be_sent_to(bound);
+        is_one.then_some(bound).ok_or(io::ErrorKind::AddrNotAvailable.into())
+    };
+    bound.and_then(one_host).map_err(|error| Refusal::Address(address, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn any_port() -> SocketAddr {
+        "127.0.0.1:0".parse().unwrap()
+    }
+
+    fn pair(phones: &Phones) -> Result<String, Refusal> {
+        phones.redeem(phones.offer("Ana".into())?.split_once("#pair=").unwrap().1)
+    }
+
+    #[test]
+    fn a_certificate_is_never_replaced_under_a_paired_phone() {
+        let dir = tempfile::tempdir().unwrap();
+        let (phones, now) = (Phones::load(dir.path().join("p")), OffsetDateTime::now_utc());
+        let first = phones.listen(any_port(), now).unwrap();
+        pair(&phones).unwrap();
+        assert_eq!(phones.listen(first.address, now).unwrap().certificate, first.certificate);
+
+        let expired = OffsetDateTime::from_unix_timestamp(first.expires_unix_s).unwrap();
+        assert!(matches!(phones.listen(any_port(), now), Err(Refusal::PhonesPaired)));
+        assert!(matches!(phones.listen(first.address, expired), Err(Refusal::PhonesPaired)));
+        phones.unpair(&phones.list().1[0].id).unwrap();
+        assert_ne!(phones.listen(first.address, expired).unwrap().certificate, first.certificate);
+    }
+
+    #[test]
+    fn no_certificate_is_made_by_an_unset_clock_or_for_every_address() {
+        let dir = tempfile::tempdir().unwrap();
+        let phones = Phones::load(dir.path().join("p"));
+        let unset = phones.listen(any_port(), OffsetDateTime::UNIX_EPOCH);
+        assert!(matches!(unset, Err(Refusal::Clock)));
+        let everywhere = phones.listen("0.0.0.0:0".parse().unwrap(), OffsetDateTime::now_utc());
+        assert!(matches!(everywhere, Err(Refusal::Address(..))));
+    }
+
+    #[test]
+    fn a_pairing_outlives_a_restart_and_the_disk_never_has_its_token() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("p");
+        let phones = Phones::load(path.clone());
+        phones.listen(any_port(), OffsetDateTime::now_utc()).unwrap();
+        let token = pair(&phones).unwrap();
+        assert!(!fs::read_to_string(&path).unwrap().contains(&token));
+        assert!(Phones::load(path.clone()).admits(&token));
+
+        phones.unpair(&phones.list().1[0].id).unwrap();
+        let restarted = Phones::load(path);
+        assert!(!restarted.admits(&token) && restarted.site.borrow().is_none());
+    }
+}
