@@ -1,6 +1,6 @@
 //! Carrying out a [survey](crate::push::survey).
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use rand::{RngExt, seq::SliceRandom};
 
@@ -13,14 +13,11 @@ use crate::{
     positions::Positions,
     push::{
         places::Label,
-        survey::{Sample, Step},
+        survey::{BEYOND, Sample, Step},
     },
     tuning,
     wire::Talk,
 };
-
-/// Stands for the round trip to a member to whom there is no direct way.
-const BEYOND: Duration = Duration::from_secs(3600);
 
 /// Begins a survey if the round trips call for one, and takes its next step.
 pub fn poll(cx: &mut Context, common: &mut Common) {
@@ -60,28 +57,25 @@ fn claim(cx: &mut Context, common: &mut Common, roster: &Roster, mut near: Vec<P
     common.on_places(cx, roster, &vec![(label, Positions::new(&near))]);
 }
 
-/// The other members who may answer directly, in order of ID.
+/// The other members, in order of ID.
 fn samples(cx: &Context, common: &Common) -> Vec<Sample> {
     let (net, has_labels) = (&cx.transport.net, common.push.places.has_labels());
     let (label, mut counts) = (|person| common.push.places.of(person).label, BTreeMap::new());
     let sample = |&person| {
         let count: &mut usize = counts.entry(label(person)).or_default();
-        let is_live = net.reach(person) < Reach::Suspect;
+        let is_live = net.reach(person) < Reach::Suspect && !net.is_relayed(person);
         *count += usize::from(is_live);
         let is_first = is_live && *count <= tuning::CARRIERS;
         let is_landmark = is_first && label(cx.me) == Label(0) && label(person) > Label(0);
         let shares_label = common.is_at_home(cx, person);
-        let goes_first = shares_label && person < cx.me;
+        let goes_first = shares_label && is_live && person < cx.me;
         let trips = net.least_round_trip_to(person).zip(net.round_trip_to(person));
         let is_late = net.reach(person) == Reach::Suspect;
-        let trips = trips.map(|(least, late)| (least, if is_late { Duration::MAX } else { late }));
-        // Where there are camps, two that can't hear each other at all are two places as well.
-        let is_beyond = net.is_relayed(person) || has_labels && !is_live;
-        let trips = if is_beyond { Some((BEYOND, BEYOND)) } else { trips };
+        let trips = trips.map(|(least, late)| (least, if is_late { BEYOND } else { late }));
+        // Silence or a relay's delay says nothing of a thin link. But where there are camps, two
+        // that can't hear each other are two places as well.
+        let trips = if is_live { trips } else { has_labels.then_some((BEYOND, BEYOND)) };
         Sample { person, shares_label, goes_first, is_landmark, trips }
     };
-    // A relay's delay, or the last word of someone who has gone, says nothing of where a thin link is.
-    let is_heard = |&&it: &&PersonId| net.reach(it) != Reach::Down && !net.is_relayed(it);
-    let members = common.keys.book.seats().standing().iter();
-    members.filter(|&&it| it != cx.me).filter(is_heard).map(sample).collect()
+    common.keys.book.seats().standing().iter().filter(|&&it| it != cx.me).map(sample).collect()
 }

@@ -146,6 +146,7 @@ impl Search {
             let (least, most) = tuning::PROBE_INTERVALS;
             let crowd = self.lines[Pace::Eager as usize].len().max(1) as u32;
             let longest = (tuning::KNOCK_INTERVAL * crowd).min(most);
+            let is_few = self.sought.len() <= tuning::FEW_SOUGHT;
             let sought = self.sought.get_mut(&person)?;
             let [is_borrowed, is_suspected, is_idle, is_scanned, is_eager] =
                 sought.until.map(|it| now < it);
@@ -156,7 +157,9 @@ impl Search {
             }
             sought.probes += 1;
             let is_first_look = pace == Pace::First && sought.probes == 1;
-            let is_relayed = is_own && !is_first_look;
+            // Where many are silent they are another camp. If all who miss them found relays, the
+            // link to it would fill with paths that the one eager search makes needless.
+            let is_relayed = (is_eager || is_own && is_few) && !is_first_look;
             let interval = (least * (1 << (sought.probes / 2).min(8))).min(longest);
             // Peers who fell silent together must not be probed together, with long gaps between.
             let lot = person.0[sought.probes as usize % person.0.len()];

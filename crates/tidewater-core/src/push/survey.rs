@@ -12,6 +12,9 @@ use std::time::Duration;
 
 use crate::{ids::PersonId, time::Instant, tuning};
 
+/// Stands for the round trip to a member to whom there is no direct way.
+pub const BEYOND: Duration = Duration::MAX;
+
 /// The first passes, which ping only a few.
 const TRIALS: u32 = 2;
 
@@ -132,7 +135,9 @@ impl Survey {
         } else {
             // Where a link is full, most who are beyond it are never heard, and needn't be.
             let is_open = |it: &&Sample| it.shares_label && !is_near(it);
-            let is_due = |it: &&Sample| passes < tuning::SURVEY_PASSES.0 || it.trips.is_none();
+            let is_due = |it: &&Sample| {
+                it.trips.is_none_or(|(least, _)| least < BEYOND && passes < tuning::SURVEY_PASSES.0)
+            };
             samples.iter().filter(is_open).filter(is_due).collect()
         };
         Some(Step::Ping(pinged.iter().map(|sample| sample.person).collect()))
@@ -154,7 +159,7 @@ fn rank(samples: &[Sample]) -> usize {
 /// The measure is the nearest tenth, so that one lucky sample does not set it. But a node with the
 /// wrong label may know only one member of its own camp, which then has another.
 fn limit(samples: &[Sample]) -> Option<Duration> {
-    let least = |sample: &Sample| sample.trips.map(|(least, _)| least);
+    let least = |sample: &Sample| sample.trips.map(|(least, _)| least).filter(|&it| it < BEYOND);
     let mut trips: Vec<Duration> = samples.iter().filter_map(least).collect();
     trips.sort_unstable();
     let abroad = samples.iter().filter(|sample| !sample.shares_label).filter_map(least).min();
