@@ -49,6 +49,11 @@ impl Detector {
         self.strikes.saturating_sub(u8::from(sent_at < self.struck_at))
     }
 
+    /// When it last missed an ack, if it has not answered since.
+    pub fn struck_at(&self) -> Option<Instant> {
+        (self.strikes > 0 && !self.is_down()).then_some(self.struck_at)
+    }
+
     pub fn is_down(&self) -> bool {
         self.verdict == Reach::Down
     }

@@ -19,8 +19,10 @@ pub const LANES: usize = 2;
 pub enum Cost {
     /// A first send.
     Free,
-    /// A first retry, or a first opening.
+    /// A first retry.
     Budget,
+    /// A first opening. Hundreds of peers may be absent, so it leaves half of the reserve alone.
+    Opening,
     /// Anything more speculative. It leaves the budget's reserve alone.
     Surplus,
     /// A ping for a peer who has used up its tries. If other peers' acks paid for those, a full
@@ -29,7 +31,8 @@ pub enum Cost {
 }
 
 impl Cost {
-    pub const ALL: [Cost; 4] = [Cost::Free, Cost::Budget, Cost::Surplus, Cost::Doubt];
+    pub const ALL: [Cost; 5] =
+        [Cost::Free, Cost::Budget, Cost::Opening, Cost::Surplus, Cost::Doubt];
 }
 
 /// What is known of the way to one peer, in seconds.
@@ -116,6 +119,7 @@ impl Governor {
             Cost::Free => Instant::default(),
             Cost::Doubt => self.doubts.holds_at(0),
             Cost::Budget => self.budget.holds_at(0),
+            Cost::Opening => self.budget.holds_at(tuning::BUDGET_RESERVE_BYTES / 2),
             Cost::Surplus => self.budget.holds_at(tuning::BUDGET_RESERVE_BYTES),
         }
     }

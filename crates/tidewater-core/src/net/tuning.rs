@@ -117,6 +117,8 @@ pub const ECHO_STRIKES: u8 = 4;
 pub const MOST_LOSSES: u8 = 16;
 /// A frame that has made no progress for this long is left to anti-entropy.
 pub const FRAME_LIFE: Duration = s(30);
+/// Backlog is given up sooner, if its peer has missed an ack and has not been tried again since.
+pub const STALLED_BACKLOG_LIFE: Duration = s(4);
 
 // Discovery.
 

@@ -175,7 +175,8 @@ impl<T: Clone> Link<T> {
         let repeat_cost = if is_suspect { Cost::Surplus } else { Cost::Budget };
         let chore =
             || self.outbox.first_turn().unwrap_or(Turn { class: Class::Request, ticket: 0 });
-        if self.sessions.is_wanted && !is_silent && cost == repeat_cost {
+        let opening_cost = if is_suspect { Cost::Surplus } else { Cost::Opening };
+        if self.sessions.is_wanted && !is_silent && cost == opening_cost {
             return (!self.flights.has_opening()).then(|| (chore(), Job::Open));
         }
         let most_flights =
@@ -559,12 +560,21 @@ impl<T: Clone> Link<T> {
         }
     }
 
+    /// Backlog is large, and is asked for again. So it does not wait for a peer's fate to be known.
+    fn backlog_expires_at(&self) -> Option<Instant> {
+        let struck_at = self.detector.struck_at().filter(|_| self.outbox.has_backlog())?;
+        Some(struck_at + tuning::STALLED_BACKLOG_LIFE)
+    }
+
     pub fn expires_at(&self) -> Option<Instant> {
-        earliest([self.outbox.expires_at(), self.sessions.expires_at()])
+        earliest([self.outbox.expires_at(), self.backlog_expires_at(), self.sessions.expires_at()])
     }
 
     pub fn expire(&mut self, now: Instant) {
         self.outbox.expire(now);
+        if self.backlog_expires_at().is_some_and(|at| at <= now) {
+            self.outbox.clear_backlog();
+        }
         self.sessions.expire(now);
     }
 

@@ -272,6 +272,14 @@ impl<T: Clone> Outbox<T> {
         self.give_up(|frame| frame.expires_at().is_some_and(|at| at <= now));
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.frames.last().is_some_and(|frame| frame.outgoing.class == Class::Backlog)
+    }
+
+    pub fn clear_backlog(&mut self) {
+        self.give_up(|frame| frame.outgoing.class == Class::Backlog);
+    }
+
     pub fn clear(&mut self) {
         self.give_up(|_| true);
     }

@@ -296,3 +296,23 @@ fn someone_whose_id_is_no_key_costs_nothing() {
     mesh.run(s(1));
     assert_eq!((mesh.air_bytes, mesh.count(|it| matches!(it, Event::Undelivered(..)))), (0, 1));
 }
+
+#[test]
+fn a_crowd_of_absent_peers_neither_starves_a_retry_nor_has_backlog_kept_for_one_who_has_left() {
+    let mut mesh = Mesh::acquainted(3);
+    for absent in (10..400).map(|node| identity(node).id()) {
+        mesh.nets[0].locate(mesh.now, absent, ([10, 9, 9, 9], 1).into(), 0);
+        mesh.nets[0].send(mesh.now, absent, Outgoing { class: Class::Keys, ..outgoing(vec![0]) });
+    }
+    mesh.wake(0, mesh.now);
+    mesh.run(s(20));
+    mesh.cut(|_, _| true);
+    mesh.send(0, 1, Class::Live, vec![1]);
+    mesh.send(0, 2, Class::Backlog, vec![2; 500]);
+    mesh.run(ms(1));
+    mesh.cut(|_, to| to == 2);
+    mesh.run(s(1));
+    assert_eq!(mesh.frames(1), [[1]]);
+    mesh.run(s(5));
+    assert_eq!(mesh.nets[0].backlog_bytes(), 0);
+}
