@@ -340,11 +340,26 @@ fn seek(cx: &mut Context, common: &Common, person: PersonId) {
     let is_alone = partners.successors().next().is_none();
     let is_eager = is_next && (is_behind || is_alone) && is_fresh(cx, common);
     let is_remote = common.is_large() && rank >= Some(tuning::SUCCESSORS) && !net.has_met(person);
-    if is_eager && is_remote {
+    if is_eager && (is_remote || !is_alone && is_left_to_others(cx, common, person)) {
         cx.transport.scan(person);
     } else {
         cx.transport.seek(person, is_eager);
     }
+}
+
+/// Whether to leave it to a large group's gateways to find a way round to someone. Where a good part
+/// is silent, that is a partition or another camp, and a relayed path for each member would fill
+/// whatever link there is. How large a part it is takes a moment to show.
+fn is_left_to_others(cx: &Context, common: &Common, person: PersonId) -> bool {
+    let (net, ring) = (&cx.transport.net, common.sync.partners.ring());
+    if !common.is_large() || !ring.contains(&person) {
+        return false;
+    }
+    let known = ring.iter().filter(|&&it| net.reach(it) != Reach::Unknown);
+    let gone = known.clone().filter(|&&it| net.reach(it) != Reach::Up || net.is_relayed(it));
+    let members = common.keys.book.seats().standing();
+    (net.reach(person) != Reach::Down || 4 * gone.count() > known.count())
+        && !common.push.gateways(&cx.transport, members).contains(&cx.me)
 }
 
 /// Opens sessions with this node's neighbours in the push, so that no message waits for one.

@@ -70,8 +70,6 @@ fn samples(cx: &Context, common: &Common) -> Vec<Sample> {
         let shares_label = common.is_at_home(cx, person);
         let goes_first = shares_label && is_live && person < cx.me;
         let trips = net.least_round_trip_to(person).zip(net.round_trip_to(person));
-        let is_late = net.reach(person) == Reach::Suspect;
-        let trips = trips.map(|(least, late)| (least, if is_late { BEYOND } else { late }));
         // Silence or a relay's delay says nothing of a thin link. But where there are camps, two
         // that can't hear each other are two places as well.
         let trips = if is_live { trips } else { has_labels.then_some((BEYOND, BEYOND)) };
