@@ -290,6 +290,9 @@ pub const MESSAGE_ROUND: Duration = s(12);
 pub const IDLE_ROUND: Duration = s(20);
 /// For this long after a group's last news, those who lack it are looked for eagerly.
 pub const FRESH_NEWS: Duration = s(600);
+/// Of the silent, those who were heard last are the likeliest to be heard again. This many are sought
+/// eagerly, however far along the ring they are.
+pub const LAST_MET: usize = 3;
 /// With more followers than this, a node tells everyone of new keys. A partition gives it two or three.
 pub const FOLLOWERS_OF_A_HUB: usize = 12;
 /// The followers whom a node knocks at. One who has more is a hub, which the others' knocks pass.

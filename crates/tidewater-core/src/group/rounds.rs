@@ -15,7 +15,7 @@ use crate::{
     net::Reach,
     sync::{
         Sync, Topic,
-        partners::{self, Heard},
+        partners::{self, Heard, Walk},
     },
     time::Instant,
     tuning,
@@ -298,14 +298,15 @@ pub fn check_in(cx: &mut Context, common: &mut Common, hellos: &Hellos) {
     }
 }
 
-/// Those who count on this node for its news. If very many do, it is a hub, and the rest probably
-/// have yet to find out that they do too.
+/// Those who count on this node for its news.
 fn listeners(common: &Common) -> Vec<PersonId> {
+    dependants(common).into_iter().chain(common.sync.partners.successors()).collect()
+}
+
+/// The followers, or everyone if this node is a hub, since the rest have only yet to find that out.
+fn dependants(common: &Common) -> Vec<PersonId> {
     let Sync { partners, gossip, .. } = &common.sync;
-    if gossip.followers().nth(tuning::FOLLOWERS_OF_A_HUB).is_some() {
-        return partners.ring().to_vec();
-    }
-    gossip.followers().chain(partners.successors()).collect()
+    if gossip.is_hub() { partners.ring().to_vec() } else { gossip.followers().collect() }
 }
 
 /// Whether it is for this node to see that a peer gets what it has missed. If everyone did so for
@@ -329,7 +330,8 @@ fn is_fresh(cx: &Context, common: &Common) -> bool {
 
 /// Has someone looked for: eagerly if it has not been heard since the last news. In a large group
 /// that is left to those who come before it in the ring, and those whom it follows. A long walk
-/// only scans for strangers beyond the first few, or each member would open a relayed path to all.
+/// only scans for all but the first few and the last met, or each member would open a relayed path
+/// to every other.
 fn seek(cx: &mut Context, common: &Common, person: PersonId) {
     let (net, Sync { partners, gossip, .. }) = (&cx.transport.net, &common.sync);
     let is_behind =
@@ -337,11 +339,23 @@ fn seek(cx: &mut Context, common: &Common, person: PersonId) {
     let rank = partners.walk.silent.iter().position(|&it| it == person);
     let is_next = !common.is_large() || rank.is_some() || gossip.followers().any(|it| it == person);
     // A node that is alone may be the only one with a disk.
-    let is_alone = partners.successors().next().is_none();
+    // One that has found too few partners is as good as alone, unless one of them has others to
+    // follow: then it is a hub's, or a camp's outpost, and the ring is for that one to mend.
+    let Walk { is_short, partners: found, .. } = &partners.walk;
+    let is_anchored = found.iter().any(|&it| gossip.followers().all(|follower| follower != it));
+    let is_alone =
+        partners.successors().next().is_none() || common.is_large() && *is_short && !is_anchored;
     let is_eager = is_next && (is_behind || is_alone) && is_fresh(cx, common);
-    let is_remote = common.is_large() && rank >= Some(tuning::SUCCESSORS) && !net.has_met(person);
-    if is_eager && is_remote {
-        cx.transport.scan(person);
+    let is_familiar = || {
+        let is_later = |it: &&PersonId| net.met_at(**it) >= net.met_at(person);
+        net.met_at(person).is_some()
+            && partners.walk.silent.iter().filter(is_later).nth(tuning::LAST_MET).is_none()
+    };
+    let is_remote = common.is_large() && rank >= Some(tuning::SUCCESSORS) && !is_familiar();
+    if is_remote {
+        if is_eager && !(*is_short && is_anchored) {
+            cx.transport.scan(person);
+        }
     } else {
         cx.transport.seek(person, is_eager);
     }

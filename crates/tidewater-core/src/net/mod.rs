@@ -227,7 +227,7 @@ impl<T: Clone> Net<T> {
         self.look_for(now, person, if eager { Interest::Eager } else { Interest::Idle });
     }
 
-    /// Looks for one of many people, directly and with what the other searches leave. One who has
+    /// Looks for one of many people, and only directly. One who has
     /// not been tried is down unless it answers soon, which costs a knock where a frame would cost
     /// several openings.
     pub fn scan(&mut self, now: Instant, person: PersonId) {
@@ -255,9 +255,9 @@ impl<T: Clone> Net<T> {
         self.hailed.replace(people);
     }
 
-    /// Whether this person has been a neighbour since this node started.
-    pub fn has_met(&self, person: PersonId) -> bool {
-        self.table.get(person).is_some_and(|link| link.path.has_been_direct())
+    /// When anything last came from a peer directly.
+    pub fn met_at(&self, person: PersonId) -> Option<Instant> {
+        self.table.get(person)?.path.met_at
     }
 
     /// Whether anything is known of how to reach this person.

@@ -76,6 +76,8 @@ pub struct Path {
     /// Where its datagrams come from, which on a node with two addresses is not where ours go.
     source: Option<SocketAddr>,
     detour: Option<Detour>,
+    /// When anything last came straight from it.
+    pub met_at: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -105,11 +107,6 @@ impl Path {
 
     pub fn is_relayed(&self) -> bool {
         self.detour.is_some()
-    }
-
-    /// Whether a handshake has ever come straight from it.
-    pub fn has_been_direct(&self) -> bool {
-        self.source.is_some()
     }
 
     /// Whether a datagram that came this way may be from this peer, as far as is known.

@@ -34,17 +34,6 @@ enum Pace {
 
 const PACES: [Pace; 4] = [Pace::First, Pace::Eager, Pace::Scan, Pace::Idle];
 
-impl Pace {
-    /// Which allowance pays. A scan gets what the eager searches leave of theirs.
-    fn allowance(self) -> usize {
-        match self {
-            Pace::First => 0,
-            Pace::Eager | Pace::Scan => 1,
-            Pace::Idle => 2,
-        }
-    }
-}
-
 struct Sought {
     /// When each interest ends.
     until: [Instant; 5],
@@ -68,7 +57,7 @@ pub struct Search {
     sought: BTreeMap<PersonId, Sought>,
     /// For each pace, longest untried first.
     lines: [BTreeSet<(Instant, PersonId)>; 4],
-    allowances: [Bucket; 3],
+    allowances: [Bucket; 4],
     /// For trying neighbours who are not known to be of use as relays.
     guesses: Bucket,
     /// When the next sweep may be, and how long the last was before that.
@@ -77,7 +66,8 @@ pub struct Search {
 
 impl Search {
     pub fn new() -> Search {
-        let rates = [tuning::FIRST_PROBES, tuning::EAGER_PROBES, tuning::IDLE_PROBES];
+        let rates =
+            [tuning::FIRST_PROBES, tuning::EAGER_PROBES, tuning::SCAN_PROBES, tuning::IDLE_PROBES];
         Search {
             sought: BTreeMap::new(),
             lines: Default::default(),
@@ -161,7 +151,11 @@ impl Search {
             // Peers who fell silent together must not be probed together, with long gaps between.
             let lot = person.0[sought.probes as usize % person.0.len()];
             let interval = interval.mul_f32(1.0 - f32::from(lot) / 512.0).max(least);
-            let interval = if is_scanned { interval.max(2 * round_trip) } else { interval };
+            let interval = match (is_scanned, sought.probes) {
+                (true, 1) => interval.max(2 * round_trip),
+                (true, _) if !is_eager => interval.max(tuning::SCAN_INTERVAL),
+                _ => interval,
+            };
             let is_overdue = is_scanned && sought.probes > 1;
             let prefers_proven = pace == Pace::First || sought.probes % 2 == 1;
             let next = match sought.probes {
@@ -178,7 +172,7 @@ impl Search {
     }
 
     pub fn charge(&mut self, now: Instant, probe: &Probe, bytes: usize) {
-        self.allowances[probe.pace.allowance()].spend(now, bytes);
+        self.allowances[probe.pace as usize].spend(now, bytes);
     }
 
     /// Pays for a probe through a neighbour who may have no path either, if there is allowance left.
@@ -188,12 +182,12 @@ impl Search {
 
     /// Pays for passing on someone else's probe, if there is allowance left.
     pub fn sponsor(&mut self, now: Instant, bytes: usize) -> bool {
-        self.allowances[Pace::First.allowance()].take(now, bytes)
+        self.allowances[Pace::First as usize].take(now, bytes)
     }
 
     fn head(&self, pace: Pace) -> Option<(Instant, PersonId)> {
         let &(due_at, person) = self.lines[pace as usize].first()?;
-        Some((due_at.max(self.allowances[pace.allowance()].holds_at(0)), person))
+        Some((due_at.max(self.allowances[pace as usize].holds_at(0)), person))
     }
 
     fn requeue(&mut self, person: PersonId, pace: Pace, due_at: Instant) {

@@ -124,6 +124,10 @@ pub const FRAME_LIFE: Duration = s(30);
 pub const FIRST_PROBES: Rate = Rate { at_once: 640, per_s: 6_400 };
 /// For peers who lack news: all of a group of 36 at once, and then each within five seconds.
 pub const EAGER_PROBES: Rate = Rate { at_once: 4_000, per_s: 400 };
+/// For a scan: a group of 140 a dozen times over, and then each of them every twenty seconds.
+pub const SCAN_PROBES: Rate = Rate { at_once: 54_000, per_s: 220 };
+/// The least between two of a scan's later probes of one peer. At 20% loss, one of three is answered.
+pub const SCAN_INTERVAL: Duration = s(2);
 /// For the others: a ping every four seconds.
 pub const IDLE_PROBES: Rate = Rate { at_once: 100, per_s: 12 };
 /// For neighbours who are tried as relays: a small group's at once, and then one every three seconds.

@@ -115,6 +115,11 @@ impl Gossip {
         self.contacts.iter().filter(|(_, contact)| contact.is_follower).map(|(&peer, _)| peer)
     }
 
+    /// Whether so many follow this node that it is probably all that they hear.
+    pub fn is_hub(&self) -> bool {
+        self.followers().nth(tuning::FOLLOWERS_OF_A_HUB).is_some()
+    }
+
     /// Those who have missed a frame.
     pub fn owed(&self) -> impl Iterator<Item = PersonId> {
         self.contacts.iter().filter(|(_, contact)| contact.is_owed).map(|(&peer, _)| peer)

@@ -97,6 +97,8 @@ pub struct Walk {
     pub silent: Vec<PersonId>,
     /// Those who were passed over, and answer through a relay.
     relayed: Vec<PersonId>,
+    /// Whether it went all the way round, and found too few.
+    pub is_short: bool,
 }
 
 impl Walk {
@@ -127,7 +129,7 @@ fn walk(
             (wanted + passed_over / tuning::SILENT_PER_PARTNER).saturating_sub(walk.partners.len());
         let is_held_up = walk.untried.len() >= lacking.max(2 * passed_over);
         if lacking == 0 || is_held_up && passed_over < wanted {
-            break;
+            return walk;
         }
         match heard(person) {
             Heard::Directly => walk.partners.push(person),
@@ -138,7 +140,7 @@ fn walk(
             Heard::Not => walk.silent.push(person),
         }
     }
-    walk
+    Walk { is_short: walk.untried.is_empty(), ..walk }
 }
 
 /// Those along the ring who share more of this node's messages than anyone before them.

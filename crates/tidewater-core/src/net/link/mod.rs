@@ -342,6 +342,7 @@ impl<T: Clone> Link<T> {
         governor: &mut Governor,
     ) -> Vec<Vec<u8>> {
         self.heard_at = Some(now);
+        self.path.met_at = way.route().map_or(Some(now), |_| self.path.met_at);
         if let Some(ack) = packet.ack {
             self.on_ack(now, way, ack, governor);
         }
