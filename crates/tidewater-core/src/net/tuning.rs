@@ -117,6 +117,8 @@ pub const ECHO_STRIKES: u8 = 4;
 pub const MOST_LOSSES: u8 = 16;
 /// A frame that has made no progress for this long is left to anti-entropy.
 pub const FRAME_LIFE: Duration = s(30);
+/// Backlog is given up sooner, if its peer has missed an ack and has not been tried again since.
+pub const STALLED_BACKLOG_LIFE: Duration = s(4);
 
 // Discovery.
 
@@ -156,6 +158,8 @@ pub const HAILS_ANSWERED_PER_S: u32 = 2;
 
 // Paths.
 
+/// With more peers than this silent, only those who are sought eagerly are sought through relays.
+pub const FEW_SOUGHT: usize = 3;
 /// The links of the longest path.
 pub const MOST_HOPS: usize = 7;
 /// A relay with no more neighbours than this passes on a probe for which it has no path.
