@@ -293,6 +293,8 @@ pub const FRESH_NEWS: Duration = s(600);
 /// Of the silent, those who were heard last are the likeliest to be heard again. This many are sought
 /// eagerly, however far along the ring they are.
 pub const LAST_MET: usize = 3;
+/// Once a successor is silent, those who have not been heard for this long are tried again.
+pub const DOUBT: Duration = s(2);
 /// With more followers than this, a node tells everyone of new keys. A partition gives it two or three.
 pub const FOLLOWERS_OF_A_HUB: usize = 12;
 /// The followers whom a node knocks at. One who has more is a hub, which the others' knocks pass.

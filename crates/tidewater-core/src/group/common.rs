@@ -106,6 +106,15 @@ impl Common {
         self.sync.partners.ring().len() > tuning::DIRECT_COPIES
     }
 
+    /// The partner on whom this node depends, if it hears next to nobody in a large group. One who
+    /// follows this node will not do, since it is short of partners itself.
+    pub fn uplink(&self) -> Option<PersonId> {
+        let Sync { partners, gossip, .. } = &self.sync;
+        let mut found = partners.walk.partners.iter().copied();
+        (self.is_large() && partners.walk.is_short).then_some(())?;
+        found.find(|&partner| gossip.followers().all(|follower| follower != partner))
+    }
+
     /// Whether no thin link is known to lie between this node and a member.
     pub fn is_at_home(&self, cx: &Context, member: PersonId) -> bool {
         self.push.places.of(member).label == self.push.places.of(cx.me).label

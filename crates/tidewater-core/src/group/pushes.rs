@@ -17,6 +17,7 @@ use crate::{
     ids::PersonId,
     messages::{Arrival, brief::Brief, sealed::Sealed, tally},
     net::Class,
+    positions::Positions,
     push::{
         Copy, Parcel,
         parking::{Need, Pushed},
@@ -74,7 +75,7 @@ impl Pushes {
                         && self.courtesy.take_many(cx.now, copies);
                 if is_done {
                     let parcel = Arc::new(parcel);
-                    let copies = common.push.relay(&cx.transport, &parcel, readers, is_new);
+                    let copies = relay(cx, common, &parcel, (pushed.from, readers), is_new);
                     send(cx, common, &parcel, copies, &[]);
                 }
             }
@@ -175,7 +176,7 @@ impl Pushes {
 pub fn push_message(cx: &mut Context, common: &mut Common, known: &Known, sealed: &Sealed) {
     let parcel = Arc::new(message_parcel(known, sealed));
     let witnesses = common.push.nearest(&cx.transport, &parcel.roster, tuning::RECEIPTS_ASKED);
-    let mut copies = common.push.originate(&cx.transport, &parcel, &witnesses);
+    let mut copies = originate(cx, common, &parcel, &witnesses);
     // The first relays have the most still to do, so they go first.
     let (at, direct) = (copies.len() / 3, witnesses.iter().map(|&to| Copy::direct(to)));
     copies.splice(at..at, direct);
@@ -190,8 +191,54 @@ pub fn push_commit(cx: &mut Context, common: &mut Common, commit: Commit) {
     let Some(known) = keyring.recent(commit.header.id().into()) else { return };
     let newcomers = newcomers(&common.keys, &known.epoch);
     let parcel = Arc::new(commit_parcel(known, commit));
-    let copies = common.push.originate(&cx.transport, &parcel, &newcomers);
+    let copies = originate(cx, common, &parcel, &newcomers);
     send(cx, common, &parcel, copies, &[]);
+}
+
+/// The first copies of an item. A node that hears next to nobody leaves the whole tree to its uplink,
+/// who would otherwise have to carry every branch of it, and every ack.
+fn originate(
+    cx: &Context,
+    common: &mut Common,
+    parcel: &Arc<Parcel>,
+    except: &[PersonId],
+) -> Vec<Copy> {
+    let roster = &parcel.roster;
+    if let Some(to) = common.uplink().filter(|&it| roster.position(it).is_some()) {
+        let is_due = |&it: &PersonId| it != cx.me && it != to && !except.contains(&it);
+        let readers = roster.iter().copied().filter(is_due).filter_map(|it| roster.position(it));
+        return vec![Copy { to, readers: Positions::new(&readers.collect::<Vec<_>>()), job: None }];
+    }
+    let spokes: Vec<_> = spokes(common, parcel).filter(|it| !except.contains(it)).collect();
+    let mut except = [except, &spokes].concat();
+    except.sort_unstable();
+    let mut copies = common.push.originate(&cx.transport, parcel, &except);
+    copies.extend(spokes.into_iter().map(Copy::direct));
+    copies
+}
+
+/// The copies that do a duty. A hub adds its spokes to every duty, since nobody else can reach them.
+fn relay(
+    cx: &Context,
+    common: &mut Common,
+    parcel: &Arc<Parcel>,
+    (from, duty): (PersonId, &Positions),
+    is_new: bool,
+) -> Vec<Copy> {
+    if let Some(to) = common.uplink().filter(|&it| parcel.roster.position(it).is_some()) {
+        let is_due = is_new && to != from && !duty.is_empty();
+        return Vec::from_iter(is_due.then(|| Copy { to, readers: duty.clone(), job: None }));
+    }
+    let spokes = spokes(common, parcel).filter(|&spoke| spoke != from);
+    let alone = spokes.filter_map(|it| parcel.roster.position(it)).map(|it| Positions::new(&[it]));
+    let duties: Vec<_> = alone.chain([duty.clone()]).collect();
+    duties.iter().flat_map(|duty| common.push.relay(&cx.transport, parcel, duty, is_new)).collect()
+}
+
+/// The readers of an item who follow this node, if it is a hub.
+fn spokes(common: &Common, parcel: &Parcel) -> impl Iterator<Item = PersonId> {
+    let (gossip, is_hub) = (&common.sync.gossip, common.sync.gossip.is_hub());
+    gossip.followers().filter(move |&it| is_hub && parcel.roster.position(it).is_some())
 }
 
 /// Those whom an epoch lets in, and who have never been in the group.

@@ -15,7 +15,7 @@ use crate::{
     net::Reach,
     sync::{
         Sync, Topic,
-        partners::{self, Heard, Walk},
+        partners::{self, Heard},
     },
     time::Instant,
     tuning,
@@ -73,6 +73,14 @@ impl Rounds {
             self.welcome_at = self.welcome_at.max(cx.now);
             common.sync.gossip.tell(peer, self.welcome_at);
             self.welcome_at = self.welcome_at + cx.transport.trips(1);
+        }
+    }
+
+    /// Nothing has come for a while, so this node may be cut off from its successors. In a large
+    /// group, those who miss it can't try every member as a relay: it has to find its own way.
+    pub fn on_unvisited(&mut self, cx: &Context, common: &Common) {
+        if common.is_large() {
+            (self.troubled_at, self.is_walk_stale) = (Some(cx.now), true);
         }
     }
 
@@ -163,12 +171,12 @@ impl Rounds {
         }
         let is_doubtful = |person| {
             let heard_at = net.heard_at(person).unwrap_or_default();
-            self.troubled_at.is_some_and(|at| at - heard_at > tuning::BUSY_ROUND)
+            self.troubled_at.is_some_and(|at| at - heard_at > tuning::DOUBT)
         };
         let is_large = common.is_large();
         let before = common.sync.partners.rewalk(|person| match net.reach(person) {
             Reach::Up if net.is_relayed(person) => Heard::Relayed,
-            Reach::Up if is_doubtful(person) => Heard::Earlier,
+            Reach::Up if is_doubtful(person) => Heard::Untried,
             Reach::Up => Heard::Directly,
             Reach::Unknown => Heard::Untried,
             Reach::Suspect | Reach::Down => Heard::Not,
@@ -176,10 +184,11 @@ impl Rounds {
         let (partners, gossip) = (&common.sync.partners, &mut common.sync.gossip);
         for &person in partners.walk.untried.iter().filter(|it| !before.untried.contains(it)) {
             // Past a silent member most may be, and would all find a hello waiting at the heal.
-            if partners.walk.silent.len() < tuning::SUCCESSORS {
+            let is_plain = partners.walk.silent.len() < tuning::SUCCESSORS;
+            if is_plain && (!is_large || cx.transport.net.reach(person) == Reach::Unknown) {
                 gossip.forget(person);
                 gossip.tell(person, cx.now);
-            } else if is_large && cx.transport.net.reach(person) == Reach::Unknown {
+            } else if is_large && !is_plain {
                 cx.transport.scan(person);
             } else {
                 cx.transport.ping(person);
@@ -192,7 +201,8 @@ impl Rounds {
                 gossip.tell(person, cx.now);
             }
         }
-        if !partners.walk.untried.is_empty() {
+        let is_troubled = self.troubled_at.is_some_and(|at| cx.now - at < tuning::DOUBT);
+        if !partners.walk.untried.is_empty() || is_large && is_troubled {
             gossip.have_round_by(cx.now + cx.transport.flight_time());
         }
         for &person in partners.walk.silent.iter().filter(|it| !before.silent.contains(it)) {
@@ -217,7 +227,7 @@ impl Rounds {
         let is_told = partners.successors().next().is_some_and(|it| !is_stale(common, it));
         let count = if is_told || cx.rng.random_ratio(1, 4) { tuning::SUCCESSORS } else { 1 };
         let told: Vec<_> =
-            partners.successors().take(count).chain(gossip.followers()).chain(owed).collect();
+            partners.successors().take(count).chain(dependants(common)).chain(owed).collect();
         let sought: Vec<_> =
             silent.into_iter().chain(partners.walk.silent.iter().copied()).collect();
         told.iter().for_each(|&peer| common.sync.gossip.tell(peer, cx.now));
@@ -274,16 +284,6 @@ pub fn spread_backlog(cx: &Context, common: &mut Common) {
     gossip.have_round_by(at + cx.transport.flight_time());
 }
 
-/// Finds out whether this node has been cut off from its successor. In a large group, those who miss
-/// it can't try every member as a relay, so it has to look for the few whom it still hears.
-pub fn on_unvisited(cx: &mut Context, common: &mut Common) {
-    let next = common.sync.partners.successors().next();
-    if let Some(next) = next.filter(|_| common.is_large()) {
-        cx.transport.ping(next);
-        common.sync.gossip.have_round_by(cx.now + cx.transport.flight_time());
-    }
-}
-
 /// Asks someone for its state. That is mostly one with whom there is a session already.
 pub fn check_in(cx: &mut Context, common: &mut Common, hellos: &Hellos) {
     let is_anyone = cx.rng.random_ratio(1, tuning::CHECK_INS_PER_STRANGER);
@@ -329,35 +329,27 @@ fn is_fresh(cx: &Context, common: &Common) -> bool {
 }
 
 /// Has someone looked for: eagerly if it has not been heard since the last news. In a large group
-/// that is left to those who come before it in the ring, and those whom it follows. A long walk
-/// only scans for all but the first few and the last met, or each member would open a relayed path
-/// to every other.
+/// that is left to those who come before it in the ring, and to those whom it follows.
 fn seek(cx: &mut Context, common: &Common, person: PersonId) {
     let (net, Sync { partners, gossip, .. }) = (&cx.transport.net, &common.sync);
+    let (is_large, silent) = (common.is_large(), &partners.walk.silent);
+    let rank = silent.iter().position(|&it| it == person).filter(|_| is_large);
+    if rank.is_some() && common.uplink().is_some() {
+        return;
+    }
     let is_behind =
         net.heard_at(person).is_none_or(|at| at < gossip.news_at + cx.transport.flight_time());
-    let rank = partners.walk.silent.iter().position(|&it| it == person);
-    let is_next = !common.is_large() || rank.is_some() || gossip.followers().any(|it| it == person);
-    // A node that is alone may be the only one with a disk.
-    // One that has found too few partners is as good as alone, unless one of them has others to
-    // follow: then it is a hub's, or a camp's outpost, and the ring is for that one to mend.
-    let Walk { is_short, partners: found, .. } = &partners.walk;
-    let is_anchored = found.iter().any(|&it| gossip.followers().all(|follower| follower != it));
-    let is_alone =
-        partners.successors().next().is_none() || common.is_large() && *is_short && !is_anchored;
+    let is_next = !is_large || rank.is_some() || gossip.followers().any(|it| it == person);
+    // A node that is alone may be the only one with a disk, or the only one without the news.
+    let is_alone = partners.successors().next().is_none() || is_large && partners.walk.is_short;
     let is_eager = is_next && (is_behind || is_alone) && is_fresh(cx, common);
-    let is_familiar = || {
-        let is_later = |it: &&PersonId| net.met_at(**it) >= net.met_at(person);
-        net.met_at(person).is_some()
-            && partners.walk.silent.iter().filter(is_later).nth(tuning::LAST_MET).is_none()
-    };
-    let is_remote = common.is_large() && rank >= Some(tuning::SUCCESSORS) && !is_familiar();
-    if is_remote {
-        if is_eager && !(*is_short && is_anchored) {
-            cx.transport.scan(person);
-        }
-    } else {
+    let is_later = |it: &&PersonId| net.met_at(**it) >= net.met_at(person);
+    let is_last_met = is_alone && silent.iter().filter(is_later).nth(tuning::LAST_MET).is_none();
+    // If all whom a long walk passes were sought through relays, a hub would carry a path for each pair.
+    if rank < Some(tuning::SUCCESSORS) || is_last_met || !is_fresh(cx, common) {
         cx.transport.seek(person, is_eager);
+    } else if is_eager {
+        cx.transport.scan(person);
     }
 }
 

@@ -227,10 +227,10 @@ impl<T: Clone> Net<T> {
         self.look_for(now, person, if eager { Interest::Eager } else { Interest::Idle });
     }
 
-    /// Looks for one of many people, and only directly. One who has
-    /// not been tried is down unless it answers soon, which costs a knock where a frame would cost
-    /// several openings.
+    /// Looks for one of many people, and only directly. It is down unless it
+    /// answers soon, which costs two probes where a frame would cost several openings or retries.
     pub fn scan(&mut self, now: Instant, person: PersonId) {
+        self.table.change(person, |link, _| link.is_idle().then(|| link.detector.doubt()));
         self.look_for(now, person, Interest::Scanned);
     }
 

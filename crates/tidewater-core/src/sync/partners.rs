@@ -14,9 +14,8 @@ use crate::{ids::PersonId, net::Reach, tuning};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Heard {
     Directly,
-    /// Directly, but not since others fell silent.
-    Earlier,
     Relayed,
+    /// Never, or not since others fell silent.
     Untried,
     Not,
 }
@@ -133,9 +132,8 @@ fn walk(
         }
         match heard(person) {
             Heard::Directly => walk.partners.push(person),
-            Heard::Earlier if is_held_up => walk.partners.push(person),
             _ if is_held_up => {}
-            Heard::Earlier | Heard::Untried => walk.untried.push(person),
+            Heard::Untried => walk.untried.push(person),
             Heard::Relayed => walk.relayed.push(person),
             Heard::Not => walk.silent.push(person),
         }
