@@ -5,7 +5,8 @@
 - Every test, constant, flag and file that a document names exists. The journal tells of the code
   as it was, so only its links are checked.
 - Each point of the threat model names a test.
-- Each module of the core uses only those that come after it in ARCHITECTURE.md.
+- Each module of the core uses only those that come after it in ARCHITECTURE.md, and none
+  from which it is kept apart.
 """
 
 import re
@@ -17,6 +18,15 @@ ROOT = Path(__file__).resolve().parent.parent
 CORE = ROOT / "crates/tidewater-core/src"
 METRICS_PREFIX = "tidewater_"
 SOURCES = {".rs", ".py", ".js", ".sh", ".toml", ".service"}
+# What a module may not use although it comes later, so that the layers stay side by side.
+KEPT_APART = {
+    "push": {"sync"},
+    "messages": {"net"},
+    "epochs": {"net"},
+    "ledger": {"net"},
+}
+# The one use against the order: a frame carries the labels that the push defines.
+BORROWED = {"wire": {"push"}}
 
 
 def tracked_files():
@@ -99,7 +109,7 @@ def modules_used(source):
     return used
 
 
-def upward_uses():
+def uses_against_the_layers():
     table = (ROOT / "ARCHITECTURE.md").read_text().split("## Inside the core")[1].split("\n## ")[0]
     cells = re.findall(r"^\| (`.*?) \|", table, re.M)
     order = [module for cell in cells for module in re.findall(r"`(\w+)`", cell)]
@@ -109,14 +119,15 @@ def upward_uses():
         if module not in order:
             yield f"the module `{module}` is not in the table"
             continue
-        for used in sorted(modules_used(source) & set(order[: order.index(module)])):
-            yield f"{name} uses `{used}`, which comes before it"
+        earlier = set(order[: order.index(module)]) - BORROWED.get(module, set())
+        for used in sorted(modules_used(source) & (earlier | KEPT_APART.get(module, set()))):
+            yield f"{name} may not use `{used}`"
 
 
 def main():
     files = tracked_files()
     code = Code(files)
-    faults = [f"ARCHITECTURE.md: {fault}" for fault in upward_uses()]
+    faults = [f"ARCHITECTURE.md: {fault}" for fault in uses_against_the_layers()]
     faults += [f"docs/threat-model.md: {fault}" for fault in untested_claims()]
     for document in (file for file in files if file.suffix == ".md"):
         found = list(broken_links(document))
