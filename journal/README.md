@@ -10,20 +10,13 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [vouching](vouching.md) | Whose word counts for an update, and what may checking it cost? |
 | | [long splits](long-splits.md) | What if nobody is left who knew both sides? |
 | epochs | [winner rule](winner-rule.md) | Which branch wins? |
-| | [flat commits](flat-commits.md) | What should a commit be? It overturns the five below. |
-| | [re-proposal](re-proposal.md) | Who commits what the winner lacks, and when? |
-| | [healing](healing.md) | How do hundreds of losers get onto the winner? |
-| | [bursts](bursts.md) | What if sixty start an update at once? |
-| | [keys ahead of commits](keys-ahead-of-commits.md) | Must messages wait for a commit? |
-| | [stopgaps](stopgaps.md) | Must they even wait for it to be made? |
-| messages | [spreading](spreading.md) | How does one message reach 500? |
-| | [repair](repair.md) | How do two members find what one lacks, for a few bytes? |
+| | [flat commits](flat-commits.md) | What should a commit be? |
+| messages | [gossip](gossip.md) | How does news reach 500, and how does a member find what it has missed? |
+| | [place](place.md) | How does a group learn where its thin links are, and spare them? |
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
 | | [ahead](ahead.md) | What is a reader shown while an earlier message is missing? |
-| | [idling](idle.md) | What does it cost to stay ready? |
-| the network | [links](links.md) | When to send again, and how much at once? |
-| | [thin links](thin-links.md) | Why do small groups still miss the ten seconds at 256 kbit/s? |
-| | [sites](sites.md) | How does a group share a thin pipe? |
+| the network | [congestion](congestion.md) | How much may a node send, when answers are late? |
+| | [paths](paths.md) | How is a peer reached who can't be heard? |
 | | [large meshes](large-meshes.md) | How does a large group find its bridges? |
 | | [bridges](bridges.md) | Why was news slow to cross a cut? |
 | the program | [the shape of a group](shape-of-a-group.md) | How is the core's largest struct kept from knowing everything? |
@@ -45,3 +38,19 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [model](model.md) | What stands in for the proofs that went with MLS? |
 | | [outside check](outside-check.md) | What does a checker find that knows only the documents? |
 | | [peers](peers.md) | How to compare fairly with other systems? |
+
+These decisions have been overturned. Each file says at its top what replaced it, and keeps its figures and its mistakes.
+
+| replaced by | read | which asked |
+|---|---|---|
+| flat commits | [re-proposal](re-proposal.md) | Who commits what the winner lacks, and when? |
+| | [healing](healing.md) | How do hundreds of losers get onto the winner? |
+| | [bursts](bursts.md) | What if sixty start an update at once? |
+| | [keys ahead of commits](keys-ahead-of-commits.md) | Must messages wait for a commit? |
+| | [stopgaps](stopgaps.md) | Must they even wait for it to be made? |
+| gossip and place | [spreading](spreading.md) | How does one message reach 500? |
+| | [repair](repair.md) | How do two members find what one lacks, for a few bytes? |
+| | [idling](idle.md) | What does it cost to stay ready? |
+| | [sites](sites.md) | How does a group share a thin pipe? |
+| congestion and paths | [links](links.md) | When to send again, and how much at once? |
+| | [thin links](thin-links.md) | Why do small groups still miss the ten seconds at 256 kbit/s? |

@@ -1,6 +1,7 @@
 # Many updates at once
 
-**Overturned by [flat commits](flat-commits.md).** A starter now commits at once in any group, since a commit is no larger than its update.
+**Overturned by [flat commits](flat-commits.md).** A starter now commits at once in any group, since a commit is no larger than its update. We learned that
+rivals matter only while they are costly, and that a simulator whose nodes compute in no time hides that cost.
 
 Sixty members of a group of 480 start an update in one instant, just before a heal: the second half of `storm.toml`.
 Simulator figures are one run a seed. "Real" is 540 processes on four machines of eight cores, unless it says otherwise.

@@ -1,6 +1,7 @@
 # Healing a large group: split commits, and losers who serve each other
 
-**Overturned by [flat commits](flat-commits.md).** Losers now enter the winner in one step.
+**Overturned by [flat commits](flat-commits.md).** Losers now enter the winner in one step, which any member can serve. We learned that a heal is slow
+while it needs anything that only a few hold: each cure below removed one scarce object, and showed the next.
 
 Simulator figures, one run a seed, unless they say otherwise. "Short storm" is storm.toml's first heal with half as
 many updates, and "short late" is late.toml's first hold with 20 small groups.

@@ -1,6 +1,9 @@
 # Idling: what does it cost to stay ready?
 
-**Nods were built and are not shipped; [bare knocks](#bare-knocks-taken-alone) are.** Both are in the history, in the commit "Knock with a bare index, and nod in place of hello in a group
+**Overturned by [gossip](gossip.md).** A group in which nothing happens is now silent, a node's groups take turns to check in, and the search for lost peers has one allowance for the
+whole node. We learned that most of the cost of idling was that search, and not the hellos that we had set out to shrink.
+
+Nods were built and never shipped; [bare knocks](#bare-knocks-taken-alone) were. Both are in the history, in the commit "Knock with a bare index, and nod in place of hello in a group
 at rest". [The last section](#why-it-was-taken-out) says why.
 
 ## The problem

@@ -1,5 +1,8 @@
 # Links: when to send again, and how much at once
 
+**Overturned by [congestion](congestion.md) and [paths](paths.md).** Every datagram now leaves through one sender, in which retries, pings and handshakes spend a budget.
+We learned that a window is no bound while a timeout frees it and pings go round it: a jammed node sent more than a healthy one, and so stayed jammed.
+
 ## The problem
 
 A node is never told its link's rate, loss or MTU. Loss is random, up to 30%, so it says nothing about

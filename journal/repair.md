@@ -1,5 +1,8 @@
 # Repair: comparing in a busy group, for a few bytes
 
+**Overturned in part by [gossip](gossip.md) and [paths](paths.md).** Tallies and the ring stayed, but one asker now does all the fetching, and relays in the network
+layer replaced routes and tunnels. We learned that reaching a peer is a matter for the node, and not for each of its groups.
+
 ## The problem
 
 Anti-entropy alone has to be enough for every promise, and an idle node may send 150 bytes a second.

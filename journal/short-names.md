@@ -18,8 +18,8 @@ and 2^64 for sixteen, which money can buy. So a name must be one of three things
 | a ledger's digest | 12 | Two members who never compare their ledgers, and a change that is never written. | 20 |
 | an epoch's tag | 12 | Two epochs in one place on the disk, and a tie in the winner rule. | 20, since flat commits. |
 | a key's commitment | 16 | Two keys for one header. | 32, likewise. |
-| a person, in a roster or a route | 4 | A roster that would not decode, or a member who could not be routed to. | Rosters come from the ledger. The rest goes with the old push. |
-| an epoch, in a brief message | 3 | Every message of that epoch is asked for again in full. | It has to be a hint: the signature decides. |
+| a person, in a roster or a route | 4 | A roster that would not decode, or a member who could not be routed to. | Rosters come from the ledger. A duty names readers by position, and a path its hops by 8 bytes, for which a match wins only a sealed datagram. |
+| an epoch, in a brief message | 3 | Every message of that epoch is asked for again in full. | A hint. Up to four epochs that fit are tried, and the signature decides. |
 | the prints of leaves | 3 | | Salted. |
 | the digest of leaves | 16 | Two members differ over the colliders' own leaves, until anyone else's changes. | Unchanged. |
 | a roster | 20 | | Unchanged. |

@@ -1,5 +1,8 @@
 # Healing between sites
 
+**Overturned by [place](place.md).** Members now share labels, and one gateway in each place sends across, so envoys, crossings and lots are gone.
+We learned that a thin link should have one sender, and that members who each guess from their own round trips don't agree on who that is.
+
 Figures are simulated, one run for each seed, unless they say otherwise.
 
 ## The second attempt: a few speak for a site

@@ -1,5 +1,8 @@
 # Spreading: two hops, by rows
 
+**Overturned by [gossip](gossip.md) and [place](place.md).** Rows, musters and pieces gave way to one planner, which cuts a roster into ranges by place.
+Two hops and the short form of a message stayed. We learned that a tree which is drawn by ID alone can't spare a thin link, however many rules are added to it.
+
 Figures are from the simulator, one run each, unless they say otherwise. "Short main" is main.toml cut to
 30 s.
 

@@ -1,5 +1,8 @@
 # Thin links: why do small groups still miss the ten seconds at 256 kbit/s?
 
+**Overturned by [flat commits](flat-commits.md) and [congestion](congestion.md).** The tickets, Welcomes and waves of large commits that filled these links are gone, and so is the sender that
+is tuned here. We learned that the slow tail was a chain of steps, which tuning each step hardly shortened.
+
 This follows [links](links.md#the-tail-of-convergence) and [the swarm](swarm.md#the-sixty-that-did-not-agree). All figures are simulated.
 
 ## Stuck, or late?

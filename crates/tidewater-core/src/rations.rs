@@ -1,6 +1,6 @@
 //! How much each person may make a node keep: a lot at once, and then a little each second.
 //!
-//! A ration only delays. What it turns away stays with its author, and repair offers it again.
+//! A ration only delays. What it turns away stays with its author, and is fetched again later.
 
 use std::collections::BTreeMap;
 

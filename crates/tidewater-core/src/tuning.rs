@@ -158,7 +158,7 @@ pub const FEW_NAMES: usize = 4;
 /// The ledger that a group goes through each second to decode rosters: a hundred rival commits in
 /// the largest group. Past this, rosters are asked for spelled out.
 pub const WALKED_KB_PER_S: u32 = 50_000;
-/// Up to this many who join together each push their first leaf. More are cheaper to fetch at once.
+/// Up to this many who join together each tell of their first leaf. More are cheaper to fetch at once.
 pub const FEW_JOINERS: usize = 8;
 /// The most that a refresh raises a serial by. Two draws agree once in a million times.
 pub const MOST_SERIAL_STEP: u64 = 1 << 20;
@@ -358,7 +358,7 @@ pub const LEAST_DOUBTFUL_LISTEN: Duration = ms(1500);
 /// How long a message from an unknown sender waits for the updates that would seat them: at least,
 /// and while a ledger is on its way. They may have been refused, and it gets no receipt meanwhile.
 pub const LEDGER_PATIENCE: (Duration, Duration) = (s(6), s(10));
-/// How long a missing message is waited for before later ones are offered ahead. Repair has nearly
+/// How long a missing message is waited for before later ones are offered ahead. Gossip has nearly
 /// always brought it by then, and with [`LEDGER_PATIENCE`] it is within the promised 30 s.
 pub const GAP_PATIENCE: Duration = s(15);
 /// The same if one of those is urgent: time for a retry or two, within the promised 2 s.

@@ -239,7 +239,7 @@ pub struct Receipt {
     pub kind: ReceiptKind,
 }
 
-/// What a receipt says. In every case its holder signs it, and it goes to its `sender`.
+/// What a receipt says. In every case its holder sends it straight to its `sender`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReceiptKind {
     /// The holder has shown or offered these messages of the sender's. Only this kind counts towards *saved*.

@@ -2,7 +2,7 @@
 //!
 //! A reader is shown only the first that it gets, so such a sender could tell two people different
 //! things. But the [archive](super::archive) keeps both and its tallies cover what they say, so
-//! repair brings both to every reader. Each goes by the sender's two signatures, and nobody's word.
+//! anti-entropy brings both to every reader. Each goes by the sender's two signatures alone.
 //!
 //! An honest node never signs twins. It draws a new run at each start, and a message that it seals
 //! again after a restore has the same body.

@@ -145,7 +145,7 @@ fn small_items_from_a_removed_member_are_not_multiplied_either() {
     assert!(sent < pushed, "{sent} for {pushed}");
 }
 
-/// Node 2 has missed a message and an update, and can only get them by repair.
+/// Node 2 has missed a message and an update, and can only get them by anti-entropy.
 fn with_one_behind() -> (Siege, Enemy) {
     let mut siege = Siege::start(4, 4);
     let (mut thief, id) = (siege.expel(3), siege.id);

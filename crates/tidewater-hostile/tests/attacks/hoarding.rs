@@ -60,7 +60,7 @@ fn assert_rationed(
     assert!(taken.iter().all(|bytes| (ration * 3 / 4..2 * ration).contains(bytes)), "{taken:?}");
     siege.suffer(SETTLE, enemy, &mut mischief);
     let later = disks(siege);
-    // Meanwhile repair has brought each what the others had taken, and the enemy has added nothing.
+    // Meanwhile gossip has brought each what the others had taken, and the enemy has added nothing.
     let most = taken.into_iter().max().unwrap();
     assert!(later.iter().all(|now| now.abs_diff(most) < MIB / 4), "{taken:?} {later:?}");
     println!("{taken:?} bytes, and ten seconds later {later:?}");
