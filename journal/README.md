@@ -15,8 +15,8 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [place](place.md) | How does a group learn where its thin links are, and spare them? |
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
 | | [ahead](ahead.md) | What is a reader shown while an earlier message is missing? |
-| the network | [congestion](congestion.md) | How much may a node send, when answers are late? |
-| | [paths](paths.md) | How is a peer reached who can't be heard? |
+| the network | [congestion](congestion.md) | How do hundreds of senders share a channel that none of them can measure? |
+| | [paths](paths.md) | Who is down, how are they found again, and through whom? |
 | | [large meshes](large-meshes.md) | How does a large group find its bridges? |
 | | [bridges](bridges.md) | Why was news slow to cross a cut? |
 | the program | [the shape of a group](shape-of-a-group.md) | How is the core's largest struct kept from knowing everything? |

@@ -219,7 +219,7 @@ pub const MOST_HELD_FRAMES: usize = 4096;
 /// Jitter alone seldom does that, and a pipe that adds a few milliseconds to a quick mesh does.
 pub const FAR: (f32, Duration) = (1.5, ms(2));
 /// For fewer who are far, a label would save less than its survey costs.
-pub const FEWEST_FAR: usize = 3;
+pub const FEWEST_FAR: usize = 6;
 /// How often a busy group's round trips are looked at: at first, and after many surveys.
 pub const SURVEY_RESTS: (Duration, Duration) = (ms(125), s(300));
 /// The first of a place's members by ID, who begin a survey at once. Of twelve, each of three camps
@@ -290,6 +290,10 @@ pub const MESSAGE_ROUND: Duration = s(12);
 pub const IDLE_ROUND: Duration = s(20);
 /// For this long after a group's last news, those who lack it are looked for eagerly.
 pub const FRESH_NEWS: Duration = s(600);
+/// The followers whom a node knocks at. One who has more is a hub, which the others' knocks pass.
+pub const WATCHED_FOLLOWERS: usize = 6;
+/// After a start, a node hails a large group's members for this long: two or three times each.
+pub const HAILS_AFTER_A_START: Duration = s(12);
 /// How often a node renews the list of those whom it knocks at, and leaves unwanted groups.
 pub const SWEEP_INTERVAL: Duration = s(2);
 /// How often one of its groups compares with someone though nothing has changed: 12 bytes a second.
@@ -306,9 +310,9 @@ pub const MOST_LEADS: usize = 48;
 pub const HOLDERS_ASKED: usize = 4;
 /// A lead waits this many of its own round trips for nearer ones that are noted later.
 pub const NEARNESS: u32 = 8;
-/// How long an answer may be arriving before another lead is asked as well. Two such waits fit in
-/// the promised ten seconds, and a page takes less on all but the thinnest link.
-pub const SOLE_ANSWER: Duration = s(4);
+/// How long an answer may be arriving before another lead is asked as well. For keys, two such
+/// waits fit in the promised ten seconds. For messages, a page takes less on a link of 32 kbit/s.
+pub const SOLE_ANSWER: (Duration, Duration) = (s(4), s(12));
 /// The requests in a row that one lead is given: a listing and a few batches.
 pub const STEPS_PER_TURN: u32 = 8;
 /// How often a lead is asked that is down.
