@@ -74,6 +74,8 @@ Honest runs stay far below them. The most that any ration was ever drawn on, sim
 
 ## Routes and tunnels through former members
 
+[Paths](paths.md) have since replaced both.
+
 - A duty cost a removed member one of its 50 a second, whatever it asked for. With small items for everyone, 1.0 MB from it
   made a group of eleven send 6.0 MB. Now each copy counts.
 - One that claimed to reach an absent member was handed every new message for that member. It could not open them, but saw
@@ -140,3 +142,16 @@ but made afresh. While the disk has room none of this is reached.
 - `Entrust` is heeded from anyone in the ledger, with or without a seat. One from a removed member to each of 31 members made
   twenty messages cost 2.69 MB instead of 0.17. That is not fixed. Heeding only members would leave the attack to those who can be
   removed, but has not been tried on the meshes where a former member is the only bridge.
+
+## An honest member who was called a flooder
+
+A new leaf is free if its owner's commit lists it, and is otherwise charged to a ration of 32. The outside check has one member refresh 400 times in a row on a lossy link,
+and that member was once named as flooding. A leaf that is fetched can overtake its commit, and is then charged although the commit follows. In two runs of 14 nodes,
+each node charged 9 to 36 leaves, of all members together, and took some 230 free.
+
+| option | |
+|---|---|
+| A larger ration | It only moves the limit, and lets a real flood shut the gates for longer. |
+| Fetch leaves only from a member in the same epoch | It adds a round trip to every heal in which a refresh lost. Not tried. |
+| Refund a leaf whenever its commit comes | Then an attacker can always send its next leaf first, and keep the gates shut at no cost. |
+| **Each free leaf pays off one that was charged** | It keeps no state. Whoever commits over half of its refreshes in time is never named, and nobody saves up more than the 32. |

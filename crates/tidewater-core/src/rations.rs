@@ -72,6 +72,14 @@ impl Rations {
         (account.owed_bytes, account.as_of) = (owed_bytes, now);
     }
 
+    /// Gives back some of what a person has used.
+    pub fn refund(&mut self, now: Instant, person: PersonId, bytes: u64) {
+        let owed_bytes = self.owed(now, person).saturating_sub(bytes);
+        if let Some(account) = self.accounts.get_mut(&person) {
+            (account.owed_bytes, account.as_of) = (owed_bytes, now);
+        }
+    }
+
     /// Those who have lately been turned away.
     pub fn flooding(&self, now: Instant) -> impl Iterator<Item = PersonId> + '_ {
         let blamed = self.accounts.iter().filter(move |(_, account)| now < account.blamed_until);

@@ -54,7 +54,8 @@ pub(crate) struct Own {
 /// What a leaf takes of its owner's ration. A refresh shuts every gate until someone commits.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Cost {
-    /// Nothing: its owner has made that commit.
+    /// Nothing: its owner has made that commit. It pays off one earlier leaf too, since on a lossy
+    /// link some of an honest member's overtake their commits, and are charged.
     Free,
     /// Another member has taken it, so it is taken here too. The charge has the whole group take
     /// about as many as one node would.
@@ -152,7 +153,9 @@ impl Leaves {
         {
             return false;
         }
-        if cost != Cost::Free {
+        if cost == Cost::Free {
+            self.rations.refund(local.now, leaf.person, tuning::LEAF_WEIGHT);
+        } else {
             self.rations.charge(local.now, leaf.person, tuning::LEAF_WEIGHT);
         }
         local.records.put(&Key::of(Table::Leaf, self.group).and(leaf.person.0), leaf);

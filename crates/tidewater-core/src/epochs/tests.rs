@@ -308,6 +308,22 @@ fn refreshes_that_their_starter_commits_use_none_of_its_ration() {
         let leaf = author.keys.leaves.get(from);
         reader.with(|keys, local| keys.take_leaves(local, leaf, Source::Unvouched)) == 1
     };
-    // Its first leaf has used one.
-    assert_eq!((0..100).filter(is_taken).count(), 31);
+    // The whole ration is left, and no more than that.
+    assert_eq!((0..100).filter(is_taken).count(), 32);
+}
+
+#[test]
+fn a_starter_whose_leaves_now_and_then_overtake_its_commits_is_no_flooder() {
+    let [mut author, mut reader] = group();
+    let (from, to) = (author.id(), reader.id());
+    for count in 0..200 {
+        let commit = author.refresh();
+        if count % 4 == 0 {
+            reader.take_leaves_of(&author);
+        }
+        let key = author.with(|keys, local| keys.seal_for(local, commit.header.id().into(), to));
+        _ = reader.with(|keys, local| keys.learn_commit(local, from, &commit, key));
+        reader.poll();
+    }
+    assert_eq!(reader.keys.leaves.flooding(reader.now).count(), 0);
 }
