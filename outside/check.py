@@ -18,8 +18,8 @@ from mesh.record import Record
 from mesh.run import LARGE_GROUP, LARGE_NODES, USUAL_NODES, Run
 
 EXAMPLES = 5
-# From this many members on, docs/protocol.md has commits split.
-SPLIT_FROM = 64
+# From this many members on, a group is well past those in which everyone is sent a copy directly.
+LARGE_FROM = 64
 
 
 def parse_options():
@@ -65,8 +65,8 @@ def describe(history):
                if event.t > history.of("full_disk")[0]["t"]}
     sizes = [len(roster) for (*_, hash_), roster in history.rosters.items() if hash_ in entered]
     print(f"{len(history.by_id)} messages, shown {sum(1 for _ in history.events('shown'))} times; "
-          f"{len(sizes)} epochs under load, {sum(size >= SPLIT_FROM for size in sizes)} of them with "
-          f"{SPLIT_FROM} or more")
+          f"{len(sizes)} epochs under load, {sum(size >= LARGE_FROM for size in sizes)} of them with "
+          f"{LARGE_FROM} or more")
     print(f"{sum(event.body['left_out'] > 0 for _, _, event in history.events('shown'))} shown with `left_out`")
     surveys = [survey for survey in history.of("survey") if survey["began"] - quiet < judge.epochs.CONVERGENCE_S]
     print(f"the relay's own delay: {lag(history.of('quiet'))} until the quiet; {lag(surveys)} in its first ten seconds")

@@ -15,7 +15,7 @@ use crate::{numbered, reference_link, secs, settled, settled_on};
 #[test]
 fn the_longest_message_arrives_whole_in_datagrams_of_at_most_1200_bytes() {
     let link = LinkKeys { loss: Some(0.2), corrupt: Some(0.02), mtu: None, ..reference_link() };
-    // More members than a sender writes to itself, so the pieces are forwarded.
+    // More members than a sender writes to itself, so the message is passed on.
     let (mut mesh, group) = settled_on(Script::start_with(1, 30, link), 30);
     let text: String = (0..MAX_TEXT_BYTES / 8).map(|word| numbered(word, 8)).collect();
     mesh.tap();
@@ -192,7 +192,7 @@ fn on_a_slow_link_one_survivor_lets_the_wiped_back_in_within_ten_seconds() {
     for seed in 0..4 {
         let link = LinkKeys { delay_ms: Some(150.0), ..reference_link() };
         let (mut mesh, group) = settled_on(Script::start_with(seed, 16, link), 16);
-        // The head's author is first in line for tickets, and the rest of the line is wiped.
+        // The head's author is gone, and all but one of the rest are wiped.
         mesh.inflict(0, NodeFault::Destroy);
         (2..16).for_each(|node| mesh.restart(node, NodeFault::Wipe));
         mesh.wait_for(secs(10), |mesh| mesh.agree(group, 1..16));

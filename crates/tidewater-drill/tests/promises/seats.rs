@@ -21,7 +21,7 @@ fn someone_added_and_removed_while_out_of_reach_reads_exactly_what_came_between(
     mesh.remove(1, group, 3);
     mesh.run_for(secs(1));
     mesh.send(0, group, "after");
-    // Long enough for every old state to go, and nobody remembers the absent one by chance.
+    // Long enough for every old key to go, and nobody remembers the absent one by chance.
     mesh.run_for(secs(20 * 60));
     (0..3).for_each(|node| mesh.restart(node, NodeFault::Kill));
     mesh.run_for(secs(60));
