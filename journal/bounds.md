@@ -146,8 +146,8 @@ but made afresh. While the disk has room none of this is reached.
 ## An honest member who was called a flooder
 
 A new leaf is free if its owner's commit lists it, and is otherwise charged to a ration of 32. The outside check has one member refresh 400 times in a row on a lossy link,
-and that member was once named as flooding. A leaf that is fetched can overtake its commit, and is then charged although the commit follows. In two runs of 14 nodes,
-each node charged 9 to 36 leaves, of all members together, and took some 230 free.
+and that member was once named as flooding. A leaf that is fetched can overtake its commit, and is then charged although the commit follows. About a minute into two runs of 14 nodes,
+each node had charged 9 to 36 leaves, of all members together, and taken some 230 free.
 
 | option | |
 |---|---|
