@@ -180,6 +180,16 @@ impl Group {
         self.rounds.hailed(cx, &self.common, self.opened_at)
     }
 
+    /// How many others have a seat.
+    pub fn size(&self) -> usize {
+        self.common.sync.partners.ring().len()
+    }
+
+    /// Nothing has come from anyone for a while.
+    pub fn on_unvisited(&mut self, cx: &mut Context) {
+        rounds::on_unvisited(cx, &mut self.common);
+    }
+
     /// Compares with someone though nothing has changed, in case a peer has dropped what it was told.
     pub fn check_in(&mut self, cx: &mut Context) {
         rounds::check_in(cx, &mut self.common, &self.hellos);

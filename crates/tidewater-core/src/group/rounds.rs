@@ -47,7 +47,7 @@ impl Rounds {
     pub fn on_silence(&mut self, cx: &Context, common: &mut Common, peer: PersonId, is_owed: bool) {
         self.is_walk_stale |= common.sync.partners.walk.untried.contains(&peer);
         // In a quiet group, a check-in that fails may be the only sign that many are gone.
-        let is_sign = is_owed && !common.is_large() && common.seats(peer);
+        let is_sign = is_owed && common.seats(peer);
         if is_sign || common.sync.partners.successors().any(|successor| successor == peer) {
             (self.troubled_at, self.is_walk_stale, self.unshared) = (Some(cx.now), true, 0);
         }
@@ -158,6 +158,9 @@ impl Rounds {
     /// Finds the successors anew, and has the new ones greeted and those passed over looked for.
     fn rewalk(&mut self, cx: &mut Context, common: &mut Common) {
         let net = &cx.transport.net;
+        if common.sync.partners.walk.answering().any(|it| net.reach(it) >= Reach::Suspect) {
+            self.troubled_at = Some(cx.now);
+        }
         let is_doubtful = |person| {
             let heard_at = net.heard_at(person).unwrap_or_default();
             self.troubled_at.is_some_and(|at| at - heard_at > tuning::BUSY_ROUND)
@@ -271,6 +274,16 @@ pub fn spread_backlog(cx: &Context, common: &mut Common) {
     gossip.have_round_by(at + cx.transport.flight_time());
 }
 
+/// Finds out whether this node has been cut off from its successor. In a large group, those who miss
+/// it can't try every member as a relay, so it has to look for the few whom it still hears.
+pub fn on_unvisited(cx: &mut Context, common: &mut Common) {
+    let next = common.sync.partners.successors().next();
+    if let Some(next) = next.filter(|_| common.is_large()) {
+        cx.transport.ping(next);
+        common.sync.gossip.have_round_by(cx.now + cx.transport.flight_time());
+    }
+}
+
 /// Asks someone for its state. That is mostly one with whom there is a session already.
 pub fn check_in(cx: &mut Context, common: &mut Common, hellos: &Hellos) {
     let is_anyone = cx.rng.random_ratio(1, tuning::CHECK_INS_PER_STRANGER);
@@ -285,9 +298,14 @@ pub fn check_in(cx: &mut Context, common: &mut Common, hellos: &Hellos) {
     }
 }
 
-/// Those who count on this node for its news.
+/// Those who count on this node for its news. If very many do, it is a hub, and the rest probably
+/// have yet to find out that they do too.
 fn listeners(common: &Common) -> Vec<PersonId> {
-    common.sync.gossip.followers().chain(common.sync.partners.successors()).collect()
+    let Sync { partners, gossip, .. } = &common.sync;
+    if gossip.followers().nth(tuning::FOLLOWERS_OF_A_HUB).is_some() {
+        return partners.ring().to_vec();
+    }
+    gossip.followers().chain(partners.successors()).collect()
 }
 
 /// Whether it is for this node to see that a peer gets what it has missed. If everyone did so for
