@@ -59,7 +59,7 @@ and found its dead relays by timeouts, one row in two.
 
 It stops as soon as answers are slow, since [a search that grew under overload](large-meshes.md#the-collapse-that-the-simulator-could-not-show) once
 brought a thousand processes down. That may not be enough:
-[late.toml has collapsed again](../docs/performance.md#late-can-collapse) since, and the muster is one of four suspects.
+late.toml has collapsed again since, and the muster is one of four suspects.
 
 ## Large items
 

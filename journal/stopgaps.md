@@ -43,7 +43,7 @@ removal, whose notice is right behind it, causes none.
   Air in harsh was 6.2 to 6.6 times the floor and is 6.4 to 6.7; in storm 4.5 and 4.7.
 - Messages now flow during a heal, and compete with it. harsh's heal was 18 to 24 s and is 14 to 25; storm's were 2.5 and 3.1 s, and
   are 3.5 and 3.1. That is within what one seed differs from the next.
-- On overloaded processors the gate was also a brake. [late.toml collapsed once](../docs/performance.md#late-can-collapse) after this and other
+- On overloaded processors the gate was also a brake. late.toml collapsed once after this and other
   changes, and we have not ruled stopgaps out.
 - For those seconds the key is one member's random number and owes nothing to MLS. It crosses the same links as the key of the
   removal's commit would have, so a listener needs the same stolen session keys for either. [The threat model](../docs/threat-model.md) says so.

@@ -58,7 +58,7 @@ The ranges differ, and the links were being reworked meanwhile, so only the tren
 | the same, nearly | 100000..200800 | 395 (0.39%) |
 | after [lost messages](lost-messages.md), [the ledger](ledger.md) and [thin links](links.md) were traced | 2000000..2100800 | 80 (0.08%) |
 
-The last row is the one to believe. [Performance](../docs/performance.md#where-promises-broke) sorts its failures.
+The last row is the one to believe. [Performance](../docs/performance.md) has later ones.
 
 ## Leaks, lost messages and untrue words
 
