@@ -1,5 +1,8 @@
 # Spreading: two hops, by rows
 
+**Overturned by [gossip](gossip.md) and [place](place.md).** Rows, musters and pieces gave way to one planner, which cuts a roster into ranges by place.
+Two hops and the short form of a message stayed. We learned that a tree which is drawn by ID alone can't spare a thin link, however many rules are added to it.
+
 Figures are from the simulator, one run each, unless they say otherwise. "Short main" is main.toml cut to
 30 s.
 
@@ -56,7 +59,7 @@ and found its dead relays by timeouts, one row in two.
 
 It stops as soon as answers are slow, since [a search that grew under overload](large-meshes.md#the-collapse-that-the-simulator-could-not-show) once
 brought a thousand processes down. That may not be enough:
-[late.toml has collapsed again](../docs/performance.md#late-can-collapse) since, and the muster is one of four suspects.
+late.toml has collapsed again since, and the muster is one of four suspects.
 
 ## Large items
 
