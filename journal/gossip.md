@@ -1,0 +1,48 @@
+# Gossip: how a member finds what it has missed
+
+## The problem
+
+The first design had every member of a group keep in touch with every other, by calls, ties, musters and repair, each with its own retries. A node held
+200 to 260 sessions, a heal found 65,000 pairs again, and an idle node sent 510 bytes a second. Each of those loops had been added for a failing
+seed, and each answered silence by sending more. On `channel.toml` that filled the air for good, with no fault at all.
+
+## What we built
+
+Three parts, of which none retries by itself. [The protocol](../docs/protocol.md#8-anti-entropy) has their rules.
+
+| part | decides | in place of |
+|---|---|---|
+| [partners](../crates/tidewater-core/src/sync/partners.rs) | With whom to compare: a walk along a ring, past those who are silent. | calls, ties and the modes for small, large and sited groups |
+| [gossip](../crates/tidewater-core/src/sync/gossip.rs) | When to say hello, from what each peer was last told. | the timers of each of those |
+| [the asker](../crates/tidewater-core/src/sync/asker.rs) | Whom to ask for what, and when to ask another. | a retry loop for each kind of request |
+
+A hello only says what its sender has. All data is then asked for, so a receiver that is slow or behind a full link is sent less.
+
+**Why a ring, and not random partners.** Random partners join a group with high probability, but the promise is for every member who can be reached, on
+meshes in which two camps touch at one pair. A walk that passes over the silent gives a reason why that pair is found. Three shortcuts by hash then make it quick.
+We did not build random partners, so this is an argument and no measurement.
+
+## What we tried
+
+All figures are simulated, on seed 1. Most changes were made one after another, so each row includes those above it.
+
+| change | why | what it did |
+|---|---|---|
+| Tell every partner of every change at once. | The simplest rule. | A change cost about seven hellos for each node, and in steady chat the tally is always changing. |
+| Only what had to be fetched is a rumour. What was pushed is compared in rounds that slow down, as in Trickle. | The push has told nearly everyone already. | Kept. `main.toml` sends 1.77 times its floor, where the first design sent 1.75. |
+| Damp the rumours of fetched messages too, and compare messages every 12 s, not 6. | Under overload all messages are fetched, so all were rumours. | Kept. `rush.toml` meets its targets. The price is that a message which the push misses waits longer. |
+| A node's groups take turns to check in: every 15 s, and then every 40. | An idle node must still notice a peer who came back empty. | With the [slower probes](paths.md#what-a-partition-costs), idling fell from 392 to 198 and then 108 bytes a second. |
+| After a heal the smaller side yields first. | Both sides fetched each other's heads, and half of that was thrown away. | Kept. |
+| A member who is removed greets everyone, to learn whether it is true. | It seemed harmless. | Everyone fetched from it, across the thinnest link. Now only the ring's own links fetch from another place. |
+
+## Wrong guesses
+
+- We expected fewer partners to make heals slower. In `late.toml` they became quicker, 2.3 s against 3.9, because the air that all pairs had spent on finding each other was the bottleneck.
+- We expected the push to be the hard part, and anti-entropy to be a quiet safety net. On a full link it is the other way round: the push gives up after 5 s, and all that
+  remains is decided by who asks whom.
+
+## What it cost
+
+- **`harsh.toml` is slower.** Its p99 rose from 2.2 s to 5 or more. A lost copy used to be retried and detoured at once, which is also what jammed a full channel. Now it waits for budget.
+- **A large group on a sparse mesh** is found by a scan, which takes longer than all pairs did. [The swarm](swarm.md) has the seeds that are late.
+- "In reach" is no longer known for free. It is asked for while someone looks.
