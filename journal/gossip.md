@@ -32,17 +32,18 @@ All figures are simulated, on seed 1. Most changes were made one after another, 
 | Only what had to be fetched is a rumour. What was pushed is compared in rounds that slow down, as in Trickle. | The push has told nearly everyone already. | Kept. `main.toml` sends 1.77 times its floor, where the first design sent 1.75. |
 | Damp the rumours of fetched messages too, and compare messages every 12 s, not 6. | Under overload all messages are fetched, so all were rumours. | Kept. `rush.toml` meets its targets. The price is that a message which the push misses waits longer. |
 | A node's groups take turns to check in: every 15 s, and then every 40. | An idle node must still notice a peer who came back empty. | With the [slower probes](paths.md#what-a-partition-costs), idling fell from 392 to 198 and then 108 bytes a second. |
-| After a heal the smaller side yields first. | Both sides fetched each other's heads, and half of that was thrown away. | Kept. |
+| Of two whose tallies differ, the one with fewer messages asks first. | The other would list shelves only to find that it lacks nothing. | Kept. The other asks after 3 s, if they still differ. |
 | A member who is removed greets everyone, to learn whether it is true. | It seemed harmless. | Everyone fetched from it, across the thinnest link. Now only the ring's own links fetch from another place. |
 
 ## Wrong guesses
 
-- We expected fewer partners to make heals slower. In `late.toml` they became quicker, 2.3 s against 3.9, because the air that all pairs had spent on finding each other was the bottleneck.
-- We expected the push to be the hard part, and anti-entropy to be a quiet safety net. On a full link it is the other way round: the push gives up after 5 s, and all that
+- We took a hello for cheap, and told everything at once. It is cheap only while it is rare.
+- We took anti-entropy for a quiet safety net under the push. On a full link it is most of the traffic: the push gives up after 5 s, and all that
   remains is decided by who asks whom.
 
 ## What it cost
 
-- **`harsh.toml` is slower.** Its p99 rose from 2.2 s to 5 or more. A lost copy used to be retried and detoured at once, which is also what jammed a full channel. Now it waits for budget.
+- **`harsh.toml` is slower.** Its p99 rose from 2.2 s to 5 or more. A lost copy used to be retried and detoured at once, which is also what jammed a full channel. Now it waits for budget,
+  or for a round. We have not measured how much is owed to each.
 - **A large group on a sparse mesh** is found by a scan, which takes longer than all pairs did. [The swarm](swarm.md) has the seeds that are late.
 - "In reach" is no longer known for free. It is asked for while someone looks.
