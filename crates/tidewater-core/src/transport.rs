@@ -56,7 +56,7 @@ impl Transport {
     }
 
     /// Whether someone without a seat can be answered, and leave room for members. Their answers are
-    /// all backlog. What waits for silent members must not count, or a partition would shut them out.
+    /// all backlog. What waits for the silent must not count, or one who left would shut out the rest.
     pub fn has_room_to_spare(&self) -> bool {
         self.net.backlog_bytes() < tuning::UNSEATED_QUEUE_BYTES
     }

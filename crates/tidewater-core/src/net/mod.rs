@@ -332,7 +332,7 @@ impl<T: Clone> Net<T> {
         self.table.held_bytes()
     }
 
-    /// Those of them that are [`Class::Backlog`].
+    /// Those of them that are [`Class::Backlog`], and are not for a suspect.
     pub fn backlog_bytes(&self) -> usize {
         self.table.backlog_bytes()
     }

@@ -149,9 +149,7 @@ impl Search {
             let is_first_look = pace == Pace::First && sought.probes == 1;
             // Where many are silent they are another camp. If all who miss them found relays, the
             // link to it would fill with paths that the one eager search makes needless.
-            let is_relayed = (is_eager
-                || is_own && is_few && sought.probes > tuning::DIRECT_PROBES)
-                && !is_first_look;
+            let is_relayed = (is_eager || is_own && is_few) && !is_first_look;
             let interval = (least * (1 << (sought.probes / 2).min(8))).min(longest);
             // Peers who fell silent together must not be probed together, with long gaps between.
             let lot = person.0[sought.probes as usize % person.0.len()];

@@ -67,7 +67,7 @@ impl Booking {
             expires_at: link.expires_at(),
             unsent: if is_moving { link.outbox.unsent_bytes() } else { ByClass::default() },
             held_bytes: link.outbox.bytes(Class::Keys),
-            backlog_bytes: link.outbox.bytes(Class::Backlog),
+            backlog_bytes: if is_moving { link.outbox.bytes(Class::Backlog) } else { 0 },
             reassembly_bytes: link.reassembly.bytes(),
         }
     }

@@ -160,8 +160,6 @@ pub const HAILS_ANSWERED_PER_S: u32 = 2;
 
 /// With more peers than this silent, only those who are sought eagerly are sought through relays.
 pub const FEW_SOUGHT: usize = 3;
-/// The probes that go only directly before that, in which it shows how many are.
-pub const DIRECT_PROBES: u32 = 3;
 /// The links of the longest path.
 pub const MOST_HOPS: usize = 7;
 /// A relay with no more neighbours than this passes on a probe for which it has no path.
