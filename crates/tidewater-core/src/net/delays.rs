@@ -75,7 +75,7 @@ impl Delays {
     }
 
     fn leap(&self) -> f32 {
-        self.spell.filter(|spell| spell.is_leap).map_or(0.0, |spell| spell.least)
+        self.spell.filter(|spell| spell.is_leap).map_or(0.0, |spell| spell.least.min(longest()))
     }
 
     /// An answer with less delay than this is prompt: jitter could explain it.
@@ -152,12 +152,17 @@ impl Delays {
     }
 
     fn move_floors(&mut self, now: Instant, by: f32) {
+        let by = by.min(longest() - self.floor());
         self.floor = Some((self.floor() + by).max(0.0));
         self.latest.iter_mut().for_each(|excess| *excess -= by);
         self.lateness = (self.lateness - by).max(0.0);
         self.tail.0 = (self.tail.0 - by.max(0.0)).max(0.0);
         (self.floors_since, self.spell) = (now, None);
     }
+}
+
+fn longest() -> f32 {
+    tuning::LONGEST_FLOOR.as_secs_f32()
 }
 
 #[cfg(test)]

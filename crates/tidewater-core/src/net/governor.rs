@@ -208,7 +208,7 @@ impl Governor {
             None if is_prompt => Some(floor + excess / 8.0),
             _ => distance.floor.is_none().then(|| trip - delays.standing()),
         };
-        if let Some(floor) = floor {
+        if let Some(floor) = floor.map(|it| it.min(tuning::LONGEST_FLOOR.as_secs_f32())) {
             delays.on_floor(floor);
             distance.floor = Some((floor, now));
         }

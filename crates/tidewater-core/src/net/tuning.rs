@@ -70,6 +70,8 @@ pub const STANDING_SAMPLES: usize = 3;
 pub const STANDING_TIME: Duration = ms(100);
 /// Delay that has lasted this long is distance and no queue: if nothing waits here, and if it does.
 pub const DISTANCE_PATIENCE: (Duration, Duration) = (s(6), s(30));
+/// No way is longer than this: three hops by satellite. Whatever is beyond it is a queue.
+pub const LONGEST_FLOOR: Duration = s(2);
 /// A queue builds up by degrees. Delay that is at once this many times the floor is another network.
 pub const LEAP: f32 = 16.0;
 /// A peer who alone meets this many times the noise is behind a queue of its own.
