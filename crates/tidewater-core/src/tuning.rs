@@ -359,7 +359,7 @@ pub const UNSEATED_QUEUE_BYTES: usize = 100_000;
 pub const LISTEN_PEERS: usize = 4;
 /// but no longer than this on a slow link,
 pub const LISTEN_TRIPS: u32 = 16;
-/// or this on a fast one; and this long for a ledger that it has heard of.
+/// or this on a fast one; and this long for a ledger that it has heard of, or a member who is slow.
 pub const LISTEN_LIMITS: (Duration, Duration) = (s(4), s(20));
 /// A listener wakes this often, so that it can tell time in which it was suspended. A small part of
 /// the limits, since that much of each suspension is counted.

@@ -83,7 +83,13 @@ impl Hellos {
             }
             is_good
         });
-        let is_down = |member| cx.transport.net.reach(member) == Reach::Down;
+        let net = &cx.transport.net;
+        let patience = tuning::LISTEN_LIMITS.0.max(cx.transport.trips(tuning::LISTEN_TRIPS));
+        // The failure detector gives up too soon on a way that is far longer than the others.
+        let is_down = |member| {
+            net.reach(member) == Reach::Down
+                && net.heard_at(member).is_none_or(|at| cx.now - at > patience)
+        };
         let facts = Facts {
             members: sync.partners.ring(),
             is_unreachable: &is_down,
@@ -91,7 +97,7 @@ impl Hellos {
             is_fetching: sync.is_fetching(&cx.transport, &[Topic::Ledger, Topic::Updates])
                 || mail.outbox.has_leftovers()
                     && sync.is_fetching(&cx.transport, &[Topic::Messages]),
-            patience: tuning::LISTEN_LIMITS.0.max(cx.transport.trips(tuning::LISTEN_TRIPS)),
+            patience,
         };
         let has_ended =
             self.listening.take_if(|listening| listening.poll(cx.now, &facts)).is_some();

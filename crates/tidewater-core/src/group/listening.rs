@@ -4,6 +4,9 @@
 //! nothing until it has *heard* another member, however long that takes, and then gives the rest a
 //! moment. A member is heard once it has answered this start and its whole ledger is here. Any
 //! other hello may have been queued while this node was down, by someone who has learned more since.
+//!
+//! In a small group, any one member may be the only one who knows of a removal. So one who is merely
+//! slow is waited for as long as a ledger is, and only one who is gone is given up sooner.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -89,7 +92,8 @@ impl Listening {
         let sure = facts.members.iter().filter_map(answer).filter(|it| it.is_sure).count();
         // Those who were unreachable while this node was alone may be back, as one of them is.
         let is_excused = |&member| !self.has_been_alone && (facts.is_unreachable)(member);
-        let (has_asked_all, sure_needed) = if facts.members.len() <= tuning::DIRECT_COPIES {
+        let is_small = facts.members.len() <= tuning::DIRECT_COPIES;
+        let (has_asked_all, sure_needed) = if is_small {
             let is_done = |member| answer(member).is_some() || is_excused(member);
             (facts.members.iter().all(is_done), facts.members.len().min(1))
         } else {
@@ -108,6 +112,11 @@ impl Listening {
         };
         let left = limit.saturating_sub(self.waited);
         self.is_abreast |= has_asked_all && !facts.is_fetching || left.is_zero();
+        let is_slow = |member| answer(member).is_none() && !(facts.is_unreachable)(*member);
+        let left = match heard > 0 && is_small && facts.members.iter().any(is_slow) {
+            true => tuning::LISTEN_LIMITS.1.max(limit).saturating_sub(self.waited),
+            false => left,
+        };
         let needs_company = heard == 0 && facts.is_seated && !facts.members.is_empty();
         if needs_company && (left.is_zero() || self.is_alone()) {
             (self.timer, self.waited, self.has_been_alone) = (None, Duration::ZERO, true);
@@ -170,6 +179,20 @@ mod tests {
         hear(&mut listening, MEMBERS[0]);
         let facts = Facts { is_unreachable: &|_| false, ..UNREACHABLE };
         let left = run(&mut listening, Instant(0) + 100 * PATIENCE, &facts);
-        assert_eq!(left, Some(PATIENCE - tuning::LISTEN_STEP));
+        assert_eq!(left, Some(tuning::LISTEN_LIMITS.1 - tuning::LISTEN_STEP));
+    }
+
+    #[test]
+    fn a_member_who_is_merely_slow_holds_up_sealing_and_not_commits() {
+        let mut listening = Listening::new(Instant(0), false);
+        hear(&mut listening, MEMBERS[0]);
+        let (facts, mut now) = (Facts { is_unreachable: &|_| false, ..UNREACHABLE }, Instant(0));
+        while now < Instant(0) + 2 * PATIENCE {
+            assert!(!listening.poll(now, &facts));
+            assert_eq!(listening.is_abreast(), now >= Instant(0) + PATIENCE);
+            now = listening.deadline().unwrap();
+        }
+        hear(&mut listening, MEMBERS[1]);
+        assert!(listening.poll(now, &facts));
     }
 }

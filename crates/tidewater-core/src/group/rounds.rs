@@ -388,6 +388,12 @@ fn ask_around(cx: &mut Context, common: &mut Common, hellos: &Hellos, needs_answ
         true => near().filter(|&it| hellos.awaits(it)).collect(),
         false => partners.ring().iter().copied().filter(|&it| hellos.awaits(it)).collect(),
     };
+    // A question is repeated until it arrives, so one who is slow is not asked in every round.
+    let (gossip, is_waiting) = (&common.sync.gossip, !asked.is_empty());
+    let is_recent = |at| cx.now - at < tuning::RESTLESS_ROUND;
+    asked.retain(|&it| {
+        net.reach(it) >= Reach::Suspect || !gossip.greeted_at(it).is_some_and(is_recent)
+    });
     asked.extend(near().filter(|_| needs_answers).choose(&mut cx.rng));
     asked.extend(hellos.presence.rivals().choose(&mut cx.rng));
     // A claim runs out unless it is repeated.
@@ -402,7 +408,7 @@ fn ask_around(cx: &mut Context, common: &mut Common, hellos: &Hellos, needs_answ
             cx.transport.seek(peer, is_fresh(cx, common));
         }
     }
-    !asked.is_empty()
+    (is_waiting || !asked.is_empty())
         && (is_fresh(cx, common) || asked.iter().any(|&it| cx.transport.net.reach(it) == Reach::Up))
 }
 
