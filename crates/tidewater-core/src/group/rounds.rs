@@ -323,6 +323,11 @@ fn is_stale(common: &Common, peer: PersonId) -> bool {
     common.sync.gossip.told(peer) != hellos::summary(common, peer)
 }
 
+fn lacks_news(common: &Common, peer: PersonId) -> bool {
+    let (told, now) = (common.sync.gossip.told(peer), hellos::summary(common, peer));
+    (told.keys, told.messages) != (now.keys, now.messages)
+}
+
 /// Whether the group has had news so lately that someone who lacks it is worth some air.
 fn is_fresh(cx: &Context, common: &Common) -> bool {
     cx.now - common.sync.gossip.news_at < tuning::FRESH_NEWS
@@ -337,8 +342,10 @@ fn seek(cx: &mut Context, common: &Common, person: PersonId) {
     if rank.is_some() && common.uplink().is_some() {
         return;
     }
+    // A successor who was told everything before it fell silent has told those after it.
     let is_behind =
-        net.heard_at(person).is_none_or(|at| at < gossip.news_at + cx.transport.flight_time());
+        net.heard_at(person).is_none_or(|at| at < gossip.news_at + cx.transport.flight_time())
+            && (rank.is_none() || lacks_news(common, silent[0]));
     let is_next = !is_large || rank.is_some() || gossip.followers().any(|it| it == person);
     // A node that is alone may be the only one with a disk, or the only one without the news.
     let is_alone = partners.successors().next().is_none() || is_large && partners.walk.is_short;

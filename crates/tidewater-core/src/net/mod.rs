@@ -151,6 +151,8 @@ pub struct Net<T> {
     ticket: u64,
     /// When a peer last showed that it can reach this node directly.
     reached_at: Instant,
+    /// How long after that it is time to wonder why.
+    visit_wait: Duration,
     /// The counts that concern datagrams.
     pub stats: Stats,
 }
@@ -170,6 +172,7 @@ impl<T: Clone> Net<T> {
             hails: Allowance::per_second(tuning::HAILS_ANSWERED_PER_S),
             ticket: 0,
             reached_at: Instant::default(),
+            visit_wait: tuning::UNVISITED.0,
             stats: Stats::default(),
         }
     }
@@ -281,8 +284,12 @@ impl<T: Clone> Net<T> {
     }
 
     /// Whether not even a knock has come for a while. Every node is knocked at about once a second.
-    pub fn is_unvisited(&self, now: Instant) -> bool {
-        now - self.reached_at > tuning::UNVISITED
+    pub fn take_unvisited(&mut self, now: Instant) -> bool {
+        let is_unvisited = now - self.reached_at > self.visit_wait;
+        if is_unvisited {
+            self.visit_wait = (self.visit_wait * 2).min(tuning::UNVISITED.1);
+        }
+        is_unvisited
     }
 
     /// Where a peer is thought to be.
@@ -627,7 +634,10 @@ impl<T: Clone> Net<T> {
             self.table.get(it).is_some_and(|link| link.path.may_have_come(it, way))
         };
         match self.table.owner(index).filter(is_there) {
-            Some(person) if self.reach(person) == Reach::Up => self.on_reached(now, way),
+            Some(person) if self.reach(person) == Reach::Up => {
+                self.visit_wait = tuning::UNVISITED.0;
+                self.on_reached(now, way);
+            }
             Some(person) => self.search.hurry(now, person),
             None => self.hint(now, way, index),
         }

@@ -7,6 +7,7 @@
 use super::{
     Reach,
     bucket::Bucket,
+    governor::OPEN,
     link::Link,
     paths::{Forward, Hop},
     search::{Interest, Probe, Search},
@@ -96,9 +97,14 @@ impl Relay {
         search: &mut Search,
     ) -> Vec<Vec<Hop>> {
         let bytes = forward.datagram.len() + tuning::FORWARDING_HEADER_BYTES;
+        // What is forwarded takes no room in the window, so it must shrink with it, or a hub's radio
+        // would stay full of others' retries and its own frames would never get out.
+        let rate =
+            (table.governor.lanes[OPEN].bytes_per_s() as usize).max(tuning::LEAST_FORWARDING);
+        let weight = (tuning::ALL_FORWARDING.per_s / rate).max(1);
         let is_allowed = table.change(from, |link, _| link.forwarding.take(now, bytes))
             == Some(true)
-            && self.allowance.take(now, bytes);
+            && self.allowance.take(now, bytes * weight);
         let Some((&next, rest)) = forward.ahead.split_first().filter(|_| is_allowed) else {
             return Vec::new();
         };

@@ -29,10 +29,11 @@ enum Pace {
     First,
     Eager,
     Scan,
+    Patient,
     Idle,
 }
 
-const PACES: [Pace; 4] = [Pace::First, Pace::Eager, Pace::Scan, Pace::Idle];
+const PACES: [Pace; 5] = [Pace::First, Pace::Eager, Pace::Scan, Pace::Patient, Pace::Idle];
 
 struct Sought {
     /// When each interest ends.
@@ -56,8 +57,8 @@ pub struct Probe {
 pub struct Search {
     sought: BTreeMap<PersonId, Sought>,
     /// For each pace, longest untried first.
-    lines: [BTreeSet<(Instant, PersonId)>; 4],
-    allowances: [Bucket; 4],
+    lines: [BTreeSet<(Instant, PersonId)>; 5],
+    allowances: [Bucket; 5],
     /// For trying neighbours who are not known to be of use as relays.
     guesses: Bucket,
     /// When the next sweep may be, and how long the last was before that.
@@ -66,8 +67,13 @@ pub struct Search {
 
 impl Search {
     pub fn new() -> Search {
-        let rates =
-            [tuning::FIRST_PROBES, tuning::EAGER_PROBES, tuning::SCAN_PROBES, tuning::IDLE_PROBES];
+        let rates = [
+            tuning::FIRST_PROBES,
+            tuning::EAGER_PROBES,
+            tuning::SCAN_PROBES,
+            tuning::PATIENT_PROBES,
+            tuning::IDLE_PROBES,
+        ];
         Search {
             sought: BTreeMap::new(),
             lines: Default::default(),
@@ -88,7 +94,7 @@ impl Search {
         let life =
             if interest < Interest::Idle { tuning::BRIEF_SEARCH_LIFE } else { tuning::SEARCH_LIFE };
         sought.until[interest as usize] = now + life;
-        if interest > Interest::Idle && sought.pace > later {
+        if interest > Interest::Idle && sought.pace > later && sought.pace != Pace::Patient {
             let due_at = sought.due_at;
             self.requeue(person, later, due_at);
         }
@@ -165,6 +171,7 @@ impl Search {
             let prefers_proven = pace == Pace::First || sought.probes % 2 == 1;
             let next = match sought.probes {
                 _ if is_first_look => Pace::First,
+                probes if is_eager && probes >= tuning::EAGER_TRIES => Pace::Patient,
                 _ if is_eager => Pace::Eager,
                 _ if is_scanned && !is_own => Pace::Scan,
                 probes if probes < tuning::EARLY_PROBES => Pace::Eager,

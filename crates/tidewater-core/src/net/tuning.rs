@@ -126,10 +126,15 @@ pub const STALLED_BACKLOG_LIFE: Duration = s(4);
 pub const FIRST_PROBES: Rate = Rate { at_once: 640, per_s: 6_400 };
 /// For peers who lack news: all of a group of 36 at once, and then each within five seconds.
 pub const EAGER_PROBES: Rate = Rate { at_once: 4_000, per_s: 400 };
-/// For a scan: a group of 140 a dozen times over, and then each of them every twenty seconds.
-pub const SCAN_PROBES: Rate = Rate { at_once: 54_000, per_s: 220 };
+/// For a scan: a group of 140 a dozen times over, and then a knock every second.
+pub const SCAN_PROBES: Rate = Rate { at_once: 54_000, per_s: 32 };
 /// The least between two of a scan's later probes of one peer. At 20% loss, one of three is answered.
 pub const SCAN_INTERVAL: Duration = s(2);
+/// For peers who lack news, and have been silent for long: a ping every second. That is a partition,
+/// at whose end one answer has all the others probed.
+pub const PATIENT_PROBES: Rate = Rate { at_once: 200, per_s: 52 };
+/// The probes after which that is so: those of some twenty seconds.
+pub const EAGER_TRIES: u32 = 12;
 /// For the others: a ping every four seconds.
 pub const IDLE_PROBES: Rate = Rate { at_once: 100, per_s: 12 };
 /// For neighbours who are tried as relays: a small group's at once, and then one every three seconds.
@@ -150,7 +155,8 @@ pub const SWEEP_INTERVALS: (Duration, Duration) = (s(4), s(32));
 /// Between knocks at watched peers, which then cost 32 bytes a second.
 pub const KNOCK_INTERVAL: Duration = s(1);
 /// A node that has heard nothing for this long may be cut off. By chance that is one look in ten.
-pub const UNVISITED: Duration = ms(2500);
+/// The wait doubles up to the second while no knock comes, as none does to a hub's spokes.
+pub const UNVISITED: (Duration, Duration) = (ms(2500), s(40));
 /// Between hails: a group of a hundred in five seconds, for half of what calm chat costs.
 pub const HAIL_GAP: Duration = ms(50);
 /// The hails that a node answers each second. A whole group may be hailing it, and one is enough.
@@ -180,6 +186,8 @@ pub const FORWARDING_HEADER_BYTES: usize = 64;
 pub const FORWARDING: Rate = Rate { at_once: 64_000, per_s: 128_000 };
 /// And for all together.
 pub const ALL_FORWARDING: Rate = Rate { at_once: 256_000, per_s: 512_000 };
+/// And each second however congested the relay is, since it may be two members' only way.
+pub const LEAST_FORWARDING: usize = 4_000;
 
 // The size of datagrams.
 

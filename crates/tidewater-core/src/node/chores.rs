@@ -41,7 +41,7 @@ impl Chores {
             cx.transport.watch(watched);
             let hailed = groups.iter().flat_map(|group| group.hailed(cx)).collect();
             cx.transport.hail(hailed);
-            if cx.transport.net.is_unvisited(cx.now)
+            if cx.transport.net.take_unvisited(cx.now)
                 && let Some(largest) = groups.iter().max_by_key(|it| it.size()).map(Group::id)
             {
                 groups.with(cx, largest, Group::on_unvisited);
