@@ -6,6 +6,7 @@ use rand::RngExt;
 
 use super::{
     common::Common,
+    presence::Presence,
     reports::{Carrier, Reports},
 };
 use crate::{
@@ -177,8 +178,23 @@ pub fn introduce(cx: &mut Context, common: &mut Common) -> bool {
 }
 
 /// Starts the updates that the ledger itself calls for, and says whether there were any.
-pub fn mend(cx: &mut Context, common: &mut Common) -> bool {
+///
+/// One is the removal of a member who belongs to the other side of a schism. The roster would
+/// otherwise list for ever someone who takes no part. The client is told as of any removal.
+pub fn mend(
+    cx: &mut Context,
+    common: &mut Common,
+    presence: &mut Presence,
+    reports: &mut Reports,
+) -> bool {
     let digest = common.keys.book.digest();
+    while let Some(person) = presence.next_parted() {
+        if let Ok(carrier @ Carrier::Ledger { .. }) = unseat(cx, common, person, Vec::new(), true) {
+            reports.start(cx, &common.keys, UpdateKind::Remove(person), carrier);
+            // Should this side fall after all, its reason falls too.
+            reports.forfeit_latest(&mut cx.records);
+        }
+    }
     while let Some(chore) = common.keys.book.next_chore(cx.now, cx.me)
         && start(cx, common, chore).is_ok()
     {}

@@ -251,7 +251,9 @@ impl Group {
     /// Enters the best head, commits what it lacks, and tells the client what has come of that.
     fn settle_epoch(&mut self, cx: &mut Context) {
         let Group { common, reports, hellos, seen, .. } = self;
-        if !hellos.is_listening() && (commands::introduce(cx, common) | commands::mend(cx, common))
+        if !hellos.is_listening()
+            && (commands::introduce(cx, common)
+                | commands::mend(cx, common, &mut hellos.presence, reports))
         {
             seen.follow_ledger(cx, common, reports, hellos.is_abreast());
         }

@@ -54,6 +54,9 @@ pub fn on_fetched(
     }
     common.on_updates(cx, &new);
     let is_whole = !offer.heads.is_empty() && common.keys.book.holds_all(&offer.heads);
+    if is_whole {
+        presence.on_held(peer);
+    }
     if (!is_whole || presence.has_alias(peer))
         && let Some(theirs) = common.keys.book.theirs(cx.now, cx.me, offer)
     {
@@ -89,6 +92,7 @@ fn on_refused(
     on_met(cx, common, &met);
     // These are the other side of a schism, or have a later ledger that says who is.
     let Common { keys, sync, .. } = common;
+    presence.watch_stray(cx, keys, peer, theirs);
     let is_known = |person: &PersonId| keys.book.profile(*person).is_some();
     sync.outsiders.tell(theirs.seats().standing().iter().copied().filter(is_known));
     for person in presence.on_refused(cx, keys, peer, theirs).into_iter().filter(is_known) {

@@ -23,10 +23,20 @@ pub struct Presence {
     /// The joins that seat this node in the ledgers that it has refused.
     aliases: BTreeMap<PersonId, UpdateId>,
     /// Those who stand here, and go by a ledger that this node has refused, which lacks its seat.
-    strays: BTreeSet<PersonId>,
+    strays: BTreeMap<PersonId, Stray>,
+    /// The strays that have turned out to belong to the other side of a schism.
+    parted: BTreeSet<PersonId>,
     /// Members whose ledger differs from this one: their digest, and since when it has been that.
     laggards: BTreeMap<PersonId, (LedgerDigest, Instant)>,
     told: Option<Standing>,
+}
+
+/// When a member was first seen to go by a ledger that lacks this node's seat, and when that ledger
+/// is next looked at.
+#[derive(Clone, Copy)]
+struct Stray {
+    since: Instant,
+    due: Instant,
 }
 
 impl Presence {
@@ -35,7 +45,8 @@ impl Presence {
             group,
             rivals: BTreeMap::new(),
             aliases: BTreeMap::new(),
-            strays: BTreeSet::new(),
+            strays: BTreeMap::new(),
+            parted: BTreeSet::new(),
             laggards: BTreeMap::new(),
             told: cx.records.get(&Key::of(Table::Told, group).and("standing")),
         }
@@ -58,12 +69,25 @@ impl Presence {
     /// Whether this member has for some time kept to a ledger that is not this node's.
     pub fn is_lagging(&self, cx: &Context, peer: PersonId) -> bool {
         self.laggards.get(&peer).is_some_and(|&(_, since)| cx.now - since >= tuning::REFUSAL_WAIT)
+            || self.strays.get(&peer).is_some_and(|stray| stray.due <= cx.now)
     }
 
     /// Whether the peer's ledger, which has just been fetched, is that one. It is looked at again only
     /// after another wait.
     pub fn has_refused(&mut self, cx: &Context, peer: PersonId, theirs: LedgerDigest) -> bool {
-        self.is_lagging(cx, peer) && self.laggards.remove(&peer).is_some_and(|it| it.0 == theirs)
+        let is_due = |it: &(_, Instant)| cx.now - it.1 >= tuning::REFUSAL_WAIT;
+        self.laggards.get(&peer).is_some_and(is_due)
+            && self.laggards.remove(&peer).is_some_and(|it| it.0 == theirs)
+    }
+
+    /// The next member to be removed because it belongs to the other side of a schism.
+    pub fn next_parted(&mut self) -> Option<PersonId> {
+        self.parted.pop_first()
+    }
+
+    /// This node holds all of the peer's ledger, so the peer is at most behind.
+    pub fn on_held(&mut self, peer: PersonId) {
+        self.strays.remove(&peer);
     }
 
     /// The join to speak under to this peer.
@@ -106,7 +130,7 @@ impl Presence {
     fn is_rival(&self, cx: &Context, keys: &Keys, peer: PersonId, hello: &Hello) -> bool {
         let seats = keys.book.seats();
         let is_apart = if seats.stands(peer) {
-            self.strays.contains(&peer)
+            self.strays.contains_key(&peer)
         } else {
             // That it lists this node is of no use if this node is out, or there by another join.
             let is_elsewhere = self.aliases.get(&peer).is_some_and(|&join| !keys.book.holds(join));
@@ -125,13 +149,6 @@ impl Presence {
         peer: PersonId,
         theirs: &Ledger,
     ) -> Vec<PersonId> {
-        self.strays.remove(&peer);
-        if let Some(mine) = keys.book.seats().standing_seat(cx.me)
-            && !theirs.seats().stands_under(cx.me, Some(mine.join))
-            && !keys.book.holds_all(&theirs.heads())
-        {
-            self.strays.insert(peer);
-        }
         let Some(seat) = theirs.seats().standing_seat(cx.me) else {
             self.aliases.remove(&peer);
             return Vec::new();
@@ -146,6 +163,27 @@ impl Presence {
                 && self.aliases.insert(person, seat.join) != Some(seat.join)
         };
         [peer].into_iter().chain(rivals).filter(is_news).take(tuning::DIRECT_COPIES).collect()
+    }
+
+    /// Notes whether the peer is a stray, and gives up on one that has stayed so.
+    ///
+    /// The wait is for others, whose word may count where these two's does not. It is twice as long
+    /// if there is a member in common, since the peer may first have to give way to that one.
+    pub fn watch_stray(&mut self, cx: &Context, keys: &mut Keys, peer: PersonId, theirs: &Ledger) {
+        if !keys.book.is_apart_from(cx.me, theirs) {
+            self.strays.remove(&peer);
+            return;
+        }
+        let due = cx.now + tuning::REFUSAL_WAIT;
+        let stray = self.strays.entry(peer).or_insert(Stray { since: cx.now, due });
+        if stray.due <= cx.now {
+            stray.due = due;
+            let has_hope = cx.now - stray.since < 2 * tuning::REFUSAL_WAIT
+                && keys.book.has_go_between(peer, theirs);
+            if !has_hope && keys.book.finds_deadlock(cx.now, cx.me, peer, theirs) {
+                self.parted.insert(peer);
+            }
+        }
     }
 
     pub fn standing(&self, cx: &Context, keys: &Keys) -> Standing {
@@ -163,8 +201,9 @@ impl Presence {
     /// Tells the client if this node's place has changed.
     pub fn poll(&mut self, cx: &mut Context, keys: &Keys) {
         let seats = keys.book.seats();
-        self.strays.retain(|&person| seats.stands(person) && seats.stands(cx.me));
-        self.rivals.retain(|rival, _| !seats.stands(*rival) || self.strays.contains(rival));
+        self.strays.retain(|&person, _| seats.stands(person) && seats.stands(cx.me));
+        self.parted.retain(|person| self.strays.contains_key(person));
+        self.rivals.retain(|rival, _| !seats.stands(*rival) || self.strays.contains_key(rival));
         self.laggards.retain(|&person, _| seats.stands(person) && keys.book.doubts_own_word());
         let standing = self.standing(cx, keys);
         let told = self.told.replace(standing);

@@ -129,6 +129,14 @@ impl Reports {
         id
     }
 
+    /// The update that was started last is never to be asked for again.
+    pub fn forfeit_latest(&mut self, records: &mut Records) {
+        if let Some(row) = self.rows.back_mut() {
+            row.is_forfeit = true;
+            records.put(&key(self.group, row), row);
+        }
+    }
+
     /// The first update that fell with the join that this node acted under, though it has the same
     /// seat by another. It was never removed, so it is entitled to ask again.
     ///

@@ -183,6 +183,18 @@ impl Book {
         self.metered(now, me, |book| book.ledger.theirs(offer))?
     }
 
+    /// See [`Ledger::is_deadlocked_with`]. It is not, if there is no time to find out.
+    pub fn finds_deadlock(
+        &mut self,
+        now: Instant,
+        me: PersonId,
+        peer: PersonId,
+        theirs: &Ledger,
+    ) -> bool {
+        let account = self.account(me, peer);
+        self.metered(now, account, |book| book.is_deadlocked_with(me, peer, theirs)) == Some(true)
+    }
+
     /// The next update that the ledger itself calls for from a member: word of a removal that has
     /// fallen, or a merge. A merge is due if an epoch could not name all the heads that matter, or
     /// to [vouch](Ledger::needs_word_of). A large group has earlier members enough to do without that.

@@ -114,6 +114,35 @@ impl Ledger {
         is_due.then(|| std::mem::replace(self, taken))
     }
 
+    /// Whether a `peer` who stands here is a member of `theirs` instead, and neither it nor `me` can
+    /// bring the other round, under whichever join they speak.
+    ///
+    /// Each side of a long partition comes to that, once it has removed all who were there before
+    /// it. To either, the other then looks exactly like a thief's private branch.
+    pub fn is_deadlocked_with(&self, me: PersonId, peer: PersonId, theirs: &Ledger) -> bool {
+        let takes_nothing = |taker: &Ledger, giver: &Ledger, voucher| {
+            self.graph.meter.add(taker.weight as usize);
+            giver.as_taken_by(taker.clone(), voucher).len() == taker.len()
+        };
+        self.seats.stands(peer)
+            && theirs.seats.stands(peer)
+            && self.is_apart_from(me, theirs)
+            && takes_nothing(self, theirs, peer)
+            && takes_nothing(theirs, self, me)
+    }
+
+    /// Whether `theirs` lacks the seat that `me` has here, and has updates that this one lacks.
+    pub fn is_apart_from(&self, me: PersonId, theirs: &Ledger) -> bool {
+        self.join_of(me).is_some_and(|join| !theirs.seats.stands_under(me, Some(join)))
+            && !self.holds_all(&theirs.heads())
+    }
+
+    /// Whether anyone but the `peer` stands in both ledgers under one join, and so may yet unite them.
+    pub fn has_go_between(&self, peer: PersonId, theirs: &Ledger) -> bool {
+        let mut others = self.seats.standing().iter().filter(|&&person| person != peer);
+        others.any(|&person| theirs.seats.stands_under(person, self.join_of(person)))
+    }
+
     /// The ledger that an offer comes from, if this one and the offer together have all of it.
     pub fn theirs(&self, offer: &Offer) -> Option<Ledger> {
         let offered: Vec<_> = offer.updates.iter().map(|update| (update.id(), update)).collect();
