@@ -114,8 +114,14 @@ impl<T: Clone> Outbox<T> {
         })
     }
 
-    pub fn push(&mut self, now: Instant, ticket: u64, outgoing: Outgoing<T>) {
+    pub fn push(&mut self, now: Instant, mut ticket: u64, outgoing: Outgoing<T>) {
         if outgoing.subject.is_some() {
+            // It takes the place of one that is still in line, or what is said often would never go.
+            let is_in_line = |frame: &&Frame<T>| {
+                frame.outgoing.subject == outgoing.subject
+                    && frame.unsent.as_ref().is_some_and(|rest| rest.start == 0)
+            };
+            ticket = self.frames.iter().find(is_in_line).map_or(ticket, |frame| frame.ticket);
             // If each long answer cut short the last, none would ever end.
             self.frames.retain(|frame| {
                 let is_half_sent = frame.unsent.as_ref().is_some_and(|rest| rest.start > 0);
@@ -123,7 +129,9 @@ impl<T: Clone> Outbox<T> {
             });
         }
         // What is less pressing can't crowd it out.
-        let at = self.frames.partition_point(|frame| frame.outgoing.class <= outgoing.class);
+        let at = self
+            .frames
+            .partition_point(|it| (it.outgoing.class, it.ticket) <= (outgoing.class, ticket));
         let ahead: usize = self.frames[..at].iter().map(|frame| frame.outgoing.bytes.len()).sum();
         let length = outgoing.bytes.len();
         if at >= tuning::MOST_FRAMES || ahead.max(length) > tuning::MOST_FRAME_BYTES {
@@ -287,5 +295,35 @@ impl<T: Clone> Outbox<T> {
     fn give_up(&mut self, is_meant: impl Fn(&Frame<T>) -> bool) {
         let frames = self.frames.extract_if(.., |frame| is_meant(frame));
         self.undelivered.extend(frames.filter_map(|frame| frame.outgoing.token));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn about(subject: u64) -> Outgoing<()> {
+        Outgoing {
+            class: Class::Keys,
+            bytes: [0; 10].into(),
+            subject: Some(subject),
+            is_vital: false,
+            is_digest: true,
+            token: None,
+        }
+    }
+
+    #[test]
+    fn a_frame_that_is_said_again_keeps_its_place_in_line_until_it_has_been_sent() {
+        let mut outbox = Outbox::new(0);
+        let first = |outbox: &Outbox<()>| outbox.next(false).map(|(turn, _)| turn.ticket);
+        for (ticket, subject) in [(100, 1), (200, 2), (300, 1)] {
+            outbox.push(Instant(0), ticket, about(subject));
+        }
+        assert_eq!(first(&outbox), Some(100));
+        assert_eq!(outbox.take(false, 1000).len(), 2);
+        // An ack of the old one must not pass for an ack of the new.
+        outbox.push(Instant(0), 400, about(1));
+        assert_eq!(first(&outbox), Some(400));
     }
 }
