@@ -72,7 +72,7 @@ pub struct Transmit {
 pub enum Class {
     /// Keys and removals.
     Keys,
-    /// Messages that their sender has marked so.
+    /// Messages that their sender has marked so, and hellos that tell of new keys.
     Urgent,
     /// Other new messages, and receipts.
     Live,
