@@ -169,14 +169,10 @@ impl Rounds {
         if common.sync.partners.walk.answering().any(|it| net.reach(it) >= Reach::Suspect) {
             self.troubled_at = Some(cx.now);
         }
-        let is_doubtful = |person| {
-            let heard_at = net.heard_at(person).unwrap_or_default();
-            self.troubled_at.is_some_and(|at| at - heard_at > tuning::DOUBT)
-        };
         let is_large = common.is_large();
         let before = common.sync.partners.rewalk(|person| match net.reach(person) {
             Reach::Up if net.is_relayed(person) => Heard::Relayed,
-            Reach::Up if is_doubtful(person) => Heard::Untried,
+            Reach::Up if is_doubtful(cx, self.troubled_at, person) => Heard::Untried,
             Reach::Up => Heard::Directly,
             Reach::Unknown => Heard::Untried,
             Reach::Suspect | Reach::Down => Heard::Not,
@@ -235,7 +231,7 @@ impl Rounds {
         self.tell_elders(cx, common);
         let has_accounts = settle_accounts(cx, common, hellos, !sought.is_empty());
         if std::mem::take(&mut self.is_cold) {
-            warm_up(cx, common);
+            warm_up(cx, common, self.troubled_at);
         }
         let is_restless = ask_around(cx, common, hellos, needs_answers);
         let longest = if is_restless {
@@ -377,14 +373,24 @@ fn is_left_to_others(cx: &Context, common: &Common, person: PersonId) -> bool {
 }
 
 /// Opens sessions with this node's neighbours in the push, so that no message waits for one.
-fn warm_up(cx: &mut Context, common: &Common) {
+/// If others have fallen silent, a large group also finds out which of its relays have.
+fn warm_up(cx: &mut Context, common: &Common, troubled_at: Option<Instant>) {
     let Some(head) = common.keys.head.epoch() else { return };
+    let is_chatty = common.is_large() && is_fresh(cx, common);
     for person in common.push.neighbours(&cx.transport, &head.roster) {
         let reach = cx.transport.net.reach(person);
         if reach == Reach::Unknown || reach == Reach::Down && !common.is_at_home(cx, person) {
             cx.transport.seek(person, false);
+        } else if reach == Reach::Up && is_chatty && is_doubtful(cx, troubled_at, person) {
+            cx.transport.ping(person);
         }
     }
+}
+
+/// Whether someone has not been heard since about when a successor fell silent.
+fn is_doubtful(cx: &Context, troubled_at: Option<Instant>, person: PersonId) -> bool {
+    let heard_at = cx.transport.net.heard_at(person).unwrap_or_default();
+    troubled_at.is_some_and(|at| at - heard_at > tuning::DOUBT)
 }
 
 /// Asks for the answers that this node waits for, and says whether it waits for any.

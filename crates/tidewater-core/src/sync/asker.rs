@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::{ids::PersonId, time::Instant, tuning};
 
 /// What can be asked for.
-pub trait Topical {
+pub trait Topical: Sized {
     /// Wants of one topic stand in for each other: only one is asked for at a time.
     type Topic: PartialEq + Copy;
     fn topic(&self) -> Self::Topic;
@@ -17,6 +17,11 @@ pub trait Topical {
     /// How long an answer may be arriving before another lead is asked as well.
     fn patience(&self) -> Duration {
         tuning::SOLE_ANSWER.0
+    }
+
+    /// Takes in a later word from the same peer on the same topic.
+    fn renew(&mut self, newer: Self) {
+        *self = newer;
     }
 }
 
@@ -93,7 +98,8 @@ impl<W: Topical> Asker<W> {
             if let (State::DueAt(at), 0) = (lead.state, lead.failures) {
                 lead.state = State::DueAt(at.min(due_at));
             }
-            (lead.want, lead.is_member) = (want, is_member);
+            lead.is_member = is_member;
+            lead.want.renew(want);
             return;
         }
         let state = State::DueAt(due_at);
@@ -203,7 +209,7 @@ impl<W: Topical> Asker<W> {
         (lead.failures, lead.state) = (lead.failures + 1, State::DueAt(peers.now() + wait));
         let is_same = |other: &mut Lead<W>| !other.is_asked() && other.is_like(&lead);
         if let Some(newer) = self.leads.extract_if(.., is_same).last() {
-            lead.want = newer.want;
+            lead.want.renew(newer.want);
         }
         self.leads.push(lead);
     }

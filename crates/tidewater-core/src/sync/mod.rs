@@ -93,6 +93,13 @@ impl Topical for Want {
         let (keys, messages) = tuning::SOLE_ANSWER;
         if matches!(self, Want::Messages(_)) { messages } else { keys }
     }
+
+    /// A pull that is halfway goes on, and ends with a hello that finds whatever has come since.
+    fn renew(&mut self, newer: Want) {
+        if !matches!(self, Want::Messages(pull) if pull.has_gained && pull.to_go() > 0) {
+            *self = newer;
+        }
+    }
 }
 
 /// One group's anti-entropy.
