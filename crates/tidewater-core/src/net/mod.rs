@@ -710,6 +710,7 @@ impl<T: Clone> Net<T> {
     }
 
     fn on_heard(&mut self, now: Instant, person: PersonId, way: &Way, was_down: bool) {
+        self.search.on_heard();
         self.on_reached(now, way);
         let Some(link) = self.table.get(person).filter(|it| it.detector.reach() == Reach::Up)
         else {

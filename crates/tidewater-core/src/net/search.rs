@@ -61,6 +61,10 @@ pub struct Search {
     allowances: [Bucket; 5],
     /// For trying neighbours who are not known to be of use as relays.
     guesses: Bucket,
+    /// For all probes together, while nothing is heard.
+    in_silence: Bucket,
+    /// When the first probe went that nothing has been heard since, from anyone.
+    unheard_since: Option<Instant>,
     /// When the next sweep may be, and how long the last was before that.
     sweep_at: (Instant, Duration),
 }
@@ -78,6 +82,8 @@ impl Search {
             sought: BTreeMap::new(),
             lines: Default::default(),
             allowances: rates.map(Bucket::new),
+            in_silence: Bucket::new(tuning::DEAF_PROBES),
+            unheard_since: None,
             guesses: Bucket::new(tuning::RELAY_GUESSES),
             sweep_at: Default::default(),
         }
@@ -104,6 +110,11 @@ impl Search {
         if let Some(sought) = self.sought.remove(&person) {
             self.lines[sought.pace as usize].remove(&(sought.due_at, person));
         }
+    }
+
+    /// Someone has been heard, so this node is not jammed.
+    pub fn on_heard(&mut self) {
+        self.unheard_since = None;
     }
 
     pub fn contains(&self, person: PersonId) -> bool {
@@ -182,6 +193,9 @@ impl Search {
     }
 
     pub fn charge(&mut self, now: Instant, probe: &Probe, bytes: usize) {
+        if now - *self.unheard_since.get_or_insert(now) > tuning::DEAFNESS {
+            self.in_silence.spend(now, bytes);
+        }
         self.allowances[probe.pace as usize].spend(now, bytes);
     }
 
@@ -197,7 +211,10 @@ impl Search {
 
     fn head(&self, pace: Pace) -> Option<(Instant, PersonId)> {
         let &(due_at, person) = self.lines[pace as usize].first()?;
-        Some((due_at.max(self.allowances[pace as usize].holds_at(0)), person))
+        Some((
+            due_at.max(self.in_silence.holds_at(0)).max(self.allowances[pace as usize].holds_at(0)),
+            person,
+        ))
     }
 
     fn requeue(&mut self, person: PersonId, pace: Pace, due_at: Instant) {

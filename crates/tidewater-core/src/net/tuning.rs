@@ -137,6 +137,11 @@ pub const SCAN_INTERVAL: Duration = s(2);
 pub const PATIENT_PROBES: Rate = Rate { at_once: 200, per_s: 52 };
 /// The probes after which that is so: those of some twenty seconds.
 pub const EAGER_TRIES: u32 = 12;
+/// For all of those together, once nobody has been heard for [`DEAFNESS`]: a third of what calm
+/// chat costs, since the cause may be a jammer or a full channel. A group of 140 takes six seconds.
+pub const DEAF_PROBES: Rate = Rate { at_once: 2_000, per_s: 750 };
+/// Two rounds of the first probes.
+pub const DEAFNESS: Duration = ms(700);
 /// For the others: a ping every four seconds.
 pub const IDLE_PROBES: Rate = Rate { at_once: 100, per_s: 12 };
 /// For neighbours who are tried as relays: a small group's at once, and then one every three seconds.
