@@ -47,7 +47,7 @@ impl Rounds {
     pub fn on_silence(&mut self, cx: &Context, common: &mut Common, peer: PersonId, is_owed: bool) {
         self.is_walk_stale |= common.sync.partners.walk.untried.contains(&peer);
         // In a quiet group, a check-in that fails may be the only sign that many are gone.
-        let is_sign = is_owed && common.seats(peer);
+        let is_sign = is_owed && !common.is_large() && common.seats(peer);
         if is_sign || common.sync.partners.successors().any(|successor| successor == peer) {
             (self.troubled_at, self.is_walk_stale, self.unshared) = (Some(cx.now), true, 0);
         }

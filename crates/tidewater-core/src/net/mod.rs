@@ -718,8 +718,9 @@ impl<T: Clone> Net<T> {
         if let Some(relay) = link.path.first_hop().filter(|_| way.route().is_some()) {
             self.relay.on_worked(now, relay);
         }
+        let is_back = was_down && !self.search.was_hasty(now, person);
         self.search.remove(person);
-        if was_down && self.search.sweep(now) {
+        if is_back && self.search.sweep(now) {
             self.pardon_the_unsought(now);
         }
     }

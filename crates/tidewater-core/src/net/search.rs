@@ -100,6 +100,13 @@ impl Search {
         }
     }
 
+    /// Whether a scan has only just given this peer up, so that its answer is no sign of a heal.
+    pub fn was_hasty(&self, now: Instant, person: PersonId) -> bool {
+        self.sought.get(&person).is_some_and(|it| {
+            now < it.until[Interest::Scanned as usize] && it.probes <= tuning::EARLY_PROBES
+        })
+    }
+
     pub fn remove(&mut self, person: PersonId) {
         if let Some(sought) = self.sought.remove(&person) {
             self.lines[sought.pace as usize].remove(&(sought.due_at, person));
@@ -157,7 +164,8 @@ impl Search {
             // link to it would fill with paths that the one eager search makes needless.
             let is_relayed = (is_eager
                 || is_own && is_few && sought.probes > tuning::DIRECT_PROBES)
-                && !is_first_look;
+                && !is_first_look
+                && (pace != Pace::Patient || sought.probes % 4 == 1);
             let interval = (least * (1 << (sought.probes / 2).min(8))).min(longest);
             // Peers who fell silent together must not be probed together, with long gaps between.
             let lot = person.0[sought.probes as usize % person.0.len()];
