@@ -339,7 +339,7 @@ impl<T: Clone> Net<T> {
         self.table.held_bytes()
     }
 
-    /// Those of them that are [`Class::Backlog`].
+    /// Those of them that are [`Class::Backlog`], and are not for a suspect.
     pub fn backlog_bytes(&self) -> usize {
         self.table.backlog_bytes()
     }
@@ -385,7 +385,9 @@ impl<T: Clone> Net<T> {
         while let Some((_, person)) = self.table.first_timeout().filter(|&(at, _)| at <= now) {
             self.on_timeout(now, person);
         }
-        while let Some(probe) = self.search.next(now, self.round_trip()) {
+        while let Some(probe) =
+            self.search.next(now, self.round_trip(), || !relay::has_few_neighbours(&self.table))
+        {
             let bytes = self.probe(now, &probe);
             let weight = if self.is_congested(now) { tuning::CONGESTED_PROBE_WEIGHT } else { 1 };
             self.search.charge(now, &probe, bytes * weight);

@@ -140,8 +140,14 @@ impl Search {
         PACES.into_iter().filter_map(|pace| Some(self.head(pace)?.0)).min()
     }
 
-    /// The next probe that is due and allowed.
-    pub fn next(&mut self, now: Instant, round_trip: Duration) -> Option<Probe> {
+    /// The next probe that is due and allowed. Only a node that `has_company` can be patient, since
+    /// the others in its camp are searching too.
+    pub fn next(
+        &mut self,
+        now: Instant,
+        round_trip: Duration,
+        has_company: impl Fn() -> bool,
+    ) -> Option<Probe> {
         loop {
             let due = |pace| Some((pace, self.head(pace).filter(|&(at, _)| at <= now)?.1));
             let (pace, person) = PACES.into_iter().find_map(due)?;
@@ -162,8 +168,7 @@ impl Search {
             let is_first_look = pace == Pace::First && sought.probes == 1;
             // Where many are silent they are another camp. If all who miss them found relays, the
             // link to it would fill with paths that the one eager search makes needless.
-            let is_relayed = (is_eager
-                || is_own && is_few && sought.probes > tuning::DIRECT_PROBES)
+            let is_relayed = (is_eager || is_own && is_few)
                 && !is_first_look
                 && (pace != Pace::Patient || sought.probes % 4 == 1);
             let interval = (least * (1 << (sought.probes / 2).min(8))).min(longest);
@@ -179,7 +184,7 @@ impl Search {
             let prefers_proven = pace == Pace::First || sought.probes % 2 == 1;
             let next = match sought.probes {
                 _ if is_first_look => Pace::First,
-                probes if is_eager && probes >= tuning::EAGER_TRIES => Pace::Patient,
+                tuning::EAGER_TRIES.. if (is_eager || is_scanned) && has_company() => Pace::Patient,
                 _ if is_eager => Pace::Eager,
                 _ if is_scanned && !is_own => Pace::Scan,
                 probes if probes < tuning::EARLY_PROBES => Pace::Eager,

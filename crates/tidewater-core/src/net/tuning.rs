@@ -70,6 +70,8 @@ pub const STANDING_SAMPLES: usize = 3;
 pub const STANDING_TIME: Duration = ms(100);
 /// Delay that has lasted this long is distance and no queue: if nothing waits here, and if it does.
 pub const DISTANCE_PATIENCE: (Duration, Duration) = (s(6), s(30));
+/// No way is longer than this: three hops by satellite. Whatever is beyond it is a queue.
+pub const LONGEST_FLOOR: Duration = s(2);
 /// A queue builds up by degrees. Delay that is at once this many times the floor is another network.
 pub const LEAP: f32 = 16.0;
 /// A peer who alone meets this many times the noise is behind a queue of its own.
@@ -126,8 +128,8 @@ pub const STALLED_BACKLOG_LIFE: Duration = s(4);
 pub const FIRST_PROBES: Rate = Rate { at_once: 640, per_s: 6_400 };
 /// For peers who lack news: all of a group of 36 at once, and then each within five seconds.
 pub const EAGER_PROBES: Rate = Rate { at_once: 4_000, per_s: 400 };
-/// For a scan: a group of 140 a dozen times over, and then a knock every second.
-pub const SCAN_PROBES: Rate = Rate { at_once: 54_000, per_s: 32 };
+/// For a scan: a group of 140 a dozen times over, and then each of them every twenty seconds.
+pub const SCAN_PROBES: Rate = Rate { at_once: 54_000, per_s: 220 };
 /// The least between two of a scan's later probes of one peer. At 20% loss, one of three is answered.
 pub const SCAN_INTERVAL: Duration = s(2);
 /// For peers who lack news, and have been silent for long: a ping every second. That is a partition,
@@ -166,8 +168,6 @@ pub const HAILS_ANSWERED_PER_S: u32 = 2;
 
 /// With more peers than this silent, only those who are sought eagerly are sought through relays.
 pub const FEW_SOUGHT: usize = 3;
-/// The probes that go only directly before that, in which it shows how many are.
-pub const DIRECT_PROBES: u32 = 3;
 /// The links of the longest path.
 pub const MOST_HOPS: usize = 7;
 /// A relay with no more neighbours than this passes on a probe for which it has no path.
