@@ -106,6 +106,13 @@ impl Search {
         }
     }
 
+    /// Whether a scan has only just given this peer up, so that its answer is no sign of a heal.
+    pub fn was_hasty(&self, now: Instant, person: PersonId) -> bool {
+        self.sought.get(&person).is_some_and(|it| {
+            now < it.until[Interest::Scanned as usize] && it.probes <= tuning::EARLY_PROBES
+        })
+    }
+
     pub fn remove(&mut self, person: PersonId) {
         if let Some(sought) = self.sought.remove(&person) {
             self.lines[sought.pace as usize].remove(&(sought.due_at, person));
@@ -144,8 +151,14 @@ impl Search {
         PACES.into_iter().filter_map(|pace| Some(self.head(pace)?.0)).min()
     }
 
-    /// The next probe that is due and allowed.
-    pub fn next(&mut self, now: Instant, round_trip: Duration) -> Option<Probe> {
+    /// The next probe that is due and allowed. Only a node that `has_company` can be patient, since
+    /// the others in its camp are searching too.
+    pub fn next(
+        &mut self,
+        now: Instant,
+        round_trip: Duration,
+        has_company: impl Fn() -> bool,
+    ) -> Option<Probe> {
         loop {
             let due = |pace| Some((pace, self.head(pace).filter(|&(at, _)| at <= now)?.1));
             let (pace, person) = PACES.into_iter().find_map(due)?;
@@ -166,7 +179,9 @@ impl Search {
             let is_first_look = pace == Pace::First && sought.probes == 1;
             // Where many are silent they are another camp. If all who miss them found relays, the
             // link to it would fill with paths that the one eager search makes needless.
-            let is_relayed = (is_eager || is_own && is_few) && !is_first_look;
+            let is_relayed = (is_eager || is_own && is_few)
+                && !is_first_look
+                && (pace != Pace::Patient || sought.probes % 4 == 1);
             let interval = (least * (1 << (sought.probes / 2).min(8))).min(longest);
             // Peers who fell silent together must not be probed together, with long gaps between.
             let lot = person.0[sought.probes as usize % person.0.len()];
@@ -180,7 +195,7 @@ impl Search {
             let prefers_proven = pace == Pace::First || sought.probes % 2 == 1;
             let next = match sought.probes {
                 _ if is_first_look => Pace::First,
-                probes if is_eager && probes >= tuning::EAGER_TRIES => Pace::Patient,
+                tuning::EAGER_TRIES.. if (is_eager || is_scanned) && has_company() => Pace::Patient,
                 _ if is_eager => Pace::Eager,
                 _ if is_scanned && !is_own => Pace::Scan,
                 probes if probes < tuning::EARLY_PROBES => Pace::Eager,

@@ -81,7 +81,7 @@ impl Partners {
     /// And between places, only those who have asked are heeded.
     pub fn follows(&self, person: PersonId) -> bool {
         (self.walk.passed_over() > 0 || self.abroad.contains(&person))
-            && self.walk.answering().any(|it| it == person)
+            && self.successors().any(|it| it == person)
     }
 }
 
