@@ -1,6 +1,7 @@
 // Gets the reader's attention: a word to screen readers for any message, and an alarm for one that
 // is urgent or an order. What then stays on the screen is in `views/pinned.js`.
 
+import { notify } from "./device.js";
 import { api } from "./node/api.js";
 import { change, state } from "./state.js";
 import { t } from "./strings/index.js";
@@ -28,19 +29,17 @@ export async function watchForAlerts({ group: id, what }) {
   if (!group || group.is_request) return;
   const line = `${nameOf(group, message.sender)}: ${gist(message.content)}`;
   if (!rings) return change({ announcement: line });
-  soundAlarm();
-  if (document.hidden && globalThis.Notification?.permission === "granted") {
-    const title = message.content.urgent ? t.urgentMessage : t.order;
-    new Notification(title, { body: line, tag: id, requireInteraction: true });
-  }
+  // Browsers allow neither sound nor vibration on a page that has never been touched.
+  const isMute = navigator.userActivation?.hasBeenActive === false;
+  if (!isMute) soundAlarm();
+  if (isMute || document.hidden)
+    notify(message.content.urgent ? t.urgentMessage : t.order, line, id);
 }
 
 let audio;
 let quietAt = 0;
 
 function soundAlarm() {
-  // Browsers allow neither sound nor vibration on a page that has never been touched.
-  if (navigator.userActivation?.hasBeenActive === false) return;
   audio ??= new AudioContext();
   const now = audio.currentTime;
   if (now < quietAt) return;

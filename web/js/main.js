@@ -1,6 +1,7 @@
 // Starts the app: draws the state whenever it changes, and keeps the state in step with the node.
 
 import { watchForAlerts } from "./alerts.js";
+import { renewWakeLock, startWorker } from "./device.js";
 import { followNode } from "./node/follow.js";
 import { onChange } from "./state.js";
 import { language } from "./strings/index.js";
@@ -10,3 +11,6 @@ import { App } from "./views/app.js";
 document.documentElement.lang = language;
 onChange(() => render(html`<${App} />`, document.body));
 followNode(watchForAlerts);
+startWorker();
+renewWakeLock();
+document.addEventListener("visibilitychange", renewWakeLock);

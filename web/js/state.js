@@ -19,6 +19,8 @@ export const state = {
   dialog: null,
   /** Messages that the node has not accepted yet. */
   outbox: [],
+  /** Whether the screen is being kept on. */
+  staysAwake: false,
   /** The latest sentence for screen readers. */
   announcement: "",
   /** Where the user last said that they were: `{ position, at }`. */

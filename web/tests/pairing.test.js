@@ -1,9 +1,7 @@
 import assert from "node:assert/strict";
 import { until } from "./harness/mesh.js";
-import { offerPairing, phone, wifi } from "./harness/pocket.js";
+import { ANY_PORT, offerPairing, phone, wifi } from "./harness/pocket.js";
 import { beside, testInEachBrowser } from "./harness/scene.js";
-
-const ANY_PORT = ["--address", "127.0.0.1:0"];
 
 /** The status of a call that the page makes with a token. */
 const statusOf = ({ page }, token, method, path) =>
@@ -22,7 +20,7 @@ testInEachBrowser("a phone is paired over TLS, chats, and is locked out at once"
   const open = await phone(t, offer.certificate);
 
   const ana = await open(air.link);
-  await ana.press("Pair this phone");
+  await ana.press("Pair this phone", "Close");
   await ana.openGroup("North sector");
   assert.equal((await offer.paired()).name, "Ana");
   assert.match(pocket.cli("phones"), /^\w{8} {2}Ana\n/);
@@ -48,7 +46,7 @@ testInEachBrowser("a phone is paired over TLS, chats, and is locked out at once"
   const second = await offerPairing(pocket, "Ben");
   assert.deepEqual(second.certificate, offer.certificate);
   const ben = await open(second.link);
-  await ben.press("Pair this phone");
+  await ben.press("Pair this phone", "Close");
   await ben.openGroup("North sector");
 
   await ana.page.evaluate(async (headers) => {

@@ -1,37 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import axe from "axe-core";
 import { LANGUAGES } from "../js/strings/index.js";
+import { inspect } from "./harness/inspect.js";
 import { DESKTOP, PHONE } from "./harness/responder.js";
 import { cast } from "./harness/scene.js";
-
-/** Checks the screen in light and dark: axe finds no barrier, and nothing sticks out sideways. */
-async function inspect({ page }, name) {
-  const { width } = page.viewportSize();
-  if (!(await page.evaluate("globalThis.axe !== undefined"))) await page.evaluate(axe.source);
-  for (const colorScheme of ["light", "dark"]) {
-    await page.emulateMedia({ colorScheme });
-    const { SCREENSHOTS } = process.env;
-    if (SCREENSHOTS)
-      await page.screenshot({ path: `${SCREENSHOTS}/${width}-${colorScheme}-${name}.png` });
-    const runOnly = ["wcag2a", "wcag2aa", "wcag21a", "wcag21aa", "wcag22aa"];
-    const { violations } = await page.evaluate((options) => axe.run(options), {
-      runOnly,
-      preload: false,
-    });
-    const barriers = violations.flatMap(({ id, nodes }) =>
-      nodes.map((node) => `${id}: ${node.html}`),
-    );
-    assert.deepEqual(barriers, [], `${name}, ${colorScheme}`);
-  }
-  const boxes = page.locator("body, dialog, .scroll, .bar, .composer");
-  const tooWide = await boxes.evaluateAll((all) =>
-    all
-      .filter((box) => box.scrollWidth > box.clientWidth)
-      .map((box) => box.className || box.tagName),
-  );
-  assert.deepEqual(tooWide, [], name);
-}
 
 const wordsOf = (text) => text.toLowerCase().match(/\p{L}{2,}/gu) ?? [];
 const vocabulary = (code) =>
@@ -91,6 +63,7 @@ for (const [viewport, code] of ROUNDS) {
     await medic.type(s.yourName, "Medic 2");
     await visit("no-groups", [s.start], s.noGroups);
     await visit("card", [s.showMyCard], s.copyLink);
+    await visit("alarms", [s.alarms], s.lockedPhone);
     await visit("new-group", [s.close, s.startGroup], s.groupName);
     await medic.press(s.cancel);
 

@@ -189,7 +189,7 @@ function Addressees({ group, content: { mentions, acknowledge }, edit }) {
 
 /** Shown only once the node has failed to take a message; as a rule it takes one at once. */
 function Outbox({ group, onTakeBack }) {
-  const stalled = state.outbox.some((item) => item.error);
+  const stalled = state.link === "down" || state.outbox.some((item) => item.error);
   const why = ({ error }) => (error?.status ? error.message : t.onlyOnPage);
   const row = (item) => html`
     <div key=${item.key} class="attached">

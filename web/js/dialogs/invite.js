@@ -1,4 +1,4 @@
-// Gathers people from pasted cards, pictures of codes, the local network and my other groups,
+// Gathers people from pasted cards, scanned codes, the local network and my other groups,
 // and adds them all at once.
 
 import { api } from "../node/api.js";
@@ -10,14 +10,12 @@ import { Avatar } from "../widgets/avatar.js";
 import { CommandDialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
 import { PeopleList } from "../widgets/people-list.js";
+import { Scanner, readCode } from "../widgets/scanner.js";
 import { labelOf } from "../words/people.js";
 import { isolated } from "../words/text.js";
 import { DiscoverySwitch } from "./my-card.js";
 
 const CARDS = /tidewater:[\w-]+/g;
-/** A phone's photo is scaled down to this before it is searched for a code. */
-const PICTURE_PX = 2400;
-const PICTURE_SEARCH_MS = 3000;
 
 export const openInvite = (group) => openDialog(() => html`<${Invite} group=${group} />`);
 
@@ -34,7 +32,8 @@ function Invite({ group }) {
     setError(null);
     for (const source of sources) {
       try {
-        const card = source instanceof Blob ? await readPicture(source) : source;
+        const card = source instanceof Blob ? await readCode(source) : source;
+        if (!card) throw new Error(t.noCode);
         const person = { ...(await api.post("/cards/read", { card })), card };
         if (members.has(person.id)) throw new Error(t.memberAlready(isolated(person.name)));
         setGiven((people) => new Map(people).set(person.id, person));
@@ -105,6 +104,7 @@ function Invite({ group }) {
           onPaste=${(event) => take([...event.clipboardData.files])}
         />
       </label>
+      <${Scanner} onCode=${(card) => take([card])} />
       <button type="button" onClick=${() => picker.current.click()}>
         <${Icon} name="picture" />${t.usePicture}
       </button>
@@ -115,20 +115,4 @@ function Invite({ group }) {
       <p class="hint">${t.addNote}</p>
     <//>
   `;
-}
-
-/** The text of the QR code in a picture. */
-async function readPicture(file) {
-  const { default: decode } = await import("../../vendor/qr/decode.js");
-  try {
-    const picture = await createImageBitmap(file);
-    const scale = Math.min(1, PICTURE_PX / Math.max(picture.width, picture.height));
-    const [width, height] = [picture.width, picture.height].map((px) => Math.round(px * scale));
-    const pen = new OffscreenCanvas(width, height).getContext("2d");
-    pen.drawImage(picture, 0, 0, width, height);
-    const { data } = pen.getImageData(0, 0, width, height);
-    return decode({ width, height, data }, { effort: Infinity, timeLimit: PICTURE_SEARCH_MS });
-  } catch {
-    throw new Error(t.noCode);
-  }
 }

@@ -9,6 +9,7 @@ import { html, useLayoutEffect, useRef, useState } from "../ui.js";
 import { Dialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
 import { isolated } from "../words/text.js";
+import { openAlarms } from "./alarms.js";
 import { BlockedRow } from "./blocked.js";
 import { openMyName } from "./names.js";
 import { NotationChoice } from "./position.js";
@@ -61,7 +62,7 @@ function MyCard() {
       </div>
       <div>
         <${DiscoverySwitch} />
-        <${NotificationSwitch} />
+        <button class="row" onClick=${openAlarms}><${Icon} name="warning" />${t.alarms}</button>
         <button class="row" onClick=${openMyName}>
           <${Icon} name="pencil" />${t.changeMyName}
         </button>
@@ -123,15 +124,5 @@ function LanguageChoice() {
       <h3 class="caption">${t.language}</h3>
       <div class="chips">${Object.entries(LANGUAGES).map(chip)}</div>
     </div>
-  `;
-}
-
-function NotificationSwitch() {
-  const [permission, setPermission] = useState(globalThis.Notification?.permission);
-  if (permission !== "default") return null;
-  return html`
-    <button class="row" onClick=${() => Notification.requestPermission().then(setPermission)}>
-      <${Icon} name="warning" />${t.allowNotifications}
-    </button>
   `;
 }

@@ -19,11 +19,11 @@ export class ApiError extends Error {
 /** Whether the node is another device than the one that shows this page. */
 export const onPhone = location.protocol === "https:";
 
-const fromLink = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
-export const pairingCode = () => fromLink("pair");
+/** The code in a link that `tidewater pair` made. Another node's is not sent to this one. */
+export const codeIn = (link) => link.startsWith(`${origin}/#pair=`) && link.split("=")[1];
 
 function findToken() {
-  const given = fromLink("token");
+  const given = new URLSearchParams(location.hash.slice(1)).get("token");
   // A page that frames the app has to bring the token, so one without it has nothing to
   // trick the user into clicking.
   if (top !== self) return given;
@@ -48,6 +48,16 @@ export async function pair(code) {
   change({ link: "starting" });
 }
 
+const noAnswer = () => new ApiError(0, onPhone ? t.errors.out_of_reach : t.errors.no_answer);
+
+let line = new AbortController();
+
+/** Fails every call that is under way. Left alone, one into silence would hang for minutes. */
+export function hangUp() {
+  line.abort();
+  line = new AbortController();
+}
+
 /** The response to a call that succeeded. Throws an `ApiError` otherwise. */
 export const request = (method, path, body) => send(method, `/v1${path}`, body);
 
@@ -56,9 +66,14 @@ async function send(method, path, body) {
   if (body) headers["content-type"] = "application/json";
   let response;
   try {
-    response = await fetch(path, { method, headers, body: body && JSON.stringify(body) });
+    response = await fetch(path, {
+      method,
+      headers,
+      signal: line.signal,
+      body: body && JSON.stringify(body),
+    });
   } catch {
-    throw new ApiError(0, onPhone ? t.errors.out_of_reach : t.errors.no_answer);
+    throw noAnswer();
   }
   if (response.ok) return response;
   const { error, message = response.statusText } = await response.json().catch(() => ({}));
@@ -67,7 +82,8 @@ async function send(method, path, body) {
 }
 
 async function call(method, path, body) {
-  const text = await (await request(method, path, body)).text();
+  const response = await request(method, path, body);
+  const text = await response.text().catch(() => Promise.reject(noAnswer()));
   return text ? JSON.parse(text) : null;
 }
 

@@ -3,11 +3,14 @@
 // An event is only a hint to ask again. The page never works out a state from events, so it has
 // nothing that can drift, and reconnecting is the same as starting.
 
+import { lookForUpgrade } from "../device.js";
 import { acceptedGroups, change, onChange, state } from "../state.js";
 import { messageOf } from "../words/entries.js";
-import { api, coalesced, request, sleep } from "./api.js";
+import { api, coalesced, hangUp, onPhone, request, sleep } from "./api.js";
 
 const RECONNECT_MS = 1000;
+/** The node writes to the stream every 4 s, so this is three heartbeats missed. */
+const SILENCE_MS = 13_000;
 /** Who is in reach, who holds a message and how much there is to go change without an event. */
 const POLL_MS = 2000;
 /** However fast events come, the page asks at most this often. */
@@ -67,6 +70,7 @@ export async function followNode(onEvent) {
   let cursor = null;
   for (;;) {
     try {
+      expectWord();
       const [me, groups] = await Promise.all([api.get("/me"), api.get("/groups")]);
       cursor ??= await api.get("/app/cursor");
       const stream = await request("GET", `/events/stream?after=${cursor}`);
@@ -74,6 +78,7 @@ export async function followNode(onEvent) {
       await takeGroups(groups);
       change({ link: "up" });
       refreshAll();
+      lookForUpgrade();
       for await (const { id, data } of serverSentEvents(stream)) {
         cursor = id;
         const event = JSON.parse(data);
@@ -92,6 +97,14 @@ export async function followNode(onEvent) {
     }
     await sleep(RECONNECT_MS);
   }
+}
+
+let silence;
+
+/** A node on this device that stops closes its connections. One across the air just falls silent. */
+function expectWord() {
+  clearTimeout(silence);
+  if (onPhone) silence = setTimeout(hangUp, SILENCE_MS);
 }
 
 function refreshWhenLooking() {
@@ -118,6 +131,7 @@ async function* serverSentEvents(response) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let unfinished = "";
   for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    expectWord();
     const blocks = (unfinished + chunk.value).split("\n\n");
     unfinished = blocks.pop();
     for (const block of blocks) {

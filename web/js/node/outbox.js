@@ -1,5 +1,5 @@
 // Holds what the user has sent until the node has it on disk. Each message has a retry key, so
-// trying again after a lost answer can't send it twice.
+// trying again after a lost answer can't send it twice, and nor can a second tab.
 
 import { change, state } from "../state.js";
 import { api, coalesced, sleep } from "./api.js";
@@ -9,13 +9,32 @@ const RETRY_MS = 1000;
 const JOIN_LOOK_MS = 100;
 const MOST_JOIN_LOOKS = 30;
 
+/** In the browser's storage, each message has an entry of its own, so tabs don't undo each other. */
+const STORED = "unsent-";
+
 export function send(group, content) {
   const key = crypto.getRandomValues(new BigUint64Array(2)).join("-");
-  change({ outbox: [...state.outbox, { key, group, content, error: null }] });
+  change({ outbox: [...state.outbox, { key, group, content, at: Date.now(), error: null }] });
+  strand();
   drain();
 }
 
-export const discard = (item) => change({ outbox: state.outbox.filter((each) => each !== item) });
+export function discard(item) {
+  localStorage.removeItem(STORED + item.key);
+  change({ outbox: state.outbox.filter((each) => each !== item) });
+}
+
+/** A phone ends a page without a word. Only what the node is failing to take is stored. */
+function strand(isLeaving) {
+  if (!isLeaving && !state.outbox.some((item) => item.error)) return;
+  for (const item of state.outbox) {
+    // What was turned down must not go out by itself some other day.
+    const error = refused(item)
+      ? { ...item.error, message: item.error.message, passing: false }
+      : null;
+    localStorage.setItem(STORED + item.key, JSON.stringify({ ...item, error }));
+  }
+}
 
 /** Whether the node turned it down for good. It then stays until the user takes it back. */
 export const refused = (item) => item.error?.passing === false;
@@ -29,6 +48,7 @@ const drain = coalesced(async () => {
       discard(item);
     } catch (error) {
       item.error = error;
+      strand();
       change({});
       if (!refused(item)) await sleep(RETRY_MS);
     }
@@ -48,6 +68,10 @@ async function letJoinersIn(group) {
   }
 }
 
-addEventListener("beforeunload", (event) => {
-  if (state.outbox.length > 0) event.preventDefault();
-});
+document.addEventListener("visibilitychange", () => strand(document.hidden));
+addEventListener("pagehide", () => strand(true));
+
+const stored = Object.keys(localStorage).filter((name) => name.startsWith(STORED));
+const outbox = stored.map((name) => JSON.parse(localStorage.getItem(name)));
+change({ outbox: outbox.sort((a, b) => a.at - b.at) });
+drain();

@@ -39,6 +39,7 @@ export default {
   notPaired: "This phone is not paired",
   notPairedNote: "Run “tidewater pair” on your Tidewater device, and scan its second code.",
   pairNote: "Once it is paired, whoever can unlock this phone can read and write as you.",
+  notAPairingCode: "That is not the second code of this Tidewater device.",
   pair: "Pair this phone",
   noGroups: "No groups yet",
   noGroupsNote: "To join a group, show your card to one of its members. Or start your own.",
@@ -48,6 +49,10 @@ export default {
   conversationsHere: "Your conversations will be here.",
   stopped: "Tidewater has stopped on this device. Reconnecting…",
   outOfReach: "Your Tidewater device is out of reach. Nothing comes in or goes out. Reconnecting…",
+  outOfReachNote:
+    "Your messages are on that device. See that it is on, and that this phone is on its Wi-Fi.",
+  unsentHere: (count) => `Messages of yours that have not been sent yet: ${count}`,
+  connecting: "Connecting…",
   notConnected: "Not connected",
 
   // The list of groups.
@@ -249,7 +254,7 @@ export default {
   askMentioned: "Only those named",
   leaveThisOut: "Leave this out",
   tooLong: (n) => `This is ${number(n)} bytes too long. Send it in several parts.`,
-  onlyOnPage: "Only on this page. Keep it open, and it will be sent.",
+  onlyOnPage: "Only on this page. It is sent once the page is open and connected.",
   edit: "Edit",
 
   // One message.
@@ -339,6 +344,9 @@ export default {
   addCount: (n) => `Add ${count(n, "person", "people")}`,
   pasteCards: "Paste their cards, one or many",
   notACard: "A card is a link that starts with “tidewater:”.",
+  scan: "Scan a code",
+  stopScanning: "Stop scanning",
+  noCamera: "The camera can't be used. Allow it in the browser's settings for this page.",
   usePicture: "Use a picture of a code",
   noCode: "No code can be read in this picture. Take it closer, straight on and sharp.",
   memberAlready: (name) => `${name} is a member already.`,
@@ -357,6 +365,17 @@ export default {
   saveCode: "Save code",
   discovery: "Find people nearby",
   discoveryNote: "Anyone on this network sees your name and card.",
+  alarms: "When it will ring",
+  lockedPhone: "A locked phone may not ring. Do not count on it.",
+  lockedPhoneNote:
+    "Urgent messages and orders ring while this app is on the screen, once you have touched it, if the volume is up. Behind another app, or with the screen off, the phone soon puts it to sleep, and without internet nothing can wake it. Nothing is lost: they are at the top when you come back.",
+  stayAwake: "Keep the screen on",
+  stayAwakeNote: "So that it rings while this app is open. It uses more battery.",
+  notifications: {
+    granted: "Until it is put to sleep, this app also shows urgent messages over other apps.",
+    denied: "This browser does not let the app show urgent messages over other apps.",
+  },
+  installNote: "To put this app on the home screen, use the browser's menu, or its Share button.",
   allowNotifications: "Show urgent messages over other apps",
   changeMyName: "Change my name",
   changeName: "Change",

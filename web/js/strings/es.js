@@ -40,6 +40,7 @@ export default {
   notPairedNote: "Ejecuta «tidewater pair» en tu equipo Tidewater y escanea su segundo código.",
   pairNote:
     "Una vez vinculado, quien pueda desbloquear este teléfono podrá leer y escribir en tu nombre.",
+  notAPairingCode: "Ese no es el segundo código de este equipo Tidewater.",
   pair: "Vincular este teléfono",
   noGroups: "Aún no hay grupos",
   noGroupsNote:
@@ -50,6 +51,10 @@ export default {
   conversationsHere: "Aquí estarán tus conversaciones.",
   stopped: "Tidewater se ha detenido en este equipo. Reconectando…",
   outOfReach: "Tu equipo Tidewater está fuera de alcance. No entra ni sale nada. Reconectando…",
+  outOfReachNote:
+    "Tus mensajes están en ese equipo. Comprueba que esté encendido y que este teléfono esté en su wifi.",
+  unsentHere: (count) => `Mensajes tuyos que aún no se han enviado: ${count}`,
+  connecting: "Conectando…",
   notConnected: "Sin conexión",
 
   // The list of groups.
@@ -250,7 +255,7 @@ export default {
   askMentioned: "Solo a los citados",
   leaveThisOut: "Quitar esto",
   tooLong: (n) => `Sobran ${number(n)} bytes. Envíalo en varias partes.`,
-  onlyOnPage: "Solo está en esta página. Déjala abierta y se enviará.",
+  onlyOnPage: "Solo en esta página. Se enviará cuando esté abierta y conectada.",
   edit: "Editar",
 
   // One message.
@@ -341,6 +346,9 @@ export default {
   addCount: (n) => `Añadir a ${count(n, "persona")}`,
   pasteCards: "Pega sus tarjetas, una o varias",
   notACard: "Una tarjeta es un enlace que empieza por «tidewater:».",
+  scan: "Escanear un código",
+  stopScanning: "Dejar de escanear",
+  noCamera: "No se puede usar la cámara. Permítela en los ajustes del navegador para esta página.",
   usePicture: "Usar una foto de un código",
   noCode: "No se lee ningún código en esta foto. Hazla más cerca, de frente y enfocada.",
   memberAlready: (name) => `${name} ya es miembro.`,
@@ -359,6 +367,18 @@ export default {
   saveCode: "Guardar código",
   discovery: "Buscar personas cerca",
   discoveryNote: "Cualquiera en esta red ve tu nombre y tu tarjeta.",
+  alarms: "Cuándo sonará",
+  lockedPhone: "Un teléfono bloqueado puede no sonar. No cuentes con ello.",
+  lockedPhoneNote:
+    "Los mensajes urgentes y las órdenes suenan mientras esta aplicación está en pantalla, si ya la has tocado y hay volumen. Detrás de otra, o con la pantalla apagada, el teléfono pronto la suspende, y sin internet nada puede despertarla. No se pierde nada: estarán arriba cuando vuelvas.",
+  stayAwake: "Mantener la pantalla encendida",
+  stayAwakeNote: "Para que suene mientras esta aplicación esté abierta. Gasta más batería.",
+  notifications: {
+    granted: "Hasta que se suspende, también muestra lo urgente sobre otras aplicaciones.",
+    denied: "Este navegador no le permite mostrar lo urgente sobre otras aplicaciones.",
+  },
+  installNote:
+    "Para ponerla en la pantalla de inicio, usa el menú del navegador o su botón Compartir.",
   allowNotifications: "Mostrar lo urgente sobre otras aplicaciones",
   changeMyName: "Cambiar mi nombre",
   changeName: "Cambiar",

@@ -10,13 +10,13 @@ import { Pair } from "./pair.js";
 import { PinnedBar, isUrgent, pinnedEntries } from "./pinned.js";
 import { Request } from "./request.js";
 import { SearchPanel } from "./search.js";
-import { Locked, NoGroupOpen, Welcome } from "./welcome.js";
+import { Locked, NoGroupOpen, Unreached, Welcome } from "./welcome.js";
 
 export function App() {
   showTitle();
   return html`
     <div role="alert">
-      ${state.link === "down" && html`<p class="strip">${onPhone ? t.outOfReach : t.stopped}</p>`}
+      ${state.link === "down" && state.me && html`<p class="strip">${onPhone ? t.outOfReach : t.stopped}</p>`}
       <${PinnedBar} />
     </div>
     <${Screen} />
@@ -27,7 +27,7 @@ export function App() {
 
 function Screen() {
   if (state.link === "locked") return html`<${onPhone ? Pair : Locked} />`;
-  if (!state.me) return null;
+  if (!state.me) return html`<${Unreached} />`;
   if (!state.me.name) return html`<${Welcome} />`;
   const group = groupById(state.route.group);
   const searches = !group && state.route.panel === "search";

@@ -1,28 +1,35 @@
 // What a phone shows until it has a token.
 
-import { pair, pairingCode } from "../node/api.js";
+import { openAlarms } from "../dialogs/alarms.js";
+import { codeIn, pair } from "../node/api.js";
 import { useCommand } from "../node/hooks.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
+import { Scanner } from "../widgets/scanner.js";
 import { Logo } from "./welcome.js";
 
-/** It takes a tap, so that a scanner's preview of the link does not use the code up. */
+/**
+ * A link takes a tap, so that a preview of it does not use the code up. The scanner is for an app
+ * on an iPhone's home screen, which no link opens and which does not share the browser's token.
+ */
 export function Pair() {
   const { run, busy, error } = useCommand();
-  const code = pairingCode();
+  const pairBy = (link) =>
+    run(async () => {
+      if (!codeIn(link)) throw new Error(t.notAPairingCode);
+      await pair(codeIn(link));
+      openAlarms();
+    });
+  const hasCode = codeIn(location.href);
   return html`
     <main class="splash">
       <${Logo} />
       <h1>${t.notPaired}</h1>
-      <p>${code ? t.pairNote : t.notPairedNote}</p>
+      <p>${hasCode ? t.pairNote : t.notPairedNote}</p>
       <${Problem} error=${error} />
-      ${
-        code &&
-        html`<button class="primary" disabled=${busy} onClick=${() => run(() => pair(code))}>
-          ${t.pair}
-        </button>`
-      }
+      ${hasCode && html`<button class="primary" disabled=${busy} onClick=${() => pairBy(location.href)}>${t.pair}</button>`}
+      ${(!hasCode || error) && html`<${Scanner} onCode=${pairBy} />`}
     </main>
   `;
 }

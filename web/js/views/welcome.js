@@ -2,6 +2,7 @@
 
 import { openMyCard } from "../dialogs/my-card.js";
 import { openNewGroup, setMyName } from "../dialogs/names.js";
+import { onPhone } from "../node/api.js";
 import { useCommand } from "../node/hooks.js";
 import { state } from "../state.js";
 import { t } from "../strings/index.js";
@@ -35,6 +36,22 @@ export const Locked = () => html`
     <${Logo} />
     <h1>${t.needsLink}</h1>
     <p>${t.needsLinkNote}</p>
+  </main>
+`;
+
+/** The app has opened from the browser's copy, and its node has not answered. */
+export const Unreached = () => html`
+  <main class="splash" aria-live="polite">
+    <${Logo} />
+    <h1>${state.link === "down" ? t.notConnected : t.connecting}</h1>
+    ${
+      state.link === "down" &&
+      html`
+        <p>${onPhone ? t.outOfReach : t.stopped}</p>
+        ${onPhone && html`<p>${t.outOfReachNote}</p>`}
+        ${state.outbox.length > 0 && html`<b>${t.unsentHere(state.outbox.length)}</b>`}
+      `
+    }
   </main>
 `;
 

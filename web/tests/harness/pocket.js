@@ -12,6 +12,8 @@ import { createInterface } from "node:readline";
 import { chromium, firefox } from "playwright-core";
 import { PHONE, Responder } from "./responder.js";
 
+export const ANY_PORT = ["--address", "127.0.0.1:0"];
+
 /** Runs `tidewater pair`, and fetches the certificate that it offers. */
 export async function offerPairing(node, name, ...flags) {
   const command = node.spawn("pair", name, "--json", ...flags);

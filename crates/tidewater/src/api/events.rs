@@ -1,6 +1,10 @@
 //! The event log, by pages or as a stream that resumes from a cursor.
 
-use std::{sync::Arc, time::UNIX_EPOCH, vec};
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+    vec,
+};
 
 use axum::{
     http::HeaderMap,
@@ -23,6 +27,8 @@ use crate::driver::{CallError, Feed, NodeHandle};
 const PAGE: usize = 128;
 /// The most events in one answer.
 const MAX_LIMIT: usize = 1000;
+/// A phone that walks out of range is told nothing. It can only notice that these have stopped.
+const HEARTBEAT: Duration = Duration::from_secs(4);
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(list_events)).routes(routes!(stream_events))
@@ -88,7 +94,7 @@ async fn stream_events(
     });
     // Firefox gives a page no response until some of its body has come.
     let opening = stream::iter([Ok(sse::Event::default().comment("open"))]);
-    Ok(Sse::new(opening.chain(events)).keep_alive(KeepAlive::default()))
+    Ok(Sse::new(opening.chain(events)).keep_alive(KeepAlive::new().interval(HEARTBEAT)))
 }
 
 /// Gives every event after a cursor once and in order: from the live feed while it keeps up, and
