@@ -1,4 +1,9 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { connect } from "node:net";
+import { createInterface } from "node:readline";
+import { test } from "node:test";
+import decodeQR from "qr/decode.js";
 import { until } from "./harness/mesh.js";
 import { ANY_PORT, offerPairing, phone, wifi } from "./harness/pocket.js";
 import { beside, testInEachBrowser } from "./harness/scene.js";
@@ -71,4 +76,45 @@ testInEachBrowser("a phone's trust in one node is none in another at that addres
   const open = await phone(t, own.certificate);
   await (await open(own.link)).sees("Pair this phone");
   await assert.rejects(open(other.link), /ERR_CERT_AUTHORITY_INVALID|UNKNOWN_ISSUER/);
+});
+
+/** What a camera reads from rows of half blocks that are drawn black on white. */
+function scan(rows) {
+  const PX = 6;
+  const [width, height] = [rows[0].length * PX, rows.length * 2 * PX];
+  const data = new Uint8Array(width * height * 4).map((_, byte) => {
+    const [x, y] = [(byte >> 2) % width, (byte >> 2) / width].map((px) => Math.floor(px / PX));
+    return byte % 4 < 3 && ["█▀", "█▄"][y % 2].includes(rows[y >> 1][x]) ? 0 : 255;
+  });
+  return decodeQR({ width, height, data });
+}
+
+test("the codes on the terminal hold the links below them, and only the second a secret", async (t) => {
+  const [pocket] = (await beside(t, 1)).nodes;
+  const links = [];
+  let rows = [];
+  for await (const line of createInterface(pocket.spawn("pair", ...ANY_PORT).stdout)) {
+    const row = /^\x1b\[30;107m(.*)\x1b\[0m$/.exec(line)?.[1];
+    if (row) rows.push(row);
+    if (!line.startsWith("http")) continue;
+    assert.equal(scan(rows), line);
+    rows = [];
+    if (links.push(line) === 2) break;
+  }
+  assert.match(links.join(" "), /^http:\/\/[\d.:]+\/ https:\/\/[\d.:]+\/#pair=[\w-]{32}$/);
+});
+
+test("a stranger who opens connections and says nothing keeps no phone out", async (t) => {
+  const [pocket] = (await beside(t, 1)).nodes;
+  const offer = await offerPairing(pocket, "Ana", ...ANY_PORT);
+  const { hostname: host, port } = new URL(offer.link);
+  const open = await phone(t, offer.certificate);
+  for (let count = 0; count < 300; count++) {
+    const socket = connect({ host, port, localAddress: "127.0.0.2" }).on("error", () => {});
+    t.after(() => socket.destroy());
+    await once(socket, "connect");
+  }
+  const ana = await open(offer.link);
+  await ana.press("Pair this phone");
+  await ana.sees("No groups yet");
 });
