@@ -32,6 +32,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [local secrets](local-secrets.md) | How are the identity and the API's token kept? |
 | | [randomness](randomness.md) | What does one copy of a node's memory foretell? |
 | | [app](app.md) | What is the app made of? |
+| | [phone](phone.md) | How does the app get onto a phone, safely and with no internet? |
 | | [orders](orders.md) | How does a sender learn that an order has arrived, and been read? |
 | attacks | [hostile peers](hostile-peers.md) | What does a lying peer get away with? |
 | | [requests](requests.md) | What may a stranger's group do, and how are false names told from true? |

@@ -1,6 +1,10 @@
 //! The command line's grammar. The doc comments here are its help.
 
-use std::{net::SocketAddr, path::PathBuf, sync::LazyLock};
+use std::{
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+    sync::LazyLock,
+};
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use tidewater_core::{
@@ -51,10 +55,24 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
     },
+    /// Hand this program and its package to a newcomer on the same network
+    Share {
+        /// More files to offer, such as the package for another kind of computer
+        files: Vec<PathBuf>,
+        /// This machine's address on that network [default: its only one]
+        #[arg(long, value_name = "IP")]
+        address: Option<IpAddr>,
+    },
     /// Print the API's OpenAPI document
     Openapi,
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
+    /// Write the manual pages
+    Manual {
+        /// The folder to put them in
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
 }
 
 /// The commands that need a running node.

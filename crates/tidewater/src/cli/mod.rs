@@ -11,6 +11,7 @@ mod output;
 mod phones;
 mod provision;
 mod remote;
+mod share;
 mod sheet;
 
 use std::{io, process::ExitCode};
@@ -43,6 +44,11 @@ fn run(cli: Cli, out: Output) -> Result<ExitCode> {
         Command::Doctor => return doctor::run(&folder()?, out),
         Command::Identity(args) => identity::run(args, &folder()?, out)?,
         Command::Provision { csv, out: into } => provision::run(&csv, &into, out)?,
+        Command::Share { files, address } => share::run(address, &files, out)?,
+        Command::Manual { out: into } => {
+            std::fs::create_dir_all(&into)?;
+            clap_mangen::generate_to(Cli::command(), into)?;
+        }
         Command::Openapi => out.line(&api::openapi(crate::app::routes()).to_pretty_json()?)?,
         Command::Completions { shell } => {
             let mut script = Vec::new();
