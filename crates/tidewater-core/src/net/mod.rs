@@ -385,7 +385,9 @@ impl<T: Clone> Net<T> {
         while let Some((_, person)) = self.table.first_timeout().filter(|&(at, _)| at <= now) {
             self.on_timeout(now, person);
         }
-        while let Some(probe) = self.search.next(now, self.round_trip()) {
+        while let Some(probe) =
+            self.search.next(now, self.round_trip(), || !relay::has_few_neighbours(&self.table))
+        {
             let bytes = self.probe(now, &probe);
             let weight = if self.is_congested(now) { tuning::CONGESTED_PROBE_WEIGHT } else { 1 };
             self.search.charge(now, &probe, bytes * weight);
@@ -710,6 +712,7 @@ impl<T: Clone> Net<T> {
     }
 
     fn on_heard(&mut self, now: Instant, person: PersonId, way: &Way, was_down: bool) {
+        self.search.on_heard();
         self.on_reached(now, way);
         let Some(link) = self.table.get(person).filter(|it| it.detector.reach() == Reach::Up)
         else {
@@ -718,8 +721,9 @@ impl<T: Clone> Net<T> {
         if let Some(relay) = link.path.first_hop().filter(|_| way.route().is_some()) {
             self.relay.on_worked(now, relay);
         }
+        let is_back = was_down && !self.search.was_hasty(now, person);
         self.search.remove(person);
-        if was_down && self.search.sweep(now) {
+        if is_back && self.search.sweep(now) {
             self.pardon_the_unsought(now);
         }
     }

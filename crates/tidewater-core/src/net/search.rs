@@ -61,6 +61,10 @@ pub struct Search {
     allowances: [Bucket; 5],
     /// For trying neighbours who are not known to be of use as relays.
     guesses: Bucket,
+    /// For all probes together, while nothing is heard.
+    in_silence: Bucket,
+    /// When the first probe went that nothing has been heard since, from anyone.
+    unheard_since: Option<Instant>,
     /// When the next sweep may be, and how long the last was before that.
     sweep_at: (Instant, Duration),
 }
@@ -78,6 +82,8 @@ impl Search {
             sought: BTreeMap::new(),
             lines: Default::default(),
             allowances: rates.map(Bucket::new),
+            in_silence: Bucket::new(tuning::DEAF_PROBES),
+            unheard_since: None,
             guesses: Bucket::new(tuning::RELAY_GUESSES),
             sweep_at: Default::default(),
         }
@@ -100,10 +106,22 @@ impl Search {
         }
     }
 
+    /// Whether a scan has only just given this peer up, so that its answer is no sign of a heal.
+    pub fn was_hasty(&self, now: Instant, person: PersonId) -> bool {
+        self.sought.get(&person).is_some_and(|it| {
+            now < it.until[Interest::Scanned as usize] && it.probes <= tuning::EARLY_PROBES
+        })
+    }
+
     pub fn remove(&mut self, person: PersonId) {
         if let Some(sought) = self.sought.remove(&person) {
             self.lines[sought.pace as usize].remove(&(sought.due_at, person));
         }
+    }
+
+    /// Someone has been heard, so this node is not jammed.
+    pub fn on_heard(&mut self) {
+        self.unheard_since = None;
     }
 
     pub fn contains(&self, person: PersonId) -> bool {
@@ -133,8 +151,14 @@ impl Search {
         PACES.into_iter().filter_map(|pace| Some(self.head(pace)?.0)).min()
     }
 
-    /// The next probe that is due and allowed.
-    pub fn next(&mut self, now: Instant, round_trip: Duration) -> Option<Probe> {
+    /// The next probe that is due and allowed. Only a node that `has_company` can be patient, since
+    /// the others in its camp are searching too.
+    pub fn next(
+        &mut self,
+        now: Instant,
+        round_trip: Duration,
+        has_company: impl Fn() -> bool,
+    ) -> Option<Probe> {
         loop {
             let due = |pace| Some((pace, self.head(pace).filter(|&(at, _)| at <= now)?.1));
             let (pace, person) = PACES.into_iter().find_map(due)?;
@@ -155,7 +179,9 @@ impl Search {
             let is_first_look = pace == Pace::First && sought.probes == 1;
             // Where many are silent they are another camp. If all who miss them found relays, the
             // link to it would fill with paths that the one eager search makes needless.
-            let is_relayed = (is_eager || is_own && is_few) && !is_first_look;
+            let is_relayed = (is_eager || is_own && is_few)
+                && !is_first_look
+                && (pace != Pace::Patient || sought.probes % 4 == 1);
             let interval = (least * (1 << (sought.probes / 2).min(8))).min(longest);
             // Peers who fell silent together must not be probed together, with long gaps between.
             let lot = person.0[sought.probes as usize % person.0.len()];
@@ -169,7 +195,7 @@ impl Search {
             let prefers_proven = pace == Pace::First || sought.probes % 2 == 1;
             let next = match sought.probes {
                 _ if is_first_look => Pace::First,
-                probes if is_eager && probes >= tuning::EAGER_TRIES => Pace::Patient,
+                tuning::EAGER_TRIES.. if (is_eager || is_scanned) && has_company() => Pace::Patient,
                 _ if is_eager => Pace::Eager,
                 _ if is_scanned && !is_own => Pace::Scan,
                 probes if probes < tuning::EARLY_PROBES => Pace::Eager,
@@ -182,6 +208,9 @@ impl Search {
     }
 
     pub fn charge(&mut self, now: Instant, probe: &Probe, bytes: usize) {
+        if now - *self.unheard_since.get_or_insert(now) > tuning::DEAFNESS {
+            self.in_silence.spend(now, bytes);
+        }
         self.allowances[probe.pace as usize].spend(now, bytes);
     }
 
@@ -197,7 +226,10 @@ impl Search {
 
     fn head(&self, pace: Pace) -> Option<(Instant, PersonId)> {
         let &(due_at, person) = self.lines[pace as usize].first()?;
-        Some((due_at.max(self.allowances[pace as usize].holds_at(0)), person))
+        Some((
+            due_at.max(self.in_silence.holds_at(0)).max(self.allowances[pace as usize].holds_at(0)),
+            person,
+        ))
     }
 
     fn requeue(&mut self, person: PersonId, pace: Pace, due_at: Instant) {
