@@ -202,8 +202,7 @@ impl Hellos {
             tally: common.mail.archive.total_for(peer),
         };
         let is_about_keys = common.sync.gossip.told(peer).keys != summary.keys || echo.is_some();
-        // Hellos only find a difference. In a jam they must not crowd out the requests that end it.
-        let class = if is_about_keys && hello.you_stand { Class::Urgent } else { Class::Request };
+        let class = if is_about_keys && hello.you_stand { Class::Keys } else { Class::Request };
         let token = Token { group: common.id, job: None, is_hello: true };
         cx.transport.send(peer, class, &Frame::Talk(common.id, Talk::Hello(hello)), Some(token));
         if common.knows(peer) {

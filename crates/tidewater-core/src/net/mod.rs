@@ -72,7 +72,7 @@ pub struct Transmit {
 pub enum Class {
     /// Keys and removals.
     Keys,
-    /// Messages that their sender has marked so, and hellos that tell of new keys.
+    /// Messages that their sender has marked so.
     Urgent,
     /// Other new messages, and receipts.
     Live,
