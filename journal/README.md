@@ -35,7 +35,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | evidence | [drill](drill.md) | How does one scenario run both for real and in virtual time? |
 | | [verdict](verdict.md) | How is a run judged? |
 | | [swarm](swarm.md) | What did random disasters find? |
-| | [the swarm, second design](swarm-second.md) | Why does one small seed in forty still fail? |
+| | [the swarm, second design](swarm-second.md) | Why does one small seed in thirty-five still fail? |
 | | [testing the promises](testing-the-promises.md) | Can the tests fail? |
 | | [model](model.md) | What stands in for the proofs that went with MLS? |
 | | [outside check](outside-check.md) | What does a checker find that knows only the documents? |
