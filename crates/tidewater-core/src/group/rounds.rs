@@ -34,6 +34,8 @@ pub struct Rounds {
     is_walk_stale: bool,
     /// Whether there may be neighbours in the push with whom there is no session.
     is_cold: bool,
+    /// When the latest run of losses began. Relays not heard since about then may be gone too.
+    losses_since: Option<Instant>,
     /// When the next peer who comes back may be greeted. At a heal dozens do, with the same news.
     welcome_at: Instant,
     /// Whether the group was on the disk when this node started.
@@ -52,6 +54,11 @@ impl Rounds {
             (self.troubled_at, self.is_walk_stale, self.unshared) = (Some(cx.now), true, 0);
         }
         self.is_cold = true;
+        let is_in_a_run = self.losses_since.is_some_and(|at| cx.now - at < tuning::IDLE_ROUND);
+        if common.seats(peer) && !is_in_a_run {
+            self.losses_since = Some(cx.now);
+            common.sync.gossip.have_round_by(cx.now + tuning::BUSY_ROUND);
+        }
         if is_owed {
             let is_news = common.sync.gossip.forget(peer);
             let wait = cx.transport.trips(2);
@@ -231,7 +238,7 @@ impl Rounds {
         self.tell_elders(cx, common);
         let has_accounts = settle_accounts(cx, common, hellos, !sought.is_empty());
         if std::mem::take(&mut self.is_cold) {
-            warm_up(cx, common, self.troubled_at);
+            warm_up(cx, common, self.losses_since);
         }
         let is_restless = ask_around(cx, common, hellos, needs_answers);
         let longest = if is_restless {
@@ -374,20 +381,25 @@ fn is_left_to_others(cx: &Context, common: &Common, person: PersonId) -> bool {
 
 /// Opens sessions with this node's neighbours in the push, so that no message waits for one.
 /// If others have fallen silent, a large group also finds out which of its relays have.
-fn warm_up(cx: &mut Context, common: &Common, troubled_at: Option<Instant>) {
+fn warm_up(cx: &mut Context, common: &Common, losses_since: Option<Instant>) {
     let Some(head) = common.keys.head.epoch() else { return };
-    let is_chatty = common.is_large() && is_fresh(cx, common);
     for person in common.push.neighbours(&cx.transport, &head.roster) {
         let reach = cx.transport.net.reach(person);
         if reach == Reach::Unknown || reach == Reach::Down && !common.is_at_home(cx, person) {
             cx.transport.seek(person, false);
-        } else if reach == Reach::Up && is_chatty && is_doubtful(cx, troubled_at, person) {
-            cx.transport.ping(person);
         }
+    }
+    let may_relay = |&person: &PersonId| {
+        cx.transport.net.reach(person) == Reach::Up && common.is_at_home(cx, person)
+    };
+    if common.is_large() && is_fresh(cx, common) {
+        let relays = head.roster.iter().copied().filter(may_relay);
+        let doubtful: Vec<_> = relays.filter(|&it| is_doubtful(cx, losses_since, it)).collect();
+        doubtful.into_iter().for_each(|person| cx.transport.ping(person));
     }
 }
 
-/// Whether someone has not been heard since about when a successor fell silent.
+/// Whether someone has not been heard since about when others fell silent.
 fn is_doubtful(cx: &Context, troubled_at: Option<Instant>, person: PersonId) -> bool {
     let heard_at = cx.transport.net.heard_at(person).unwrap_or_default();
     troubled_at.is_some_and(|at| at - heard_at > tuning::DOUBT)
