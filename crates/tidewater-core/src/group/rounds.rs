@@ -222,8 +222,10 @@ impl Rounds {
         // A successor may take every hello and pass nothing on, so the next has its turns too.
         let is_told = partners.successors().next().is_some_and(|it| !is_stale(common, it));
         let count = if is_told || cx.rng.random_ratio(1, 4) { tuning::SUCCESSORS } else { 1 };
-        let told: Vec<_> =
-            partners.successors().take(count).chain(dependants(common)).chain(owed).collect();
+        let keys = hellos::keys_digest(common);
+        let lagging = dependants(common).into_iter().filter(|&it| gossip.told(it).keys != keys);
+        let others = gossip.followers().chain(lagging).chain(owed);
+        let told: Vec<_> = partners.successors().take(count).chain(others).collect();
         let sought: Vec<_> =
             silent.into_iter().chain(partners.walk.silent.iter().copied()).collect();
         told.iter().for_each(|&peer| common.sync.gossip.tell(peer, cx.now));

@@ -46,7 +46,7 @@ use link::{
 };
 use paths::{Forward, Hop, Way};
 use relay::Relay;
-use search::{Interest, Search, Watch};
+use search::{Interest, Search, Visits, Watch};
 use table::Table;
 
 use crate::{
@@ -127,7 +127,7 @@ pub enum Event<T> {
     Undelivered(PersonId, T),
     /// A peer answers that was down or unknown.
     Up(PersonId),
-    /// A peer has started anew since its last session, or has answered a hail.
+    /// A peer has started anew since its last session, or may have: it was missed, and knows no session.
     Restarted(PersonId),
     /// A peer has stopped answering.
     Down(PersonId),
@@ -149,10 +149,7 @@ pub struct Net<T> {
     hails: Allowance,
     /// Counts the bytes of all frames, and so tells their age.
     ticket: u64,
-    /// When a peer last showed that it can reach this node directly.
-    reached_at: Instant,
-    /// How long after that it is time to wonder why.
-    visit_wait: Duration,
+    visits: Visits,
     /// The counts that concern datagrams.
     pub stats: Stats,
 }
@@ -171,8 +168,7 @@ impl<T: Clone> Net<T> {
             hints: Allowance::per_second(tuning::HINTS_PER_S),
             hails: Allowance::per_second(tuning::HAILS_ANSWERED_PER_S),
             ticket: 0,
-            reached_at: Instant::default(),
-            visit_wait: tuning::UNVISITED.0,
+            visits: Visits::default(),
             stats: Stats::default(),
         }
     }
@@ -283,13 +279,9 @@ impl<T: Clone> Net<T> {
         self.table.get(person)?.heard_at
     }
 
-    /// Whether not even a knock has come for a while. Every node is knocked at about once a second.
+    /// Whether nothing has come for a while, even when asked for. It says so once for each silence.
     pub fn take_unvisited(&mut self, now: Instant) -> bool {
-        let is_unvisited = now - self.reached_at > self.visit_wait;
-        if is_unvisited {
-            self.visit_wait = (self.visit_wait * 2).min(tuning::UNVISITED.1);
-        }
-        is_unvisited
+        self.visits.take_alarm(now)
     }
 
     /// Where a peer is thought to be.
@@ -400,6 +392,9 @@ impl<T: Clone> Net<T> {
             && let Some(way) = link.path.way()
         {
             self.enqueue(Parcel { way, bytes: link.sessions.knock(), kind: Kind::Probe });
+            let ping = |link: &mut Link<T>, _: &mut _| Some(link.trial(now, link.path.direct()?));
+            let ping = self.visits.overdue(now).and_then(|it| self.table.change(it, ping)?);
+            ping.into_iter().for_each(|ping| self.enqueue(ping));
         }
         if let Some(person) = self.hailed.next(now, |it| self.table.get(it).is_some_and(is_quiet))
             && let Some(link) = self.table.get(person).filter(|_| !self.is_congested(now))
@@ -625,7 +620,9 @@ impl<T: Clone> Net<T> {
             link.sessions.remote_index() == remote && link.path.may_have_come(person, way)
         };
         let (person, _) = self.table.iter().find(is_meant)?;
-        self.table.events.extend(self.hailed.contains(person).then_some(Event::Restarted(person)));
+        // This node may be the only one whom it hears, and a relayed path is slow to come about.
+        let is_found = self.hailed.contains(person) || self.search.is_borrowed(now, person);
+        self.table.events.extend(is_found.then_some(Event::Restarted(person)));
         self.table.change(person, |link, governor| link.on_hint(now, way, governor))
     }
 
@@ -637,8 +634,7 @@ impl<T: Clone> Net<T> {
         };
         match self.table.owner(index).filter(is_there) {
             Some(person) if self.reach(person) == Reach::Up => {
-                self.visit_wait = tuning::UNVISITED.0;
-                self.on_reached(now, way);
+                self.visits.on_visit(now, person, way)
             }
             Some(person) => self.search.hurry(now, person),
             None => self.hint(now, way, index),
@@ -705,15 +701,9 @@ impl<T: Clone> Net<T> {
         Some(())
     }
 
-    fn on_reached(&mut self, now: Instant, way: &Way) {
-        if way.route().is_none() {
-            self.reached_at = now;
-        }
-    }
-
     fn on_heard(&mut self, now: Instant, person: PersonId, way: &Way, was_down: bool) {
         self.search.on_heard();
-        self.on_reached(now, way);
+        self.visits.on_visit(now, person, way);
         let Some(link) = self.table.get(person).filter(|it| it.detector.reach() == Reach::Up)
         else {
             return;

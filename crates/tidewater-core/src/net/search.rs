@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use super::{bucket::Bucket, tuning};
+use super::{bucket::Bucket, paths::Way, tuning};
 use crate::{ids::PersonId, time::Instant};
 
 /// Why a peer is sought, weakest first.
@@ -104,6 +104,11 @@ impl Search {
             let due_at = sought.due_at;
             self.requeue(person, later, due_at);
         }
+    }
+
+    /// Whether a neighbour has lately asked for a relay to this peer.
+    pub fn is_borrowed(&self, now: Instant, person: PersonId) -> bool {
+        self.sought.get(&person).is_some_and(|it| now < it.until[Interest::Borrowed as usize])
     }
 
     /// Whether a scan has only just given this peer up, so that its answer is no sign of a heal.
@@ -276,5 +281,31 @@ impl Watch {
         let at = self.people.iter().position(|&person| is_silent(person))?;
         self.people.rotate_left(at + 1);
         self.people.back().copied()
+    }
+}
+
+/// Noticing that this node is cut off. Knocks get no answer, so its own show it nothing; but it is
+/// knocked at about once a second too. When that stops, it pings whoever came last.
+#[derive(Default)]
+pub struct Visits {
+    /// Who last reached this node directly, and when, unless the silence since has been reported.
+    last: Option<(PersonId, Instant)>,
+}
+
+impl Visits {
+    pub fn on_visit(&mut self, now: Instant, person: PersonId, way: &Way) {
+        if way.route().is_none() {
+            self.last = Some((person, now));
+        }
+    }
+
+    /// Whom to ping, if it has been quiet for longer than usual.
+    pub fn overdue(&self, now: Instant) -> Option<PersonId> {
+        self.last.filter(|&(_, at)| now - at > tuning::UNVISITED.0).map(|(person, _)| person)
+    }
+
+    /// Whether that has not helped.
+    pub fn take_alarm(&mut self, now: Instant) -> bool {
+        self.last.take_if(|&mut (_, at)| now - at > tuning::UNVISITED.1).is_some()
     }
 }
