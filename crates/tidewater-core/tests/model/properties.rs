@@ -89,14 +89,16 @@ pub const SITUATIONS: [Condition; 10] = [
 ];
 
 /// From any state, once everyone hears everyone and nobody asks for more, the steps run out. Any
-/// two members then share a ledger and an epoch in which they can send, or give each other no seat.
+/// two members then share a ledger and an epoch in which they can send, or give each other no seat,
+/// or each that does give one is due to end it.
 fn converges(group: &Group, state: &State) -> bool {
     let rules = &mut *group.rules();
     let Some(end) = healed(rules, state) else { return false };
     let agree = members(rules, &end).all(|(a, b)| {
         let is_schism = end.seat(rules, a, b).is_none() && end.seat(rules, b, a).is_none();
-        let is_schism =
-            is_schism || is_led_away(rules, &end, a, b) || is_led_away(rules, &end, b, a);
+        let is_schism = is_schism
+            || (is_led_away(rules, &end, a, b) || is_led_away(rules, &end, b, a))
+                && parts_from(rules, &end, a, b);
         let [a, b] = [a, b].map(|person| (end.nodes[person].ledger, end.nodes[person].head));
         is_schism || a == b
     });
@@ -118,6 +120,12 @@ fn is_led_away(rules: &Rules, state: &State, a: Person, b: Person) -> bool {
     !theirs.seats().stands_under(rules.ids[a], state.seat(rules, a, a))
         && removed
             .any(|person| theirs.updates().any(|it| it.author == person && !mine.holds(it.id())))
+}
+
+/// Whether `a` gives `b` no seat, or has found cause to end it.
+fn parts_from(rules: &Rules, state: &State, a: Person, b: Person) -> bool {
+    let [mine, theirs] = [a, b].map(|person| rules.ledger(state.nodes[person].ledger));
+    state.seat(rules, a, b).is_none() || mine.is_deadlocked_with(rules.ids[a], rules.ids[b], theirs)
 }
 
 /// With any one person gone for good, those who are out cross over when no member of their own

@@ -45,7 +45,7 @@ fn both_sides_report_a_schism_when_everyone_who_knew_both_is_out() {
 
 /// Either founder could be a thief who has got to these people first, so they vouch for neither.
 #[test]
-fn people_with_a_seat_on_each_side_of_a_schism_stay_where_they_are_and_report_it() {
+fn people_with_a_seat_on_each_side_of_a_schism_keep_only_the_one_where_they_are() {
     for longer in [0, 1] {
         let (mut mesh, group) = settled(10, 2);
         mesh.partition([NodeSet::from([0, 2, 4, 6, 8]), NodeSet::from([1, 3, 5, 7, 9])]);
@@ -63,9 +63,30 @@ fn people_with_a_seat_on_each_side_of_a_schism_stay_where_they_are_and_report_it
             let roster = mesh.roster(side[0], group);
             assert!(mesh.agree(group, side));
             assert!(roster.contains(founder) && !roster.contains(other), "{roster}");
+            assert!((2..10).all(|node| roster.contains(node) == side.contains(&node)), "{roster}");
         }
         (2..10).for_each(|node| assert_eq!(mesh.standing(node, group), Some(Standing::Schism)));
     }
+}
+
+/// Node 2 has kept its seat on both sides, so its word would count on both.
+#[test]
+fn a_schism_waits_a_little_for_a_member_of_both_sides_and_then_parts_without_it() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.partition([NodeSet::from([0]), NodeSet::from([1, 3]), NodeSet::from([2])]);
+    for (founder, other) in [(0, 1), (1, 0)] {
+        mesh.remove(founder, group, other);
+        mesh.add(founder, group, 3);
+    }
+    mesh.run_for(secs(20));
+
+    mesh.partition([NodeSet::from([0, 1, 3]), NodeSet::from([2])]);
+    mesh.run_for(secs(5));
+    assert!(mesh.roster(0, group).contains(3));
+    mesh.run_for(secs(5));
+    assert_eq!(mesh.roster(0, group), NodeSet::from([0, 2]));
+    assert_eq!(mesh.roster(3, group), NodeSet::from(1..4));
+    assert_eq!([0, 3].map(|node| mesh.standing(node, group)), [Some(Standing::Schism); 2]);
 }
 
 #[test]

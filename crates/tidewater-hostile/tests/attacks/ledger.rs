@@ -86,6 +86,7 @@ fn recruit_a_later_joiner(members: u32, wait: Duration) {
     assert_nobody_is_out(&siege, 0..members);
     // The colleague can't tell which side is the thief's. Both say that something is wrong.
     assert_eq!([1, colleague].map(|node| siege.standing(node, id)), [Some(Standing::Schism); 2]);
+    assert!(!siege.is_seated(1, siege.person(colleague)));
 }
 
 #[test]
