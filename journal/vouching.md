@@ -38,7 +38,25 @@ The rule is short. Its price is that an honest member can now hold what nobody w
 **Wrong guess:** after 20,000 seeds without one, we wrote that the third case did not come up. The next 24,000 had it. Our first cure then left the joiner's guest behind, whose own join followed the dropped update.
 
 **What got worse.** If two sides have removed each other and one has invited someone who is on the other, that person used to carry the news across, and one side fell. That is exactly the thief's
-attack, so now both sides stay, list that person, and report a schism. The verdict calls that a wrong roster (seed 31013731). A thief can keep a newcomer out in the same way. We see no cure among equals.
+attack, so now both sides stay, list that person, and report a schism. The verdict calls that a wrong roster (seed 31013731). A thief can keep a newcomer out in the same way. We took this for rare, and [it is how long splits end](#long-splits).
+
+## Long splits
+
+The rule broke the four-hour split on all three seeds that we ran. In that time each side of a small group removes everyone who was there before, and invites people who are on the other side.
+So every member is a later joiner, nobody's word counts on both sides, and each listed the other's people for ever. The swarm's splits are too short to show that often.
+
+**Not chosen: a narrower rule.** What one side sees is just what a thief can make with one stolen key and any number of new ones: a branch by removed keys and their guests, offered by someone who was invited afterwards.
+A rule by which it yields to that is the attack again. So these histories can't converge, and the schism is made clean instead.
+
+**Not chosen: the person leaves the side that they are not on.** They would have to sign an update on top of what may be a thief's branch, and it would need a way to travel apart from their ledger.
+
+**Chosen:** a member removes a peer whose own ledger shows it to be with the other side, once neither can move the other. That is an ordinary update, so the rules of vouching are as they were.
+The price is a removal that nobody asked for, which stands even if a member of both sides turns up a minute later. The wait can't be much longer, since a group has ten seconds to agree.
+
+**A second fault** showed in one seed of 400 (104). A node with a seat on each side held out for the longer ledger only if it could draw the peer itself. Where it could not and another member could, it was drawn to and fro without end.
+It now holds out if any member of both can.
+
+
 
 ## The ring
 

@@ -55,8 +55,17 @@ impl Ledger {
             if is_torn && is_shorter {
                 let mut mine = self.part(|at| at < had.0);
                 mine.absorb(&offered, None);
-                // To hold out is of no use unless this node can then draw the peer.
-                let can_draw = || mine.as_taken_by(theirs.clone(), me).len() >= self.len();
+                // To hold out is of no use unless someone on this side can then draw the peer. If
+                // someone can, to yield is of no use, since they would draw this node back.
+                let can_draw = || {
+                    let in_both = mine.seats.standing().iter().copied();
+                    let others = in_both.filter(|&it| it != me && theirs.seats.stands(it));
+                    let mut drawers = [me].into_iter().chain(others).take(tuning::DIRECT_COPIES);
+                    drawers.any(|it| {
+                        self.graph.meter.add(theirs.weight as usize);
+                        mine.as_taken_by(theirs.clone(), it).len() >= self.len()
+                    })
+                };
                 if mine.seats.stands_under(me, my_join) && can_draw() {
                     return Some(mine);
                 }
@@ -120,15 +129,23 @@ impl Ledger {
     /// Each side of a long partition comes to that, once it has removed all who were there before
     /// it. To either, the other then looks exactly like a thief's private branch.
     pub fn is_deadlocked_with(&self, me: PersonId, peer: PersonId, theirs: &Ledger) -> bool {
-        let takes_nothing = |taker: &Ledger, giver: &Ledger, voucher| {
-            self.graph.meter.add(taker.weight as usize);
-            giver.as_taken_by(taker.clone(), voucher).len() == taker.len()
+        let is_unmoved = |(taker, ledger): (PersonId, &Ledger), (giver, other): (_, &Ledger)| {
+            self.graph.meter.add(ledger.weight as usize);
+            let updates = other.updates().cloned().collect();
+            let offer = Offer {
+                updates,
+                heads: other.heads(),
+                seat: ledger.join_of(giver).or(other.join_of(giver)),
+            };
+            let mut after = ledger.clone();
+            after.take((taker, None), giver, &offer);
+            after.digest == ledger.digest
         };
         self.seats.stands(peer)
             && theirs.seats.stands(peer)
             && self.is_apart_from(me, theirs)
-            && takes_nothing(self, theirs, peer)
-            && takes_nothing(theirs, self, me)
+            && is_unmoved((me, self), (peer, theirs))
+            && is_unmoved((peer, theirs), (me, self))
     }
 
     /// Whether `theirs` lacks the seat that `me` has here, and has updates that this one lacks.
