@@ -318,8 +318,8 @@ pub const HOLDERS_ASKED: usize = 4;
 /// A lead waits this many of its own round trips for nearer ones that are noted later.
 pub const NEARNESS: u32 = 8;
 /// How long an answer may be arriving before another lead is asked as well. For keys, two such
-/// waits fit in the promised ten seconds. For messages, a page takes less on a link of 32 kbit/s.
-pub const SOLE_ANSWER: (Duration, Duration) = (s(4), s(12));
+/// waits fit in the promised ten seconds. For messages one does, and a page takes as long at 32 kbit/s.
+pub const SOLE_ANSWER: (Duration, Duration) = (s(4), s(8));
 /// The requests in a row that one lead is given: a listing and a few batches.
 pub const STEPS_PER_TURN: u32 = 8;
 /// How often a lead is asked that is down.

@@ -3,8 +3,9 @@
 use tidewater_core::{GroupId, api::UpdateState};
 use tidewater_drill::{
     NodeIndex,
+    director::Log,
     scenario::{LinkKeys, NodeFault},
-    sim::Script,
+    sim::{self, Script},
 };
 
 use crate::{head, reference_link, secs, settled_on};
@@ -42,6 +43,26 @@ fn all_at_once(link: LinkKeys) -> u64 {
 fn a_burst_of_updates_is_put_together_by_a_few_more_commits() {
     let commits = all_at_once(reference_link());
     assert!(commits <= 3, "{commits} commits");
+}
+
+/// The limits are what this burst cost when its starters shared at most four commits.
+#[test]
+fn a_commit_for_each_starter_takes_no_more_air_than_a_few_shared_ones_did() {
+    let burst = "nodes = 78
+        duration_s = 10
+        link = { delay_ms = 20, jitter_ms = 10, loss = 0.05, duplicate = 0.01, node_kbit_s = 2000, mtu = 1200 }
+        groups = [{ name = 'a', size = 70, from = '0..70' }]
+        event = [
+            { at_s = 1, do = 'updates', group = 'a', count = 12, by = '2..14', mix = { refresh = 1 } },
+            { at_s = 1, do = 'updates', group = 'a', count = 8, by = '20..28', target = '70..78', mix = { join = 1 } },
+            { at_s = 1, do = 'updates', group = 'a', count = 2, by = '30..32', target = '0..2', mix = { remove = 1 } },
+        ]";
+    for (seed, most_bytes) in [(1, 4_343_287), (2, 3_620_354), (3, 4_131_997)] {
+        let scenario = format!("seed = {seed}\n{burst}").parse().unwrap();
+        let (log, _) = sim::run(&scenario, Log::in_memory(), |_| ()).unwrap();
+        let report = log.close().unwrap().unwrap().finish().unwrap();
+        assert!(report.held() && report.air.bytes <= most_bytes, "seed {seed}: {:?}", report.air);
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Twelve bugs that other decentralised group chats have shipped, in the order of that list.
 
 use tidewater_core::{
-    api::{DeliveryState, Error, Standing, UpdateState},
+    api::{DeliveryState, Error, Standing, UpdateState, Via},
     forensics,
     messages::sealed::Sealed,
 };
@@ -260,6 +260,7 @@ fn someone_added_during_a_concurrent_refresh_gets_the_key() {
         let (join, refresh) = (head(&mesh, 0, group), head(&mesh, 1, group));
         assert!(join.height == refresh.height && join != refresh);
         mesh.converge(group, 0..4);
+        assert_eq!(mesh.entries(3, group)[0].via, Via::Joined);
         mesh.send(1, group, "can you read this?");
         mesh.wait_for(secs(5), |mesh| mesh.inbox(3, group) == ["can you read this?"]);
         joins_won.push(join > refresh);

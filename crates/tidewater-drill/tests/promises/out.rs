@@ -88,7 +88,7 @@ fn an_update_ends_refused_if_its_starter_is_out_and_nobody_is_left_to_carry_it_o
     mesh.run_for(secs(1) / 2);
     mesh.remove(1, group, 0);
     // The removal is signed once node 1 has found the rest to be down.
-    mesh.wait_for(secs(4), |mesh| mesh.standing(0, group) == Some(Standing::Out));
+    mesh.wait_for(secs(2), |mesh| mesh.standing(0, group) == Some(Standing::Out));
     mesh.inflict(1, NodeFault::Destroy);
     mesh.wait_for(secs(10), |mesh| mesh.update(0, group, join) == LOST_SEAT);
 }

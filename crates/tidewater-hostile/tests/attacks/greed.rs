@@ -203,13 +203,13 @@ fn a_removed_member_is_told_to_wait_when_there_is_no_room_for_its_answer() {
     former.ask(victim, Request::Shelves { below: None, count: 1 });
     siege.pass(SETTLE, &mut [&mut former]);
 
-    for is_explicit in [false, true].repeat(4) {
+    for is_explicit in [false, true].repeat(2) {
         let asker = Asker { is_explicit, ..former.forger.asker() };
         former.ask(victim, Request::Messages(vec![Wanted { epoch, held: Vec::new() }], asker));
     }
     let last = former.ask(victim, Request::Ledger(Default::default()));
     siege.pass(SETTLE, &mut [&mut former]);
-    assert!(former.was_answered(|answer| matches!(answer, Answer::Busy)));
+    assert!(former.was_told(|talk| matches!(talk, Talk::Answer(id, Answer::Busy) if *id == last)));
     for request in 1..=last {
         assert!(former.was_told(|talk| matches!(talk, Talk::Answer(id, _) if *id == request)));
     }

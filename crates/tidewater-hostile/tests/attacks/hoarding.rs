@@ -55,7 +55,7 @@ fn assert_rationed(
     mut mischief: impl FnMut(&mut Enemy),
 ) {
     let disks = |siege: &Siege| [0, 1, 2].map(|node| siege.disk(node).bytes());
-    siege.suffer(8 * SETTLE, enemy, &mut mischief);
+    siege.suffer(4 * SETTLE, enemy, &mut mischief);
     let taken = disks(siege);
     assert!(taken.iter().all(|bytes| (ration * 3 / 4..2 * ration).contains(bytes)), "{taken:?}");
     siege.suffer(SETTLE, enemy, &mut mischief);
@@ -264,9 +264,9 @@ fn messages_do_not_pile_up_in_memory_behind_a_sync_that_hangs() {
     node.synced(now, first);
 
     let mut flood = flood(siege.people(0..1));
-    for step in 0..15_000 {
+    for step in 0..3000 {
         now.instant = Instant(step * 1000);
-        (step % 5 == 0).then(|| flood(&mut culprit));
+        flood(&mut culprit);
         while let Some(datagram) = culprit.intruder.poll_transmit(now.instant) {
             node.receive(now, culprit.address, &datagram.bytes);
         }
@@ -274,7 +274,7 @@ fn messages_do_not_pile_up_in_memory_behind_a_sync_that_hangs() {
             culprit.intruder.receive(now.instant, address, &datagram.bytes);
         }
     }
-    assert!((14 * MIB..17 * MIB).contains(&disk.bytes()), "{}", disk.bytes());
+    assert!((15 * MIB..17 * MIB).contains(&disk.bytes()), "{}", disk.bytes());
 }
 
 #[test]

@@ -30,13 +30,11 @@ fn catches_up<M: FnMut(&mut Enemy)>(is_member: bool, mischief: impl FnOnce(&Sieg
 
     siege.heal();
     siege.endure(SETTLE, &mut culprit, &mut mischief, |siege| {
-        siege.group(2, id).unwrap().name == "renamed"
+        siege.inbox(2, id) == ["missed"]
+            && siege.group(2, id).unwrap().name == "renamed"
             && siege.agree(id, 0..3)
             && forensics::leaves(siege.disk(2), id).contains(&siege.leaf(1).0)
     });
-    // An answer of messages may honestly take long, so a member can drag one out for longer.
-    let patience = if is_member { SETTLE } else { MOMENT };
-    siege.endure(patience, &mut culprit, &mut mischief, |siege| siege.inbox(2, id) == ["missed"]);
     siege.outlast(0..3, &mut culprit, mischief);
 }
 
