@@ -3,9 +3,11 @@ import { until } from "./harness/mesh.js";
 import { PHONE } from "./harness/responder.js";
 import { beside, testInEachBrowser } from "./harness/scene.js";
 
-const [MEMBERS, RUNNING] = [300, 12];
+const [MEMBERS, MOST_ROWS] = [300, 12];
+const RUNNING = Number(process.env.RUNNING ?? 12);
 
 // Three hundred running nodes are too many for a laptop, so most members have theirs switched off.
+// On a large machine, RUNNING=299 starts all but the one who is missed.
 testInEachBrowser("one person is found, ordered and missed in a group of 300", async (t) => {
   const { nodes, open, absent } = await beside(t, RUNNING);
   const [me, ...boats] = nodes;
@@ -38,14 +40,19 @@ testInEachBrowser("one person is found, ordered and missed in a group of 300", a
   await base.press(`${RUNNING - 1} of ${MEMBERS - 1} acknowledged`);
   await base.sees(`May not have it · ${MEMBERS - RUNNING}`);
   assert.match(await rows.first().textContent(), /Zoë/, "whoever it names comes first");
-  await base.type("Find a person", "boat 1");
-  await base.lists("Acknowledged", ["Boat 10", "Boat 11", "Boat 12"]);
+  const tens = Math.floor(RUNNING / 10);
+  await base.type("Find a person", `boat ${tens}`);
+  const found = boats.map(({ index }) => `Boat ${index + 1}`).filter((name) => name.includes(tens));
+  await base.lists("Acknowledged", found.slice(0, MOST_ROWS));
   await base.confirm("Close");
   assert.equal((await base.transcript()).length, 1);
 
   await base.page.getByRole("heading").getByRole("button").click();
   await base.sees(`In reach · ${RUNNING - 1}`);
-  assert.match(await base.page.locator(".panel b").first().textContent(), /^12 of 300 /);
+  assert.match(
+    await base.page.locator(".panel b").first().textContent(),
+    RegExp(`^${RUNNING} of 300 `),
+  );
   await base.type("Find a person", "zoe");
   await base.sees("Not heard since this device started");
 });
