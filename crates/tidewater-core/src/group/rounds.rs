@@ -240,7 +240,12 @@ impl Rounds {
         self.tell_elders(cx, common);
         let has_accounts = settle_accounts(cx, common, hellos, !sought.is_empty());
         if std::mem::take(&mut self.is_cold) {
-            warm_up(cx, common, self.losses_since);
+            warm_up(cx, common);
+            if let Some(since) =
+                self.losses_since.filter(|_| common.is_large() && is_fresh(cx, common))
+            {
+                check_relays(cx, common, since);
+            }
         }
         let is_restless = ask_around(cx, common, hellos, needs_answers);
         let longest = if is_restless {
@@ -382,8 +387,7 @@ fn is_left_to_others(cx: &Context, common: &Common, person: PersonId) -> bool {
 }
 
 /// Opens sessions with this node's neighbours in the push, so that no message waits for one.
-/// If others have fallen silent, a large group also finds out which of its relays have.
-fn warm_up(cx: &mut Context, common: &Common, losses_since: Option<Instant>) {
+fn warm_up(cx: &mut Context, common: &Common) {
     let Some(head) = common.keys.head.epoch() else { return };
     for person in common.push.neighbours(&cx.transport, &head.roster) {
         let reach = cx.transport.net.reach(person);
@@ -391,13 +395,23 @@ fn warm_up(cx: &mut Context, common: &Common, losses_since: Option<Instant>) {
             cx.transport.seek(person, false);
         }
     }
-    let may_relay = |&person: &PersonId| {
-        cx.transport.net.reach(person) == Reach::Up && common.is_at_home(cx, person)
-    };
-    if common.is_large() && is_fresh(cx, common) {
-        let relays = head.roster.iter().copied().filter(may_relay);
-        let doubtful: Vec<_> = relays.filter(|&it| is_doubtful(cx, losses_since, it)).collect();
-        doubtful.into_iter().for_each(|person| cx.transport.ping(person));
+}
+
+/// Members have fallen silent, so a large group's relays may have. Those in doubt are tried, and
+/// where a range has none left, another is looked for.
+fn check_relays(cx: &mut Context, common: &Common, losses_since: Instant) {
+    let Some(head) = common.keys.head.epoch() else { return };
+    let uncovered = common.push.without_a_relay(&cx.transport, &head.roster);
+    for &person in head.roster.iter() {
+        match cx.transport.net.reach(person) {
+            Reach::Unknown if uncovered.contains(&person) => cx.transport.scan(person),
+            Reach::Up
+                if common.is_at_home(cx, person) && is_doubtful(cx, Some(losses_since), person) =>
+            {
+                cx.transport.ping(person)
+            }
+            _ => {}
+        }
     }
 }
 

@@ -236,6 +236,16 @@ impl Push {
         neighbours
     }
 
+    /// All members of the ranges in this place in which nobody is known to answer.
+    pub fn without_a_relay(&self, transport: &Transport, roster: &Roster) -> Vec<PersonId> {
+        let (me, person) = (transport.me, |&position: &u16| roster[usize::from(position)]);
+        let (home, _) = self.split(me, roster, 0..roster.len() as u16);
+        let mut ranges =
+            plan::cut(self.places.of(me).subnet, home.into_iter(), tuning::DIRECT_COPIES);
+        ranges.retain(|range| range.iter().all(|it| transport.net.reach(person(it)) != Reach::Up));
+        ranges.iter().flatten().map(person).filter(|&it| it != me).collect()
+    }
+
     /// The first few in this place who may answer. All members pick the same.
     pub fn gateways(&self, transport: &Transport, roster: &[PersonId]) -> Vec<PersonId> {
         let label = self.places.of(transport.me).label;

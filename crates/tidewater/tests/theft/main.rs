@@ -18,16 +18,18 @@ fn settle(nodes: &mut [Tapped], group: GroupId, height: u64) -> u64 {
     })
 }
 
-/// Has everyone write, and waits until the first has all of it.
+/// Has everyone write, and waits until each has what the others wrote.
 fn chat(nodes: &mut [Tapped], group: GroupId, topic: &str) -> Vec<String> {
     let texts: Vec<_> = (0..nodes.len()).map(|writer| format!("{topic}, from {writer}")).collect();
     for (node, text) in nodes.iter_mut().zip(&texts) {
         node.obey::<()>(&Order::Send(group, text.clone()));
     }
-    wiretap::eventually("all of it is shown", || {
-        let inbox: Vec<String> = nodes[0].obey(&Order::Inbox);
-        texts[1..].iter().all(|text| inbox.contains(text)).then_some(())
-    });
+    for (node, own) in nodes.iter_mut().zip(&texts) {
+        wiretap::eventually("all of it is shown", || {
+            let inbox: Vec<String> = node.obey(&Order::Inbox);
+            texts.iter().all(|text| text == own || inbox.contains(text)).then_some(())
+        });
+    }
     texts
 }
 
