@@ -34,7 +34,7 @@ pub struct Rounds {
     is_walk_stale: bool,
     /// Whether there may be neighbours in the push with whom there is no session.
     is_cold: bool,
-    /// When the latest run of losses began. Relays not heard since about then may be gone too.
+    /// When the latest run of losses began. Relays not heard since then may be gone too.
     losses_since: Option<Instant>,
     /// When the next peer who comes back may be greeted. At a heal dozens do, with the same news.
     welcome_at: Instant,
@@ -55,8 +55,8 @@ impl Rounds {
         }
         self.is_cold = true;
         let is_in_a_run = self.losses_since.is_some_and(|at| cx.now - at < tuning::IDLE_ROUND);
-        if common.seats(peer) && !is_in_a_run {
-            self.losses_since = Some(cx.now);
+        if common.seats(peer) && common.is_large() && is_fresh(cx, common) {
+            self.losses_since = if is_in_a_run { self.losses_since } else { Some(cx.now) };
             common.sync.gossip.have_round_by(cx.now + tuning::BUSY_ROUND);
         }
         if is_owed {
@@ -176,10 +176,14 @@ impl Rounds {
         if common.sync.partners.walk.answering().any(|it| net.reach(it) >= Reach::Suspect) {
             self.troubled_at = Some(cx.now);
         }
+        let is_doubtful = |person| {
+            let heard_at = net.heard_at(person).unwrap_or_default();
+            self.troubled_at.is_some_and(|at| at - heard_at > tuning::DOUBT)
+        };
         let is_large = common.is_large();
         let before = common.sync.partners.rewalk(|person| match net.reach(person) {
             Reach::Up if net.is_relayed(person) => Heard::Relayed,
-            Reach::Up if is_doubtful(cx, self.troubled_at, person) => Heard::Untried,
+            Reach::Up if is_doubtful(person) => Heard::Untried,
             Reach::Up => Heard::Directly,
             Reach::Unknown => Heard::Untried,
             Reach::Suspect | Reach::Down => Heard::Not,
@@ -241,9 +245,7 @@ impl Rounds {
         let has_accounts = settle_accounts(cx, common, hellos, !sought.is_empty());
         if std::mem::take(&mut self.is_cold) {
             warm_up(cx, common);
-            if let Some(since) =
-                self.losses_since.filter(|_| common.is_large() && is_fresh(cx, common))
-            {
+            if let Some(since) = self.losses_since.filter(|_| is_fresh(cx, common)) {
                 check_relays(cx, common, since);
             }
         }
@@ -403,22 +405,18 @@ fn check_relays(cx: &mut Context, common: &Common, losses_since: Instant) {
     let Some(head) = common.keys.head.epoch() else { return };
     let uncovered = common.push.without_a_relay(&cx.transport, &head.roster);
     for &person in head.roster.iter() {
-        match cx.transport.net.reach(person) {
-            Reach::Unknown if uncovered.contains(&person) => cx.transport.scan(person),
-            Reach::Up
-                if common.is_at_home(cx, person) && is_doubtful(cx, Some(losses_since), person) =>
-            {
-                cx.transport.ping(person)
+        let is_due = match cx.transport.net.reach(person) {
+            Reach::Up => {
+                common.is_at_home(cx, person)
+                    && cx.transport.net.heard_at(person) < Some(losses_since)
             }
-            _ => {}
+            Reach::Unknown => uncovered.contains(&person),
+            Reach::Suspect | Reach::Down => false,
+        };
+        if is_due {
+            cx.transport.scan(person);
         }
     }
-}
-
-/// Whether someone has not been heard since about when others fell silent.
-fn is_doubtful(cx: &Context, troubled_at: Option<Instant>, person: PersonId) -> bool {
-    let heard_at = cx.transport.net.heard_at(person).unwrap_or_default();
-    troubled_at.is_some_and(|at| at - heard_at > tuning::DOUBT)
 }
 
 /// Asks for the answers that this node waits for, and says whether it waits for any.

@@ -236,13 +236,16 @@ impl Push {
         neighbours
     }
 
-    /// All members of the ranges in this place in which nobody is known to answer.
+    /// All members of the ranges in this place in which no relay is known to answer.
     pub fn without_a_relay(&self, transport: &Transport, roster: &Roster) -> Vec<PersonId> {
         let (me, person) = (transport.me, |&position: &u16| roster[usize::from(position)]);
         let (home, _) = self.split(me, roster, 0..roster.len() as u16);
         let mut ranges =
             plan::cut(self.places.of(me).subnet, home.into_iter(), tuning::DIRECT_COPIES);
-        ranges.retain(|range| range.iter().all(|it| transport.net.reach(person(it)) != Reach::Up));
+        // Those who are asked for receipts get copies of their own, and no duty.
+        let witnesses = self.nearest(transport, roster, tuning::RECEIPTS_ASKED);
+        let may_relay = |it| transport.net.reach(it) == Reach::Up && !witnesses.contains(&it);
+        ranges.retain(|range| !range.iter().map(person).any(may_relay));
         ranges.iter().flatten().map(person).filter(|&it| it != me).collect()
     }
 
