@@ -22,7 +22,7 @@ The last message would ideally wait about 12 s. Each cell is one run, and a run'
 | C. Multiplicative decrease to a small fixed queue. Delay that outlasts two seconds of holding back is distance. | 19, 100% | 29, 100% | 50, 95% | 1,999 | 8,006 |
 | **D. The window falls quickly to the one that fits the queue, and grows slowly.** | 16, 100% | 23, 100% | 24, 100% | 207 | 2,381 |
 
-D's row is of the final code, with all of the next section. In A, and in B and C at 50 ms, the channel was still offered 1.6 to 2.1 times its capacity 15 to 30 s after the rush.
+D's row is of later code, with the first five changes of the next section. In A, and in B and C at 50 ms, the channel was still offered 1.6 to 2.1 times its capacity 15 to 30 s after the rush.
 
 - **A took queues for distance.** A node with a small share is often idle, so it concluded that the delay was not its doing.
 - **B took distance for a queue,** and with the loss of a harsh link its window fell to nothing.
@@ -41,6 +41,8 @@ D's row is of the final code, with all of the next section. In A, and in B and C
 | Windows were equal and duties were not: some relays held 45 KB while others idled. | A node's share grows with the live bytes that wait, up to eight times. | `rush.toml`, p99 from 24 and 27 s to 16 and 21 |
 | A joiner's ledger waited behind live messages for ten seconds, which broke convergence. | Answers about keys have the class of keys. | kept on both seeds |
 | Each hello began a pull anew before its turn came, so one node listed shelves for 100 s and never fetched. | A lead is followed for eight steps. | `harsh.toml`, p99 from about 10 s to 5.8 |
+| Beside a healthy mesh, pings for the peers behind a full pipe came to 2.6 times that pipe, paid for by near peers' acks. | The last pings have an allowance of their own. | that pipe's p99, 15 to 30 s after a rush, from 16 s to 0.5 |
+| Scans made a jammed node send 1.7 times what a calm one does. | While nobody at all is heard, all probes share 750 bytes a second. | `blackout.toml`, 0.96 times |
 
 ## What did not help
 
@@ -55,4 +57,7 @@ D's row is of the final code, with all of the next section. In A, and in B and C
 - **A buffer under about 100 ms** overflows before its queue can steer a hundred nodes. Loss then holds the load near twice the capacity, and a rush drains
   in two to four times the ideal. At 20 ms, one run lost 1.3% of later pushes, which anti-entropy has to bring.
 - **A pipe that is offered many times its capacity** answers too little to be measured, and looks like a partition. See [paths](paths.md).
+- **Thin channels with short buffers,** of a few hundred kbit/s for a dozen nodes, are where the swarm fails most: 37 of 1,200 seeds with groups of up to 30
+  failed, 6 of them for good. There hellos and ledgers alone overflow a buffer of one or two datagrams. Longer waits under congestion, a larger
+  budget and a smaller lead each mended some seeds and broke others.
 - A link that loses over 30% each way is held to 2 KB/s a node, since it can't be told from a full one.

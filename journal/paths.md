@@ -37,6 +37,6 @@ after 0.4 s, and then ever more seldom.
 With a probe every 350 ms for each peer who lacks news, and a relayed one beside it, `idle.toml` cost 392 bytes a node a second. Over half of the probes' bytes were
 relayed, and could never arrive. Now probes slow to one in 4 s for each peer, or about one a second for the node, since any answer has all tried
 again. Neighbours are tried as relays twelve at once, and then one every 3 s. That made it 177, and with fewer hellos to those who had missed
-a push and fewer check-ins, 110. The heal took 0.4 to 0.5 s throughout.
+a push and fewer check-ins, 110. The heal took 0.4 to 0.5 s throughout. Searching sparse meshes has since added to that cost.
 
 The price: a lone bridge among thirty neighbours, which is not a member and so does not gossip, can take a minute to find.

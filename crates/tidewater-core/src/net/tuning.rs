@@ -96,8 +96,8 @@ pub const BUDGET: Rate = Rate { at_once: 24_000, per_s: 250 };
 pub const BUDGET_RESERVE_BYTES: usize = 6_000;
 /// What an acknowledged byte earns when no queue stands. At 30% loss each way it needs 1.04.
 pub const PROMPT_EARNINGS: f32 = 1.5;
-/// And when one does: enough for the losses of a good link.
-pub const CONGESTED_EARNINGS: f32 = 0.25;
+/// And when one does. With less, the retries that a short buffer calls for wait until they expire.
+pub const CONGESTED_EARNINGS: f32 = 0.5;
 
 // The failure detector.
 

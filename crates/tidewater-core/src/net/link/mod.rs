@@ -262,9 +262,7 @@ impl<T: Clone> Link<T> {
             true => governor.loss() >= tuning::LOSSY.1,
             false => governor.loss() >= tuning::LOSSY.0 && pieces.iter().any(is_pressing),
         };
-        if wants_echo
-            && self.detector.strikes() < tuning::ECHO_STRIKES as f32 as u8
-            && governor.has_surplus(now)
+        if wants_echo && self.detector.strikes() < tuning::ECHO_STRIKES && governor.has_surplus(now)
         {
             self.echo = pieces.clone();
         }
