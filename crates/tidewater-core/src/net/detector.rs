@@ -12,6 +12,7 @@ pub struct Detector {
     /// Timeouts since the last answer, counted once for all that was in flight together.
     strikes: u8,
     struck_at: Instant,
+    pub first_struck_at: Option<Instant>,
     /// Once frames are no longer repeated: the pings that it has missed since.
     missed_pings: Option<u8>,
     pub answered_at: Option<Instant>,
@@ -23,6 +24,7 @@ impl Detector {
             verdict: Reach::Unknown,
             strikes: 0,
             struck_at: Instant::default(),
+            first_struck_at: None,
             missed_pings: None,
             answered_at: None,
         }
@@ -80,6 +82,7 @@ impl Detector {
             return;
         }
         (self.strikes, self.struck_at) = (self.strikes.saturating_add(1), now);
+        self.first_struck_at.get_or_insert(now);
         self.missed_pings = match self.missed_pings {
             None => (self.strikes >= tries).then_some(0),
             Some(missed) => Some(missed.saturating_add(u8::from(!is_congested))),
@@ -103,6 +106,7 @@ impl Detector {
     /// There is reason to think that it is back, and no proof.
     pub fn pardon(&mut self, now: Instant) {
         (self.strikes, self.struck_at, self.missed_pings) = (0, now, None);
+        self.first_struck_at = None;
         self.verdict = self.verdict.min(Reach::Unknown);
     }
 }

@@ -56,6 +56,9 @@ pub struct Governor {
     /// The share of round trips that fail, among peers who do answer in the end.
     loss: f32,
     usual: Option<f32>,
+    /// When anyone last answered, and when that last ended a long silence.
+    answered_at: Instant,
+    resumed_at: Instant,
 }
 
 impl Governor {
@@ -67,6 +70,8 @@ impl Governor {
             doubts: Bucket::new(tuning::DOUBTS),
             loss: tuning::LOSSY.0 * 2.0,
             usual: None,
+            answered_at: Instant::default(),
+            resumed_at: Instant::default(),
         }
     }
 
@@ -160,6 +165,14 @@ impl Governor {
         let is_congested = self.lanes[lane].is_congested(now);
         let share = if is_congested { tuning::CONGESTED_EARNINGS } else { tuning::PROMPT_EARNINGS };
         self.budget.earn(now, (bytes as f32 * share) as usize);
+    }
+
+    /// A peer answers. Says whether its timeouts, if they began then, were part of a total outage.
+    pub fn ends_outage(&mut self, now: Instant, first_struck_at: Option<Instant>) -> bool {
+        if now - std::mem::replace(&mut self.answered_at, now) > tuning::OUTAGE {
+            self.resumed_at = now;
+        }
+        first_struck_at.is_some_and(|at| at + tuning::OUTAGE / 2 < self.resumed_at)
     }
 
     /// A peer has acknowledged a datagram, and not this many before it.

@@ -115,6 +115,8 @@ pub const PING_WAIT: Duration = ms(300);
 pub const LOSSY: (f32, f32) = (0.04, 0.25);
 /// After this many timeouts in a row the peer is more likely gone than unlucky, and one copy does.
 pub const ECHO_STRIKES: u8 = 4;
+/// If nobody answers for this long, what was lost meanwhile is no measure of the links.
+pub const OUTAGE: Duration = s(2);
 /// What has been lost this often, to a peer who answers, will never get through.
 pub const MOST_LOSSES: u8 = 16;
 /// A frame that has made no progress for this long is left to anti-entropy.

@@ -423,7 +423,8 @@ impl<T: Clone> Link<T> {
             governor.on_doubt_dispelled(now, flight.bytes);
         }
         // An outage says nothing of how lossy links are.
-        if !self.detector.is_down() && flight.purpose != Purpose::Trial {
+        let was_outage = governor.ends_outage(now, self.detector.first_struck_at);
+        if !was_outage && !self.detector.is_down() && flight.purpose != Purpose::Trial {
             let strikes = usize::from(self.detector.strikes_before(flight.sent_at));
             governor.on_outcome(flight.lane, overtaken.max(strikes));
         }
