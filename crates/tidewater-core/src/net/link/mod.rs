@@ -262,9 +262,7 @@ impl<T: Clone> Link<T> {
             true => governor.loss() >= tuning::LOSSY.1,
             false => governor.loss() >= tuning::LOSSY.0 && pieces.iter().any(is_pressing),
         };
-        if wants_echo
-            && self.detector.strikes() < tuning::ECHO_STRIKES as f32 as u8
-            && governor.has_surplus(now)
+        if wants_echo && self.detector.strikes() < tuning::ECHO_STRIKES && governor.has_surplus(now)
         {
             self.echo = pieces.clone();
         }
@@ -425,7 +423,8 @@ impl<T: Clone> Link<T> {
             governor.on_doubt_dispelled(now, flight.bytes);
         }
         // An outage says nothing of how lossy links are.
-        if !self.detector.is_down() && flight.purpose != Purpose::Trial {
+        let was_outage = governor.ends_outage(now, self.detector.first_struck_at);
+        if !was_outage && !self.detector.is_down() && flight.purpose != Purpose::Trial {
             let strikes = usize::from(self.detector.strikes_before(flight.sent_at));
             governor.on_outcome(flight.lane, overtaken.max(strikes));
         }
