@@ -18,6 +18,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | the network | [congestion](congestion.md) | How do hundreds of senders share a channel that none of them can measure? |
 | | [paths](paths.md) | Who is down, how are they found again, and through whom? |
 | | [large meshes](large-meshes.md) | How does a large group find its bridges? |
+| | [sparse meshes](sparse-meshes.md) | How does news reach a member who hears only a hub, or one other? |
 | | [bridges](bridges.md) | Why was news slow to cross a cut? |
 | the program | [the shape of a group](shape-of-a-group.md) | How is the core's largest struct kept from knowing everything? |
 | | [store](store.md) | How to sync often to an encrypted database? |

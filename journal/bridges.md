@@ -1,5 +1,7 @@
 # Crossing a cut
 
+**Overturned by [sparse meshes](sparse-meshes.md).** Calls, ties and tunnels are gone. A node finds its own neighbours, and news goes from one to the next.
+
 Figures are simulated, most from a build with the curve arithmetic cut short. Times count from the start of the quiet phase.
 
 **The problem.** Of the seeds 8000000..8115000, 13 with a cut had not agreed after ten seconds. We had put such seeds down to

@@ -1,5 +1,7 @@
 # Large groups in which not all hear each other
 
+**Overturned by [sparse meshes](sparse-meshes.md).** Calls, ties and tunnels are gone. A node finds its own neighbours, and news goes from one to the next.
+
 Figures are simulated, one run for each seed.
 
 **The problem.** The outside check saw a member with one link take 11 to 57 s to converge in a group of 72. The swarm

@@ -187,7 +187,7 @@ impl Group {
 
     /// Nothing has come from anyone for a while.
     pub fn on_unvisited(&mut self, cx: &mut Context) {
-        self.rounds.on_unvisited(cx, &self.common);
+        self.rounds.on_unvisited(cx);
     }
 
     /// Compares with someone though nothing has changed, in case a peer has dropped what it was told.

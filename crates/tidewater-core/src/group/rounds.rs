@@ -76,12 +76,9 @@ impl Rounds {
         }
     }
 
-    /// Nothing has come for a while, so this node may be cut off from its successors. In a large
-    /// group, those who miss it can't try every member as a relay: it has to find its own way.
-    pub fn on_unvisited(&mut self, cx: &Context, common: &Common) {
-        if common.is_large() {
-            (self.troubled_at, self.is_walk_stale) = (Some(cx.now), true);
-        }
+    /// Nothing has come for a while, so this node may be cut off from its successors.
+    pub fn on_unvisited(&mut self, cx: &Context) {
+        (self.troubled_at, self.is_walk_stale) = (Some(cx.now), true);
     }
 
     /// This peer may have lost its disk, and with it all word of the group.

@@ -279,6 +279,11 @@ impl<T: Clone> Net<T> {
         self.table.get(person)?.heard_at
     }
 
+    /// Who last reached this node, if nothing has come since for longer than usual.
+    pub fn last_visitor(&self, now: Instant) -> Option<PersonId> {
+        self.visits.overdue(now)
+    }
+
     /// Whether nothing has come for a while, even when asked for. It says so once for each silence.
     pub fn take_unvisited(&mut self, now: Instant) -> bool {
         self.visits.take_alarm(now)
@@ -392,9 +397,6 @@ impl<T: Clone> Net<T> {
             && let Some(way) = link.path.way()
         {
             self.enqueue(Parcel { way, bytes: link.sessions.knock(), kind: Kind::Probe });
-            let ping = |link: &mut Link<T>, _: &mut _| Some(link.trial(now, link.path.direct()?));
-            let ping = self.visits.overdue(now).and_then(|it| self.table.change(it, ping)?);
-            ping.into_iter().for_each(|ping| self.enqueue(ping));
         }
         if let Some(person) = self.hailed.next(now, |it| self.table.get(it).is_some_and(is_quiet))
             && let Some(link) = self.table.get(person).filter(|_| !self.is_congested(now))

@@ -161,9 +161,9 @@ pub const CONGESTED_PROBE_WEIGHT: usize = 4;
 pub const SWEEP_INTERVALS: (Duration, Duration) = (s(4), s(32));
 /// Between knocks at watched peers, which then cost 32 bytes a second.
 pub const KNOCK_INTERVAL: Duration = s(1);
-/// A node that has heard nothing for this long pings with its next knock, which by chance is one in
-/// eight; and after this long, when that ping has had time, it may be cut off.
-pub const UNVISITED: (Duration, Duration) = (ms(1900), ms(3300));
+/// A node that has heard nothing for this long pings whoever came last, and after this long it
+/// may be cut off. It looks every two seconds, so that ping has had time.
+pub const UNVISITED: (Duration, Duration) = (ms(1600), ms(3500));
 /// Between hails: a group of a hundred in five seconds, for half of what calm chat costs.
 pub const HAIL_GAP: Duration = ms(50);
 /// The hails that a node answers each second. A whole group may be hailing it, and one is enough.

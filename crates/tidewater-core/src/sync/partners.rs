@@ -225,6 +225,13 @@ mod tests {
     }
 
     #[test]
+    fn a_spoke_passes_over_those_whom_its_hub_relays_and_takes_the_hub() {
+        let heard = |it: PersonId| if it == person(90) { Heard::Directly } else { Heard::Relayed };
+        let walk = walk(ring_after(0, 200), 2, heard);
+        assert!(walk.is_short && walk.answering().eq([90, 1, 2].map(person)));
+    }
+
+    #[test]
     fn an_old_member_is_found_behind_those_who_joined_later() {
         let shared = |other: PersonId| {
             [(3, 4), (9, 2), (40, 10), (50, 10)]

@@ -100,3 +100,30 @@ fn a_partition_costs_little_and_its_end_is_found_within_a_second() {
     assert!((20..30).all(|to| mesh.reach(0, to) == Reach::Up));
     assert!((30..40).all(|to| mesh.reach(0, to) == Reach::Unknown));
 }
+
+#[test]
+fn a_hail_is_answered_only_by_someone_with_few_neighbours() {
+    let mut mesh = Mesh::acquainted(12);
+    [0, 1].into_iter().for_each(|node| mesh.wipe(node));
+    mesh.introduce(0);
+    mesh.nets[0].hail(mesh.ids[1..].to_vec());
+    mesh.wake(0, mesh.now);
+    mesh.run(s(3));
+    assert_eq!(mesh.reach(0, 1), Reach::Up);
+    assert!((2..12).all(|to| mesh.reach(0, to) == Reach::Unknown));
+}
+
+#[test]
+fn a_scan_finds_the_one_who_answers_and_gives_the_rest_up_without_an_opening() {
+    let mut mesh = Mesh::new(100);
+    mesh.cut(|from, to| from + to != 77);
+    for to in 1..100 {
+        let (now, person) = (mesh.now, mesh.ids[to]);
+        mesh.nets[0].scan(now, person);
+    }
+    mesh.wake(0, mesh.now);
+    mesh.run(s(2));
+    let expected = |to| if to == 77 { Reach::Up } else { Reach::Down };
+    assert!((1..100).all(|to| mesh.reach(0, to) == expected(to)));
+    assert_eq!(mesh.nets[0].stats.sent.handshakes.datagrams, 1);
+}
