@@ -191,8 +191,9 @@ pub const FORWARDING_HEADER_BYTES: usize = 64;
 pub const FORWARDING: Rate = Rate { at_once: 64_000, per_s: 128_000 };
 /// And for all together.
 pub const ALL_FORWARDING: Rate = Rate { at_once: 256_000, per_s: 512_000 };
-/// And each second however congested the relay is, since it may be two members' only way.
-pub const LEAST_FORWARDING: usize = 4_000;
+/// And each second however congested the relay is, since it may be two members' only way: half of the
+/// thinnest radio.
+pub const LEAST_FORWARDING: usize = 16_000;
 
 // The size of datagrams.
 
