@@ -163,9 +163,9 @@ pub const CONGESTED_PROBE_WEIGHT: usize = 4;
 pub const SWEEP_INTERVALS: (Duration, Duration) = (s(4), s(32));
 /// Between knocks at watched peers, which then cost 32 bytes a second.
 pub const KNOCK_INTERVAL: Duration = s(1);
-/// A node that has heard nothing for this long pings with its next knock, which by chance is one in
-/// eight; and after this long, when that ping has had time, it may be cut off.
-pub const UNVISITED: (Duration, Duration) = (ms(1900), ms(3300));
+/// A node that has heard nothing for this long pings whoever came last, and after this long it
+/// may be cut off. It looks every two seconds, so that ping has had time.
+pub const UNVISITED: (Duration, Duration) = (ms(1600), ms(3500));
 /// Between hails: a group of a hundred in five seconds, for half of what calm chat costs.
 pub const HAIL_GAP: Duration = ms(50);
 /// The hails that a node answers each second. A whole group may be hailing it, and one is enough.
@@ -193,8 +193,9 @@ pub const FORWARDING_HEADER_BYTES: usize = 64;
 pub const FORWARDING: Rate = Rate { at_once: 64_000, per_s: 128_000 };
 /// And for all together.
 pub const ALL_FORWARDING: Rate = Rate { at_once: 256_000, per_s: 512_000 };
-/// And each second however congested the relay is, since it may be two members' only way.
-pub const LEAST_FORWARDING: usize = 4_000;
+/// And each second however congested the relay is, since it may be two members' only way: half of the
+/// thinnest radio.
+pub const LEAST_FORWARDING: usize = 16_000;
 
 // The size of datagrams.
 
