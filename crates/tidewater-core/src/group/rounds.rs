@@ -134,6 +134,9 @@ impl Rounds {
         let keys = hellos::keys_digest(common);
         let has_changed = std::mem::replace(&mut self.keys, keys) != keys;
         let is_round = common.sync.gossip.is_round_due(cx.now);
+        let Sync { partners, gossip, .. } = &mut common.sync;
+        let is_hub = gossip.is_hub();
+        self.is_walk_stale |= partners.on_followers(gossip.followers().filter(|_| !is_hub));
         if std::mem::take(&mut self.is_walk_stale) || has_changed || is_round {
             self.rewalk(cx, common);
         }

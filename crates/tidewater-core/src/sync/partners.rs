@@ -29,6 +29,8 @@ pub struct Partners {
     shortcuts: Vec<PersonId>,
     /// Those of the next few in the ring who are in another place.
     abroad: Vec<PersonId>,
+    /// How many partners it takes beyond the usual, because of what a follower has passed over.
+    extra: usize,
     pub walk: Walk,
 }
 
@@ -57,11 +59,20 @@ impl Partners {
         &self.ring
     }
 
+    /// A follower who has passed over many may be the last of a small camp, and any of the camp may
+    /// hold its thread to the rest. So this node takes as many partners more as that one does.
+    /// Says whether the walk is stale.
+    pub fn on_followers(&mut self, followers: impl Iterator<Item = PersonId>) -> bool {
+        let between = |follower| self.ring.iter().rev().position(|&it| it == follower);
+        let extra = followers.filter_map(between).max().unwrap_or(0) / tuning::SILENT_PER_PARTNER;
+        std::mem::replace(&mut self.extra, extra) != extra
+    }
+
     /// Finds the successors anew, and returns the last walk.
     pub fn rewalk(&mut self, heard: impl Fn(PersonId) -> Heard) -> Walk {
         std::mem::replace(
             &mut self.walk,
-            walk(self.ring.iter().copied(), tuning::SUCCESSORS, heard),
+            walk(self.ring.iter().copied(), tuning::SUCCESSORS + self.extra, heard),
         )
     }
 
@@ -180,12 +191,20 @@ mod tests {
 
     /// Whether the partners' links join all members, if those hear each other for whom `hears`.
     fn is_connected(members: u8, hears: impl Fn(u8, u8) -> bool) -> bool {
+        let everyone: Vec<_> = (0..members).map(person).collect();
+        let walk = |me: u8, followers: Vec<PersonId>| {
+            let mut partners = Partners::default();
+            partners.on_members(person(me), &everyone, |_| ());
+            partners.on_followers(followers.into_iter());
+            partners.rewalk(|it| if hears(me, it.0[0]) { Heard::Directly } else { Heard::Not });
+            partners
+        };
+        let first: Vec<_> = (0..members).map(|me| walk(me, Vec::new())).collect();
         let mut links = Vec::new();
         for me in 0..members {
-            let reach =
-                |other: PersonId| if hears(me, other.0[0]) { Heard::Directly } else { Heard::Not };
-            let walk = walk(ring_after(me, members), tuning::SUCCESSORS, reach);
-            links.extend(walk.partners.iter().flat_map(|it| [(me, it.0[0]), (it.0[0], me)]));
+            let followers = (0..members).filter(|&it| first[usize::from(it)].follows(person(me)));
+            let partners = walk(me, followers.map(person).collect()).walk.partners;
+            links.extend(partners.iter().flat_map(|it| [(me, it.0[0]), (it.0[0], me)]));
         }
         let (mut reached, mut next) = (BTreeSet::from([0]), vec![0]);
         while let Some(from) = next.pop() {
@@ -210,9 +229,8 @@ mod tests {
 
     #[test]
     fn a_few_members_find_the_one_thread_that_joins_them_to_the_rest() {
-        // The last of the camp walks over all the others. A thread of another's serves it as a relay.
         for (camp, far_end) in [(1, 150), (3, 77), (5, 199)] {
-            let is_thread = |a: u8, b: u8| (a.min(b), a.max(b)) == (camp - 1, far_end);
+            let is_thread = |a: u8, b: u8| (a.min(b), a.max(b)) == (0, far_end);
             assert!(is_connected(200, |a, b| (a < camp) == (b < camp) || is_thread(a, b)));
         }
     }
