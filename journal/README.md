@@ -36,6 +36,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [verdict](verdict.md) | How is a run judged? |
 | | [swarm](swarm.md) | What did random disasters find? |
 | | [testing the promises](testing-the-promises.md) | Can the tests fail? |
+| | [changed tests](changed-tests.md) | Which tests became weaker in the second design, and was that right? |
 | | [model](model.md) | What stands in for the proofs that went with MLS? |
 | | [outside check](outside-check.md) | What does a checker find that knows only the documents? |
 | | [peers](peers.md) | How to compare fairly with other systems? |

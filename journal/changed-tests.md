@@ -1,0 +1,50 @@
+# Changed tests: which became weaker, and was that right?
+
+Replacing MLS, the links and the spreading changed most of the tests. A fault test's limits, timing, workload and seed are never changed
+to make it pass, and one whose mechanism is gone gives way to one as strict. So each deleted or altered assertion since 94afb9c was read
+again: in the tests, the verdict, `outside/` and `sabotage/`. Where a number had been eased, the old one was put back and run.
+
+## Eased to stay green
+
+| test | the change | with the old numbers | what was done |
+|---|---|---|---|
+| `hoarding::assert_rationed` | A flood of 80 s, not 40. | It passes. | Restored. |
+| `hoarding::…sync_that_hangs` | 15 s, not 3, and a floor of 14 MiB, not 15. | It passes. | Restored. |
+| `greed::…told_to_wait…` | Eight requests, not two, and any of them might be told to wait. | It fails, since a page is half as long. | Four requests, which ask for the same bytes. Again it is the ledger's that must wait. |
+| `known_bugs::…concurrent_refresh…` | It no longer said how the joiner got in. | It passes, with `Via::Joined`. | Restored. |
+| `leads::catches_up` | A member could hold up a message for 10 s more. | It fails: nobody else was asked for 12 s. | Restored, and another member is asked after 8 s. |
+| `partners::…one_thread…` | The thread was moved to the one member of the camp who looks for it. | It fails, and so do whole nodes. | Restored, and the walk mended in part: see below. |
+| `camps::…go_with_the_longer_ledger`, and the model's `converges` | Both accept a schism in which people have a seat on each side. | Those people no longer carry [what they can't vouch for](vouching.md), so the sides stay apart. | Open. The rule is needed against a thief, but the ten seconds excuse no such schism, and the verdict still fails it. |
+
+**The thread.** Three of 200 members follow each other in the ring, and only the first of them hears anyone else. It had its two successors, and
+never looked further. A refresh had not reached them after a minute, where 94afb9c took 1.6 s. Now whoever is followed from far back in the ring walks as far as its follower did.
+The refresh then takes 10.7 s, which **still misses the ten seconds**, since the second walk begins only when the first has ended.
+
+**The 8 s.** A node fetched 400 messages at 32 kbit/s, on three seeds. With a wait of 12, 8 and 4 s the runs took 2.3-2.7, 2.4-2.8 and 3.0-3.1 MB,
+and the last message came after 228-347, 250-312 and 266-310 s. 94afb9c took 1.9-2.2 MB and 65-86 s, so **backlog on so thin a link is three to five times slower than it was.** That was not traced.
+
+## Weaker, with a reason
+
+| test | the change | the reason | what stands in its place |
+|---|---|---|---|
+| `crowds`, two bursts | 22 updates may take 25 commits, not 4. They take 23. | Intents are gone, and a starter's commit is its update's push. | The count stood for air. A new test holds the burst to the bytes of 94afb9c, and it takes 20 to 29% fewer. |
+| `out::…nobody_is_left…` | A step of its set-up had 4 s, not 1. | It waits for the failure detector, which is new and slower, and takes 1.5 s. | 2 s. The ten seconds that the test is about are unchanged. |
+| `links::a_tunnel…joins_nobody…` | Inverted. | A path now goes through any node, member or not. | The relay must learn nothing of the group. `attacks/relays.rs` attacks it. |
+| `member::forged_acks…` | No receipt in another's name. | A receipt has no name but its link's. | The forgeries of `attacks/relays.rs`. |
+| `twins`, `greed`, `press_groups` | The attacker is paced. | Nothing is taken unasked, and an attacker's sender is governed too. | The same limits. The forks of the ledger are now counted. |
+| `greed::small_items…` | It measures replays, after 30 s. | Tunnels are gone, and new messages are owed to all. | The same ratio. The rations bound new messages. |
+| `hoarding`, `limits` | A group is accepted, not opened. What waits is counted as offered ahead. | [Requests](requests.md), and [ahead](ahead.md). | The same limits. |
+| `lost_disks`, `saved` | A message behind a gap is offered ahead, not shown. | The format's rule on *ahead*. | `promises/ahead.rs`, and the verdict's own stories. |
+| `saved::dead_members…`; outside checks 18 and 41 | *Saved* no longer speaks for earlier messages. | The format asks for two holders, and a gap no longer hides what follows it. | The message with one holder must stay `sent`. Check 8 still has every other end saved. |
+| `stopgaps`, in three crates; outside checks 42 to 44 | Deleted. A message may wait 1 s at the gate. | Stopgaps are gone. | `promises/gate.rs` and `attacks/commits.rs`. Check 42 now covers every message. |
+| Shares, pieces, tickets, Welcomes, OpenMLS, and the old link's unit tests | Deleted. | Their mechanisms are gone. | `attacks/commits.rs`, `attacks/leads.rs`, `net/tests/` and `outside/second/`. |
+| The verdict's `moves::…if_it_was_heard` | One message from a new address no longer counts as knowing it. | The format's ten seconds. | Such pairs must be counted in `waived`. |
+| The verdict's `never_sent` | It excuses a sender with no member in reach, and "unsent" from a lost disk. | The format says both. | A story on each side of each line. |
+| Outside check 36 | Another order. | A sender's messages are listed by its own clock. | The order is still exact. |
+
+## Not weaker
+
+- The model's "powerless" has two exemptions. One is for a step that the old model never took, and the other for the removal of someone who is removed already. It now also covers later joiners and puppets.
+- `convergence::straggles` gained a partition, so that the calm rule does not break it first. Its limit is the same.
+- The calm rule is new, and reads "whom no other lists" as no other *running member*. So it says nothing of two members who are alone, if one of them has no epoch. The quiet phase's rule still does.
+- Two breakages moved to `twin-removals`, and must break the same clauses there. Outside check 6 now also counts what is offered ahead or late.
