@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The version of the disk format: this layout, the values in it, and the files that hold them.
-pub const DISK_VERSION: u32 = 4;
+pub const DISK_VERSION: u32 = 5;
 
 const ROWS_PER_VISIT: usize = 256;
 

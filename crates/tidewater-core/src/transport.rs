@@ -71,7 +71,9 @@ impl Transport {
     pub fn send(&mut self, to: PersonId, class: Class, frame: &Frame, token: Option<Token>) {
         let bytes: Arc<[u8]> = codec::encode(frame).into();
         tracing::trace!(from = ?self.me, ?to, bytes = bytes.len(), "{frame:?}");
-        let subject = frame.subject().map(|it| u64::from_le_bytes(codec::hash("subject", &it)));
+        let subject = frame
+            .subject(self.net.reach(to))
+            .map(|it| u64::from_le_bytes(codec::hash("subject", &it)));
         let is_vital = token.is_some_and(|token| token.job.is_some());
         let is_digest = matches!(frame, Frame::Talk(_, Talk::Hello(_) | Talk::Ask(..)));
         self.unsent.push((to, Outgoing { class, bytes, subject, is_vital, is_digest, token }));

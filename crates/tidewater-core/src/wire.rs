@@ -21,7 +21,7 @@ use crate::{
         sealed::{ReceiptKind, Sealed},
         tally::{Held, Spot, Tally},
     },
-    net::Class,
+    net::{Class, Reach},
     ranges::Ranges,
 };
 pub use crate::{
@@ -246,9 +246,13 @@ impl Frame {
     }
 
     /// What it is about, if it makes needless all that its sender has said on that before.
-    pub(crate) fn subject(&self) -> Option<(&'static str, Option<GroupId>, u32)> {
+    /// A peer who answers is best off with every commit, and one who comes back with only the last.
+    pub(crate) fn subject(&self, reach: Reach) -> Option<(&'static str, Option<GroupId>, u32)> {
         Some(match *self {
             Frame::Ping => ("ping", None, 0),
+            Frame::Push(short, Item::Commit(..)) if reach != Reach::Up => {
+                ("commit", None, u32::from_le_bytes(short))
+            }
             Frame::Unknown(short) => ("unknown", None, u32::from_le_bytes(short)),
             Frame::Talk(group, Talk::Hello(Hello { echo: Some(_), .. })) => {
                 ("echo", Some(group), 0)

@@ -118,3 +118,21 @@ fn a_member_that_moves_to_a_new_address_is_found_there() {
     mesh.converge(group, 0..4);
     assert_eq!(mesh.inbox(AWAY, group), ["where are you?"]);
 }
+
+#[test]
+fn commits_that_were_pushed_while_a_node_was_briefly_dead_are_not_replayed() {
+    for (seed, dead_ms) in (1..=24).zip([500, 1000, 2000, 4000].into_iter().cycle()) {
+        let link = LinkKeys { delay_ms: Some(1.0), loss: Some(0.1), ..LinkKeys::default() };
+        let (mut mesh, group) = settled_on(Script::start_with(seed, 4, link), 4);
+        mesh.inflict(AWAY, NodeFault::Kill);
+        for _ in 0..dead_ms / 10 {
+            mesh.refresh(0, group);
+            mesh.run_for(Duration::from_millis(10));
+        }
+        mesh.inflict(AWAY, NodeFault::Start);
+        mesh.converge(group, 0..4);
+        let processed = mesh.node(AWAY).unwrap().0.stats().commits_processed;
+        // Those of the first tenth of a second were queued before it was missed.
+        assert!(processed <= 16, "{processed} commits after {dead_ms} ms");
+    }
+}
