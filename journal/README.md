@@ -18,6 +18,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | the network | [congestion](congestion.md) | How do hundreds of senders share a channel that none of them can measure? |
 | | [paths](paths.md) | Who is down, how are they found again, and through whom? |
 | | [large meshes](large-meshes.md) | How does a large group find its bridges? |
+| | [sparse meshes](sparse-meshes.md) | How does news reach a member who hears only a hub, or one other? |
 | | [bridges](bridges.md) | Why was news slow to cross a cut? |
 | the program | [the shape of a group](shape-of-a-group.md) | How is the core's largest struct kept from knowing everything? |
 | | [store](store.md) | How to sync often to an encrypted database? |
@@ -37,6 +38,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [swarm](swarm.md) | What did random disasters find? |
 | | [the swarm, second design](swarm-second.md) | Why does one small seed in thirty-five still fail? |
 | | [testing the promises](testing-the-promises.md) | Can the tests fail? |
+| | [changed tests](changed-tests.md) | Which tests became weaker in the second design, and was that right? |
 | | [model](model.md) | What stands in for the proofs that went with MLS? |
 | | [outside check](outside-check.md) | What does a checker find that knows only the documents? |
 | | [peers](peers.md) | How to compare fairly with other systems? |

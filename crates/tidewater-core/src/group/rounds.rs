@@ -34,6 +34,8 @@ pub struct Rounds {
     is_walk_stale: bool,
     /// Whether there may be neighbours in the push with whom there is no session.
     is_cold: bool,
+    /// When the latest run of losses began. Relays not heard since then may be gone too.
+    losses_since: Option<Instant>,
     /// When the next peer who comes back may be greeted. At a heal dozens do, with the same news.
     welcome_at: Instant,
     /// Whether the group was on the disk when this node started.
@@ -52,6 +54,11 @@ impl Rounds {
             (self.troubled_at, self.is_walk_stale, self.unshared) = (Some(cx.now), true, 0);
         }
         self.is_cold = true;
+        let is_in_a_run = self.losses_since.is_some_and(|at| cx.now - at < tuning::IDLE_ROUND);
+        if common.seats(peer) && common.is_large() && is_fresh(cx, common) {
+            self.losses_since = if is_in_a_run { self.losses_since } else { Some(cx.now) };
+            common.sync.gossip.have_round_by(cx.now + tuning::BUSY_ROUND);
+        }
         if is_owed {
             let is_news = common.sync.gossip.forget(peer);
             let wait = cx.transport.trips(2);
@@ -76,12 +83,9 @@ impl Rounds {
         }
     }
 
-    /// Nothing has come for a while, so this node may be cut off from its successors. In a large
-    /// group, those who miss it can't try every member as a relay: it has to find its own way.
-    pub fn on_unvisited(&mut self, cx: &Context, common: &Common) {
-        if common.is_large() {
-            (self.troubled_at, self.is_walk_stale) = (Some(cx.now), true);
-        }
+    /// Nothing has come for a while, so this node may be cut off from its successors.
+    pub fn on_unvisited(&mut self, cx: &Context) {
+        (self.troubled_at, self.is_walk_stale) = (Some(cx.now), true);
     }
 
     /// This peer may have lost its disk, and with it all word of the group.
@@ -127,6 +131,9 @@ impl Rounds {
         let keys = hellos::keys_digest(common);
         let has_changed = std::mem::replace(&mut self.keys, keys) != keys;
         let is_round = common.sync.gossip.is_round_due(cx.now);
+        let Sync { partners, gossip, .. } = &mut common.sync;
+        let is_hub = gossip.is_hub();
+        self.is_walk_stale |= partners.on_followers(gossip.followers().filter(|_| !is_hub));
         if std::mem::take(&mut self.is_walk_stale) || has_changed || is_round {
             self.rewalk(cx, common);
         }
@@ -169,10 +176,14 @@ impl Rounds {
         if common.sync.partners.walk.answering().any(|it| net.reach(it) >= Reach::Suspect) {
             self.troubled_at = Some(cx.now);
         }
+        let is_doubtful = |person| {
+            let heard_at = net.heard_at(person).unwrap_or_default();
+            self.troubled_at.is_some_and(|at| at - heard_at > tuning::DOUBT)
+        };
         let is_large = common.is_large();
         let before = common.sync.partners.rewalk(|person| match net.reach(person) {
             Reach::Up if net.is_relayed(person) => Heard::Relayed,
-            Reach::Up if is_doubtful(cx, self.troubled_at, person) => Heard::Untried,
+            Reach::Up if is_doubtful(person) => Heard::Untried,
             Reach::Up => Heard::Directly,
             Reach::Unknown => Heard::Untried,
             Reach::Suspect | Reach::Down => Heard::Not,
@@ -222,8 +233,10 @@ impl Rounds {
         // A successor may take every hello and pass nothing on, so the next has its turns too.
         let is_told = partners.successors().next().is_some_and(|it| !is_stale(common, it));
         let count = if is_told || cx.rng.random_ratio(1, 4) { tuning::SUCCESSORS } else { 1 };
-        let told: Vec<_> =
-            partners.successors().take(count).chain(dependants(common)).chain(owed).collect();
+        let keys = hellos::keys_digest(common);
+        let lagging = dependants(common).into_iter().filter(|&it| gossip.told(it).keys != keys);
+        let others = gossip.followers().chain(lagging).chain(owed);
+        let told: Vec<_> = partners.successors().take(count).chain(others).collect();
         let sought: Vec<_> =
             silent.into_iter().chain(partners.walk.silent.iter().copied()).collect();
         told.iter().for_each(|&peer| common.sync.gossip.tell(peer, cx.now));
@@ -231,7 +244,10 @@ impl Rounds {
         self.tell_elders(cx, common);
         let has_accounts = settle_accounts(cx, common, hellos, !sought.is_empty());
         if std::mem::take(&mut self.is_cold) {
-            warm_up(cx, common, self.troubled_at);
+            warm_up(cx, common);
+            if let Some(since) = self.losses_since.filter(|_| is_fresh(cx, common)) {
+                check_relays(cx, common, since);
+            }
         }
         let is_restless = ask_around(cx, common, hellos, needs_answers);
         let longest = if is_restless {
@@ -373,24 +389,34 @@ fn is_left_to_others(cx: &Context, common: &Common, person: PersonId) -> bool {
 }
 
 /// Opens sessions with this node's neighbours in the push, so that no message waits for one.
-/// If others have fallen silent, a large group also finds out which of its relays have.
-fn warm_up(cx: &mut Context, common: &Common, troubled_at: Option<Instant>) {
+fn warm_up(cx: &mut Context, common: &Common) {
     let Some(head) = common.keys.head.epoch() else { return };
-    let is_chatty = common.is_large() && is_fresh(cx, common);
     for person in common.push.neighbours(&cx.transport, &head.roster) {
         let reach = cx.transport.net.reach(person);
         if reach == Reach::Unknown || reach == Reach::Down && !common.is_at_home(cx, person) {
             cx.transport.seek(person, false);
-        } else if reach == Reach::Up && is_chatty && is_doubtful(cx, troubled_at, person) {
-            cx.transport.ping(person);
         }
     }
 }
 
-/// Whether someone has not been heard since about when a successor fell silent.
-fn is_doubtful(cx: &Context, troubled_at: Option<Instant>, person: PersonId) -> bool {
-    let heard_at = cx.transport.net.heard_at(person).unwrap_or_default();
-    troubled_at.is_some_and(|at| at - heard_at > tuning::DOUBT)
+/// Members have fallen silent, so a large group's relays may have. Those in doubt are tried, and
+/// where a range has none left, another is looked for.
+fn check_relays(cx: &mut Context, common: &Common, losses_since: Instant) {
+    let Some(head) = common.keys.head.epoch() else { return };
+    let uncovered = common.push.without_a_relay(&cx.transport, &head.roster);
+    for &person in head.roster.iter() {
+        let is_due = match cx.transport.net.reach(person) {
+            Reach::Up => {
+                common.is_at_home(cx, person)
+                    && cx.transport.net.heard_at(person) < Some(losses_since)
+            }
+            Reach::Unknown => uncovered.contains(&person),
+            Reach::Suspect | Reach::Down => false,
+        };
+        if is_due {
+            cx.transport.scan(person);
+        }
+    }
 }
 
 /// Asks for the answers that this node waits for, and says whether it waits for any.

@@ -96,8 +96,8 @@ pub const BUDGET: Rate = Rate { at_once: 24_000, per_s: 250 };
 pub const BUDGET_RESERVE_BYTES: usize = 6_000;
 /// What an acknowledged byte earns when no queue stands. At 30% loss each way it needs 1.04.
 pub const PROMPT_EARNINGS: f32 = 1.5;
-/// And when one does: enough for the losses of a good link.
-pub const CONGESTED_EARNINGS: f32 = 0.25;
+/// And when one does. With less, the retries that a short buffer calls for wait until they expire.
+pub const CONGESTED_EARNINGS: f32 = 0.5;
 
 // The failure detector.
 
@@ -115,6 +115,8 @@ pub const PING_WAIT: Duration = ms(300);
 pub const LOSSY: (f32, f32) = (0.04, 0.25);
 /// After this many timeouts in a row the peer is more likely gone than unlucky, and one copy does.
 pub const ECHO_STRIKES: u8 = 4;
+/// If nobody answers for this long, what was lost meanwhile is no measure of the links.
+pub const OUTAGE: Duration = s(2);
 /// What has been lost this often, to a peer who answers, will never get through.
 pub const MOST_LOSSES: u8 = 16;
 /// A frame that has made no progress for this long is left to anti-entropy.
@@ -161,9 +163,9 @@ pub const CONGESTED_PROBE_WEIGHT: usize = 4;
 pub const SWEEP_INTERVALS: (Duration, Duration) = (s(4), s(32));
 /// Between knocks at watched peers, which then cost 32 bytes a second.
 pub const KNOCK_INTERVAL: Duration = s(1);
-/// A node that has heard nothing for this long may be cut off. By chance that is one look in ten.
-/// The wait doubles up to the second while no knock comes, as none does to a hub's spokes.
-pub const UNVISITED: (Duration, Duration) = (ms(2500), s(40));
+/// A node that has heard nothing for this long pings whoever came last, and after this long it
+/// may be cut off. It looks every two seconds, so that ping has had time.
+pub const UNVISITED: (Duration, Duration) = (ms(1600), ms(3500));
 /// Between hails: a group of a hundred in five seconds, for half of what calm chat costs.
 pub const HAIL_GAP: Duration = ms(50);
 /// The hails that a node answers each second. A whole group may be hailing it, and one is enough.
@@ -191,8 +193,9 @@ pub const FORWARDING_HEADER_BYTES: usize = 64;
 pub const FORWARDING: Rate = Rate { at_once: 64_000, per_s: 128_000 };
 /// And for all together.
 pub const ALL_FORWARDING: Rate = Rate { at_once: 256_000, per_s: 512_000 };
-/// And each second however congested the relay is, since it may be two members' only way.
-pub const LEAST_FORWARDING: usize = 4_000;
+/// And each second however congested the relay is, since it may be two members' only way: half of the
+/// thinnest radio.
+pub const LEAST_FORWARDING: usize = 16_000;
 
 // The size of datagrams.
 
