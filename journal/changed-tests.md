@@ -13,12 +13,12 @@ again: in the tests, the verdict, `outside/` and `sabotage/`. Where a number had
 | `greed::…told_to_wait…` | Eight requests, not two, and any of them might be told to wait. | It fails, since a page is half as long. | Four requests, which ask for the same bytes. Again it is the ledger's that must wait. |
 | `known_bugs::…concurrent_refresh…` | It no longer said how the joiner got in. | It passes, with `Via::Joined`. | Restored. |
 | `leads::catches_up` | A member could hold up a message for 10 s more. | It fails: nobody else was asked for 12 s. | Restored, and another member is asked after 8 s. |
-| `partners::…one_thread…` | The thread was moved to the one member of the camp who looks for it. | It fails, and so do whole nodes. | Restored, and the walk mended in part: see below. |
-| `camps::…go_with_the_longer_ledger`, and the model's `converges` | Both accept a schism in which people have a seat on each side. | Those people no longer carry [what they can't vouch for](vouching.md), so the sides stay apart. | Open. The rule is needed against a thief, but the ten seconds excuse no such schism, and the verdict still fails it. |
+| `partners::…one_thread…` | The thread was moved to the one member of the camp who looks for it. | It fails, and so do whole nodes. | Restored, and the walk mended: see below. |
+| `camps::…go_with_the_longer_ledger`, and the model's `converges` | Both accept a schism in which people have a seat on each side. | Those people no longer carry [what they can't vouch for](vouching.md), so the sides stay apart. | The rule is needed against a thief, but the format excuses no such schism. Each side now removes the other's people, and the test demands that. The model asks only that such a removal is due. |
 
 **The thread.** Three of 200 members follow each other in the ring, and only the first of them hears anyone else. It had its two successors, and
-never looked further. A refresh had not reached them after a minute, where 94afb9c took 1.6 s. Now whoever is followed from far back in the ring walks as far as its follower did.
-The refresh then takes 10.7 s, which **still misses the ten seconds**, since the second walk begins only when the first has ended.
+never looked further. A refresh took 35 s to reach them, and on one build over a minute, where 94afb9c took 1.6 s. Now whoever is followed from far back in the ring walks as far as its follower did.
+The refresh then takes 4.4 s, and 6.2 s for a camp of five, where it took 60. `bridges::a_small_camp…` has both. The margin is thin: on a build that was a few commits older it took 10.7 s.
 
 **The 8 s.** A node fetched 400 messages at 32 kbit/s, on three seeds. With a wait of 12, 8 and 4 s the runs took 2.3-2.7, 2.4-2.8 and 3.0-3.1 MB,
 and the last message came after 228-347, 250-312 and 266-310 s. 94afb9c took 1.9-2.2 MB and 65-86 s, so **backlog on so thin a link is three to five times slower than it was.** That was not traced.
@@ -47,4 +47,5 @@ and the last message came after 228-347, 250-312 and 266-310 s. 94afb9c took 1.9
 - The model's "powerless" has two exemptions. One is for a step that the old model never took, and the other for the removal of someone who is removed already. It now also covers later joiners and puppets.
 - `convergence::straggles` gained a partition, so that the calm rule does not break it first. Its limit is the same.
 - The calm rule is new, and reads "whom no other lists" as no other *running member*. So it says nothing of two members who are alone, if one of them has no epoch. The quiet phase's rule still does.
+- `promises/gate.rs` takes whichever node is gated first, not node 11, which may hear of the removal and its commit at once. The limits are the same.
 - Two breakages moved to `twin-removals`, and must break the same clauses there. Outside check 6 now also counts what is offered ahead or late.

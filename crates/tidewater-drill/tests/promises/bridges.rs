@@ -5,8 +5,9 @@ use std::{ops::Range, time::Duration};
 use tidewater_core::GroupId;
 use tidewater_drill::{
     NodeIndex,
-    scenario::{LinkKeys, NodeFault},
+    scenario::{LinkKeys, NodeFault, NodeSet},
     sim::Script,
+    swarm,
 };
 
 use crate::{numbered, reference_link, secs, settled_on};
@@ -83,4 +84,33 @@ fn a_hub_sends_as_fast_as_its_radio_can() {
 
     // That is 1.8 MB, which would take nine seconds at a resting window for each round trip.
     assert!(time < secs(7), "{time:?}");
+}
+
+/// The camp's members follow each other in the ring, so only the last of them misses a successor.
+#[test]
+fn a_small_camp_is_joined_to_the_rest_by_one_thread_whoever_holds_it() {
+    const MEMBERS: NodeIndex = 200;
+    let (mesh, mut ring) = (Script::start(MEMBERS), Vec::from_iter(0..MEMBERS));
+    ring.sort_by_key(|&node| mesh.person(node));
+    for (size, holder, far_end) in [(3, 0, 77), (5, 2, 100)] {
+        let (camp, rest) = ring.split_at(size);
+        let [camp, rest] = [camp, rest].map(|nodes| NodeSet::from_iter(nodes.iter().copied()));
+        let (holder, far_end) = (ring[holder], ring[far_end]);
+        let file = format!(
+            "seed = 1
+            nodes = {MEMBERS}
+            duration_s = 2
+            link = {{ delay_ms = 20 }}
+            between = [
+                {{ a = '{camp}', b = '{rest}', cut = true }},
+                {{ a = '{holder}', b = '{far_end}', cut = false }},
+            ]
+            groups = [{{ name = 'all', size = {MEMBERS} }}]
+            event = [
+                {{ at_s = 1, do = 'updates', group = 'all', count = 1, by = '{rest}', mix = {{ refresh = 1 }} }},
+            ]"
+        );
+        let trial = swarm::trial(&file.parse().unwrap());
+        assert!(trial.failures.is_empty(), "{:#?}\n{file}", trial.failures);
+    }
 }
