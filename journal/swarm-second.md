@@ -19,7 +19,10 @@ Our first version took "not down" for "slow", and still failed all twelve seeds 
 whose way is sixty times as long as the others', although its hello had come. A member from whom anything has lately come is now slow too, and all twelve pass.
 
 The limit is still a hole. Seed 206 wipes most of a group of 34 on slow processors and a lossy channel, and a node sealed when its 20 s were up. So did one in 4002198, 31 s after its start, in a jam. Without a limit, any member
-could silence a restarted node for good, by acknowledging its hellos and never answering. A group of over 37 still hears only four.
+could silence a restarted node for good, by acknowledging its hellos and never answering. A group of over 37 hears only four.
+
+Seeds 15961 and 54262 restore most of a large group, in a jam, and nodes sealed for a removed member after 4 s. A large group now waits up to 20 s for its successors too, while it has heard only other
+listeners. That cured one group of 15961, and **both seeds still fail**. Waiting for everyone who had been greeted only put the failures off until the 20 s were up, and took the p99 of `blackout.toml` from 0.4 s to 16 s.
 
 **A frame that was said again went to the back of the line.** A request that is repeated more often than the queue drains would never leave. We found this by reading, and
 no count of seeds shows it.

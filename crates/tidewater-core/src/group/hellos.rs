@@ -90,9 +90,11 @@ impl Hellos {
             net.reach(member) == Reach::Down
                 && net.heard_at(member).is_none_or(|at| cx.now - at > patience)
         };
+        let is_successor = |member| sync.partners.successors().any(|it| it == member);
         let facts = Facts {
             members: sync.partners.ring(),
             is_unreachable: &is_down,
+            is_successor: &is_successor,
             is_seated,
             is_fetching: sync.is_fetching(&cx.transport, &[Topic::Ledger, Topic::Updates])
                 || mail.outbox.has_leftovers()

@@ -6,7 +6,8 @@
 //! other hello may have been queued while this node was down, by someone who has learned more since.
 //!
 //! In a small group, any one member may be the only one who knows of a removal. So one who is merely
-//! slow is waited for as long as a ledger is, and only one who is gone is given up sooner.
+//! slow is waited for as long as a ledger is, and only one who is gone is given up sooner. In a
+//! large one that holds for its successors, until enough have answered who are not listening.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -18,6 +19,8 @@ pub struct Facts<'a> {
     pub members: &'a [PersonId],
     /// Whether one of them is known not to answer.
     pub is_unreachable: &'a dyn Fn(PersonId) -> bool,
+    /// Whether one of them is a successor in the ring, and so is asked until it answers.
+    pub is_successor: &'a dyn Fn(PersonId) -> bool,
     /// Whether this node has a seat, and so could seal anything.
     pub is_seated: bool,
     /// Whether something is on its way that is needed first.
@@ -112,8 +115,12 @@ impl Listening {
         };
         let left = limit.saturating_sub(self.waited);
         self.is_abreast |= has_asked_all && !facts.is_fetching || left.is_zero();
-        let is_slow = |member| answer(member).is_none() && !(facts.is_unreachable)(*member);
-        let left = match heard > 0 && is_small && facts.members.iter().any(is_slow) {
+        let is_slow = |member: &PersonId| {
+            (is_small || sure < sure_needed && (facts.is_successor)(*member))
+                && self.answers.get(member).is_none_or(|answer| !answer.is_ledger_held)
+                && !(facts.is_unreachable)(*member)
+        };
+        let left = match heard > 0 && facts.members.iter().any(is_slow) {
             true => tuning::LISTEN_LIMITS.1.max(limit).saturating_sub(self.waited),
             false => left,
         };
@@ -136,6 +143,7 @@ mod tests {
     const UNREACHABLE: Facts = Facts {
         members: &MEMBERS,
         is_unreachable: &|_| true,
+        is_successor: &|_| false,
         is_seated: true,
         is_fetching: false,
         patience: PATIENCE,
@@ -180,6 +188,25 @@ mod tests {
         let facts = Facts { is_unreachable: &|_| false, ..UNREACHABLE };
         let left = run(&mut listening, Instant(0) + 100 * PATIENCE, &facts);
         assert_eq!(left, Some(tuning::LISTEN_LIMITS.1 - tuning::LISTEN_STEP));
+    }
+
+    #[test]
+    fn a_large_group_waits_for_a_slow_member_while_it_has_heard_only_other_listeners() {
+        let members: Vec<_> = (0..50).map(|number| PersonId([number; 32])).collect();
+        let facts = Facts {
+            members: &members,
+            is_unreachable: &|_| false,
+            is_successor: &|member| member.0[0] < 5,
+            ..UNREACHABLE
+        };
+        for (is_sure, wait) in [(false, tuning::LISTEN_LIMITS.1), (true, Duration::ZERO)] {
+            let mut listening = Listening::new(Instant(0), false);
+            for &member in &members[..4] {
+                listening.on_answer(member, is_sure);
+                listening.on_ledger_held(member);
+            }
+            assert_eq!(run(&mut listening, Instant(0), &facts), Some(wait));
+        }
     }
 
     #[test]
