@@ -12,6 +12,8 @@ pub struct Detector {
     /// Timeouts since the last answer, counted once for all that was in flight together.
     strikes: u8,
     struck_at: Instant,
+    /// Whether the links lose so much that those may well be chance.
+    pub may_be_chance: bool,
     pub first_struck_at: Option<Instant>,
     /// Once frames are no longer repeated: the pings that it has missed since.
     missed_pings: Option<u8>,
@@ -24,6 +26,7 @@ impl Detector {
             verdict: Reach::Unknown,
             strikes: 0,
             struck_at: Instant::default(),
+            may_be_chance: false,
             first_struck_at: None,
             missed_pings: None,
             answered_at: None,
@@ -83,6 +86,7 @@ impl Detector {
         }
         (self.strikes, self.struck_at) = (self.strikes.saturating_add(1), now);
         self.first_struck_at.get_or_insert(now);
+        self.may_be_chance = self.strikes < tries.saturating_sub(tuning::SUSPECT_STRIKES);
         self.missed_pings = match self.missed_pings {
             None => (self.strikes >= tries).then_some(0),
             Some(missed) => Some(missed.saturating_add(u8::from(!is_congested))),

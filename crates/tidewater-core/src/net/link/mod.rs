@@ -172,7 +172,9 @@ impl<T: Clone> Link<T> {
     pub fn job(&self, cost: Cost) -> Option<(Turn, Job)> {
         let (strikes, is_silent) = (self.detector.strikes(), self.detector.is_silent());
         let is_suspect = strikes >= tuning::SUSPECT_STRIKES;
-        let repeat_cost = if is_suspect { Cost::Surplus } else { Cost::Budget };
+        // On a lossy link first retries would never leave a surplus, and later ones would starve.
+        let repeat_cost =
+            if is_suspect && !self.detector.may_be_chance { Cost::Surplus } else { Cost::Budget };
         let chore =
             || self.outbox.first_turn().unwrap_or(Turn { class: Class::Request, ticket: 0 });
         let opening_cost = if is_suspect { Cost::Surplus } else { Cost::Opening };
