@@ -56,6 +56,7 @@ D's row is of later code, with the first five changes of the next section. In A,
 
 - **A buffer under about 100 ms** overflows before its queue can steer a hundred nodes. Loss then holds the load near twice the capacity, and a rush drains
   in two to four times the ideal. At 20 ms, one run lost 1.3% of later pushes, which anti-entropy has to bring.
+  In the first seconds of such a rush some peers are wrongly found to be down. Over six seeds the push delivered 99.4% to 100%, where its test asks for 99.5%.
 - **A pipe that is offered many times its capacity** answers too little to be measured, and looks like a partition. See [paths](paths.md).
 - **Thin channels with short buffers,** of a few hundred kbit/s for a dozen nodes, are where the swarm fails most: 37 of 1,200 seeds with groups of up to 30
   failed, 6 of them for good. There hellos and ledgers alone overflow a buffer of one or two datagrams. Longer waits under congestion, a larger
