@@ -56,7 +56,13 @@ The price is a removal that nobody asked for, which stands even if a member of b
 **A second fault** showed in one seed of 400 (104). A node with a seat on each side held out for the longer ledger only if it could draw the peer itself. Where it could not and another member could, it was drawn to and fro without end.
 It now holds out if any member of both can.
 
+We drew seeds for `both-sides-list-the-others-people.toml`, which has a hundred updates in a split of 54 s.
 
+| code | seeds | failed | ended in a clean schism |
+|---|---|---|---|
+| before | 400 | 131 | 24 |
+| with the removal | 400 | 1, the second fault | 158 |
+| and holding out | 430 | 1 (403: two who were out were late to take their seats, which we did not trace) | 170 |
 
 ## The ring
 
