@@ -102,6 +102,17 @@ class Story:
         self.add("old_removal", "old removal", agreed=True, read=True, leaked=False)
         self.add("death", "death", before="saved", after="saved", first="sent")
         self.add("waiting_removal", "waiting removal", read=True, stayed=True)
+        self.add("first_views", "restart", node=1, life=0, views=[view("member", 2, [A, B, C])])
+        self.add("lone_start", "lone start", alone={"waiting": "listening"}, read=True, leaked=False)
+        self.add("gap", "gap", urgent=False, seconds=16, apart=[["ahead", 1]],
+                 healed=[["ahead", 1], ["shown", 0], ["shown", 1]])
+        self.add("leftover", "leftover", joiner=[["shown", 1], ["late", 0]], holder=[["shown", 0], ["shown", 1]])
+        roll = {"reached": ["near"], "missing": ["far"], "left_out": ["joiner"], "acknowledged": [],
+                "awaited": ["far", "near"]}
+        self.add("roll_call", "roll call", apart=roll, events=["near"], healed={
+            **roll, "reached": ["far", "near"], "missing": [], "acknowledged": ["near"], "awaited": ["far"]})
+        self.add("requests", "requests", stranger=True, restarted=True, accepted=False, acquaintance=False,
+                 written_in=False, declined=True, blocked=True)
         self.add("wire", "wire", largest=1200, found=[])
         self.add("exchange", "chain", node=1, trouble="chain", agreed=True, seconds=2, read=True)
         self.add("full_disk", "full disk", node=1, status=503, reply={"error": "disk_full"},
@@ -174,6 +185,10 @@ def refresh(story, serial):
     story.epoch(0, 3)
     story.body("epoch 3 at 0").update(leaf_serial=serial)
     story.update("f", "refresh", 3)
+
+
+def offer(story, name, kind, node, **changes):
+    story.event(node, kind, {**story.body(name), **changes})
 
 
 def overlook_a_late_joiners_member(story):
@@ -375,6 +390,47 @@ TAMPERINGS = {
     46: {
         "signed again": lambda s: s["waiting removal"].update(stayed=False),
         "the message never goes": lambda s: s["waiting removal"].update(read=False),
+    },
+    47: {
+        "an earlier epoch": lambda s: s["restart"].update(views=[view("member", 1, PEOPLE)]),
+        "the group is gone": lambda s: s["restart"].update(views=[]),
+    },
+    48: {
+        "sealed alone": lambda s: s["lone start"].update(alone="sent"),
+        "the message never goes": lambda s: s["lone start"].update(read=False),
+        "the removed reads it": lambda s: s["lone start"].update(leaked=True),
+    },
+    49: {
+        "never offered": lambda s: s["gap"].update(apart=[]),
+        "the gap is skipped": lambda s: s["gap"].update(apart=[["shown", 1]]),
+        "never shown in its turn": lambda s: s["gap"]["healed"].pop(),
+    },
+    50: {
+        "offered late": lambda s: s["gap"].update(seconds=31),
+        "an urgent one waits like any other": lambda s: s["gap"].update(urgent=True),
+    },
+    51: {
+        "dropped in silence": lambda s: s["leftover"]["joiner"].pop(),
+        "shown out of order": lambda s: s["leftover"].update(joiner=[["shown", 1], ["shown", 0]]),
+        "shown twice": lambda s: s["leftover"]["holder"].append(["shown", 0]),
+    },
+    52: {
+        "offered to the removed": lambda s: offer(s, "m3 at 1", "ahead", 3),
+        "late to the removed": lambda s: offer(s, "m3 at 1", "late", 3),
+        "other text": lambda s: offer(s, "m3 at 1", "ahead", 1, content={"text": "forged"}),
+        "an honest message won't open": lambda s: s.event(1, "unreadable", A),
+    },
+    53: {
+        "someone out of reach is reached": lambda s: s["roll call"]["apart"].update(reached=["far", "near"]),
+        "the joiner is only missing": lambda s: s["roll call"]["healed"].update(left_out=[]),
+        "the acknowledgement is lost": lambda s: s["roll call"]["healed"].update(acknowledged=[]),
+        "it is told twice": lambda s: s["roll call"]["events"].append("near"),
+    },
+    54: {
+        "a stranger is let in": lambda s: s["requests"].update(stranger=False),
+        "a restart accepts": lambda s: s["requests"].update(restarted=False),
+        "an acquaintance has to ask": lambda s: s["requests"].update(acquaintance=True),
+        "a block does nothing": lambda s: s["requests"].update(blocked=False),
     },
 }
 

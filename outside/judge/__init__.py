@@ -5,7 +5,7 @@ A check takes a `History` and yields (held, what to say if not) for each case th
 
 from dataclasses import dataclass
 
-from . import epochs, gate, node, order, removal, saved, trials, updates, views
+from . import clients, epochs, gate, node, order, removal, saved, trials, updates, views
 from .history import History
 
 # In the order of PROMISES.md: the first is number 1.
@@ -56,10 +56,19 @@ CHECKS = [
     gate.nobody_goes_back_to_an_earlier_epoch,
     gate.left_out_counts_those_who_cannot_read,
     trials.a_removal_in_a_backup_is_signed_once,
+    gate.a_node_starts_in_the_epoch_that_it_reported,
+    clients.a_node_that_starts_alone_seals_nothing,
+    clients.messages_behind_a_gap_are_offered_and_then_shown,
+    clients.offers_come_in_time,
+    clients.a_message_from_a_backup_comes_late,
+    clients.offers_are_true_and_for_the_roster,
+    clients.roll_calls_are_true,
+    clients.a_strangers_group_is_a_request,
 ]
 TIMED = [
     epochs.members_converge_in_time,
     trials.troubled_members_converge_in_time,
+    clients.offers_come_in_time,
     # A restored node listens for only 4 s.
     trials.a_removal_from_a_backup_undoes_nothing,
     trials.a_removal_in_a_backup_is_signed_once,

@@ -1,5 +1,7 @@
 """Whom a message is sealed for, and what becomes of a node's epoch and its leaf."""
 
+from collections import defaultdict
+
 from .history import epoch_key
 from .seats import replay
 
@@ -39,6 +41,23 @@ def nobody_goes_back_to_an_earlier_epoch(history):
                 entered = epoch_key(event.group, event.body["id"])
                 yield (entered > head.get(event.group, ()), f"node {node} went back at {event.t:.1f} s")
                 head[event.group] = entered
+
+
+def a_node_starts_in_the_epoch_that_it_reported(history):
+    """A member that is killed starts again in the last epoch that it reported, or a higher one"""
+    heads = defaultdict(dict)
+    for entry in history.entries:
+        if entry["kind"] == "event":
+            head, group, what = heads[entry["node"], entry["life"]], entry["event"]["group"], entry["event"]["what"]
+            if "epoch" in what:
+                head[group] = epoch_key(group, what["epoch"]["id"])
+        elif entry["kind"] == "first_views":
+            node, views = entry["node"], {view["id"]: view for view in entry["views"]}
+            for group, reported in heads[node, entry["life"]].items():
+                if not history.lost_seat(node, group):
+                    epoch = views.get(group, {}).get("epoch")
+                    yield (bool(epoch) and epoch_key(group, epoch["id"]) >= reported,
+                           f"node {node} started at {entry['t']:.1f} s below height {reported[1]} of group {group[:8]}")
 
 
 def left_out_counts_those_who_cannot_read(history):

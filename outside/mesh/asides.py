@@ -22,7 +22,13 @@ class Asides:
 
     def play(self, loss, process_group):
         """Plays them all on links with this loss."""
-        folder = self._options.out / "asides"
+        cast = self._cast("asides", loss, process_group)
+        self._removal_from_a_backup(*cast)
+        self._death_in_a_trio(*cast[1:])
+        self._removal_in_a_backup(*cast[1:4])
+
+    def _cast(self, name, loss, process_group):
+        folder = self._options.out / name
         folder.mkdir()
         record = Record(folder / "record.jsonl")
         nodes = [Node(index, self._options.binary, folder / str(index), self._relay, record, process_group)
@@ -31,34 +37,31 @@ class Asides:
             node.start()
             node.take_name(f"{MARK} {node.index}")
         self._relay.change(loss=loss)
-        cast = [Responder(node, nodes, record, self._rng, pace=1) for node in nodes]
-        self._removal_from_a_backup(*cast)
-        self._death_in_a_trio(*cast[1:])
-        self._removal_in_a_backup(*cast[1:4])
+        return [Responder(node, nodes, record, self._rng, pace=1) for node in nodes]
 
     def _removal_from_a_backup(self, restored, inviter, witness, joiner, removed):
         """A backup lacks a join and the joiner's removal of a third. Its first act removes the inviter."""
-        group = _found(inviter, restored, witness, removed)
+        group = found(inviter, restored, witness, removed)
         restored.node.back_up()
         inviter.add(group, [joiner.node])
-        _set_scene(group, inviter, restored, witness, joiner, removed)
-        _remove(joiner, group, removed)
-        _set_scene(group, inviter, restored, witness, joiner)
+        set_scene(group, inviter, restored, witness, joiner, removed)
+        remove(joiner, group, removed)
+        set_scene(group, inviter, restored, witness, joiner)
         restored.node.lose_disk(restore=True)
         # Cut off only until it has been asked, so that it can't have heard anyone by then.
         self._relay.change(sides=[{restored.node.index}])
         restored.node.start()
-        _remove(restored, group, inviter)
+        remove(restored, group, inviter)
         self._relay.change(sides=[])
         id_ = restored.send(group)
-        agreed = wait(lambda: _are_the_group(group, restored, witness, joiner))
+        agreed = wait(lambda: are_the_group(group, restored, witness, joiner))
         read = agreed and wait(lambda: id_ in witness.node.shown and id_ in joiner.node.shown)
         self._record.add("old_removal", agreed=agreed, read=read,
                          leaked=any(id_ in out.node.shown for out in (inviter, removed)))
 
     def _death_in_a_trio(self, sender, holder, joiner, dead):
         """A message finds one holder. The next finds two, and then the dead member is removed."""
-        group = _found(sender, holder, dead)
+        group = found(sender, holder, dead)
         dead.node.kill()
         first = sender.send(group)
         wait(lambda: first in holder.node.shown)
@@ -74,50 +77,50 @@ class Asides:
         time.sleep(RECEIPTS_S)
         wait(lambda: state(second) == "saved")
         before = state(second)
-        _remove(sender, group, dead)
+        remove(sender, group, dead)
         wait(lambda: state(second) == "saved")
         self._record.add("death", before=before, after=state(second), first=state(first))
 
     def _removal_in_a_backup(self, restored, inviter, returner):
         """A removal waits in a backup. It is carried out, its target is invited again, and the backup restored."""
-        group = _found(inviter, restored, returner)
+        group = found(inviter, restored, returner)
         # A node that has just started, and hears nobody, does not sign at once.
         self._relay.change(sides=[{restored.node.index}])
         restored.node.kill()
         restored.node.start()
-        _remove(restored, group, returner)
+        remove(restored, group, returner)
         restored.node.back_up()
         self._relay.change(sides=[])
-        _set_scene(group, inviter, restored)
+        set_scene(group, inviter, restored)
         inviter.add(group, [returner.node])
-        _set_scene(group, inviter, restored, returner)
+        set_scene(group, inviter, restored, returner)
         restored.node.lose_disk(restore=True)
         restored.node.start()
         # The message goes out only once the node has listened, and so after any second signature.
         id_ = restored.send(group)
         read = wait(lambda: id_ in inviter.node.shown and id_ in returner.node.shown)
-        stayed = read and wait(lambda: _are_the_group(group, inviter, restored, returner))
+        stayed = read and wait(lambda: are_the_group(group, inviter, restored, returner))
         self._record.add("waiting_removal", read=read, stayed=stayed)
 
 
-def _found(founder, *others):
+def found(founder, *others):
     _, created = founder.call("found", None, "POST", "/v1/groups", {"name": MARK})
     founder.add(created["id"], [other.node for other in others])
-    _set_scene(created["id"], founder, *others)
+    set_scene(created["id"], founder, *others)
     return created["id"]
 
 
-def _remove(starter, group, member):
+def remove(starter, group, member):
     person = member.node.person
     starter.call("remove", group, "DELETE", f"/members/{person}", people=[person])
 
 
-def _set_scene(group, *members):
-    if not wait(lambda: _are_the_group(group, *members)):
+def set_scene(group, *members):
+    if not wait(lambda: are_the_group(group, *members)):
         raise Unusable(f"nodes {[member.node.index for member in members]} of the asides never agreed")
 
 
-def _are_the_group(group, *members):
+def are_the_group(group, *members):
     """Whether these are in one epoch, which lists nobody else."""
     nodes = [member.node for member in members]
     return in_one_epoch(nodes, group) and {node.person for node in nodes} == set(

@@ -75,6 +75,7 @@ class Node:
         me = client.get("/v1/me") or {}
         self.note("started", person=me.get("id"), token=api["token"],
                   mode=api_file.stat().st_mode & 0o777)
+        self.note("first_views", views=client.get("/v1/groups"))
         if self._lost_cursor:
             status, reply = client.call("GET", f"/v1/events?after={self._lost_cursor}")
             self.note("lost_cursor", status=status, reply=reply)
@@ -162,5 +163,5 @@ class Node:
         for event, durable_by in client.stream(self._cursor):
             self._cursor = event["cursor"]
             self.note("event", event=event, durable_by=durable_by, wall_ms=wall_ms())
-            if shown := event["what"].get("shown"):
-                self.shown.add(shown["id"])
+            if "shown" in event["what"]:
+                self.shown.add(event["what"]["shown"]["id"])

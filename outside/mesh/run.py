@@ -5,6 +5,7 @@ import time
 
 from . import answers, faults
 from .asides import Asides
+from .client_asides import ClientAsides
 from .node import Node, Unusable, doomed_process_group
 from .probes import probe
 from .relay import Relay
@@ -28,6 +29,7 @@ class Run:
         self._options, self._record, self._settled = options, record, settled
         self._relay = Relay(options.nodes, self._rng("relay"), {"text or name": MARK.encode()})
         self._asides = Asides(options, record, self._rng("asides"))
+        self._client_asides = ClientAsides(options, record, self._rng("client asides"))
         self._nodes, self._responders = [], []
 
     def play(self):
@@ -50,6 +52,7 @@ class Run:
             self._quiet()
             self._last_look()
             self._asides.play(self._relay.conditions.loss, process_group)
+            self._client_asides.play(self._relay.conditions.loss, process_group)
 
     def _rng(self, purpose):
         return random.Random(f"{self._options.seed}/{purpose}")
