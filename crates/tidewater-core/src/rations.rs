@@ -1,6 +1,6 @@
 //! How much each person may make a node keep: a lot at once, and then a little each second.
 //!
-//! A ration only delays. What it turns away stays with its author, and repair offers it again.
+//! A ration only delays. What it turns away stays with its author, and is fetched again later.
 
 use std::collections::BTreeMap;
 
@@ -70,6 +70,14 @@ impl Rations {
         let owed_bytes = self.owed(now, person) + bytes;
         let account = self.accounts.entry(person).or_default();
         (account.owed_bytes, account.as_of) = (owed_bytes, now);
+    }
+
+    /// Gives back some of what a person has used.
+    pub fn refund(&mut self, now: Instant, person: PersonId, bytes: u64) {
+        let owed_bytes = self.owed(now, person).saturating_sub(bytes);
+        if let Some(account) = self.accounts.get_mut(&person) {
+            (account.owed_bytes, account.as_of) = (owed_bytes, now);
+        }
     }
 
     /// Those who have lately been turned away.

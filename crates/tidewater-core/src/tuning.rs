@@ -158,7 +158,7 @@ pub const FEW_NAMES: usize = 4;
 /// The ledger that a group goes through each second to decode rosters: a hundred rival commits in
 /// the largest group. Past this, rosters are asked for spelled out.
 pub const WALKED_KB_PER_S: u32 = 50_000;
-/// Up to this many who join together each push their first leaf. More are cheaper to fetch at once.
+/// Up to this many who join together each tell of their first leaf. More are cheaper to fetch at once.
 pub const FEW_JOINERS: usize = 8;
 /// The most that a refresh raises a serial by. Two draws agree once in a million times.
 pub const MOST_SERIAL_STEP: u64 = 1 << 20;
@@ -290,6 +290,11 @@ pub const MESSAGE_ROUND: Duration = s(12);
 pub const IDLE_ROUND: Duration = s(20);
 /// For this long after a group's last news, those who lack it are looked for eagerly.
 pub const FRESH_NEWS: Duration = s(600);
+/// Of the silent, those who were heard last are the likeliest to be heard again. This many are sought
+/// eagerly, however far along the ring they are.
+pub const LAST_MET: usize = 3;
+/// Once a successor is silent, those who have not been heard for this long are tried again.
+pub const DOUBT: Duration = s(2);
 /// With more followers than this, a node tells everyone of new keys. A partition gives it two or three.
 pub const FOLLOWERS_OF_A_HUB: usize = 12;
 /// The followers whom a node knocks at. One who has more is a hub, which the others' knocks pass.
@@ -354,7 +359,7 @@ pub const UNSEATED_QUEUE_BYTES: usize = 100_000;
 pub const LISTEN_PEERS: usize = 4;
 /// but no longer than this on a slow link,
 pub const LISTEN_TRIPS: u32 = 16;
-/// or this on a fast one; and this long for a ledger that it has heard of.
+/// or this on a fast one; and this long for a ledger that it has heard of, or a member who is slow.
 pub const LISTEN_LIMITS: (Duration, Duration) = (s(4), s(20));
 /// A listener wakes this often, so that it can tell time in which it was suspended. A small part of
 /// the limits, since that much of each suspension is counted.
@@ -364,7 +369,7 @@ pub const LEAST_DOUBTFUL_LISTEN: Duration = ms(1500);
 /// How long a message from an unknown sender waits for the updates that would seat them: at least,
 /// and while a ledger is on its way. They may have been refused, and it gets no receipt meanwhile.
 pub const LEDGER_PATIENCE: (Duration, Duration) = (s(6), s(10));
-/// How long a missing message is waited for before later ones are offered ahead. Repair has nearly
+/// How long a missing message is waited for before later ones are offered ahead. Gossip has nearly
 /// always brought it by then, and with [`LEDGER_PATIENCE`] it is within the promised 30 s.
 pub const GAP_PATIENCE: Duration = s(15);
 /// The same if one of those is urgent: time for a retry or two, within the promised 2 s.

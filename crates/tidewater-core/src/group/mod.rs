@@ -187,7 +187,7 @@ impl Group {
 
     /// Nothing has come from anyone for a while.
     pub fn on_unvisited(&mut self, cx: &mut Context) {
-        rounds::on_unvisited(cx, &mut self.common);
+        self.rounds.on_unvisited(cx, &self.common);
     }
 
     /// Compares with someone though nothing has changed, in case a peer has dropped what it was told.
@@ -251,7 +251,9 @@ impl Group {
     /// Enters the best head, commits what it lacks, and tells the client what has come of that.
     fn settle_epoch(&mut self, cx: &mut Context) {
         let Group { common, reports, hellos, seen, .. } = self;
-        if !hellos.is_listening() && (commands::introduce(cx, common) | commands::mend(cx, common))
+        if !hellos.is_listening()
+            && (commands::introduce(cx, common)
+                | commands::mend(cx, common, &mut hellos.presence, reports))
         {
             seen.follow_ledger(cx, common, reports, hellos.is_abreast());
         }

@@ -151,6 +151,8 @@ pub struct Net<T> {
     ticket: u64,
     /// When a peer last showed that it can reach this node directly.
     reached_at: Instant,
+    /// How long after that it is time to wonder why.
+    visit_wait: Duration,
     /// The counts that concern datagrams.
     pub stats: Stats,
 }
@@ -170,6 +172,7 @@ impl<T: Clone> Net<T> {
             hails: Allowance::per_second(tuning::HAILS_ANSWERED_PER_S),
             ticket: 0,
             reached_at: Instant::default(),
+            visit_wait: tuning::UNVISITED.0,
             stats: Stats::default(),
         }
     }
@@ -227,10 +230,10 @@ impl<T: Clone> Net<T> {
         self.look_for(now, person, if eager { Interest::Eager } else { Interest::Idle });
     }
 
-    /// Looks for one of many people, directly and with what the other searches leave. One who has
-    /// not been tried is down unless it answers soon, which costs a knock where a frame would cost
-    /// several openings.
+    /// Looks for one of many people, and only directly. It is down unless it
+    /// answers soon, which costs two probes where a frame would cost several openings or retries.
     pub fn scan(&mut self, now: Instant, person: PersonId) {
+        self.table.change(person, |link, _| link.is_idle().then(|| link.detector.doubt()));
         self.look_for(now, person, Interest::Scanned);
     }
 
@@ -255,9 +258,9 @@ impl<T: Clone> Net<T> {
         self.hailed.replace(people);
     }
 
-    /// Whether this person has been a neighbour since this node started.
-    pub fn has_met(&self, person: PersonId) -> bool {
-        self.table.get(person).is_some_and(|link| link.path.has_been_direct())
+    /// When anything last came from a peer directly.
+    pub fn met_at(&self, person: PersonId) -> Option<Instant> {
+        self.table.get(person)?.path.met_at
     }
 
     /// Whether anything is known of how to reach this person.
@@ -281,8 +284,12 @@ impl<T: Clone> Net<T> {
     }
 
     /// Whether not even a knock has come for a while. Every node is knocked at about once a second.
-    pub fn is_unvisited(&self, now: Instant) -> bool {
-        now - self.reached_at > tuning::UNVISITED
+    pub fn take_unvisited(&mut self, now: Instant) -> bool {
+        let is_unvisited = now - self.reached_at > self.visit_wait;
+        if is_unvisited {
+            self.visit_wait = (self.visit_wait * 2).min(tuning::UNVISITED.1);
+        }
+        is_unvisited
     }
 
     /// Where a peer is thought to be.
@@ -332,7 +339,7 @@ impl<T: Clone> Net<T> {
         self.table.held_bytes()
     }
 
-    /// Those of them that are [`Class::Backlog`].
+    /// Those of them that are [`Class::Backlog`], and are not for a suspect.
     pub fn backlog_bytes(&self) -> usize {
         self.table.backlog_bytes()
     }
@@ -627,7 +634,10 @@ impl<T: Clone> Net<T> {
             self.table.get(it).is_some_and(|link| link.path.may_have_come(it, way))
         };
         match self.table.owner(index).filter(is_there) {
-            Some(person) if self.reach(person) == Reach::Up => self.on_reached(now, way),
+            Some(person) if self.reach(person) == Reach::Up => {
+                self.visit_wait = tuning::UNVISITED.0;
+                self.on_reached(now, way);
+            }
             Some(person) => self.search.hurry(now, person),
             None => self.hint(now, way, index),
         }

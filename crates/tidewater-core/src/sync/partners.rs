@@ -14,9 +14,8 @@ use crate::{ids::PersonId, net::Reach, tuning};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Heard {
     Directly,
-    /// Directly, but not since others fell silent.
-    Earlier,
     Relayed,
+    /// Never, or not since others fell silent.
     Untried,
     Not,
 }
@@ -97,6 +96,8 @@ pub struct Walk {
     pub silent: Vec<PersonId>,
     /// Those who were passed over, and answer through a relay.
     relayed: Vec<PersonId>,
+    /// Whether it went all the way round, and found too few.
+    pub is_short: bool,
 }
 
 impl Walk {
@@ -127,18 +128,17 @@ fn walk(
             (wanted + passed_over / tuning::SILENT_PER_PARTNER).saturating_sub(walk.partners.len());
         let is_held_up = walk.untried.len() >= lacking.max(2 * passed_over);
         if lacking == 0 || is_held_up && passed_over < wanted {
-            break;
+            return walk;
         }
         match heard(person) {
             Heard::Directly => walk.partners.push(person),
-            Heard::Earlier if is_held_up => walk.partners.push(person),
             _ if is_held_up => {}
-            Heard::Earlier | Heard::Untried => walk.untried.push(person),
+            Heard::Untried => walk.untried.push(person),
             Heard::Relayed => walk.relayed.push(person),
             Heard::Not => walk.silent.push(person),
         }
     }
-    walk
+    Walk { is_short: walk.untried.is_empty(), ..walk }
 }
 
 /// Those along the ring who share more of this node's messages than anyone before them.
