@@ -123,5 +123,7 @@ def set_scene(group, *members):
 def are_the_group(group, *members):
     """Whether these are in one epoch, which lists nobody else."""
     nodes = [member.node for member in members]
-    return in_one_epoch(nodes, group) and {node.person for node in nodes} == set(
-        nodes[0].client.get(f"/v1/groups/{group}")["epoch"]["roster"])
+    # The first may move on between two requests, so every roster is looked at.
+    return in_one_epoch(nodes, group) and all(
+        set(node.client.get(f"/v1/groups/{group}")["epoch"]["roster"]) == {it.person for it in nodes}
+        for node in nodes)
