@@ -34,6 +34,8 @@ pub struct Rounds {
     is_walk_stale: bool,
     /// Whether there may be neighbours in the push with whom there is no session.
     is_cold: bool,
+    /// When the latest run of losses began. Relays not heard since about then may be gone too.
+    losses_since: Option<Instant>,
     /// When the next peer who comes back may be greeted. At a heal dozens do, with the same news.
     welcome_at: Instant,
     /// Whether the group was on the disk when this node started.
@@ -47,11 +49,16 @@ impl Rounds {
     pub fn on_silence(&mut self, cx: &Context, common: &mut Common, peer: PersonId, is_owed: bool) {
         self.is_walk_stale |= common.sync.partners.walk.untried.contains(&peer);
         // In a quiet group, a check-in that fails may be the only sign that many are gone.
-        let is_sign = is_owed && common.seats(peer);
+        let is_sign = is_owed && !common.is_large() && common.seats(peer);
         if is_sign || common.sync.partners.successors().any(|successor| successor == peer) {
             (self.troubled_at, self.is_walk_stale, self.unshared) = (Some(cx.now), true, 0);
         }
         self.is_cold = true;
+        let is_in_a_run = self.losses_since.is_some_and(|at| cx.now - at < tuning::IDLE_ROUND);
+        if common.seats(peer) && !is_in_a_run {
+            self.losses_since = Some(cx.now);
+            common.sync.gossip.have_round_by(cx.now + tuning::BUSY_ROUND);
+        }
         if is_owed {
             let is_news = common.sync.gossip.forget(peer);
             let wait = cx.transport.trips(2);
@@ -169,14 +176,10 @@ impl Rounds {
         if common.sync.partners.walk.answering().any(|it| net.reach(it) >= Reach::Suspect) {
             self.troubled_at = Some(cx.now);
         }
-        let is_doubtful = |person| {
-            let heard_at = net.heard_at(person).unwrap_or_default();
-            self.troubled_at.is_some_and(|at| at - heard_at > tuning::DOUBT)
-        };
         let is_large = common.is_large();
         let before = common.sync.partners.rewalk(|person| match net.reach(person) {
             Reach::Up if net.is_relayed(person) => Heard::Relayed,
-            Reach::Up if is_doubtful(person) => Heard::Untried,
+            Reach::Up if is_doubtful(cx, self.troubled_at, person) => Heard::Untried,
             Reach::Up => Heard::Directly,
             Reach::Unknown => Heard::Untried,
             Reach::Suspect | Reach::Down => Heard::Not,
@@ -226,8 +229,10 @@ impl Rounds {
         // A successor may take every hello and pass nothing on, so the next has its turns too.
         let is_told = partners.successors().next().is_some_and(|it| !is_stale(common, it));
         let count = if is_told || cx.rng.random_ratio(1, 4) { tuning::SUCCESSORS } else { 1 };
-        let told: Vec<_> =
-            partners.successors().take(count).chain(dependants(common)).chain(owed).collect();
+        let keys = hellos::keys_digest(common);
+        let lagging = dependants(common).into_iter().filter(|&it| gossip.told(it).keys != keys);
+        let others = gossip.followers().chain(lagging).chain(owed);
+        let told: Vec<_> = partners.successors().take(count).chain(others).collect();
         let sought: Vec<_> =
             silent.into_iter().chain(partners.walk.silent.iter().copied()).collect();
         told.iter().for_each(|&peer| common.sync.gossip.tell(peer, cx.now));
@@ -236,6 +241,11 @@ impl Rounds {
         let has_accounts = settle_accounts(cx, common, hellos, !sought.is_empty());
         if std::mem::take(&mut self.is_cold) {
             warm_up(cx, common);
+            if let Some(since) =
+                self.losses_since.filter(|_| common.is_large() && is_fresh(cx, common))
+            {
+                check_relays(cx, common, since);
+            }
         }
         let is_restless = ask_around(cx, common, hellos, needs_answers);
         let longest = if is_restless {
@@ -385,6 +395,30 @@ fn warm_up(cx: &mut Context, common: &Common) {
             cx.transport.seek(person, false);
         }
     }
+}
+
+/// Members have fallen silent, so a large group's relays may have. Those in doubt are tried, and
+/// where a range has none left, another is looked for.
+fn check_relays(cx: &mut Context, common: &Common, losses_since: Instant) {
+    let Some(head) = common.keys.head.epoch() else { return };
+    let uncovered = common.push.without_a_relay(&cx.transport, &head.roster);
+    for &person in head.roster.iter() {
+        match cx.transport.net.reach(person) {
+            Reach::Unknown if uncovered.contains(&person) => cx.transport.scan(person),
+            Reach::Up
+                if common.is_at_home(cx, person) && is_doubtful(cx, Some(losses_since), person) =>
+            {
+                cx.transport.ping(person)
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Whether someone has not been heard since about when others fell silent.
+fn is_doubtful(cx: &Context, troubled_at: Option<Instant>, person: PersonId) -> bool {
+    let heard_at = cx.transport.net.heard_at(person).unwrap_or_default();
+    troubled_at.is_some_and(|at| at - heard_at > tuning::DOUBT)
 }
 
 /// Asks for the answers that this node waits for, and says whether it waits for any.

@@ -128,8 +128,8 @@ pub const STALLED_BACKLOG_LIFE: Duration = s(4);
 pub const FIRST_PROBES: Rate = Rate { at_once: 640, per_s: 6_400 };
 /// For peers who lack news: all of a group of 36 at once, and then each within five seconds.
 pub const EAGER_PROBES: Rate = Rate { at_once: 4_000, per_s: 400 };
-/// For a scan: a group of 140 a dozen times over, and then a knock every second.
-pub const SCAN_PROBES: Rate = Rate { at_once: 54_000, per_s: 32 };
+/// For a scan: a group of 140 a dozen times over, and then each of them every twenty seconds.
+pub const SCAN_PROBES: Rate = Rate { at_once: 54_000, per_s: 220 };
 /// The least between two of a scan's later probes of one peer. At 20% loss, one of three is answered.
 pub const SCAN_INTERVAL: Duration = s(2);
 /// For peers who lack news, and have been silent for long: a ping every second. That is a partition,
@@ -137,6 +137,11 @@ pub const SCAN_INTERVAL: Duration = s(2);
 pub const PATIENT_PROBES: Rate = Rate { at_once: 200, per_s: 52 };
 /// The probes after which that is so: those of some twenty seconds.
 pub const EAGER_TRIES: u32 = 12;
+/// For all of those together, once nobody has been heard for [`DEAFNESS`]: a third of what calm
+/// chat costs, since the cause may be a jammer or a full channel. A group of 140 takes six seconds.
+pub const DEAF_PROBES: Rate = Rate { at_once: 2_000, per_s: 750 };
+/// Two rounds of the first probes.
+pub const DEAFNESS: Duration = ms(700);
 /// For the others: a ping every four seconds.
 pub const IDLE_PROBES: Rate = Rate { at_once: 100, per_s: 12 };
 /// For neighbours who are tried as relays: a small group's at once, and then one every three seconds.
@@ -156,9 +161,9 @@ pub const CONGESTED_PROBE_WEIGHT: usize = 4;
 pub const SWEEP_INTERVALS: (Duration, Duration) = (s(4), s(32));
 /// Between knocks at watched peers, which then cost 32 bytes a second.
 pub const KNOCK_INTERVAL: Duration = s(1);
-/// A node that has heard nothing for this long may be cut off. By chance that is one look in ten.
-/// The wait doubles up to the second while no knock comes, as none does to a hub's spokes.
-pub const UNVISITED: (Duration, Duration) = (ms(2500), s(40));
+/// A node that has heard nothing for this long pings with its next knock, which by chance is one in
+/// eight; and after this long, when that ping has had time, it may be cut off.
+pub const UNVISITED: (Duration, Duration) = (ms(1900), ms(3300));
 /// Between hails: a group of a hundred in five seconds, for half of what calm chat costs.
 pub const HAIL_GAP: Duration = ms(50);
 /// The hails that a node answers each second. A whole group may be hailing it, and one is enough.
