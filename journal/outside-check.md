@@ -214,3 +214,46 @@ workload before it is the same. Two of the new checks have a gap. Check 44 count
 Check 46 does not confirm that the removal was still unsigned when the backup was made.
 
 Reading the list beside the brief, the README and the promises found what are now its rows 56 to 58. They are not checked here.
+
+## After the new core: flat commits, push and anti-entropy
+
+Checks 47 to 54 are for what this design promises besides: the head on disk, listening after a start, `ahead`, `late`, roll calls and requests.
+The rows that are not checked are now 55 to 65. Each seed ran once, with time judged, on machines of 8 cores that ran up to five small runs or one large.
+
+| commit | seeds | nodes | checks | converged within | with one link | failed |
+|---|---|---|---|---|---|---|
+| 6f7d170 | 1001 to 1006 | 14 | 46 | 1.1 s | 0.5 to 1.7 s | none |
+| 6f7d170 | 1011, 1012 | 80 | 46 | 1.9 s | 4.4 and **11.4 s** | **32** in 1012 |
+| 6df868e | 1101 to 1106 | 14 | 54 | 1.4 s | 0.4 to 1.9 s | **11** in 1102; 48 in three, falsely |
+| 6df868e | 1012, 1111, 1112 | 80 | 54 | 2.4 s | 9.3, 4.3 and 7.5 s | 48 in one, falsely |
+| d21a642 | 1201 to 1210 | 14 | 54 | 1.2 s | 0.2 to 1.9 s | **15** in 1203 |
+| d21a642 | 1211 to 1213 | 80 | 54 | 2.7 s | 0.3, 8.9 and 4.0 s | none |
+
+**Check 32: a member with one link takes long to find it.** In seed 1012 it had no session with its one neighbour. It gave up on most other members
+within 5 s, first reached that neighbour after 10.2 s, and a second later all agreed. The design before took 2 to 4 s in this trial.
+
+**Check 11: a replay.** In seed 1102 the group made its 400 epochs within seconds of the node's death. Back again, the node entered heights 275, 276, 281, 282
+and so on up to the head, and counted 83 commits where 16 are allowed. That took 1.1 s, and nothing was lost. It looks as if a peer still had those
+commits queued for it, but we did not trace that.
+
+**Check 15: a settled removal fell, as documented.** During a hold, 3 removed 2, and 8 held that. On the other side 10 removed 3, and 4 removed 8, who also left.
+The only later holder had been removed by 3. All fourteen nodes got `removal_fell`. The check stays stricter than the documents.
+
+**The API's page was wrong about one event.** It says that `what` has one key, but `deleted` is a bare string, which crashed our recorder.
+
+**Our false alarms.**
+
+- Check 48 said five times, once in a trial, that a removed member had read a restored node's message. The witness's log shows each time that it never had the removal.
+  The scene was set by comparing two nodes' epochs and then reading only the first one's roster, which had moved on in between. Every roster is now read, in all asides.
+- Check 54 first wanted a blocked inviter to see its guest leave. The documents say *declined unseen*, so the inviter goes on listing someone who never answers.
+  It now asks only that the guest does not get the group.
+
+### Real cuts
+
+[real-cuts.toml](../outside/real-cuts.toml) is 400 processes in 100 groups, the largest of 200, on five machines of 8 cores, for 170 s. It has two storms of updates, two bursts of messages,
+three restores and three wipes. To that the machines' own network added 20 ms and 5% loss each way, and a partition of two machines from three for 27 s. Then one machine lost its power
+and its unsynced writes for 16 s, and later two at once.
+
+The verdict knows nothing of a real partition, so it takes one for calm, and reports the two sides as a failure to converge. We therefore judged each history twice: as it was,
+and with a `partition` and a `heal` written in at the times of the real ones. The figures are of the second.
+
