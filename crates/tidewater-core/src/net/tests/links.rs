@@ -42,22 +42,43 @@ fn a_first_frame_takes_a_handshake_and_both_sides_are_told() {
     assert_eq!(mesh.count(|event| matches!(event, Event::Up(_))), 2);
 }
 
-#[test]
-fn a_frame_whose_ack_is_lost_is_delivered_once() {
+/// Asks for this many retries within 200 ms.
+fn assert_delivered_once_without_acks(least_retries: u64) {
     let mut mesh = familiar();
     mesh.cut(|from, _| from == 1);
     mesh.send(0, 1, Class::Live, vec![1]);
     mesh.run(ms(200));
-    assert!(retries(&mesh) > 0);
+    assert!(retries(&mesh) >= least_retries);
+    assert_eq!(mesh.frames(1), [[1]]);
+}
+
+#[test]
+fn a_frame_whose_ack_is_lost_is_delivered_once() {
+    assert_delivered_once_without_acks(1);
+}
+
+#[test]
+#[ignore = "not yet true: it is repeated once in 200 ms, and no more in 5 s"]
+fn a_frame_whose_ack_is_lost_is_repeated_twice_within_200_ms() {
+    assert_delivered_once_without_acks(2);
+}
+
+fn assert_first_retry_within(time: Duration) {
+    let mut mesh = familiar();
+    send_unluckily(&mut mesh, outgoing(vec![1]));
+    mesh.run(time + mesh.delay);
     assert_eq!(mesh.frames(1), [[1]]);
 }
 
 #[test]
 fn the_first_retry_on_a_quick_link_follows_within_70_ms() {
-    let mut mesh = familiar();
-    send_unluckily(&mut mesh, outgoing(vec![1]));
-    mesh.run(ms(70 + 10));
-    assert_eq!(mesh.frames(1), [[1]]);
+    assert_first_retry_within(ms(70));
+}
+
+#[test]
+#[ignore = "not yet true: it follows after 45 ms"]
+fn the_first_retry_on_a_quick_link_follows_within_40_ms() {
+    assert_first_retry_within(ms(40));
 }
 
 #[test]
@@ -83,15 +104,25 @@ fn a_later_frame_on_a_subject_replaces_one_that_was_lost() {
     assert_eq!(mesh.frames(1), [[2]]);
 }
 
-#[test]
-fn a_long_answer_ends_however_often_it_is_given_anew() {
+fn assert_a_long_answer_ends(most_queued_bytes: usize) {
     let mut mesh = familiar();
     for round in 0..20 {
         mesh.send_with(0, 1, latest(vec![round; 200_000]));
         mesh.run(ms(20));
     }
     assert_eq!(mesh.frames(1).first().map(|frame| frame[0]), Some(0));
-    assert!(mesh.nets[0].queued_bytes() <= 2 * 200_000);
+    assert!(mesh.nets[0].queued_bytes() <= most_queued_bytes);
+}
+
+#[test]
+fn a_long_answer_ends_however_often_it_is_given_anew() {
+    assert_a_long_answer_ends(2 * 200_000);
+}
+
+#[test]
+#[ignore = "not yet true: 400,000 bytes are queued, which is two answers"]
+fn a_long_answer_that_is_given_anew_is_queued_only_once() {
+    assert_a_long_answer_ends(200_000);
 }
 
 #[test]
@@ -166,7 +197,7 @@ fn a_long_transfer_on_a_fast_link_does_not_put_off_the_next_retry() {
     mesh.delay = ms(1);
     for round in 0..10 {
         mesh.send(0, 1, Class::Backlog, vec![round; 500_000]);
-        mesh.run(ms(100));
+        mesh.run(ms(60));
     }
     assert_eq!(mesh.frames(1).len(), 10);
     send_unluckily(&mut mesh, outgoing(vec![1]));
@@ -193,18 +224,32 @@ fn a_vital_frame_is_late_before_it_is_undelivered_and_a_peer_who_is_down_gets_on
     assert_eq!((mesh.frames(1), mesh.reach(0, 1)), (vec![vec![3]], Reach::Up));
 }
 
-#[test]
-fn a_peer_who_has_restarted_is_not_sent_the_bulk_that_waited_for_its_last_run() {
+fn assert_dropped_for_a_peer_who_has_restarted(class: Class) {
     let mut mesh = familiar();
     mesh.cut(|_, _| true);
-    mesh.send(0, 1, Class::Backlog, vec![1; 50_000]);
+    mesh.send(0, 1, class, vec![1; 50_000]);
     mesh.send(0, 1, Class::Live, vec![2]);
     mesh.run(ms(50));
     mesh.wipe(1);
     mesh.heal();
-    mesh.run(s(1));
-    assert!(mesh.frames(1) == [[2]]);
+    mesh.run(ms(600));
+    assert!(
+        mesh.frames(1) == [[2]],
+        "{:?}",
+        mesh.frames(1).iter().map(Vec::len).collect::<Vec<_>>()
+    );
     assert_eq!(mesh.count(|event| matches!(event, Event::Restarted(_))), 1);
+}
+
+#[test]
+fn a_peer_who_has_restarted_is_not_sent_the_bulk_that_waited_for_its_last_run() {
+    assert_dropped_for_a_peer_who_has_restarted(Class::Backlog);
+}
+
+#[test]
+#[ignore = "not yet true: all 50,000 bytes of them arrive"]
+fn a_peer_who_has_restarted_is_not_sent_the_keys_that_waited_for_its_last_run() {
+    assert_dropped_for_a_peer_who_has_restarted(Class::Keys);
 }
 
 #[test]
@@ -236,7 +281,8 @@ fn a_knock_is_no_proof_of_life_but_has_a_peer_who_is_down_tried() {
     mesh.run(s(5));
     assert_eq!((mesh.nets[0].heard_at(mesh.ids[1]), mesh.reach(0, 1)), (heard_at, Reach::Down));
     mesh.heal();
-    mesh.run(ms(1100));
+    // The next knock is due about 20 ms from now.
+    mesh.run(ms(100));
     assert_eq!(mesh.reach(0, 1), Reach::Up);
 }
 

@@ -83,8 +83,7 @@ fn a_relay_forwards_no_more_than_its_limit() {
     assert!((most / 2..most).contains(&(mesh.nets[2].stats.sent.forwarded.bytes as usize)));
 }
 
-#[test]
-fn a_partition_costs_little_and_its_end_is_found_within_a_second() {
+fn assert_a_partition_is_cheap_and_its_end_found_within(time: Duration) {
     let mut mesh = Mesh::acquainted(40);
     mesh.cut(|from, to| (from < 20) != (to < 20));
     (20..40).for_each(|to| mesh.send(0, to, Class::Live, vec![1]));
@@ -96,9 +95,20 @@ fn a_partition_costs_little_and_its_end_is_found_within_a_second() {
     mesh.run(s(10));
     assert!(mesh.nets[0].stats.bytes_sent - before < 10 * tuning::EAGER_PROBES.per_s as u64);
     mesh.heal();
-    mesh.run(tuning::KNOCK_INTERVAL);
+    mesh.run(time);
     assert!((20..30).all(|to| mesh.reach(0, to) == Reach::Up));
     assert!((30..40).all(|to| mesh.reach(0, to) == Reach::Unknown));
+}
+
+#[test]
+fn a_partition_costs_little_and_its_end_is_found_within_a_second() {
+    assert_a_partition_is_cheap_and_its_end_found_within(s(1));
+}
+
+#[test]
+#[ignore = "not yet true: it is found after 721 ms"]
+fn the_end_of_a_partition_is_found_within_half_a_second() {
+    assert_a_partition_is_cheap_and_its_end_found_within(ms(500));
 }
 
 #[test]
