@@ -35,6 +35,9 @@ All figures are simulated, on seed 1. Most changes were made one after another, 
 | Of two whose tallies differ, the one with fewer messages asks first. | The other would list shelves only to find that it lacks nothing. | Kept. The other asks after 3 s, if they still differ. |
 | A member who is removed greets everyone, to learn whether it is true. | It seemed harmless. | Everyone fetched from it, across the thinnest link. Now only the ring's own links fetch from another place. |
 
+**Dead relays.** With few partners, a member who seldom writes does not learn that its relays have died, and its first message waits for a timeout or two. So once any member
+falls silent, a large group tries its relays. That doubled the cost of `idle.toml`, from 134 to 265 bytes a second, so it is now done only where there has been a message in the last ten minutes.
+
 ## Wrong guesses
 
 - We took a hello for cheap, and told everything at once. It is cheap only while it is rare.

@@ -55,7 +55,7 @@ impl Rounds {
         }
         self.is_cold = true;
         let is_in_a_run = self.losses_since.is_some_and(|at| cx.now - at < tuning::IDLE_ROUND);
-        if common.seats(peer) && common.is_large() && is_fresh(cx, common) {
+        if common.seats(peer) && common.is_large() && is_talking(cx, common) {
             self.losses_since = if is_in_a_run { self.losses_since } else { Some(cx.now) };
             common.sync.gossip.have_round_by(cx.now + tuning::BUSY_ROUND);
         }
@@ -245,7 +245,7 @@ impl Rounds {
         let has_accounts = settle_accounts(cx, common, hellos, !sought.is_empty());
         if std::mem::take(&mut self.is_cold) {
             warm_up(cx, common);
-            if let Some(since) = self.losses_since.filter(|_| is_fresh(cx, common)) {
+            if let Some(since) = self.losses_since.filter(|_| is_talking(cx, common)) {
                 check_relays(cx, common, since);
             }
         }
@@ -343,6 +343,11 @@ fn lacks_news(common: &Common, peer: PersonId) -> bool {
 /// Whether the group has had news so lately that someone who lacks it is worth some air.
 fn is_fresh(cx: &Context, common: &Common) -> bool {
     cx.now - common.sync.gossip.news_at < tuning::FRESH_NEWS
+}
+
+/// Whether there has lately been a message. Only then is it worth any air to keep relays ready.
+fn is_talking(cx: &Context, common: &Common) -> bool {
+    common.sync.gossip.message_at.is_some_and(|at| cx.now - at < tuning::FRESH_NEWS)
 }
 
 /// Has someone looked for: eagerly if it has not been heard since the last news. In a large group

@@ -42,6 +42,8 @@ pub struct Gossip {
     interval: Duration,
     /// When there was last anything new to tell.
     pub news_at: Instant,
+    /// When a message last came.
+    pub message_at: Option<Instant>,
     /// Whether some news of keys has been fetched, and is yet to be passed on.
     pub has_rumour: bool,
     /// When messages that were fetched may next be spoken of, and the wait that led up to that.
@@ -56,6 +58,7 @@ impl Gossip {
             round_at: now,
             interval: Duration::ZERO,
             news_at: now,
+            message_at: None,
             has_rumour: false,
             backlog_at: (now, Duration::ZERO),
         }
@@ -78,7 +81,7 @@ impl Gossip {
 
     /// A message has come. `lot` is random, from 0 to 1, so that members' rounds don't coincide.
     pub fn on_message(&mut self, now: Instant, lot: impl FnOnce() -> f32) {
-        self.news_at = now;
+        (self.news_at, self.message_at) = (now, Some(now));
         if self.round_at > now + tuning::MESSAGE_ROUND {
             self.round_at = now + tuning::MESSAGE_ROUND.mul_f32(0.5 + lot() / 2.0);
         }
