@@ -1,9 +1,13 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { LANGUAGES } from "../js/strings/index.js";
 import { inspect } from "./harness/inspect.js";
+import { until } from "./harness/mesh.js";
+import { ANY_PORT, offerPairing } from "./harness/pocket.js";
 import { DESKTOP, PHONE } from "./harness/responder.js";
-import { cast } from "./harness/scene.js";
+import { beside, cast } from "./harness/scene.js";
 
 const wordsOf = (text) => text.toLowerCase().match(/\p{L}{2,}/gu) ?? [];
 const vocabulary = (code) =>
@@ -28,6 +32,14 @@ async function strays({ page }, code, written) {
   return wordsOf(plain).filter((word) => english.includes(word) && !allowed.includes(word));
 }
 
+/** Returns the way to press some buttons, and to check the screen that they lead to. */
+const tour = (responder, code, written) => async (name, presses, landmark) => {
+  await responder.press(...presses);
+  await responder.sees(landmark);
+  await inspect(responder, `${code}-${name}`);
+  assert.deepEqual(await strays(responder, code, written), [], name);
+};
+
 const ABOVE_KEYBOARD_PX = 360;
 const ROUNDS = [
   [PHONE, "en"],
@@ -44,12 +56,7 @@ for (const [viewport, code] of ROUNDS) {
     const medic = await open(nodes[0], { viewport, locale: code });
     const written = ["Medic 2", "North sector", LANGUAGES.en.languageName];
     const wrote = (text) => written.push(text) && text;
-    async function visit(name, presses, landmark) {
-      await medic.press(...presses);
-      await medic.sees(landmark);
-      await inspect(medic, `${code}-${name}`);
-      assert.deepEqual(await strays(medic, code, written), [], name);
-    }
+    const visit = tour(medic, code, written);
 
     async function withKeyboard(name) {
       await medic.page.setViewportSize({ ...viewport, height: ABOVE_KEYBOARD_PX });
@@ -132,4 +139,70 @@ for (const [viewport, code] of ROUNDS) {
     await mesh.kill(nodes[0]);
     await visit("stopped", [], s.stopped);
   });
+
+  test(`so does all that parts people, at ${viewport.width} px, in ${s.languageName}`, async (t) => {
+    const names = ["Medic 2", "Base", "Radio", "Engineering".repeat(7)];
+    const { mesh, nodes, open } = await cast(t, ...names);
+    const [me, base, radio, stranger] = nodes;
+    const north = await base.found("North sector", [me, radio]);
+    const ferry = await base.found("Ferry", [me]);
+    await stranger.invite("Offers", [me]);
+    for (const digit of "12345") await me.api("PUT", `/blocked/${digit.repeat(me.id.length)}`);
+    const medic = await open(me, { viewport, locale: code });
+    const visit = tour(medic, code, [...names, "North sector", LANGUAGES.en.languageName]);
+    const back = () =>
+      medic.press(s.backToConversation, ...(viewport === PHONE ? [s.allGroups] : []));
+
+    await medic.press("Offers", s.block);
+    await medic.confirm(s.block);
+    await visit("blocked", [s.myCard, s.blocked(6)], s.unblock);
+    await medic.press(s.close);
+
+    await medic.openGroup("North sector");
+    await visit("rename", [s.membersAndSettings, s.rename], s.renameTitle);
+    await medic.press(s.cancel);
+    await mesh.split(me);
+    await medic.openPerson("Radio");
+    await visit("remove", [s.removeFromGroup], s.removeNote);
+    await medic.confirm(s.remove);
+    await visit("invite-again", [s.seat.removed, s.inviteAgain], s.inviteAgainNote);
+    await medic.press(s.cancel);
+    await back();
+
+    // In the group of two, each removes the other. In the larger one, the user's removal falls.
+    await me.api("DELETE", `/groups/${ferry}/members/${base.id}`);
+    for (const group of [ferry, north])
+      await base.api("DELETE", `/groups/${group}/members/${me.id}`);
+    const northAt = (node) => node.api("GET", `/groups/${north}`);
+    await until("Radio has the removal", async () => (await northAt(radio)).former.length > 0);
+    await mesh.heal();
+    await medic.openGroup("Ferry");
+    await visit("schism", [], s.schism);
+    if (viewport === PHONE) await medic.press(s.allGroups);
+    await medic.openGroup("North sector");
+    await visit("removed", [], s.notAMemberNote);
+    await base.api("POST", `/groups/${north}/members`, { cards: [await me.card()] });
+    await visit("remove-again", [], s.removeAgain);
+
+    await visit("leave", [s.letStay, s.membersAndSettings, s.leaveGroup], s.leaveNote);
+    await medic.confirm(s.leave);
+    await visit("delete", [s.deleteGroup], s.deleteNote);
+  });
 }
+
+test("the pages that come before the app fit a phone, in its language", async (t) => {
+  const { nodes, open } = await beside(t, 1);
+  const { trustLink } = await offerPairing(nodes[0], "Ana", ...ANY_PORT);
+  const share = nodes[0].spawn("share", "--json", "--address", "127.0.0.1");
+  const [offer] = await once(createInterface(share.stdout), "line");
+  for (const [name, link] of Object.entries({ trust: trustLink, share: JSON.parse(offer).link })) {
+    const titles = new Set();
+    for (const code of Object.keys(LANGUAGES)) {
+      const newcomer = await open({ link }, { viewport: PHONE, locale: code });
+      assert.equal(await newcomer.page.locator("html").getAttribute("lang"), code);
+      titles.add(await newcomer.page.locator("h1").textContent());
+      await inspect(newcomer, `${code}-${name}`);
+    }
+    assert.equal(titles.size, Object.keys(LANGUAGES).length);
+  }
+});

@@ -74,3 +74,16 @@ test("two members whose names look alike are told apart wherever they appear", a
   await medic.openPerson(tags[1]);
   await medic.sees("Someone else has a name like this");
 });
+
+test("a long list of blocked people can be filtered", async (t) => {
+  const { nodes, open } = await cast(t, "Medic 2");
+  const ids = [..."abcdef"].map((digit) => digit.repeat(nodes[0].id.length));
+  for (const id of ids) await nodes[0].api("PUT", `/blocked/${id}`);
+  const medic = await open(nodes[0], { viewport: PHONE });
+  await medic.press("Show my card", "Blocked: 6 people");
+  await medic.type("Find a person", "CCC");
+  await medic.lists("Blocked", ["cccccccc"]);
+  await medic.press("Unblock");
+  await medic.sees("Nobody has that name");
+  assert.deepEqual((await nodes[0].api("GET", "/blocked")).sort(), ids.toSpliced(2, 1));
+});

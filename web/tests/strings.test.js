@@ -23,12 +23,24 @@ test("the app uses every string, and none that is missing", () => {
   assert.deepEqual([...used, "languageName"].sort(), Object.keys(LANGUAGES.en).sort());
 });
 
+const HANDOUT = new URL("../../crates/tidewater/src/cli/handout/", import.meta.url);
+const pagesIn = (code) =>
+  readdirSync(new URL(code, HANDOUT)).map((name) => [
+    name,
+    readFileSync(new URL(`${code}/${name}`, HANDOUT), "utf8"),
+  ]);
+
+test("every language has the pages that come before the app, with the same parts", () => {
+  const shape = (code) => pagesIn(code).map(([name, page]) => [name, page.match(/<.*?>|{.*?}/g)]);
+  for (const code of Object.keys(LANGUAGES)) assert.deepEqual(shape(code), shape("en"));
+});
+
 test("the protocol's words stay in the technical view", () => {
   const jargon =
     /held by|ask this device|\b(branch|epoch|commit|fork|ledger|seat|node|overturn|settle)/i;
   const plain = leaves(LANGUAGES.en).filter(([path]) => !path.startsWith("technical."));
   assert.deepEqual(
-    plain.filter(([, value]) => jargon.test(String(value))),
+    [...plain, ...pagesIn("en")].filter(([, value]) => jargon.test(String(value))),
     [],
   );
 });

@@ -7,6 +7,8 @@ import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { CommandDialog, Dialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
+import { PeopleList } from "../widgets/people-list.js";
+import { isolated } from "../words/text.js";
 
 /** The node erases a blocked person's card with their group, so only the page knows the name. */
 const nameKey = (id) => `blocked/${id}`;
@@ -42,15 +44,20 @@ function Blocked() {
     await api.delete(`/blocked/${id}`);
     localStorage.removeItem(nameKey(id));
   }
-  const row = (id) => html`
-    <div key=${id} class="beside">
-      <span class="lines"><b>${localStorage.getItem(nameKey(id)) ?? id.slice(0, 8)}</b></span>
+  const people = (blocked ?? []).map((id) => ({
+    id,
+    name: localStorage.getItem(nameKey(id)) ?? id.slice(0, 8),
+  }));
+  const row = ({ id, name }) => html`
+    <div class="beside">
+      <span class="lines"><b>${isolated(name)}</b></span>
       <button disabled=${busy} onClick=${() => run(() => unblock(id))}>${t.unblock}</button>
     </div>
   `;
   return html`
     <${Dialog} title=${t.blockedTitle}>
-      ${blocked?.map(row)} ${blocked?.length === 0 && html`<p class="hint">${t.nobodyBlocked}</p>`}
+      <${PeopleList} sections=${[{ title: t.blockedTitle, people, row }]} />
+      ${blocked?.length === 0 && html`<p class="hint">${t.nobodyBlocked}</p>`}
       <${Problem} error=${error} />
     <//>
   `;

@@ -111,7 +111,7 @@ pub enum Remote {
     },
     /// Send a message
     Send(SendArgs),
-    /// Show whether one of your messages is saved, and who holds it
+    /// Show whether one of your messages is saved, and who has confirmed it
     Delivery { group: String, message: MessageId },
     /// Ask whom one of your messages has reached, and who has acknowledged it
     RollCall {

@@ -36,19 +36,27 @@ pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
 }
 
 pub fn delivery(group: &str, id: MessageId, client: &Client, out: Output) -> Result<()> {
-    let path = format!("/v1/groups/{}/messages/{id}", lookup::group(client, group)?);
-    out.show(client.get(&path)?, |delivery: &Delivery| {
-        let state = match delivery.state {
-            DeliveryState::Waiting(reason) => format!("waiting {}", why_waiting(reason)),
-            DeliveryState::Sent => "sent, not saved yet".to_owned(),
-            DeliveryState::Saved => "saved".to_owned(),
-            DeliveryState::Unsent => "never sent, because you lost your seat".to_owned(),
-        };
-        let holders: Vec<String> = delivery.holders.iter().map(short).collect();
-        let holders =
-            if holders.is_empty() { "nobody else".to_owned() } else { holders.join(", ") };
-        format!("{state}; held by {holders}")
+    let group = lookup::group(client, group)?;
+    let delivery = client.get(&format!("/v1/groups/{group}/messages/{id}"))?;
+    let group = lookup::lookalikes(client)?.label(client.get(&format!("/v1/groups/{group}"))?);
+    out.show(delivery, |Delivery { state, holders, .. }| {
+        let names = Vec::from_iter(holders.iter().map(|&person| name(&group, person)));
+        describe_delivery(*state, &names)
     })
+}
+
+/// *Saved* must not look like delivered, so it says how to find out who is missing.
+fn describe_delivery(state: DeliveryState, reached: &[String]) -> String {
+    let names = reached.join(", ");
+    match state {
+        DeliveryState::Waiting(why) => format!("only on this device, waiting {}", why_waiting(why)),
+        DeliveryState::Sent if reached.is_empty() => "sent, not yet confirmed".to_owned(),
+        DeliveryState::Sent => format!("sent; reached {names} so far"),
+        DeliveryState::Saved => format!(
+            "saved; reached {names}, and perhaps nobody else. `tidewater roll-call` asks everyone"
+        ),
+        DeliveryState::Unsent => "not sent: you stopped being a member while it waited".to_owned(),
+    }
 }
 
 pub fn roll_call(
@@ -208,5 +216,20 @@ impl Names {
 
     fn of(&self, person: PersonId) -> String {
         self.people.get(&person).cloned().unwrap_or_else(|| short(person))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_delivery_is_told_in_plain_words_and_saved_does_not_pass_for_delivered() {
+        let (names, words) = (["Base".to_owned(), "Radio".to_owned()], describe_delivery);
+        assert_eq!(words(DeliveryState::Sent, &[]), "sent, not yet confirmed");
+        assert_eq!(words(DeliveryState::Sent, &names[..1]), "sent; reached Base so far");
+        let saved = words(DeliveryState::Saved, &names);
+        assert!(saved.starts_with("saved; reached Base, Radio, and perhaps nobody else."));
+        assert!(words(DeliveryState::Unsent, &[]).contains("you stopped being a member"));
     }
 }

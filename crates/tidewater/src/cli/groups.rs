@@ -12,12 +12,13 @@ use tidewater_core::{
 use super::{
     args::{GroupCommand, Retry},
     lookup,
-    output::{Output, heard, short},
+    output::{Output, short},
+    reach,
 };
 use crate::{
     api::{
         groups::{Cards, Created, Done, Joins, Started},
-        node::Name,
+        node::{Me, Name},
     },
     client::Client,
 };
@@ -28,8 +29,9 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
     };
     let update = |group: &str, rest: &str| path(group, &format!("{rest}{}", retry.query()));
     let lookalikes = lookup::lookalikes(client)?;
-    let summary = |group: &Group| summary(&lookalikes.label(group.clone()));
-    let details = |group: &Group| details(&lookalikes.label(group.clone()));
+    let Me { id: me, .. } = client.get("/v1/me")?;
+    let summary = |group: &Group| summary(&lookalikes.label(group.clone()), me);
+    let details = |group: &Group| details(&lookalikes.label(group.clone()), me);
     let started = |update: Started| out.show(update, |it| format!("Started update {}.", it.update));
     match command {
         GroupCommand::List => out.list(client.get("/v1/groups")?, "No groups yet.", summary),
@@ -78,14 +80,12 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
 }
 
 /// A group in one line.
-pub fn summary(group: &Group) -> String {
-    let in_reach = group.members.iter().filter(|member| member.in_reach).count();
+pub fn summary(group: &Group, me: PersonId) -> String {
     let mut notes = vec![match group.standing {
         Standing::Out => "you are not a member".to_owned(),
-        _ => format!("{in_reach} of {} members in reach", group.members.len()),
+        _ => reach::headcount(group.members.iter().filter(|member| member.id != me)),
     }];
     notes.extend(group.is_request.then(|| "A REQUEST: accept or decline it".to_owned()));
-    notes.extend(group.epoch.as_ref().map(|epoch| format!("epoch {}", epoch.id.height)));
     notes.extend((group.standing == Standing::Schism).then(|| "split into two groups".to_owned()));
     let two_faced = group.members.iter().filter(|member| group.two_faced.contains(&member.id));
     notes.extend(two_faced.map(|it| format!("{} tells members different things", it.name)));
@@ -97,21 +97,22 @@ pub fn summary(group: &Group) -> String {
 /// Follows "messages wait".
 pub fn why_waiting(reason: WaitReason) -> &'static str {
     match reason {
-        WaitReason::Listening => "until this node has heard from the group",
-        WaitReason::Joining => "until this node has the group's keys",
+        WaitReason::Listening => "until this device has heard another member",
+        WaitReason::Joining => "until this device has the group's keys",
         WaitReason::Rekeying => "until the keys have changed after a removal",
         WaitReason::Question => "until you repeat or withdraw an earlier removal",
     }
 }
 
-fn details(group: &Group) -> String {
-    let mut text = vec![summary(group), format!("ID               {}", group.id)];
+fn details(group: &Group, me: PersonId) -> String {
+    let mut text = vec![summary(group, me), format!("ID               {}", group.id)];
     if let Some(epoch) = &group.epoch {
+        text.push(format!("epoch            {}", epoch.id.height));
         text.push(format!("epoch hash       {}", epoch.id.hash));
         text.push(format!("key fingerprint  {}", epoch.key_fingerprint));
     }
     text.extend(
-        group.members.iter().chain(&group.former).map(|member| describe_member(group, member)),
+        group.members.iter().chain(&group.former).map(|member| describe_member(group, member, me)),
     );
     text.extend(group.questions.iter().map(|&person| {
         let person = name(group, person);
@@ -128,12 +129,12 @@ pub fn name(group: &Group, person: PersonId) -> String {
     }
 }
 
-fn describe_member(group: &Group, member: &Member) -> String {
+fn describe_member(group: &Group, member: &Member, me: PersonId) -> String {
     let state = match member.seat {
-        SeatState::Standing if member.in_reach => "in reach".to_owned(),
-        SeatState::Standing => format!("out of reach, {}", heard(member.last_heard_ms_ago)),
-        SeatState::Removed => "removed".to_owned(),
-        SeatState::Overturned => "their join was overturned; add them again".to_owned(),
+        SeatState::Standing if member.id == me => "you".to_owned(),
+        SeatState::Standing => reach::describe(member),
+        SeatState::Removed => "removed or left".to_owned(),
+        SeatState::Overturned => "their invitation was cancelled; add them again".to_owned(),
     };
     let origin = match member.added_by {
         founder if founder == member.id => "started the group".to_owned(),
@@ -151,8 +152,10 @@ fn describe_update(group: &Group, update: &UpdateReport) -> String {
     let state = match update.state {
         UpdateState::Pending => "being applied",
         UpdateState::Applied if update.settled => "applied",
-        UpdateState::Applied => "applied here, and no other member holds it yet",
-        UpdateState::Refused(Refusal::StarterLostSeat) => "refused, because you lost your seat",
+        UpdateState::Applied => "applied here, but it has reached no other member yet",
+        UpdateState::Refused(Refusal::StarterLostSeat) => {
+            "refused, because you were removed by someone who had not seen it"
+        }
         UpdateState::Refused(Refusal::GroupFull) => "refused, because the group is full",
         UpdateState::Refused(Refusal::AlreadyDone) => "refused, because it was already done",
     };

@@ -10,6 +10,7 @@ mod lookup;
 mod output;
 mod phones;
 mod provision;
+mod reach;
 mod remote;
 mod share;
 mod sheet;

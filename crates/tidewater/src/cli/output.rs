@@ -73,11 +73,14 @@ pub fn short(id: impl ToString) -> String {
 
 /// When someone was last heard, in words.
 pub fn heard(ms_ago: Option<u64>) -> String {
-    match ms_ago.map(|ms| ms / 1000) {
-        None => "not heard yet".to_owned(),
-        Some(s @ ..120) => format!("heard {s} s ago"),
-        Some(s @ ..7200) => format!("heard {} min ago", s / 60),
-        Some(s) => format!("heard {} h ago", s / 3600),
+    ms_ago.map_or("not heard yet".to_owned(), |ms| format!("heard {}", ago(ms)))
+}
+
+pub fn ago(ms: u64) -> String {
+    match ms / 1000 {
+        s @ ..120 => format!("{s} s ago"),
+        s @ ..7200 => format!("{} min ago", s / 60),
+        s => format!("{} h ago", s / 3600),
     }
 }
 

@@ -68,8 +68,7 @@ fn offer_certificate(listener: &Listener, out: Output) -> Result<()> {
     let bytes: Vec<String> = Sha256::digest(&der).iter().map(|&b| HEXUPPER.encode(&[b])).collect();
     let content_type = "application/x-x509-ca-cert";
     let file = File { name: "tidewater.crt".into(), content_type, bytes: der.into() };
-    let page = include_str!("handout/trust.html");
-    let link = handout::serve(listener.address.ip(), page, vec![file])?;
+    let link = handout::serve(listener.address.ip(), |pages| pages.trust.to_owned(), vec![file])?;
     if out.json {
         return out.line(&json!({ "link": link, "fingerprint": bytes.join(":") }).to_string());
     }

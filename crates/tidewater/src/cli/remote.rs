@@ -132,7 +132,7 @@ fn status(client: &Client, out: Output) -> Result<()> {
             peers.len(),
             groups.len()
         );
-        text.extend(labelled.iter().map(|group| format!("\n  {}", groups::summary(group))));
+        text.extend(labelled.iter().map(|group| format!("\n  {}", groups::summary(group, me.id))));
         text
     })
 }

@@ -36,8 +36,7 @@ pub fn run(address: Option<IpAddr>, others: &[PathBuf], out: Output) -> Result<(
     let sums = lines(&files, |file| format!("{}  {}", digest(file), file.name));
     let links =
         lines(&files, |File { name, .. }| format!("<a href=\"{name}\" download>{name}</a>"));
-    let page = include_str!("handout/share.html").replace("{links}", &links);
-    let link = handout::serve(ip, &page, files)?;
+    let link = handout::serve(ip, |pages| pages.share.replace("{links}", &links), files)?;
     let words = format!(
         "Open this on the newcomer's device.\n\n{}\n\nBefore they run what they got, `sha256sum` \
          must give what is here:\n\n{sums}\n\nCtrl-C ends the offer.",
