@@ -68,6 +68,10 @@ The first runs against real nodes found three places where the app said what was
   count stayed wrong: neighbours' old word that they reached them still counted. It takes both the
   pings and routes that are confirmed afresh.
 
+A later one: we assumed that a joiner is told that it is a member before it is shown a message. On a
+busy machine the message came first in 20 of 48 private conversations, and the list of groups showed
+"You are a member." in its place. The list now looks past that notice.
+
 ## Libraries
 
 Preact and htm, 17 KB together, need no build step and never parse a value as markup. The page's

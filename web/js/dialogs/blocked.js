@@ -49,7 +49,7 @@ function Blocked() {
     name: localStorage.getItem(nameKey(id)) ?? id.slice(0, 8),
   }));
   const row = ({ id, name }) => html`
-    <div class="beside">
+    <div class="beside apart">
       <span class="lines"><b>${isolated(name)}</b></span>
       <button disabled=${busy} onClick=${() => run(() => unblock(id))}>${t.unblock}</button>
     </div>

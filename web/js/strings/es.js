@@ -197,7 +197,7 @@ export default {
   twins: (name, one, other) =>
     `${name} dijo cosas distintas a los miembros: unos vieron «${one}», y otros ${other ? `«${other}»` : "nada"}.`,
   removalFell: (name, other) =>
-    `${name} había quitado a ${other}, pero perdió su propio lugar, así que no contó. Averigüe por qué y repítalo si hace falta.`,
+    `${name} había quitado a ${other}, pero también quedó fuera, así que no contó. Averigua por qué y repítelo si hace falta.`,
   unreadable: (name) =>
     `${name} envió un mensaje que no se puede abrir. Su equipo falla o ha sido manipulado.`,
 

@@ -46,7 +46,7 @@ pub struct Conversation {
     pub first_unread: Option<Place>,
     /// The first unread message that arrived late.
     pub first_late: Option<Place>,
-    /// The last entry.
+    /// The last entry, or the message before it if that only says that the user is a member.
     pub last: Option<Entry>,
     /// This node's updates that were applied on a branch that lost, and are pending again.
     pub applied_again: Vec<UpdateId>,
@@ -72,7 +72,7 @@ pub(super) fn conversation(db: &Connection, group: GroupId) -> Result<Conversati
         late: count("SELECT count(*) FROM entry WHERE grp = ? AND unread AND late")?,
         first_unread: place("SELECT min(place) FROM entry WHERE grp = ? AND unread AND NOT late")?,
         first_late: place("SELECT min(place) FROM entry WHERE grp = ? AND unread AND late")?,
-        last: window::last(db, group)?,
+        last: window::preview(db, group)?,
         applied_again: again
             .query_map([group.0], |row| row.get(0).map(UpdateId))?
             .collect::<Result<_>>()?,

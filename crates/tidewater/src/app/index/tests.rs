@@ -104,6 +104,17 @@ fn a_notice_stays_after_what_was_there_when_it_happened() {
 }
 
 #[test]
+fn the_notice_of_a_join_does_not_hide_the_first_message_from_the_list() {
+    let last = |fixture: &Fixture| fixture.index.conversation(GROUP).unwrap().last.unwrap().what;
+    let [member, out] = [Standing::Member, Standing::Out].map(Happening::Standing);
+    assert_eq!(last(&Fixture::with([Happening::Named("new".into()), member.clone()])), member);
+    let mut fixture = Fixture::with([shown(1, 1, "hello"), member]);
+    assert_eq!(last(&fixture), shown(1, 1, "hello"));
+    fixture.add([out.clone()]);
+    assert_eq!(last(&fixture), out);
+}
+
+#[test]
 fn joins_in_a_row_by_one_person_share_a_notice_and_removals_do_not() {
     let seat = |(by, state, person)| {
         let (by, person) = (PersonId([by; 32]), PersonId([person; 32]));

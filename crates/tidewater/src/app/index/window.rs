@@ -2,7 +2,10 @@
 //! long the conversation is.
 
 use serde::Serialize;
-use tidewater_core::{GroupId, MessageId};
+use tidewater_core::{
+    GroupId, MessageId,
+    api::{Happening, Standing},
+};
 use tidewater_store::rusqlite::{Connection, OptionalExtension, Result, params};
 use utoipa::ToSchema;
 
@@ -39,6 +42,16 @@ pub(super) fn page(db: &Connection, group: GroupId, around: Place) -> Result<Pag
 
 pub(super) fn last(db: &Connection, group: GroupId) -> Result<Option<Entry>> {
     Ok(back_from(db, group, Place::END, 1)?.pop())
+}
+
+/// The entry that stands for a group in the list. A joiner may be shown a message a moment before
+/// it is told that it is a member, and that notice must not hide the message.
+pub(super) fn preview(db: &Connection, group: GroupId) -> Result<Option<Entry>> {
+    let mut latest = back_from(db, group, Place::END, 2)?.into_iter();
+    let (last, before) = (latest.next(), latest.next());
+    let has_joined =
+        last.as_ref().is_some_and(|it| it.what == Happening::Standing(Standing::Member));
+    Ok(before.filter(|it| has_joined && it.what.message().is_some()).or(last))
 }
 
 pub(super) fn after(
