@@ -20,7 +20,7 @@ What the whole group sent beyond idling, simulated with 5% loss, one seed, on th
 | everyone acknowledges in the same instant | 83 KB, 1 s | 768 KB, 2 s |
 | the same if each answer were a message to all (arithmetic; not built) | 2.4 MB | 55 MB |
 
-On the first draft of the network layer that replaces those links, 500 members took about 180 KB, 200 KB and 130 KB for the first three.
+On the links that replaced those, a roll call of 500 and everyone's acknowledgement took 400 KB together.
 Receipts from everyone for every message were not built either: that is a roll call each time, more than doubling what chat costs.
 
 The price is that only the sender knows who has acknowledged, and that an answer waits while the sender is out of reach. A sender who loses its disk

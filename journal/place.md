@@ -27,7 +27,7 @@ promptly; each makes the next wait twice as long; and only the first twelve by I
 |---|---|---|
 | Each sender sends one copy to each other place. | 52 s | One copy is cheap, but every sender first needs a session across, and has its own window. Handshakes filled the pipe. |
 | One gateway for each place sends all. | 6 s | One flow, which its governor can pace. But anti-entropy still fetched the backlog across once for each member. |
-| **And only the ring's own links fetch from another place.** | 1.4 to 4.4 s, over several commits | What is missing crosses once or twice, and the rest get it from a neighbour. |
+| **And only the ring's own links fetch from another place.** | 1.4 to 7.9 s, over several commits | What is missing crosses once or twice, and the rest get it from a neighbour. |
 
 A gateway costs one more hop, and a delay when it dies. It is used only where there are labels.
 
@@ -40,7 +40,7 @@ A gateway costs one more hop, and a delay when it dies. It is used only where th
 3. Meanwhile some two hundred members each look for a relayed way to those whom they have lost. Their probes and handshakes cross both pipes, and fill them.
 4. A full pipe drains slowly, and a survey rightly distrusts what it measures there.
 
-We have since left that search to the gateways wherever a quarter of a large group is silent. That helped on two seeds of three. The class of fault remains: a label is a
+We have since left that search to the gateways wherever a quarter of a large group is silent. Its p99 on seeds 1 to 3 went from 9, 34 and 6 s to 6, 10 and 9, and on five new seeds it is 10 to 31 s. The class of fault remains: a label is a
 belief about the past, and what is sent on a stale one is paced by each sender alone. A limit at the relay, for each next hop, is what we would try next.
 
-`camps.toml` keeps its promises now, but asks 7 times the floor of an access point and 37 times that of an uplink, where the targets are 4 and 6.
+`camps.toml` keeps its promises now, but asks 6 to 8 times the floor of an access point and 31 to 53 times that of an uplink, where the targets are 4 and 6.
