@@ -243,7 +243,7 @@ The only later holder had been removed by 3. All fourteen nodes got `removal_fel
 
 **Our false alarms.**
 
-- Check 48 said five times, once in a trial, that a removed member had read a restored node's message. The witness's log shows each time that it never had the removal.
+- Check 48 said five times, once in a trial, that a removed member had read a restored node's message. The witness's events show each time that it never had the removal.
   The scene was set by comparing two nodes' epochs and then reading only the first one's roster, which had moved on in between. Every roster is now read, in all asides.
 - Check 54 first wanted a blocked inviter to see its guest leave. The documents say *declined unseen*, so the inviter goes on listing someone who never answers.
   It now asks only that the guest does not get the group.
@@ -257,3 +257,33 @@ and its unsynced writes for 16 s, and later two at once.
 The verdict knows nothing of a real partition, so it takes one for calm, and reports the two sides as a failure to converge. We therefore judged each history twice: as it was,
 and with a `partition` and a `heal` written in at the times of the real ones. The figures are of the second.
 
+| commit | messages | updates, all applied | `shown_ms` p50 | p99 | max | `never_shown` | the heal settled in | `rejoin_ms` max | the five promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 6f7d170 | 7,638 | 727 | 95 | 1,116 | 8,177 | 0 | 2.4 s | 6,400 | held |
+| a2f6256 | 7,589 | 724 | 89 | 776 | 7,359 | 0 | 2.4 s | 7,071 | held |
+
+Judged as they were, the two histories break convergence 396 and 399 times, and nothing else. All of that goes once the partition is written in. For a2f6256 its times
+are worked out from the power cut that followed. A first guess, 1.7 s earlier, gave the same verdict and a heal of 4.1 s.
+
+One figure is unexplained. `update_ms` has a maximum of 166 s in both runs, and a p99 of 28 s in the second. In the first, all who never listed the slowest update's joiner were removed
+before it or in the same instant, so the figure may wait for people who are out. Late in the partition, each side of every group was in one epoch, but for one update that was 0.1 s old.
+
+### Repeated after the last fixes
+
+750b965 keeps only the last commit for a silent peer, which is meant to cure the replay. The API's page now has `deleted` right. Seeds 1102 and 1012 had failed before, and the others are new.
+
+| commit | seeds | nodes | converged within | with one link | 400 epochs caught up in | failed, of 54 checks |
+|---|---|---|---|---|---|---|
+| a2f6256 | 1102, 1301 to 1309 | 14 | 1.1 s | 0.5 to 2.0 s | 0.3 s | none |
+| a2f6256 | 1012, 1311, 1312 | 80 | 1.6 s | 8.3, 7.3 and 5.7 s | 0.4 s | 16 in 1311, falsely |
+| 694a60a | 1401 to 1405 | 14 | 0.8 s | 0.2 to 1.3 s | 0.2 s | none |
+| 694a60a | 1411 to 1414 | 80 | 2.2 s | 4.2, 2.2, 3.8 and 3.2 s | 0.3 s | none |
+
+Checks 16, 30 and 52 had no case in some runs. The real cuts were not repeated on 694a60a, and no run covers a later commit.
+
+**Check 16 is wrong about seed 1311,** and we have left it as it is. It says that a wiped node wrote to node 66 although node 0, in its reach, knew of 66's removal. Node 0 had
+asked for that removal at 59.1 s, dropped it at 59.5 s, and withdrawn it; nobody else ever held it. What ended the seat was 66's own leaving, at 73.2 s, beyond a partition that lasted until 76.0 s.
+Nobody on the sender's side knew of that, and the two messages were sealed at 73.3 and 75.0 s. The check counts whoever once reported a removal as knowing of it for good, where
+[the verdict](../docs/verdict.md#readings) does not. It can raise this alarm again.
+
+**Check 32 came close to its limit in large groups** on a2f6256. The four runs on 694a60a were quicker, but nothing shows that its cause is gone.
