@@ -144,8 +144,24 @@ test("the live camera pairs a phone and reads a card, and is then switched off",
   await ana.press("Scan a code");
   await ana.sees("That is not the second code");
   await inspect(ana, "not-paired");
+  // A request from before the pairing is refused only after it, as on a slow link.
+  await ana.page.evaluate(
+    () =>
+      new Promise((held) => {
+        const real = fetch;
+        const paired = new Promise((resolve) => (globalThis.release = resolve));
+        globalThis.fetch = async (...request) => {
+          const response = await real(...request);
+          if (response.status === 401) await Promise.all([held(), paired]);
+          return response;
+        };
+      }),
+  );
   show(offer.link);
   await ana.press("Scan a code");
+  await ana.sees("A locked phone may not ring");
+  await ana.page.evaluate("release()");
+  await ana.sees("North sector");
   await ana.sees("A locked phone may not ring");
   await ana.press("Close");
 

@@ -62,6 +62,7 @@ export function hangUp() {
 export const request = (method, path, body) => send(method, `/v1${path}`, body);
 
 async function send(method, path, body) {
+  const sentWith = token;
   const headers = { authorization: `Bearer ${token}` };
   if (body) headers["content-type"] = "application/json";
   let response;
@@ -76,6 +77,8 @@ async function send(method, path, body) {
     throw noAnswer();
   }
   if (response.ok) return response;
+  // The phone has been paired meanwhile, and must not take this for being unpaired again.
+  if (response.status === 401 && token !== sentWith) return send(method, path, body);
   const { error, message = response.statusText } = await response.json().catch(() => ({}));
   const sentence = `${message.replace(/^./, (first) => first.toUpperCase())}.`;
   throw new ApiError(response.status, t.errors[error] ?? sentence);
