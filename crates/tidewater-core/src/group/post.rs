@@ -101,6 +101,12 @@ pub fn call_roll(cx: &mut Context, common: &mut Common, id: MessageId) -> Result
     Ok(known)
 }
 
+/// How long a receipt may take. Datagrams that were held up make round trips seem half a minute
+/// long for a moment, which must not put off the next query for minutes.
+fn least_wait(cx: &Context) -> Duration {
+    cx.transport.trips(tuning::RECEIPT_TRIPS).min(tuning::RECEIPT_WAITS.1)
+}
+
 /// One group's sending.
 #[derive(Default)]
 pub struct Post {
@@ -115,7 +121,7 @@ impl Post {
 
     /// Someone has come into reach, or has been sent something new: ask for receipts soon.
     pub fn hurry(&mut self, cx: &Context) {
-        self.wait = cx.transport.trips(tuning::RECEIPT_TRIPS);
+        self.wait = least_wait(cx);
         self.query_at =
             Some(self.query_at.map_or(cx.now + self.wait, |at| at.min(cx.now + self.wait)));
     }
@@ -175,7 +181,7 @@ impl Post {
                 }
             }
         }
-        self.wait = (self.wait * 2).min(longest).max(cx.transport.trips(tuning::RECEIPT_TRIPS));
+        self.wait = (self.wait * 2).min(longest).max(least_wait(cx));
         self.query_at = Some(cx.now + self.wait);
     }
 }
