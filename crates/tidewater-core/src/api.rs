@@ -17,6 +17,9 @@ pub const MAX_MENTIONS: usize = 100;
 /// The longest key that makes a command safe to retry, in bytes.
 pub const MAX_RETRY_KEY_BYTES: usize = 128;
 
+/// How long ago a device can be said to have been lost: a fortnight, in seconds.
+pub const MAX_LOSS_AGE_S: u32 = 14 * 24 * 3600;
+
 /// Why a node turned a command down. Nothing was changed, and the text says what to do.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)] // Each variant's text is its documentation.
@@ -65,6 +68,18 @@ pub enum Error {
     BadMentions,
     #[error("no message with this ID has asked you to acknowledge it; check the message's ID")]
     NotAsked,
+    #[error(
+        "this certificate is damaged or forged; ask an officer for a new one, and copy all of it"
+    )]
+    BadCertificate,
+    #[error("this notice is damaged, or its signer had no right to it; ask an officer for another")]
+    BadNotice,
+    #[error(
+        "a loss is at most 14 days old, and a replacement is neither the lost device nor its signer's own; check the order"
+    )]
+    BadOrder,
+    #[error("this takes an officer of your organisation, or its own key; ask one")]
+    NotAnOfficer,
 }
 
 /// What a message says.

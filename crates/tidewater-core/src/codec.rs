@@ -1,5 +1,6 @@
 //! Bytes: one encoding (postcard) and one hash (BLAKE3) for the wire and the disk.
 
+use data_encoding::BASE64URL_NOPAD;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// A byte string that is encoded as its length and its bytes.
@@ -16,6 +17,17 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
         Ok((value, [])) => Some(value),
         _ => None,
     }
+}
+
+/// A value as a line of text that can be pasted or shown as a QR code.
+pub fn to_text<T: Serialize>(prefix: &str, value: &T) -> String {
+    format!("{prefix}{}", BASE64URL_NOPAD.encode(&encode(value)))
+}
+
+/// The reverse. White space is ignored, since mail programs add it.
+pub fn from_text<T: DeserializeOwned>(prefix: &str, text: &str) -> Option<T> {
+    let text: String = text.split_whitespace().collect();
+    decode(&BASE64URL_NOPAD.decode(text.strip_prefix(prefix)?.as_bytes()).ok()?)
 }
 
 /// The first `N` bytes of the hash of a value. No two purposes share a hash.

@@ -1,8 +1,10 @@
 //! A person: their secret key, what they sign with it, and the card that introduces them.
 
+pub mod certificate;
+
 use std::net::SocketAddr;
 
-use data_encoding::BASE64URL_NOPAD;
+use certificate::Certificate;
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -114,6 +116,24 @@ pub struct Profile {
     pub version: u64,
     /// Tells the cards of two disks apart. An empty disk draws a new one.
     pub card: [u8; 2],
+    /// What their organisation calls them. It is checked only when someone wants to know.
+    pub certificate: Option<Box<Certificate>>,
+}
+
+impl Profile {
+    /// The organisation that they say they belong to.
+    pub fn organisation(&self) -> Option<PersonId> {
+        self.certificate.as_ref().map(|certificate| certificate.organisation)
+    }
+}
+
+impl Signed<Profile> {
+    /// Whether it makes sense by itself, and its person signed it.
+    pub fn is_sound(&self) -> bool {
+        is_name(&self.name)
+            && self.certificate.as_ref().is_none_or(|it| it.fits(self.person))
+            && self.is_genuine()
+    }
 }
 
 impl Statement for Profile {
@@ -141,17 +161,15 @@ impl Card {
 
     /// The card as a link.
     pub fn to_text(&self) -> String {
-        format!("{}{}", Self::PREFIX, BASE64URL_NOPAD.encode(&codec::encode(self)))
+        codec::to_text(Self::PREFIX, self)
     }
 
-    /// Reads a link and checks its profile. White space is ignored, since mail programs add it.
+    /// Reads a link, and checks its profile and any certificate in that.
     pub fn from_text(text: &str) -> Result<Card, Error> {
-        let text: String = text.split_whitespace().collect();
-        text.strip_prefix(Self::PREFIX)
-            .and_then(|rest| BASE64URL_NOPAD.decode(rest.as_bytes()).ok())
-            .and_then(|bytes| codec::decode::<Card>(&bytes))
-            .filter(|card| is_name(&card.profile.name) && card.profile.is_genuine())
-            .ok_or(Error::BadCard)
+        let card = codec::from_text::<Card>(Self::PREFIX, text);
+        let card = card.filter(|card| card.profile.is_sound()).ok_or(Error::BadCard)?;
+        let is_forged = card.profile.certificate.as_ref().is_some_and(|it| !it.is_genuine());
+        if is_forged { Err(Error::BadCertificate) } else { Ok(card) }
     }
 }
 

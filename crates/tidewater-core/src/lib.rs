@@ -26,6 +26,7 @@ pub mod ledger;
 pub mod messages;
 pub mod net;
 mod node;
+pub mod organisation;
 mod own;
 mod positions;
 mod push;

@@ -24,8 +24,10 @@ impl Own {
     ) -> Own {
         let profile = records.get(&Key::own(Table::Own)).unwrap_or_else(|| {
             let (person, name) = (identity.id(), placeholder(identity.id()));
-            let made =
-                Signed::new(identity, Profile { person, name, address, version: unix_s, card });
+            let made = Signed::new(
+                identity,
+                Profile { person, name, address, version: unix_s, card, certificate: None },
+            );
             records.put(&Key::own(Table::Own), &made);
             made
         });

@@ -381,3 +381,9 @@ pub const SCHISM_WAIT: Duration = ms(1500);
 /// A node that is out asks this long for a member who will carry out its updates, and then calls
 /// them refused. That is several restless rounds, and a member who turns up later still counts.
 pub const WITNESS_WAIT: Duration = s(4);
+
+// The organisation. See journal/organisation.md.
+
+/// The notices that a node keeps of one officer. That is more devices than one person could know to
+/// be lost, and bounds what the thief of an officer's device can make every node store.
+pub const MOST_NOTICES_EACH: usize = 256;

@@ -159,6 +159,7 @@ impl Forger {
             address,
             version: 1,
             card: [0; 2],
+            certificate: None,
         };
         self.update(Action::Join(vec![Invite {
             profile: Signed::new(puppet, profile),
@@ -169,7 +170,13 @@ impl Forger {
     /// Signs a removal.
     pub fn remove(&mut self, person: PersonId) -> SignedUpdate {
         let generation = self.ledger.seats().next_generation(person);
-        self.update(Action::Remove { person, generation, seen: Vec::new(), requests: Vec::new() })
+        self.update(Action::Remove {
+            person,
+            generation,
+            seen: Vec::new(),
+            requests: Vec::new(),
+            loss: None,
+        })
     }
 
     /// Its whole ledger.

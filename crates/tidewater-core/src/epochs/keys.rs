@@ -21,10 +21,7 @@ use crate::{
     api::Via,
     codec,
     ids::{GroupId, PersonId},
-    ledger::{
-        book::Book,
-        update::{Action, SignedUpdate},
-    },
+    ledger::{book::Book, update::SignedUpdate},
     rations::Source,
     time::{Allowance, Instant, earliest},
     tuning,
@@ -142,7 +139,7 @@ impl Keys {
 
     /// This node has started an update, and the ledger has taken it.
     pub fn on_start(&mut self, update: SignedUpdate) {
-        if matches!(update.action, Action::Join(_) | Action::Remove { .. }) {
+        if update.concerns().next().is_some() {
             self.committer.on_start();
         }
         self.started.push(update);

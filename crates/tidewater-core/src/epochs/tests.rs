@@ -32,7 +32,8 @@ fn identity(number: u8) -> Identity {
 
 fn invite(number: u8) -> Invite {
     let (person, address) = (identity(number).id(), ([127, 0, 0, 1], 1).into());
-    let profile = Profile { person, name: "x".into(), address, version: 0, card: [0; 2] };
+    let profile =
+        Profile { person, name: "x".into(), address, version: 0, card: [0; 2], certificate: None };
     Invite { profile: Signed::new(&identity(number), profile), generation: 0 }
 }
 
@@ -193,7 +194,13 @@ fn a_proof_says_what_is_missing_and_no_epoch_between_is_needed() {
 fn the_door_gives_a_removed_member_its_own_epochs_key_and_no_later_one() {
     let [mut author, mut removed] = group();
     let (before, person) = (author.head(), removed.id());
-    author.start(Action::Remove { person, generation: 0, seen: Vec::new(), requests: Vec::new() });
+    author.start(Action::Remove {
+        person,
+        generation: 0,
+        seen: Vec::new(),
+        requests: Vec::new(),
+        loss: None,
+    });
     let has_key =
         [before, author.head()].map(|epoch| author.proof_for(&mut removed, epoch).key.is_some());
     assert_eq!(has_key, [true, false]);

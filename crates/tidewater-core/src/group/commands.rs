@@ -91,7 +91,7 @@ pub fn unseat(
         return Ok(Carrier::Unsigned);
     }
     let seen = common.mail.inbox.last_shown(&cx.records, person);
-    let id = start(cx, common, Action::Remove { person, generation, seen, requests })?;
+    let id = start(cx, common, Action::Remove { person, generation, seen, requests, loss: None })?;
     Ok(Carrier::Ledger { id, generation })
 }
 

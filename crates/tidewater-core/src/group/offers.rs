@@ -4,7 +4,7 @@ use super::{common::Common, fetch::Yield, presence::Presence};
 use crate::{
     context::Context,
     epochs::proof::Proof,
-    identity::{Profile, Signed, is_name},
+    identity::{Profile, Signed},
     ids::PersonId,
     ledger::{
         Ledger, Offer,
@@ -140,8 +140,7 @@ impl Strangers {
             && common.knows(proof.header.author)
             && self.0.take(cx.now)
             && profile.person == peer
-            && is_name(&profile.name)
-            && profile.is_genuine();
+            && profile.is_sound();
         let keys = &mut common.keys;
         let known = is_heard.then(|| {
             _ = keys.learn(&mut cx.local(), proof);

@@ -34,6 +34,7 @@ impl Seen {
         let Common { keys, sync, .. } = common;
         // The author of an update is owed the last word on it, even long after going out.
         sync.outsiders.tell(std::mem::take(&mut keys.book.overruled));
+        keys.book.deeds.clear();
         let has_shrunk = std::mem::take(&mut keys.book.has_shrunk);
         let (digest, seats) = (keys.book.digest(), keys.book.seats());
         if self.ledger.replace(digest) == Some(digest) {

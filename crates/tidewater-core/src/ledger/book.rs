@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Ledger, LedgerDigest, Offer,
+    deeds::Deed,
     graph::Entry,
     pages::{Bookmark, Gathered, Gathering},
     seats::{Outcome, Seat},
@@ -53,6 +54,8 @@ pub struct Book {
     pub overruled: BTreeSet<PersonId>,
     /// Whether it has dropped an update since this was last taken.
     pub has_shrunk: bool,
+    /// What its new updates have done since this was last taken. The first ledger has none.
+    pub deeds: Vec<Deed>,
 }
 
 impl std::ops::Deref for Book {
@@ -94,6 +97,7 @@ impl Book {
             work: Rations::new(tuning::WORK_RATION.per_s),
             overruled: BTreeSet::new(),
             has_shrunk: false,
+            deeds: Vec::new(),
         }
     }
 
@@ -420,6 +424,9 @@ impl Book {
             records.put(&self.update_key(entry.id), &(entry.depth, &entry.update));
             entry.update.profiles().for_each(|profile| keep_newest(&mut self.profiles, profile));
             new.push(entry.update.clone());
+        }
+        if before.len > 0 {
+            self.deeds.extend(Deed::of(&self.ledger, (&before.name, &before.standing), &new));
         }
         self.note_overruled(old.as_ref(), &before);
         if let Some(old) = &old {

@@ -8,7 +8,9 @@
 //! A ledger travels in [`pages`], and `book` keeps it on disk. All else here is pure rules.
 
 pub(crate) mod book;
+pub mod deeds;
 mod graph;
+pub mod official;
 pub mod pages;
 pub mod seats;
 #[cfg(test)]
@@ -19,9 +21,10 @@ pub mod update;
 use std::{cell::LazyCell, collections::BTreeMap};
 
 use graph::{Entry, Graph};
+use official::Official;
 use seats::{Outcome, Seats};
 use serde::{Deserialize, Serialize};
-use update::{Action, SignedUpdate, Update};
+use update::{Action, Reinstatement, SignedUpdate, Update};
 
 use crate::{
     codec,
@@ -60,6 +63,7 @@ pub struct Ledger {
     group: GroupId,
     graph: Graph,
     seats: Seats,
+    official: Official,
     /// The depth and ID of the update that gives the group its name, and that name.
     name: (u32, Option<UpdateId>, String),
     /// For each seat whose fallen removal has been recalled, where the first such update is.
@@ -79,6 +83,7 @@ impl Ledger {
             group,
             graph,
             seats,
+            official: Official::default(),
             name,
             recalled,
             recalled_by,
@@ -94,6 +99,17 @@ impl Ledger {
     pub fn draft(&self, author: PersonId, action: Action) -> Option<Update> {
         let under = Some(self.seats.standing_seat(author)?.join);
         Some(Update { author, under, after: self.heads(), action })
+    }
+
+    /// The update by which someone whom a join has named would take back a seat.
+    pub fn draft_reinstatement(&self, grounds: Reinstatement) -> Option<Update> {
+        let (author, generation) = (grounds.invite.profile.person, grounds.invite.generation);
+        // It has to follow the end of the last seat, which a thief may have buried under many heads.
+        let ended = generation.checked_sub(1).and_then(|last| self.removals(author, last).next());
+        let mut after = self.graph.latest_heads(tuning::MOST_HEADS - 1);
+        after.extend(ended.map(|removal| removal.id()));
+        let under = Some(self.seats.get(author)?.join);
+        Some(Update { author, under, after, action: Action::Reinstate(Box::new(grounds)) })
     }
 
     /// Adds those of these updates that count, without asking who vouches for them.
@@ -244,7 +260,7 @@ impl Ledger {
 
     /// Inserts an update if it counts, which depends on nothing but its own past.
     fn insert(&mut self, id: UpdateId, update: &SignedUpdate) -> Option<()> {
-        let Ledger { group, graph, seats, .. } = self;
+        let Ledger { group, graph, seats, official, .. } = self;
         let (parents, meter) = (graph.parents(update)?, &graph.meter);
         let (at, depth, began) = (graph.entries.len(), graph.depth_after(&parents), meter.read());
         let past = LazyCell::new(|| graph.past(&parents));
@@ -252,14 +268,23 @@ impl Ledger {
         let had_seat = seats.grant_of(update).is_some_and(|grant| {
             seats.is_live(grant) || seats.live_given(|_, at| past.has(at), meter)[grant]
         });
-        (had_seat || update.under.is_none() && id.0 == group.0).then_some(())?;
+        let has_right = match &update.action {
+            Action::Found { .. } => update.under.is_none() && id.0 == group.0,
+            Action::Reinstate(_) => seats.grant_of(update).is_some() && official.backs(update),
+            Action::Replace { notice, .. } => {
+                let is_out = seats.removals_of(notice.lost, 0).any(|at| past.has(at));
+                had_seat && is_out && official.backs(update)
+            }
+            _ => had_seat,
+        };
+        has_right.then_some(())?;
         let skips = |person, generation: u32| {
             generation.checked_sub(1).is_some_and(|earlier| {
                 !seats.removals_of(person, earlier).inspect(|_| meter.add(1)).any(|at| past.has(at))
             })
         };
         match &update.action {
-            Action::Found { .. } | Action::Join(_) => {
+            _ if !update.invites().is_empty() => {
                 let invites = update.invites().iter();
                 let invites = invites.map(|it| (it, skips(it.profile.person, it.generation)));
                 seats.on_join((at, depth, id), update, invites.collect::<Vec<_>>().into_iter());
@@ -281,6 +306,7 @@ impl Ledger {
         {
             self.name = (depth, Some(id), name.clone());
         }
+        official.on_update(id, update);
         let steps = meter.read() - began;
         graph.push(id, update, &parents, steps);
         self.weight += graph.entries[at].weight;

@@ -13,7 +13,7 @@ use std::{
 
 use super::{
     graph::{Meter, Past},
-    update::{Invite, Update},
+    update::{Action, Invite, Update},
 };
 use crate::{
     api::{MAX_MEMBERS, SeatState},
@@ -285,7 +285,10 @@ impl Seats {
         join: &Update,
         invites: impl Iterator<Item = (&'a Invite, bool)>,
     ) {
-        let (first, above) = (self.grants.len(), self.grant_of(join));
+        // A reinstatement hangs from nothing, like a founding, and no crowd of puppets goes before it.
+        let is_root = matches!(join.action, Action::Reinstate(_));
+        let (above, depth) = if is_root { (None, 0) } else { (self.grant_of(join), depth) };
+        let first = self.grants.len();
         let from = above.map(|above| (above, self.tenures[self.grants[above].tenure].joins.len()));
         // A removal that is here already can't have seen it.
         let is_rightful = above.is_none_or(|above| self.is_live(above));

@@ -19,8 +19,14 @@ struct Cast {
 
 fn invite(guest: &Identity, generation: u32) -> Invite {
     let (person, address) = (guest.id(), ([127, 0, 0, 1], 1).into());
-    let profile =
-        Profile { person, name: "Me".into(), address, version: 0, card: Default::default() };
+    let profile = Profile {
+        person,
+        name: "Me".into(),
+        address,
+        version: 0,
+        card: Default::default(),
+        certificate: None,
+    };
     Invite { profile: Signed::new(guest, profile), generation }
 }
 
@@ -58,7 +64,13 @@ impl Cast {
     }
 
     fn remove(&self, person: usize, generation: u32) -> Action {
-        Action::Remove { person: self.id(person), generation, seen: vec![], requests: vec![] }
+        Action::Remove {
+            person: self.id(person),
+            generation,
+            seen: vec![],
+            requests: vec![],
+            loss: None,
+        }
     }
 
     /// A line of updates, each after the one before.

@@ -9,6 +9,7 @@ use crate::{
     codec,
     identity::{Profile, Signed, Statement, is_name},
     ids::{GroupId, Number, PersonId, UpdateId},
+    organisation::notice::{Notice, Order},
     tuning,
 };
 
@@ -54,6 +55,8 @@ pub enum Action {
         /// The author's own IDs for the requests that had waited for it. A backup that still has
         /// one waiting learns from this that it has been carried out.
         requests: Vec<UpdateId>,
+        /// Why, if it is because their device is lost.
+        loss: Option<Box<Loss>>,
     },
     /// Gives the group a new name.
     Rename(String),
@@ -71,6 +74,37 @@ pub enum Action {
         /// Its author.
         by: PersonId,
     },
+    /// Gives a seat to the key that replaces a lost one, and makes it that one's heir.
+    Replace {
+        /// The new key.
+        invite: Invite,
+        /// An officer's word that it is the same person's, which the author confirms.
+        notice: Box<Notice>,
+    },
+    /// Gives its author back a seat, in a group where a thief may have left nobody who could. It is
+    /// the one update that may be made under a join which no longer stands.
+    Reinstate(Box<Reinstatement>),
+}
+
+/// A group's record of a revocation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The revocation.
+    pub revocation: Notice,
+    /// Whether the author was a member when the device was lost, and has by now removed everyone
+    /// whom it let in after that. So this is where the key's authority ended.
+    pub is_witness: bool,
+}
+
+/// The grounds on which someone takes back a seat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reinstatement {
+    /// Their new seat.
+    pub invite: Invite,
+    /// The revocation of the key that ended the old one.
+    pub revocation: Notice,
+    /// An officer's word that they may.
+    pub warrant: Notice,
 }
 
 /// One seat of a join.
@@ -128,8 +162,21 @@ impl Update {
         match &self.action {
             Action::Found { founder, .. } => std::slice::from_ref(founder),
             Action::Join(invites) => invites,
+            Action::Replace { invite, .. } => std::slice::from_ref(invite),
+            Action::Reinstate(it) => std::slice::from_ref(&it.invite),
             _ => &[],
         }
+    }
+
+    /// The notices in it.
+    pub fn notices(&self) -> impl Iterator<Item = &Notice> {
+        let notices = match &self.action {
+            Action::Remove { loss: Some(loss), .. } => [Some(&loss.revocation), None],
+            Action::Replace { notice, .. } => [Some(&**notice), None],
+            Action::Reinstate(it) => [Some(&it.revocation), Some(&it.warrant)],
+            _ => [None, None],
+        };
+        notices.into_iter().flatten()
     }
 
     /// The profiles in it.
@@ -146,8 +193,22 @@ pub fn is_well_formed(update: &Signed<Update>) -> bool {
             is_name(name) && founder.profile.person == update.author
         }
         Action::Join(invites) => (1..=MAX_MEMBERS).contains(&invites.len()),
-        Action::Remove { seen, requests, .. } => {
-            seen.len() <= tuning::MOST_RUNS_SEEN && requests.len() <= tuning::MOST_REQUESTS
+        Action::Remove { person, seen, requests, loss, .. } => {
+            seen.len() <= tuning::MOST_RUNS_SEEN
+                && requests.len() <= tuning::MOST_REQUESTS
+                && loss.as_ref().is_none_or(|loss| loss.revocation.revokes(*person))
+        }
+        // It takes two people: the officer, and a member who is neither the officer nor the heir.
+        Action::Replace { invite, notice } => {
+            let heir = invite.profile.person;
+            matches!(&notice.order, Order::Replace(new) if new.person == heir)
+                && ![notice.signer, notice.lost, heir].contains(&update.author)
+        }
+        Action::Reinstate(it) => {
+            it.invite.profile.person == update.author
+                && it.warrant.order == Order::Reinstate(update.author)
+                && it.warrant.organisation == it.revocation.organisation
+                && it.revocation.revokes(it.warrant.lost)
         }
         Action::Rename(name) => is_name(name),
         Action::Introduce(profile) => profile.person == update.author,
@@ -157,5 +218,6 @@ pub fn is_well_formed(update: &Signed<Update>) -> bool {
         && update.under.is_none() == matches!(update.action, Action::Found { .. })
         && update.after.len() <= tuning::MOST_HEADS
         && update.is_genuine()
-        && update.profiles().all(|profile| is_name(&profile.name) && profile.is_genuine())
+        && update.profiles().all(|profile| profile.is_sound())
+        && update.notices().all(|notice| notice.is_genuine())
 }

@@ -116,6 +116,7 @@ impl Rules {
                 generation: generation(whom),
                 seen: vec![],
                 requests: vec![],
+                loss: None,
             },
         };
         let drafted = self.append(by, self.ledger(from).clone(), action);
@@ -219,6 +220,7 @@ fn invite(guest: &Identity, generation: u32) -> Invite {
         address,
         version: 1,
         card: [0; 2],
+        certificate: None,
     };
     Invite { profile: Signed::new(guest, profile), generation }
 }

@@ -131,7 +131,13 @@ impl Rules {
         let ledgers = [
             Action::Join(vec![invite(&keys[MALLORY])]),
             Action::Join(keys[1..honest].iter().map(invite).collect()),
-            Action::Remove { person: ids[MALLORY], generation: 0, seen: vec![], requests: vec![] },
+            Action::Remove {
+                person: ids[MALLORY],
+                generation: 0,
+                seen: vec![],
+                requests: vec![],
+                loss: None,
+            },
         ]
         .map(|action| {
             let update = ledger.draft(ids[0], action).unwrap();
@@ -225,6 +231,6 @@ impl Rules {
 
 fn invite(guest: &Identity) -> Invite {
     let (person, name, address) = (guest.id(), "guest".into(), ([127, 0, 0, 1], 1).into());
-    let profile = Profile { person, name, address, version: 0, card: [0; 2] };
+    let profile = Profile { person, name, address, version: 0, card: [0; 2], certificate: None };
     Invite { profile: Signed::new(guest, profile), generation: 0 }
 }

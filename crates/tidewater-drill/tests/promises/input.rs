@@ -14,7 +14,14 @@ fn strangers(numbers: std::ops::Range<usize>) -> Vec<String> {
     let card = |number: usize| {
         let identity = Identity::from_secret(blake3::hash(&number.to_le_bytes()).as_bytes());
         let (name, address) = (format!("stranger {number}"), ([192, 0, 2, 1], 7400).into());
-        let profile = Profile { person: identity.id(), name, address, version: 1, card: [0; 2] };
+        let profile = Profile {
+            person: identity.id(),
+            name,
+            address,
+            version: 1,
+            card: [0; 2],
+            certificate: None,
+        };
         Card { profile: Signed::new(&identity, profile) }.to_text()
     };
     numbers.map(card).collect()

@@ -284,6 +284,7 @@ impl Nonsense {
                 generation: generation(u)?,
                 seen: few(u, |u| self.number(u))?,
                 requests: Vec::new(),
+                loss: None,
             },
             2 => Action::Rename(name(u)?),
             3 => Action::Introduce(self.profile(u)?),
@@ -332,6 +333,7 @@ impl Nonsense {
                 address,
                 version: edge(u)?,
                 card: [0; 2],
+                certificate: None,
             },
         ))
     }

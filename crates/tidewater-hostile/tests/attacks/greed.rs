@@ -418,6 +418,7 @@ fn messages_that_wait_for_updates_that_never_come_are_bounded() {
         generation: 0,
         seen,
         requests: Vec::new(),
+        loss: None,
     });
     accomplice.push_update(victim, removal);
     siege.pass(4 * MOMENT, &mut [&mut thief, &mut accomplice]);

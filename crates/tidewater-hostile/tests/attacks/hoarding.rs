@@ -423,7 +423,7 @@ pub fn press_groups(siege: &mut Siege, stranger: &mut Enemy, count: u32, pages: 
     let (person, address) = (author.id(), stranger.address);
     let profile = Signed::new(
         &author,
-        Profile { person, name: "x".into(), address, version: 0, card: [0; 2] },
+        Profile { person, name: "x".into(), address, version: 0, card: [0; 2], certificate: None },
     );
     for number in 0..count {
         let founder = Invite { profile: profile.clone(), generation: 0 };

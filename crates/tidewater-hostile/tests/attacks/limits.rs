@@ -180,8 +180,14 @@ fn replayed_openings_keep_new_sessions_from_forming_though_old_ones_go_on() {
 fn anyone_with_a_card_can_put_a_node_in_a_group_and_have_it_keep_calling_any_address() {
     let mut siege = Siege::start(2, 3);
     let (puppet, address) = (Identity::from_secret(&[9; 32]), ([127, 0, 9, 9], 53).into());
-    let profile =
-        Profile { person: puppet.id(), name: "x".into(), address, version: 0, card: [0; 2] };
+    let profile = Profile {
+        person: puppet.id(),
+        name: "x".into(),
+        address,
+        version: 0,
+        card: [0; 2],
+        certificate: None,
+    };
     let card = Card { profile: Signed::new(&puppet, profile) };
     let (group, cards) = (siege.create_group(2..3), [siege.card(0), card.to_text()]);
     siege.command(2, |node, now| node.add(now, group, &cards));

@@ -185,7 +185,14 @@ fn a_stranger_is_heard_only_if_someone_known_has_listed_it_in_an_epoch() {
         let (id, person) = (siege.id, identity.id());
         siege.remove(0, id, 2);
         let address = ([127, 0, 1, 1], 9).into();
-        let profile = Profile { person, name: "new".into(), address, version: 1, card: [0; 2] };
+        let profile = Profile {
+            person,
+            name: "new".into(),
+            address,
+            version: 1,
+            card: [0; 2],
+            certificate: None,
+        };
         let author = if is_by_a_former_member { &mut former } else { &mut stranger };
         let listing = author.forger.invent(1, is_listed.then_some(person));
         stranger
@@ -216,6 +223,7 @@ fn a_stranger_cannot_pass_for_a_joiner_whose_join_fell() {
             address,
             version: 1,
             card: [0; 2],
+            certificate: None,
         };
         let invite = Invite { profile: Signed::new(&identity, profile), generation: 0 };
         let mut join = former.forger.update(Action::Join(vec![invite]));

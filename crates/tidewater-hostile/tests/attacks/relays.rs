@@ -34,6 +34,7 @@ impl Gap {
                 address,
                 version: 0,
                 card: [0; 2],
+                certificate: None,
             };
             let card = Card { profile: Signed::new(&identity, profile) };
             siege.command(0, |node, now| node.add(now, id, &[card.to_text()]));

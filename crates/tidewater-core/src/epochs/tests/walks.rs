@@ -84,7 +84,13 @@ impl Walk {
         let person = self.members[MALLORY].id();
         let [first, others @ ..] = &mut self.members;
         if first.keys.book.seats().stands(person) {
-            let removal = Action::Remove { person, generation: 0, seen: vec![], requests: vec![] };
+            let removal = Action::Remove {
+                person,
+                generation: 0,
+                seen: vec![],
+                requests: vec![],
+                loss: None,
+            };
             let removal = first.keys.book.draft(first.id(), removal).expect("it stands");
             first
                 .keys

@@ -1,0 +1,225 @@
+//! What a lost key has done in a group since it was lost.
+//!
+//! A revocation has seen nothing of most groups, and a thief chooses the past that its updates name.
+//! So a ledger can't tell by itself where a key's authority ended, but each member can: it keeps a
+//! diary of the [`Deed`]s that it has taken, and when. [`reckon`] goes through that diary.
+//!
+//! Nothing here changes what an update means. Those whom the thief let in are put out by ordinary
+//! removals, and those whom it put out come back by ordinary joins, once someone has confirmed them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Ledger,
+    update::{Action, SignedUpdate},
+};
+use crate::{api::SeatState, ids::PersonId, organisation::notice::NoticeId};
+
+/// A person, and whether their seat stood just before.
+type Subject = (PersonId, bool);
+
+/// What an update did, as far as it may have to be undone.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs)] // The fields say what they are.
+pub enum Deed {
+    /// A join.
+    Invited { by: PersonId, guests: Vec<Subject> },
+    /// A removal. It may be a [witness's](super::update::Loss::is_witness) record of a revocation.
+    Removed { by: PersonId, whom: Subject, witnessed: Option<NoticeId> },
+    /// These seats stood, and have been overturned.
+    Fell(Vec<PersonId>),
+    /// A new name for the group.
+    Renamed { by: PersonId, from: String },
+    /// Someone took back their seat on an officer's warrant, which concerns the key `lost`.
+    Reinstated { who: Subject, officer: PersonId, lost: PersonId },
+}
+
+impl Deed {
+    /// The deeds of the `new` updates of a ledger, which had this name and these members before.
+    pub fn of(
+        ledger: &Ledger,
+        (name, stood): (&str, &[PersonId]),
+        new: &[SignedUpdate],
+    ) -> Vec<Deed> {
+        let subject = |person| (person, stood.binary_search(&person).is_ok());
+        let mut name = name.to_owned();
+        let deed = |update: &SignedUpdate| {
+            let by = update.author;
+            Some(match &update.action {
+                Action::Join(_) | Action::Replace { .. } => {
+                    Deed::Invited { by, guests: update.concerns().map(subject).collect() }
+                }
+                Action::Remove { person, loss, .. } => {
+                    let loss = loss.as_ref().filter(|loss| loss.is_witness);
+                    let witnessed = loss.map(|loss| loss.revocation.id());
+                    Deed::Removed { by, whom: subject(*person), witnessed }
+                }
+                Action::Rename(to) => {
+                    Deed::Renamed { by, from: std::mem::replace(&mut name, to.clone()) }
+                }
+                Action::Reinstate(it) => {
+                    let (officer, lost) = (it.warrant.signer, it.warrant.lost);
+                    Deed::Reinstated { who: subject(by), officer, lost }
+                }
+                _ => return None,
+            })
+        };
+        let mut deeds: Vec<_> = new.iter().filter_map(deed).collect();
+        let has_fallen = |&person: &PersonId| {
+            ledger.seats.get(person).is_some_and(|seat| seat.state == SeatState::Overturned)
+        };
+        let fallen: Vec<_> = stood.iter().copied().filter(has_fallen).collect();
+        deeds.extend((!fallen.is_empty()).then_some(Deed::Fell(fallen)));
+        deeds
+    }
+}
+
+/// A revocation, as one member sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct Lost {
+    /// The notice.
+    pub notice: NoticeId,
+    /// When the device was lost, by the diary's clock.
+    pub since: u64,
+    /// Whether the diary goes back that far.
+    pub is_witness: bool,
+}
+
+/// What is to be undone.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Reckoning {
+    /// Those who stand, and have only a thief to thank for it.
+    pub puppets: Vec<PersonId>,
+    /// Those who don't, and have only a thief to blame; each with the lost key behind it.
+    pub wronged: BTreeMap<PersonId, PersonId>,
+    /// The name that the group had, if a thief has changed it.
+    pub name: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Status {
+    Rightful,
+    Gone,
+    /// By this lost key, or by its puppets.
+    Wronged(PersonId),
+    /// Let in by this key or by its puppets, or by nobody but themselves.
+    Puppet(PersonId),
+}
+
+/// Goes through a diary. Deeds from before `horizon` make nobody a puppet any more, since what
+/// justified them may be older than the diary.
+///
+/// A member who was away takes rightful deeds late, and would think them the thief's. So once a
+/// witness has recorded a revocation, whomever that witness has left seated stays.
+pub fn reckon(
+    ledger: &Ledger,
+    diary: &[(u64, Deed)],
+    lost: &BTreeMap<PersonId, Lost>,
+    horizon: u64,
+) -> Reckoning {
+    let replay = |settled| {
+        let (people, witnessed, striker, name) = Default::default();
+        let mut replay = Replay { ledger, lost, settled, people, witnessed, striker, name };
+        diary.iter().for_each(|(at, deed)| replay.take(*at, deed, *at >= horizon));
+        replay
+    };
+    let Replay { people, name, .. } = replay(replay(BTreeSet::new()).witnessed);
+    let mut reckoning =
+        Reckoning { name: name.filter(|it| it != ledger.name()), ..Default::default() };
+    for (person, status) in people {
+        match (status, ledger.seats.stands(person)) {
+            (Status::Puppet(_), true) if !lost.contains_key(&person) => {
+                reckoning.puppets.push(person);
+            }
+            (Status::Wronged(by), false) => _ = reckoning.wronged.insert(person, by),
+            _ => {}
+        }
+    }
+    reckoning
+}
+
+struct Replay<'a> {
+    ledger: &'a Ledger,
+    lost: &'a BTreeMap<PersonId, Lost>,
+    /// The keys whose revocation a witness has recorded: by an earlier replay, and by this one.
+    settled: BTreeSet<PersonId>,
+    witnessed: BTreeSet<PersonId>,
+    people: BTreeMap<PersonId, Status>,
+    /// The lost key behind the last removal, if one was.
+    striker: Option<PersonId>,
+    name: Option<String>,
+}
+
+impl Replay<'_> {
+    fn take(&mut self, at: u64, deed: &Deed, is_recent: bool) {
+        match deed {
+            Deed::Invited { by, guests } => {
+                let thief = self.thief_behind(*by, at);
+                for &guest in guests {
+                    let stays =
+                        |key| self.settled.contains(&key) && self.ledger.seats.stands(guest.0);
+                    let thief = thief.filter(|&key| is_recent && !stays(key));
+                    let status = self.status(guest);
+                    *status = match (thief, *status) {
+                        (None, _) => Status::Rightful,
+                        (Some(key), Status::Gone) => Status::Puppet(key),
+                        (Some(_), unchanged) => unchanged,
+                    };
+                }
+            }
+            &Deed::Removed { by, whom, witnessed } => {
+                self.striker = self.thief_behind(by, at);
+                let is_this_loss =
+                    self.lost.get(&whom.0).is_some_and(|it| Some(it.notice) == witnessed);
+                if is_this_loss && self.striker.is_none() && !self.lost.contains_key(&by) {
+                    self.witnessed.insert(whom.0);
+                }
+                self.put_out(whom, self.lost.contains_key(&whom.0));
+            }
+            Deed::Fell(people) => people.iter().for_each(|&it| self.put_out((it, true), true)),
+            Deed::Renamed { by, from } => {
+                let is_void =
+                    self.thief_behind(*by, at).is_some_and(|it| !self.settled.contains(&it));
+                self.name = is_void.then(|| self.name.take().unwrap_or_else(|| from.clone()));
+            }
+            // A warrant gives back only what a thief took. A member who came after the loss may
+            // not have seen that happen, and leaves it to those who were there.
+            &Deed::Reinstated { who, officer, lost } => {
+                let is_unknown = !self.people.contains_key(&who.0)
+                    && !self.lost.contains_key(&officer)
+                    && self.lost.get(&lost).is_some_and(|it| !it.is_witness);
+                let status = self.status(who);
+                if *status == Status::Gone {
+                    let is_doubted = is_recent && !is_unknown;
+                    *status = if is_doubted { Status::Puppet(who.0) } else { Status::Rightful };
+                }
+            }
+        }
+    }
+
+    /// A seat has ended. Only a member who means to end it takes away a claim to have it back.
+    fn put_out(&mut self, whom: Subject, is_incidental: bool) {
+        let striker = self.striker;
+        let status = self.status(whom);
+        *status = match (*status, striker) {
+            (Status::Rightful, Some(key)) => Status::Wronged(key),
+            (Status::Rightful, None) => Status::Gone,
+            (Status::Wronged(_), None) if !is_incidental => Status::Gone,
+            (unchanged, _) => unchanged,
+        };
+    }
+
+    fn status(&mut self, (person, stood): Subject) -> &mut Status {
+        self.people.entry(person).or_insert(if stood { Status::Rightful } else { Status::Gone })
+    }
+
+    /// The key that makes a deed void, if any does.
+    fn thief_behind(&self, author: PersonId, at: u64) -> Option<PersonId> {
+        match self.people.get(&author) {
+            Some(&Status::Puppet(key)) => Some(key),
+            _ => self.lost.get(&author).filter(|lost| lost.since <= at).map(|_| author),
+        }
+    }
+}

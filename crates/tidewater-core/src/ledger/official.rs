@@ -1,0 +1,114 @@
+//! What a ledger has on the word of the group's organisation, which is its founder's.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Ledger,
+    seats::Outcome,
+    update::{Action, Update},
+};
+use crate::ids::{PersonId, UpdateId};
+
+/// The part of a ledger's state that its organisation has a say in.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Official {
+    organisation: Option<PersonId>,
+    /// For each key that a revocation has ended a seat of, the highest such generation.
+    revoked: BTreeMap<PersonId, u32>,
+    /// Each new key, the old one that it replaces, and the update that says so.
+    replacements: BTreeSet<(PersonId, PersonId, UpdateId)>,
+}
+
+impl Official {
+    /// Whether an update carries a notice of this group's organisation.
+    pub(super) fn backs(&self, update: &Update) -> bool {
+        update.notices().next().is_some_and(|it| Some(it.organisation) == self.organisation)
+    }
+
+    /// Notes an update that counts.
+    pub(super) fn on_update(&mut self, id: UpdateId, update: &Update) {
+        match &update.action {
+            Action::Found { founder, .. } => self.organisation = founder.profile.organisation(),
+            &Action::Remove { person, generation, .. } if self.backs(update) => {
+                let highest = self.revoked.entry(person).or_default();
+                *highest = generation.max(*highest);
+            }
+            Action::Replace { invite, notice } => {
+                self.replacements.insert((invite.profile.person, notice.lost, id));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Ledger {
+    /// The organisation whose notices count in this group.
+    pub fn organisation(&self) -> Option<PersonId> {
+        self.official.organisation
+    }
+
+    /// Whether an update carries a notice of that organisation.
+    pub fn is_by_organisation(&self, update: &Update) -> bool {
+        self.official.backs(update)
+    }
+
+    /// Whether a revocation has ended this key's last seat. It is then owed nothing, not even the
+    /// messages of the epochs that list it.
+    pub fn is_revoked(&self, person: PersonId) -> bool {
+        self.official.revoked.get(&person).is_some_and(|&generation| {
+            !self.seats.stands(person)
+                && !self.seats.has_ended(person, generation.saturating_add(1))
+        })
+    }
+
+    /// Each new key and the old one that it replaces, where the join that says so holds.
+    pub fn replacements(&self) -> impl Iterator<Item = (PersonId, PersonId)> + '_ {
+        let all = self.official.replacements.iter();
+        all.filter(|&&(new, _, join)| self.seats.outcome(new, join) != Outcome::Void)
+            .map(|&(new, old, _)| (new, old))
+    }
+}
+
+/// For each replacement, or *heir*, all the keys that its person had before. An heir is owed what
+/// those were.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Heirs(Arc<BTreeMap<PersonId, Vec<PersonId>>>);
+
+impl Heirs {
+    /// The heirs of a ledger.
+    pub fn of(ledger: &Ledger) -> Heirs {
+        let mut replaced = BTreeMap::<_, Vec<_>>::new();
+        ledger.replacements().for_each(|(new, old)| replaced.entry(new).or_default().push(old));
+        let forebears = |heir: PersonId| {
+            let (mut found, mut next) = (BTreeSet::new(), vec![heir]);
+            while let Some(key) = next.pop() {
+                let earlier = replaced.get(&key).into_iter().flatten().copied();
+                next.extend(earlier.filter(|&old| old != heir && found.insert(old)));
+            }
+            (heir, Vec::from_iter(found))
+        };
+        Heirs(Arc::new(replaced.keys().copied().map(forebears).collect()))
+    }
+
+    /// The keys that this person had before.
+    pub fn forebears(&self, person: PersonId) -> &[PersonId] {
+        self.0.get(&person).map_or(&[], Vec::as_slice)
+    }
+
+    /// The key by which some `people`, who are in order of ID, include this person.
+    pub fn key_among(&self, people: &[PersonId], person: PersonId) -> Option<PersonId> {
+        let mut keys = [person].into_iter().chain(self.forebears(person).iter().copied());
+        keys.find(|key| people.binary_search(key).is_ok())
+    }
+
+    /// These people, who are in order of ID, and then their heirs.
+    pub fn with<'a>(&'a self, people: &'a [PersonId]) -> impl Iterator<Item = PersonId> + 'a {
+        let inherits = |&heir: &PersonId| self.key_among(people, heir).is_some_and(|it| it != heir);
+        people.iter().copied().chain(self.0.keys().copied().filter(inherits))
+    }
+}

@@ -1,0 +1,3 @@
+//! The organisation that a node belongs to.
+
+pub mod notice;

@@ -1,0 +1,192 @@
+//! What an organisation tells all of its nodes, and who may sign for it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    api::{Error, MAX_LOSS_AGE_S},
+    codec,
+    identity::{
+        Card, Identity, Profile, Signed, Statement,
+        certificate::{Certificate, Endorsed, Official, Title},
+    },
+    ids::PersonId,
+    tuning,
+};
+
+/// Names a notice. An officer who made two with one ID would hide only one of their own.
+pub type NoticeId = [u8; 8];
+
+/// A notice that anyone can check.
+pub type Notice = Endorsed<Announcement>;
+
+/// What a notice says, and in whose name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    /// The organisation's key.
+    pub organisation: PersonId,
+    /// That key, or an officer.
+    pub signer: PersonId,
+    /// The key of the lost device that it is about.
+    pub lost: PersonId,
+    /// What is to be done.
+    pub order: Order,
+}
+
+/// What is to be done about a lost device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// A revocation: its key is to be shut out.
+    Revoke {
+        /// The signer's wall clock, which may be wrong.
+        at_unix_s: u64,
+        /// How long before that its owner last had it.
+        age_s: u32,
+        /// A *ruling*, which only the organisation's key can make: of the revocations that the
+        /// lost key has signed as an officer, only those of these people stand.
+        upheld: Option<Vec<PersonId>>,
+    },
+    /// A replacement: its owner has this key now. Each group has to confirm that.
+    Replace(Signed<Profile>),
+    /// A warrant: this person may take back their seat wherever the lost key has ended it.
+    Reinstate(PersonId),
+}
+
+impl Statement for Announcement {
+    const PURPOSE: &'static str = "notice";
+
+    fn signer(&self) -> PersonId {
+        self.signer
+    }
+}
+
+impl Official for Announcement {
+    fn organisation(&self) -> PersonId {
+        self.organisation
+    }
+
+    fn is_proper(&self) -> bool {
+        let is_in_order = match &self.order {
+            Order::Revoke { age_s, upheld, .. } => {
+                let is_ruling = |upheld: &Vec<_>| {
+                    self.is_by_organisation() && upheld.len() <= tuning::MOST_NOTICES_EACH
+                };
+                *age_s <= MAX_LOSS_AGE_S && upheld.as_ref().is_none_or(is_ruling)
+            }
+            Order::Replace(new) => {
+                ![self.lost, self.signer].contains(&new.person) && new.is_sound()
+            }
+            Order::Reinstate(deputy) => *deputy != self.lost,
+        };
+        is_in_order && self.lost != self.organisation
+    }
+}
+
+impl Notice {
+    const PREFIX: &str = "tidewater-notice:";
+
+    /// Its ID.
+    pub fn id(&self) -> NoticeId {
+        codec::hash::<8, Announcement>("notice id", self)
+    }
+
+    /// Whether it is a revocation of this key.
+    pub fn revokes(&self, person: PersonId) -> bool {
+        self.lost == person && matches!(self.order, Order::Revoke { .. })
+    }
+
+    /// The notice as a line of text, to be carried to any node by hand.
+    pub fn to_text(&self) -> String {
+        codec::to_text(Self::PREFIX, self)
+    }
+
+    /// Reads such a line, and checks it against the organisation that it names.
+    pub fn from_text(text: &str) -> Result<Notice, Error> {
+        codec::from_text(Self::PREFIX, text).filter(Notice::is_genuine).ok_or(Error::BadNotice)
+    }
+}
+
+/// All that a device needs to join an organisation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enrolment {
+    /// Its certificate.
+    pub certificate: Certificate,
+    /// Some others of the organisation, from whom it hears notices while it is in no group.
+    pub colleagues: Vec<Card>,
+}
+
+impl Enrolment {
+    const PREFIX: &str = "tidewater-enrolment:";
+
+    /// The enrolment as a line of text.
+    pub fn to_text(&self) -> String {
+        codec::to_text(Self::PREFIX, self)
+    }
+
+    /// Reads such a line, and checks it against the organisation that it names.
+    pub fn from_text(text: &str) -> Result<Enrolment, Error> {
+        let is_genuine = |it: &Enrolment| {
+            it.certificate.is_genuine() && it.colleagues.iter().all(|card| card.profile.is_sound())
+        };
+        codec::from_text(Self::PREFIX, text).filter(is_genuine).ok_or(Error::BadCertificate)
+    }
+}
+
+/// Someone who signs for an organisation: its own key, or an officer.
+pub struct Signatory {
+    identity: Identity,
+    organisation: PersonId,
+    organisation_name: String,
+    office: Option<Signed<Title>>,
+}
+
+impl Signatory {
+    /// The key of an organisation with this name.
+    pub fn organisation(key: Identity, name: &str) -> Signatory {
+        let (organisation, organisation_name) = (key.id(), name.to_owned());
+        Signatory { identity: key, organisation, organisation_name, office: None }
+    }
+
+    /// The holder of a certificate, if that makes them an officer.
+    pub fn officer(identity: Identity, certificate: &Certificate) -> Result<Signatory, Error> {
+        certificate.is_officer.then_some(()).ok_or(Error::NotAnOfficer)?;
+        Ok(Signatory {
+            identity,
+            organisation: certificate.organisation,
+            organisation_name: certificate.organisation_name.clone(),
+            office: Some(certificate.statement.clone()),
+        })
+    }
+
+    /// Signs a person's name and role.
+    pub fn certify(
+        &self,
+        person: PersonId,
+        (name, role): (&str, &str),
+        is_officer: bool,
+    ) -> Result<Certificate, Error> {
+        let title = Title {
+            organisation: self.organisation,
+            organisation_name: self.organisation_name.clone(),
+            signer: self.identity.id(),
+            person,
+            name: name.to_owned(),
+            role: role.to_owned(),
+            is_officer,
+        };
+        let lacks_right = is_officer && self.office.is_some();
+        self.sign(title).ok_or(if lacks_right { Error::NotAnOfficer } else { Error::BadName })
+    }
+
+    /// Signs a notice about a lost device.
+    pub fn announce(&self, lost: PersonId, order: Order) -> Result<Notice, Error> {
+        let (organisation, signer) = (self.organisation, self.identity.id());
+        self.sign(Announcement { organisation, signer, lost, order }).ok_or(Error::BadOrder)
+    }
+
+    fn sign<T: Official>(&self, statement: T) -> Option<Endorsed<T>> {
+        statement.is_proper().then(|| Endorsed {
+            statement: Signed::new(&self.identity, statement),
+            office: self.office.clone(),
+        })
+    }
+}
