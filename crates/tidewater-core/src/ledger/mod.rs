@@ -283,19 +283,19 @@ impl Ledger {
                 !seats.removals_of(person, earlier).inspect(|_| meter.add(1)).any(|at| past.has(at))
             })
         };
-        match &update.action {
+        match update.action {
             _ if !update.invites().is_empty() => {
                 let invites = update.invites().iter();
                 let invites = invites.map(|it| (it, skips(it.profile.person, it.generation)));
                 seats.on_join((at, depth, id), update, invites.collect::<Vec<_>>().into_iter());
             }
-            &Action::Remove { person, generation, .. } => {
+            Action::Remove { person, generation, .. } => {
                 (!skips(person, generation)).then_some(())?;
                 let unseen = seats.has_invited(person, generation).then(|| graph.past(&parents));
                 let unseen = unseen.into_iter().flat_map(|past| past.rest());
                 seats.on_removal(at, (person, generation), unseen, meter);
             }
-            &Action::Recall { person, generation, by } => {
+            Action::Recall { person, generation, by } => {
                 self.recalled.entry((person, generation)).or_insert(at);
                 *self.recalled_by.entry(by).or_default() += 1;
             }
