@@ -17,6 +17,7 @@ use crate::{
     ledger::{
         Ledger,
         seats::Seat,
+        settings::Setting,
         update::{Action, Invite, Update},
     },
     records::{Key, Table},
@@ -163,6 +164,12 @@ pub fn restart_fallen(
 pub fn rename(cx: &mut Context, common: &mut Common, name: &str) -> Result<(), Error> {
     common.quota.check_own_update(cx, &common.keys.book)?;
     start(cx, common, Action::Rename(name.to_owned())).map(|_| ())
+}
+
+/// Changes one of the group's settings.
+pub fn set(cx: &mut Context, common: &mut Common, setting: Setting) -> Result<(), Error> {
+    common.quota.check_own_update(cx, &common.keys.book)?;
+    start(cx, common, Action::Set(setting)).map(|_| ())
 }
 
 /// Tells the group this node's name and address if it has old ones, and says whether it did.

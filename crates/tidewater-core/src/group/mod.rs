@@ -51,7 +51,7 @@ use crate::{
     epochs::{Local, Situation},
     identity::Card,
     ids::{GroupId, MessageId, PersonId, UpdateId},
-    ledger::seats::Seat,
+    ledger::{seats::Seat, settings::Setting},
     messages::sealed::Receipt,
     net::Reach,
     push::parking::Pushed,
@@ -352,6 +352,10 @@ impl Group {
 
     pub fn rename(&mut self, cx: &mut Context, name: &str) -> Result<(), Error> {
         commands::rename(cx, &mut self.common, name)
+    }
+
+    pub fn set(&mut self, cx: &mut Context, setting: Setting) -> Result<(), Error> {
+        commands::set(cx, &mut self.common, setting)
     }
 
     pub fn withdraw(&mut self, cx: &mut Context, person: PersonId) -> Result<(), Error> {

@@ -13,6 +13,7 @@ mod graph;
 pub mod official;
 pub mod pages;
 pub mod seats;
+pub mod settings;
 #[cfg(test)]
 mod tests;
 mod trust;
@@ -24,6 +25,7 @@ use graph::{Entry, Graph};
 use official::Official;
 use seats::{Outcome, Seats};
 use serde::{Deserialize, Serialize};
+use settings::Settings;
 use update::{Action, Reinstatement, SignedUpdate, Update};
 
 use crate::{
@@ -66,6 +68,7 @@ pub struct Ledger {
     official: Official,
     /// The depth and ID of the update that gives the group its name, and that name.
     name: (u32, Option<UpdateId>, String),
+    settings: Settings,
     /// For each seat whose fallen removal has been recalled, where the first such update is.
     recalled: BTreeMap<(PersonId, u32), usize>,
     /// How many of those removals each person made.
@@ -85,6 +88,7 @@ impl Ledger {
             seats,
             official: Official::default(),
             name,
+            settings: Settings::default(),
             recalled,
             recalled_by,
             weight,
@@ -200,6 +204,11 @@ impl Ledger {
         &self.name.2
     }
 
+    /// What the group has chosen for itself.
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
     /// The updates that do not lead up to any of these.
     pub fn beyond(&self, ids: &[UpdateId]) -> impl Iterator<Item = &SignedUpdate> {
         self.graph.past_of(ids).rest().map(|at| &self.graph.entries[at].update)
@@ -299,6 +308,7 @@ impl Ledger {
                 self.recalled.entry((person, generation)).or_insert(at);
                 *self.recalled_by.entry(by).or_default() += 1;
             }
+            Action::Set(ref setting) => self.settings.on_set((depth, id), setting),
             _ => {}
         }
         if let Action::Found { name, .. } | Action::Rename(name) = &update.action

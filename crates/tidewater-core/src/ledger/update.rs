@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::settings::Setting;
 use crate::{
     api::MAX_MEMBERS,
     codec,
@@ -84,6 +85,8 @@ pub enum Action {
     /// Gives its author back a seat, in a group where a thief may have left nobody who could. It is
     /// the one update that may be made under a join which no longer stands.
     Reinstate(Box<Reinstatement>),
+    /// Changes one of the group's settings.
+    Set(Setting),
 }
 
 /// A group's record of a revocation.
@@ -212,7 +215,7 @@ pub fn is_well_formed(update: &Signed<Update>) -> bool {
         }
         Action::Rename(name) => is_name(name),
         Action::Introduce(profile) => profile.person == update.author,
-        Action::Merge | Action::Recall { .. } => true,
+        Action::Merge | Action::Recall { .. } | Action::Set(_) => true,
     };
     makes_sense
         && update.under.is_none() == matches!(update.action, Action::Found { .. })

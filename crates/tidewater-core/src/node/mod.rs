@@ -21,6 +21,7 @@ use crate::{
     group::{self, Group},
     identity::{Card, Identity, is_name},
     ids::{GroupId, MessageId, PersonId, UpdateId},
+    ledger::settings::Setting,
     messages::sealed::Receipt,
     net::{self, Class, Transmit},
     records::{DISK_VERSION, Key, Records, Table},
@@ -294,6 +295,11 @@ impl Node {
     /// Gives a group a new name.
     pub fn rename(&mut self, now: Now, group: GroupId, name: &str) -> Result<(), Error> {
         self.command(now, group, |group, cx| group.rename(cx, checked(name)?))
+    }
+
+    /// Changes one of a group's settings.
+    pub fn set(&mut self, now: Now, group: GroupId, setting: Setting) -> Result<(), Error> {
+        self.command(now, group, |group, cx| group.set(cx, setting))
     }
 
     /// Invites people: one update for each card, in order, all carried out by one commit.
