@@ -588,8 +588,26 @@ pub struct Contact {
     /// What they call themselves.
     pub name: String,
     /// Where they were when they made the card.
-    #[cfg_attr(feature = "schema", schema(value_type = String))]
-    pub address: SocketAddr,
+    #[cfg_attr(feature = "schema", schema(value_type = Vec<String>))]
+    pub addresses: Vec<SocketAddr>,
+}
+
+/// How others find this node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Whereabouts {
+    /// The addresses on its card, likeliest first.
+    #[cfg_attr(feature = "schema", schema(value_type = Vec<String>))]
+    pub addresses: Vec<SocketAddr>,
+    /// Where peers see its calls come from, if that is none of those. It is then behind NAT.
+    #[cfg_attr(feature = "schema", schema(value_type = Option<String>))]
+    pub seen_at: Option<SocketAddr>,
+    /// The nodes through which its card says that it can be reached.
+    pub relays: Vec<PersonId>,
+    /// The nodes that it calls because it was given their cards.
+    pub contacts: Vec<PersonId>,
+    /// The site that a technician has named.
+    pub site: Option<String>,
 }
 
 /// Someone whom this node has tried to talk to.
@@ -598,9 +616,11 @@ pub struct Contact {
 pub struct Peer {
     /// The person.
     pub id: PersonId,
-    /// Where this node sends to.
-    #[cfg_attr(feature = "schema", schema(value_type = String))]
-    pub address: SocketAddr,
+    /// Where this node sends to, if it knows of any address.
+    #[cfg_attr(feature = "schema", schema(value_type = Option<String>))]
+    pub address: Option<SocketAddr>,
+    /// Whether the way to them leads through another node instead.
+    pub is_relayed: bool,
     /// When a datagram last came from them.
     pub last_heard_ms_ago: Option<u64>,
     /// The smoothed round trip.

@@ -31,6 +31,8 @@ pub struct Context {
     pub identity: Identity,
     /// Their profile and card.
     pub own: Own,
+    /// The site that a technician says that it is in.
+    pub site: Option<String>,
     /// Names this start of the node.
     pub run: Run,
     /// The run that messages are numbered in, for a group that is loaded now.
@@ -56,20 +58,22 @@ impl Context {
     pub fn new(
         identity: Identity,
         mut records: Records,
-        advertise: SocketAddr,
+        addresses: &[SocketAddr],
+        site: Option<String>,
         mut rng: Entropy,
         now: Now,
     ) -> Context {
-        let own = Own::load(&identity, &mut records, rng.random(), advertise, now.unix_s);
+        let own = Own::load(&identity, &mut records, rng.random(), addresses, now.unix_s);
         let (run, me) = (rng.random(), identity.id());
-        let net = Net::new(identity.clone(), own.profile().version, rng.clone());
+        let net = Net::new(identity.clone(), rng.clone());
         Context {
             now: now.instant,
             unix_s: now.unix_s,
             me,
             run,
             fresh_run: run,
-            transport: Transport::new(now.instant, me, net, &records),
+            transport: Transport::new(now.instant, me, net, &own.profile().whereabouts, &records),
+            site,
             identity,
             own,
             records,

@@ -6,13 +6,14 @@ use std::net::SocketAddr;
 
 use certificate::Certificate;
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
     api::{Error, MAX_NAME_BYTES},
     codec,
     ids::PersonId,
+    tuning::{MOST_ADDRESSES, MOST_RELAYS},
     work,
 };
 
@@ -111,7 +112,7 @@ pub struct Profile {
     /// What they call themselves.
     pub name: String,
     /// Where to send to.
-    pub address: SocketAddr,
+    pub whereabouts: Whereabouts,
     /// Of two profiles, the higher version is the newer.
     pub version: u64,
     /// Tells the cards of two disks apart. An empty disk draws a new one.
@@ -142,6 +143,31 @@ impl Statement for Profile {
     fn signer(&self) -> PersonId {
         self.person
     }
+}
+
+/// The ways to a person.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Whereabouts {
+    /// Their device's addresses, likeliest first. It may have none yet.
+    #[serde(deserialize_with = "at_most::<MOST_ADDRESSES, _, _>")]
+    pub addresses: Vec<SocketAddr>,
+    /// If it is behind NAT: the nodes that it keeps in touch with, and where those are.
+    #[serde(deserialize_with = "at_most::<MOST_RELAYS, _, _>")]
+    pub relays: Vec<(PersonId, SocketAddr)>,
+}
+
+impl From<SocketAddr> for Whereabouts {
+    fn from(address: SocketAddr) -> Whereabouts {
+        Whereabouts { addresses: vec![address], relays: Vec::new() }
+    }
+}
+
+/// Whoever takes a profile sends to all that it lists.
+fn at_most<'de, const MOST: usize, D: Deserializer<'de>, T: Deserialize<'de>>(
+    from: D,
+) -> Result<Vec<T>, D::Error> {
+    let list = Vec::deserialize(from)?;
+    if list.len() <= MOST { Ok(list) } else { Err(serde::de::Error::custom("too long a list")) }
 }
 
 /// Whether a person or a group may be called this.

@@ -12,6 +12,7 @@
 //! The public modules other than [`api`] are the protocol's own vocabulary. A driver needs none of
 //! them; the model checker, the fuzzers and the hostile peers in the tests do.
 
+mod addresses;
 pub mod api;
 pub mod codec;
 mod context;
@@ -59,5 +60,6 @@ pub const MAX_DATAGRAM_BYTES: usize = 1200;
 /// Checks a contact card and reads it.
 pub fn read_card(card: &str) -> Result<api::Contact, api::Error> {
     let profile = identity::Card::from_text(card)?.profile;
-    Ok(api::Contact { id: profile.person, name: profile.name.clone(), address: profile.address })
+    let addresses = profile.whereabouts.addresses.clone();
+    Ok(api::Contact { id: profile.person, name: profile.name.clone(), addresses })
 }

@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 
 use crate::{
-    identity::{Card, Identity, Profile, Signed},
+    identity::{Card, Identity, Profile, Signed, Whereabouts},
     ids::PersonId,
     records::{Key, Records, Table},
+    tuning,
 };
 
 /// Who this node says that it is.
@@ -14,25 +15,30 @@ pub struct Own {
 }
 
 impl Own {
-    /// Loads it, or makes it with this `card` tag on an empty disk. A new address makes a new profile.
+    /// Loads it, or makes it with this `card` tag on an empty disk. New addresses make a new profile.
     pub fn load(
         identity: &Identity,
         records: &mut Records,
         card: [u8; 2],
-        address: SocketAddr,
+        addresses: &[SocketAddr],
         unix_s: u64,
     ) -> Own {
+        let addresses: Vec<_> = addresses.iter().copied().take(tuning::MOST_ADDRESSES).collect();
         let profile = records.get(&Key::own(Table::Own)).unwrap_or_else(|| {
             let (person, name) = (identity.id(), placeholder(identity.id()));
+            let whereabouts = Whereabouts { addresses: addresses.clone(), relays: Vec::new() };
             let made = Signed::new(
                 identity,
-                Profile { person, name, address, version: unix_s, card, certificate: None },
+                Profile { person, name, whereabouts, version: unix_s, card, certificate: None },
             );
             records.put(&Key::own(Table::Own), &made);
             made
         });
         let mut own = Own { profile };
-        own.relocate(identity, records, address, unix_s);
+        if !addresses.is_empty() {
+            let whereabouts = Whereabouts { addresses, ..own.profile.whereabouts.clone() };
+            own.relocate(identity, records, whereabouts, unix_s);
+        }
         own
     }
 
@@ -57,16 +63,16 @@ impl Own {
         self.revise(identity, records, profile);
     }
 
-    /// Takes an address, which makes a new profile if it is a new one.
+    /// Takes its whereabouts, which make a new profile if they are new.
     pub fn relocate(
         &mut self,
         identity: &Identity,
         records: &mut Records,
-        address: SocketAddr,
+        whereabouts: Whereabouts,
         unix_s: u64,
     ) {
-        if self.profile.address != address {
-            let profile = Profile { address, version: unix_s, ..(*self.profile).clone() };
+        if self.profile.whereabouts != whereabouts {
+            let profile = Profile { whereabouts, version: unix_s, ..(*self.profile).clone() };
             self.revise(identity, records, profile);
         }
     }
@@ -80,7 +86,7 @@ impl Own {
         known: &Profile,
     ) -> bool {
         let name = self.name().unwrap_or(&known.name).to_owned();
-        let differs = name != known.name || self.profile.address != known.address;
+        let differs = name != known.name || self.profile.whereabouts != known.whereabouts;
         if name != self.profile.name || differs && known.version >= self.profile.version {
             let version = known.version.saturating_add(1);
             self.revise(identity, records, Profile { name, version, ..(*self.profile).clone() });

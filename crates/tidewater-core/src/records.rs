@@ -27,7 +27,7 @@ pub enum Table {
     Stamp,
     /// This node's profile.
     Own,
-    /// By person: where a handshake last showed them.
+    /// By person: where they are, if more is known than a ledger says. And this node's contacts.
     Address,
     /// By cursor. That of a deleted group is empty, so that its cursor can still be resumed from.
     Event,

@@ -1,10 +1,11 @@
 //! What the groups see of the network: frames to people, wherever those are.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use crate::{
+    addresses::{Book, Entry, Outreach, Source, Standing},
     codec,
-    identity::Profile,
+    identity::{Profile, Whereabouts},
     ids::{GroupId, PersonId},
     net::{Class, Net, Outgoing, Reach},
     records::{Key, Records, Table},
@@ -34,14 +35,23 @@ pub struct Transport {
     pub net: Net<Token>,
     /// What the group that is at work has said. It may have to wait for that group's writes.
     pub unsent: Vec<Unsent>,
-    /// Where everyone in any of the groups is, and the version of their profile that says so.
-    addresses: BTreeMap<PersonId, (SocketAddr, u64)>,
+    book: Book,
+    outreach: Outreach,
 }
 
 impl Transport {
-    pub fn new(now: Instant, me: PersonId, net: Net<Token>, records: &Records) -> Transport {
-        let moved: Vec<_> = records.scan(&Key::own(Table::Address), usize::MAX);
-        Transport { now, me, net, unsent: Vec::new(), addresses: moved.into_iter().collect() }
+    pub fn new(
+        now: Instant,
+        me: PersonId,
+        net: Net<Token>,
+        own: &Whereabouts,
+        records: &Records,
+    ) -> Transport {
+        let book = Book::new(records.scan::<(PersonId, Entry)>(&entries_key(), usize::MAX));
+        let outreach = Outreach::new(now, records.get(&contacts_key()).unwrap_or_default(), own);
+        let mut transport = Transport { now, me, net, unsent: Vec::new(), book, outreach };
+        transport.name_gateways();
+        transport
     }
 
     /// This many of the usual round trips.
@@ -120,39 +130,129 @@ impl Transport {
         people.iter().for_each(|&person| self.introduce(person));
         self.net.hail(people);
     }
+}
 
-    /// Notes the address in a profile, if it is the newest.
-    pub fn learn_address(&mut self, &Profile { person, address, version, .. }: &Profile) {
-        if self.addresses.get(&person).is_none_or(|&(_, known)| known < version) {
-            self.addresses.insert(person, (address, version));
-            if self.net.knows(person) {
-                self.net.locate(self.now, person, address, version);
-            }
+/// Between the address book and the network.
+impl Transport {
+    pub fn book(&self) -> &Book {
+        &self.book
+    }
+
+    pub fn outreach(&self) -> &Outreach {
+        &self.outreach
+    }
+
+    /// Notes the addresses in a ledger's profile, if it is the newest.
+    pub fn learn_address(&mut self, profile: &Profile) {
+        if self.book.learn(profile, Source::Ledger) && self.net.knows(profile.person) {
+            self.locate(profile.person);
         }
     }
 
-    /// Notes where someone is, whatever higher version has said otherwise.
-    pub fn overrule_address(&mut self, records: &mut Records, profile: &Profile) {
-        self.on_moved(records, profile.person, profile.address, profile.version);
-        self.net.relocate(self.now, profile.person, profile.address);
+    /// Notes those on a card that has just been handed in.
+    pub fn on_card(&mut self, records: &mut Records, profile: &Profile) {
+        if profile.person != self.me && self.book.learn(profile, Source::Card) {
+            self.save(records, profile.person);
+            self.locate(profile.person);
+        }
     }
 
     /// Notes where a handshake has shown someone to be.
-    pub fn on_moved(&mut self, records: &mut Records, who: PersonId, to: SocketAddr, version: u64) {
-        if let Some(known) = self.addresses.get_mut(&who).filter(|known| known.0 != to) {
-            *known = (to, version.max(known.1));
-            records.put(&Key::own(Table::Address).and(who.0), &(who, *known));
+    pub fn on_moved(&mut self, records: &mut Records, person: PersonId, to: SocketAddr) {
+        if self.book.on_proof(person, to) {
+            self.save(records, person);
+            self.locate(person);
+        }
+    }
+
+    /// Strangers are located too, so that this node can be a relay to them.
+    pub fn on_nearby(&mut self, records: &mut Records, profile: &Profile, from: SocketAddr) {
+        let is_news = self.book.is_news(profile, Source::Nearby);
+        self.book.on_nearby(self.now, profile, from);
+        is_news.then(|| self.save(records, profile.person));
+        self.locate(profile.person);
+        self.net.on_sign(self.now, profile.person);
+        self.name_gateways();
+    }
+
+    /// A stranger's word would put it on this node's card, so it is not taken.
+    pub fn on_sighting(&mut self, by: PersonId, at: SocketAddr, own: &Whereabouts) {
+        if self.book.acquaintance(by).is_some() {
+            self.outreach.on_sighting(self.now, by, at, own);
+        }
+    }
+
+    pub fn on_own_move(&mut self, own: &Whereabouts) {
+        self.book.forget_gateways();
+        self.outreach.on_moved(self.now, own);
+        self.name_gateways();
+        self.net.look_again(self.now);
+    }
+
+    pub fn add_contact(&mut self, records: &mut Records, profile: &Profile) {
+        self.on_card(records, profile);
+        self.save(records, profile.person);
+        self.outreach.add_contact(profile.person);
+        records.put(&contacts_key(), self.outreach.contacts());
+        self.name_gateways();
+    }
+
+    /// Makes the calls that are due. Returns this node's whereabouts, if they should change.
+    pub fn reach_out(&mut self, own: &Whereabouts) -> Option<Whereabouts> {
+        self.outreach.deadline().filter(|&at| at <= self.now)?;
+        let (net, mut new) = (&self.net, own.clone());
+        let standing = |peer| match (net.reach(peer), net.address(peer)) {
+            (Reach::Up, Some(address)) if !net.is_relayed(peer) => Standing::At(address),
+            (Reach::Up | Reach::Down, _) => Standing::Down,
+            _ => Standing::Unsure,
+        };
+        for peer in self.outreach.poll(self.now, &mut new, standing) {
+            self.ping(peer);
+            self.seek(peer, false);
+        }
+        let pings = std::mem::take(&mut self.unsent);
+        self.release(pings);
+        (new != *own).then_some(new)
+    }
+
+    fn name_gateways(&mut self) {
+        let contacts = self.outreach.contacts().iter().copied();
+        let gateways: Vec<_> = contacts.chain(self.book.gateways()).collect();
+        gateways.iter().for_each(|&gateway| self.introduce(gateway));
+        self.net.set_gateways(gateways);
+    }
+
+    fn save(&self, records: &mut Records, person: PersonId) {
+        if let Some(entry) = self.book.acquaintance(person) {
+            records.put(&entries_key().and(person.0), &(person, entry));
         }
     }
 
     /// Tells the network where someone is, if it has forgotten or never knew.
     fn introduce(&mut self, person: PersonId) {
-        if !self.net.knows(person)
-            && let Some(&(address, version)) = self.addresses.get(&person)
-        {
-            self.net.locate(self.now, person, address, version);
+        if !self.net.knows(person) {
+            self.locate(person);
         }
     }
+
+    fn locate(&mut self, person: PersonId) {
+        let mut relays = self.book.relays(person);
+        relays.retain(|&(relay, _)| relay != self.me);
+        relays.iter().for_each(|&(relay, address)| self.book.on_hearsay(relay, address));
+        let relays: Vec<_> = relays.into_iter().map(|(relay, _)| relay).collect();
+        for &person in relays.iter().chain([&person]) {
+            self.book.addresses(person).inspect(|it| self.net.locate(self.now, person, it));
+        }
+        self.net.set_relays(person, relays);
+    }
+}
+
+fn entries_key() -> Key {
+    Key::own(Table::Address).and("entry")
+}
+
+fn contacts_key() -> Key {
+    Key::own(Table::Address).and("contacts")
 }
 
 impl Peers for Transport {

@@ -22,7 +22,7 @@ fn a_roamer_learns_its_address_in_the_new_cells_subnet_unless_the_mesh_is_bridge
     for bridged in [false, true] {
         let (_, mesh) = play(&format!("bridged = {bridged}\n{}", include_str!("cells.toml")));
         let subnet = |node| {
-            let address = mesh.node(node).unwrap().0.address();
+            let address = mesh.node(node).unwrap().0.addresses()[0];
             assert_eq!(address, mesh.address(node));
             address.to_string().rsplit_once('.').unwrap().0.to_owned()
         };

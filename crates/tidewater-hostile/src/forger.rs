@@ -15,7 +15,7 @@ use tidewater_core::{
         roster::Roster,
     },
     forensics,
-    identity::{Profile, Signed},
+    identity::{Profile, Signed, Whereabouts},
     ledger::{
         Ledger, Offer,
         update::{Action, Invite, SignedUpdate, Update},
@@ -152,11 +152,11 @@ impl Forger {
 
     /// Signs a join of someone whose key it also has.
     pub fn invite(&mut self, puppet: &Identity, generation: u32) -> SignedUpdate {
-        let address = ([127, 0, 0, 9], 9).into();
+        let address = std::net::SocketAddr::from(([127, 0, 0, 9], 9));
         let profile = Profile {
             person: puppet.id(),
             name: "puppet".into(),
-            address,
+            whereabouts: Whereabouts::from(address),
             version: 1,
             card: [0; 2],
             certificate: None,

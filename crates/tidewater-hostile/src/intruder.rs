@@ -42,7 +42,7 @@ impl Intruder {
         Intruder {
             is_relay: false,
             served: BTreeSet::new(),
-            net: Net::new(identity, 0, rng),
+            net: Net::new(identity, rng),
             lures: BTreeMap::new(),
             now: Instant::default(),
             heard: Vec::new(),
@@ -53,7 +53,7 @@ impl Intruder {
 
     /// Tells it where someone is.
     pub fn locate(&mut self, person: PersonId, address: SocketAddr) {
-        self.net.locate(self.now, person, address, 0);
+        self.net.locate(self.now, person, &[address]);
     }
 
     /// Sends a frame.

@@ -70,6 +70,12 @@ fn explain(error: &io::Error, address: SocketAddr, flag: &str) -> anyhow::Error 
     }
 }
 
+/// Some addresses, for people to read.
+pub fn list(addresses: &[SocketAddr]) -> String {
+    let all = Vec::from_iter(addresses.iter().map(SocketAddr::to_string));
+    if all.is_empty() { "no address".to_owned() } else { all.join(", ") }
+}
+
 /// Whether it names one host and one port.
 pub fn can_be_sent_to(address: SocketAddr) -> bool {
     !address.ip().is_unspecified() && address.port() != 0

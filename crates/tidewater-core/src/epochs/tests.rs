@@ -15,7 +15,7 @@ use crate::{
     codec,
     disk::tests::Rows,
     entropy::Entropy,
-    identity::{Identity, Profile, Signed},
+    identity::{Identity, Profile, Signed, Whereabouts},
     ids::{GroupId, PersonId},
     ledger::update::{Action, Invite, SignedUpdate, Update},
     rations::Source,
@@ -31,9 +31,16 @@ fn identity(number: u8) -> Identity {
 }
 
 fn invite(number: u8) -> Invite {
-    let (person, address) = (identity(number).id(), ([127, 0, 0, 1], 1).into());
-    let profile =
-        Profile { person, name: "x".into(), address, version: 0, card: [0; 2], certificate: None };
+    let (person, address) =
+        (identity(number).id(), std::net::SocketAddr::from(([127, 0, 0, 1], 1)));
+    let profile = Profile {
+        person,
+        name: "x".into(),
+        whereabouts: Whereabouts::from(address),
+        version: 0,
+        card: [0; 2],
+        certificate: None,
+    };
     Invite { profile: Signed::new(&identity(number), profile), generation: 0 }
 }
 

@@ -163,7 +163,10 @@ impl Common {
         let unseated = sync.partners.ring().iter().copied().filter(|&person| !stands(person));
         sync.outsiders.tell(unseated);
         let profiles = members.iter().filter_map(|&person| book.profile(person));
-        push.places.on_members(profiles.map(|profile| (profile.person, profile.address)));
+        push.places.on_members(
+            profiles
+                .map(|profile| (profile.person, profile.whereabouts.addresses.first().copied())),
+        );
         sync.gossip.on_members(stands);
         sync.partners.on_members(cx.me, members, |person| push.places.of(person));
     }
@@ -189,7 +192,7 @@ impl Common {
         // old one. So between the cards of two disks, the later to come is believed.
         for (person, profile) in latest {
             if self.keys.book.profile(person).is_some_and(|known| known.card != profile.card) {
-                cx.transport.overrule_address(&mut cx.records, profile);
+                cx.transport.on_card(&mut cx.records, profile);
             }
         }
     }

@@ -6,7 +6,7 @@ use super::{
     *,
 };
 use crate::{
-    identity::{Identity, Profile, Signed},
+    identity::{Identity, Profile, Signed, Whereabouts},
     records::Records,
     time::Instant,
 };
@@ -18,11 +18,11 @@ struct Cast {
 }
 
 fn invite(guest: &Identity, generation: u32) -> Invite {
-    let (person, address) = (guest.id(), ([127, 0, 0, 1], 1).into());
+    let (person, address) = (guest.id(), std::net::SocketAddr::from(([127, 0, 0, 1], 1)));
     let profile = Profile {
         person,
         name: "Me".into(),
-        address,
+        whereabouts: Whereabouts::from(address),
         version: 0,
         card: Default::default(),
         certificate: None,

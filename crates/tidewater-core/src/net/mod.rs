@@ -131,8 +131,10 @@ pub enum Event<T> {
     Restarted(PersonId),
     /// A peer has stopped answering.
     Down(PersonId),
-    /// A handshake showed a peer at a new address, as of this profile version.
-    Moved(PersonId, SocketAddr, u64),
+    /// A handshake showed a peer at a new address, or at which of several it is.
+    Moved(PersonId, SocketAddr),
+    /// A peer who was dialled says that the call came from this address.
+    SeenAt(PersonId, SocketAddr),
 }
 
 /// A node's links to all of its peers. `T` is a frame's token.
@@ -156,11 +158,11 @@ pub struct Net<T> {
 
 impl<T: Clone> Net<T> {
     /// No links yet.
-    pub fn new(identity: Identity, profile_version: u64, rng: Entropy) -> Net<T> {
+    pub fn new(identity: Identity, rng: Entropy) -> Net<T> {
         Net {
             table: Table::new(rng.clone()),
             relay: Relay::new(identity.id()),
-            handshakes: Handshakes::new(identity, profile_version, rng),
+            handshakes: Handshakes::new(identity, rng),
             search: Search::new(),
             watch: Watch::new(tuning::KNOCK_INTERVAL),
             hailed: Watch::new(tuning::HAIL_GAP),
@@ -173,29 +175,45 @@ impl<T: Clone> Net<T> {
         }
     }
 
-    /// Says which version of this node's profile has its present address.
-    pub fn set_profile_version(&mut self, version: u64) {
-        self.handshakes.greeting.profile_version = version;
+    /// Says at which addresses a person may be, likeliest first. If one is new, all are dialled,
+    /// unless the likeliest is in use and works. With none, the person is down until a relay finds them.
+    pub fn locate(&mut self, now: Instant, person: PersonId, addresses: &[SocketAddr]) {
+        self.table.admit(person);
+        self.table.change(person, |link, governor| {
+            let working = link.path.way().filter(|_| link.detector.reach() == Reach::Up);
+            if link.path.learn(addresses) && link.path.direct() != working {
+                link.start_over(now, governor);
+                link.sessions.is_wanted |= link.is_wanted || !link.sessions.is_empty();
+                // A relay that works is kept until a new address has proved better.
+                working.is_none().then(|| link.path.go_direct());
+            } else if link.path.way().is_none() {
+                link.detector.give_up();
+            }
+        });
     }
 
-    /// Says where a person is, according to a version of their profile. Newer news wins.
-    pub fn locate(&mut self, now: Instant, person: PersonId, address: SocketAddr, version: u64) {
-        self.table.admit(person);
-        let is_news = self.table.change(person, |link, _| link.path.learn(address, version));
-        if is_news == Some(true) {
-            self.relocate(now, person, address);
+    /// Says through whom a person can be reached who may be behind NAT. All have been located.
+    pub fn set_relays(&mut self, person: PersonId, relays: Vec<PersonId>) {
+        self.table.change(person, |link, _| link.path.relays = relays);
+    }
+
+    /// Says who is worth trying as a relay to anyone, with a session or not. All have been located.
+    pub fn set_gateways(&mut self, gateways: Vec<PersonId>) {
+        self.relay.gateways = gateways;
+    }
+
+    /// There is a sign of a peer, and no proof. If it has been missed, it is probed at once.
+    pub fn on_sign(&mut self, now: Instant, person: PersonId) {
+        if self.table.get(person).is_some_and(|link| link.detector.is_silent()) {
+            self.search.hurry(now, person);
         }
     }
 
-    /// Says where a person is who has been located before, and dials them if that is elsewhere.
-    pub fn relocate(&mut self, now: Instant, person: PersonId, address: SocketAddr) {
-        self.table.change(person, |link, governor| {
-            if link.path.address.replace(address) != Some(address) {
-                link.start_over(now, governor);
-                link.path.go_direct();
-                link.sessions.is_wanted |= link.is_wanted || !link.sessions.is_empty();
-            }
-        });
+    /// This node's links have changed, or a peer is back, so all who are down may be in reach.
+    pub fn look_again(&mut self, now: Instant) {
+        if self.search.sweep(now) {
+            self.pardon_the_unsought(now);
+        }
     }
 
     /// Has every session replaced when it is next used, so that stolen session keys expire.
@@ -214,6 +232,8 @@ impl<T: Clone> Net<T> {
         };
         if link.detector.is_down() && link.sessions.is_empty() {
             self.search.add(now, to, Interest::Idle, false);
+        } else if link.sessions.is_empty() && !link.path.relays.is_empty() {
+            self.search.add(now, to, Interest::Suspected, true);
         }
         let ticket = self.ticket;
         self.ticket += outgoing.bytes.len() as u64 + 1;
@@ -341,18 +361,17 @@ impl<T: Clone> Net<T> {
         self.table.backlog_bytes()
     }
 
-    /// Every peer whose address is known, for people to look at.
+    /// Every peer, for people to look at.
     pub fn peers(&self, now: Instant) -> Vec<api::Peer> {
-        let describe = |(id, link): (PersonId, &Link<T>)| {
-            Some(api::Peer {
-                id,
-                address: link.path.address?,
-                last_heard_ms_ago: link.heard_at.map(|at| (now - at).as_millis() as u64),
-                round_trip_ms: self.round_trip_to(id).map(|time| time.as_millis() as u64),
-                in_reach: link.detector.verdict() == Reach::Up,
-            })
+        let describe = |(id, link): (PersonId, &Link<T>)| api::Peer {
+            id,
+            address: link.path.address,
+            is_relayed: link.path.is_relayed(),
+            last_heard_ms_ago: link.heard_at.map(|at| (now - at).as_millis() as u64),
+            round_trip_ms: self.round_trip_to(id).map(|time| time.as_millis() as u64),
+            in_reach: link.detector.verdict() == Reach::Up,
         };
-        self.table.iter().filter_map(describe).collect()
+        self.table.iter().map(describe).collect()
     }
 
     /// The next thing to tell.
@@ -456,14 +475,21 @@ impl<T: Clone> Net<T> {
                 self.handshakes.open(person, |index| self.table.owner(index).is_some())?;
             self.table.change(person, |link, _| link.sessions.begin_dial(now, opening));
         }
-        let (parcel, trial) = self.table.change(person, |link, governor| {
+        let (parcel, extras) = self.table.change(person, |link, governor| {
             let parcel = link.emit(now, job, governor);
-            let direct = governor.has_surplus(now).then(|| link.path.take_direct_try(now));
-            let trial = direct.flatten().map(|way| link.trial(now, way));
-            trial.iter().for_each(|trial| governor.spend(now, trial.air_bytes()));
-            (parcel, trial)
+            let mut extras = Vec::new();
+            if let Some(Parcel { bytes, kind, .. }) = parcel.as_ref().filter(|_| job == Job::Open) {
+                let copy = |way| Parcel { way, bytes: bytes.clone(), kind: *kind };
+                extras.extend(link.path.other_dials().into_iter().map(copy));
+            }
+            if governor.has_surplus(now) {
+                let direct = link.path.take_direct_tries(now);
+                extras.extend(direct.into_iter().map(|way| link.trial(now, way)));
+            }
+            extras.iter().for_each(|extra| governor.spend(now, extra.air_bytes()));
+            (parcel, extras)
         })?;
-        trial.into_iter().for_each(|trial| self.enqueue(trial));
+        extras.into_iter().for_each(|extra| self.enqueue(extra));
         parcel
     }
 
@@ -540,6 +566,7 @@ impl<T: Clone> Net<T> {
         };
         let is_busy = !link.is_idle() && !link.path.is_relayed() && !link.detector.is_down();
         let direct = link.path.direct().filter(|_| !is_busy);
+        let direct: Vec<_> = direct.into_iter().chain(link.path.other_addresses()).collect();
         if probe.is_overdue && link.is_idle() && !self.is_congested(now) {
             self.table.change(probe.person, |link, _| link.detector.give_up());
         }
@@ -547,7 +574,9 @@ impl<T: Clone> Net<T> {
             .is_relayed
             .then(|| self.relay.choose(now, probe, &self.table, &mut self.search))
             .flatten();
-        let relayed = relay.map(|relay| Way::Relayed(vec![relay, Hop::of(probe.person)]));
+        let suggested = self.relay.suggest(now, probe, &self.table, &mut self.search);
+        let relays = relay.into_iter().chain(suggested.filter(|&it| Some(it) != relay));
+        let relayed = relays.map(|relay| Way::Relayed(vec![relay, Hop::of(probe.person)]));
         let mut bytes = 0;
         for way in direct.into_iter().chain(relayed) {
             if let Some(parcel) = self.table.change(probe.person, |link, _| link.trial(now, way)) {
@@ -605,23 +634,29 @@ impl<T: Clone> Net<T> {
 
     /// A node that was dialled has been shown where its peer is. One that dialled knew.
     fn establish(&mut self, now: Instant, proven: Proven, was_dialled: bool) {
-        let noise::Greeting { person, profile_version, .. } = proven.greeting;
+        let noise::Greeting { person, seen_at, .. } = proven.greeting;
+        let seen_at = seen_at.filter(|_| !was_dialled && proven.way.route().is_none());
+        self.table.events.extend(seen_at.map(|at| Event::SeenAt(person, at)));
         self.table.admit(person);
         let news = self.table.change(person, |link, governor| {
-            let moved_to = link.path.on_handshake(&proven.way, was_dialled, profile_version);
+            let moved_to = link.path.on_handshake(&proven.way, was_dialled);
             (moved_to, link.establish(now, proven, governor))
         });
         let (moved_to, has_restarted) = news.unwrap_or_default();
-        self.table.events.extend(moved_to.map(|to| Event::Moved(person, to, profile_version)));
+        self.table.events.extend(moved_to.map(|to| Event::Moved(person, to)));
         self.table.events.extend(has_restarted.then_some(Event::Restarted(person)));
     }
 
     fn on_hint(&mut self, now: Instant, way: &Way, remote: Index) -> Option<()> {
         self.hints.take(now).then_some(())?;
         let is_meant = |&(person, link): &(PersonId, &Link<T>)| {
-            link.sessions.remote_index() == remote && link.path.may_have_come(person, way)
+            link.sessions.remote_index() == remote && link.path.may_have_been_tried(person, way)
         };
-        let (person, _) = self.table.iter().find(is_meant)?;
+        let (person, link) = self.table.iter().find(is_meant)?;
+        if link.detector.is_silent() && !link.detector.is_down() {
+            // If another node has its address, hints would keep it from ever being sought elsewhere.
+            self.search.add(now, person, Interest::Suspected, false);
+        }
         // This node may be the only one whom it hears, and a relayed path is slow to come about.
         let is_found = self.hailed.contains(person) || self.search.is_borrowed(now, person);
         self.table.events.extend(is_found.then_some(Event::Restarted(person)));
@@ -715,8 +750,8 @@ impl<T: Clone> Net<T> {
         }
         let is_back = was_down && !self.search.was_hasty(now, person);
         self.search.remove(person);
-        if is_back && self.search.sweep(now) {
-            self.pardon_the_unsought(now);
+        if is_back {
+            self.look_again(now);
         }
     }
 
@@ -724,6 +759,7 @@ impl<T: Clone> Net<T> {
     /// but nor should they be shunned for an outage that may be over.
     fn pardon_the_unsought(&mut self, now: Instant) {
         let down = self.table.iter().filter(|(_, link)| link.detector.is_down());
+        let down = down.filter(|(_, link)| link.path.way().is_some());
         let unsought = down.map(|(person, _)| person).filter(|&it| !self.search.contains(it));
         for person in unsought.collect::<Vec<_>>() {
             self.table.change(person, |link, governor| {

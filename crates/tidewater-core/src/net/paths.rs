@@ -44,6 +44,13 @@ impl Way {
         }
     }
 
+    pub fn address(&self) -> Option<SocketAddr> {
+        match *self {
+            Way::Direct(address) => Some(address),
+            Way::Relayed(_) => None,
+        }
+    }
+
     /// Whether this person may be at its other end. An address could be anyone's.
     pub fn may_end_at(&self, person: PersonId) -> bool {
         self.route().is_none_or(|route| route.last() == Some(&Hop::of(person)))
@@ -71,8 +78,14 @@ pub struct Forward<'a> {
 pub struct Path {
     /// A peer who has only ever come through a relay has none.
     pub address: Option<SocketAddr>,
-    /// The version of the profile that `address` is at least as new as.
-    version: u64,
+    /// All the addresses that it may be at. Openings and probes go to each, and a handshake chooses.
+    candidates: Vec<SocketAddr>,
+    /// Those through whom it has said that it can be reached.
+    pub relays: Vec<PersonId>,
+    /// Since the last handshake: whether there has been a sign that a direct way works, and how
+    /// often a direct hint has ended a silence.
+    is_hinted: bool,
+    revivals: u8,
     /// Where its datagrams come from, which on a node with two addresses is not where ours go.
     source: Option<SocketAddr>,
     detour: Option<Detour>,
@@ -117,24 +130,56 @@ impl Path {
         }
     }
 
-    /// Takes the first address, and says of a later one whether it is newer news.
-    pub fn learn(&mut self, address: SocketAddr, version: u64) -> bool {
-        let is_news = self.address.is_none() || version > self.version;
-        self.version = self.version.max(version);
-        *self.address.get_or_insert(address) != address && is_news
+    /// Whether a hint that came this way may be the answer to a probe.
+    pub fn may_have_been_tried(&self, person: PersonId, way: &Way) -> bool {
+        self.may_have_come(person, way) || self.other_addresses().any(|other| other == *way)
     }
 
-    /// A handshake has ended. Returns the peer's address, if this shows it to be a new one.
-    pub fn on_handshake(
-        &mut self,
-        way: &Way,
-        was_dialled: bool,
-        version: u64,
-    ) -> Option<SocketAddr> {
+    /// The direct ways besides [`Path::direct`].
+    pub fn other_addresses(&self) -> impl Iterator<Item = Way> {
+        self.candidates.iter().filter(|&&it| Some(it) != self.address).map(|&it| Way::Direct(it))
+    }
+
+    /// Where an opening goes besides [`Path::way`]. Only the peer can answer one, so this is how a
+    /// hint is put to the test.
+    pub fn other_dials(&self) -> Vec<Way> {
+        let is_wanted = !self.is_relayed() || self.is_hinted;
+        let direct = self.direct().filter(|_| self.is_relayed());
+        direct.into_iter().chain(self.other_addresses()).filter(|_| is_wanted).collect()
+    }
+
+    pub fn on_hint(&mut self, way: &Way, was_silent: bool) {
+        if way.route().is_none() {
+            (self.is_hinted, self.revivals) =
+                (true, self.revivals.saturating_add(was_silent.into()));
+        }
+    }
+
+    /// Whether some other node seems to have its address, as behind two routers with one subnet:
+    /// it was dialled because of a hint, and fell silent again, and there is another.
+    pub fn is_usurped(&self) -> bool {
+        self.revivals > 1
+    }
+
+    /// Takes the addresses, likeliest first, and says whether any is new.
+    pub fn learn(&mut self, addresses: &[SocketAddr]) -> bool {
+        let is_new = |it| !self.candidates.contains(it) && Some(*it) != self.address;
+        let is_news = addresses.iter().any(is_new);
+        if is_news {
+            (self.address, self.is_hinted, self.revivals) = (addresses.first().copied(), true, 0);
+        }
+        self.candidates = addresses.to_vec();
+        is_news
+    }
+
+    /// A handshake has ended. Returns the peer's address, if this shows which it is.
+    pub fn on_handshake(&mut self, way: &Way, was_dialled: bool) -> Option<SocketAddr> {
+        (self.is_hinted, self.revivals) = (false, 0);
         let Way::Direct(from) = *way else { return None };
-        (self.source, self.version) = (Some(from), self.version.max(version));
-        let is_shown = was_dialled || self.address.is_none();
-        (is_shown && self.address.replace(from) != Some(from)).then_some(from)
+        self.source = Some(from);
+        let had_choice = self.other_addresses().next().is_some();
+        let is_shown = was_dialled || had_choice || self.address.is_none();
+        (is_shown && (self.address.replace(from) != Some(from) || had_choice)).then_some(from)
     }
 
     /// Says whether that is a change.
@@ -150,11 +195,13 @@ impl Path {
         std::mem::replace(&mut detour.route, route.to_vec()) != route
     }
 
-    /// The direct way, if the path is relayed and it is time to try that again.
-    pub fn take_direct_try(&mut self, now: Instant) -> Option<Way> {
-        let detour = self.detour.as_mut().filter(|detour| detour.retry_at <= now)?;
+    /// The direct ways, if the path is relayed and it is time to try those again.
+    pub fn take_direct_tries(&mut self, now: Instant) -> Vec<Way> {
+        let Some(detour) = self.detour.as_mut().filter(|detour| detour.retry_at <= now) else {
+            return Vec::new();
+        };
         detour.retry_wait = (detour.retry_wait * 2).min(tuning::DIRECT_RETRY.1);
         detour.retry_at = now + detour.retry_wait;
-        self.direct()
+        self.direct().into_iter().chain(self.other_addresses()).collect()
     }
 }

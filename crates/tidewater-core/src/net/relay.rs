@@ -21,6 +21,8 @@ pub struct Relay {
     /// The relays that have worked lately, latest first.
     proven: Vec<(Hop, Instant)>,
     turn: usize,
+    /// Those who are likely to be of use as relays to anyone.
+    pub gateways: Vec<PersonId>,
     /// The other neighbours take turns, in the order of their IDs.
     last_asked: PersonId,
     allowance: Bucket,
@@ -32,6 +34,7 @@ impl Relay {
             me: Hop::of(me),
             proven: Vec::new(),
             turn: 0,
+            gateways: Vec::new(),
             last_asked: me,
             allowance: Bucket::new(tuning::ALL_FORWARDING),
         }
@@ -62,6 +65,32 @@ impl Relay {
         let mut others = table.iter_after(self.last_asked);
         (self.last_asked, _) = others.find(|&(it, link)| it != probe.person && is_fit(link))?;
         Some(Hop::of(self.last_asked))
+    }
+
+    /// The next of the relays that a peer has named, or else of the gateways. Those of them with
+    /// whom there is no session are looked for.
+    pub fn suggest<T: Clone>(
+        &self,
+        now: Instant,
+        probe: &Probe,
+        table: &Table<T>,
+        search: &mut Search,
+    ) -> Option<Hop> {
+        probe.is_own.then_some(())?;
+        let gateways = self.gateways.iter().filter(|_| probe.is_relayed);
+        let named = table.get(probe.person)?.path.relays.iter();
+        let mut fit = Vec::new();
+        for &relay in named.chain(gateways).filter(|&&it| it != probe.person) {
+            match table.get(relay) {
+                Some(link) if is_fit(link) => fit.push(Hop::of(relay)),
+                Some(link) => {
+                    let is_untried = link.detector.reach() == Reach::Unknown;
+                    search.add(now, relay, Interest::Borrowed, is_untried);
+                }
+                None => {}
+            }
+        }
+        fit.get((probe.count as usize).checked_rem(fit.len())?).copied()
     }
 
     fn next_proven<T: Clone>(

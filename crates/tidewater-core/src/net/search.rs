@@ -49,6 +49,9 @@ pub struct Probe {
     /// Whether to try through a relay too, and whether one that has worked lately comes first.
     pub is_relayed: bool,
     pub prefers_proven: bool,
+    /// Whether this node seeks the peer for its own sake, and how often it has probed.
+    pub is_own: bool,
+    pub count: u32,
     /// Whether it is scanned for, and has had time to answer an earlier probe.
     pub is_overdue: bool,
     pace: Pace,
@@ -207,8 +210,17 @@ impl Search {
                 _ if is_scanned => Pace::Scan,
                 _ => Pace::Idle,
             };
+            let (is_own, count) = (is_own || is_scanned, sought.probes);
             self.requeue(person, next, now + interval);
-            return Some(Probe { person, is_relayed, prefers_proven, is_overdue, pace });
+            return Some(Probe {
+                person,
+                is_relayed,
+                prefers_proven,
+                is_own,
+                count,
+                is_overdue,
+                pace,
+            });
         }
     }
 

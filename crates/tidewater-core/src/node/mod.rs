@@ -1,5 +1,6 @@
 //! One responder: the core's one way in and one way out.
 
+mod addresses;
 mod chores;
 mod consent;
 mod groups;
@@ -32,16 +33,25 @@ use crate::{
 /// How a node is set up.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Where others should send to.
-    pub advertise: SocketAddr,
+    /// Where others should send to, likeliest first. With none, the card keeps what it has.
+    pub addresses: Vec<SocketAddr>,
+    /// The site that a technician says that the node is in: no thin link lies within one.
+    pub site: Option<String>,
     /// How often keys refresh by themselves.
     pub refresh_every: Option<Duration>,
 }
 
 impl Config {
-    /// The defaults: a daily refresh.
-    pub fn new(advertise: SocketAddr) -> Config {
-        Config { advertise, refresh_every: Some(Duration::from_secs(24 * 3600)) }
+    /// The defaults, for a node with one address.
+    pub fn new(address: SocketAddr) -> Config {
+        Config { addresses: vec![address], ..Config::default() }
+    }
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        let refresh_every = Some(Duration::from_secs(24 * 3600));
+        Config { addresses: Vec::new(), site: None, refresh_every }
     }
 }
 
@@ -99,7 +109,7 @@ impl Node {
         let opened = records.sync_soon();
         let mut node = Node {
             consent: Consent::load(identity.id(), &records),
-            cx: Context::new(identity, records, config.advertise, rng, now),
+            cx: Context::new(identity, records, &config.addresses, config.site, rng, now),
             groups: Groups::default(),
             opened,
             chores: Chores::new(now.instant, config.refresh_every),
@@ -143,7 +153,9 @@ impl Node {
     /// When to call [`Node::poll_transmit`] if nothing else happens.
     pub fn deadline(&self) -> Option<Instant> {
         let chores = (!self.groups.is_empty()).then_some(self.chores.deadline());
-        let net = self.cx.transport.net.deadline().filter(|_| self.is_open());
+        let transport = &self.cx.transport;
+        let net = earliest([transport.net.deadline(), transport.outreach().deadline()]);
+        let net = net.filter(|_| self.is_open());
         earliest([net, self.groups.deadline(), chores])
     }
 
@@ -213,19 +225,6 @@ impl Node {
         self.cx.own.rename(&self.cx.identity, &mut self.cx.records, checked(name)?, now.unix_s);
         self.groups.settle_all(&mut self.cx);
         Ok(())
-    }
-
-    /// Where others should send to.
-    pub fn address(&self) -> SocketAddr {
-        self.cx.own.profile().address
-    }
-
-    /// Takes the address that this node has from now on, and tells its groups.
-    pub fn set_address(&mut self, now: Now, address: SocketAddr) {
-        self.cx.set_time(now);
-        self.cx.own.relocate(&self.cx.identity, &mut self.cx.records, address, now.unix_s);
-        self.cx.transport.net.set_profile_version(self.cx.own.profile().version);
-        self.groups.settle_all(&mut self.cx);
     }
 
     /// Their contact card. It is valid once the first sync after [`Node::open`] has finished.
@@ -302,7 +301,8 @@ impl Node {
         self.command(now, group, |group, cx| group.set(cx, setting))
     }
 
-    /// Invites people: one update for each card, in order, all carried out by one commit.
+    /// Invites people: one update for each card, in order, all carried out by one commit. The card of
+    /// someone who is a member already says where they are now.
     pub fn add(
         &mut self,
         now: Now,
@@ -312,6 +312,9 @@ impl Node {
         self.command(now, group, |group, cx| {
             let cards = cards.iter().map(|text| Card::from_text(text));
             let cards: Vec<Card> = cards.collect::<Result<_, _>>()?;
+            for card in cards.iter().filter(|card| group.seats(card.profile.person)) {
+                cx.transport.on_card(&mut cx.records, &card.profile);
+            }
             group.add(cx, &cards)
         })
     }
@@ -431,7 +434,11 @@ impl Node {
 
     /// Everyone whom this node has tried to talk to.
     pub fn peers(&self, now: Now) -> Vec<api::Peer> {
-        self.cx.transport.net.peers(now.instant)
+        let (transport, mut peers) = (&self.cx.transport, self.cx.transport.net.peers(now.instant));
+        peers.retain(|it| {
+            it.last_heard_ms_ago.is_some() || transport.book().acquaintance(it.id).is_some()
+        });
+        peers
     }
 
     /// Counts since the start.
@@ -494,6 +501,7 @@ impl Node {
 
     fn tick(&mut self) {
         if self.is_open() {
+            self.reach_out();
             self.cx.transport.net.tick(self.cx.now);
             self.drain_net();
         }
@@ -526,8 +534,9 @@ impl Node {
                     groups.with_those_of(cx, peer, Group::on_down);
                 }
                 net::Event::Restarted(peer) => groups.with_those_of(cx, peer, Group::on_restarted),
-                net::Event::Moved(peer, address, version) => {
-                    cx.transport.on_moved(&mut cx.records, peer, address, version);
+                net::Event::Moved(peer, to) => cx.transport.on_moved(&mut cx.records, peer, to),
+                net::Event::SeenAt(peer, at) => {
+                    cx.transport.on_sighting(peer, at, &cx.own.profile().whereabouts);
                 }
             }
         }

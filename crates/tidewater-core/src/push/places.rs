@@ -88,9 +88,10 @@ impl Places {
 
     /// These are the members now, at these addresses. One who has moved may be anywhere, and keeps
     /// its label only until it finds that wrong.
-    pub fn on_members(&mut self, members: impl Iterator<Item = (PersonId, SocketAddr)>) {
-        let place =
-            |(person, address)| (person, Place { subnet: subnet(address), ..self.of(person) });
+    pub fn on_members(&mut self, members: impl Iterator<Item = (PersonId, Option<SocketAddr>)>) {
+        let place = |(person, address)| {
+            (person, Place { subnet: Option::map_or(address, 0, subnet), ..self.of(person) })
+        };
         self.members = members.map(place).collect();
         self.recount();
     }
@@ -123,7 +124,7 @@ mod tests {
         let (mut places, roster) = (Places::default(), roster());
         let address =
             |person: PersonId| SocketAddr::from(([10, 0, person.0[0] / 3, person.0[0]], 1));
-        places.on_members(roster.iter().map(|&person| (person, address(person))));
+        places.on_members(roster.iter().map(|&person| (person, Some(address(person)))));
         places
     }
 

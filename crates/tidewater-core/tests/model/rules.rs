@@ -8,7 +8,7 @@ use tidewater_core::{
         header::{Draft, Epoch},
         roster::Roster,
     },
-    identity::{Profile, Signed},
+    identity::{Profile, Signed, Whereabouts},
     ledger::{
         Ledger, Offer,
         pages::{Gathered, Gathering},
@@ -213,11 +213,11 @@ fn fetch(mine: &Ledger, peer: PersonId, theirs: &Ledger) -> Offer {
 }
 
 fn invite(guest: &Identity, generation: u32) -> Invite {
-    let address = ([192, 0, 2, 1], 7400).into();
+    let address = std::net::SocketAddr::from(([192, 0, 2, 1], 7400));
     let profile = Profile {
         person: guest.id(),
         name: "someone".to_owned(),
-        address,
+        whereabouts: Whereabouts::from(address),
         version: 1,
         card: [0; 2],
         certificate: None,

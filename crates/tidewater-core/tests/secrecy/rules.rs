@@ -11,7 +11,7 @@ use tidewater_core::{
         roster::Roster,
         winner,
     },
-    identity::{Profile, Signed},
+    identity::{Profile, Signed, Whereabouts},
     ledger::{
         Ledger,
         update::{Action, Invite, Update},
@@ -230,7 +230,15 @@ impl Rules {
 }
 
 fn invite(guest: &Identity) -> Invite {
-    let (person, name, address) = (guest.id(), "guest".into(), ([127, 0, 0, 1], 1).into());
-    let profile = Profile { person, name, address, version: 0, card: [0; 2], certificate: None };
+    let (person, name, address) =
+        (guest.id(), "guest".into(), std::net::SocketAddr::from(([127, 0, 0, 1], 1)));
+    let profile = Profile {
+        person,
+        name,
+        whereabouts: Whereabouts::from(address),
+        version: 0,
+        card: [0; 2],
+        certificate: None,
+    };
     Invite { profile: Signed::new(guest, profile), generation: 0 }
 }

@@ -60,8 +60,8 @@ impl Witness {
         epochs: &BTreeSet<EpochTag>,
     ) -> Result<Vec<ReadKey>> {
         let seed = codec::hash("asking", &(thief.id(), group));
-        let mut net = Net::new(thief.clone(), 0, Entropy::new(seed));
-        net.locate(self.now.instant, self.node.id(), WITNESS, 0);
+        let mut net = Net::new(thief.clone(), Entropy::new(seed));
+        net.locate(self.now.instant, self.node.id(), &[WITNESS]);
         let secret = LeafSecret::from(seed);
         let leaf = Leaf {
             group,

@@ -47,7 +47,14 @@ impl Directory {
 
     /// The address on a node's card.
     pub fn address(&self, node: NodeIndex, addresses: &Addresses) -> Option<Address> {
-        match Card::from_text(&self.people[node as usize].1).ok()?.profile.address.ip() {
+        match Card::from_text(&self.people[node as usize].1)
+            .ok()?
+            .profile
+            .whereabouts
+            .addresses
+            .first()?
+            .ip()
+        {
             IpAddr::V4(ip) => addresses.find(ip),
             IpAddr::V6(_) => None,
         }

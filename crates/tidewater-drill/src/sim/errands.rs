@@ -31,7 +31,7 @@ pub(super) fn run(node: &mut Node, now: Now, waiting: &mut WaitingSends, errand:
             .map(|id| Done { after_sync: vec![Seen::Founded(group, id)], ..Done::default() }),
         Errand::Invite { group, cards } => node.add(now, group, &cards).map(|_| Done::default()),
         Errand::SetAddress(address) => {
-            node.set_address(now, address);
+            node.set_addresses(now, &[address]);
             let up = Seen::Up { person: node.id(), card: node.card() };
             Ok(Done { after_sync: vec![up], ..Done::default() })
         }

@@ -3,7 +3,7 @@
 use tidewater_core::{
     GroupId, Identity, Node, Now,
     api::{Content, Error, MAX_MEMBERS, MAX_TEXT_BYTES, Position, Refusal, UpdateState},
-    identity::{Card, Profile, Signed},
+    identity::{Card, Profile, Signed, Whereabouts},
 };
 use tidewater_drill::sim::Script;
 
@@ -13,11 +13,12 @@ use crate::{secs, settled};
 fn strangers(numbers: std::ops::Range<usize>) -> Vec<String> {
     let card = |number: usize| {
         let identity = Identity::from_secret(blake3::hash(&number.to_le_bytes()).as_bytes());
-        let (name, address) = (format!("stranger {number}"), ([192, 0, 2, 1], 7400).into());
+        let (name, address) =
+            (format!("stranger {number}"), std::net::SocketAddr::from(([192, 0, 2, 1], 7400)));
         let profile = Profile {
             person: identity.id(),
             name,
-            address,
+            whereabouts: Whereabouts::from(address),
             version: 1,
             card: [0; 2],
             certificate: None,

@@ -53,7 +53,7 @@ fn main() -> std::io::Result<()> {
 
     let mut forger = Forger::new(identity.clone(), &disk, group);
     let mut intruder = Intruder::new(identity);
-    intruder.locate(victim.person, victim.address);
+    intruder.locate(victim.person, victim.whereabouts.addresses[0]);
 
     let (head, private) = (forger.head.clone(), forger.invent(0, [victim.person]));
     let twins = ["Go north", "Go south"].map(|text| forger.message(&head, 1, text));

@@ -130,7 +130,7 @@ fn entry(input: &mut Unstructured, bytes: Vec<u8>) -> Result<Entry> {
 }
 
 fn fresh(victim: &Identity) -> Net<()> {
-    Net::new(victim.clone(), 0, Entropy::new([VICTIM as u8; 32]))
+    Net::new(victim.clone(), Entropy::new([VICTIM as u8; 32]))
 }
 
 fn shake_hands() -> Option<Ends> {

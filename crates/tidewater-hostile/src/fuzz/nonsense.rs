@@ -14,7 +14,7 @@ use tidewater_core::{
         leaves::Summary,
         proof::{Asker, Commit, People, Proof, RosterCode},
     },
-    identity::{Profile, Signed},
+    identity::{Profile, Signed, Whereabouts},
     ledger::{
         Offer,
         pages::Bookmark,
@@ -330,7 +330,7 @@ impl Nonsense {
             Profile {
                 person: owner.id(),
                 name: name(u)?,
-                address,
+                whereabouts: Whereabouts::from(address),
                 version: edge(u)?,
                 card: [0; 2],
                 certificate: None,

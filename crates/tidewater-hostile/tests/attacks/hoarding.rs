@@ -6,7 +6,7 @@ use tidewater_core::{
         Content, DeliveryState, Error, Happening, MAX_TEXT_BYTES, Shortage, Standing, UpdateState,
     },
     codec, forensics,
-    identity::{Profile, Signed},
+    identity::{Profile, Signed, Whereabouts},
     ledger::{
         Offer,
         update::{Action, Invite, SignedUpdate, Update},
@@ -423,7 +423,14 @@ pub fn press_groups(siege: &mut Siege, stranger: &mut Enemy, count: u32, pages: 
     let (person, address) = (author.id(), stranger.address);
     let profile = Signed::new(
         &author,
-        Profile { person, name: "x".into(), address, version: 0, card: [0; 2], certificate: None },
+        Profile {
+            person,
+            name: "x".into(),
+            whereabouts: Whereabouts::from(address),
+            version: 0,
+            card: [0; 2],
+            certificate: None,
+        },
     );
     for number in 0..count {
         let founder = Invite { profile: profile.clone(), generation: 0 };

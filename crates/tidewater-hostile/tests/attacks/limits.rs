@@ -4,7 +4,7 @@ use tidewater_core::{
     Config, Identity, Instant, Node,
     api::{Content, DeliveryState, Group, Happening, Shortage, Standing, UpdateState},
     codec, forensics,
-    identity::{Card, Profile, Signed},
+    identity::{Card, Profile, Signed, Whereabouts},
     ledger::update::{Action, Invite},
     messages::{
         sealed::{Envelope, ReceiptKind, Sealed},
@@ -183,7 +183,7 @@ fn anyone_with_a_card_can_put_a_node_in_a_group_and_have_it_keep_calling_any_add
     let profile = Profile {
         person: puppet.id(),
         name: "x".into(),
-        address,
+        whereabouts: Whereabouts::from(address),
         version: 0,
         card: [0; 2],
         certificate: None,

@@ -18,10 +18,10 @@ fn a_peer_that_acknowledges_late_lengthens_a_nodes_waits() {
         let address = |end: usize| SocketAddr::from(([127, 0, 0, 1], end as u16 + 1));
         // The node, an honest peer and the laggard.
         let mut ends =
-            [0, 1, 2].map(|end| Net::<()>::new(identity(end), 0, Entropy::new([end as u8; 32])));
+            [0, 1, 2].map(|end| Net::<()>::new(identity(end), Entropy::new([end as u8; 32])));
         let (peers, mut on_the_air) =
             ([1, 2].map(|end| identity(end).id()), [(); 3].map(|()| VecDeque::new()));
-        (1..3).for_each(|end| ends[0].locate(Instant(0), peers[end - 1], address(end), 0));
+        (1..3).for_each(|end| ends[0].locate(Instant(0), peers[end - 1], &[address(end)]));
         for ms in 0..10_000 {
             let now = Instant(1000 * ms);
             peers

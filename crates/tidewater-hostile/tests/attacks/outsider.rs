@@ -11,7 +11,7 @@ use tidewater_core::{
     GroupId,
     api::Error,
     codec,
-    identity::{Card, Profile, Signed},
+    identity::{Card, Profile, Signed, Whereabouts},
     ledger::{
         Offer,
         update::{Action, Invite, Update},
@@ -184,11 +184,11 @@ fn a_stranger_is_heard_only_if_someone_known_has_listed_it_in_an_epoch() {
         let (mut former, identity) = (siege.turn(2), stranger.forger.identity.clone());
         let (id, person) = (siege.id, identity.id());
         siege.remove(0, id, 2);
-        let address = ([127, 0, 1, 1], 9).into();
+        let address = std::net::SocketAddr::from(([127, 0, 1, 1], 9));
         let profile = Profile {
             person,
             name: "new".into(),
-            address,
+            whereabouts: Whereabouts::from(address),
             version: 1,
             card: [0; 2],
             certificate: None,
@@ -216,11 +216,11 @@ fn a_stranger_cannot_pass_for_a_joiner_whose_join_fell() {
         let (mut former, identity) = (siege.turn(2), stranger.forger.identity.clone());
         let id = siege.id;
         siege.remove(0, id, 2);
-        let address = ([127, 0, 1, 1], 9).into();
+        let address = std::net::SocketAddr::from(([127, 0, 1, 1], 9));
         let profile = Profile {
             person: identity.id(),
             name: "new".into(),
-            address,
+            whereabouts: Whereabouts::from(address),
             version: 1,
             card: [0; 2],
             certificate: None,
@@ -249,7 +249,7 @@ fn a_card_with_a_changed_address_is_refused() {
     let mut siege = Siege::start(1, 2);
     let (id, card) = (siege.id, Card::from_text(&siege.card(1)).unwrap());
     let mut bytes = codec::encode(&card);
-    let address = codec::encode(&card.profile.address);
+    let address = codec::encode(&card.profile.whereabouts.addresses[0]);
     let at = bytes.windows(address.len()).position(|found| found == address).unwrap();
     bytes[at + 1] ^= 1;
     let card: Card = codec::decode(&bytes).unwrap();

@@ -24,14 +24,14 @@ fn person(end: usize) -> PersonId {
 }
 
 fn say(links: &mut Net<()>, end: usize) {
-    links.locate(NOW, person(1 - end), address(1 - end), 0);
+    links.locate(NOW, person(1 - end), &[address(1 - end)]);
     links.send(NOW, person(1 - end), plain(TEXTS[end]));
 }
 
 /// End 0 has begun to call end 1.
 fn links(end: usize, seed: u64) -> Net<()> {
     let rng = Entropy::new(codec::hash("test", &(seed, end)));
-    let mut links = Net::new(Identity::from_secret(&SECRETS[end]), 0, rng);
+    let mut links = Net::new(Identity::from_secret(&SECRETS[end]), rng);
     (end == 0).then(|| say(&mut links, end));
     links
 }

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use tidewater_core::{
     Identity, Transmit,
-    identity::{Card, Profile, Signed},
+    identity::{Card, Profile, Signed, Whereabouts},
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault};
 use tidewater_hostile::Meddler;
@@ -31,7 +31,7 @@ impl Gap {
             let profile = Profile {
                 person: identity.id(),
                 name: "x".into(),
-                address,
+                whereabouts: Whereabouts::from(address),
                 version: 0,
                 card: [0; 2],
                 certificate: None,
@@ -102,7 +102,7 @@ fn a_relay_sees_no_text_and_its_replays_and_forgeries_change_nothing() {
         for (node, other) in [(0, 1), (1, 0)] {
             let (person, (node, now)) = (gap.siege.person(other), gap.siege.node(node).unwrap());
             let peer = node.peers(now).into_iter().find(|peer| peer.id == person).unwrap();
-            assert_eq!(peer.address, gap.siege.address(other));
+            assert_eq!(peer.address, Some(gap.siege.address(other)));
         }
     }
 }

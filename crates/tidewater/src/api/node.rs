@@ -82,7 +82,7 @@ async fn set_address(api: Api, Json(Address { address }): Json<Address>) -> Repl
     }
     api.node
         .command(move |node, now| {
-            node.set_address(now, address);
+            node.set_addresses(now, &[address]);
             Ok(())
         })
         .await?;

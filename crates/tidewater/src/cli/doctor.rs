@@ -118,7 +118,7 @@ impl Findings {
         self.add(Level::Ok, "node", "the node is running, and its disk works");
         let network = Network {
             listen: client.endpoint().listen,
-            on_card: tidewater_core::read_card(&me.card)?.address,
+            on_card: tidewater_core::read_card(&me.card)?.addresses[0],
             local: addresses::of_this_machine(),
             peers: client.get("/v1/peers")?,
             stats: client.get("/v1/stats")?,
@@ -131,7 +131,8 @@ impl Findings {
 
     fn examine_addresses(&mut self, Network { listen, on_card, local, peers, .. }: &Network) {
         // A mesh on one machine is fine for a trial, but it can't reach a peer anywhere else.
-        let has_far_peers = peers.iter().any(|peer| !peer.address.ip().is_loopback());
+        let has_far_peers =
+            peers.iter().any(|peer| peer.address.is_some_and(|it| !it.ip().is_loopback()));
         let confined = if has_far_peers { Level::Problem } else { Level::Warning };
         let (level, message) = if local.is_empty() {
             (confined, "no network link is up; join the mesh, then restart the node".to_owned())
@@ -153,11 +154,15 @@ impl Findings {
         self.add(level, "address", message);
 
         let has_ipv6 = listen.is_ipv6() && local.iter().any(IpAddr::is_ipv6);
-        let is_beyond = |peer: &&Peer| peer.address.is_ipv6() && !peer.in_reach && !has_ipv6;
+        let is_beyond = |peer: &&Peer| {
+            peer.address.is_some_and(|it| it.is_ipv6()) && !peer.in_reach && !has_ipv6
+        };
         if let Some(peer) = peers.iter().find(is_beyond) {
             let advice = "give this machine an IPv6 address, and listen on [::]";
-            let message =
-                format!("a peer is at {}, and this node has no IPv6; {advice}", peer.address);
+            let message = format!(
+                "a peer is at {}, and this node has no IPv6; {advice}",
+                addresses::list(peer.address.as_slice())
+            );
             self.add(Level::Warning, "ipv6", message);
         }
     }
@@ -172,7 +177,7 @@ impl Findings {
         }
         let answers = |peer: &&Peer| peer.in_reach && peer.last_heard_ms_ago.is_some();
         let (in_reach, all) = (peers.iter().filter(answers).count(), peers.len());
-        let Some(example) = peers.first().map(|peer| peer.address.ip()) else { return };
+        let Some(example) = peers.iter().find_map(|peer| Some(peer.address?.ip())) else { return };
         if in_reach > 0 {
             return self.add(Level::Ok, "peers", format!("{in_reach} of {all} peers answer"));
         }
@@ -242,7 +247,8 @@ mod tests {
     fn healthy() -> Network {
         let peer = Peer {
             id: PersonId::default(),
-            address: "192.0.2.9:4747".parse().unwrap(),
+            address: "192.0.2.9:4747".parse().ok(),
+            is_relayed: false,
             last_heard_ms_ago: Some(5),
             round_trip_ms: Some(40),
             in_reach: true,

@@ -17,6 +17,7 @@ use super::{
     phones,
 };
 use crate::{
+    addresses::list,
     api::{
         groups::Created,
         node::{Me, Name},
@@ -49,7 +50,9 @@ pub fn run(command: Remote, client: &Client, folder: &Folder, out: Output) -> Re
         Remote::Card { card: None } => out.show(client.get("/v1/me")?, |me: &Me| me.card.clone()),
         Remote::Card { card: Some(card) } => {
             let contact: Contact = client.post("/v1/cards/read", Card { card })?;
-            out.show(contact, |c| format!("{}\nID       {}\naddress  {}", c.name, c.id, c.address))
+            out.show(contact, |c| {
+                format!("{}\nID       {}\naddress  {}", c.name, c.id, list(&c.addresses))
+            })
         }
         Remote::Group { command, retry } => groups::run(command, &retry, client, out),
         Remote::Send(args) => chat::send(args, client, out),
@@ -115,12 +118,13 @@ fn status(client: &Client, out: Output) -> Result<()> {
     let groups: Vec<Group> = client.get("/v1/groups")?;
     let peers: Vec<Peer> = client.get("/v1/peers")?;
     let labelled = lookup::groups(client)?;
-    let address = tidewater_core::read_card(&me.card)?.address;
+    let addresses = tidewater_core::read_card(&me.card)?.addresses;
+    let address = list(&addresses);
     let (listen, pid) = (client.endpoint().listen, client.endpoint().pid);
     let in_reach = peers.iter().filter(|peer| peer.in_reach).count();
 
     let value = json!({
-        "id": me.id, "name": me.name, "address": address, "listen": listen, "pid": pid,
+        "id": me.id, "name": me.name, "addresses": addresses, "listen": listen, "pid": pid,
         "peers": peers.len(), "peers_in_reach": in_reach, "groups": groups,
     });
     out.show(value, |_| {
@@ -156,5 +160,7 @@ fn describe_peer(peer: &Peer) -> String {
     let reach = if peer.in_reach { "in reach" } else { "out of reach" };
     let round_trip = peer.round_trip_ms.map_or(String::new(), |ms| format!(", round trip {ms} ms"));
     let heard = heard(peer.last_heard_ms_ago);
-    format!("{}  {:21}  {reach}, {heard}{round_trip}", short(peer.id), peer.address)
+    let way =
+        if peer.is_relayed { "through another node".into() } else { list(peer.address.as_slice()) };
+    format!("{}  {way:21}  {reach}, {heard}{round_trip}", short(peer.id))
 }

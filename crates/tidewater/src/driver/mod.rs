@@ -88,7 +88,7 @@ impl Driver {
                 Ok(()) => return Ok(self.close(opened).await?),
                 Err(failure) => failure.into(),
             };
-            self.recipe.config.advertise = opened.node.address();
+            self.recipe.config.addresses = opened.node.addresses().to_vec();
             drop(opened);
             self.handle.feed.send(Feed::Interrupted).ok();
             if self.clock.now().instant - since > LONGEST_PAUSE {

@@ -137,8 +137,8 @@ fn chat_goes_on_under_a_flood_of_replayed_openings() {
         let (now, nowhere) = (Default::default(), ([127, 0, 0, 1], 9).into());
         let opening = |_| {
             let mut links =
-                Net::<()>::new(Identity::from_secret(&[1; 32]), 0, Entropy::new(*random_bytes()));
-            links.locate(now, victim, nowhere, 0);
+                Net::<()>::new(Identity::from_secret(&[1; 32]), Entropy::new(*random_bytes()));
+            links.locate(now, victim, &[nowhere]);
             let ping = Outgoing {
                 class: Class::Live,
                 bytes: [].into(),

@@ -168,7 +168,7 @@ async fn node() {
 
 fn carry_out(node: &mut Node, now: Now, order: Order) -> Result<Value, api::Error> {
     Ok(match order {
-        Order::Address => json!(node.address()),
+        Order::Address => json!(node.addresses()[0]),
         Order::Found => json!(node.create_group(now, "River")?),
         Order::Card(group) => {
             node.accept_in_advance(group);

@@ -43,9 +43,9 @@ pub struct Handshakes {
 }
 
 impl Handshakes {
-    pub fn new(identity: Identity, profile_version: u64, mut rng: Entropy) -> Handshakes {
+    pub fn new(identity: Identity, mut rng: Entropy) -> Handshakes {
         Handshakes {
-            greeting: Greeting { person: identity.id(), boot: rng.random(), profile_version },
+            greeting: Greeting { person: identity.id(), boot: rng.random(), seen_at: None },
             identity,
             rng,
             answered: VecDeque::new(),
@@ -75,8 +75,9 @@ impl Handshakes {
         }
         self.answers.take(now).then_some(())?;
         let index = self.free_index(is_taken);
+        let own = Greeting { seen_at: way.address(), ..self.greeting };
         let (greeting, session, answer) =
-            noise::answer(&self.identity, self.greeting, index, remote, noise, &mut self.rng)?;
+            noise::answer(&self.identity, own, index, remote, noise, &mut self.rng)?;
         way.may_end_at(greeting.person).then_some(())?;
         self.answered.truncate(tuning::MOST_ANSWERED - 1);
         self.answered.push_front(Answered {

@@ -494,10 +494,13 @@ impl<T: Clone> Link<T> {
 
     /// The peer says, by this way, that it lacks our session. So it is there, if this is no forgery.
     pub fn on_hint(&mut self, now: Instant, way: &Way, governor: &mut Governor) {
+        self.path.on_hint(way, self.detector.is_silent());
+        let is_usurped = self.path.is_usurped();
         match way {
-            Way::Direct(_) => self.go_direct(),
             _ if self.detector.reach() == Reach::Up => {}
-            _ if self.detector.strikes() == 0 && self.sessions.is_wanted => {}
+            Way::Direct(_) if is_usurped => {}
+            Way::Direct(_) => self.go_direct(),
+            _ if self.detector.strikes() == 0 && self.sessions.is_wanted && !is_usurped => {}
             _ => self.detour(now, way),
         }
         if self.detector.is_silent() {

@@ -9,6 +9,8 @@
 //! sealed    to:3 number:3     ciphertext            (the first byte of an index is 16 or more)
 //! ```
 
+use std::net::SocketAddr;
+
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use snow::{HandshakeState, StatelessTransportState};
@@ -54,8 +56,8 @@ pub struct Greeting {
     pub person: PersonId,
     /// Differs at every start, so that peers notice a restart.
     pub boot: [u8; 4],
-    /// The version of the profile that has this node's present address.
-    pub profile_version: u64,
+    /// In an answer: where the opening came from, as in STUN. It tells a node that it is behind NAT.
+    pub seen_at: Option<SocketAddr>,
 }
 
 /// A datagram, taken apart but not yet authenticated.

@@ -336,7 +336,7 @@ fn someone_whose_id_is_no_key_costs_nothing() {
     while crate::identity::link_key(person).is_some() {
         person.0[0] += 1;
     }
-    mesh.nets[0].locate(mesh.now, person, mesh.addresses[1], 0);
+    mesh.nets[0].locate(mesh.now, person, &[mesh.addresses[1]]);
     mesh.nets[0].send(mesh.now, person, outgoing(vec![1]));
     mesh.wake(0, mesh.now);
     mesh.run(s(1));
@@ -347,7 +347,7 @@ fn someone_whose_id_is_no_key_costs_nothing() {
 fn a_crowd_of_absent_peers_neither_starves_a_retry_nor_has_backlog_kept_for_one_who_has_left() {
     let mut mesh = Mesh::acquainted(3);
     for absent in (10..400).map(|node| identity(node).id()) {
-        mesh.nets[0].locate(mesh.now, absent, ([10, 9, 9, 9], 1).into(), 0);
+        mesh.nets[0].locate(mesh.now, absent, &[([10, 9, 9, 9], 1).into()]);
         mesh.nets[0].send(mesh.now, absent, Outgoing { class: Class::Keys, ..outgoing(vec![0]) });
     }
     mesh.wake(0, mesh.now);

@@ -99,7 +99,7 @@ impl Mesh {
             dropped: 0,
         };
         for node in 0..count {
-            mesh.nets.push(Net::new(identity(node), 0, mesh.rng.clone()));
+            mesh.nets.push(Net::new(identity(node), mesh.rng.clone()));
             mesh.introduce(node);
         }
         mesh
@@ -125,13 +125,13 @@ impl Mesh {
 
     fn introduce(&mut self, node: usize) {
         for other in (0..self.ids.len()).filter(|&other| other != node) {
-            self.nets[node].locate(self.now, self.ids[other], self.addresses[other], 0);
+            self.nets[node].locate(self.now, self.ids[other], &[self.addresses[other]]);
         }
     }
 
     /// It comes back knowing nobody.
     fn wipe(&mut self, node: usize) {
-        self.nets[node] = Net::new(identity(node), 0, self.rng.clone());
+        self.nets[node] = Net::new(identity(node), self.rng.clone());
     }
 
     fn cut(&mut self, is_cut: impl Fn(usize, usize) -> bool + 'static) {

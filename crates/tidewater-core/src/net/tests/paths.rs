@@ -137,3 +137,73 @@ fn a_scan_finds_the_one_who_answers_and_gives_the_rest_up_without_an_opening() {
     assert!((1..100).all(|to| mesh.reach(0, to) == expected(to)));
     assert_eq!(mesh.nets[0].stats.sent.handshakes.datagrams, 1);
 }
+
+fn nowhere(host: u8) -> SocketAddr {
+    ([10, 9, 9, host], 1).into()
+}
+
+#[test]
+fn of_several_addresses_the_one_that_works_is_taken_though_another_node_has_one_of_the_rest() {
+    let mut mesh = Mesh::new(3);
+    mesh.wipe(0);
+    mesh.nets[0].locate(mesh.now, mesh.ids[1], &[mesh.addresses[2], nowhere(1), mesh.addresses[1]]);
+    mesh.send(0, 1, Class::Live, vec![1]);
+    mesh.run(ms(40));
+    assert_eq!(mesh.frames(1), [[1]]);
+    assert_eq!(mesh.count(|it| matches!(it, Event::SeenAt(_, at) if at.port() == 0)), 1);
+}
+
+#[test]
+fn two_who_both_fall_back_on_their_other_addresses_find_each_other() {
+    let mut mesh = Mesh::acquainted(2);
+    for (node, other) in [(0, 1), (1, 0)] {
+        let addresses = [mesh.addresses[other], nowhere(other as u8)];
+        mesh.nets[node].locate(mesh.now, mesh.ids[other], &addresses);
+    }
+    mesh.addresses = vec![nowhere(0), nowhere(1)];
+    mesh.send(0, 1, Class::Live, vec![1]);
+    mesh.run(s(2));
+    assert_eq!(mesh.frames(1), [[1]]);
+}
+
+#[test]
+fn a_stranger_is_dialled_as_a_relay_if_the_peer_names_it_or_it_is_a_gateway() {
+    for is_named in [false, true] {
+        let mut mesh = Mesh::new(3);
+        mesh.wipe(0);
+        mesh.nets[0].locate(mesh.now, mesh.ids[1], &[]);
+        mesh.nets[0].locate(mesh.now, mesh.ids[2], &[mesh.addresses[2]]);
+        match is_named {
+            true => mesh.nets[0].set_relays(mesh.ids[1], vec![mesh.ids[2]]),
+            false => mesh.nets[0].set_gateways(vec![mesh.ids[2]]),
+        }
+        mesh.cut(|from, to| from + to == 1);
+        mesh.seek(0, 1);
+        mesh.run(s(3));
+        assert!(mesh.reach(0, 1) == Reach::Up && is_relayed(&mesh, 0, 1));
+    }
+}
+
+#[test]
+fn a_peer_whose_address_another_node_has_is_found_through_a_relay_and_stays_found() {
+    [false, true].into_iter().for_each(reach_a_peer_whose_address_is_usurped);
+}
+
+fn reach_a_peer_whose_address_is_usurped(is_relay_named: bool) {
+    let mut mesh = Mesh::new(4);
+    mesh.wipe(0);
+    mesh.nets[0].locate(mesh.now, mesh.ids[1], &[mesh.addresses[3]]);
+    mesh.nets[0].locate(mesh.now, mesh.ids[2], &[mesh.addresses[2]]);
+    match is_relay_named {
+        true => mesh.nets[0].set_relays(mesh.ids[1], vec![mesh.ids[2]]),
+        false => mesh.send(0, 2, Class::Live, vec![0]),
+    }
+    mesh.cut(|from, to| from + to == 1);
+    mesh.send(0, 1, Class::Live, vec![0]);
+    mesh.run(s(6));
+    for count in 1..200 {
+        assert_eq!(mesh.frames(1).len(), count);
+        mesh.send(0, 1, Class::Live, vec![1]);
+        mesh.run(ms(150));
+    }
+}
