@@ -166,7 +166,8 @@ impl Path {
         let is_new = |it| !self.candidates.contains(it) && Some(*it) != self.address;
         let is_news = addresses.iter().any(is_new);
         if is_news {
-            (self.address, self.is_hinted, self.revivals) = (addresses.first().copied(), true, 0);
+            (self.is_hinted, self.revivals) = (self.is_relayed(), 0);
+            self.address = addresses.first().copied();
         }
         self.candidates = addresses.to_vec();
         is_news
