@@ -80,6 +80,26 @@ pub enum Error {
     BadOrder,
     #[error("this takes an officer of your organisation, or its own key; ask one")]
     NotAnOfficer,
+    #[error(
+        "this is not from the organisation that this device belongs to; check where it came from"
+    )]
+    OtherOrganisation,
+    #[error("this certificate was made for another device; show the officer this one's card")]
+    NotYourCertificate,
+    #[error(
+        "that device has been reported lost, and its key counts no more; ask an officer for a replacement"
+    )]
+    Revoked,
+    #[error("that device has not been reported lost; do that first")]
+    NotLost,
+    #[error("this officer has signed as many notices as a node keeps of one; ask another")]
+    TooManyNotices,
+    #[error("nobody like that is waiting to be let into this group; list the group to see who is")]
+    NothingToConfirm,
+    #[error(
+        "you are out of this group too; ask a member to bring you back, or an officer to let you"
+    )]
+    NoWarrant,
 }
 
 /// What a message says.
@@ -213,6 +233,12 @@ pub enum Happening {
     Named(String),
     /// Someone has been caught telling members different things. There is one for each culprit.
     Twins(Twins),
+    /// The ledger has recorded that a device is lost. A seat that it had ends by the next event.
+    Lost(Report),
+    /// A member has confirmed that a new device is a lost one's replacement. It gets the history.
+    Replaced(Succession),
+    /// Someone whom a lost device had put out has taken back their seat, on an officer's warrant.
+    Reinstated(Report),
     /// The group has been erased from this disk, and its earlier events from the log.
     Deleted,
 }
@@ -445,6 +471,30 @@ pub struct SeatChange {
     pub by: PersonId,
 }
 
+/// An officer's word about someone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Report {
+    /// Whom it is about.
+    pub person: PersonId,
+    /// The officer's name, or nothing if the organisation's own key has spoken.
+    pub officer: String,
+}
+
+/// One device in the place of another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Succession {
+    /// The lost key.
+    pub old: PersonId,
+    /// The new one.
+    pub new: PersonId,
+    /// The name of the officer who says so, or nothing if the organisation's own key does.
+    pub officer: String,
+    /// The member who confirmed it, or is asked to.
+    pub by: PersonId,
+}
+
 /// A removal that did not count. One of the two people may be a thief, so someone should find out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
@@ -492,8 +542,8 @@ pub struct Group {
     pub id: GroupId,
     /// Its name.
     pub name: String,
-    /// Whether it waits to be accepted, because its inviter is in none of the groups that the user
-    /// has. Anyone can make one under any name, so show none of its messages and raise no alarm.
+    /// Whether it waits to be accepted, because its inviter is neither verified nor in any of the
+    /// user's groups. Anyone can make one under any name, so show none of its messages and raise no alarm.
     pub is_request: bool,
     /// This node's place in it.
     pub standing: Standing,
@@ -519,6 +569,70 @@ pub struct Group {
     /// The members who have ever signed [`Twins`] here. Others may have been shown other texts of
     /// theirs than this node was, so they should be removed.
     pub two_faced: Vec<PersonId>,
+    /// Its founder's organisation, whose officers have a say in it.
+    pub organisation: Option<PersonId>,
+    /// Those whom a lost device put out after it was lost, as far as this node can tell.
+    pub wronged: Vec<PersonId>,
+    /// Whether this node can bring them back: as a member, as an officer, or on a warrant.
+    pub may_bring_back: bool,
+    /// The replacements that this node can confirm. Check with the person first: it opens the history.
+    pub replacements: Vec<Succession>,
+}
+
+/// What this node's organisation says of someone, besides their name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Verified {
+    /// What they do. It may be empty.
+    pub role: String,
+    /// Whether they may sign for the organisation.
+    pub is_officer: bool,
+}
+
+/// The organisation that a node belongs to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Organisation {
+    /// Its key.
+    pub id: PersonId,
+    /// Its name.
+    pub name: String,
+    /// What it says of this node's person, unless this device or the officer who enrolled it is lost.
+    pub verified: Option<Verified>,
+    /// Whether this device has been reported lost, so that nobody of the organisation talks to it.
+    pub is_lost: bool,
+    /// The revocations in force.
+    pub lost: Vec<LostDevice>,
+}
+
+/// A device whose key is revoked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct LostDevice {
+    /// Its key.
+    pub person: PersonId,
+    /// Whose it was, if this node knows.
+    pub name: Option<String>,
+    /// The officer's name, or nothing if the organisation's own key revoked it.
+    pub reported_by: String,
+    /// When it was lost, by that officer's clock.
+    pub lost_at_unix_s: u64,
+    /// The keys that officers have named in its place.
+    pub replacements: Vec<PersonId>,
+    /// Those whom officers have allowed to take back the seats that it ended.
+    pub deputies: Vec<PersonId>,
+}
+
+/// Someone in this node's kit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Colleague {
+    /// Their ID.
+    pub id: PersonId,
+    /// The name on their card.
+    pub name: String,
+    /// What they do, if their card says.
+    pub role: String,
 }
 
 /// What a node can run out of. Keys and removals go on regardless.
@@ -552,8 +666,14 @@ pub struct Epoch {
 pub struct Member {
     /// Their ID.
     pub id: PersonId,
-    /// The name on their card.
+    /// The name that this node's organisation has for them, or else the one on their card.
     pub name: String,
+    /// What else it says, if it vouches for them.
+    pub verified: Option<Verified>,
+    /// Whether their device has been reported lost.
+    pub is_lost: bool,
+    /// The lost key that theirs replaces.
+    pub replaces: Option<PersonId>,
     /// The state of their latest seat.
     pub seat: SeatState,
     /// Who invited them. A founder names themselves.

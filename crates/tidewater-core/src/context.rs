@@ -5,14 +5,15 @@ use std::{net::SocketAddr, time::Duration};
 use rand::RngExt;
 
 use crate::{
-    api::Stats,
+    api::{Error, Stats, Verified},
     disk::SyncMark,
     entropy::Entropy,
     epochs::Local,
-    identity::Identity,
+    identity::{Identity, Profile},
     ids::{PersonId, Run},
     messages::sealed::Receipt,
     net::Net,
+    organisation::{Organisation, notice::Signatory, spread::Spread},
     own::Own,
     records::Records,
     time::{Instant, Now},
@@ -33,6 +34,10 @@ pub struct Context {
     pub own: Own,
     /// The site that a technician says that it is in.
     pub site: Option<String>,
+    /// Their organisation's notices,
+    pub organisation: Organisation,
+    /// and who has been told of them.
+    pub spread: Spread,
     /// Names this start of the node.
     pub run: Run,
     /// The run that messages are numbered in, for a group that is loaded now.
@@ -66,13 +71,19 @@ impl Context {
         let own = Own::load(&identity, &mut records, rng.random(), addresses, now.unix_s);
         let (run, me) = (rng.random(), identity.id());
         let net = Net::new(identity.clone(), rng.clone());
+        let organisation = Organisation::load(own.profile().organisation(), &records);
+        let mut transport =
+            Transport::new(now.instant, me, net, &own.profile().whereabouts, &records);
+        transport.shut_out = organisation.revocations().map(|it| it.notice.lost).collect();
         Context {
             now: now.instant,
             unix_s: now.unix_s,
             me,
             run,
             fresh_run: run,
-            transport: Transport::new(now.instant, me, net, &own.profile().whereabouts, &records),
+            transport,
+            organisation,
+            spread: Spread::default(),
             site,
             identity,
             own,
@@ -95,6 +106,26 @@ impl Context {
     pub fn local(&mut self) -> Local<'_> {
         let Context { now, identity, records, rng, transport, .. } = self;
         Local { now: *now, trip: transport.trips(1), identity, records, rng }
+    }
+
+    /// This node as an officer, if it is one.
+    pub fn signatory(&self) -> Result<Signatory, Error> {
+        if self.organisation.is_revoked(self.me) {
+            return Err(Error::Revoked);
+        }
+        let certificate = self.own.profile().certificate.as_ref().ok_or(Error::NotAnOfficer)?;
+        Signatory::officer(self.identity.clone(), certificate)
+    }
+
+    /// What this node's organisation says of someone, if it vouches for them.
+    pub fn verified(&self, profile: &Profile) -> Option<Verified> {
+        let title = self.organisation.title(profile)?;
+        Some(Verified { role: title.role.clone(), is_officer: title.is_officer })
+    }
+
+    /// What to call someone. Nobody who is verified, nor the thief of their device, can pick that.
+    pub fn name_of<'a>(&self, profile: &'a Profile) -> &'a str {
+        self.organisation.last_title(profile).map_or(&profile.name, |title| &title.name)
     }
 
     /// A random part of a wait, so that members don't all act at once.

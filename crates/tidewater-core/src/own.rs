@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use crate::{
-    identity::{Card, Identity, Profile, Signed, Whereabouts},
+    identity::{Card, Identity, Profile, Signed, Whereabouts, certificate::Certificate},
     ids::PersonId,
     records::{Key, Records, Table},
     tuning,
@@ -63,6 +63,19 @@ impl Own {
         self.revise(identity, records, profile);
     }
 
+    /// Takes a certificate, and the name in it.
+    pub fn enrol(
+        &mut self,
+        identity: &Identity,
+        records: &mut Records,
+        it: Certificate,
+        unix_s: u64,
+    ) {
+        let (name, certificate) = (it.name.clone(), Some(Box::new(it)));
+        let profile = Profile { name, certificate, version: unix_s, ..(*self.profile).clone() };
+        self.revise(identity, records, profile);
+    }
+
     /// Takes its whereabouts, which make a new profile if they are new.
     pub fn relocate(
         &mut self,
@@ -78,7 +91,7 @@ impl Own {
     }
 
     /// Compares the profile with the one that a group has, and says whether the group's is out of
-    /// date. After a wipe, this is where the name comes back from.
+    /// date. After a wipe, this is where the name and the certificate come back from.
     pub fn supersedes(
         &mut self,
         identity: &Identity,
@@ -86,10 +99,16 @@ impl Own {
         known: &Profile,
     ) -> bool {
         let name = self.name().unwrap_or(&known.name).to_owned();
-        let differs = name != known.name || self.profile.whereabouts != known.whereabouts;
-        if name != self.profile.name || differs && known.version >= self.profile.version {
+        let certificate = self.profile.certificate.clone().or(known.certificate.clone());
+        let is_new_to = |it: &Profile| name != it.name || certificate != it.certificate;
+        let differs = is_new_to(known) || self.profile.whereabouts != known.whereabouts;
+        if is_new_to(&self.profile) || differs && known.version >= self.profile.version {
             let version = known.version.saturating_add(1);
-            self.revise(identity, records, Profile { name, version, ..(*self.profile).clone() });
+            self.revise(
+                identity,
+                records,
+                Profile { name, certificate, version, ..(*self.profile).clone() },
+            );
         }
         differs && self.profile.version > known.version
     }

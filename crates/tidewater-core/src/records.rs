@@ -96,6 +96,12 @@ pub enum Table {
     Answer,
     /// By sender and number: the acknowledgements that have yet to be noted.
     Owed,
+    /// By ID: the notices of this node's organisation.
+    Notice,
+    /// By person: others of that organisation, from this node's kit.
+    Colleague,
+    /// What a ledger has lately taken, and when; and the replacements that the user has declined.
+    Diary,
 }
 
 /// The key of a row, or the start of the keys of many.

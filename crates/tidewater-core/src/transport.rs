@@ -1,6 +1,6 @@
 //! What the groups see of the network: frames to people, wherever those are.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use crate::{
     addresses::{Book, Entry, Outreach, Source, Standing},
@@ -35,6 +35,8 @@ pub struct Transport {
     pub net: Net<Token>,
     /// What the group that is at work has said. It may have to wait for that group's writes.
     pub unsent: Vec<Unsent>,
+    /// The revoked keys. No group says anything to them, or hears anything from them.
+    pub shut_out: BTreeSet<PersonId>,
     book: Book,
     outreach: Outreach,
 }
@@ -49,7 +51,8 @@ impl Transport {
     ) -> Transport {
         let book = Book::new(records.scan::<(PersonId, Entry)>(&entries_key(), usize::MAX));
         let outreach = Outreach::new(now, records.get(&contacts_key()).unwrap_or_default(), own);
-        let mut transport = Transport { now, me, net, unsent: Vec::new(), book, outreach };
+        let (unsent, shut_out) = Default::default();
+        let mut transport = Transport { now, me, net, unsent, shut_out, book, outreach };
         transport.name_gateways();
         transport
     }
@@ -79,6 +82,9 @@ impl Transport {
 
     /// Sends a frame. Of the frames to one peer on one `subject`, only the latest need go.
     pub fn send(&mut self, to: PersonId, class: Class, frame: &Frame, token: Option<Token>) {
+        if self.shut_out.contains(&to) && !matches!(frame, Frame::Bulletin(_)) {
+            return;
+        }
         let bytes: Arc<[u8]> = codec::encode(frame).into();
         tracing::trace!(from = ?self.me, ?to, bytes = bytes.len(), "{frame:?}");
         let subject = frame
@@ -87,6 +93,14 @@ impl Transport {
         let is_vital = token.is_some_and(|token| token.job.is_some());
         let is_digest = matches!(frame, Frame::Talk(_, Talk::Hello(_) | Talk::Ask(..)));
         self.unsent.push((to, Outgoing { class, bytes, subject, is_vital, is_digest, token }));
+    }
+
+    /// Sends a frame that is no group's, and so waits for no group's writes.
+    pub fn send_now(&mut self, to: PersonId, class: Class, frame: &Frame) {
+        let others = self.unsent.len();
+        self.send(to, class, frame, None);
+        let own = self.unsent.split_off(others);
+        self.release(own);
     }
 
     /// Says something that nobody need be told of if it is lost.

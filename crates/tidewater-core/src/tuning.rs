@@ -414,3 +414,25 @@ pub const WITNESS_WAIT: Duration = s(4);
 /// The notices that a node keeps of one officer. That is more devices than one person could know to
 /// be lost, and bounds what the thief of an officer's device can make every node store.
 pub const MOST_NOTICES_EACH: usize = 256;
+/// The certificates whose signatures are remembered to hold: those of a dozen of the largest groups.
+pub const MOST_CHECKED_CERTIFICATES: usize = 6000;
+/// The colleagues from a node's kit whom it tells of every notice,
+pub const CONTACTS: usize = 6;
+/// and the peers in reach. Together they leave about one node in 100,000 to anti-entropy.
+pub const NOTICE_FANOUT: usize = 6;
+/// The new notices that are passed on unasked. More than that is a backlog, which most peers have.
+pub const PUSHED_NOTICES: usize = 3;
+/// The notices in one answer: about 16 kB.
+pub const NOTICE_PAGE: usize = 40;
+/// How often a node tries a contact who is not known to be level. Hellos are far quicker, so this
+/// matters only to a node in no group, or between groups that have no member in common.
+pub const CONTACT_ROUND: Duration = s(20);
+/// A peer who has not answered a bulletin is told again at a hello after this long,
+pub const BULLETIN_WAIT: Duration = s(2);
+/// and one who was level after this long, though it should say so itself when it no longer is.
+pub const LEVEL_LIFE: Duration = s(1800);
+/// The peers of whom that is remembered.
+pub const MOST_TOLD: usize = 2000;
+/// How much longer a member who sees puppets waits before removing them. It is time for a member who
+/// knows better to come through the ranks and be heard. Nothing is sealed meanwhile.
+pub const PUPPET_WAIT: Duration = ms(1500);

@@ -22,6 +22,7 @@ use crate::{
         tally::{Held, Spot, Tally},
     },
     net::{Class, Reach},
+    organisation::spread::Bulletin,
     ranges::Ranges,
 };
 pub use crate::{
@@ -46,6 +47,8 @@ pub enum Frame {
     Talk(GroupId, Talk),
     /// Nothing. The link's acknowledgement is the answer.
     Ping,
+    /// Between any two nodes of an organisation.
+    Bulletin(Bulletin),
 }
 
 /// News.
@@ -274,6 +277,7 @@ impl fmt::Debug for Frame {
         match self {
             Frame::Push(_, item) => write!(f, "push {item:?}"),
             Frame::Relay(_, item, _) => write!(f, "relay {item:?}"),
+            Frame::Bulletin(_) => f.write_str("bulletin"),
             Frame::Unknown(_) => f.write_str("unknown"),
             Frame::Ping | Frame::Talk(_, Talk::Survey) => f.write_str("ping"),
             Frame::Talk(_, Talk::Hello(Hello { tone, seat, head, ledger, tally, .. })) => {

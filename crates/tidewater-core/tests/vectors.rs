@@ -135,7 +135,7 @@ fn the_node_makes_the_documents_vectors() {
         (Sealed::new(&bob, &child, &key(), envelope, &body), id)
     });
     full.is_in_time = true;
-    let sealed_key = SealedKey::new(&child, &key(), &leaf, Repeat(0x0e)).unwrap();
+    let sealed_key = SealedKey::new(&child, &key(), &leaf, &[], Repeat(0x0e)).unwrap();
     let made = [
         ("leaf", codec::encode(&leaf)),
         ("leaf_hash", leaf.hash().into()),

@@ -60,7 +60,7 @@ impl Forged {
     /// Its key for one reader, if it lists them and their leaf is known.
     pub fn seal(&self, reader: PersonId) -> Option<SealedKey> {
         let rng = Entropy::new(codec::hash("forged", &(self.epoch.id, reader)));
-        SealedKey::new(&self.epoch, &self.key, self.leaves.get(&reader)?, rng)
+        SealedKey::new(&self.epoch, &self.key, self.leaves.get(&reader)?, &[], rng)
     }
 
     /// Its proof, with that.

@@ -47,6 +47,11 @@ pub(crate) fn event(event: &Event) {
         Happening::RemovalFell(it) => {
             warn!(?group, person = ?it.person, by = ?it.by, "a removal did not count");
         }
+        Happening::Lost(it) => warn!(?group, person = ?it.person, "a device is lost"),
+        Happening::Replaced(it) => {
+            info!(?group, old = ?it.old, new = ?it.new, "a device is replaced")
+        }
+        Happening::Reinstated(it) => info!(?group, person = ?it.person, "a seat is taken back"),
         Happening::Twins(twins) => {
             warn!(?group, sender = ?twins.sender, "two messages were signed under one number");
         }

@@ -123,7 +123,7 @@ pub(crate) fn rank(
 
 /// The number whose waits have ended doubles with each step, which is about the time that a commit
 /// takes to spread. So however few are in reach, the first of them stops all but one or two.
-fn delay(trip: Duration, rank: usize) -> Duration {
+pub(crate) fn delay(trip: Duration, rank: usize) -> Duration {
     tuning::RANK_STEP.at(trip).mul_f32((1.0 + rank as f32).log2())
 }
 

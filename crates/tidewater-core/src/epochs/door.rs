@@ -18,16 +18,22 @@ use super::{
     key::ReadKey,
     leaf::{Kem, Leaf, LeafSecret, is_later},
 };
-use crate::{codec, ids::EpochHash, work};
+use crate::{
+    codec,
+    ids::{EpochHash, PersonId},
+    work,
+};
 
 /// Whether an epoch's key may be sealed to a leaf: only if the epoch lists its owner, and it is
 /// not from before the refresh that the epoch lists.
 ///
 /// That includes members who have since been removed or who were on another branch, and excludes
-/// later joiners.
-pub fn admits(epoch: &Epoch, leaf: &Leaf) -> bool {
+/// later joiners. The owner of a replacement device is listed by the keys that they had before, its
+/// `forebears`.
+pub fn admits(epoch: &Epoch, leaf: &Leaf, forebears: &[PersonId]) -> bool {
     let is_fresh = |listed| !is_later(listed, leaf.serial) || leaf.answers == Some(listed);
-    leaf.group == epoch.header.group && epoch.serial_of(leaf.person).is_some_and(is_fresh)
+    let inherits = || forebears.iter().any(|&old| epoch.roster.lists(old));
+    leaf.group == epoch.header.group && epoch.serial_of(leaf.person).map_or_else(inherits, is_fresh)
 }
 
 /// A read key that only the holder of one leaf's secret can open.
@@ -43,9 +49,10 @@ impl SealedKey {
         epoch: &Epoch,
         key: &ReadKey,
         leaf: &Leaf,
+        forebears: &[PersonId],
         mut rng: impl CryptoRng,
     ) -> Option<SealedKey> {
-        admits(epoch, leaf).then_some(())?;
+        admits(epoch, leaf, forebears).then_some(())?;
         work::count(|work| work.key_agreements += 2);
         let (encapsulated, ciphertext) =
             hpke::single_shot_seal_with_rng::<ChaCha20Poly1305, HkdfSha256, Kem>(

@@ -16,8 +16,8 @@ use super::{
 };
 use crate::{
     identity::Signed,
-    ids::GroupId,
-    ledger::Ledger,
+    ids::{GroupId, PersonId},
+    ledger::{Ledger, official::Heirs},
     records::{Key, Records, Table},
     time::Instant,
     tuning,
@@ -73,12 +73,19 @@ pub struct Keyring {
     known: BTreeMap<EpochTag, Known>,
     /// This node's own epoch, which is never forgotten.
     head: Option<EpochTag>,
+    /// The ledger's, as of its last change.
+    pub heirs: Heirs,
 }
 
 impl Keyring {
     /// Nothing in memory yet.
     pub fn new(group: GroupId) -> Keyring {
-        Keyring { group, known: BTreeMap::new(), head: None }
+        Keyring { group, known: BTreeMap::new(), head: None, heirs: Heirs::default() }
+    }
+
+    /// Whether a person is owed what is sealed for a roster: it lists them, or a key that theirs replaces.
+    pub fn is_reader(&self, roster: &Roster, person: PersonId) -> bool {
+        self.heirs.key_among(roster, person).is_some()
     }
 
     /// An epoch that is in memory.

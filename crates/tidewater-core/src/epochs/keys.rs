@@ -152,8 +152,16 @@ impl Keys {
         epoch: EpochTag,
         person: PersonId,
     ) -> Option<SealedKey> {
-        let known = self.keyring.recent(epoch)?;
-        SealedKey::new(&known.epoch, known.own_key()?, self.leaves.get(person)?, &mut *local.rng)
+        self.seal(local, self.keyring.recent(epoch)?, self.leaves.get(person)?)
+    }
+
+    /// An epoch's key for a leaf, if the door allows. It is shut to a revoked key, and an heir
+    /// inherits only while it stands, since a puppet may have confirmed it.
+    pub fn seal(&self, local: &mut Local, known: &Known, leaf: &SignedLeaf) -> Option<SealedKey> {
+        (!self.book.is_revoked(leaf.person)).then_some(())?;
+        let stands = self.book.seats().stands(leaf.person);
+        let forebears = if stands { self.keyring.heirs.forebears(leaf.person) } else { &[] };
+        SealedKey::new(&known.epoch, known.own_key()?, leaf, forebears, &mut *local.rng)
     }
 
     /// The heads to ask for. The first is the one that commits wait for, if they wait for any.
@@ -232,14 +240,17 @@ impl Keys {
             Some(known) => known,
             None => self.check(local, proof)?,
         };
-        let Some(listed) = known.epoch.serial_of(me).filter(|_| known.own_key().is_none()) else {
+        if known.own_key().is_some() || !self.keyring.is_reader(&known.epoch.roster, me) {
             return Ok(known);
-        };
+        }
         let key = proof.key.as_ref().and_then(|sealed| self.leaves.open(&known.epoch, sealed));
         key.as_ref().inspect(|key| self.keyring.add_key(local.now, &known.epoch, key));
         self.has_new_key = true;
         let own = self.leaves.own(local);
-        if key.is_none() && !door::admits(&known.epoch, &own) {
+        if let Some(listed) = known.epoch.serial_of(me)
+            && key.is_none()
+            && !door::admits(&known.epoch, &own, &[])
+        {
             let by = usize::from(self.book.seats().stands(proof.header.author));
             if self.answers_at[by] <= local.now {
                 self.answers_at[by] = local.now + tuning::ANSWER_WAITS[by];

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use super::{
     Keys, Local,
-    door::SealedKey,
     header::Epoch,
     keyring::Known,
     leaf::SignedLeaf,
@@ -51,12 +50,10 @@ impl Prover {
             || base.as_ref().is_some_and(is_close)
             || !keys.book.holds_all(&epoch.header.ledger);
         let code = if is_explicit { RosterCode::explicit } else { RosterCode::implicit };
-        let sealed =
-            |(key, leaf): (_, &SignedLeaf)| SealedKey::new(epoch, key, leaf, &mut *local.rng);
         Proof {
             header: epoch.header.clone(),
             roster: code(epoch, base.as_deref()),
-            key: known.own_key().zip(self.leaf.as_ref()).and_then(sealed),
+            key: self.leaf.as_ref().and_then(|leaf| keys.seal(local, known, leaf)),
             newer_leaf: self.newer_leaf.take(),
         }
     }

@@ -12,14 +12,15 @@ use super::{
 use crate::{
     api::{Error, MAX_MEMBERS, Refusal, SeatState, UpdateKind, UpdateState},
     context::Context,
-    identity::{Card, Signed},
+    identity::{Card, Profile, Signed},
     ids::{GroupId, PersonId, UpdateId},
     ledger::{
         Ledger,
         seats::Seat,
         settings::Setting,
-        update::{Action, Invite, Update},
+        update::{Action, Invite, Loss, Reinstatement, Update},
     },
+    organisation::notice::Notice,
     records::{Key, Table},
     tuning,
 };
@@ -45,6 +46,9 @@ pub fn invite(
 ) -> Result<BTreeMap<PersonId, Carrier>, Error> {
     let seats = common.keys.book.seats();
     seats.standing_seat(cx.me).ok_or(Error::NotAMember)?;
+    if cards.iter().any(|card| cx.organisation.is_revoked(card.profile.person)) {
+        return Err(Error::Revoked);
+    }
     let new = cards.iter().map(|card| (card.profile.person, card));
     let new: BTreeMap<_, _> = new.filter(|&(person, _)| !seats.stands(person)).collect();
     if seats.standing().len() + new.len() > MAX_MEMBERS {
@@ -94,6 +98,39 @@ pub fn unseat(
     let seen = common.mail.inbox.last_shown(&cx.records, person);
     let id = start(cx, common, Action::Remove { person, generation, seen, requests, loss: None })?;
     Ok(Carrier::Ledger { id, generation })
+}
+
+/// Records a revocation, which ends that key's seat if it has one.
+pub fn record_loss(cx: &mut Context, common: &mut Common, loss: Loss) -> Result<UpdateId, Error> {
+    let (person, seats) = (loss.revocation.lost, common.keys.book.seats());
+    let generation = seats.next_generation(person).saturating_sub((!seats.stands(person)).into());
+    let (seen, loss) = (common.mail.inbox.last_shown(&cx.records, person), Some(Box::new(loss)));
+    start(cx, common, Action::Remove { person, generation, seen, requests: Vec::new(), loss })
+}
+
+/// Starts the join of the key that replaces a lost one, and makes it that one's heir.
+pub fn replace(
+    cx: &mut Context,
+    common: &mut Common,
+    (notice, profile): (Notice, Signed<Profile>),
+) -> Result<Carrier, Error> {
+    let seats = common.keys.book.seats();
+    if seats.standing().len() >= MAX_MEMBERS && !seats.stands(profile.person) {
+        return Err(Error::GroupFull);
+    }
+    let generation = seats.next_generation(profile.person);
+    let (invite, notice) = (Invite { profile, generation }, Box::new(notice));
+    Ok(Carrier::Ledger { id: start(cx, common, Action::Replace { invite, notice })?, generation })
+}
+
+/// Takes back this node's seat.
+pub fn reinstate(
+    cx: &mut Context,
+    common: &mut Common,
+    grounds: Reinstatement,
+) -> Result<UpdateId, Error> {
+    let update = common.keys.book.draft_reinstatement(grounds).ok_or(Error::NotAMember)?;
+    Ok(take(cx, common, update))
 }
 
 /// Starts a removal that was asked for before this node had heard from the group, and says whose.
@@ -178,6 +215,8 @@ pub fn introduce(cx: &mut Context, common: &mut Common) -> bool {
     let is_outdated = known.is_some_and(|known| {
         known != cx.own.profile() && cx.own.supersedes(&cx.identity, &mut cx.records, known)
     });
+    // After a wipe, the certificate has just come back.
+    cx.own.profile().organisation().inspect(|&id| _ = cx.organisation.join(id));
     if is_outdated {
         _ = start(cx, common, Action::Introduce(cx.own.profile().clone()));
     }
@@ -216,12 +255,16 @@ fn start(cx: &mut Context, common: &mut Common, action: Action) -> Result<Update
     sign(cx, common, action)
 }
 
-/// Signs an update, and takes it. It goes out when the group settles, in a commit if it can.
 fn sign(cx: &mut Context, common: &mut Common, action: Action) -> Result<UpdateId, Error> {
     let update = common.keys.book.draft(cx.me, action).ok_or(Error::NotAMember)?;
+    Ok(take(cx, common, update))
+}
+
+/// Signs an update, and takes it. It goes out when the group settles, in a commit if it can.
+fn take(cx: &mut Context, common: &mut Common, update: Update) -> UpdateId {
     let (id, update) = (update.id(), Arc::new(Signed::new(&cx.identity, update)));
     common.keys.book.add(&mut cx.records, &update);
     common.on_updates(cx, std::slice::from_ref(&update));
     common.keys.on_start(update);
-    Ok(id)
+    id
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::{RngExt, seq::IteratorRandom};
 
-use super::quota::Quota;
+use super::{losses::Losses, quota::Quota};
 use crate::{
     context::Context,
     epochs::{Keys, roster::Roster},
@@ -28,6 +28,7 @@ pub struct Common {
     pub parking: Parking,
     pub sync: Sync,
     pub quota: Quota,
+    pub losses: Losses,
 }
 
 impl Common {
@@ -42,6 +43,7 @@ impl Common {
             push: Push::default(),
             parking: Parking::default(),
             quota: Quota::load(id, &cx.records),
+            losses: Losses::load(id, &cx.records),
         }
     }
 
@@ -50,6 +52,7 @@ impl Common {
             self.keys.deadline(cx.now, cx.transport.trips(1)),
             self.mail.inbox.deadline(&cx.records),
             self.mail.roll_calls.deadline(),
+            self.losses.deadline(),
             Some(self.sync.gossip.deadline()),
         ])
     }
@@ -128,6 +131,7 @@ impl Common {
     /// Whether this is an outsider who has yet to be seen to hold the same as this node.
     pub fn has_open_account(&self, cx: &Context, person: PersonId) -> bool {
         self.is_outsider(cx, person)
+            && !(cx.organisation.is_revoked(person) || self.keys.book.is_revoked(person))
             && self.sync.outsiders.is_open(person, self.mail.archive.total_for(person))
     }
 
@@ -183,6 +187,9 @@ impl Common {
     /// The ledger has taken these updates.
     pub fn on_updates(&mut self, cx: &mut Context, new: &[SignedUpdate]) {
         self.quota.charge(cx.now, &self.keys, new);
+        for notice in new.iter().flat_map(|update| update.notices()) {
+            _ = cx.organisation.take(&mut cx.records, cx.unix_s, notice);
+        }
         let mut latest = BTreeMap::new();
         for profile in new.iter().flat_map(|update| update.profiles()) {
             cx.transport.learn_address(profile);

@@ -12,6 +12,7 @@
 //! | | a hello | [`hellos`], which keeps the [`listening`] and the [`presence`] |
 //! | | a request | [`questions`] |
 //! | | an answer | [`fetch`], and if it has updates, [`offers`] |
+//! | the organisation | a notice | [`losses`] |
 //! | the network | a peer's silence or return | [`rounds`] |
 //!
 //! Each part keeps its own state, and is lent the [`common`] state while it works.
@@ -21,6 +22,7 @@ mod common;
 mod fetch;
 mod hellos;
 mod listening;
+mod losses;
 mod offers;
 mod post;
 mod presence;
@@ -251,10 +253,10 @@ impl Group {
     /// Enters the best head, commits what it lacks, and tells the client what has come of that.
     fn settle_epoch(&mut self, cx: &mut Context) {
         let Group { common, reports, hellos, seen, .. } = self;
-        if !hellos.is_listening()
+        let has_mended = !hellos.is_listening()
             && (commands::introduce(cx, common)
-                | commands::mend(cx, common, &mut hellos.presence, reports))
-        {
+                | commands::mend(cx, common, &mut hellos.presence, reports));
+        if losses::poll(cx, common, hellos.is_abreast()) || has_mended {
             seen.follow_ledger(cx, common, reports, hellos.is_abreast());
         }
         let Common { keys, mail, sync, .. } = common;
@@ -337,6 +339,39 @@ impl Group {
         Ok(ids)
     }
 
+    pub fn bring_back(
+        &mut self,
+        cx: &mut Context,
+        people: &[PersonId],
+    ) -> Result<Vec<UpdateId>, Error> {
+        losses::prepare_return(cx, &mut self.common, people)?;
+        self.settle_ledger(cx);
+        let others = people.iter().filter(|&&person| person != cx.me);
+        let cards: Vec<_> = others.filter_map(|&person| self.card_of(person)).collect();
+        self.add(cx, &cards)
+    }
+
+    pub fn confirm_replacement(
+        &mut self,
+        cx: &mut Context,
+        new: PersonId,
+    ) -> Result<UpdateId, Error> {
+        let Group { common, reports, .. } = self;
+        let (notice, profile) = losses::replacement(cx, common, new)?;
+        if common.keys.book.organisation() != Some(notice.organisation) {
+            return Ok(self.add(cx, &[Card { profile }])?[0]);
+        }
+        common.quota.check_own_update(cx, &common.keys.book)?;
+        let carrier = commands::replace(cx, common, (notice, profile))?;
+        common.keys.head.await_readers(&mut cx.records, [new].into_iter());
+        common.sync.gossip.tell(new, cx.now);
+        Ok(reports.start(cx, &common.keys, UpdateKind::Join(new), carrier))
+    }
+
+    pub fn decline_replacement(&mut self, cx: &mut Context, new: PersonId) -> Result<(), Error> {
+        losses::decline(cx, &self.common, new)
+    }
+
     pub fn remove(&mut self, cx: &mut Context, person: PersonId) -> Result<UpdateId, Error> {
         let is_abreast = self.hellos.is_abreast();
         let carrier = commands::unseat(cx, &mut self.common, person, Vec::new(), is_abreast)?;
@@ -367,7 +402,7 @@ impl Group {
 
     pub fn view(&self, cx: &Context, now: Instant) -> api::Group {
         let standing = self.hellos.presence.standing(cx, &self.common.keys);
-        let waiting = post::sealing_epoch(&self.common.keys, self.hellos.is_listening()).err();
+        let waiting = post::sealing_epoch(&self.common, self.hellos.is_listening()).err();
         view::group(cx, &self.common, &self.pushes, now, standing, waiting)
     }
 

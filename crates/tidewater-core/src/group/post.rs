@@ -8,7 +8,7 @@ use super::{common::Common, pushes};
 use crate::{
     api::{Content, Error, RollCall, WaitReason},
     context::Context,
-    epochs::{Keys, keyring::Known},
+    epochs::keyring::Known,
     ids::{GroupId, MessageId, PersonId, Run},
     messages::{
         Mail,
@@ -35,7 +35,10 @@ pub fn accept(cx: &mut Context, common: &mut Common, content: Content) -> Result
 }
 
 /// The epoch that a message would be sealed under now, or why it would have to wait.
-pub fn sealing_epoch(keys: &Keys, is_listening: bool) -> Result<Known, WaitReason> {
+pub fn sealing_epoch(
+    Common { keys, losses, .. }: &Common,
+    is_listening: bool,
+) -> Result<Known, WaitReason> {
     if is_listening {
         return Err(WaitReason::Listening);
     }
@@ -43,7 +46,7 @@ pub fn sealing_epoch(keys: &Keys, is_listening: bool) -> Result<Known, WaitReaso
         return Err(WaitReason::Question);
     }
     let reason = keys.head.epoch().map_or(WaitReason::Joining, |_| WaitReason::Rekeying);
-    keys.sealing_epoch().cloned().ok_or(reason)
+    keys.sealing_epoch().filter(|_| !losses.is_exposed(&keys.book)).cloned().ok_or(reason)
 }
 
 /// Promises a sender a receipt for what the reader has been given of one run, once that is synced.
@@ -136,7 +139,7 @@ impl Post {
         if !common.mail.outbox.is_waiting() {
             return;
         }
-        let known = match sealing_epoch(&common.keys, is_listening) {
+        let known = match sealing_epoch(common, is_listening) {
             Ok(known) => known,
             Err(reason) => return common.mail.outbox.hold(&mut cx.records, reason),
         };

@@ -58,6 +58,7 @@ fn reply(
             presence.seat_for(cx, keys, peer),
             tuning::LEDGER_PAGE_BYTES,
         )),
+        _ if keys.book.is_revoked(peer) => return None,
         Request::Leaves(summary) if is_member => {
             Answer::Leaves(keys.leaves.beyond(&keys.book, summary))
         }
@@ -100,7 +101,8 @@ fn prove(
     asker: &Asker,
 ) -> Option<Proof> {
     let (is_member, keys) = (common.seats(peer), &mut common.keys);
-    let lists_peer = |known: &Known| known.epoch.roster.lists(peer);
+    let heirs = keys.keyring.heirs.clone();
+    let lists_peer = |known: &Known| heirs.key_among(&known.epoch.roster, peer).is_some();
     let known = match which {
         Which::Tag(tag) => {
             keys.keyring.get(&cx.records, cx.now, tag).filter(|it| is_member || lists_peer(it))?

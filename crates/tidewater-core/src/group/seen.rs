@@ -5,6 +5,7 @@ use crate::{
     context::Context,
     epochs::{Keys, header::EpochTag},
     ids::{PersonId, UpdateId},
+    ledger::official::Heirs,
 };
 
 /// The ledger, seat and head that were last acted on.
@@ -34,7 +35,6 @@ impl Seen {
         let Common { keys, sync, .. } = common;
         // The author of an update is owed the last word on it, even long after going out.
         sync.outsiders.tell(std::mem::take(&mut keys.book.overruled));
-        keys.book.deeds.clear();
         let has_shrunk = std::mem::take(&mut keys.book.has_shrunk);
         let (digest, seats) = (keys.book.digest(), keys.book.seats());
         if self.ledger.replace(digest) == Some(digest) {
@@ -52,6 +52,8 @@ impl Seen {
         if generation != self.generation {
             reports.on_unseated(cx);
         }
+        keys.keyring.heirs = Heirs::of(&keys.book);
+        common.mail.archive.follow_heirs(&mut cx.records, &keys.keyring);
         common.on_members(cx);
         commands::restart_fallen(cx, common, reports, is_abreast);
         reports.review(cx, &common.keys, None);

@@ -7,9 +7,11 @@ use crate::{
     api::{self, SeatState, Standing, WaitReason},
     context::Context,
     epochs::{Keys, keyring::Known},
+    identity::{Profile, Signed},
     ids::PersonId,
     ledger::seats::Seat,
     net::Reach,
+    organisation::notice::Notice,
     time::Instant,
     tuning,
 };
@@ -22,7 +24,7 @@ pub fn group(
     standing: Standing,
     waiting: Option<WaitReason>,
 ) -> api::Group {
-    let Common { id, keys, mail, sync, quota, .. } = common;
+    let Common { id, keys, mail, sync, quota, losses, .. } = common;
     let (members, former) =
         people(cx, common, pushes, now).partition(|member| member.seat == SeatState::Standing);
     let epoch = keys.head.epoch().zip(keys.head.key()).map(|(head, key)| api::Epoch {
@@ -32,6 +34,11 @@ pub fn group(
     });
     let flooding: BTreeSet<_> =
         quota.flooding(now).chain(mail.flooding(now)).chain(keys.leaves.flooding(now)).collect();
+    let wronged: Vec<_> = losses.wronged(cx).collect();
+    let offer = |(notice, new): (&Notice, &Signed<Profile>)| {
+        let officer = notice.signer_name().to_owned();
+        api::Succession { old: notice.lost, new: new.person, officer, by: cx.me }
+    };
     api::Group {
         id: *id,
         name: keys.book.name().to_owned(),
@@ -47,6 +54,11 @@ pub fn group(
         old_states: keys.keyring.old_keys(),
         shortage: quota.shortage(cx, &keys.book),
         flooding: flooding.into_iter().filter(|&person| common.knows(person)).collect(),
+        organisation: keys.book.organisation(),
+        may_bring_back: !wronged.is_empty()
+            && (common.seats(cx.me) || losses.grounds(cx, &keys.book).is_some()),
+        wronged,
+        replacements: losses.replacements(cx, &keys.book).map(offer).collect(),
         two_faced: mail.inbox.twins.two_faced().filter(|&person| common.seats(person)).collect(),
     }
 }
@@ -61,7 +73,10 @@ fn people(
     let book = &common.keys.book;
     book.seats().all().map(move |(id, seat): (PersonId, Seat)| api::Member {
         id,
-        name: book.profile(id).map(|profile| profile.name.clone()).unwrap_or_default(),
+        name: book.profile(id).map(|profile| cx.name_of(profile).to_owned()).unwrap_or_default(),
+        verified: book.profile(id).and_then(|profile| cx.verified(profile)),
+        is_lost: cx.organisation.is_revoked(id) || book.is_revoked(id),
+        replaces: common.keys.keyring.heirs.forebears(id).first().copied(),
         seat: seat.state,
         added_by: seat.inviter,
         last_heard_ms_ago: (cx.transport.net.heard_at(id).max(pushes.spoke_at(id)))

@@ -13,7 +13,7 @@ use super::{
     update::{self, Action, SignedUpdate},
 };
 use crate::{
-    api::{FallenRemoval, Happening, MAX_MEMBERS, SeatChange, SeatState},
+    api::{FallenRemoval, Happening, MAX_MEMBERS, Report, SeatChange, SeatState, Succession},
     identity::{Card, Profile, Signed},
     ids::{GroupId, Number, PersonId, UpdateId},
     rations::Rations,
@@ -221,12 +221,22 @@ impl Book {
         self.doubts_own_word
     }
 
+    /// Adds updates that this node vouches for itself, and returns those that are new.
+    pub fn adopt(
+        &mut self,
+        records: &mut Records,
+        me: PersonId,
+        updates: &[SignedUpdate],
+    ) -> Vec<SignedUpdate> {
+        self.change(records, me, |ledger| {
+            ledger.insert_all(updates);
+            None
+        })
+    }
+
     /// Adds an update of this node's own.
     pub fn add(&mut self, records: &mut Records, update: &SignedUpdate) {
-        self.change(records, update.author, |ledger| {
-            ledger.insert_all([update]);
-            None
-        });
+        self.adopt(records, update.author, std::slice::from_ref(update));
         records.sync_before_sending();
     }
 
@@ -504,6 +514,27 @@ impl Book {
         }
     }
 
+    /// What a new update has to tell on the word of the group's organisation. Several members may
+    /// record one loss, which is news only if this is the first record since the key last stood.
+    fn official_news(&self, update: &SignedUpdate) -> Option<Happening> {
+        let notice = update.notices().last().filter(|_| self.is_by_organisation(update))?;
+        let (old, by, officer) = (notice.lost, update.author, notice.signer_name().to_owned());
+        match &update.action {
+            &Action::Remove { generation, .. } => {
+                let mut records =
+                    self.removals(old, generation).filter(|it| self.is_by_organisation(it));
+                (records.next() == Some(update))
+                    .then_some(Happening::Lost(Report { person: old, officer }))
+            }
+            Action::Replace { invite, .. } => {
+                let new = invite.profile.person;
+                let holds = self.seats().outcome(new, update.id()) != Outcome::Void;
+                holds.then_some(Happening::Replaced(Succession { old, new, officer, by }))
+            }
+            _ => Some(Happening::Reinstated(Report { person: by, officer })),
+        }
+    }
+
     /// Tells the client what has become of these people's seats. `grown` begins with all the
     /// entries that there were before.
     fn report(
@@ -518,6 +549,7 @@ impl Book {
             records.emit(self.group, Happening::Named(self.name().to_owned()));
         }
         for update in new.iter().filter(|_| before.len > 0) {
+            self.official_news(update).into_iter().for_each(|it| records.emit(self.group, it));
             if let Action::Recall { person, generation, by } = update.action
                 && self.seats().stands(person)
                 && self.graph.entries[self.recalled[&(person, generation)]].update == *update

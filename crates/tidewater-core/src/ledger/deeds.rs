@@ -26,8 +26,10 @@ type Subject = (PersonId, bool);
 pub enum Deed {
     /// A join.
     Invited { by: PersonId, guests: Vec<Subject> },
-    /// A removal. It may be a [witness's](super::update::Loss::is_witness) record of a revocation.
-    Removed { by: PersonId, whom: Subject, witnessed: Option<NoticeId> },
+    /// A removal.
+    Removed { by: PersonId, whom: Subject },
+    /// A removal that records an officer's revocation. See [`Loss`](super::update::Loss).
+    Recorded { by: PersonId, whom: Subject, officer: PersonId, notice: NoticeId, is_witness: bool },
     /// These seats stood, and have been overturned.
     Fell(Vec<PersonId>),
     /// A new name for the group.
@@ -51,11 +53,16 @@ impl Deed {
                 Action::Join(_) | Action::Replace { .. } => {
                     Deed::Invited { by, guests: update.concerns().map(subject).collect() }
                 }
-                Action::Remove { person, loss, .. } => {
-                    let loss = loss.as_ref().filter(|loss| loss.is_witness);
-                    let witnessed = loss.map(|loss| loss.revocation.id());
-                    Deed::Removed { by, whom: subject(*person), witnessed }
+                &Action::Remove { person, loss: None, .. } => {
+                    Deed::Removed { by, whom: subject(person) }
                 }
+                Action::Remove { person, loss: Some(loss), .. } => Deed::Recorded {
+                    by,
+                    whom: subject(*person),
+                    officer: loss.revocation.signer,
+                    notice: loss.revocation.id(),
+                    is_witness: loss.is_witness,
+                },
                 Action::Rename(to) => {
                     Deed::Renamed { by, from: std::mem::replace(&mut name, to.clone()) }
                 }
@@ -169,14 +176,21 @@ impl Replay<'_> {
                     };
                 }
             }
-            &Deed::Removed { by, whom, witnessed } => {
+            &Deed::Removed { by, whom } => {
                 self.striker = self.thief_behind(by, at);
-                let is_this_loss =
-                    self.lost.get(&whom.0).is_some_and(|it| Some(it.notice) == witnessed);
-                if is_this_loss && self.striker.is_none() && !self.lost.contains_key(&by) {
+                self.put_out(whom, false);
+            }
+            &Deed::Recorded { by, whom, officer, notice, is_witness } => {
+                let lost = self.lost.get(&whom.0);
+                let is_credible =
+                    self.thief_behind(by, at).is_none() && !self.lost.contains_key(&by);
+                if is_witness && is_credible && lost.is_some_and(|it| it.notice == notice) {
                     self.witnessed.insert(whom.0);
                 }
-                self.put_out(whom, self.lost.contains_key(&whom.0));
+                // A revocation that a ruling has taken back was the work of that officer's thief.
+                let is_taken_back = lost.is_none() && self.lost.contains_key(&officer);
+                self.striker = is_taken_back.then_some(officer).or(self.thief_behind(by, at));
+                self.put_out(whom, true);
             }
             Deed::Fell(people) => people.iter().for_each(|&it| self.put_out((it, true), true)),
             Deed::Renamed { by, from } => {

@@ -121,6 +121,11 @@ impl Ledger {
         self.extend(updates.into_iter().map(|update| (update.id(), update)), u64::MAX)
     }
 
+    /// Its group.
+    pub fn group(&self) -> GroupId {
+        self.group
+    }
+
     /// Who has a seat.
     pub fn seats(&self) -> &Seats {
         &self.seats

@@ -85,19 +85,26 @@ impl Heirs {
         let mut replaced = BTreeMap::<_, Vec<_>>::new();
         ledger.replacements().for_each(|(new, old)| replaced.entry(new).or_default().push(old));
         let forebears = |heir: PersonId| {
-            let (mut found, mut next) = (BTreeSet::new(), vec![heir]);
-            while let Some(key) = next.pop() {
-                let earlier = replaced.get(&key).into_iter().flatten().copied();
-                next.extend(earlier.filter(|&old| old != heir && found.insert(old)));
+            let (mut line, mut met, mut next) = (vec![heir], BTreeSet::from([heir]), 0);
+            while let Some(key) = line.get(next) {
+                let earlier = replaced.get(key).into_iter().flatten().copied();
+                line.extend(earlier.filter(|&old| met.insert(old)));
+                next += 1;
             }
-            (heir, Vec::from_iter(found))
+            (heir, line.split_off(1))
         };
         Heirs(Arc::new(replaced.keys().copied().map(forebears).collect()))
     }
 
-    /// The keys that this person had before.
+    /// The keys that this person had before, the latest first.
     pub fn forebears(&self, person: PersonId) -> &[PersonId] {
         self.0.get(&person).map_or(&[], Vec::as_slice)
+    }
+
+    /// Those whose forebears are not the same in the other.
+    pub fn differences<'a>(&'a self, other: &'a Heirs) -> impl Iterator<Item = PersonId> + 'a {
+        let all: BTreeSet<_> = self.0.keys().chain(other.0.keys()).copied().collect();
+        all.into_iter().filter(|&heir| self.forebears(heir) != other.forebears(heir))
     }
 
     /// The key by which some `people`, who are in order of ID, include this person.

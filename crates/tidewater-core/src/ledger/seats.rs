@@ -212,6 +212,20 @@ impl Seats {
         self.by_join.get(&(update.author, update.under?)).copied()
     }
 
+    /// The grant that an update is judged by when someone vouches for it. That is the same, unless it
+    /// is a reinstatement of someone whom a member has brought back as well, as the other side of a
+    /// partition may have. Those whom that member invited could otherwise never pass it on.
+    pub(super) fn authority_for(&self, update: &Update) -> Option<usize> {
+        if !matches!(update.action, Action::Reinstate(_)) {
+            return self.grant_of(update);
+        }
+        let is_invited = |&grant: &usize| self.grants[grant].from.is_some() && self.is_live(grant);
+        let all = self.by_join.range((update.author, UpdateId::default())..);
+        let mut own =
+            all.take_while(|((person, _), _)| *person == update.author).map(|(_, &it)| it);
+        own.find(is_invited).or(self.grant_of(update))
+    }
+
     pub(super) fn is_live(&self, grant: usize) -> bool {
         let Grant { holds, tenure, .. } = self.grants[grant];
         holds && self.tenures[tenure].removals.is_empty()

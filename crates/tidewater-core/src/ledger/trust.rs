@@ -256,7 +256,7 @@ impl Ledger {
         let past = self.graph.past_of(&[me.1]);
         let is_live = self.live_for(me);
         let is_sound = |at: usize| {
-            let grant = self.seats.grant_of(&self.graph.entries[at].update);
+            let grant = self.seats.authority_for(&self.graph.entries[at].update);
             past.has(at) || grant.is_none_or(|grant| is_live[grant])
         };
         (0..self.len()).find(|&at| !is_sound(at))?;
@@ -337,7 +337,7 @@ impl Ledger {
     ) -> BTreeSet<UpdateId> {
         let (mut barred, mut ended, mut steps) = (BTreeSet::new(), BTreeSet::new(), 0);
         for &(id, update) in new {
-            if self.seats.grant_of(update).is_some_and(|grant| !is_live(grant))
+            if self.seats.authority_for(update).is_some_and(|grant| !is_live(grant))
                 || ended.contains(&(update.author, update.under))
                 || update.predecessors().any(|earlier| barred.contains(&earlier))
             {

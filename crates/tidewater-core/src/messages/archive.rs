@@ -20,6 +20,7 @@ use crate::{
         roster::{Roster, RosterHash},
     },
     ids::{GroupId, Number, PersonId},
+    ledger::official::Heirs,
     ranges::Ranges,
     records::{Key, Records, Table},
     time::Instant,
@@ -39,7 +40,9 @@ pub struct Shelf {
 impl Shelf {
     /// Whether this person is owed what is on it.
     pub fn lists(&self, records: &Records, keyring: &Keyring, person: PersonId) -> bool {
-        keyring.roster(records, self.roster).is_some_and(|roster| roster.lists(person))
+        keyring
+            .roster(records, self.roster)
+            .is_some_and(|roster| keyring.is_reader(&roster, person))
     }
 }
 
@@ -51,6 +54,8 @@ pub struct Archive {
     group: GroupId,
     /// For each person, the tally of the closed shelves that list them.
     totals: BTreeMap<PersonId, Tally>,
+    /// The heirs for whom those also count the shelves that list their forebears.
+    heirs: Heirs,
     /// The shelves that were last added to, which are counted apart so that a message changes one
     /// tally and not five hundred.
     open: VecDeque<(Shelf, Roster)>,
@@ -64,7 +69,9 @@ impl Archive {
         let rows: Totals = records.get(&Key::of(Table::Totals, group)).unwrap_or_default();
         let each = |(total, people): (Tally, Vec<_>)| people.into_iter().map(move |it| (it, total));
         let totals = rows.into_iter().flat_map(each).collect();
-        let mut archive = Archive { group, totals, open: VecDeque::new(), recent: VecDeque::new() };
+        let heirs = records.get(&Key::of(Table::Totals, group).and("heirs")).unwrap_or_default();
+        let mut archive =
+            Archive { group, totals, heirs, open: VecDeque::new(), recent: VecDeque::new() };
         let tags: Vec<EpochTag> =
             records.get(&Key::of(Table::OpenShelves, group)).unwrap_or_default();
         let shelves = tags.into_iter().filter_map(|tag| archive.shelf(records, tag));
@@ -72,6 +79,24 @@ impl Archive {
             .filter_map(|shelf| Some((shelf, keyring.roster(records, shelf.roster)?)))
             .collect();
         archive
+    }
+
+    /// Counts anew for those whose inheritance has changed.
+    pub fn follow_heirs(&mut self, records: &mut Records, keyring: &Keyring) {
+        if self.heirs == keyring.heirs {
+            return;
+        }
+        for heir in
+            std::mem::replace(&mut self.heirs, keyring.heirs.clone()).differences(&keyring.heirs)
+        {
+            let is_closed = |shelf: &Shelf| self.open.iter().all(|(it, _)| it.epoch != shelf.epoch);
+            let mut total = Tally::default();
+            let shelves = self.shelves_for((records, keyring), heir, None);
+            shelves.filter(is_closed).for_each(|shelf| total += shelf.tally);
+            self.totals.insert(heir, total);
+        }
+        records.put(&Key::of(Table::Totals, self.group), &self.shared_totals());
+        records.put(&Key::of(Table::Totals, self.group).and("heirs"), &self.heirs);
     }
 
     /// Whether it holds this message.
@@ -167,7 +192,7 @@ impl Archive {
     /// The tally of all that this node holds and `person` is owed.
     pub fn total_for(&self, person: PersonId) -> Tally {
         let mut total = self.totals.get(&person).copied().unwrap_or_default();
-        let theirs = self.open.iter().filter(|(_, roster)| roster.lists(person));
+        let theirs = self.open.iter().filter(|(_, it)| self.heirs.key_among(it, person).is_some());
         theirs.for_each(|(shelf, _)| total += shelf.tally);
         total
     }
@@ -283,18 +308,18 @@ impl Archive {
         }
         let closed = self.shelf(records, epoch.tag());
         match closed {
-            Some(shelf) => {
-                epoch.roster.iter().for_each(|p| *self.totals.entry(*p).or_default() -= shelf.tally)
-            }
+            Some(shelf) => self
+                .heirs
+                .with(&epoch.roster)
+                .for_each(|p| *self.totals.entry(p).or_default() -= shelf.tally),
             None => keyring.persist(records, known),
         }
         // Several are closed at once, because the totals are a large row to write.
         let closing =
             if self.open.len() >= tuning::OPEN_SHELVES { tuning::OPEN_SHELVES / 2 } else { 0 };
         for (shelf, roster) in self.open.drain(..closing) {
-            roster
-                .iter()
-                .for_each(|person| *self.totals.entry(*person).or_default() += shelf.tally);
+            (self.heirs.with(&roster))
+                .for_each(|person| *self.totals.entry(person).or_default() += shelf.tally);
         }
         if closed.is_some() || closing > 0 {
             records.put(&Key::of(Table::Totals, self.group), &self.shared_totals());

@@ -16,6 +16,7 @@ use crate::{
         roster::{Roster, RosterHash},
     },
     ids::{GroupId, Number, PersonId},
+    ledger::official::Heirs,
     records::{Key, Records, Table},
     tuning,
 };
@@ -26,6 +27,7 @@ pub struct Chain {
     row: Row,
     /// Those who can read the last message.
     last_readers: Roster,
+    heirs: Heirs,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -42,7 +44,12 @@ impl Chain {
         let key = Key::of(Table::Chain, group);
         let row: Row = records.get(&key).unwrap_or_default();
         let last_readers = row.last.and_then(|(_, roster)| keyring.roster(records, roster));
-        Chain { key, row, last_readers: last_readers.unwrap_or_default() }
+        Chain {
+            key,
+            row,
+            last_readers: last_readers.unwrap_or_default(),
+            heirs: keyring.heirs.clone(),
+        }
     }
 
     /// The envelope of an ordinary message that goes next. `sender` is this node's position.
@@ -88,7 +95,13 @@ impl Chain {
         records.put(&self.key, &self.row);
     }
 
+    /// A replacement device goes on from where the lost one had got to.
     fn ends_for(&self, reader: PersonId) -> &[Number] {
+        let keys = [&reader].into_iter().chain(self.heirs.forebears(reader));
+        keys.map(|&key| self.own_ends(key)).find(|ends| !ends.is_empty()).unwrap_or_default()
+    }
+
+    fn own_ends(&self, reader: PersonId) -> &[Number] {
         match (self.row.others.get(&reader), &self.row.last) {
             (Some(ends), _) => ends,
             (None, Some((last, _))) if self.last_readers.lists(reader) => {

@@ -194,7 +194,9 @@ impl Inbox {
     /// Shows a message, offers it ahead or withholds it. Returns those whose turn it may be now.
     fn take(&mut self, desk: &mut Desk, letter: &Letter) -> Vec<Place> {
         let (sender, envelope) = (letter.sender(), &letter.sealed.envelope);
-        let me = letter.known.epoch.roster.position(self.me);
+        let roster = &letter.known.epoch.roster;
+        let me =
+            desk.keys.keyring.heirs.key_among(roster, self.me).and_then(|it| roster.position(it));
         let (mut missing, mut follows_given) = (None, true);
         for earlier in me.map(|me| envelope.after_for(me)).unwrap_or_default() {
             let Progress { shown, given, .. } = self.progress(desk.records, sender, earlier.run);

@@ -142,7 +142,8 @@ impl Mail {
         sealed: &Sealed,
         source: Source,
     ) -> Arrival {
-        let is_mine_to_read = known.own_key().is_some() && known.epoch.roster.lists(self.me);
+        let is_mine_to_read =
+            known.own_key().is_some() && keys.keyring.is_reader(&known.epoch.roster, self.me);
         let Some(sender) = sealed.verify(&known.epoch).filter(|_| is_mine_to_read) else {
             return Arrival::Refused;
         };

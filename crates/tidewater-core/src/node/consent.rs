@@ -2,7 +2,8 @@
 //!
 //! Anyone with a node's card can put it in a group. The node then takes part as any member does,
 //! within the bounds of `group::quota`. But unless a *colleague* made the invitation, the group is
-//! a *request*, for a client to keep silent about until the user accepts it.
+//! a *request*, for a client to keep silent about until the user accepts it. A colleague is someone
+//! in one of the user's groups, or whom the user's organisation vouches for.
 //!
 //! A group that is declined or deleted is *dismissed*. It is hidden at once, left, and erased as
 //! soon as another member holds the leave. If that takes too long it is erased all the same; and
@@ -71,10 +72,12 @@ impl Consent {
     }
 
     /// Whether the group waits for the user to accept it.
-    pub fn is_request(&self, groups: &Groups, group: &Group) -> bool {
+    pub fn is_request(&self, cx: &Context, groups: &Groups, group: &Group) -> bool {
         let is_colleague = |person| {
             let mut accepted = groups.iter().filter(|it| it.is_touched() && !self.hides(it));
-            person == self.me || accepted.any(|it| it.seats(self.me) && it.seats(person))
+            person == self.me
+                || group.card_of(person).is_some_and(|it| cx.verified(&it.profile).is_some())
+                || accepted.any(|it| it.seats(self.me) && it.seats(person))
         };
         !group.is_touched()
             && !group.seat_of(self.me).is_some_and(|seat| is_colleague(seat.inviter))

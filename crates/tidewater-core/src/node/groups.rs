@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::consent::Consent;
+use super::{consent::Consent, organisation};
 use crate::{
     api::Error,
     context::Context,
@@ -135,7 +135,12 @@ impl Groups {
 
     /// Hands a frame to its group. A hello about an unknown one begins a prospect.
     pub fn on_frame(&mut self, cx: &mut Context, consent: &Consent, peer: PersonId, frame: Frame) {
+        if matches!(frame, Frame::Talk(_, Talk::Hello(_))) {
+            organisation::on_hello(cx, peer);
+        }
         match frame {
+            Frame::Bulletin(bulletin) => organisation::on_bulletin(cx, peer, &bulletin),
+            _ if cx.organisation.is_revoked(peer) => {}
             Frame::Push(short, item) => self.on_push(cx, peer, short, item, Duty::default()),
             Frame::Relay(short, item, duty) => self.on_push(cx, peer, short, item, duty),
             Frame::Unknown(short) => {

@@ -4,6 +4,7 @@ mod addresses;
 mod chores;
 mod consent;
 mod groups;
+mod organisation;
 
 use std::{net::SocketAddr, sync::mpsc::Sender, time::Duration};
 
@@ -115,6 +116,7 @@ impl Node {
             chores: Chores::new(now.instant, config.refresh_every),
             tap: None,
         };
+        organisation::find_contacts(&mut node.cx);
         for id in node.cx.records.scan::<GroupId>(&Key::own(Table::Group), usize::MAX) {
             let group = Group::load(&mut node.cx, id);
             if group.is_prospect() {
@@ -156,7 +158,7 @@ impl Node {
         let transport = &self.cx.transport;
         let net = earliest([transport.net.deadline(), transport.outreach().deadline()]);
         let net = net.filter(|_| self.is_open());
-        earliest([net, self.groups.deadline(), chores])
+        earliest([net, self.groups.deadline(), chores, self.cx.spread.deadline()])
     }
 
     /// How soon the writes since the last [`Node::begin_sync`] are wanted on disk.
@@ -413,7 +415,7 @@ impl Node {
     /// A group as this node sees it.
     pub fn group(&self, now: Now, group: GroupId) -> Result<api::Group, Error> {
         let group = self.listed(group)?;
-        let is_request = self.consent.is_request(&self.groups, group);
+        let is_request = self.consent.is_request(&self.cx, &self.groups, group);
         Ok(api::Group { is_request, ..group.view(&self.cx, now.instant) })
     }
 
@@ -485,7 +487,7 @@ impl Node {
         act: impl FnOnce(&mut Group, &mut Context) -> Result<T, Error>,
     ) -> Result<T, Error> {
         self.cx.set_time(now);
-        let is_request = self.consent.is_request(&self.groups, self.listed(id)?);
+        let is_request = self.consent.is_request(&self.cx, &self.groups, self.listed(id)?);
         let act = |group: &mut Group, cx: &mut Context| {
             if !is_request {
                 group.touch(cx);
@@ -505,6 +507,7 @@ impl Node {
             self.cx.transport.net.tick(self.cx.now);
             self.drain_net();
         }
+        organisation::poll(&mut self.cx);
         self.groups.settle_due(&mut self.cx);
         self.chores.tick(&mut self.cx, &mut self.groups, &mut self.consent);
     }
@@ -540,6 +543,7 @@ impl Node {
                 }
             }
         }
+        self.spread_news();
     }
 }
 

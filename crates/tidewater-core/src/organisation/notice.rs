@@ -94,6 +94,23 @@ impl Notice {
         self.lost == person && matches!(self.order, Order::Revoke { .. })
     }
 
+    /// For a revocation, how long before its signing the device was lost.
+    pub fn age_s(&self) -> u64 {
+        if let Order::Revoke { age_s, .. } = self.order { age_s.into() } else { 0 }
+    }
+
+    /// For a revocation, when that was by its signer's clock.
+    pub fn lost_at(&self) -> u64 {
+        let signed_at =
+            if let Order::Revoke { at_unix_s, .. } = self.order { at_unix_s } else { 0 };
+        signed_at.saturating_sub(self.age_s())
+    }
+
+    /// The name of the officer who signed it. It is empty if the organisation's own key did.
+    pub fn signer_name(&self) -> &str {
+        self.office.as_ref().map_or("", |office| &office.name)
+    }
+
     /// The notice as a line of text, to be carried to any node by hand.
     pub fn to_text(&self) -> String {
         codec::to_text(Self::PREFIX, self)
@@ -129,6 +146,14 @@ impl Enrolment {
         };
         codec::from_text(Self::PREFIX, text).filter(is_genuine).ok_or(Error::BadCertificate)
     }
+}
+
+/// Whose cards go in the enrolment of the person at this place in a kit of `count`: the next, and
+/// others at distances that grow by a like factor, so that any two are a few steps apart.
+pub fn kit_colleagues(place: usize, count: usize) -> impl Iterator<Item = usize> {
+    let factor = (count as f64).powf(1.0 / tuning::CONTACTS as f64).max(2.0);
+    let distances = (0..tuning::CONTACTS as i32).map(move |power| factor.powi(power) as usize);
+    distances.take_while(move |&it| it < count).map(move |distance| (place + distance) % count)
 }
 
 /// Someone who signs for an organisation: its own key, or an officer.

@@ -181,7 +181,7 @@ impl Rules {
         match self.without {
             Some(Rule::DoorWantsAListing) if !epoch.roster.has(leaf.owner) => true,
             Some(Rule::DoorWantsTheListedSerial) => epoch.roster.has(leaf.owner),
-            _ => door::admits(&self.epoch(epoch), &self.leaf(leaf)),
+            _ => door::admits(&self.epoch(epoch), &self.leaf(leaf), &[]),
         }
     }
 

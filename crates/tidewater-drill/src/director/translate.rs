@@ -50,6 +50,9 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
         api::Happening::Standing(place) => Happening::Standing(standing(*place)),
         api::Happening::Named(_)
         | api::Happening::RemovalFell(_)
+        | api::Happening::Lost(_)
+        | api::Happening::Replaced(_)
+        | api::Happening::Reinstated(_)
         | api::Happening::Acknowledged(_)
         | api::Happening::Deleted => {
             return Ok(None);

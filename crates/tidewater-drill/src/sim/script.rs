@@ -6,8 +6,10 @@ use std::{
 };
 
 use tidewater_core::{
-    GroupId, MessageId, Node, Now, PersonId, UpdateId,
+    GroupId, Identity, MessageId, Node, Now, PersonId, UpdateId,
     api::{self, Content, Happening},
+    identity::Card,
+    organisation::notice::{Enrolment, Signatory, kit_colleagues},
 };
 
 use super::{Hardware, Mesh};
@@ -96,6 +98,42 @@ impl Script {
             waited += LOOK_EVERY;
         }
         waited
+    }
+
+    /// The key of the organisation that [`Script::enrol`] puts nodes in.
+    pub fn organisation() -> Signatory {
+        Signatory::organisation(Identity::from_secret(&[0x0a; 32]), "Relief")
+    }
+
+    /// Gives these nodes certificates as "Responder N", and the next few of them as colleagues.
+    #[track_caller]
+    pub fn enrol(&mut self, nodes: impl Into<NodeSet>, officers: impl Into<NodeSet>) {
+        let (nodes, officers) = (Vec::from_iter(nodes.into().iter()), officers.into());
+        let card = |&node: &NodeIndex| Card::from_text(&self.card(node)).expect("its own card");
+        let cards: Vec<_> = nodes.iter().map(card).collect();
+        for (at, &node) in nodes.iter().enumerate() {
+            let title = (&*format!("Responder {node}"), "medic");
+            let certificate =
+                Script::organisation().certify(self.person(node), title, officers.contains(node));
+            let colleagues = kit_colleagues(at, nodes.len()).map(|it| cards[it].clone()).collect();
+            let enrolment =
+                Enrolment { certificate: certificate.expect("a good name"), colleagues };
+            self.enrol_with(node, &enrolment.to_text());
+        }
+    }
+
+    /// Gives a node an enrolment that it must take.
+    #[track_caller]
+    pub fn enrol_with(&mut self, node: NodeIndex, enrolment: &str) {
+        self.cards[node as usize] =
+            self.command(node, |node, now| node.enrol(now, enrolment).map(|()| node.card()));
+    }
+
+    /// The officer `by` says that the device `whom` was lost this many seconds ago.
+    #[track_caller]
+    pub fn revoke(&mut self, by: NodeIndex, whom: NodeIndex, age_s: u32) {
+        let person = self.person(whom);
+        self.command(by, |node, now| node.revoke(now, person, age_s));
     }
 
     /// The lowest of `members` founds a group and adds the rest. Returns once all agree.
@@ -208,6 +246,11 @@ impl Script {
     /// Kills, starts, pauses or wipes a node, and so on. After a move, start it again.
     pub fn inflict(&mut self, node: NodeIndex, fault: NodeFault) {
         self.mesh.inflict(node, fault);
+    }
+
+    /// How many nodes there are.
+    pub fn nodes(&self) -> NodeIndex {
+        self.cards.len() as NodeIndex
     }
 
     /// Who a node is.

@@ -14,9 +14,13 @@ mod gate;
 mod input;
 mod known_bugs;
 mod links;
+mod lost_devices;
 mod lost_disks;
+
 mod old_keys;
+mod organisation;
 mod out;
+mod replacements;
 mod requests;
 mod roll_calls;
 mod saved;
@@ -26,7 +30,10 @@ mod thin_links;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tidewater_core::{GroupId, api::EpochId};
+use tidewater_core::{
+    GroupId, Node, Now,
+    api::{EpochId, Error, Member},
+};
 use tidewater_drill::{
     NodeIndex,
     scenario::{LinkKeys, NodeSet},
@@ -60,6 +67,33 @@ fn settled_on(mut mesh: Script, members: NodeIndex) -> (Script, GroupId) {
     let group = mesh.create_group(0..members);
     mesh.run_for(secs(5));
     (mesh, group)
+}
+
+/// The same where all of the nodes belong to one organisation, and the last is its officer.
+fn organised(nodes: NodeIndex, members: NodeIndex) -> (Script, GroupId) {
+    let mut mesh = Script::start_with(1, nodes, reference_link());
+    mesh.enrol(0..nodes, [nodes - 1]);
+    let (mut mesh, group) = settled_on(mesh, members);
+    mesh.run_for(secs(60));
+    (mesh, group)
+}
+
+/// Why a node turns a command down.
+#[track_caller]
+fn refusal<T>(
+    mesh: &mut Script,
+    node: NodeIndex,
+    command: impl FnOnce(&mut Node, Now) -> Result<T, Error>,
+) -> Error {
+    mesh.call(node, command).expect("the node is stopped").err().expect("the node did it")
+}
+
+/// One person of a group, with a seat or without, as a node sees them.
+#[track_caller]
+fn member(mesh: &Script, node: NodeIndex, group: GroupId, whom: NodeIndex) -> Member {
+    let view = mesh.group(node, group).expect("the node knows no such group");
+    let mut all = view.members.into_iter().chain(view.former);
+    all.find(|it| it.id == mesh.person(whom)).expect("the group has never named them")
 }
 
 /// The epoch that a node is in.

@@ -87,6 +87,7 @@ fn use_frame(frame: &Frame) {
             wants.iter().flat_map(|want| &want.held).for_each(|held| use_ranges(&held.counts));
         }
         Frame::Talk(_, Talk::Receipt(_, _, counts)) => use_ranges(counts),
+        Frame::Bulletin(bulletin) => bulletin.notices.iter().for_each(|it| _ = it.is_genuine()),
         Frame::Talk(..) | Frame::Unknown(_) | Frame::Ping => {}
     }
 }

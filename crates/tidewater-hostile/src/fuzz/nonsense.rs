@@ -25,6 +25,10 @@ use tidewater_core::{
         sealed::{After, Envelope, ReceiptKind, Sealed},
         tally::{Held, Spot, Tally},
     },
+    organisation::{
+        notice::{Order, Signatory},
+        spread::Bulletin,
+    },
     ranges::Ranges,
     wire::{
         Answer, Batch, Duty, Frame, Hello, Item, Label, Positions, Request, Stretch, Talk, Tone,
@@ -136,7 +140,7 @@ impl Nonsense {
         let group = codec::prefix(&self.forger.group.0);
         let item = match u.int_in_range(0..=10)? {
             0..=5 => return Ok(Frame::Talk(self.forger.group, self.talk(u)?)),
-            6 if rarely(u)? => return Ok(Frame::Ping),
+            6 if rarely(u)? => return Ok(maybe(u, |u| self.bulletin(u))?.unwrap_or(Frame::Ping)),
             6 if rarely(u)? => return Ok(Frame::Unknown(group)),
             7 => self.new_epoch(u)?.item_for(self.people[VICTIM]),
             8 if u.arbitrary()? => self.new_epoch(u)?.plain_item_for(self.people[VICTIM]),
@@ -301,6 +305,25 @@ impl Nonsense {
         let update = Arc::new(Signed::new(&self.forger.identity, update));
         self.forger.ledger.insert_all([&update]);
         Ok(update)
+    }
+
+    /// Notices of an organisation whose key it has.
+    fn bulletin(&self, u: Input) -> Result<Frame> {
+        let organisation = Signatory::organisation(self.forger.identity.clone(), "nonsense");
+        let notices = few(u, |u| {
+            let order = match u.int_in_range(0..=2)? {
+                0 => Order::Revoke { at_unix_s: edge(u)?, age_s: edge(u)? as u32, upheld: None },
+                1 => Order::Replace(self.profile(u)?),
+                _ => Order::Reinstate(self.person(u)?),
+            };
+            Ok(organisation.announce(self.person(u)?, order).ok())
+        })?;
+        Ok(Frame::Bulletin(Bulletin {
+            state: maybe(u, |u| Ok((self.forger.id(), u.arbitrary()?)))?,
+            notices: notices.into_iter().flatten().collect(),
+            held: maybe(u, |u| few(u, |u| u.arbitrary()))?,
+            turns: edge(u)? as u8,
+        }))
     }
 
     fn offer(&mut self, u: Input) -> Result<Offer> {

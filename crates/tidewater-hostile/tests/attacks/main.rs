@@ -11,6 +11,7 @@ mod hoarding;
 mod leads;
 mod ledger;
 mod limits;
+mod lost;
 mod member;
 mod nuisance;
 mod outsider;

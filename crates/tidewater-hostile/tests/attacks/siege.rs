@@ -153,8 +153,18 @@ pub struct Siege {
 impl Siege {
     /// Starts some nodes, the first `members` of them in a group.
     pub fn start(members: NodeIndex, nodes: NodeIndex) -> Siege {
+        Siege::start_after(members, nodes, |_| ())
+    }
+
+    /// The same, once something has been done to the nodes.
+    pub fn start_after(
+        members: NodeIndex,
+        nodes: NodeIndex,
+        prepare: impl Fn(&mut Script),
+    ) -> Siege {
         let link = LinkKeys { delay_ms: Some(10.0), ..LinkKeys::default() };
         let mut script = Script::start_with(1, nodes, link);
+        prepare(&mut script);
         let id = script.create_group(0..members);
         script.run_for(SETTLE);
         script.tap();

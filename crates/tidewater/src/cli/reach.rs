@@ -61,7 +61,18 @@ mod tests {
 
     fn member((in_reach, last_heard_ms_ago): (bool, Option<u64>)) -> Member {
         let (id, name, seat) = (PersonId(Default::default()), String::new(), SeatState::Standing);
-        Member { id, name, seat, added_by: id, last_heard_ms_ago, in_reach }
+        let (verified, is_lost, replaces) = (None, false, None);
+        Member {
+            id,
+            name,
+            verified,
+            is_lost,
+            replaces,
+            seat,
+            added_by: id,
+            last_heard_ms_ago,
+            in_reach,
+        }
     }
 
     #[test]

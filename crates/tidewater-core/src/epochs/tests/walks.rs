@@ -146,8 +146,10 @@ impl Walk {
         let key = if rng.random_bool(0.2) { ReadKey::from([0; 32]) } else { key };
         self.keys.insert(key.fingerprint().0);
         let (leaf, _) = own(reader);
-        let proof =
-            Proof { key: SealedKey::new(&epoch, &key, &leaf, &mut *rng), ..Proof::keyless(&epoch) };
+        let proof = Proof {
+            key: SealedKey::new(&epoch, &key, &leaf, &[], &mut *rng),
+            ..Proof::keyless(&epoch)
+        };
         let peer = self.rng.random_range(0..=MALLORY);
         self.deliver(me, peer, proof);
     }

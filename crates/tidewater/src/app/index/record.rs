@@ -33,6 +33,9 @@ pub(super) fn events(db: &Connection, me: PersonId, events: &[Event]) -> Result<
             Happening::Standing(_)
             | Happening::Named(_)
             | Happening::RemovalFell(_)
+            | Happening::Lost(_)
+            | Happening::Replaced(_)
+            | Happening::Reinstated(_)
             | Happening::Twins(_)
             | Happening::Unreadable(_) => notice(db, event, None)?,
         }

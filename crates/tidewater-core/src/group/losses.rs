@@ -1,0 +1,303 @@
+//! What a group does about lost devices: it shuts the gate, ends their seats and their puppets', and
+//! offers to bring back those whom a thief put out, and to let in replacements.
+//!
+//! [`reckon`] says who is who. What shuts someone out is done unasked, and what lets someone in
+//! waits for a person.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use super::{commands, common::Common};
+use crate::{
+    api::{Error, MAX_LOSS_AGE_S},
+    context::Context,
+    epochs::committer,
+    identity::{Profile, Signed},
+    ids::{GroupId, PersonId},
+    ledger::{
+        Ledger, LedgerDigest,
+        deeds::{Deed, Lost, Reckoning, reckon},
+        seats::Outcome,
+        update::{Action, Invite, Loss, Reinstatement, SignedUpdate},
+    },
+    organisation::{
+        Held, Organisation,
+        notice::{Notice, Order},
+    },
+    records::{Key, Records, Table},
+    time::Instant,
+    tuning,
+};
+
+/// A deed can count as a thief's for this long, and what explains it can be as old again.
+const DIARY_SPAN_S: u64 = 2 * MAX_LOSS_AGE_S as u64;
+
+/// The deeds that this node has lately taken, each with its wall clock. They stay on the disk.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Diary {
+    group: GroupId,
+    began_at: u64,
+    /// The time and number of the last entry. A clock that is set back does not turn this back.
+    last: (u64, u64),
+    /// The time of the last entry that rests on a notice.
+    official_at: Option<u64>,
+}
+
+impl Diary {
+    fn write(&mut self, records: &mut Records, unix_s: u64, deeds: &[Deed]) {
+        for deed in deeds {
+            self.last = (self.last.0.max(unix_s), self.last.1 + 1);
+            records.put(&self.entries().and(self.last.1.to_be_bytes()), &(self.last, deed));
+            if matches!(deed, Deed::Recorded { .. } | Deed::Reinstated { .. }) {
+                self.official_at = Some(self.last.0);
+            }
+        }
+        for ((at, number), _) in self.read(records, 2 * deeds.len()) {
+            if at.saturating_add(DIARY_SPAN_S) < unix_s {
+                records.delete(&self.entries().and(number.to_be_bytes()));
+            }
+        }
+        records.put(&Key::of(Table::Diary, self.group), self);
+    }
+
+    fn read(&self, records: &Records, limit: usize) -> Vec<((u64, u64), Deed)> {
+        records.scan(&self.entries(), limit)
+    }
+
+    fn entries(&self) -> Key {
+        Key::of(Table::Diary, self.group).and("entry")
+    }
+
+    /// When a device was lost, by this diary's clock.
+    ///
+    /// The officer's clock may be wrong, and counting back from when the notice came is too late if
+    /// it was long on its way. The earlier of the two is the safer, unless it is before this diary.
+    fn date(&self, Held { notice, heard_at }: &Held) -> Lost {
+        let counted_back = heard_at.saturating_sub(notice.age_s());
+        let earlier = counted_back.min(notice.lost_at());
+        let is_witness = self.began_at < earlier;
+        let since = if is_witness { earlier } else { counted_back };
+        Lost { notice: notice.id(), since, is_witness }
+    }
+}
+
+/// One group's lost devices.
+#[derive(Default)]
+pub struct Losses {
+    diary: Option<Diary>,
+    /// The ledger and the notices that the rest was worked out for.
+    reckoned: Option<(LedgerDigest, [u8; 8])>,
+    reckoning: Reckoning,
+    /// The revoked keys whose end the ledger has yet to record.
+    unrecorded: BTreeMap<PersonId, Lost>,
+    /// When it is this node's turn to act on those, and on the puppets.
+    due_at: Option<Instant>,
+}
+
+impl Losses {
+    pub fn load(group: GroupId, records: &Records) -> Losses {
+        Losses { diary: records.get(&Key::of(Table::Diary, group)), ..Losses::default() }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.due_at
+    }
+
+    /// Whether a thief or a puppet has a seat, so that nothing may be sealed.
+    pub fn is_exposed(&self, ledger: &Ledger) -> bool {
+        !self.reckoning.puppets.is_empty()
+            || self.unrecorded.keys().any(|&lost| ledger.seats().stands(lost))
+    }
+
+    /// Those whom a thief has put out, and who can be brought back.
+    pub fn wronged<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = PersonId> + 'a {
+        self.reckoning.wronged.keys().copied().filter(|&it| !cx.organisation.is_revoked(it))
+    }
+
+    /// Whether this node vouches for an update, and so for its past, though its author has no seat:
+    /// it is a reinstatement, on a warrant in force, of someone whom a thief is known to have put out.
+    pub fn vouches_for(&self, organisation: &Organisation, update: &SignedUpdate) -> bool {
+        let is_warranted = |it: &Reinstatement| organisation.honours(&it.warrant, update.author);
+        matches!(&update.action, Action::Reinstate(it) if is_warranted(it))
+            && self.reckoning.wronged.contains_key(&update.author)
+    }
+
+    /// The grounds on which this node may take back its seat: a revocation, and a warrant unless it
+    /// is an officer and can sign its own.
+    pub fn grounds<'a>(
+        &self,
+        cx: &'a Context,
+        ledger: &Ledger,
+    ) -> Option<(&'a Notice, Option<&'a Notice>)> {
+        let organisation = &cx.organisation;
+        ledger.seats().get(cx.me)?;
+        let revocation = &organisation.revocation(*self.reckoning.wronged.get(&cx.me)?)?.notice;
+        let is_mine = |&(it, deputy): &(&Notice, _)| (it.lost, deputy) == (revocation.lost, cx.me);
+        let warrant = organisation.warrants().find(is_mine).map(|(warrant, _)| warrant);
+        let has_right = warrant.is_some() || cx.signatory().is_ok();
+        (has_right && ledger.organisation() == organisation.id()).then_some((revocation, warrant))
+    }
+
+    /// The replacements that a member could confirm: of keys that would have a seat, were they not lost.
+    pub fn replacements<'a>(
+        &'a self,
+        cx: &'a Context,
+        ledger: &'a Ledger,
+    ) -> impl Iterator<Item = (&'a Notice, &'a Signed<Profile>)> {
+        let seats = ledger.seats();
+        let was_only_revoked = move |old| {
+            seats.get(old).is_some_and(|seat| {
+                let has_loss = |removal: &SignedUpdate| removal.notices().next().is_some();
+                seats.outcome(old, seat.join) == Outcome::Ended
+                    && ledger.removals(old, seat.generation).all(has_loss)
+            })
+        };
+        cx.organisation.replacements().filter(move |&(notice, new)| {
+            let old = notice.lost;
+            // Where it can bring no history, a replacement is only a join.
+            let is_done = ledger.replacements().any(|(_, replaced)| replaced == old)
+                || ledger.organisation() != cx.organisation.id() && seats.get(new.person).is_some();
+            seats.stands(cx.me)
+                && (was_only_revoked(old) || self.reckoning.wronged.contains_key(&old))
+                && !is_done
+                && ![notice.signer, new.person].contains(&cx.me)
+                && cx.records.get::<bool>(&declined_key(ledger, notice)).is_none()
+        })
+    }
+}
+
+/// Writes down what the ledger has taken, and works out anew what is to be done.
+fn review(cx: &mut Context, common: &mut Common) {
+    let (book, losses, organisation) =
+        (&mut common.keys.book, &mut common.losses, &cx.organisation);
+    let deeds = std::mem::take(&mut book.deeds);
+    if organisation.id().is_none() {
+        return;
+    }
+    let (group, began_at) = (common.id, cx.unix_s);
+    let is_new = losses.diary.is_none();
+    let diary =
+        losses.diary.get_or_insert(Diary { group, began_at, last: (0, 0), official_at: None });
+    if is_new || !deeds.is_empty() {
+        diary.write(&mut cx.records, cx.unix_s, &deeds);
+    }
+    let state = Some((book.digest(), organisation.digest()));
+    if std::mem::replace(&mut losses.reckoned, state) == state && deeds.is_empty() {
+        return;
+    }
+    let all = organisation.revocations().map(|held| (held.notice.lost, diary.date(held)));
+    let lost: BTreeMap<_, _> = all.collect();
+    let here = lost.iter().filter(|(person, _)| book.seats().get(**person).is_some());
+    let is_recent = |at: u64| cx.unix_s.saturating_sub(at) < DIARY_SPAN_S;
+    let is_moot = !here.clone().map(|(_, it)| it.since).chain(diary.official_at).any(is_recent);
+    let entries = diary.read(&cx.records, if is_moot { 0 } else { usize::MAX });
+    let entries: Vec<_> = entries.into_iter().map(|((at, _), deed)| (at, deed)).collect();
+    let horizon = cx.unix_s.saturating_sub(MAX_LOSS_AGE_S.into());
+    losses.reckoning = reckon(book, &entries, &lost, horizon);
+    losses.reckoning.puppets.retain(|&puppet| puppet != cx.me);
+    // Those of other organisations, or of none, learn from the record to shut their doors too.
+    let is_ours = book.organisation() == organisation.id();
+    let is_due = |person| book.seats().stands(person) || is_ours && !book.is_revoked(person);
+    losses.unrecorded = here.filter(|it| is_due(*it.0)).map(|(&key, &it)| (key, it)).collect();
+}
+
+/// Acts on any loss, when it is this node's turn, and says whether that changed the ledger.
+pub fn poll(cx: &mut Context, common: &mut Common, is_abreast: bool) -> bool {
+    review(cx, common);
+    let Losses { reckoning: Reckoning { puppets, name, .. }, unrecorded, due_at, .. } =
+        &common.losses;
+    let has_work = !(puppets.is_empty() && name.is_none() && unrecorded.is_empty());
+    if !(has_work && is_abreast && common.seats(cx.me)) || cx.organisation.is_revoked(cx.me) {
+        common.losses.due_at = None;
+        return false;
+    }
+    let wait = || {
+        let others = common.keys.book.seats().standing().iter().copied();
+        let others = others.filter(|it| !unrecorded.contains_key(it) && !puppets.contains(it));
+        let rank = committer::rank(common.keys.head.tag(), cx.me, others);
+        // One who was away may take a rightful guest for a puppet, so those who see none go first.
+        let doubt = if puppets.is_empty() { Duration::ZERO } else { tuning::PUPPET_WAIT };
+        cx.now + committer::delay(cx.transport.trips(1), rank) + doubt
+    };
+    let due_at = due_at.unwrap_or_else(wait);
+    common.losses.due_at = Some(due_at);
+    due_at <= cx.now && act(cx, common)
+}
+
+/// Puts out the puppets, and then records that the lost keys' authority has ended.
+fn act(cx: &mut Context, common: &mut Common) -> bool {
+    let digest = common.keys.book.digest();
+    // In a full group, each puppet that goes makes room for another.
+    while let puppets = common.losses.reckoning.puppets.clone()
+        && !puppets.is_empty()
+        && puppets.iter().all(|&it| commands::unseat(cx, common, it, Vec::new(), true).is_ok())
+    {
+        review(cx, common);
+    }
+    let Reckoning { puppets, name, .. } = common.losses.reckoning.clone();
+    if let Some(name) = &name {
+        _ = commands::rename(cx, common, name);
+    }
+    for (person, lost) in common.losses.unrecorded.clone() {
+        if let Some(held) = cx.organisation.revocation(person) {
+            let (revocation, is_witness) =
+                (held.notice.clone(), lost.is_witness && puppets.is_empty());
+            _ = commands::record_loss(cx, common, Loss { revocation, is_witness });
+        }
+    }
+    // What could not be done, as where only admins remove, is tried again.
+    common.losses.due_at = Some(cx.now + tuning::PUPPET_WAIT);
+    review(cx, common);
+    common.keys.book.digest() != digest
+}
+
+/// Checks that these people can be brought back, and gives up on the rest. If this node is out
+/// too, it first takes back its own seat, and puts out the thief.
+pub fn prepare_return(
+    cx: &mut Context,
+    common: &mut Common,
+    people: &[PersonId],
+) -> Result<(), Error> {
+    let wronged: Vec<_> = common.losses.wronged(cx).collect();
+    if wronged.is_empty() || !people.iter().all(|person| wronged.contains(person)) {
+        return Err(Error::NothingToConfirm);
+    }
+    if !common.seats(cx.me) {
+        let (revocation, warrant) =
+            common.losses.grounds(cx, &common.keys.book).ok_or(Error::NoWarrant)?;
+        let own = || cx.signatory()?.announce(revocation.lost, Order::Reinstate(cx.me));
+        let warrant = warrant.cloned().map_or_else(own, Ok)?;
+        let generation = common.keys.book.seats().next_generation(cx.me);
+        let invite = Invite { profile: cx.own.profile().clone(), generation };
+        let grounds = Reinstatement { invite, revocation: revocation.clone(), warrant };
+        commands::reinstate(cx, common, grounds)?;
+        review(cx, common);
+    }
+    act(cx, common);
+    let left_out = wronged.into_iter().filter(|it| *it != cx.me && !people.contains(it));
+    let deed = |it| Deed::Removed { by: cx.me, whom: (it, false) };
+    common.keys.book.deeds.extend(left_out.map(deed));
+    Ok(())
+}
+
+/// The replacement by this new key that is on offer.
+pub fn replacement(
+    cx: &Context,
+    common: &Common,
+    new: PersonId,
+) -> Result<(Notice, Signed<Profile>), Error> {
+    let found = common.losses.replacements(cx, &common.keys.book).find(|it| it.1.person == new);
+    found.map(|(notice, profile)| (notice.clone(), profile.clone())).ok_or(Error::NothingToConfirm)
+}
+
+/// Stops offering it in this group, on this node.
+pub fn decline(cx: &mut Context, common: &Common, new: PersonId) -> Result<(), Error> {
+    let (notice, _) = replacement(cx, common, new)?;
+    cx.records.put(&declined_key(&common.keys.book, &notice), &true);
+    Ok(())
+}
+
+fn declined_key(ledger: &Ledger, notice: &Notice) -> Key {
+    Key::of(Table::Diary, ledger.group()).and("declined").and(notice.id())
+}

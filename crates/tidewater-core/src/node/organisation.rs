@@ -1,0 +1,230 @@
+//! What a client asks of a node about its organisation, and the way of notices between nodes.
+
+use rand::seq::IteratorRandom;
+
+use super::Node;
+use crate::{
+    api::{self, Error},
+    context::Context,
+    identity::{Card, Profile, Signed},
+    ids::{GroupId, PersonId, UpdateId},
+    net::Class,
+    organisation::{
+        self,
+        notice::{Enrolment, Notice, Order},
+        spread::Bulletin,
+    },
+    time::Now,
+    tuning,
+    wire::Frame,
+};
+
+impl Node {
+    /// Joins an organisation, or takes a newer certificate from the one that it is in.
+    pub fn enrol(&mut self, now: Now, enrolment: &str) -> Result<(), Error> {
+        let Enrolment { certificate, colleagues } = Enrolment::from_text(enrolment)?;
+        let cx = &mut self.cx;
+        cx.set_time(now);
+        if certificate.person != cx.me {
+            return Err(Error::NotYourCertificate);
+        }
+        if cx.organisation.is_revoked(certificate.signer) {
+            return Err(Error::Revoked);
+        }
+        cx.organisation.join(certificate.organisation)?;
+        cx.own.enrol(&cx.identity, &mut cx.records, certificate, now.unix_s);
+        colleagues.iter().for_each(|it| organisation::add_colleague(&mut cx.records, &it.profile));
+        find_contacts(cx);
+        self.groups.settle_all(cx);
+        Ok(())
+    }
+
+    /// Its organisation, and the devices that are known to be lost.
+    pub fn organisation(&self) -> Option<api::Organisation> {
+        let (organisation, own) = (&self.cx.organisation, self.cx.own.profile());
+        let title = organisation.last_title(own)?;
+        let lost = organisation.revocations().map(|held| {
+            let (notice, lost) = (&held.notice, held.notice.lost);
+            let replacements = organisation.replacements().filter(|(it, _)| it.lost == lost);
+            let deputies = organisation.warrants().filter(|(it, _)| it.lost == lost);
+            api::LostDevice {
+                person: lost,
+                name: self.profile_of(lost).map(|it| self.cx.name_of(&it).to_owned()),
+                reported_by: notice.signer_name().to_owned(),
+                lost_at_unix_s: notice.lost_at(),
+                replacements: replacements.map(|(_, new)| new.person).collect(),
+                deputies: deputies.map(|(_, deputy)| deputy).collect(),
+            }
+        });
+        Some(api::Organisation {
+            id: title.organisation,
+            name: title.organisation_name.clone(),
+            verified: self.cx.verified(own),
+            is_lost: organisation.is_revoked(self.cx.me),
+            lost: lost.collect(),
+        })
+    }
+
+    /// Those of its organisation whom its kit lists, or whom it has enrolled. For an officer that is
+    /// everyone in the kit, so no certificate is checked here.
+    pub fn colleagues(&self) -> Vec<api::Colleague> {
+        let describe = |profile: Signed<Profile>| api::Colleague {
+            id: profile.person,
+            name: profile.name.clone(),
+            role: profile.certificate.as_ref().map(|it| it.role.clone()).unwrap_or_default(),
+        };
+        let all = organisation::colleagues(&self.cx.records, self.cx.me, usize::MAX);
+        all.into_iter().map(describe).collect()
+    }
+
+    /// As an officer, signs the name and role of the person with this card. The enrolment that it
+    /// returns is for their device. That may be the replacement of one which has been revoked.
+    pub fn certify(
+        &mut self,
+        now: Now,
+        card: &str,
+        (name, role): (&str, &str),
+        replaces: Option<PersonId>,
+    ) -> Result<String, Error> {
+        let Card { profile } = Card::from_text(card)?;
+        let (cx, signatory) = (&self.cx, self.cx.signatory()?);
+        if profile.organisation().is_some_and(|it| Some(it) != cx.organisation.id()) {
+            return Err(Error::OtherOrganisation);
+        }
+        if cx.organisation.is_revoked(profile.person) {
+            return Err(Error::Revoked);
+        }
+        let certificate = signatory.certify(profile.person, (name, role), false)?;
+        if let Some(lost) = replaces {
+            self.announce(now, lost, Order::Replace(profile.clone()))?;
+        }
+        organisation::add_colleague(&mut self.cx.records, &profile);
+        find_contacts(&mut self.cx);
+        Ok(Enrolment { certificate, colleagues: vec![self.cx.own.card()] }.to_text())
+    }
+
+    /// As an officer, revokes the key of a device that its owner last had this many seconds ago.
+    pub fn revoke(&mut self, now: Now, person: PersonId, age_s: u32) -> Result<(), Error> {
+        self.announce(now, person, Order::Revoke { at_unix_s: now.unix_s, age_s, upheld: None })
+    }
+
+    /// As an officer, lets someone take back their seats where this lost key has ended them.
+    pub fn deputise(&mut self, now: Now, lost: PersonId, deputy: PersonId) -> Result<(), Error> {
+        self.announce(now, lost, Order::Reinstate(deputy))
+    }
+
+    /// Takes a notice that was carried here by hand, as one from the organisation's own key must be.
+    pub fn take_notice(&mut self, now: Now, notice: &str) -> Result<(), Error> {
+        self.cx.set_time(now);
+        self.cx.organisation.take(&mut self.cx.records, now.unix_s, &Notice::from_text(notice)?)?;
+        self.spread_news();
+        Ok(())
+    }
+
+    /// Brings back these of [`api::Group::wronged`], and stops offering the others.
+    pub fn bring_back(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        people: &[PersonId],
+    ) -> Result<Vec<UpdateId>, Error> {
+        self.command(now, group, |group, cx| group.bring_back(cx, people))
+    }
+
+    /// Confirms one of [`api::Group::replacements`].
+    pub fn confirm_replacement(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        new: PersonId,
+    ) -> Result<UpdateId, Error> {
+        self.command(now, group, |group, cx| group.confirm_replacement(cx, new))
+    }
+
+    /// Stops offering one of those. Another member can still confirm it.
+    pub fn decline_replacement(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        new: PersonId,
+    ) -> Result<(), Error> {
+        self.command(now, group, |group, cx| group.decline_replacement(cx, new))
+    }
+
+    /// Passes on the notices that have come by any way, and has every group act on them.
+    pub(super) fn spread_news(&mut self) {
+        let cx = &mut self.cx;
+        if cx.organisation.news.is_empty() {
+            return;
+        }
+        let news = std::mem::take(&mut cx.organisation.news);
+        cx.transport.shut_out = cx.organisation.revocations().map(|it| it.notice.lost).collect();
+        let peers = cx.transport.net.peers(cx.now).into_iter().filter(|peer| peer.in_reach);
+        let peers = peers.map(|peer| peer.id).sample(&mut cx.rng, tuning::NOTICE_FANOUT);
+        for (peer, bulletin) in cx.spread.on_news(cx.now, &cx.organisation, &news, peers) {
+            send(cx, peer, bulletin);
+        }
+        self.groups.settle_all(cx);
+    }
+
+    fn announce(&mut self, now: Now, lost: PersonId, order: Order) -> Result<(), Error> {
+        let notice = self.cx.signatory()?.announce(lost, order)?;
+        if !notice.revokes(lost) && !self.cx.organisation.is_revoked(lost) {
+            return Err(Error::NotLost);
+        }
+        self.take_notice(now, &notice.to_text())
+    }
+
+    fn profile_of(&self, person: PersonId) -> Option<Signed<Profile>> {
+        let known = self.groups.iter().filter_map(|it| Some(it.card_of(person)?.profile));
+        let known = known.chain(organisation::colleague(&self.cx.records, person));
+        known.max_by_key(|it| (self.cx.organisation.last_title(it).is_some(), it.version))
+    }
+}
+
+/// Looks up the colleagues who are told of every notice.
+pub fn find_contacts(cx: &mut Context) {
+    let contacts = organisation::colleagues(&cx.records, cx.me, tuning::CONTACTS);
+    contacts.iter().for_each(|profile| cx.transport.learn_address(profile));
+    cx.spread.contacts = contacts.iter().map(|profile| profile.person).collect();
+}
+
+/// Tells a contact of this node's notices, if it is time to.
+pub fn poll(cx: &mut Context) {
+    if let Some((contact, bulletin)) = cx.spread.poll(cx.now, &cx.organisation) {
+        send(cx, contact, bulletin);
+    }
+}
+
+/// Tells a peer who has said hello of this node's notices, unless the two are level.
+pub fn on_hello(cx: &mut Context, peer: PersonId) {
+    if let Some(bulletin) = cx.spread.on_hello(cx.now, &cx.organisation, peer) {
+        send(cx, peer, bulletin);
+    }
+}
+
+/// Takes in a bulletin, from anyone. One bad notice ends it, so that forgeries are not worth sending.
+pub fn on_bulletin(cx: &mut Context, peer: PersonId, bulletin: &Bulletin) {
+    let mut gained = false;
+    for notice in bulletin.notices.iter().take(tuning::NOTICE_PAGE) {
+        match cx.organisation.take(&mut cx.records, cx.unix_s, notice) {
+            Ok(is_new) => gained |= is_new,
+            Err(Error::TooManyNotices) => {}
+            Err(_) => break,
+        }
+    }
+    if let Some(answer) = cx.spread.answer(cx.now, &cx.organisation, (peer, bulletin), gained) {
+        send(cx, peer, answer);
+    }
+}
+
+/// A new notice goes ahead of all else. A stranger can ask for the rest, so that waits its turn.
+fn send(cx: &mut Context, peer: PersonId, bulletin: Bulletin) {
+    let class = match (bulletin.notices.is_empty(), &bulletin.held) {
+        (false, None) => Class::Keys,
+        (true, None) => Class::Request,
+        (_, Some(_)) if cx.transport.has_room_to_spare() => Class::Backlog,
+        (_, Some(_)) => return,
+    };
+    cx.transport.send_now(peer, class, &Frame::Bulletin(bulletin));
+}

@@ -1,0 +1,369 @@
+//! A lost device, whose thief does what the app lets anyone do. The attack tests have thieves who
+//! run their own programs.
+
+use tidewater_core::{
+    GroupId,
+    api::{Error, Happening, SeatState, Standing},
+    organisation::notice::Order,
+};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
+
+use crate::{member, organised, reference_link, refusal, secs, settled_on};
+
+/// Those whom a node offers to bring back.
+fn wronged(mesh: &Script, node: NodeIndex, group: GroupId) -> NodeSet {
+    let wronged = mesh.group(node, group).unwrap().wronged;
+    (0..mesh.nodes()).filter(|&it| wronged.contains(&mesh.person(it))).collect()
+}
+
+fn bring_all_back(mesh: &mut Script, by: NodeIndex, group: GroupId) {
+    let wronged = mesh.group(by, group).unwrap().wronged;
+    mesh.command(by, |node, now| node.bring_back(now, group, &wronged));
+}
+
+/// These members agree, each reads the first, and those who are `out` don't.
+#[track_caller]
+fn goes_on(mesh: &mut Script, group: GroupId, members: impl Into<NodeSet>, out: &[NodeIndex]) {
+    let members = members.into();
+    mesh.converge(group, members.clone());
+    let (first, text) = (members.iter().next().unwrap(), format!("at {}", mesh.now()));
+    mesh.send(first, group, &text);
+    mesh.run_for(secs(3));
+    assert!(members.iter().skip(1).all(|it| mesh.inbox(it, group).contains(&text)));
+    assert!(out.iter().all(|&it| !mesh.inbox(it, group).contains(&text)));
+}
+
+fn knows_of_a_loss(mesh: &Script, node: NodeIndex) -> bool {
+    !mesh.node(node).unwrap().0.organisation().unwrap().lost.is_empty()
+}
+
+#[test]
+fn one_action_ends_a_keys_seats_in_groups_that_the_officer_is_not_in() {
+    let (mut mesh, first) = organised(9, 4);
+    let second = mesh.create_group(3..7);
+    mesh.revoke(8, 3, 0);
+    mesh.wait_for(secs(5), |mesh| {
+        (0..9).all(|it| knows_of_a_loss(mesh, it))
+            && mesh.roster(0, first) == (0..3).into()
+            && mesh.roster(4, second) == (4..7).into()
+    });
+
+    goes_on(&mut mesh, first, 0..3, &[3]);
+    goes_on(&mut mesh, second, 4..7, &[3]);
+    let told = mesh.events(1, first).into_iter().filter(|it| matches!(it, Happening::Lost(_)));
+    assert!(told.count() == 1 && member(&mesh, 1, first, 3).is_lost);
+    let card = mesh.card(3);
+    assert_eq!(refusal(&mut mesh, 0, |node, now| node.add(now, first, &[card])), Error::Revoked);
+}
+
+#[test]
+fn nothing_is_sealed_for_a_lost_device_once_its_revocation_has_come() {
+    let (mut mesh, group) = organised(5, 5);
+    let order = Order::Revoke { at_unix_s: 0, age_s: 0, upheld: None };
+    let notice = Script::organisation().announce(mesh.person(0), order).unwrap().to_text();
+    let (known_to_thief, mut sent) = (mesh.epoch(0, group).unwrap().id, Vec::new());
+    for node in 1..5 {
+        mesh.command(node, |node, now| node.take_notice(now, &notice));
+        sent.push((node, mesh.send(node, group, "secret")));
+    }
+    goes_on(&mut mesh, group, 1..5, &[0]);
+    for (node, id) in sent {
+        assert!(mesh.delivery(node, group, id).epoch > Some(known_to_thief));
+    }
+}
+
+/// Node 2 belongs to no organisation, so it has only the ledger to go by.
+#[test]
+fn a_revoked_key_gets_none_of_the_history_that_a_removed_one_is_owed() {
+    for is_revoked in [false, true] {
+        let mut mesh = Script::start(5);
+        mesh.enrol([0, 1, 3, 4], [4]);
+        let (mut mesh, group) = settled_on(mesh, 4);
+        mesh.inflict(3, NodeFault::Kill);
+        mesh.send(0, group, "missed");
+        mesh.remove(0, group, 3);
+        mesh.run_for(secs(5));
+        if is_revoked {
+            mesh.revoke(4, 3, 0);
+        }
+        mesh.run_for(secs(5));
+        mesh.restart(2, NodeFault::Kill);
+        mesh.inflict(3, NodeFault::Start);
+        mesh.run_for(secs(60));
+        assert_eq!(mesh.inbox(3, group).is_empty(), is_revoked);
+    }
+}
+
+#[test]
+fn a_node_that_was_off_or_cut_off_hears_of_a_revocation_though_it_is_in_no_group() {
+    let (mut mesh, _) = organised(8, 3);
+    mesh.inflict(4, NodeFault::Kill);
+    mesh.partition([NodeSet::from([5]), NodeSet::from([0, 1, 2, 3, 4, 6, 7])]);
+    mesh.revoke(7, 6, 0);
+    mesh.run_for(secs(300));
+    assert!(!knows_of_a_loss(&mesh, 5));
+    mesh.heal();
+    mesh.inflict(4, NodeFault::Start);
+    mesh.run_for(secs(1));
+    mesh.wait_for(secs(60), |mesh| knows_of_a_loss(mesh, 4) && knows_of_a_loss(mesh, 5));
+}
+
+#[test]
+fn a_thief_who_strikes_first_is_undone_by_an_officers_tap_and_not_before() {
+    let (mut mesh, group) = organised(5, 5);
+    mesh.command(1, |node, now| node.rename(now, group, "mine now"));
+    for victim in [0, 2, 3, 4] {
+        mesh.remove(1, group, victim);
+    }
+    mesh.run_for(secs(20));
+    mesh.revoke(4, 1, 30);
+    mesh.run_for(secs(20));
+
+    assert!([0, 2, 3, 4].iter().all(|&it| mesh.standing(it, group) == Some(Standing::Out)));
+    assert_eq!(
+        refusal(&mut mesh, 0, |node, now| node.bring_back(now, group, &[])),
+        Error::NoWarrant
+    );
+    assert_eq!(wronged(&mesh, 4, group), [0, 2, 3, 4].into());
+    bring_all_back(&mut mesh, 4, group);
+    goes_on(&mut mesh, group, [0, 2, 3, 4], &[1]);
+    assert_eq!(mesh.group(0, group).unwrap().name, "test");
+    assert!([0, 2, 3, 4].iter().all(|&it| wronged(&mesh, it, group).is_empty()));
+}
+
+#[test]
+fn an_officer_who_is_not_in_the_group_lets_one_of_the_victims_do_that() {
+    let (mut mesh, group) = organised(6, 4);
+    mesh.add(0, group, 4);
+    mesh.run_for(secs(3));
+    (1..4).for_each(|victim| _ = mesh.remove(4, group, victim));
+    mesh.run_for(secs(10));
+    mesh.revoke(5, 0, 30);
+    let (lost, deputy) = (mesh.person(0), mesh.person(2));
+    mesh.command(5, |node, now| node.deputise(now, lost, deputy));
+    mesh.inflict(4, NodeFault::Kill);
+    mesh.run_for(secs(10));
+
+    let may = [1, 2].map(|it| mesh.group(it, group).unwrap().may_bring_back);
+    assert_eq!(may, [false, true]);
+    bring_all_back(&mut mesh, 2, group);
+    mesh.inflict(4, NodeFault::Start);
+    goes_on(&mut mesh, group, 1..4, &[0, 4]);
+    assert_eq!(mesh.group(5, group), None);
+}
+
+#[test]
+fn two_officers_who_each_bring_everyone_back_end_in_one_group() {
+    let mut mesh = Script::start_with(1, 5, reference_link());
+    mesh.enrol(0..5, [3, 4]);
+    let (mut mesh, group) = settled_on(mesh, 5);
+    (1..5).for_each(|victim| _ = mesh.remove(0, group, victim));
+    mesh.run_for(secs(3));
+    mesh.revoke(4, 0, 5);
+    mesh.run_for(secs(5));
+    bring_all_back(&mut mesh, 3, group);
+    bring_all_back(&mut mesh, 4, group);
+    goes_on(&mut mesh, group, 1..5, &[0]);
+}
+
+/// The thief leaves one member seated, who is away, so that it looks as if nobody needs an officer.
+#[test]
+fn a_member_who_was_spared_and_away_follows_those_who_were_brought_back() {
+    let (mut mesh, group) = organised(5, 5);
+    [2, 3, 4].into_iter().for_each(|victim| _ = mesh.remove(0, group, victim));
+    mesh.run_for(secs(5));
+    mesh.revoke(4, 0, 20);
+    mesh.wait_for(secs(10), |mesh| !mesh.roster(1, group).contains(0));
+    mesh.inflict(1, NodeFault::Kill);
+    bring_all_back(&mut mesh, 4, group);
+    mesh.run_for(secs(20));
+    mesh.inflict(1, NodeFault::Start);
+    goes_on(&mut mesh, group, 1..5, &[0]);
+}
+
+/// Node 3 is cut off with the thief, and takes its removals and its puppet for good ones.
+#[test]
+fn a_thief_who_works_through_a_member_that_was_offline_is_undone_by_that_members_tap() {
+    let (mut mesh, group) = organised(7, 5);
+    mesh.partition([NodeSet::from([3, 4, 5]), NodeSet::from([0, 1, 2, 6])]);
+    mesh.revoke(6, 4, 0);
+    mesh.run_for(secs(20));
+    mesh.add(4, group, 5);
+    (0..3).for_each(|victim| _ = mesh.remove(4, group, victim));
+    mesh.run_for(secs(20));
+    assert_eq!(mesh.roster(3, group), (3..6).into());
+    mesh.heal();
+    mesh.run_for(secs(40));
+
+    assert_eq!((mesh.roster(3, group), wronged(&mesh, 3, group)), ([3].into(), (0..3).into()));
+    bring_all_back(&mut mesh, 3, group);
+    goes_on(&mut mesh, group, 0..4, &[4, 5]);
+}
+
+#[test]
+fn puppets_go_with_the_thief_who_invited_them_and_so_do_theirs() {
+    let (mut mesh, group) = organised(8, 4);
+    mesh.add(3, group, 4);
+    mesh.run_for(secs(5));
+    mesh.add(4, group, 5);
+    mesh.run_for(secs(5));
+    mesh.add(0, group, 6);
+    mesh.remove(4, group, 4);
+    mesh.converge(group, [0, 1, 2, 3, 5, 6]);
+
+    mesh.revoke(7, 3, 40);
+    mesh.wait_for(secs(5), |mesh| knows_of_a_loss(mesh, 1));
+    mesh.send(1, group, "secret");
+    goes_on(&mut mesh, group, [0, 1, 2, 6], &[3, 4, 5]);
+    assert!(!mesh.inbox(5, group).contains(&"secret".into()));
+    assert!(wronged(&mesh, 0, group).is_empty());
+}
+
+#[test]
+fn a_thief_who_removes_everyone_and_invites_them_again_keeps_no_puppet_by_it() {
+    let (mut mesh, group) = organised(6, 4);
+    mesh.add(0, group, 4);
+    (1..4).for_each(|victim| _ = mesh.remove(0, group, victim));
+    mesh.run_for(secs(5));
+    (1..4).for_each(|victim| _ = mesh.add(0, group, victim));
+    mesh.converge(group, 0..5);
+    mesh.revoke(5, 0, 30);
+    goes_on(&mut mesh, group, 1..4, &[0, 4]);
+}
+
+#[test]
+fn a_lost_founders_group_and_earlier_guests_stand_whatever_the_clocks_say() {
+    const YEAR: f64 = 365.0 * 24.0 * 3600.0;
+    for offsets in [[0.0; 3], [YEAR, -YEAR, 0.0], [0.0, 0.0, -YEAR], [0.0, 0.0, YEAR]] {
+        let mut mesh = Script::start(6);
+        [1, 2, 5]
+            .into_iter()
+            .zip(offsets)
+            .for_each(|(it, s)| mesh.inflict(it, NodeFault::Clock(s)));
+        mesh.enrol(0..6, [5]);
+        let (mut mesh, group) = settled_on(mesh, 3);
+        mesh.add(0, group, 3);
+        mesh.run_for(secs(60));
+        mesh.add(0, group, 4);
+        mesh.converge(group, 0..5);
+        mesh.revoke(5, 0, 30);
+        goes_on(&mut mesh, group, 1..4, &[0, 4]);
+    }
+}
+
+/// Node 2 takes the join of node 3 only after the loss, and can't tell it from a puppet's.
+#[test]
+fn a_member_who_was_away_puts_out_nobody_whom_another_held_before_the_loss() {
+    for returns_before_the_revocation in [false, true] {
+        let (mut mesh, group) = organised(5, 3);
+        mesh.inflict(2, NodeFault::Kill);
+        mesh.add(0, group, 3);
+        mesh.run_for(secs(60));
+        if returns_before_the_revocation {
+            mesh.inflict(2, NodeFault::Start);
+        }
+        mesh.run_for(secs(10));
+        mesh.revoke(4, 0, 30);
+        mesh.run_for(secs(10));
+        if !returns_before_the_revocation {
+            mesh.inflict(2, NodeFault::Start);
+        }
+        mesh.run_for(secs(10));
+        goes_on(&mut mesh, group, 1..4, &[0]);
+    }
+}
+
+#[test]
+fn someone_whom_the_lost_device_had_rightly_removed_stays_out() {
+    let (mut mesh, group) = organised(6, 5);
+    mesh.remove(0, group, 4);
+    mesh.run_for(secs(60));
+    mesh.remove(0, group, 3);
+    mesh.run_for(secs(10));
+    mesh.revoke(5, 0, 30);
+    let (lost, rightly) = (mesh.person(0), mesh.person(4));
+    mesh.command(5, |node, now| node.deputise(now, lost, rightly));
+    mesh.converge(group, [1, 2]);
+
+    assert_eq!(wronged(&mesh, 1, group), [3].into());
+    for node in [1, 4] {
+        let error = refusal(&mut mesh, node, |node, now| node.bring_back(now, group, &[rightly]));
+        assert_eq!(error, Error::NothingToConfirm);
+    }
+    bring_all_back(&mut mesh, 1, group);
+    goes_on(&mut mesh, group, 1..4, &[0, 4]);
+}
+
+#[test]
+fn those_who_are_not_chosen_are_offered_no_more() {
+    let (mut mesh, group) = organised(5, 4);
+    (2..4).for_each(|victim| _ = mesh.remove(0, group, victim));
+    mesh.run_for(secs(5));
+    mesh.revoke(4, 0, 30);
+    mesh.converge(group, [1]);
+    let chosen = [mesh.person(2)];
+    mesh.command(1, |node, now| node.bring_back(now, group, &chosen));
+    mesh.run_for(secs(1));
+    mesh.restart(1, NodeFault::PowerLoss);
+    goes_on(&mut mesh, group, 1..3, &[0, 3]);
+    assert!(wronged(&mesh, 1, group).is_empty());
+}
+
+/// Officer 4 has rightly revoked node 6. Its thief revokes officer 3, and node 2.
+#[test]
+fn a_thief_who_is_an_officer_and_its_revoker_are_both_out_until_the_organisations_key_rules() {
+    let mut mesh = Script::start_with(1, 7, reference_link());
+    mesh.enrol(0..7, [3, 4]);
+    let (mut mesh, group) = settled_on(mesh, 5);
+    mesh.revoke(4, 6, 0);
+    mesh.run_for(secs(60));
+    mesh.revoke(3, 4, 5);
+    mesh.revoke(4, 3, 0);
+    mesh.revoke(4, 2, 0);
+    goes_on(&mut mesh, group, 0..2, &[2, 3, 4]);
+    let bystander = mesh.person(0);
+    for officer in [3, 4] {
+        let error = refusal(&mut mesh, officer, |node, now| node.revoke(now, bystander, 0));
+        assert_eq!(error, Error::Revoked);
+    }
+
+    let upheld = Some(vec![mesh.person(6)]);
+    let at_unix_s = mesh.node(5).unwrap().1.unix_s;
+    let ruling = Order::Revoke { at_unix_s, age_s: 30, upheld };
+    let ruling = Script::organisation().announce(mesh.person(4), ruling).unwrap().to_text();
+    mesh.command(5, |node, now| node.take_notice(now, &ruling));
+    mesh.run_for(secs(10));
+    for node in 0..7 {
+        let lost = mesh.node(node).unwrap().0.organisation().unwrap().lost;
+        let is_lost = |&it: &NodeIndex| lost.iter().any(|lost| lost.person == mesh.person(it));
+        assert_eq!(Vec::from_iter((0..7).filter(is_lost)), [4, 6]);
+    }
+    assert_eq!(member(&mesh, 0, group, 3).seat, SeatState::Removed, "a ruling seats nobody");
+    assert_eq!(wronged(&mesh, 0, group), (2..4).into());
+    bring_all_back(&mut mesh, 0, group);
+    goes_on(&mut mesh, group, 0..4, &[4]);
+}
+
+#[test]
+fn a_revocation_also_ends_a_seat_in_a_group_that_an_outsider_founded() {
+    let mut mesh = Script::start(5);
+    mesh.enrol(1..5, [4]);
+    let (mut mesh, group) = settled_on(mesh, 4);
+    mesh.revoke(4, 3, 0);
+    goes_on(&mut mesh, group, 0..3, &[3]);
+}
+
+#[test]
+fn a_few_members_of_a_large_group_record_a_loss_and_not_all() {
+    let (mut mesh, group) = organised(61, 60);
+    let removals =
+        |mesh: &Script| tidewater_core::forensics::ledger(mesh.disk(0), group).updates().count();
+    let before = removals(&mesh);
+    mesh.revoke(60, 59, 0);
+    goes_on(&mut mesh, group, 0..59, &[59]);
+    assert!(removals(&mesh) - before <= 6, "{} records", removals(&mesh) - before);
+}

@@ -1,0 +1,163 @@
+//! A new device in the place of a lost one.
+
+use tidewater_core::{
+    GroupId,
+    api::{Error, Happening, Succession},
+};
+use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+
+use crate::{member, reference_link, refusal, secs, settled_on};
+
+/// Nodes 0 to 3 are a group, node 4 is an officer, and the rest are new devices.
+fn talking() -> (Script, GroupId) {
+    let mut mesh = Script::start_with(1, 7, reference_link());
+    mesh.enrol(0..5, [4]);
+    let (mut mesh, group) = settled_on(mesh, 3);
+    mesh.send(0, group, "before its time");
+    mesh.run_for(secs(2));
+    mesh.add(0, group, 3);
+    mesh.converge(group, 0..4);
+    for (round, sender) in [0, 3, 0, 3].into_iter().cycle().take(24).enumerate() {
+        mesh.send(sender, group, &format!("{sender}: {round:02}"));
+        mesh.commit(1, group, 1);
+    }
+    (mesh, group)
+}
+
+/// The officer revokes one device, and enrols another in its place.
+fn replace(mesh: &mut Script, old: NodeIndex, new: NodeIndex) {
+    mesh.inflict(old, NodeFault::Destroy);
+    mesh.revoke(4, old, 0);
+    let (card, old) = (mesh.card(new), Some(mesh.person(old)));
+    let enrolment = mesh.command(4, |node, now| node.certify(now, &card, ("Ana", ""), old));
+    mesh.enrol_with(new, &enrolment);
+    mesh.run_for(secs(10));
+}
+
+fn confirm(mesh: &mut Script, by: NodeIndex, group: GroupId, new: NodeIndex) {
+    let new = mesh.person(new);
+    mesh.command(by, |node, now| node.confirm_replacement(now, group, new));
+}
+
+fn from(mesh: &Script, reader: NodeIndex, group: GroupId, sender: NodeIndex) -> Vec<String> {
+    crate::shown(mesh, reader, group, &format!("{sender}:"))
+}
+
+#[test]
+fn a_replacement_gets_the_seat_and_the_history_in_order_once_a_member_confirms_it() {
+    let (mut mesh, group) = talking();
+    replace(&mut mesh, 3, 5);
+    mesh.converge(group, 0..3);
+    assert_eq!(mesh.group(5, group), None, "an officer's word alone opens no group");
+
+    let (old, new, by) = (mesh.person(3), mesh.person(5), mesh.person(1));
+    let succession = Succession { old, new, officer: "Responder 4".into(), by };
+    assert_eq!(mesh.group(1, group).unwrap().replacements, std::slice::from_ref(&succession));
+    confirm(&mut mesh, 1, group, 5);
+    mesh.wait_for(secs(5), |mesh| mesh.roster(0, group).contains(5));
+    mesh.send(0, group, "0: welcome back");
+    mesh.converge(group, [0, 1, 2, 5]);
+
+    for sender in [0, 3] {
+        assert_eq!(from(&mesh, 5, group, sender), from(&mesh, 2, group, sender));
+    }
+    assert_eq!(
+        mesh.inbox(5, group).len(),
+        25,
+        "it gets what the lost device was owed, and no more"
+    );
+    for node in 0..3 {
+        assert!(mesh.events(node, group).contains(&Happening::Replaced(succession.clone())));
+        assert_eq!(mesh.group(node, group).unwrap().replacements, []);
+    }
+    let ana = member(&mesh, 2, group, 5);
+    assert_eq!((ana.replaces, ana.name, ana.verified.is_some()), (Some(old), "Ana".into(), true));
+    assert!(!mesh.group(5, group).unwrap().is_request);
+}
+
+#[test]
+fn a_group_with_a_replacement_falls_as_quiet_as_any_also_after_restarts() {
+    let idle_bytes = |is_replaced| {
+        let (mut mesh, group) = talking();
+        if is_replaced {
+            replace(&mut mesh, 3, 5);
+            confirm(&mut mesh, 1, group, 5);
+        }
+        mesh.run_for(secs(10));
+        mesh.restart(0, NodeFault::Kill);
+        mesh.run_for(secs(600));
+        let sent = |mesh: &Script| mesh.node(0).unwrap().0.stats().sent.digests.bytes;
+        let before = sent(&mesh);
+        mesh.run_for(secs(600));
+        sent(&mesh) - before
+    };
+    let (plain, replaced) = (idle_bytes(false), idle_bytes(true));
+    assert!(replaced < 2 * plain, "{replaced} bytes against {plain}");
+}
+
+#[test]
+fn the_replacement_of_a_replacement_gets_what_both_were_owed() {
+    let (mut mesh, group) = talking();
+    for (old, new) in [(3, 5), (5, 6)] {
+        replace(&mut mesh, old, new);
+        confirm(&mut mesh, 1, group, new);
+        mesh.converge(group, [0, 1, 2, new]);
+        mesh.send(0, group, &format!("0: for {new}"));
+        mesh.run_for(secs(5));
+    }
+    assert_eq!(from(&mesh, 6, group, 0), from(&mesh, 2, group, 0));
+}
+
+#[test]
+fn a_replacement_is_not_offered_where_the_person_had_been_removed_or_it_was_declined() {
+    let (mut mesh, group) = talking();
+    let other = mesh.create_group([0, 1, 3]);
+    mesh.remove(0, other, 3);
+    mesh.run_for(secs(5));
+    replace(&mut mesh, 3, 5);
+    let new = mesh.person(5);
+    mesh.command(1, |node, now| node.decline_replacement(now, group, new));
+
+    for group in [group, other] {
+        let error = refusal(&mut mesh, 1, |node, now| node.confirm_replacement(now, group, new));
+        assert_eq!(error, Error::NothingToConfirm);
+    }
+    assert_eq!(mesh.group(0, group).unwrap().replacements.len(), 1);
+}
+
+#[test]
+fn an_officer_who_names_its_own_key_as_a_replacement_opens_no_group() {
+    let (mut mesh, group) = talking();
+    mesh.add(0, group, 4);
+    mesh.converge(group, 0..5);
+    let (own, old) = (mesh.card(4), Some(mesh.person(3)));
+    let certify = |mesh: &mut Script, card: &str| {
+        refusal(mesh, 4, |node, now| node.certify(now, card, ("Ana", ""), old))
+    };
+    let second = mesh.card(5);
+    assert_eq!(certify(&mut mesh, &second), Error::NotLost);
+    // A second device of its own looks like any other. But it is a member, and can't confirm it.
+    replace(&mut mesh, 3, 5);
+    assert_eq!(certify(&mut mesh, &own), Error::BadOrder);
+    let new = mesh.person(5);
+    let error = refusal(&mut mesh, 4, |node, now| node.confirm_replacement(now, group, new));
+    assert_eq!(error, Error::NothingToConfirm);
+
+    // Nor does it get the history by inviting that device as anyone may.
+    mesh.add(4, group, 5);
+    mesh.converge(group, [0, 1, 2, 4, 5]);
+    mesh.run_for(secs(30));
+    assert!(mesh.inbox(5, group).is_empty() && mesh.inbox(4, group).is_empty());
+}
+
+#[test]
+fn a_replacement_that_a_thief_has_named_falls_with_that_officer() {
+    let mut mesh = Script::start(7);
+    mesh.enrol(0..6, [4, 5]);
+    let (mut mesh, group) = settled_on(mesh, 4);
+    replace(&mut mesh, 3, 6);
+    assert_eq!(mesh.group(0, group).unwrap().replacements.len(), 1);
+    mesh.revoke(5, 4, 60);
+    mesh.run_for(secs(5));
+    assert_eq!(mesh.group(0, group).unwrap().replacements, []);
+}
