@@ -1,4 +1,4 @@
-//! Which addresses a node binds, and which one it gives to others.
+//! Which addresses a node binds.
 
 use std::{
     io::{self, ErrorKind},
@@ -17,6 +17,12 @@ const API_PORT: u16 = 4748;
 
 /// Binds the UDP socket. An address that the user chose is kept to; only the default gives way.
 pub fn bind_mesh(settings: &Settings) -> Result<Socket> {
+    if let Some(address) = settings.advertise {
+        ensure!(
+            can_be_sent_to(address),
+            "nobody can send to {address}; give --advertise the address and port that others reach"
+        );
+    }
     if let Some(address) = settings.listen {
         return Socket::bind(address).map_err(|error| explain(&error, address, "--listen"));
     }
@@ -81,25 +87,6 @@ pub fn can_be_sent_to(address: SocketAddr) -> bool {
     !address.ip().is_unspecified() && address.port() != 0
 }
 
-/// The address on this node's card.
-pub fn advertised(settings: &Settings, bound: SocketAddr) -> Result<SocketAddr> {
-    if let Some(address) = settings.advertise {
-        ensure!(
-            can_be_sent_to(address),
-            "nobody can send to {address}; give --advertise the address and port that others reach"
-        );
-        return Ok(address);
-    }
-    if !bound.ip().is_unspecified() {
-        return Ok((bound.ip().to_canonical(), bound.port()).into());
-    }
-    let ip = best_of(of_this_machine(), bound.is_ipv6()).unwrap_or_else(|| {
-        tracing::warn!("no network is up, so only this machine can use this node's card");
-        Ipv4Addr::LOCALHOST.into()
-    });
-    Ok((ip, bound.port()).into())
-}
-
 /// The addresses of this machine's links that are up, loopback aside.
 pub fn of_this_machine() -> Vec<IpAddr> {
     let links = if_addrs::get_if_addrs().unwrap_or_default();
@@ -108,26 +95,9 @@ pub fn of_this_machine() -> Vec<IpAddr> {
     links.iter().filter(is_up).map(if_addrs::Interface::ip).filter(|ip| !ip.is_loopback()).collect()
 }
 
-/// IPv4 first, since every peer can send to it. A link-local IPv6 address is never chosen: it
-/// means nothing without the name of a link, which differs on each machine.
-fn best_of(addresses: Vec<IpAddr>, may_be_ipv6: bool) -> Option<IpAddr> {
-    let rank = |ip: IpAddr| match ip {
-        IpAddr::V4(ip) if !ip.is_link_local() => Some(0),
-        IpAddr::V6(ip) => (may_be_ipv6 && !ip.is_unicast_link_local()).then_some(1),
-        IpAddr::V4(_) => Some(2),
-    };
-    let ranked = addresses.into_iter().filter_map(|ip| Some((rank(ip)?, ip)));
-    ranked.min_by_key(|&(rank, _)| rank).map(|(_, ip)| ip)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn best(addresses: &[&str], may_be_ipv6: bool) -> Option<String> {
-        let addresses = addresses.iter().map(|ip| ip.parse().unwrap()).collect();
-        best_of(addresses, may_be_ipv6).map(|ip| ip.to_string())
-    }
 
     #[tokio::test]
     async fn the_api_is_on_loopback_by_default_also_when_its_port_is_taken() {
@@ -141,14 +111,5 @@ mod tests {
     async fn the_api_is_never_offered_to_the_network_in_the_clear() {
         let settings = Settings { api: "0.0.0.0:0".parse().ok(), ..Settings::default() };
         assert!(bind_api(&settings).await.is_err_and(|error| error.to_string().contains("pair")));
-    }
-
-    #[test]
-    fn the_card_gets_the_address_that_most_peers_can_use() {
-        let all = ["fe80::1", "169.254.0.9", "fd00::7", "192.0.2.4"];
-        assert_eq!(best(&all, true).unwrap(), "192.0.2.4");
-        assert_eq!(best(&all[..3], true).unwrap(), "fd00::7");
-        assert_eq!(best(&all[..3], false).unwrap(), "169.254.0.9");
-        assert_eq!(best(&all[..1], true), None);
     }
 }

@@ -28,9 +28,12 @@ pub struct Settings {
     /// The UDP address to listen on [default: port 4747 of every address]
     #[arg(long, value_name = "ADDR")]
     pub listen: Option<SocketAddr>,
-    /// The address that others should send to [default: this machine's]
+    /// The one address that others should send to [default: all of this machine's, as they change]
     #[arg(long, value_name = "ADDR")]
     pub advertise: Option<SocketAddr>,
+    /// A name for the camp or building that this node stays in. No thin link may lie within one
+    #[arg(long, value_name = "NAME")]
+    pub site: Option<String>,
     /// The loopback address of the app and the HTTP API [default: 127.0.0.1:4748]
     #[arg(long, value_name = "ADDR")]
     pub api: Option<SocketAddr>,
@@ -76,6 +79,7 @@ impl Settings {
             passphrase_file: self.passphrase_file.or(file.passphrase_file),
             listen: self.listen.or(file.listen),
             advertise: self.advertise.or(file.advertise),
+            site: self.site.or(file.site),
             api: self.api.or(file.api),
             no_discovery: self.no_discovery || file.no_discovery,
             refresh_hours: self.refresh_hours.or(file.refresh_hours),
@@ -96,8 +100,11 @@ impl Settings {
     }
 
     /// The part that the core needs.
-    pub fn for_core(&self, advertise: SocketAddr) -> tidewater_core::Config {
-        let mut config = tidewater_core::Config::new(advertise);
+    pub fn for_core(&self, addresses: Vec<SocketAddr>) -> tidewater_core::Config {
+        // Technicians who agree on a site's name need not agree on its capitals.
+        let site =
+            self.site.as_ref().map(|it| it.trim().to_lowercase()).filter(|it| !it.is_empty());
+        let mut config = tidewater_core::Config { addresses, site, ..Default::default() };
         if let Some(hours) = self.refresh_hours {
             config.refresh_every = (hours > 0).then(|| Duration::from_hours(hours.into()));
         }

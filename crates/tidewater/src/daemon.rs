@@ -21,6 +21,7 @@ use crate::{
     driver::{Driver, Recipe},
     folder::{Claim, Endpoint, Folder},
     identity::{Passphrase, Secret},
+    interfaces::Interfaces,
     phones::Phones,
 };
 
@@ -45,7 +46,8 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
     let socket = addresses::bind_mesh(settings)?;
     let listener = addresses::bind_api(settings).await?;
     let listen = socket.address();
-    let advertise = addresses::advertised(settings, listen)?;
+    let interfaces = Interfaces::new(listen, settings.advertise);
+    let on_card = interfaces.for_card();
     let endpoint = Endpoint {
         url: format!("http://{}", listener.local_addr()?),
         token: claim.token()?,
@@ -53,16 +55,19 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
         pid: std::process::id(),
     };
 
-    let config = settings.for_core(advertise);
+    let config = settings.for_core(on_card.clone());
     let recipe = Recipe { folder: folder.path().to_owned(), identity: identity.clone(), config };
     let (driver, opened) = Driver::open(recipe, socket, settings.reserve_bytes())?;
-    tracing::info!(id = %identity.id(), %listen, %advertise, api = endpoint.url, "started");
+    tracing::info!(id = %identity.id(), %listen, ?on_card, api = endpoint.url, "started");
 
     let node = driver.handle();
     let is_findable = !settings.no_discovery && !folder.is_hidden();
-    let discovery = Discovery::spawn(node.clone(), listen, is_findable);
+    let discovery =
+        Discovery::spawn(node.clone(), interfaces.subscribe(), listen.port(), is_findable);
+    tokio::spawn(interfaces.clone().follow(node.clone()));
     let phones = Arc::new(Phones::load(folder.phones()));
-    let context = api::Context { node, identity, folder, discovery, phones: phones.clone() };
+    let context =
+        api::Context { node, identity, folder, interfaces, discovery, phones: phones.clone() };
     let router = app::router(context, &endpoint.token);
     tokio::spawn(phones.server(router.clone()));
     // Without this, an event could sit for 40 ms behind the unacknowledged one before it.

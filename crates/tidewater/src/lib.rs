@@ -15,6 +15,7 @@ pub mod discovery;
 pub mod driver;
 pub mod folder;
 pub mod identity;
+pub mod interfaces;
 mod log;
 pub mod names;
 pub mod phones;

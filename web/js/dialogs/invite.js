@@ -35,7 +35,11 @@ function Invite({ group }) {
         const card = source instanceof Blob ? await readCode(source) : source;
         if (!card) throw new Error(t.noCode);
         const person = { ...(await api.post("/cards/read", { card })), card };
-        if (members.has(person.id)) throw new Error(t.memberAlready(isolated(person.name)));
+        if (members.has(person.id)) {
+          // A member's card says where they are now.
+          const { moved } = await api.post(`/groups/${group.id}/members`, { cards: [card] });
+          throw new Error((moved.length ? t.memberMoved : t.memberAlready)(isolated(person.name)));
+        }
         setGiven((people) => new Map(people).set(person.id, person));
         setChosen((people) => new Map(people).set(person.id, person));
       } catch (failure) {

@@ -350,6 +350,7 @@ export default {
   usePicture: "Use a picture of a code",
   noCode: "No code can be read in this picture. Take it closer, straight on and sharp.",
   memberAlready: (name) => `${name} is a member already.`,
+  memberMoved: (name) => `${name} is a member already, and will now be called at their new address.`,
   fromCards: "From cards",
   nearby: "Nearby",
   fromYourGroups: "From your groups",

@@ -352,6 +352,7 @@ export default {
   usePicture: "Usar una foto de un código",
   noCode: "No se lee ningún código en esta foto. Hazla más cerca, de frente y enfocada.",
   memberAlready: (name) => `${name} ya es miembro.`,
+  memberMoved: (name) => `${name} ya es miembro, y ahora se le llamará en su dirección nueva.`,
   fromCards: "De tarjetas",
   nearby: "Cerca",
   fromYourGroups: "De tus grupos",

@@ -56,6 +56,8 @@ pub struct Started {
 pub struct Joins {
     /// One for each card, in order.
     pub updates: Vec<UpdateId>,
+    /// Those whom this node knew already, and whose cards have told it of new addresses.
+    pub moved: Vec<PersonId>,
 }
 
 /// Every group of a node, as it sees them now.
@@ -129,9 +131,11 @@ async fn add_members(
     Json(body): Json<Cards>,
 ) -> Reply<Joins> {
     let request = ("add", group, body.cards.clone());
-    let updates =
-        retry.once(&api, request, move |node, now| node.add(now, group, &body.cards)).await?;
-    Ok(Json(Joins { updates }))
+    let joins = retry.once(&api, request, move |node, now| {
+        let moved = node.moved(&body.cards);
+        Ok(Joins { updates: node.add(now, group, &body.cards)?, moved })
+    });
+    Ok(Json(joins.await?))
 }
 
 /// Removes a member. This node seals nothing more that they can read.

@@ -28,7 +28,10 @@ pub use problem::{Json, Path, Problem, Query, Reply};
 use tidewater_core::Identity;
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::{discovery::Discovery, driver::NodeHandle, folder::Folder, phones::Phones};
+use crate::{
+    discovery::Discovery, driver::NodeHandle, folder::Folder, interfaces::Interfaces,
+    phones::Phones,
+};
 
 /// The longest request body: the cards of a full group, with room to spare.
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -41,6 +44,8 @@ pub struct Context {
     pub identity: Identity,
     /// Its data folder.
     pub folder: Folder,
+    /// Its links.
+    pub interfaces: Interfaces,
     /// The search for people nearby.
     pub discovery: Discovery,
     /// Its owner's phones.

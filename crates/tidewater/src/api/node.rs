@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     Node, PersonId,
-    api::{Peer, Stats},
+    api::{Peer, Stats, Whereabouts},
 };
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -17,7 +17,7 @@ use crate::addresses;
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(me, set_name))
-        .routes(routes!(set_address))
+        .routes(routes!(whereabouts, set_address))
         .routes(routes!(stats))
         .routes(routes!(peers))
 }
@@ -73,20 +73,21 @@ async fn set_name(api: Api, Json(body): Json<Name>) -> Reply<Me> {
     me(api).await
 }
 
-/// Tells the node the address that it has from now on, as a watcher of interfaces would.
+/// How others find this node.
+#[utoipa::path(get, path = "/v1/me/address", tag = "node",
+    responses((status = OK, body = Whereabouts)))]
+async fn whereabouts(api: Api) -> Reply<Whereabouts> {
+    Ok(Json(api.node.read(|node, _| Ok(node.whereabouts())).await?))
+}
+
+/// Gives the node one address from now on, in place of those that its interfaces have.
 #[utoipa::path(put, path = "/v1/me/address", tag = "node", responses((status = OK, body = Me)))]
 async fn set_address(api: Api, Json(Address { address }): Json<Address>) -> Reply<Me> {
     if !addresses::can_be_sent_to(address) {
         let advice = "nobody can send there; give the address and port that others reach";
         return Err(Problem::new(StatusCode::BAD_REQUEST, "bad_address", advice));
     }
-    api.node
-        .command(move |node, now| {
-            node.set_addresses(now, &[address]);
-            Ok(())
-        })
-        .await?;
-    api.discovery.card_changed();
+    api.interfaces.choose(&api.node, address).await?;
     me(api).await
 }
 

@@ -3,7 +3,7 @@
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
-    GroupId, PersonId, UpdateId,
+    GroupId, Node, PersonId, UpdateId,
     api::{Contact, Error, Group, Standing},
     safety_number,
 };
@@ -23,6 +23,7 @@ use crate::{
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(read_card))
+        .routes(routes!(meet))
         .routes(routes!(show_person))
         .routes(routes!(direct))
         .routes(routes!(report_lost))
@@ -83,6 +84,15 @@ pub struct Switch {
     responses((status = OK, body = Contact)))]
 async fn read_card(Json(body): Json<Card>) -> Reply<Contact> {
     Ok(Json(tidewater_core::read_card(&body.card)?))
+}
+
+/// Takes someone's card as a contact: this node calls them, and can then be reached through them.
+#[utoipa::path(post, path = "/v1/contacts", tag = "people",
+    responses((status = OK, body = Contact)))]
+async fn meet(api: Api, Json(Card { card }): Json<Card>) -> Reply<Contact> {
+    let met =
+        move |node: &mut Node, now| node.meet(now, &card).and(tidewater_core::read_card(&card));
+    Ok(Json(api.node.command(met).await?))
 }
 
 /// A person's card and safety number.

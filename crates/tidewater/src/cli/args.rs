@@ -49,7 +49,7 @@ pub enum Command {
     Identity(IdentityArgs),
     /// Make a data folder for each person in a CSV file, with their groups
     Provision {
-        /// A spreadsheet saved as CSV, with the columns Name, Address (IP:PORT) and Groups
+        /// A spreadsheet saved as CSV, with the columns Name and Groups, and perhaps Address and Site
         csv: PathBuf,
         /// A new folder to put the data folders in
         #[arg(long, value_name = "DIR")]
@@ -102,6 +102,8 @@ pub enum Remote {
     Name { name: String },
     /// Print your contact card, or say whose card this is
     Card { card: Option<String> },
+    /// Take the card of a node that others can reach, so that they can reach you through it
+    Meet { card: String },
     /// Create, inspect and change groups
     Group {
         #[command(subcommand)]
@@ -166,7 +168,7 @@ pub enum GroupCommand {
     Delete { group: String },
     /// Rename a group for all its members
     Rename { group: String, name: String },
-    /// Add people by their cards. They need not be in reach
+    /// Add people by their cards. They need not be in reach. A member's new card says where they are
     Add {
         group: String,
         /// Contact cards [default: one a line from stdin]

@@ -56,7 +56,10 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
                 cards = text.split_whitespace().map(str::to_owned).collect();
             }
             let joins: Joins = client.post(&path, Cards { cards })?;
-            out.show(joins, |joins| format!("People invited: {}.", joins.updates.len()))
+            out.show(joins, |Joins { updates, moved }| {
+                let moved = moved.iter().map(|&id| format!("\n{} has a new address.", short(id)));
+                format!("People invited: {}.{}", updates.len(), String::from_iter(moved))
+            })
         }
         GroupCommand::Remove { group, person } => {
             let member = format!("/members/{}", lookup::person(client, &person)?);

@@ -3,6 +3,9 @@
 //! No network is used. Each person's node is opened once to make its card; then the first person
 //! listed in each group founds it and adds the rest, as if they were out of reach. The
 //! invitations go out when that founder's node starts, and each member has accepted them already.
+//!
+//! Nobody needs an address. Those who have none find each other when they are on one network, or
+//! through the first few who do have one, whose cards they are given as contacts.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -28,10 +31,14 @@ use crate::{
     identity::Secret,
 };
 
+/// As many contacts as a node keeps.
+const ANCHORS: usize = 3;
+
 /// One person of the file.
 struct Row {
     name: String,
-    address: SocketAddr,
+    address: Option<SocketAddr>,
+    site: Option<String>,
 }
 
 /// The whole file, checked.
@@ -95,7 +102,7 @@ impl Plan {
         let Some((headings, rows)) = rows.split_first().filter(|(_, rest)| !rest.is_empty()) else {
             bail!("it lists nobody; write the headings, and then a row for each person");
         };
-        let [name, address, groups] = find_columns(headings)?;
+        let ([name, groups], [address, site]) = find_columns(headings)?;
         let mut plan = Plan { people: Vec::new(), groups: BTreeMap::new() };
         let (mut mistakes, mut taken) = (Vec::new(), HashMap::new());
         for (place, sheet::Row { number, cells }) in rows.iter().enumerate() {
@@ -103,13 +110,16 @@ impl Plan {
             let cell = |column: usize| cells.get(column).map_or("", String::as_str);
             let name = cell(name).to_owned();
             check_name(&name).unwrap_or_else(&mut note);
-            match read_address(cell(address)) {
-                Ok(address) => match *taken.entry(address).or_insert(number) {
-                    first if first == number => plan.people.push(Row { name, address }),
-                    first => note(format!("row {first} has {address} already")),
-                },
-                Err(mistake) => note(mistake),
+            let [address, site] =
+                [address, site].map(|at| at.map(cell).filter(|it| !it.is_empty()));
+            let address = address.and_then(|text| read_address(text).map_err(&mut note).ok());
+            if let Some(address) = address
+                && let first = *taken.entry(address).or_insert(number)
+                && first != number
+            {
+                note(format!("row {first} has {address} already"));
             }
+            plan.people.push(Row { name, address, site: site.map(str::to_owned) });
             // In a file that was written by hand, a list of groups may spill over its last column.
             let spilled = cells.get(headings.cells.len()..).unwrap_or_default();
             if groups + 1 < headings.cells.len() && !spilled.concat().is_empty() {
@@ -140,8 +150,8 @@ impl Plan {
         let clock = Clock::start();
         let mut made = Made { people: Vec::new(), groups: Vec::new() };
         let mut recipes = Vec::new();
-        for (place, Row { name, address }) in self.people.iter().enumerate() {
-            let recipe = new_folder(&into.join(folder_name(place, name)), *address)?;
+        for (place, row @ Row { name, .. }) in self.people.iter().enumerate() {
+            let recipe = new_folder(&into.join(folder_name(place, name)), row)?;
             let mut opened = recipe.open(clock.now())?;
             opened.node.set_name(clock.now(), name)?;
             opened.sync(clock.now())?;
@@ -167,8 +177,13 @@ impl Plan {
             let founder = self.people[founder].name.clone();
             made.groups.push(MadeGroup { name: name.clone(), id, founder, members: members.len() });
         }
+        let anchors = made.people.iter().zip(&self.people).filter(|(_, row)| row.address.is_some());
+        let anchors: Vec<_> = anchors.map(|(person, _)| &person.card).take(ANCHORS).collect();
         for (place, recipe) in recipes.iter().enumerate() {
             let mut opened = recipe.open(clock.now())?;
+            for card in anchors.iter().filter(|_| self.people[place].address.is_none()) {
+                opened.node.meet(clock.now(), card)?;
+            }
             let groups = made.groups.iter().filter(|it| self.groups[&it.name].contains(&place));
             groups.for_each(|group| opened.node.accept_in_advance(group.id));
             opened.sync(clock.now())?;
@@ -178,13 +193,14 @@ impl Plan {
     }
 }
 
-/// Where the name, the address and the groups are. Other columns are the user's own business.
-fn find_columns(headings: &sheet::Row) -> Result<[usize; 3]> {
+/// Where the name and the groups are, and the address and the site if there are any. Other columns
+/// are the user's own business.
+fn find_columns(headings: &sheet::Row) -> Result<([usize; 2], [Option<usize>; 2])> {
     let find = |wanted: &str| headings.cells.iter().position(|it| it.eq_ignore_ascii_case(wanted));
-    match [find("name"), find("address"), find("groups").or(find("group"))] {
-        [Some(name), Some(address), Some(groups)] => Ok([name, address, groups]),
+    match [find("name"), find("groups").or(find("group"))] {
+        [Some(name), Some(groups)] => Ok(([name, groups], [find("address"), find("site")])),
         _ => bail!(
-            "row {} needs the headings Name, Address and Groups, and has {:?}",
+            "row {} needs the headings Name and Groups, and has {:?}",
             headings.number,
             headings.cells
         ),
@@ -195,7 +211,9 @@ fn read_address(text: &str) -> Result<SocketAddr, String> {
     match text.parse::<SocketAddr>() {
         Ok(address) if !address.ip().is_unspecified() && address.port() != 0 => Ok(address),
         Ok(address) => Err(format!("nobody can send to {address}; give the device's own address")),
-        Err(_) => Err(format!("{text:?} is no address; write IP:PORT, such as 10.20.0.1:4747")),
+        Err(_) => Err(format!(
+            "{text:?} is no address; write IP:PORT, such as 10.20.0.1:4747, or nothing"
+        )),
     }
 }
 
@@ -206,16 +224,15 @@ fn check_name(name: &str) -> Result<(), String> {
     fits.then_some(()).ok_or_else(mistake)
 }
 
-fn new_folder(path: &Path, address: SocketAddr) -> Result<Recipe> {
+fn new_folder(path: &Path, row: &Row) -> Result<Recipe> {
     let folder = Folder::at(path);
     let secret = Secret::generate();
     secret.save(&folder.identity(), None)?;
-    write_private(&folder.config(), format!("advertise = \"{address}\"\n").as_bytes())?;
-    Ok(Recipe {
-        folder: path.to_owned(),
-        identity: secret.identity(),
-        config: Config::new(address),
-    })
+    let keys = [("advertise", row.address.map(|it| it.to_string())), ("site", row.site.clone())];
+    let keys = BTreeMap::from_iter(keys.into_iter().filter_map(|(key, value)| Some((key, value?))));
+    write_private(&folder.config(), toml::to_string(&keys)?.as_bytes())?;
+    let config = Config { addresses: Vec::from_iter(row.address), ..Config::default() };
+    Ok(Recipe { folder: path.to_owned(), identity: secret.identity(), config })
 }
 
 /// Numbered, because two people may share a name.

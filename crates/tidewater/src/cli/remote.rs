@@ -54,6 +54,9 @@ pub fn run(command: Remote, client: &Client, folder: &Folder, out: Output) -> Re
                 format!("{}\nID       {}\naddress  {}", c.name, c.id, list(&c.addresses))
             })
         }
+        Remote::Meet { card } => out.show(client.post("/v1/contacts", Card { card })?, |it: &Contact| {
+            format!("This node now calls {}. Once `tidewater peers` shows them, give out your card anew.", it.name)
+        }),
         Remote::Group { command, retry } => groups::run(command, &retry, client, out),
         Remote::Send(args) => chat::send(args, client, out),
         Remote::Delivery { group, message } => chat::delivery(&group, message, client, out),

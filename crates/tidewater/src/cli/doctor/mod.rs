@@ -1,0 +1,150 @@
+//! `tidewater doctor`: looks at the folder, the node and the network, and says what to do.
+//!
+//! It sends nothing to the mesh. The node is already trying its peers, and its counts tell
+//! silence from rejection.
+
+mod network;
+
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::ExitCode};
+
+use anyhow::Result;
+use network::Network;
+use serde::Serialize;
+use tidewater_core::api::{Group, Shortage, Standing, WaitReason};
+
+use super::{groups::why_waiting, output::Output};
+use crate::{api::node::Me, client::Client, config::Settings, driver::free_bytes, folder::Folder};
+
+/// Less free space than this, beyond the reserve, is worth a warning.
+const LOW_SPACE_MB: u64 = 300;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Level {
+    Ok,
+    /// Worth knowing, and neither shown to work nor shown to be at fault.
+    Note,
+    Warning,
+    Problem,
+}
+
+#[derive(Debug, Serialize)]
+struct Finding {
+    level: Level,
+    /// A stable name, for scripts.
+    check: &'static str,
+    message: String,
+}
+
+#[derive(Default)]
+struct Findings(Vec<Finding>);
+
+/// Fails if it finds a problem. Warnings alone don't fail it.
+pub fn run(folder: &Folder, out: Output) -> Result<ExitCode> {
+    let mut findings = Findings::default();
+    findings.examine_folder(folder);
+    if let Err(error) = findings.examine_node(folder) {
+        findings.add(Level::Problem, "node", format!("{error:#}"));
+    }
+    let is_well = findings.0.iter().all(|finding| finding.level != Level::Problem);
+    out.list(findings.0, "", |Finding { level, message, .. }| match level {
+        Level::Ok => format!("ok       {message}"),
+        Level::Note => format!("note     {message}"),
+        Level::Warning => format!("warning  {message}"),
+        Level::Problem => format!("PROBLEM  {message}"),
+    })?;
+    Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl Findings {
+    fn add(&mut self, level: Level, check: &'static str, message: impl Into<String>) {
+        self.0.push(Finding { level, check, message: message.into() });
+    }
+
+    fn examine_folder(&mut self, folder: &Folder) {
+        let settings = Settings::read(&folder.config()).unwrap_or_else(|error| {
+            self.add(Level::Problem, "config", format!("{error:#}"));
+            Settings::default()
+        });
+        for path in [folder.path(), &settings.identity_in(folder)] {
+            if fs::metadata(path).is_ok_and(|file| file.permissions().mode() & 0o077 != 0) {
+                let advice =
+                    format!("other users can see into {0}; `chmod go= {0}`", path.display());
+                self.add(Level::Warning, "permissions", advice);
+            }
+        }
+        self.examine_disk(folder.path(), settings.reserve_bytes() / 1_000_000);
+    }
+
+    fn examine_disk(&mut self, path: &Path, reserve_mb: u64) {
+        if let Some(free_mb) = free_bytes(path).map(|bytes| bytes / 1_000_000) {
+            if free_mb < reserve_mb + LOW_SPACE_MB {
+                let advice =
+                    format!("only {free_mb} MB are free, and messages stop at {reserve_mb}");
+                self.add(Level::Warning, "space", advice);
+            } else {
+                self.add(Level::Ok, "space", format!("{free_mb} MB are free"));
+            }
+        }
+        for entry in path.read_dir().into_iter().flatten().flatten() {
+            if entry.file_name().to_string_lossy().starts_with("damaged-") {
+                let advice = format!(
+                    "a damaged store was set aside in {}; check the disk, and delete that folder \
+                     once the groups are back",
+                    entry.path().display()
+                );
+                self.add(Level::Warning, "damage", advice);
+            }
+        }
+    }
+
+    fn examine_node(&mut self, folder: &Folder) -> Result<()> {
+        let client = Client::of(folder)?;
+        let me: Me = client.get("/v1/me")?;
+        self.add(Level::Ok, "node", "the node is running, and its disk works");
+        let groups = super::lookup::groups(&client)?;
+        self.examine_network(&Network::of(&client, me.id, &groups)?);
+        self.examine_groups(&groups);
+        Ok(())
+    }
+
+    fn examine_groups(&mut self, groups: &[Group]) {
+        if groups.iter().all(|group| group.standing == Standing::Out) {
+            let advice = "this node is in no group, so it has nobody to talk to; give a member \
+                          your card (`tidewater card`), or create a group";
+            self.add(Level::Warning, "groups", advice);
+        }
+        for Group { name, standing, waiting, shortage, flooding, two_faced, members, .. } in groups
+        {
+            if let Some(shortage) = shortage {
+                let message = match shortage {
+                    Shortage::Disk => "the disk is too full for messages; free some space",
+                    Shortage::Ledger => "there is no room for more joins; start a new group",
+                };
+                self.add(Level::Problem, "room", format!("in {name}, {message}"));
+            }
+            for member in members.iter().filter(|member| flooding.contains(&member.id)) {
+                let advice = "sends more than this node takes; stop their program, or remove them";
+                self.add(Level::Warning, "flood", format!("in {name}, {} {advice}", member.name));
+            }
+            for member in members.iter().filter(|member| two_faced.contains(&member.id)) {
+                let advice = "has told members different things in one message; remove them";
+                self.add(Level::Problem, "twins", format!("in {name}, {} {advice}", member.name));
+            }
+            if *standing == Standing::Schism {
+                let advice = "agree by voice which one goes on, and have it invite the others";
+                let message = format!("{name} has split into two groups; {advice}");
+                self.add(Level::Problem, "schism", message);
+            }
+            if let Some(reason) = *waiting {
+                let needs_user = reason == WaitReason::Question;
+                let level = if needs_user { Level::Problem } else { Level::Warning };
+                self.add(
+                    level,
+                    "waiting",
+                    format!("in {name}, messages wait {}", why_waiting(reason)),
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,313 @@
+//! Finding people nearby: each node multicasts a beacon with its card on each of its links.
+//!
+//! That saves carrying cards by hand, and tells a team where its members are when all have moved at
+//! once. While it is on, anyone on the link can read this person's name.
+
+mod multicast;
+mod pace;
+
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
+
+use multicast::Channel;
+pub use multicast::PORT;
+use pace::{Pace, airtime};
+use serde::{Deserialize, Serialize};
+use tidewater_core::{MAX_DATAGRAM_BYTES, PersonId, WIRE_VERSION, codec, identity::Card};
+use tokio::sync::{Notify, watch};
+
+use crate::{driver::NodeHandle, interfaces::Link, random::random_bytes};
+
+/// Anyone can announce any number of cards, so the list has a bound.
+const MAX_NEARBY: usize = 1000;
+/// Someone stays on the list until this many of their beacons have been missed, and at most this long.
+const MISSES: f32 = 3.5;
+const LONGEST_LIFE: Duration = Duration::from_secs(1800);
+/// The beacons that are read before a pause. Checking their signatures takes a fortieth of a core.
+const BATCH: (u32, Duration) = (50, Duration::from_millis(100));
+
+/// Someone whose node is on the local network.
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Nearby {
+    /// The person.
+    pub id: PersonId,
+    /// What they call themselves. Anyone can choose any name: compare safety numbers.
+    pub name: String,
+    /// Their contact card.
+    pub card: String,
+}
+
+/// What is multicast. Only the card is signed, and anyone can repeat that.
+#[derive(Serialize, Deserialize)]
+struct Beacon {
+    version: u8,
+    /// Whether its sender has just arrived, and would like everyone else's.
+    asks: bool,
+    /// Whether its sender has no IPv4 on this link, and so must be spoken to by IPv6.
+    lacks_ipv4: bool,
+    /// The port that its sender's node listens on.
+    port: u16,
+    /// How long to list its sender. With 0 it says goodbye.
+    life_s: u16,
+    card: Card,
+}
+
+/// Those who have been heard.
+#[derive(Default)]
+struct Crowd(BTreeMap<PersonId, Neighbour>);
+
+struct Neighbour {
+    listing: Nearby,
+    /// The disk and version of the card.
+    edition: ([u8; 2], u64),
+    lacks_ipv4: bool,
+    airtime: Duration,
+    until: Instant,
+}
+
+impl Crowd {
+    /// Takes in a beacon, and returns its card if that is genuine.
+    fn hear(&mut self, now: Instant, beacon: &Beacon, airtime: Duration) -> Option<Card> {
+        let (text, profile) = (beacon.card.to_text(), &beacon.card.profile);
+        self.0.retain(|_, neighbour| now < neighbour.until);
+        let known = self.0.get(&profile.person);
+        if known.is_none_or(|known| known.listing.card != text) {
+            Card::from_text(&text).ok()?;
+        }
+        let edition = (profile.card, profile.version);
+        let is_listed = known.map_or(self.0.len() < MAX_NEARBY, |known| {
+            known.edition.0 != edition.0 || known.edition <= edition
+        });
+        if is_listed {
+            let listing = Nearby { id: profile.person, name: profile.name.clone(), card: text };
+            let until = now + LONGEST_LIFE.min(Duration::from_secs(beacon.life_s.into()));
+            let lacks_ipv4 = beacon.lacks_ipv4;
+            self.0
+                .insert(profile.person, Neighbour { listing, edition, lacks_ipv4, airtime, until });
+        }
+        (beacon.life_s > 0).then(|| beacon.card.clone())
+    }
+
+    fn needs_ipv6(&self) -> bool {
+        self.0.values().any(|neighbour| neighbour.lacks_ipv4)
+    }
+
+    /// What one beacon from each of them takes.
+    fn airtime(&self) -> Duration {
+        let families = 1 + u32::from(self.needs_ipv6());
+        self.0.values().map(|it| it.airtime * if it.lacks_ipv4 { 1 } else { families }).sum()
+    }
+}
+
+/// The switch, and the list of those found.
+#[derive(Clone)]
+pub struct Discovery {
+    enabled: watch::Sender<bool>,
+    card_changed: Arc<Notify>,
+    crowd: Arc<Mutex<Crowd>>,
+}
+
+impl Discovery {
+    /// Starts the task, for a node that listens on this port. While switched off it has no socket.
+    pub fn spawn(
+        node: NodeHandle,
+        links: watch::Receiver<Vec<Link>>,
+        port: u16,
+        enabled: bool,
+    ) -> Discovery {
+        let (card_changed, crowd) = Default::default();
+        let discovery = Discovery { enabled: watch::Sender::new(enabled), card_changed, crowd };
+        tokio::spawn(discovery.clone().run(node, links, port));
+        discovery
+    }
+
+    /// Whether it is switched on.
+    pub fn is_enabled(&self) -> bool {
+        *self.enabled.borrow()
+    }
+
+    /// Switches it on or off.
+    pub fn set_enabled(&self, enabled: bool) {
+        self.enabled.send_if_modified(|old| std::mem::replace(old, enabled) != enabled);
+    }
+
+    /// Publishes the node's card anew.
+    pub fn card_changed(&self) {
+        self.card_changed.notify_one();
+    }
+
+    /// Those found, in order of name.
+    pub fn nearby(&self) -> Vec<Nearby> {
+        let (crowd, now) = (self.crowd(), Instant::now());
+        let present = crowd.0.values().filter(|neighbour| now < neighbour.until);
+        let mut nearby = Vec::from_iter(present.map(|neighbour| neighbour.listing.clone()));
+        nearby.sort_by(|a, b| (&a.name, a.id).cmp(&(&b.name, b.id)));
+        nearby
+    }
+
+    fn crowd(&self) -> MutexGuard<'_, Crowd> {
+        self.crowd.lock().expect("nothing panics with the list locked")
+    }
+
+    /// Begins anew whenever the links change, since others may be nearby then.
+    async fn run(self, node: NodeHandle, mut links: watch::Receiver<Vec<Link>>, port: u16) {
+        let mut switch = self.enabled.subscribe();
+        loop {
+            let (is_on, here) = (*switch.borrow_and_update(), links.borrow_and_update().clone());
+            let mut stay = Stay {
+                channels: if is_on { Channel::join_all(&here) } else { Vec::new() },
+                pace: Pace::new(Instant::now()),
+                has_settled: false,
+                card: None,
+                discovery: &self,
+                node: &node,
+                port,
+            };
+            tokio::select! {
+                _ = switch.changed() => stay.send(Duration::ZERO),
+                Ok(()) = links.changed() => {}
+                () = stay.serve(), if is_on => {}
+            }
+            self.crowd().0.clear();
+        }
+    }
+}
+
+/// A node's stay on one set of links.
+struct Stay<'a> {
+    channels: Vec<Channel>,
+    pace: Pace,
+    /// Whether it has stopped asking who else is there.
+    has_settled: bool,
+    card: Option<Card>,
+    discovery: &'a Discovery,
+    node: &'a NodeHandle,
+    port: u16,
+}
+
+impl Stay<'_> {
+    async fn serve(&mut self) {
+        let (mut buffer, mut heard) = ([0; MAX_DATAGRAM_BYTES], 0u32);
+        loop {
+            if self.pace.take(Instant::now(), lot()) {
+                // A command waits for the disk, before which a new card may not be given out.
+                let card = self.node.command(|node, _| Card::from_text(&node.card())).await;
+                self.card = card.ok().or(self.card.take());
+                self.has_settled |= !self.pace.is_news();
+                self.send(self.pace.interval().mul_f32(MISSES));
+            }
+            tokio::select! {
+                () = tokio::time::sleep_until(self.pace.due_at().into()) => {}
+                () = self.discovery.card_changed.notified() => self.pace.on_news(Instant::now()),
+                (length, from, link) = multicast::receive(&self.channels, &mut buffer) => {
+                    self.on_datagram(&buffer[..length], from, link).await;
+                    heard = (heard + 1) % BATCH.0;
+                    if heard == 0 {
+                        tokio::time::sleep(BATCH.1).await;
+                    }
+                }
+            }
+        }
+    }
+
+    /// One family is enough, unless someone may be there who has only the other.
+    fn send(&self, life: Duration) {
+        let Some(card) = &self.card else { return };
+        // One who hears nobody may have had its address before its radio found the network.
+        let is_new = !self.has_settled || self.discovery.nearby().is_empty();
+        let is_for_all = is_new || self.pace.is_news() || self.discovery.crowd().needs_ipv6();
+        for channel in &self.channels {
+            let lacks_ipv4 = self.lacks_ipv4(channel.link);
+            if channel.link.ip.is_ipv4() || lacks_ipv4 || is_for_all {
+                channel.send(&codec::encode(&Beacon {
+                    version: WIRE_VERSION,
+                    asks: is_new && !life.is_zero(),
+                    lacks_ipv4,
+                    port: self.port,
+                    life_s: life.min(LONGEST_LIFE).as_secs() as u16,
+                    card: card.clone(),
+                }));
+            }
+        }
+    }
+
+    async fn on_datagram(&mut self, bytes: &[u8], mut from: SocketAddr, link: Link) -> Option<()> {
+        let (now, airtime) = (Instant::now(), airtime(bytes.len()));
+        let beacon = codec::decode::<Beacon>(bytes).filter(|it| it.version == WIRE_VERSION)?;
+        if self.card.as_ref().is_some_and(|own| own.profile.person == beacon.card.profile.person) {
+            self.pace.on_heard(now, airtime, false, lot());
+            return None;
+        }
+        let card = self.discovery.crowd().hear(now, &beacon, airtime)?;
+        self.pace.crowd = self.discovery.crowd().airtime();
+        self.pace.on_heard(now, airtime, beacon.asks, lot());
+        // A link-local address is the last resort, since it is of no use after either has moved.
+        (from.is_ipv4() || beacon.lacks_ipv4 || self.lacks_ipv4(link)).then_some(())?;
+        from.set_port(beacon.port);
+        let told = self.node.inquire(move |node, now| {
+            node.on_nearby(now, &card, from);
+            Ok(())
+        });
+        told.await.ok()
+    }
+
+    fn lacks_ipv4(&self, link: Link) -> bool {
+        !self.channels.iter().any(|it| it.link.index == link.index && it.link.ip.is_ipv4())
+    }
+}
+
+/// A random number from 0 to 1.
+fn lot() -> f32 {
+    f32::from(u16::from_le_bytes(*random_bytes())) / 65536.0
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_core::{
+        Identity,
+        identity::{Profile, Signed, Whereabouts},
+    };
+
+    use super::*;
+
+    fn beacon(owner: u16, signer: u16, version: u64) -> Beacon {
+        let identity = |number: u16| Identity::from_secret(&codec::hash("test", &number));
+        let (person, whereabouts) = (identity(owner).id(), Whereabouts::default());
+        let name = format!("version {version}");
+        let profile =
+            Profile { person, name, whereabouts, version, card: [0; 2], certificate: None };
+        let card = Card { profile: Signed::new(&identity(signer), profile) };
+        Beacon {
+            version: WIRE_VERSION,
+            asks: false,
+            lacks_ipv4: false,
+            port: 1,
+            life_s: u16::MAX,
+            card,
+        }
+    }
+
+    #[test]
+    fn a_forged_card_is_not_believed_and_an_old_one_does_not_replace_a_newer() {
+        let (mut crowd, now) = (Crowd::default(), Instant::now());
+        let mut hear = |beacon| crowd.hear(now, &beacon, Duration::ZERO).is_some();
+        assert!(hear(beacon(1, 1, 5)) && !hear(beacon(1, 2, 6)) && !hear(beacon(3, 2, 1)));
+        hear(beacon(1, 1, 4));
+        assert!(crowd.0.values().map(|it| &it.listing.name).eq(["version 5"]));
+    }
+
+    #[test]
+    fn a_flood_of_cards_takes_bounded_room_for_a_bounded_time_and_hides_nobody_from_the_node() {
+        let (mut crowd, now) = (Crowd::default(), Instant::now());
+        for number in 0..MAX_NEARBY as u16 + 50 {
+            assert!(crowd.hear(now, &beacon(number, number, 1), Duration::ZERO).is_some());
+        }
+        assert_eq!(crowd.0.len(), MAX_NEARBY);
+        crowd.hear(now + LONGEST_LIFE, &beacon(1, 1, 1), Duration::ZERO);
+        assert_eq!(crowd.0.len(), 1);
+    }
+}

@@ -1,0 +1,113 @@
+//! People with several addresses, with none yet, or with only one family.
+//!
+//! The inviter is on another network wherever it can be, so that the card alone has to do.
+
+use std::{fs, thread, time::Duration};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::lab::{Host, Lease, Node, Wifi, chat, eventually, need, team, timed};
+
+#[test]
+fn a_laptop_whose_default_route_leads_to_a_printer_is_invited_over_its_wifi() {
+    need!();
+    let (router, office, host) = (Host::router(), Host::new(), Host::new());
+    let [here, there] = [1, 2].map(|number| Wifi::new(&router, number, Lease::Ipv4));
+    Wifi::new(&office, 0, Lease::Pocket).join(&host);
+    there.join_by(&host, "wlan1");
+    host.sh("ip route add 10.0.0.0/8 via 10.2.0.1");
+    let (inviter, laptop) = (here.node(), Node::start(host));
+    laptop.assert_not_called_ok("the card says");
+
+    timed("several interfaces: invited, and chatting", || team(&[&inviter, &laptop]));
+    laptop.await_diagnosis("ok", "10.2.0.2:4747, through which 1 peers answer");
+    laptop.await_diagnosis("note", "192.168.8.2:4747, which no peer is using");
+}
+
+#[test]
+fn chat_goes_on_by_the_other_link_when_the_one_in_use_is_unplugged() {
+    need!();
+    let router = Host::router();
+    let [here, cable, wifi] = [1, 2, 3].map(|number| Wifi::new(&router, number, Lease::Ipv4));
+    let (base, laptop) = (here.node(), cable.node());
+    wifi.join_by(&laptop.host, "wlan1");
+    laptop.host.sh("ip route add default via 10.3.0.1 metric 600");
+    laptop.card_with("10.3.0.2");
+    let group = team(&[&base, &laptop]);
+
+    laptop.host.sh("ip link delete wlan0");
+    timed("the link in use is unplugged: chatting", || chat(group, &[&base, &laptop]));
+}
+
+#[test]
+fn a_node_that_started_before_the_wifi_is_invited_by_its_new_card_or_by_its_empty_one() {
+    need!();
+    let router = Host::router();
+    let [here, there] = [1, 2].map(|number| Wifi::new(&router, number, Lease::Ipv4));
+    let (far, near, early) = (there.node(), here.node(), Node::start(Host::new()));
+    early.await_diagnosis("warning", "no network link is up");
+    let group = near.invite(&[early.card()]);
+    near.await_diagnosis("warning", "no address is known");
+    thread::sleep(Duration::from_secs(5));
+
+    here.join(&early.host);
+    timed("started before the Wi-Fi: in by its empty card", || chat(group, &[&near, &early]));
+    timed("started before the Wi-Fi: in by its new card", || team(&[&far, &early]));
+}
+
+#[test]
+fn people_with_only_ipv6_chat_across_a_router() {
+    need!();
+    let router = Host::router();
+    let [a, b] = [1, 2].map(|number| Wifi::new(&router, number, Lease::Ipv6).node());
+    timed("IPv6 only: invited, and chatting", || team(&[&a, &b]));
+    a.await_diagnosis("ok", "[fd00:1::2]:4747");
+
+    let other = Wifi::new(&router, 3, Lease::Ipv4).node();
+    other.invite(&[a.card()]);
+    other.await_diagnosis("warning", "this node has no IPv6");
+}
+
+#[test]
+fn people_on_a_network_that_gives_out_no_addresses_chat_by_link_local_ones() {
+    need!();
+    let switch = Host::new();
+    let [a, b] = Wifi::new(&switch, 1, Lease::Nothing).nodes();
+    timed("link-local only: invited, and chatting", || team(&[&a, &b]));
+    a.await_diagnosis("warning", "only people on this network");
+}
+
+#[test]
+fn people_on_yggdrasil_chat_though_each_has_an_ipv4_address_that_leads_nowhere() {
+    need!("yggdrasil", "ping");
+    let (folder, hosts) = (TempDir::new().unwrap(), [(); 3].map(|()| Host::new()));
+    hosts[1].wire("west", &hosts[0], "mesh");
+    hosts[1].wire("east", &hosts[2], "mesh");
+    let [a, middle, b] = hosts;
+    for host in [&a, &b] {
+        host.sh("ip link add eth0 up type veth peer name printer; ip link set printer up;
+                 ip address add 192.168.7.2/24 dev eth0; ip route add default via 192.168.7.1");
+    }
+    let (a, b) = (Node::start(a), Node::start(b));
+    let routers = [(0, &a.host), (1, &middle), (2, &b.host)].map(|(number, host)| {
+        let mut config: Value = serde_json::from_str(&host.sh("yggdrasil -genconf -json")).unwrap();
+        config["AdminListen"] = "none".into();
+        let file = folder.path().join(number.to_string());
+        fs::write(&file, config.to_string()).unwrap();
+        let address = host.sh(&format!("yggdrasil -useconffile {} -address", file.display()));
+        (
+            host.spawn(&format!("yggdrasil -useconffile {}", file.display())),
+            address.trim().to_owned(),
+        )
+    });
+    let [(_, here), _, (_, there)] = &routers;
+    a.card_with(here);
+    b.card_with(there);
+    let ping = format!("ping -c 1 -W 1 {there} >/dev/null && echo ok || true");
+    eventually("Yggdrasil has a route", || a.host.sh(&ping).contains("ok"));
+
+    timed("Yggdrasil: invited, and chatting", || team(&[&a, &b]));
+    a.await_diagnosis("ok", here);
+    a.assert_not_called_ok("192.168.7.2");
+}
