@@ -52,9 +52,7 @@ pub fn lack(tools: &[&str]) -> Option<String> {
     let works = |script: &str| shell(script).output().is_ok_and(|done| done.status.success());
     let missing =
         ["unshare", "ip"].iter().chain(tools).find(|it| !works(&format!("command -v {it}")));
-    let may = || {
-        works("unshare -n sh -ec 'ip link add a type veth peer name b; ip link add c type bridge'")
-    };
+    let may = || works("unshare -n ip link set lo up");
     missing.map(|tool| format!("{tool} is not installed")).or_else(|| {
         (!may())
             .then(|| "it may not make network namespaces; try `unshare -rn cargo test ...`".into())
@@ -297,7 +295,17 @@ impl Node {
         group.is_ok_and(|it| it.standing == Standing::Member)
     }
 
-    fn texts(&self) -> Vec<String> {
+    pub fn send(&self, group: GroupId, text: &str) {
+        let (path, draft) = (format!("/v1/groups/{group}/messages"), json!({ "text": text }));
+        self.api(|api| api.post::<Value>(&path, draft).unwrap());
+    }
+
+    pub fn refresh(&self, group: GroupId) {
+        self.api(|api| api.post::<Value>(&format!("/v1/groups/{group}/refresh"), ()).unwrap());
+    }
+
+    /// What it has been shown, in order.
+    pub fn texts(&self) -> Vec<String> {
         let (mut texts, mut cursor) = (Vec::new(), 0);
         while let page = self.get::<Vec<Event>>(&format!("/v1/events?after={cursor}"))
             && let Some(last) = page.last()
@@ -349,9 +357,7 @@ pub fn chat(group: GroupId, nodes: &[&Node]) {
     let text = |node: usize| format!("{round} {node}");
     for (number, node) in nodes.iter().enumerate() {
         eventually("the node is a member", || node.is_in(group));
-        let (path, draft) =
-            (format!("/v1/groups/{group}/messages"), json!({ "text": text(number) }));
-        node.api(|api| api.post::<Value>(&path, draft).unwrap());
+        node.send(group, &text(number));
     }
     for (reader, node) in nodes.iter().enumerate() {
         eventually("all messages are shown", || {

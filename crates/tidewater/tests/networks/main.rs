@@ -8,5 +8,6 @@
 mod crowds;
 mod interfaces;
 mod lab;
+mod load;
 mod moves;
 mod relays;

@@ -80,7 +80,7 @@ fn two_who_have_both_moved_apart_are_joined_by_adding_a_new_card_which_says_so()
     [&a, &b].iter().for_each(|node| drop(node.host.sh("ip link delete wlan0")));
     wifis[1].join(&a.host);
     wifis[2].join(&b.host);
-    a.cli(&["send", &group.to_string(), "Where are you?"]);
+    a.send(group, "Where are you?");
     a.await_diagnosis("warning", "have moved (add their present card)");
 
     let add = ["group", "add", &group.to_string(), &b.card_with("10.3.0.")];

@@ -78,7 +78,7 @@ fn two_behind_different_nats_chat_through_a_node_that_one_of_them_knows_also_aft
         chat(group, &[&a, &b]);
     });
     known.kill();
-    a.cli(&["send", &group.to_string(), "Are you there?"]);
+    a.send(group, "Are you there?");
     a.await_diagnosis("warning", "behind NAT, and not answering through");
     b.await_diagnosis("PROBLEM", "none answers");
 }
