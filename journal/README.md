@@ -17,6 +17,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [ahead](ahead.md) | What is a reader shown while an earlier message is missing? |
 | the network | [congestion](congestion.md) | How do hundreds of senders share a channel that none of them can measure? |
 | | [paths](paths.md) | Who is down, how are they found again, and through whom? |
+| | [addresses](addresses.md) | How do people stay found as their addresses change, and what may discovery cost? |
 | | [large meshes](large-meshes.md) | How does a large group find its bridges? |
 | | [sparse meshes](sparse-meshes.md) | How does news reach a member who hears only a hub, or one other? |
 | | [bridges](bridges.md) | Why was news slow to cross a cut? |

@@ -60,7 +60,22 @@ has_rust() {
 install_test_tools() {
     need "python3 python3-venv" python3 -c 'import ensurepip, venv'
     need libfaketime has_faketime
+    # The tests on real networks, if they may make their namespaces.
+    if unshare -n true 2>/dev/null; then
+        need "iproute2 nftables iputils-ping" env PATH="$PATH:/usr/sbin" sh -c 'command -v ip && command -v nft && command -v ping'
+        install_missing
+        unpack_yggdrasil || echo "Yggdrasil could not be had, so its test will be skipped." >&2
+    fi
     install_missing
+}
+
+# Installing the package would enable its service, and so put this machine on an overlay network.
+unpack_yggdrasil() {
+    local folder=$PWD/target/yggdrasil
+    PATH=$PATH:/usr/sbin:$folder/usr/sbin:$folder/usr/bin
+    command -v yggdrasil >/dev/null && return
+    mkdir -p "$folder"
+    (cd "$folder" && apt-get -qq download yggdrasil && dpkg-deb --extract ./*.deb .)
 }
 
 has_faketime() {

@@ -275,4 +275,14 @@ mod tests {
         crowd(&mut book, Instant(0) + tuning::GATEWAY_LIFE);
         assert!(book.gateways().all(|gateway| gateway != ANA));
     }
+
+    #[test]
+    fn made_up_nodes_with_many_addresses_are_taken_as_gateways_before_a_real_one() {
+        let mut book = Book::default();
+        book.on_nearby(Instant(0), &profile(1, &[1, 201]), at(1));
+        for person in (2..5).map(|number| PersonId([number; 32])) {
+            book.on_nearby(Instant(0), &Profile { person, ..profile(1, &[7, 8, 9]) }, at(7));
+        }
+        assert!(book.gateways().all(|gateway| gateway != ANA));
+    }
 }

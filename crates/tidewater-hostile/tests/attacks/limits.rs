@@ -502,3 +502,30 @@ fn a_removed_member_reads_what_is_written_by_a_member_who_has_not_heard() {
     siege.send(2, id, "long after the removal");
     siege.wait_for(SETTLE, |mesh| mesh.inbox(3, id) == ["long after the removal"]);
 }
+
+#[test]
+fn a_raced_answer_draws_a_session_to_a_false_address_until_the_true_one_is_tried_again() {
+    use tidewater_core::{Entropy, Instant, net::Net};
+
+    let identity = |end: u8| Identity::from_secret(&[end; 32]);
+    let at = |host: u8| std::net::SocketAddr::from(([10, 0, 0, host], 1));
+    let mut ends = [0, 1].map(|end| Net::<()>::new(identity(end), Entropy::new([end; 32])));
+    let (peer, mut was_drawn) = (identity(1).id(), false);
+    ends[0].locate(Instant(0), peer, &[at(1), at(2)]);
+    for now in (0..3000).map(|ms| Instant(1000 * ms)) {
+        (now.0 % 500_000 == 0).then(|| ends[0].send(now, peer, tidewater_hostile::plain(b"x")));
+        for from in [0, 1] {
+            ends[from].tick(now);
+            while let Some(sent) = ends[from].poll_transmit(now) {
+                was_drawn |= sent.to == at(66);
+                let is_first_answer = from == 1 && now.0 == 0;
+                if sent.to == at(1 - from as u8) {
+                    let source = at(if is_first_answer { 66 } else { from as u8 });
+                    ends[1 - from].receive(now, source, &sent.bytes);
+                }
+            }
+        }
+    }
+    assert!(was_drawn);
+    assert_eq!(ends[0].address(peer), Some(at(1)));
+}
