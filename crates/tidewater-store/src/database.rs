@@ -2,10 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, OptionalExtension, config::DbConfig};
+use rusqlite::{Connection, config::DbConfig};
 use tidewater_core::Row;
 
-use crate::changes::{Change, Changes};
+use crate::changes::Changes;
 use crate::cipher::open_encrypted;
 use crate::error::{At, Error};
 use crate::folder::require;
@@ -15,9 +15,6 @@ use crate::tables::{self, Tables};
 use crate::tuning::{PAGE_CACHE_KIB, READER_PATIENCE};
 
 const FILE_NAME: &str = "rows.db";
-
-const GET: &str = "SELECT value FROM entries WHERE key = ?";
-const SCAN: &str = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key";
 
 /// One connection. In WAL mode, one can read while another folds.
 pub(crate) struct Database {
@@ -62,8 +59,7 @@ impl Database {
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-        let mut statement = self.connection.prepare_cached(GET).at(&self.path)?;
-        statement.query_row([key], |row| row.get(0)).optional().at(&self.path)
+        Tables(&self.connection).get(key).at(&self.path)
     }
 
     /// Lets `read` take as many as it likes of the rows with `from <= key < to`.
@@ -73,9 +69,7 @@ impl Database {
         to: &[u8],
         read: impl FnOnce(&mut dyn Iterator<Item = Row>) -> T,
     ) -> Result<T, Error> {
-        let mut statement = self.connection.prepare_cached(SCAN).at(&self.path)?;
-        let rows = statement.query_map([from, to], |row| row.try_into()).at(&self.path)?;
-        itertools::process_results(rows, |mut rows| read(&mut rows)).at(&self.path)
+        Tables(&self.connection).scan(from, to, read).at(&self.path)
     }
 
     /// Where in the journal the changes start that are not in here.
@@ -99,13 +93,7 @@ impl Database {
 
     fn apply(&mut self, changes: &Changes, unfolded: Position) -> rusqlite::Result<()> {
         let transaction = self.connection.transaction()?;
-        let tables = Tables(&transaction);
-        for (key, change) in changes.iter() {
-            match change {
-                Change::Put(value) => tables.put(key, value)?,
-                Change::Delete => tables.delete(key)?,
-            }
-        }
+        Tables(&transaction).apply(changes)?;
         let position = [unfolded.file.cast_signed(), unfolded.record.cast_signed()];
         transaction.execute("UPDATE unfolded SET file = ?, record = ?", position)?;
         transaction.commit()

@@ -31,6 +31,7 @@
 //! ```
 
 mod alarm;
+mod block;
 mod changes;
 mod cipher;
 mod database;

@@ -1,112 +1,228 @@
-//! How keys and values lie in SQLite's tables, so that a removed value leaves no copy.
+//! How rows lie in SQLite's tables, so that they take little room and a removed one leaves no copy.
 //!
 //! `secure_delete` overwrites a row where it is now. But SQLite moves rows as pages fill and empty,
-//! and may leave the old bytes in a page's unused middle. So only keys are in a table that moves.
-//! Any value may turn out to be a secret, and is kept in one of two places that never do:
+//! and may leave the old bytes in a page's unused middle. So only the names of [blocks](block) are
+//! in a table that moves. Any value may turn out to be a secret, and is kept where nothing does:
 //!
-//! - A short value is in a *slot*. Slots are only appended, and overwritten at the same length,
-//!   neither of which makes SQLite rearrange a page. A free one is zeroed and waits for the next
-//!   value of its length.
-//! - A long value is behind a page of padding, which pushes all of it into overflow pages. Those
-//!   stay put until the row is deleted, and are zeroed then.
+//! - A block is in a *slot*, which fills a page. Slots are only appended, and overwritten at the
+//!   same length, neither of which makes SQLite rearrange a page. A free one is zeroed.
+//! - A value that is too long for a block is behind a page of padding, which pushes all of it into
+//!   overflow pages. Those stay put until the row is deleted, and are zeroed then.
 //!
 //! SQLite promises neither. The erasure tests decrypt every page to see that both hold.
 
-use rusqlite::{CachedStatement, Connection, OptionalExtension, Result, params};
+use std::iter::Peekable;
 
-use crate::tuning::SHORT_VALUE_BYTES;
+use itertools::{EitherOrBoth, Itertools};
+use rusqlite::{CachedStatement, Connection, OptionalExtension, Params, Result, params};
+use tidewater_core::Row;
+use zeroize::Zeroizing;
 
-/// Readers need only `entries`.
+use crate::block::{self, Entry, Reader, Value};
+use crate::changes::{Change, Changes};
+use crate::tuning::{BLOCK_BYTES, BLOCKS_AT_ONCE, ROOMY_BYTES, SHORT_VALUE_BYTES};
+
 pub(crate) const SCHEMA: &str = "
-    CREATE TABLE keys (key BLOB PRIMARY KEY, slot INTEGER, long INTEGER) WITHOUT ROWID;
-    CREATE TABLE slots (id INTEGER PRIMARY KEY, value BLOB NOT NULL);
-    CREATE TABLE free_slots (length INTEGER, id INTEGER, PRIMARY KEY (length, id)) WITHOUT ROWID;
-    CREATE TABLE longs (id INTEGER PRIMARY KEY, padding BLOB NOT NULL, value BLOB NOT NULL);
-    CREATE VIEW entries AS
-        SELECT key, coalesce(slots.value, longs.value) AS value FROM keys
-        LEFT JOIN slots ON slots.id = slot LEFT JOIN longs ON longs.id = long;";
+    CREATE TABLE blocks (name BLOB PRIMARY KEY, slot INTEGER NOT NULL, used INTEGER NOT NULL)
+        WITHOUT ROWID;
+    CREATE TABLE slots (id INTEGER PRIMARY KEY, bytes BLOB NOT NULL);
+    CREATE TABLE free_slots (id INTEGER PRIMARY KEY);
+    CREATE TABLE longs (id INTEGER PRIMARY KEY, padding BLOB NOT NULL, value BLOB NOT NULL);";
 
-/// Where a value is.
-#[derive(Clone, Copy)]
-enum Place {
-    Slot(i64),
-    Long(i64),
+const AT_OR_BEFORE: &str = "SELECT * FROM blocks WHERE name <= ? ORDER BY name DESC LIMIT 1";
+const BEFORE: &str = "SELECT * FROM blocks WHERE name < ? ORDER BY name DESC LIMIT 1";
+const AFTER: &str = "SELECT * FROM blocks WHERE name > ? ORDER BY name LIMIT 1";
+const HOLDING: &str = "SELECT name, used, bytes FROM blocks JOIN slots ON id = slot
+    WHERE name <= ? ORDER BY name DESC LIMIT 1";
+const SPANNING: &str = "SELECT name, used, bytes FROM blocks JOIN slots ON id = slot
+    WHERE name >= coalesce((SELECT max(name) FROM blocks WHERE name <= ?), x'') AND name < ?
+    ORDER BY name";
+
+/// Where a block is.
+struct Block {
+    name: Vec<u8>,
+    slot: i64,
+    used: usize,
 }
 
-/// Writes to the tables, within the caller's transaction.
+/// Reads the tables, or writes to them within the caller's transaction.
 pub(crate) struct Tables<'a>(pub &'a Connection);
 
 impl Tables<'_> {
-    pub fn put(&self, key: &[u8], value: &[u8]) -> Result<()> {
-        match self.find(key)? {
-            Some(Place::Slot(id)) if self.overwrite(id, value)? => return Ok(()),
-            Some(place) => self.release(place)?,
-            None => {}
-        }
-        let (slot, long) = match self.keep(value)? {
-            Place::Slot(id) => (Some(id), None),
-            Place::Long(id) => (None, Some(id)),
-        };
-        self.sql("REPLACE INTO keys VALUES (?, ?, ?)")?.execute(params![key, slot, long])?;
-        Ok(())
-    }
-
-    pub fn delete(&self, key: &[u8]) -> Result<()> {
-        if let Some(place) = self.find(key)? {
-            self.release(place)?;
-            self.sql("DELETE FROM keys WHERE key = ?")?.execute([key])?;
-        }
-        Ok(())
-    }
-
-    fn find(&self, key: &[u8]) -> Result<Option<Place>> {
-        self.sql("SELECT slot, long FROM keys WHERE key = ?")?
-            .query_row([key], |row| match row.get(0)? {
-                Some(id) => Ok(Place::Slot(id)),
-                None => Ok(Place::Long(row.get(1)?)),
-            })
-            .optional()
-    }
-
-    fn keep(&self, value: &[u8]) -> Result<Place> {
-        if value.len() > SHORT_VALUE_BYTES {
-            let sql = "INSERT INTO longs VALUES (NULL, zeroblob(4096), ?)";
-            return self.sql(sql)?.insert([value]).map(Place::Long);
-        }
-        let length = value.len() as i64;
-        let sql = "SELECT id FROM free_slots WHERE length = ? LIMIT 1";
-        let Some(id) = self.sql(sql)?.query_row([length], |row| row.get(0)).optional()? else {
-            return self
-                .sql("INSERT INTO slots VALUES (NULL, ?)")?
-                .insert([value])
-                .map(Place::Slot);
-        };
-        self.sql("DELETE FROM free_slots WHERE length = ? AND id = ?")?.execute([length, id])?;
-        self.overwrite(id, value)?;
-        Ok(Place::Slot(id))
-    }
-
-    /// Does nothing, and returns false, if the slot has another length.
-    fn overwrite(&self, slot: i64, value: &[u8]) -> Result<bool> {
-        let sql = "UPDATE slots SET value = ?2 WHERE id = ?1 AND length(value) = length(?2)";
-        Ok(self.sql(sql)?.execute(params![slot, value])? == 1)
-    }
-
-    fn release(&self, place: Place) -> Result<()> {
-        match place {
-            Place::Slot(id) => {
-                let zero = "UPDATE slots SET value = zeroblob(length(value)) WHERE id = ?";
-                let free =
-                    "INSERT INTO free_slots SELECT length(value), id FROM slots WHERE id = ?";
-                self.sql(zero)?.execute([id])?;
-                self.sql(free)?.execute([id])?
+    pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        let find = |block: &rusqlite::Row| {
+            let mut reader = read(block)?;
+            while let Some((found, value)) = reader.next() {
+                if found >= key {
+                    return (found == key).then(|| self.load(value)).transpose();
+                }
             }
-            Place::Long(id) => self.sql("DELETE FROM longs WHERE id = ?")?.execute([id])?,
+            Ok(None)
         };
+        Ok(self.sql(HOLDING)?.query_row([key], find).optional()?.flatten())
+    }
+
+    /// Lets `take` have as many as it likes of the rows with `from <= key < to`.
+    pub fn scan<T>(
+        &self,
+        from: &[u8],
+        to: &[u8],
+        take: impl FnOnce(&mut dyn Iterator<Item = Row>) -> T,
+    ) -> Result<T> {
+        let within = |block: &rusqlite::Row| {
+            let (mut reader, mut rows) = (read(block)?, Vec::new());
+            while let Some((key, value)) = reader.next().filter(|(key, _)| *key < to) {
+                // A block may name hundreds of long values, of which the caller wants one.
+                rows.extend((key >= from).then(|| match value {
+                    Value::Short(bytes) => (key.to_vec(), Ok(bytes.to_vec())),
+                    Value::Long(id) => (key.to_vec(), Err(id)),
+                }));
+            }
+            Ok(rows)
+        };
+        // The statement stays open meanwhile, so that no fold comes between a block and its values.
+        let mut statement = self.sql(SPANNING)?;
+        let rows = statement.query_map([from, to], within)?.flatten_ok().map(|row| {
+            let (key, value) = row?;
+            Ok((key, value.or_else(|id| self.load(Value::Long(id)))?))
+        });
+        itertools::process_results(rows, |mut rows| take(&mut rows))
+    }
+
+    pub fn apply(&self, changes: &Changes) -> Result<()> {
+        let mut changes = changes.iter().peekable();
+        while changes.peek().is_some() {
+            self.apply_next(&mut changes)?;
+        }
         Ok(())
+    }
+
+    /// Packs anew a stretch of blocks that the next changes fall in, with a neighbour on each side
+    /// if it has room. What room is left goes to the end where the changes are, since rows are
+    /// mostly added beside the last ones. So the blocks that are left behind are full.
+    fn apply_next<'a>(
+        &self,
+        changes: &mut Peekable<impl Iterator<Item = (&'a Vec<u8>, &'a Change)>>,
+    ) -> Result<()> {
+        let Some(&(first, _)) = changes.peek() else { return Ok(()) };
+        let has_room = |block: &Block| block.used < ROOMY_BYTES;
+        let mut blocks = Vec::from_iter(self.block(AT_OR_BEFORE, [first])?);
+        if let Some(block) = blocks.first() {
+            blocks.splice(..0, self.block(BEFORE, [&block.name])?.filter(has_room));
+        }
+        let (mut taken, mut next) = (Vec::new(), self.block(AFTER, [first])?);
+        let is_before =
+            |end: &Option<Block>, key: &Vec<u8>| end.as_ref().is_none_or(|end| key < &end.name);
+        let mut is_changed = true;
+        loop {
+            taken.extend(changes.peeking_take_while(|(key, _)| is_before(&next, key)));
+            let Some(block) = next.filter(|_| blocks.len() < BLOCKS_AT_ONCE) else { break };
+            next = self.block(AFTER, [&block.name])?;
+            let was_changed = is_changed;
+            is_changed = changes.peek().is_some_and(|(key, _)| is_before(&next, key));
+            if !(is_changed || was_changed && has_room(&block)) {
+                break;
+            }
+            blocks.push(block);
+        }
+        self.rewrite(&blocks, &taken)
+    }
+
+    fn rewrite(&self, blocks: &[Block], changes: &[(&Vec<u8>, &Change)]) -> Result<()> {
+        let mut contents = Vec::new();
+        for block in blocks {
+            let mut slot = self.sql("SELECT bytes FROM slots WHERE id = ?")?;
+            contents
+                .push(Zeroizing::new(slot.query_row([block.slot], |it| it.get::<_, Vec<u8>>(0))?));
+            self.sql("DELETE FROM blocks WHERE name = ?")?.execute([&block.name])?;
+        }
+        let old = blocks.iter().zip(&contents).flat_map(|(block, bytes)| {
+            let mut reader = Reader::new(&block.name, &bytes[..block.used]);
+            std::iter::from_fn(move || reader.next().map(|(key, value)| (key.to_vec(), value)))
+        });
+        let (mut rows, mut added_at) = (Vec::<Entry>::new(), None);
+        for pair in old.merge_join_by(changes, |(old, _), (new, _)| old.cmp(new)) {
+            let (old, &(key, change)) = match pair {
+                EitherOrBoth::Left(row) => {
+                    rows.push(row);
+                    continue;
+                }
+                EitherOrBoth::Right(new) => (None, new),
+                EitherOrBoth::Both((_, old), new) => (Some(old), new),
+            };
+            match old {
+                Some(Value::Long(id)) => {
+                    _ = self.sql("DELETE FROM longs WHERE id = ?")?.execute([id])?
+                }
+                Some(Value::Short(_)) => {}
+                None => _ = added_at.get_or_insert(rows.len()),
+            }
+            if let Some(value) = change.value() {
+                rows.push((key.clone(), self.keep(value)?));
+            }
+        }
+        let is_room_first =
+            added_at.is_some_and(|at| 2 * at < rows.len().saturating_sub(changes.len()));
+        let mut slots = blocks.iter().map(|block| block.slot);
+        for rows in block::cut(&rows, is_room_first) {
+            let mut bytes = Zeroizing::new(vec![0; BLOCK_BYTES]);
+            let used = block::encode(rows, &mut bytes) as i64;
+            let slot = self.fill(slots.next(), &bytes)?;
+            self.sql("INSERT INTO blocks VALUES (?, ?, ?)")?
+                .execute(params![rows[0].0, slot, used])?;
+        }
+        for slot in slots {
+            self.fill(Some(slot), &[0; BLOCK_BYTES])?;
+            self.sql("INSERT INTO free_slots VALUES (?)")?.execute([slot])?;
+        }
+        Ok(())
+    }
+
+    /// Writes to this slot, or else to a free one, or else to a new one.
+    fn fill(&self, slot: Option<i64>, bytes: &[u8]) -> Result<i64> {
+        let free =
+            "DELETE FROM free_slots WHERE id = (SELECT min(id) FROM free_slots) RETURNING id";
+        let slot = match slot {
+            None => self.sql(free)?.query_one([], |row| row.get(0)).optional()?,
+            slot => slot,
+        };
+        let Some(id) = slot else {
+            return self.sql("INSERT INTO slots VALUES (NULL, ?)")?.insert([bytes]);
+        };
+        self.sql("UPDATE slots SET bytes = ? WHERE id = ?")?.execute(params![bytes, id])?;
+        Ok(id)
+    }
+
+    fn keep<'a>(&self, value: &'a [u8]) -> Result<Value<'a>> {
+        if value.len() <= SHORT_VALUE_BYTES {
+            return Ok(Value::Short(value));
+        }
+        let sql = "INSERT INTO longs VALUES (NULL, zeroblob(4096), ?)";
+        self.sql(sql)?.insert([value]).map(Value::Long)
+    }
+
+    fn load(&self, value: Value) -> Result<Vec<u8>> {
+        match value {
+            Value::Short(bytes) => Ok(bytes.to_vec()),
+            Value::Long(id) => {
+                self.sql("SELECT value FROM longs WHERE id = ?")?.query_row([id], |row| row.get(0))
+            }
+        }
+    }
+
+    fn block(&self, sql: &str, key: impl Params) -> Result<Option<Block>> {
+        let block = |row: &rusqlite::Row| {
+            Ok(Block { name: row.get(0)?, slot: row.get(1)?, used: row.get::<_, u16>(2)?.into() })
+        };
+        self.sql(sql)?.query_row(key, block).optional()
     }
 
     fn sql(&self, sql: &str) -> Result<CachedStatement<'_>> {
         self.0.prepare_cached(sql)
     }
+}
+
+fn read<'a>(block: &'a rusqlite::Row) -> Result<Reader<'a>> {
+    let (name, bytes) = (block.get_ref(0)?.as_blob()?, block.get_ref(2)?.as_blob()?);
+    Ok(Reader::new(name, &bytes[..block.get::<_, u16>(1)?.into()]))
 }

@@ -21,9 +21,18 @@ const FOLD_DELAY: Range<Duration> = Duration::from_secs(10)..Duration::from_secs
 /// no new size or blocks to make durable.
 pub(crate) const JOURNAL_GROWTH_BYTES: u64 = 32 << 10;
 
-/// Longer values get pages of their own, at the price of one page of padding. Shorter ones get a
-/// slot, which only a value of the same length can use again.
+/// What a page of 4,096 holds beside SQLCipher's 80 bytes and SQLite's own.
+pub(crate) const BLOCK_BYTES: usize = 3976;
+
+/// Longer values get pages of their own, at the price of one page of padding.
 pub(crate) const SHORT_VALUE_BYTES: usize = 2000;
+
+/// A block that holds less is filled up when its neighbour changes. One that is fuller may have no
+/// room for another message.
+pub(crate) const ROOMY_BYTES: usize = BLOCK_BYTES - 400;
+
+/// The most blocks that a fold has in memory.
+pub(crate) const BLOCKS_AT_ONCE: usize = 32;
 
 /// The page cache of each of the two connections. The system's cache is behind it.
 pub(crate) const PAGE_CACHE_KIB: i64 = 512;
