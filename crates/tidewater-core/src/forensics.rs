@@ -19,7 +19,7 @@ use crate::{
     },
     ids::{EpochHash, GroupId},
     ledger::{Ledger, book},
-    messages::sealed::Sealed,
+    messages::{archive, sealed::Sealed},
     records::{Key, Table},
     wire::{Answer, Frame, Item, Talk},
 };
@@ -51,7 +51,8 @@ pub fn sealed_keys(frame: &Frame) -> Vec<(EpochHash, SealedKey)> {
 
 /// Every sealed message of a group that is on a disk. Try [`Sealed::open`] on them.
 pub fn sealed_messages(disk: &dyn Disk, group: GroupId) -> Vec<Sealed> {
-    Key::of(Table::Message, group).read_all(disk).collect()
+    let rows = |table| Key::of(table, group).read_named(disk).filter_map(archive::unshelve);
+    rows(Table::Message).chain(rows(Table::FirstTwin)).collect()
 }
 
 /// The epoch that a disk's owner was in, and its key.

@@ -4,21 +4,19 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
 use crate::{
-    api::{Error, Event, Happening},
+    api::{DeliveryState, Event, Happening, Message},
     codec,
     disk::{Disk, Row, SyncMark, SyncNeed},
-    ids::GroupId,
+    ids::{GroupId, Number},
     tuning,
 };
 
 /// The version of the disk format: this layout, the values in it, and the files that hold them.
 pub const DISK_VERSION: u32 = 5;
-
-const ROWS_PER_VISIT: usize = 256;
 
 /// Every kind of row. The order is part of the layout.
 #[derive(Clone, Copy, Debug)]
@@ -29,8 +27,10 @@ pub enum Table {
     Own,
     /// By person: where they are, if more is known than a ledger says. And this node's contacts.
     Address,
-    /// By cursor. That of a deleted group is empty, so that its cursor can still be resumed from.
+    /// By cursor.
     Event,
+    /// By the first cursor of a run: the last before it.
+    Leap,
     /// The cursor of the last event. Among a group's rows: that of its first.
     Cursor,
     /// One row for each group that this node knows.
@@ -55,6 +55,8 @@ pub enum Table {
     Epoch,
     /// By epoch, highest first: the tally of its messages.
     Shelf,
+    /// By epoch: the number that the log knows its shelf by. Among the node's own rows: the reverse.
+    ShelfNumber,
     /// For each person, the tally of the closed shelves that list them.
     Totals,
     /// The shelves that are not in the totals.
@@ -63,6 +65,8 @@ pub enum Table {
     Held,
     /// By epoch, sender and number. A twin has one byte more.
     Message,
+    /// Likewise: of twins, the one that came first.
+    FirstTwin,
     /// By sender and run: which messages have been shown, or offered ahead.
     Shown,
     /// By sender and the number that they wait for: messages that came early.
@@ -75,8 +79,6 @@ pub enum Table {
     Outgoing,
     /// Where this node's chain of messages ends, for each reader.
     Chain,
-    /// By message ID.
-    Delivery,
     /// By the client's key.
     Retry,
     /// By person: what someone outside the ring of members last held in common with this node.
@@ -90,7 +92,7 @@ pub enum Table {
     /// By group: those that the user has declined or deleted.
     Dismissed,
     /// By message ID: this node's messages, and those that ask it for acknowledgement. Its own that
-    /// ask for any are here by number too.
+    /// ask for any are here by number too. With one byte more: the cursor of its last delivery event.
     Subject,
     /// By message ID and person: who has it, and who has acknowledged it.
     Answer,
@@ -102,6 +104,63 @@ pub enum Table {
     Colleague,
     /// What a ledger has lately taken, and when; and the replacements that the user has declined.
     Diary,
+}
+
+/// An event as the disk has it.
+#[derive(Serialize, Deserialize)]
+pub enum Logged {
+    /// As it is.
+    Whole(GroupId, Happening),
+    /// One that brings a message which is in the archive.
+    Message(Pointer),
+    /// How far a sealed message of this node's has come.
+    Delivery {
+        /// How many cursors back it was accepted.
+        back: u64,
+        /// Its state.
+        state: DeliveryState,
+        /// Their positions in its epoch's roster.
+        holders: Vec<u16>,
+    },
+}
+
+/// Where a message is, and what its event says beyond what was sealed.
+#[derive(Serialize, Deserialize)]
+pub struct Pointer {
+    /// The kind of event.
+    pub told: Told,
+    /// The number of its shelf.
+    pub shelf: u32,
+    /// Its sender's position in the roster.
+    pub sender: u16,
+    /// Its number.
+    pub number: Number,
+    /// Its `clock`, `after_removal` and `left_out`, if any is out of the ordinary.
+    pub marks: Option<(u64, bool, u16)>,
+}
+
+/// The kinds of event that bring a message.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Told {
+    Shown,
+    Ahead,
+    Late,
+    /// Accepted from this node's user, when it had no epoch yet.
+    Drafted,
+    /// Accepted from others, after a lost disk.
+    Returned,
+}
+
+impl Told {
+    /// The event.
+    pub fn of(self, message: Message) -> Happening {
+        match self {
+            Told::Shown => Happening::Shown(message),
+            Told::Ahead => Happening::Ahead(message),
+            Told::Late => Happening::Late(message),
+            Told::Drafted | Told::Returned => Happening::Accepted(message),
+        }
+    }
 }
 
 /// The key of a row, or the start of the keys of many.
@@ -130,15 +189,30 @@ impl Key {
         &self,
         disk: &dyn Disk,
     ) -> impl Iterator<Item = T> + use<T> {
-        disk.scan(&self.0, &self.past().0, usize::MAX)
-            .into_iter()
-            .filter_map(|(_, row)| codec::decode(&row))
+        self.read_named(disk).map(|(_, value)| value)
+    }
+
+    /// The same, each with the rest of its key.
+    pub fn read_named<T: DeserializeOwned>(
+        &self,
+        disk: &dyn Disk,
+    ) -> impl Iterator<Item = (Vec<u8>, T)> + use<T> {
+        self.named(disk.scan(&self.0, &self.past().0, usize::MAX))
     }
 
     /// A key that sorts after all that start with this one.
     pub fn past(&self) -> Key {
         let last = self.0.iter().rposition(|&byte| byte != 0xff).expect("no table is 0xff");
         Key([&self.0[..last], &[self.0[last] + 1]].concat())
+    }
+
+    fn named<T: DeserializeOwned>(
+        &self,
+        rows: Vec<Row>,
+    ) -> impl Iterator<Item = (Vec<u8>, T)> + use<T> {
+        let start = self.0.len();
+        rows.into_iter()
+            .filter_map(move |(key, row)| Some((key[start..].to_vec(), codec::decode(&row)?)))
     }
 }
 
@@ -227,6 +301,16 @@ impl Records {
         rows.iter().filter_map(|(_, value)| codec::decode(value)).collect()
     }
 
+    /// The same, each with its key after `prefix`.
+    pub fn scan_named<T: DeserializeOwned>(
+        &self,
+        prefix: &Key,
+        first: &Key,
+        limit: usize,
+    ) -> impl Iterator<Item = (Vec<u8>, T)> + use<T> {
+        prefix.named(self.disk.scan(&first.0, &prefix.past().0, limit))
+    }
+
     /// Writes a row.
     pub fn put<T: Serialize + ?Sized>(&mut self, key: &Key, value: &T) {
         let value = codec::encode(value);
@@ -250,34 +334,63 @@ impl Records {
         self.want(SyncNeed::Lazy);
     }
 
-    /// Erases every row of a group, and its events.
+    /// Erases every row whose key starts with `prefix`, with few of them in memory at a time.
+    pub fn erase_all(&mut self, prefix: &Key) {
+        let (mut from, Key(end)) = (prefix.0.clone(), prefix.past());
+        loop {
+            let mut rows = self.disk.scan(&from, &end, tuning::ROWS_PER_VISIT);
+            rows.iter().for_each(|(key, _)| self.disk.erase(key));
+            let Some((last, _)) = rows.pop() else { return self.want(SyncNeed::Lazy) };
+            from = last;
+        }
+    }
+
+    /// Erases every row of a group.
     pub fn erase_group(&mut self, group: GroupId) {
-        let log = Key::own(Table::Event);
-        let first: u64 = self.get(&Key::of(Table::Cursor, group)).unwrap_or(u64::MAX);
-        self.for_each_row(&log, log.clone().and(first.to_be_bytes()), |disk, (key, value)| {
-            if codec::decode::<Event>(value).is_some_and(|event| event.group == group) {
-                disk.put(key, &[]);
-            }
-        });
         let tables = (0..u8::MAX).map(|table| Key(vec![table]).and(group.0));
         for rows in tables.chain([deferred_key(group, []), Key::own(Table::Group).and(group.0)]) {
-            self.for_each_row(&rows, rows.clone(), |disk, (key, _)| disk.erase(key));
+            self.erase_all(&rows);
         }
         self.logged.remove(&group);
         self.want(SyncNeed::Now);
     }
 
-    /// Adds to the event log. Clients see the event once it is synced.
-    pub fn emit(&mut self, group: GroupId, what: Happening) {
-        self.cursor += 1 + std::mem::take(&mut self.cursor_leap);
-        let event = Event { cursor: self.cursor, group, what };
+    /// Adds to the event log, and gives the event's cursor. Clients see it once it is synced.
+    pub fn emit(&mut self, group: GroupId, what: Happening) -> u64 {
+        let logged = Logged::Whole(group, what.clone());
+        self.emit_as(group, what, |_| logged)
+    }
+
+    /// The same, for an event that is kept in a shorter form, which is made from its cursor.
+    pub fn emit_as(
+        &mut self,
+        group: GroupId,
+        what: Happening,
+        logged: impl FnOnce(u64) -> Logged,
+    ) -> u64 {
+        let (last, cursor) = (self.cursor, self.cursor + 1 + std::mem::take(&mut self.cursor_leap));
+        self.cursor = cursor;
+        if cursor > last + 1 {
+            self.put(&Key::own(Table::Leap).and(cursor.to_be_bytes()), &last);
+        }
         let first = Key::of(Table::Cursor, group);
         if self.logged.insert(group) && self.get::<u64>(&first).is_none() {
-            self.put(&first, &event.cursor);
+            self.put(&first, &cursor);
         }
-        self.put(&Key::own(Table::Event).and(event.cursor.to_be_bytes()), &event);
+        self.relog(cursor, &logged(cursor));
         let mark = self.sync_soon();
-        self.unsynced.push_back((mark, event));
+        self.unsynced.push_back((mark, Event { cursor, group, what }));
+        cursor
+    }
+
+    /// Keeps an event in another form.
+    pub fn relog(&mut self, cursor: u64, logged: &Logged) {
+        self.put(&event_key(cursor), logged);
+    }
+
+    /// Erases an event. Its cursor can still be resumed from.
+    pub fn unlog(&mut self, cursor: u64) {
+        self.replace_secret(&event_key(cursor), None::<&Logged>);
     }
 
     /// Whether the log takes one more event on a subject that a peer can change without end.
@@ -367,34 +480,22 @@ impl Records {
         self.durable_cursor
     }
 
-    /// Durable events after a cursor that this log gave.
-    pub fn events_after(&self, cursor: u64, limit: usize) -> Result<Vec<Event>, Error> {
-        let log = Key::own(Table::Event);
-        let at = |cursor: u64| log.clone().and(cursor.to_be_bytes()).0;
-        if cursor != 0 && self.disk.get(&at(cursor)).is_none() {
-            return Err(Error::UnknownCursor);
-        }
-        let (mut events, mut last) = (Vec::new(), at(cursor));
-        let end = at(self.durable_cursor.max(cursor).saturating_add(1));
-        while events.len() < limit {
-            last.push(0);
-            let mut rows = self.disk.scan(&last, &end, limit - events.len());
-            events.extend(rows.iter().filter_map(|(_, value)| codec::decode::<Event>(value)));
-            let Some((key, _)) = rows.pop() else { break };
-            last = key;
-        }
-        Ok(events)
+    /// Whether this is 0, or an event has had this cursor.
+    pub fn has_given(&self, cursor: u64) -> bool {
+        let leaps = Key::own(Table::Leap);
+        let next = leaps.clone().and(cursor.saturating_add(1).to_be_bytes());
+        cursor <= self.scan_from(&leaps, &next, 1).pop().unwrap_or(self.cursor)
     }
 
-    /// Visits the rows under `prefix` from `first` on, with few of them in memory at a time.
-    fn for_each_row(&mut self, prefix: &Key, first: Key, visit: impl Fn(&mut dyn Disk, &Row)) {
-        let (Key(mut from), Key(end)) = (first, prefix.past());
-        loop {
-            let rows = self.disk.scan(&from, &end, ROWS_PER_VISIT);
-            rows.iter().for_each(|row| visit(&mut *self.disk, row));
-            let Some((last, _)) = rows.last() else { return };
-            from = [last, &[0][..]].concat();
-        }
+    /// An event, durable or not.
+    pub fn logged(&self, cursor: u64) -> Option<Logged> {
+        self.get(&event_key(cursor))
+    }
+
+    /// The first `limit` of them from a cursor on.
+    pub fn logged_from(&self, cursor: u64, limit: usize) -> Vec<(u64, Logged)> {
+        let rows = self.scan_named(&Key::own(Table::Event), &event_key(cursor), limit);
+        rows.map(|(name, logged)| (u64::from_be_bytes(codec::prefix(&name)), logged)).collect()
     }
 
     fn want(&mut self, need: SyncNeed) {
@@ -408,6 +509,10 @@ impl Records {
             self.emit(group, what);
         }
     }
+}
+
+fn event_key(cursor: u64) -> Key {
+    Key::own(Table::Event).and(cursor.to_be_bytes())
 }
 
 fn deferred_key(group: GroupId, subject: impl AsRef<[u8]>) -> Key {

@@ -43,6 +43,8 @@ pub const MOST_REQUESTS: usize = 8;
 pub const MOST_RUNS_LISTED: usize = 16_000;
 /// The unbroken ranges of one sender's messages among them: a restart a minute, all day.
 pub const MOST_RANGES_LISTED: usize = 1500;
+/// The rows that are in memory at a time while many are gone through.
+pub const ROWS_PER_VISIT: usize = 256;
 /// How far one message can move the logical clock, so that nobody can use it up.
 pub const MOST_CLOCK_LEAP: u64 = 1 << 20;
 /// Hours of talk by someone who is cut off. Past this the sender is told to wait.

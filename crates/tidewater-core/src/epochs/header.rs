@@ -38,6 +38,12 @@ impl EpochTag {
     pub(crate) fn key(self) -> Vec<u8> {
         self.height.to_be_bytes().iter().chain(&self.hash).map(|byte| !byte).collect()
     }
+
+    /// The reverse.
+    pub(crate) fn from_key(key: [u8; 28]) -> EpochTag {
+        let key = key.map(|byte| !byte);
+        EpochTag { height: u64::from_be_bytes(codec::prefix(&key)), hash: codec::prefix(&key[8..]) }
+    }
 }
 
 /// What the author of a commit says of the epoch that it begins.

@@ -67,6 +67,13 @@ impl Stored {
     }
 }
 
+/// An epoch that is on disk, with its key.
+pub fn load(records: &Records, group: GroupId, tag: EpochTag) -> Option<(Arc<Epoch>, ReadKey)> {
+    let stored: Stored = records.get(&Key::of(Table::Epoch, group).and(tag.key()))?;
+    let roster = records.get(&Key::of(Table::Roster, group).and(stored.header.roster))?;
+    Some(stored.with(roster))
+}
+
 /// One group's epochs.
 pub struct Keyring {
     group: GroupId,
@@ -113,10 +120,8 @@ impl Keyring {
     /// An epoch, from memory or from disk.
     pub fn get(&mut self, records: &Records, now: Instant, tag: EpochTag) -> Option<Known> {
         if self.recent(tag).is_none_or(|known| known.key.is_none())
-            && let Some(stored) = records.get::<Stored>(&self.epoch_key(tag))
+            && let Some((epoch, key)) = load(records, self.group, tag)
         {
-            let roster = self.roster(records, stored.header.roster)?;
-            let (epoch, key) = stored.with(roster);
             let known = self.add(now, epoch);
             (known.key, known.is_kept) = (Some(key), true);
         }

@@ -10,10 +10,12 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    sealed::{Envelope, Sealed},
+    sealed::{Envelope, Sealed, Shelved},
     tally::{Held, Spot, Tally},
+    twins::Place,
 };
 use crate::{
+    codec,
     epochs::{
         header::EpochTag,
         keyring::{Keyring, Known},
@@ -114,7 +116,7 @@ impl Archive {
         known: &Known,
         sealed: &Sealed,
     ) {
-        let Envelope { epoch, sender, number, .. } = sealed.envelope;
+        let Envelope { sender, number, .. } = sealed.envelope;
         let key = self.held_key(&sealed.envelope);
         let none = || Held { sender, run: number.run, counts: Ranges::default() };
         let mut held = records.get(&key).unwrap_or_else(none);
@@ -122,7 +124,7 @@ impl Archive {
             return;
         }
         records.put(&key, &held);
-        records.put(&self.message_key(epoch, sender, number), sealed);
+        records.put(&self.message_key(sealed.envelope.place()), &Shelved::new(sealed.clone()));
         self.count(records, keyring, now, known, Tally::of(sealed));
     }
 
@@ -132,7 +134,8 @@ impl Archive {
     /// enough, and everyone ends up with the same two however many there are.
     pub fn twin_of(&self, records: &Records, sealed: &Sealed) -> Option<Sealed> {
         let mut kept = Vec::new();
-        for held in self.twin_keys(sealed).iter().map_while(|key| records.get::<Sealed>(key)) {
+        let place = sealed.envelope.place();
+        for held in self.twin_keys(place).iter().map_while(|key| read(records, key, place)) {
             (held.ciphertext() != sealed.ciphertext()).then_some(())?;
             kept.push(held);
         }
@@ -150,11 +153,14 @@ impl Archive {
         known: &Known,
         twins: [&Sealed; 2],
     ) {
-        let mut change = Tally::default();
-        for (key, sealed) in self.twin_keys(twins[0]).iter().zip(twins) {
-            change -= records.get(key).as_ref().map(Tally::of).unwrap_or_default();
+        let (mut change, place) = (Tally::default(), twins[0].envelope.place());
+        if let Some(first) = first_to_come(records, self.group, place) {
+            records.put(&key_of(Table::FirstTwin, self.group, place), &Shelved::new(first));
+        }
+        for (key, sealed) in self.twin_keys(place).iter().zip(twins) {
+            change -= read(records, key, place).as_ref().map(Tally::of).unwrap_or_default();
             change += Tally::of(sealed);
-            records.put(key, sealed);
+            records.put(key, &Shelved::new(sealed.clone()));
         }
         self.count(records, keyring, now, known, change);
     }
@@ -166,10 +172,11 @@ impl Archive {
         epoch: EpochTag,
         from: Spot,
     ) -> impl Iterator<Item = Sealed> + 'a {
-        let shelf = Key::of(Table::Message, self.group).and(epoch.key());
-        let key = move |spot: Spot| self.message_key(epoch, spot.sender, spot.number);
+        let all = Key::of(Table::Message, self.group);
+        let key = move |spot: Spot| self.message_key((epoch, spot.sender, spot.number));
         let under = move |first: Key| {
-            let mut rows: Vec<Sealed> = records.scan_from(&shelf, &first, 2);
+            let rows = records.scan_named(&all, &first, 2).filter_map(unshelve);
+            let mut rows: Vec<Sealed> = rows.filter(|it| it.envelope.epoch == epoch).collect();
             let spot = Spot::of(&rows.first()?.envelope);
             rows.retain(|sealed| Spot::of(&sealed.envelope) == spot);
             Some((spot, rows))
@@ -178,15 +185,9 @@ impl Archive {
             .flat_map(|(_, rows)| rows)
     }
 
-    /// A message.
-    pub fn get(
-        &self,
-        records: &Records,
-        epoch: EpochTag,
-        sender: u16,
-        number: Number,
-    ) -> Option<Sealed> {
-        records.get(&self.message_key(epoch, sender, number))
+    /// The message that the reader is given for this place.
+    pub fn get(&self, records: &Records, place: Place) -> Option<Sealed> {
+        first_to_come(records, self.group, place)
     }
 
     /// The tally of all that this node holds and `person` is owed.
@@ -274,9 +275,9 @@ impl Archive {
             let none = Ranges::default();
             let lacking = counts.without(theirs.get(&(sender, run)).unwrap_or(&&none));
             let lacking: Vec<u32> = lacking.take(tuning::PAGE_BYTES / 64).collect();
-            lacking
-                .into_iter()
-                .filter_map(move |count| self.get(records, epoch, sender, Number { run, count }))
+            let places =
+                lacking.into_iter().map(move |count| (epoch, sender, Number { run, count }));
+            places.filter_map(move |place| read(records, &self.message_key(place), place))
         })
     }
 
@@ -348,15 +349,36 @@ impl Archive {
         Key::of(Table::Held, self.group).and(epoch.key()).and(sender.to_be_bytes()).and(number.run)
     }
 
-    fn twin_keys(&self, Sealed { envelope, .. }: &Sealed) -> [Key; 2] {
-        let first = self.message_key(envelope.epoch, envelope.sender, envelope.number);
-        [first.clone(), first.and([1])]
+    fn twin_keys(&self, place: Place) -> [Key; 2] {
+        [self.message_key(place), self.message_key(place).and([1])]
     }
 
-    fn message_key(&self, epoch: EpochTag, sender: u16, number: Number) -> Key {
-        let shelf = Key::of(Table::Message, self.group).and(epoch.key());
-        shelf.and(sender.to_be_bytes()).and(number.run).and(number.count.to_be_bytes())
+    fn message_key(&self, place: Place) -> Key {
+        key_of(Table::Message, self.group, place)
     }
+}
+
+/// The message that came first to this place. Twins may have displaced it since, but it is the one
+/// that the reader is given, and that its events point to.
+pub(super) fn first_to_come(records: &Records, group: GroupId, place: Place) -> Option<Sealed> {
+    let from = |table| read(records, &key_of(table, group, place), place);
+    from(Table::FirstTwin).or_else(|| from(Table::Message))
+}
+
+/// The message in the row with this name.
+pub(crate) fn unshelve((name, shelved): (Vec<u8>, Shelved)) -> Option<Sealed> {
+    let (epoch, sender, run, count) = codec::decode(name.get(..28 + 2 + 5 + 4)?)?;
+    let number = Number { run, count: u32::from_be_bytes(count) };
+    Some(shelved.at((EpochTag::from_key(epoch), u16::from_be_bytes(sender), number)))
+}
+
+fn read(records: &Records, key: &Key, place: Place) -> Option<Sealed> {
+    Some(records.get::<Shelved>(key)?.at(place))
+}
+
+fn key_of(table: Table, group: GroupId, (epoch, sender, number): Place) -> Key {
+    let shelf = Key::of(table, group).and(epoch.key());
+    shelf.and(sender.to_be_bytes()).and(number.run).and(number.count.to_be_bytes())
 }
 
 /// As much of one sender's rows as is listed.

@@ -10,17 +10,17 @@ use super::{
     archive::Archive,
     chain::Chain,
     early::{Early, Waiting},
-    outbox,
+    log, outbox,
     sealed::{Body, Envelope, Sealed},
     twins::{Place, Twins},
 };
 use crate::{
-    api::{Content, Happening, Message},
+    api::{Content, Happening},
     epochs::{Keys, keyring::Known},
     ids::{GroupId, Number, PersonId, Run},
     ledger::book::Book,
     ranges::Ranges,
-    records::{Key, Records, Table},
+    records::{Key, Logged, Pointer, Records, Table, Told},
     time::{Instant, earliest},
     tuning,
 };
@@ -231,15 +231,15 @@ impl Inbox {
         let (sender, envelope) = (letter.sender(), &letter.sealed.envelope);
         let number = envelope.number;
         let is_late = envelope.is_leftover && self.is_overtaken(desk.records, sender, number);
-        let what = match sender == self.me {
-            true => Happening::Accepted,
-            false if is_late => Happening::Late,
-            false => Happening::Shown,
+        let told = match sender == self.me {
+            true => Told::Returned,
+            false if is_late => Told::Late,
+            false => Told::Shown,
         };
         let mut progress = self.progress(desk.records, sender, number.run);
         let is_first = self.give(desk, letter, &mut progress);
         if progress.shown.insert(number.count) {
-            self.tell(desk, letter, what, is_first);
+            self.tell(desk, letter, told, is_first);
             self.save_progress(desk.records, sender, &progress);
         }
         self.pass(desk.records, sender, envelope.earlier().filter(|end| end.run != number.run));
@@ -254,7 +254,7 @@ impl Inbox {
         let (sender, number) = (letter.sender(), letter.sealed.envelope.number);
         let mut progress = self.progress(desk.records, sender, number.run);
         if self.give(desk, letter, &mut progress) {
-            self.tell(desk, letter, Happening::Ahead, true);
+            self.tell(desk, letter, Told::Ahead, true);
             self.save_progress(desk.records, sender, &progress);
         }
     }
@@ -274,13 +274,7 @@ impl Inbox {
         is_first
     }
 
-    fn tell(
-        &mut self,
-        desk: &mut Desk,
-        letter: &Letter,
-        what: fn(Message) -> Happening,
-        is_first: bool,
-    ) {
+    fn tell(&mut self, desk: &mut Desk, letter: &Letter, told: Told, is_first: bool) {
         let Desk { records, keys: Keys { book, .. }, .. } = desk;
         let (sender, number) = (letter.sender(), letter.sealed.envelope.number);
         let Some(body) = letter.body() else {
@@ -289,6 +283,7 @@ impl Inbox {
             }
             return;
         };
+        let ordinary = (body.clock, false, 0);
         let mut message = body.into_message(self.group, sender, number);
         message.clock = message.clock.min(self.row.clock + tuning::MOST_CLOCK_LEAP);
         self.row.clock = self.row.clock.max(message.clock);
@@ -301,7 +296,12 @@ impl Inbox {
         message.epoch = Some(letter.known.epoch.id);
         message.after_removal = self.is_after_removal(records, book, sender, &letter.sealed);
         message.left_out = letter.known.epoch.roster.omissions(book.seats().standing());
-        records.emit(self.group, what(message));
+        let marks = Some((message.clock, message.after_removal, message.left_out));
+        let (epoch, sender, _) = letter.sealed.envelope.place();
+        let shelf = log::number_shelf(records, self.group, epoch);
+        let pointer =
+            Pointer { told, shelf, sender, number, marks: marks.filter(|it| *it != ordinary) };
+        records.emit_as(self.group, told.of(message), |_| Logged::Message(pointer));
     }
 
     /// Notes that these messages, and all before them in their runs, have been overtaken.
@@ -333,9 +333,9 @@ impl Inbox {
 }
 
 impl Desk<'_> {
-    fn fetch(&mut self, (epoch, position, number): Place) -> Option<Letter> {
-        let known = self.keys.keyring.get(self.records, self.now, epoch)?;
-        Some(Letter { known, sealed: self.archive.get(self.records, epoch, position, number)? })
+    fn fetch(&mut self, place: Place) -> Option<Letter> {
+        let known = self.keys.keyring.get(self.records, self.now, place.0)?;
+        Some(Letter { known, sealed: self.archive.get(self.records, place)? })
     }
 }
 

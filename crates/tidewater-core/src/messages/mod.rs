@@ -12,6 +12,7 @@ pub mod brief;
 pub(crate) mod chain;
 pub(crate) mod early;
 pub(crate) mod inbox;
+pub(crate) mod log;
 pub(crate) mod outbox;
 pub(crate) mod roll_call;
 pub mod sealed;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     chain::Chain,
+    log,
     sealed::{Body, Envelope, Receipt, ReceiptKind, Sealed},
 };
 use crate::{
@@ -20,7 +21,7 @@ use crate::{
     },
     identity::Identity,
     ids::{GroupId, MessageId, Number, PersonId, Run},
-    records::{Key, Records, Table},
+    records::{Key, Logged, Pointer, Records, Table, Told},
     time::Instant,
     tuning,
 };
@@ -33,6 +34,8 @@ struct Entry {
     number: Number,
     /// Of the seat that it was written in.
     generation: u32,
+    /// Of the event that says it was accepted.
+    cursor: u64,
 }
 
 /// What goes with an entry on disk.
@@ -66,7 +69,7 @@ pub struct Outbox {
 
 /// Whether this disk's client has been told how far a message has come, and so has its text.
 pub fn has_accepted(records: &Records, group: GroupId, id: MessageId) -> bool {
-    records.get::<Delivery>(&delivery_key(group, id)).is_some()
+    records.get::<u64>(&delivery_key(group, id)).is_some()
 }
 
 impl Outbox {
@@ -122,10 +125,9 @@ impl Outbox {
     ) -> (MessageId, Number) {
         self.number.count += 1;
         let message = body.clone().into_message(self.group, self.me, self.number);
-        let entry =
-            Entry { order: self.next_order, id: message.id, number: self.number, generation };
+        let (id, cursor) = (message.id, records.emit(self.group, Happening::Accepted(message)));
+        let entry = Entry { order: self.next_order, id, number: self.number, generation, cursor };
         records.put(&self.row_key(entry), &(entry, Stage::Draft(body.clone())));
-        records.emit(self.group, Happening::Accepted(message));
         self.drafts.push_back(entry);
         self.next_order += 1;
         (entry.id, entry.number)
@@ -135,7 +137,7 @@ impl Outbox {
     pub fn hold(&mut self, records: &mut Records, reason: WaitReason) {
         let first = self.told.filter(|&(told, _)| told == reason).map_or(0, |(_, first)| first);
         for draft in self.drafts.iter().filter(|draft| draft.order >= first) {
-            self.report(records, draft.id, DeliveryState::Waiting(reason), None, Vec::new());
+            self.report(records, draft.id, DeliveryState::Waiting(reason), None);
         }
         self.told = self.drafts.back().map(|last| (reason, last.order + 1));
     }
@@ -144,7 +146,7 @@ impl Outbox {
     pub fn abandon(&mut self, records: &mut Records, generation: Option<u32>) {
         while let Some(draft) = self.drafts.pop_front_if(|it| Some(it.generation) != generation) {
             records.delete(&self.row_key(draft));
-            self.report(records, draft.id, DeliveryState::Unsent, None, Vec::new());
+            self.report(records, draft.id, DeliveryState::Unsent, None);
         }
     }
 
@@ -184,7 +186,7 @@ impl Outbox {
         if let Some(draft) = at.and_then(|at| self.drafts.remove(at)) {
             self.on_sealed(records, draft, epoch, true);
         } else if self.delivery(records, id).is_some_and(|it| it.state == DeliveryState::Unsent) {
-            self.report(records, id, DeliveryState::Sent, Some(epoch.id), Vec::new());
+            self.report(records, id, DeliveryState::Sent, Some(epoch.id));
         }
     }
 
@@ -208,7 +210,7 @@ impl Outbox {
                 None => return true,
             };
             records.delete(&self.row_key(sent.entry));
-            self.report(records, sent.entry.id, state, Some(sent.epoch), holders);
+            self.report_sealed(records, sent, state, holders);
             false
         });
         self.sent = unsaved;
@@ -229,7 +231,11 @@ impl Outbox {
 
     /// The latest word on one of this node's messages.
     pub fn delivery(&self, records: &Records, id: MessageId) -> Option<Delivery> {
-        let mut delivery: Delivery = records.get(&delivery_key(self.group, id))?;
+        let cursor = records.get(&delivery_key(self.group, id))?;
+        let Happening::Delivery(mut delivery) = log::Reader::new(records).event(cursor)?.what
+        else {
+            return None;
+        };
         if let Some(sent) = self.sent.iter().find(|sent| sent.entry.id == id) {
             delivery.holders = sent.holder().into_iter().collect();
         }
@@ -243,12 +249,19 @@ impl Outbox {
         epoch: &Epoch,
         seeks_holders: bool,
     ) {
-        self.report(records, entry.id, DeliveryState::Sent, Some(epoch.id), Vec::new());
+        if let Some(sender) = epoch.roster.position(self.me) {
+            // The archive has its text from now on.
+            let (shelf, number) =
+                (log::number_shelf(records, self.group, epoch.tag()), entry.number);
+            let pointer = Pointer { told: Told::Drafted, shelf, sender, number, marks: None };
+            records.relog(entry.cursor, &Logged::Message(pointer));
+        }
+        let sent = Sent { entry, epoch: epoch.id, roster: epoch.roster.clone(), holder: None };
+        self.report_sealed(records, &sent, DeliveryState::Sent, Vec::new());
         if seeks_holders && epoch.roster.len() > 1 {
             let stage = Stage::Sealed(epoch.id, epoch.header.roster);
             records.put(&self.row_key(entry), &(entry, stage));
-            let roster = epoch.roster.clone();
-            self.sent.push(Sent { entry, epoch: epoch.id, roster, holder: None });
+            self.sent.push(sent);
         } else {
             records.delete(&self.row_key(entry));
         }
@@ -267,11 +280,25 @@ impl Outbox {
         id: MessageId,
         state: DeliveryState,
         epoch: Option<EpochId>,
+    ) {
+        let delivery = Delivery { id, state, epoch, holders: Vec::new() };
+        let cursor = records.emit(self.group, Happening::Delivery(delivery));
+        records.put(&delivery_key(self.group, id), &cursor);
+    }
+
+    fn report_sealed(
+        &self,
+        records: &mut Records,
+        Sent { entry, epoch, roster, .. }: &Sent,
+        state: DeliveryState,
         holders: Vec<PersonId>,
     ) {
-        let delivery = Delivery { id, state, epoch, holders };
-        records.put(&delivery_key(self.group, id), &delivery);
-        records.emit(self.group, Happening::Delivery(delivery));
+        let positions = holders.iter().filter_map(|&holder| roster.position(holder)).collect();
+        let logged =
+            |cursor| Logged::Delivery { back: cursor - entry.cursor, state, holders: positions };
+        let delivery = Delivery { id: entry.id, state, epoch: Some(*epoch), holders };
+        let cursor = records.emit_as(self.group, Happening::Delivery(delivery), logged);
+        records.put(&delivery_key(self.group, entry.id), &cursor);
     }
 
     fn row_key(&self, entry: Entry) -> Key {
@@ -295,5 +322,5 @@ impl Sent {
 }
 
 fn delivery_key(group: GroupId, id: MessageId) -> Key {
-    Key::of(Table::Delivery, group).and(id.0)
+    Key::of(Table::Subject, group).and(id.0).and([0])
 }

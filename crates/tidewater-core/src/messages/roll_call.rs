@@ -25,8 +25,8 @@ use crate::{
 /// A message of this node's, or one that asks this node for acknowledgement.
 #[derive(Serialize, Deserialize)]
 struct Subject {
-    id: MessageId,
-    sender: PersonId,
+    /// None if it is this node.
+    sender: Option<PersonId>,
     number: Number,
     /// Known here only if it came from others, as a sender's own do after it lost its disk.
     epoch: Option<EpochId>,
@@ -89,9 +89,10 @@ impl RollCalls {
         }
         let (id, addressees) = (body.id(self.group, sender, number), body.content.acknowledge);
         let mentions = body.content.mentions.clone();
-        let subject = Subject { id, sender, number, epoch, addressees, mentions };
-        if sender == self.me && addressees.is_some() {
-            records.put(&self.number_key(number), &subject);
+        let sender = (sender != self.me).then_some(sender);
+        let subject = Subject { sender, number, epoch, addressees, mentions };
+        if sender.is_none() && addressees.is_some() {
+            records.put(&self.number_key(number), &id);
         }
         records.put(&self.subject_key(id), &subject);
     }
@@ -168,9 +169,10 @@ impl RollCalls {
         now: Instant,
         id: MessageId,
     ) -> Result<(), Error> {
-        let subject =
-            records.get(&self.subject_key(id)).filter(|it: &Subject| it.sender != self.me);
-        let Subject { sender, number, .. } = subject.ok_or(Error::NotAsked)?;
+        let Some(Subject { sender: Some(sender), number, .. }) = records.get(&self.subject_key(id))
+        else {
+            return Err(Error::NotAsked);
+        };
         if self.note(records, id, self.me, Answer::Acknowledged) {
             records.put(&self.owed_key(sender, number), &(sender, number));
             self.owe(now, sender, number);
@@ -201,16 +203,17 @@ impl RollCalls {
             }
             ReceiptKind::Acknowledged => {
                 // One that this disk lacks may yet come back from others, so it is not called noted.
-                let subjects = numbers.iter().filter_map(|&it| records.get(&self.number_key(it)));
-                let subjects: Vec<Subject> = subjects.collect();
-                for subject in &subjects {
+                let ids = numbers.iter().filter_map(|&it| records.get(&self.number_key(it)));
+                let subjects = ids.filter_map(|id| Some((id, self.own(records, id).ok()?)));
+                let subjects: Vec<(MessageId, Subject)> = subjects.collect();
+                for (id, subject) in &subjects {
                     if subject.addressees == Some(Addressees::Everyone)
                         || subject.mentions.contains(&holder)
                     {
-                        self.note(records, subject.id, holder, Answer::Acknowledged);
+                        self.note(records, *id, holder, Answer::Acknowledged);
                     }
                 }
-                let noted = subjects.iter().map(|subject| subject.number);
+                let noted = subjects.iter().map(|(_, subject)| subject.number);
                 return self.receipts(ReceiptKind::Noted, holder, noted).pop();
             }
             ReceiptKind::Noted => {
@@ -296,7 +299,7 @@ impl RollCalls {
 
     fn own(&self, records: &Records, id: MessageId) -> Result<Subject, Error> {
         let subject = records.get(&self.subject_key(id));
-        subject.filter(|it: &Subject| it.sender == self.me).ok_or(Error::UnknownMessage)
+        subject.filter(|it: &Subject| it.sender.is_none()).ok_or(Error::UnknownMessage)
     }
 
     fn subject_key(&self, id: MessageId) -> Key {

@@ -55,7 +55,7 @@ impl Body {
 }
 
 /// The messages that a reader has to be shown before this one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum After {
     /// None.
     Nothing,
@@ -213,6 +213,47 @@ impl Sealed {
         let Envelope { except, run_ends, .. } = &self.envelope;
         let numbers = run_ends.len() + self.envelope.afters().map(After::numbers).sum::<usize>();
         self.ciphertext.len() + 4 * except.len() + 8 * numbers + 96
+    }
+}
+
+/// A message as the archive keeps it: without its place, which is the name of its row.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Shelved {
+    after: After,
+    unusual: Option<Unusual>,
+    ciphertext: Bytes,
+    signature: Signature,
+}
+
+/// What nearly every message has none of.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Unusual {
+    except: Vec<(u16, After)>,
+    run_ends: Vec<Number>,
+    urgent: bool,
+    is_leftover: bool,
+    is_marked: bool,
+}
+
+impl Shelved {
+    pub fn new(Sealed { envelope, ciphertext, signature, is_in_time }: Sealed) -> Shelved {
+        let Envelope { after, except, run_ends, urgent, is_leftover, .. } = envelope;
+        let unusual = Unusual { except, run_ends, urgent, is_leftover, is_marked: !is_in_time };
+        Shelved {
+            after,
+            unusual: Some(unusual).filter(|it| *it != Unusual::default()),
+            ciphertext,
+            signature,
+        }
+    }
+
+    pub fn at(self, (epoch, sender, number): Place) -> Sealed {
+        let Shelved { after, unusual, ciphertext, signature } = self;
+        let Unusual { except, run_ends, urgent, is_leftover, is_marked } =
+            unusual.unwrap_or_default();
+        let envelope =
+            Envelope { epoch, sender, number, after, except, run_ends, urgent, is_leftover };
+        Sealed { envelope, ciphertext, signature, is_in_time: !is_marked }
     }
 }
 

@@ -19,6 +19,7 @@ use crate::{
     context::Context,
     group::Group,
     ids::{GroupId, PersonId},
+    messages::log,
     records::{Key, Records, Table},
     time::Instant,
     tuning,
@@ -127,7 +128,7 @@ impl Consent {
 
 fn erase(cx: &mut Context, groups: &mut Groups, id: GroupId) {
     groups.remove(cx, id);
-    cx.records.erase_group(id);
+    log::erase_group(&mut cx.records, id);
     cx.records.emit(id, Happening::Deleted);
     // If this node is invited again, its messages must not take the numbers of the erased ones.
     cx.fresh_run = cx.rng.random();

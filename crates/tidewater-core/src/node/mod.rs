@@ -24,7 +24,7 @@ use crate::{
     identity::{Card, Identity, is_name},
     ids::{GroupId, MessageId, PersonId, UpdateId},
     ledger::settings::Setting,
-    messages::sealed::Receipt,
+    messages::{log, sealed::Receipt},
     net::{self, Class, Transmit},
     records::{DISK_VERSION, Key, Records, Table},
     time::{Instant, Now, earliest},
@@ -203,7 +203,13 @@ impl Node {
 
     /// Durable events from the disk.
     pub fn events_after(&self, cursor: u64, limit: usize) -> Result<Vec<Event>, Error> {
-        self.cx.records.events_after(cursor, limit)
+        log::Reader::new(&self.cx.records).after(cursor, limit)
+    }
+
+    /// The events with these cursors, unless they have been erased.
+    pub fn events_at(&self, cursors: &[u64]) -> Vec<Option<Event>> {
+        let mut log = log::Reader::new(&self.cx.records);
+        cursors.iter().map(|&cursor| log.event(cursor)).collect()
     }
 
     /// The cursor of the last durable event, or 0.

@@ -1,0 +1,139 @@
+//! Messages in the event log.
+//!
+//! A text is on the disk once, sealed, in the [archive](super::archive). Its events only point
+//! there, and are made whole as they are read. So whatever erases a message erases it everywhere.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use super::archive;
+use crate::{
+    api::{Delivery, Error, Event, Happening},
+    epochs::{
+        header::{Epoch, EpochTag},
+        key::ReadKey,
+        keyring,
+    },
+    ids::GroupId,
+    records::{Key, Logged, Pointer, Records, Table, Told},
+    tuning,
+};
+
+/// The number by which pointers name an epoch's shelf. It is given at the first use.
+pub fn number_shelf(records: &mut Records, group: GroupId, epoch: EpochTag) -> u32 {
+    let key = Key::of(Table::ShelfNumber, group).and(epoch.key());
+    records.get(&key).unwrap_or_else(|| {
+        let number = records.get(&Key::own(Table::ShelfNumber)).map_or(0, |last: u32| last + 1);
+        records.put(&Key::own(Table::ShelfNumber), &number);
+        records.put(&key, &number);
+        records.put(&shelf_key(number), &(group, epoch));
+        number
+    })
+}
+
+/// Erases every row of a group, and its events.
+pub fn erase_group(records: &mut Records, group: GroupId) {
+    for number in records.scan(&Key::of(Table::ShelfNumber, group), usize::MAX) {
+        records.delete(&shelf_key(number));
+    }
+    let mut from = records.get(&Key::of(Table::Cursor, group));
+    while let Some(cursor) = from {
+        let page = records.logged_from(cursor, tuning::ROWS_PER_VISIT);
+        from = page.last().map(|(last, _)| last + 1);
+        for (cursor, logged) in page {
+            if matches!(logged, Logged::Whole(of, _) if of == group)
+                || is_dangling(records, cursor, &logged)
+            {
+                records.unlog(cursor);
+            }
+        }
+    }
+    records.erase_group(group);
+}
+
+/// Whether it points at what is gone. Those before it must have been taken out if they did.
+fn is_dangling(records: &Records, cursor: u64, logged: &Logged) -> bool {
+    match logged {
+        Logged::Whole(..) => false,
+        Logged::Message(it) => records.get::<(GroupId, EpochTag)>(&shelf_key(it.shelf)).is_none(),
+        Logged::Delivery { back, .. } => records.logged(cursor - back).is_none(),
+    }
+}
+
+fn shelf_key(number: u32) -> Key {
+    Key::own(Table::ShelfNumber).and(number.to_be_bytes())
+}
+
+/// Makes events whole.
+pub struct Reader<'a> {
+    records: &'a Records,
+    /// By their shelves' numbers.
+    epochs: BTreeMap<u32, Option<(Arc<Epoch>, ReadKey)>>,
+}
+
+impl Reader<'_> {
+    pub fn new(records: &Records) -> Reader<'_> {
+        Reader { records, epochs: BTreeMap::new() }
+    }
+
+    /// The event with this cursor, unless it has been erased.
+    pub fn event(&mut self, cursor: u64) -> Option<Event> {
+        self.whole(cursor, self.records.logged(cursor)?)
+    }
+
+    /// Durable events after a cursor that this log gave.
+    pub fn after(&mut self, mut cursor: u64, limit: usize) -> Result<Vec<Event>, Error> {
+        self.records.has_given(cursor).then_some(()).ok_or(Error::UnknownCursor)?;
+        let mut events = Vec::new();
+        while events.len() < limit {
+            let mut page = self.records.logged_from(cursor + 1, limit - events.len());
+            page.retain(|(cursor, _)| *cursor <= self.records.durable_cursor());
+            let Some(&(last, _)) = page.last() else { break };
+            events.extend(page.into_iter().filter_map(|(cursor, it)| self.whole(cursor, it)));
+            cursor = last;
+        }
+        Ok(events)
+    }
+
+    fn whole(&mut self, cursor: u64, logged: Logged) -> Option<Event> {
+        let (group, what) = match logged {
+            Logged::Whole(group, what) => (group, what),
+            Logged::Message(pointer) => self.message(&pointer)?,
+            Logged::Delivery { back, state, holders } => {
+                let Logged::Message(pointer) = self.records.logged(cursor - back)? else {
+                    return None;
+                };
+                let (group, accepted) = self.message(&pointer)?;
+                let (epoch, _) = self.epoch(pointer.shelf)?;
+                let holders = holders.iter().map(|&at| epoch.roster[usize::from(at)]).collect();
+                let (id, epoch) = (accepted.message()?.id, Some(epoch.id));
+                (group, Happening::Delivery(Delivery { id, state, epoch, holders }))
+            }
+        };
+        Some(Event { cursor, group, what })
+    }
+
+    fn message(&mut self, pointer: &Pointer) -> Option<(GroupId, Happening)> {
+        let (records, &Pointer { told, shelf, sender, number, marks }) = (self.records, pointer);
+        let (epoch, key) = self.epoch(shelf)?;
+        let group = epoch.header.group;
+        let body =
+            archive::first_to_come(records, group, (epoch.tag(), sender, number))?.open(key)?;
+        let mut message = body.into_message(group, epoch.roster[usize::from(sender)], number);
+        message.epoch = (told != Told::Drafted).then_some(epoch.id);
+        if let Some(marks) = marks {
+            (message.clock, message.after_removal, message.left_out) = marks;
+        }
+        Some((group, told.of(message)))
+    }
+
+    fn epoch(&mut self, shelf: u32) -> Option<&(Arc<Epoch>, ReadKey)> {
+        if self.epochs.len() >= tuning::RECENT_EPOCHS {
+            self.epochs.clear();
+        }
+        let load = || {
+            let (group, tag) = self.records.get(&shelf_key(shelf))?;
+            keyring::load(self.records, group, tag)
+        };
+        self.epochs.entry(shelf).or_insert_with(load).as_ref()
+    }
+}
