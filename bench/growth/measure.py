@@ -20,6 +20,7 @@ SWEEPS = {
     "size-real": real.size,
     "groups-real": real.groups,
     "history-real": real.history,
+    "disk-real": real.disk,
     "churn-real": real.churn,
 }
 

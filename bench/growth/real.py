@@ -4,6 +4,7 @@ Any further members are real identities whose devices are switched off.
 """
 
 import contextlib
+import itertools
 import random
 import statistics
 import string
@@ -16,6 +17,7 @@ from node import Node
 from simulated import GROUPS_A_NODE, SIZES
 
 HISTORIES = [1_000, 10_000, 100_000, 300_000, 1_000_000]
+DISK_HISTORIES = [100_000, 300_000]
 # Joins and removals. At the stated rate a group makes 640 a day. The last is about as many as
 # three members may make at once: beyond some 2,400 each, they are told to wait.
 CHANGES = [120, 300, 1_200, 3_000, 6_000]
@@ -31,7 +33,7 @@ class Trio:
     """Three running nodes that are in the same groups, and talk in turn."""
 
     def __init__(self, nodes, absent_cards, groups):
-        self.nodes = nodes
+        self.nodes = self.talkers = nodes
         self.absent_cards = absent_cards
         self.sent = {node: 0 for node in nodes}
         founder = nodes[0]
@@ -54,7 +56,7 @@ class Trio:
 
     def talk(self, count):
         """Sends `count` more messages, and waits until every node has been shown all so far."""
-        senders = self.nodes * CONNECTIONS_A_NODE
+        senders = self.talkers * CONNECTIONS_A_NODE
         shares = [len(range(at, count, len(senders))) for at in range(len(senders))]
         with ThreadPoolExecutor(len(senders)) as pool:
             list(pool.map(self.send, senders, shares))
@@ -158,6 +160,33 @@ def history(setup):
             epochs = founder.call("GET", "/v1/groups")[0]["epoch"]["id"]["height"]
             row = {"messages": messages, "epochs": epochs, **three.measure()}
             yield row | {"peak MB, never restarted": founder.peak_memory_mb()}
+
+
+def disk(setup):
+    """Bytes of the whole data folder for each message, with the app's index built and all unread.
+
+    The second node writes a third of the messages, or else none, as in a large group.
+    """
+    for writes, count in itertools.product([True, False], DISK_HISTORIES):
+        with trio(setup, members=3, groups=1) as three:
+            node = three.nodes[1]
+            three.talkers = [other for other in three.nodes if writes or other is not node]
+            three.talk(count)
+            without_index = node.disk_mb()
+            began = time.monotonic()
+            node.call("GET", "/v1/app/conversations")
+            index_s, began = time.monotonic() - began, time.monotonic()
+            found = node.call("GET", "/v1/app/search?text=0")
+            while found["more"]:
+                found = node.call("GET", f"/v1/app/search?text=0&before={found['before']}")
+            yield {
+                "messages": count,
+                "its own, %": 100 * three.sent[node] / count,
+                "bytes each": node.disk_mb() * 1e6 / count,
+                "without the index": without_index * 1e6 / count,
+                "indexing, s": index_s,
+                "a search that finds nothing, s": time.monotonic() - began,
+            }
 
 
 def churn(setup):

@@ -304,6 +304,7 @@ export default {
   wordsToFind: "Words or a name",
   only: { for_me: "For me", orders: "Orders", urgent: "Urgent", late: "Arrived late" },
   found: (n, more) => (more ? `The latest ${count(n, "message")}` : count(n, "message")),
+  searching: "Searching older messages…",
   showOlder: "Show older",
 
   // People.

@@ -306,6 +306,7 @@ export default {
   wordsToFind: "Palabras o un nombre",
   only: { for_me: "Para mí", orders: "Órdenes", urgent: "Urgentes", late: "Con retraso" },
   found: (n, more) => (more ? `Los últimos ${count(n, "mensaje")}` : count(n, "mensaje")),
+  searching: "Buscando en mensajes anteriores…",
   showOlder: "Ver anteriores",
 
   // People.

@@ -11,6 +11,7 @@ import { titleOf, who } from "../words/people.js";
 import { sentAt, whereIn } from "../words/text.js";
 
 const TYPING_PAUSE_MS = 150;
+const PAGE = 50;
 /** How much text is shown before the first match. */
 const LEAD = 30;
 
@@ -20,33 +21,42 @@ export function SearchPanel({ group, onPick }) {
   const [only, setOnly] = useState(null);
   const [everywhere, setEverywhere] = useState(!group);
   const [found, setFound] = useState({});
+  /** How many results are wanted. The node reads only so far in one call, so it may take many. */
+  const [wanted, setWanted] = useState(PAGE);
   const search = (before) =>
     api.get("/app/search", { text, only, before, group: !everywhere && group.id });
 
-  useEffect(() => {
-    if (!text.trim() && !only) return setFound({});
+  /** Shows what a search gives after `earlier`, unless the search has changed meanwhile. */
+  function ask(earlier, pause) {
     let current = true;
-    const show = (result) => current && setFound(result);
+    const show = (result) => current && setFound({ ...result, query });
     const timer = setTimeout(
-      () => search().then(show, (error) => show({ error: error.message })),
-      TYPING_PAUSE_MS,
+      () =>
+        search(earlier.before).then(
+          (next) => show({ ...next, entries: [...(earlier.entries ?? []), ...next.entries] }),
+          (error) => show({ ...earlier, error: error.message }),
+        ),
+      pause,
     );
     return () => {
       current = false;
       clearTimeout(timer);
     };
-  }, [text, only, everywhere]);
+  }
 
+  const query = JSON.stringify([text, only, everywhere]);
   const { entries, more, error } = found;
-  async function showMore() {
-    const next = await search(entries.at(-1).arrival).catch((failure) => ({
-      entries: [],
-      more,
-      error: failure.message,
-    }));
-    setFound((latest) =>
-      latest === found ? { ...next, entries: [...entries, ...next.entries] } : latest,
-    );
+  const isReading = more && !error && entries.length < wanted;
+  useEffect(() => {
+    if (!text.trim() && !only) return found.query ? setFound({}) : undefined;
+    if (found.query === query) return isReading ? ask(found, 0) : undefined;
+    setWanted(PAGE);
+    return ask({}, TYPING_PAUSE_MS);
+  }, [query, found, wanted]);
+
+  function showMore() {
+    setWanted(entries.length + PAGE);
+    setFound({ ...found, error: null });
   }
   const chip = (label, pressed, onClick) =>
     html`<button class="chip" aria-pressed=${pressed} onClick=${onClick}>${label}</button>`;
@@ -76,12 +86,12 @@ export function SearchPanel({ group, onPick }) {
           ${Object.entries(t.only).map(filter)}
         </div>
         <${Problem} error=${error} />
-        <p class="hint" role="status">${entries && t.found(entries.length, more)}</p>
+        <p class="hint" role="status">${isReading ? t.searching : entries && t.found(entries.length, more)}</p>
       </div>
       <ul>
         ${entries?.map(result)}
       </ul>
-      ${more && html`<div class="stack padded"><button onClick=${showMore}>${t.showOlder}</button></div>`}
+      ${more && !isReading && html`<div class="stack padded"><button onClick=${showMore}>${t.showOlder}</button></div>`}
     <//>
   `;
 }

@@ -12,15 +12,13 @@ use tidewater_store::{open_encrypted, rusqlite};
 use tokio::{runtime::Handle, sync::Mutex, task::spawn_blocking};
 use zeroize::Zeroizing;
 
-use super::index::{self, Index};
+use super::index::{self, EVENTS_PER_CALL, Index, Lookup};
 use crate::{
     api::Problem,
     driver::{CallError, NodeHandle},
     folder::Folder,
 };
 
-/// Events taken from the node in one call. Forwarding waits meanwhile, so it is kept small.
-const EVENTS_PER_CALL: usize = 128;
 /// Events indexed in one transaction. It bounds the memory, and the work that a stop loses.
 const EVENTS_PER_COMMIT: usize = 2048;
 
@@ -50,7 +48,15 @@ impl IndexKeeper {
         let log = move |cursor| {
             runtime.block_on(node.read(move |node, _| node.events_after(cursor, EVENTS_PER_CALL)))
         };
-        let answer = spawn_blocking(move || file.ask(log, work)).await;
+        let (node, runtime) = (self.node.clone(), Handle::current());
+        let lookup = move || -> Lookup {
+            let (node, runtime) = (node.clone(), runtime.clone());
+            Box::new(move |cursors| {
+                let cursors = cursors.to_vec();
+                runtime.block_on(node.read(move |node, _| Ok(node.events_at(&cursors))))
+            })
+        };
+        let answer = spawn_blocking(move || file.ask(log, lookup, work)).await;
         Ok(answer.map_err(|_| CallError::Stopping)??)
     }
 }
@@ -68,9 +74,10 @@ impl IndexFile {
     fn ask<T>(
         &mut self,
         log: impl Fn(u64) -> Result<Vec<Event>, CallError>,
+        lookup: impl Fn() -> Lookup,
         work: impl Fn(&mut Index) -> rusqlite::Result<T>,
     ) -> Result<T, Failure> {
-        let attempt = |file: &mut IndexFile| Ok(work(file.up_to_date(&log)?)?);
+        let attempt = |file: &mut IndexFile| Ok(work(file.up_to_date(&log, &lookup)?)?);
         match attempt(self) {
             Err(Failure::Unusable(reason)) => {
                 tracing::warn!(reason, "building the conversation index again");
@@ -84,11 +91,12 @@ impl IndexFile {
     fn up_to_date(
         &mut self,
         log: impl Fn(u64) -> Result<Vec<Event>, CallError>,
+        lookup: impl Fn() -> Lookup,
     ) -> Result<&mut Index, Failure> {
         let index = match &mut self.index {
             Some(index) => index,
             closed => {
-                let index = Index::open(open_encrypted(&self.path, &self.key)?, self.me)?;
+                let index = Index::open(open_encrypted(&self.path, &self.key)?, self.me, lookup())?;
                 closed.insert(index.ok_or_else(|| Failure::Unusable("another layout".into()))?)
             }
         };
@@ -152,7 +160,9 @@ impl From<tidewater_store::Error> for Failure {
 
 impl From<rusqlite::Error> for Failure {
     fn from(error: rusqlite::Error) -> Failure {
-        if index::is_damage(&error) {
+        if let Some(failure) = index::node_failure(&error) {
+            Failure::Node(failure)
+        } else if index::is_damage(&error) {
             Failure::Unusable(error.to_string())
         } else {
             Failure::Disk(error.to_string())
@@ -177,7 +187,7 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
-    use crate::app::index::tests::{GROUP, ME, shown};
+    use crate::app::index::tests::{GROUP, ME, lookup_in, shown};
 
     /// A log whose cursors start at `first`, and a count of the events that were read from it.
     struct Log {
@@ -205,7 +215,10 @@ mod tests {
     fn unread(folder: &tempfile::TempDir, log: &Log) -> u64 {
         let path = folder.path().join("conversations.db");
         let mut file = IndexFile { path, key: Zeroizing::new([7; 32]), me: ME, index: None };
-        file.ask(|cursor| log.after(cursor), |index| index.conversation(GROUP)).unwrap().unread
+        let lookup = || lookup_in(Arc::new(log.events.clone().into()));
+        file.ask(|cursor| log.after(cursor), lookup, |index| index.conversation(GROUP))
+            .unwrap()
+            .unread
     }
 
     #[test]

@@ -2,14 +2,14 @@
 //! encrypted.
 
 use serde::Serialize;
-use tidewater_core::{
-    GroupId,
-    api::{Content, Message},
-};
-use tidewater_store::rusqlite::{Connection, OptionalExtension, Result, params};
+use tidewater_core::api::{Content, Message};
+use tidewater_store::rusqlite::{OptionalExtension, Result, params};
 use utoipa::ToSchema;
 
-use super::entry::{Stored, select, stored};
+use super::{
+    Index,
+    entry::{self, Stored, stored},
+};
 
 /// A message that is still being written.
 #[derive(Debug, Serialize, ToSchema)]
@@ -20,21 +20,20 @@ pub struct Unfinished {
     pub quoted: Option<Message>,
 }
 
-pub(super) fn keep(db: &Connection, group: GroupId, content: &Content) -> Result<()> {
+pub(super) fn keep(db: &Index, conv: i64, content: &Content) -> Result<()> {
     if *content == Content::default() {
-        return db.execute("DELETE FROM draft WHERE grp = ?", [group.0]).map(drop);
+        return db.sql("DELETE FROM draft WHERE conv = ?")?.execute([conv]).map(drop);
     }
-    db.execute("REPLACE INTO draft VALUES (?, ?)", params![group.0, stored(content)]).map(drop)
+    db.sql("REPLACE INTO draft VALUES (?, ?)")?.execute(params![conv, stored(content)]).map(drop)
 }
 
-pub(super) fn get(db: &Connection, group: GroupId) -> Result<Option<Unfinished>> {
+pub(super) fn get(db: &Index, conv: i64) -> Result<Option<Unfinished>> {
     let kept: Option<Stored<Content>> = db
-        .prepare_cached("SELECT content FROM draft WHERE grp = ?")?
-        .query_one([group.0], |row| row.get(0))
+        .sql("SELECT content FROM draft WHERE conv = ?")?
+        .query_one([conv], |row| row.get(0))
         .optional()?;
     let Some(Stored(content)) = kept else { return Ok(None) };
-    let answered = params![content.reply_to.map(|id| id.0), group.0];
-    let quoted = select(db, "entry e WHERE e.id = ? AND e.grp = ?", answered)?.pop();
+    let quoted = content.reply_to.map(|id| entry::of_message(db, conv, id)).transpose()?.flatten();
     let quoted = quoted.and_then(|entry| entry.what.message().cloned());
     Ok(Some(Unfinished { content, quoted }))
 }

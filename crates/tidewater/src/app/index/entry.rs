@@ -2,16 +2,16 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 use tidewater_core::{
-    GroupId, PersonId,
+    GroupId, MessageId, PersonId,
     api::{Delivery, Happening, Message},
 };
 use tidewater_store::rusqlite::{
-    Connection, Params, Result, Row,
+    Params, Result, Row, params,
     types::{FromSql, FromSqlError, FromSqlResult, ValueRef},
 };
 use utoipa::ToSchema;
 
-use super::{Pin, Place};
+use super::{Index, Pin, Place, place::short, read_marks};
 
 /// A message, or a notice about the group.
 #[derive(Debug, Serialize, ToSchema)]
@@ -51,30 +51,108 @@ pub struct Tally {
     pub asked: usize,
 }
 
-/// The entries, known as `e`, that `selection` picks: joins, conditions, order and limit.
-pub(super) fn select(db: &Connection, selection: &str, params: impl Params) -> Result<Vec<Entry>> {
-    let sql = format!(
-        "SELECT e.place, e.arrival, e.what, e.unread, e.late, e.delivery,
-            (SELECT what FROM entry WHERE id = e.reply_to AND grp = e.grp), e.also, e.pin, e.grp
-        FROM {selection}"
-    );
-    db.prepare_cached(&sql)?.query_map(params, read)?.collect()
+/// An entry without its events.
+struct Stub {
+    place: Place,
+    arrival: i64,
+    what: i64,
+    delivery: Option<i64>,
+    unread: bool,
+    late: bool,
+    also: Option<Stored<Vec<PersonId>>>,
+    pin: Option<Stored<Pin>>,
+    group: GroupId,
 }
 
-fn read(row: &Row<'_>) -> Result<Entry> {
-    Ok(Entry {
+/// The entries, known as `e`, that `selection` picks: conditions, order and limit.
+pub(super) fn select(
+    db: &Index,
+    selection: &str,
+    params: impl Params + Copy,
+) -> Result<Vec<Entry>> {
+    let mut entries = unquoted(db, selection, params)?;
+    for entry in &mut entries {
+        if let Some(id) = entry.what.message().and_then(|message| message.content.reply_to) {
+            let quoted = of_message(db, db.conv(entry.group)?, id)?;
+            entry.quoted = quoted.and_then(|it| it.what.message().cloned());
+        }
+    }
+    Ok(entries)
+}
+
+/// A message's entry, without what it quotes.
+pub(super) fn of_message(db: &Index, conv: i64, id: MessageId) -> Result<Option<Entry>> {
+    let selection = "entry e INDEXED BY by_id WHERE e.id = ? AND e.conv = ?";
+    let mut alike = unquoted(db, selection, params![short(&id.0), conv])?.into_iter();
+    Ok(alike.find(|entry| entry.what.message().is_some_and(|message| message.id == id)))
+}
+
+/// An entry whose event turns out to be erased goes too.
+fn unquoted(db: &Index, selection: &str, params: impl Params + Copy) -> Result<Vec<Entry>> {
+    let sql = format!(
+        "SELECT e.clock, e.turn, e.arrival, e.what, e.delivery, e.unread, e.late, e.also, e.pin,
+            (SELECT grp FROM conversation WHERE number = e.conv)
+        FROM {selection}"
+    );
+    loop {
+        let stubs: Vec<Stub> = db.sql(&sql)?.query_map(params, read)?.collect::<Result<_>>()?;
+        let cursors = stubs.iter().flat_map(|it| [Some(it.what), it.delivery]).flatten();
+        let (mut events, wanted) = (db.happenings(cursors)?.into_iter(), stubs.len());
+        let mut entries = Vec::new();
+        for stub in stubs {
+            let what = events.next().flatten();
+            let delivery = stub.delivery.and_then(|_| events.next().flatten());
+            match what {
+                Some(what) => entries.push(stub.with(what, delivery)),
+                None => remove(db, stub.arrival)?,
+            }
+        }
+        if entries.len() == wanted {
+            return Ok(entries);
+        }
+    }
+}
+
+pub(super) fn remove(db: &Index, arrival: i64) -> Result<()> {
+    let (conv, unread): (i64, i64) = db
+        .sql("DELETE FROM entry WHERE arrival = ? RETURNING conv, unread")?
+        .query_one([arrival], |row| row.try_into())?;
+    read_marks::count_unread(db, conv, -unread)
+}
+
+fn read(row: &Row<'_>) -> Result<Stub> {
+    Ok(Stub {
+        place: Place::read(row)?,
+        arrival: row.get(2)?,
+        what: row.get(3)?,
+        delivery: row.get(4)?,
+        unread: row.get(5)?,
+        late: row.get(6)?,
+        also: row.get(7)?,
+        pin: row.get(8)?,
         group: GroupId(row.get(9)?),
-        place: row.get(0)?,
-        arrival: row.get(1)?,
-        what: row.get::<_, Stored<_>>(2)?.0,
-        unread: row.get(3)?,
-        late: row.get(4)?,
-        delivery: row.get::<_, Option<Stored<_>>>(5)?.map(|stored| stored.0),
-        quoted: row.get::<_, Option<Stored<Happening>>>(6)?.and_then(|it| it.0.message().cloned()),
-        also: row.get::<_, Stored<_>>(7)?.0,
-        pin: row.get::<_, Option<Stored<_>>>(8)?.map(|stored| stored.0),
-        tally: None,
     })
+}
+
+impl Stub {
+    fn with(self, what: Happening, delivery: Option<Happening>) -> Entry {
+        let Stub { group, place, arrival, unread, late, .. } = self;
+        let delivery = if let Some(Happening::Delivery(it)) = delivery { Some(it) } else { None };
+        let (also, pin) = (self.also.map_or(Vec::new(), |it| it.0), self.pin.map(|it| it.0));
+        Entry {
+            group,
+            place,
+            arrival,
+            what,
+            unread,
+            late,
+            delivery,
+            quoted: None,
+            also,
+            pin,
+            tally: None,
+        }
+    }
 }
 
 /// A value that is kept as JSON.

@@ -1,7 +1,9 @@
 //! The conversation index: the node's event log, sorted into conversations.
 //!
 //! It is a projection. [`record`] is the only way in for events, and nothing here is the only
-//! copy of anything, apart from what the user has read, dismissed or begun to write.
+//! copy of anything, apart from what the user has read, dismissed or begun to write. An entry
+//! holds only the cursor of its event, which is read from the log whenever it is wanted. So no text
+//! is kept twice, and none outlives its message.
 
 mod drafts;
 mod entry;
@@ -22,25 +24,39 @@ pub use read_marks::Conversation;
 pub use search::{Found, Scope, Search};
 use tidewater_core::{
     GroupId, MessageId, PersonId,
-    api::{Content, Event},
+    api::{Content, Event, Happening},
 };
-use tidewater_store::rusqlite::{Connection, Error, ErrorCode, Result};
+use tidewater_store::rusqlite::{
+    CachedStatement, Connection, Error, ErrorCode, OptionalExtension, Result, types::Type,
+};
 pub use window::Page;
 
+use crate::driver::CallError;
+
 /// Raise it with any change to `schema.sql` or to what is recorded: old files are then rebuilt.
-const LAYOUT: u32 = 5;
+const LAYOUT: u32 = 6;
+/// Events taken from the node in one call. Forwarding waits meanwhile, so it is kept small.
+pub const EVENTS_PER_CALL: usize = 128;
+
+/// Gives the events with some cursors, unless they have been erased.
+pub type Lookup = Box<dyn Fn(&[u64]) -> Result<Vec<Option<Event>>, CallError> + Send>;
 
 /// An open index.
 pub struct Index {
     db: Connection,
     me: PersonId,
+    lookup: Lookup,
 }
 
 impl Index {
     /// Sets up an empty database, or takes one up again. None if it has another layout.
-    pub fn open(mut db: Connection, me: PersonId) -> Result<Option<Index>> {
+    pub fn open(mut db: Connection, me: PersonId, lookup: Lookup) -> Result<Option<Index>> {
         // A power cut may lose the last commits, but the cursor with them, so they are made again.
-        db.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;")?;
+        db.execute_batch(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
+            PRAGMA wal_autocheckpoint = 128; PRAGMA journal_size_limit = 600000;",
+        )?;
+        db.set_prepared_statement_cache_capacity(64);
         match db.pragma_query_value(None, "user_version", |row| row.get(0))? {
             0 => {
                 let setup = db.transaction()?;
@@ -51,68 +67,98 @@ impl Index {
             LAYOUT => {}
             _ => return Ok(None),
         }
-        Ok(Some(Index { db, me }))
+        Ok(Some(Index { db, me, lookup }))
     }
 
     /// The cursor of the last event that was recorded, or 0.
     pub fn cursor(&self) -> Result<u64> {
         self.db
-            .query_one("SELECT cursor FROM progress", [], |row| row.get(0).map(u64::from_be_bytes))
+            .query_one("SELECT cursor FROM progress", [], |row| row.get(0).map(i64::cast_unsigned))
     }
 
     /// Takes in the events after [`Index::cursor`], all or none.
     pub fn record(&mut self, events: &[Event]) -> Result<()> {
         let Some(last) = events.last() else { return Ok(()) };
-        let db = self.db.transaction()?;
-        record::events(&db, self.me, events)?;
-        db.execute("UPDATE progress SET cursor = ?", [last.cursor.to_be_bytes()])?;
+        let db = self.db.unchecked_transaction()?;
+        record::events(self, events)?;
+        db.execute("UPDATE progress SET cursor = ?", [last.cursor.cast_signed()])?;
         db.commit()
     }
 
     /// What is unread in a group, and its last entry.
     pub fn conversation(&self, group: GroupId) -> Result<Conversation> {
-        read_marks::conversation(&self.db, group)
+        read_marks::conversation(self, group)
     }
 
     /// Marks what was `seen`, and the ordinary messages before it that came on time and by arrival
     /// `as_of`.
     pub fn mark_read(&mut self, group: GroupId, seen: &[Place], as_of: i64) -> Result<()> {
-        let db = self.db.transaction()?;
-        read_marks::mark(&db, group, seen, as_of)?;
+        let db = self.db.unchecked_transaction()?;
+        read_marks::mark(self, self.conv(group)?, seen, as_of)?;
         db.commit()
     }
 
     /// Takes away a message's pin, unless it waits for the user's acknowledgement.
     pub fn dismiss(&mut self, group: GroupId, message: MessageId) -> Result<()> {
-        let db = self.db.transaction()?;
-        pins::dismiss(&db, group, message)?;
+        let db = self.db.unchecked_transaction()?;
+        pins::dismiss(self, self.conv(group)?, message)?;
         db.commit()
     }
 
     /// Keeps what the user is writing in a group, in place of what they were.
     pub fn keep_draft(&self, group: GroupId, content: &Content) -> Result<()> {
-        drafts::keep(&self.db, group, content)
+        drafts::keep(self, self.conv(group)?, content)
     }
 
     /// A few screens of entries on each side of a place.
     pub fn page(&self, group: GroupId, around: Place) -> Result<Page> {
-        window::page(&self.db, group, around)
+        window::page(self, self.conv(group)?, around)
     }
 
     /// The first `limit` entries after a place.
     pub fn after(&self, group: GroupId, place: Place, limit: usize) -> Result<Vec<Entry>> {
-        window::after(&self.db, group, place, limit)
+        window::after(self, self.conv(group)?, place, limit)
     }
 
     /// Where a message is, if it is here.
     pub fn place_of(&self, group: GroupId, message: MessageId) -> Result<Option<Place>> {
-        window::place_of(&self.db, group, message)
+        Ok(entry::of_message(self, self.conv(group)?, message)?.map(|entry| entry.place))
     }
 
     /// Finds messages, the latest to arrive first.
     pub fn search(&self, scope: &Scope, search: &Search) -> Result<Found> {
-        search::find(&self.db, scope, search)
+        search::find(self, scope, search)
     }
+
+    fn sql(&self, sql: &str) -> Result<CachedStatement<'_>> {
+        self.db.prepare_cached(sql)
+    }
+
+    /// The number that a group goes by here. It is given at the first use.
+    fn conv(&self, group: GroupId) -> Result<i64> {
+        let mut known = self.sql("SELECT number FROM conversation WHERE grp = ?")?;
+        match known.query_one([group.0], |row| row.get(0)).optional()? {
+            Some(number) => Ok(number),
+            None => self.sql("INSERT INTO conversation (grp) VALUES (?)")?.insert([group.0]),
+        }
+    }
+
+    /// What the events with these cursors say, unless they have been erased.
+    fn happenings(&self, cursors: impl Iterator<Item = i64>) -> Result<Vec<Option<Happening>>> {
+        let mut all = Vec::new();
+        for cursors in Vec::from_iter(cursors.map(i64::cast_unsigned)).chunks(EVENTS_PER_CALL) {
+            let failed = |error| Error::FromSqlConversionFailure(0, Type::Integer, Box::new(error));
+            let events = (self.lookup)(cursors).map_err(failed)?;
+            all.extend(events.into_iter().map(|event| Some(event?.what)));
+        }
+        Ok(all)
+    }
+}
+
+/// Why the node gave no events, if that is what an error comes of.
+pub fn node_failure(error: &Error) -> Option<CallError> {
+    let Error::FromSqlConversionFailure(.., cause) = error else { return None };
+    cause.downcast_ref().cloned()
 }
 
 /// Whether an error says that the file's contents are wrong, rather than its disk.

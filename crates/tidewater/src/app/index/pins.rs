@@ -5,15 +5,16 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
-    GroupId, MessageId, PersonId,
+    MessageId,
     api::{Acknowledgement, Message},
 };
-use tidewater_store::rusqlite::{Connection, Result, params};
+use tidewater_store::rusqlite::{Result, params};
 use utoipa::ToSchema;
 
 use super::{
-    Entry,
+    Entry, Index,
     entry::{select, stored},
+    place::short,
     read_marks,
 };
 
@@ -35,8 +36,8 @@ pub enum Pin {
 }
 
 /// Notes what a new entry has to do with the user.
-pub(super) fn add(db: &Connection, me: PersonId, arrival: i64, message: &Message) -> Result<()> {
-    let content = &message.content;
+pub(super) fn add(db: &Index, arrival: i64, message: &Message) -> Result<()> {
+    let (me, content) = (db.me, &message.content);
     // A thief with a removed member's device does not get to give orders.
     let is_heeded = message.sender != me && !message.after_removal;
     let for_me = is_heeded && (content.asks(me) || content.mentions.contains(&me));
@@ -47,49 +48,52 @@ pub(super) fn add(db: &Connection, me: PersonId, arrival: i64, message: &Message
     };
     let asks = content.acknowledge.is_some();
     if asks || for_me || pin.is_some() {
-        db.prepare_cached("UPDATE entry SET asks = ?, for_me = ?, pin = ? WHERE arrival = ?")?
+        db.sql("UPDATE entry SET asks = ?, for_me = ?, pin = ? WHERE arrival = ?")?
             .execute(params![asks, for_me, pin.as_ref().map(stored), arrival])?;
     }
     Ok(())
 }
 
 pub(super) fn on_acknowledged(
-    db: &Connection,
-    me: PersonId,
-    group: GroupId,
+    db: &Index,
+    conv: i64,
     acknowledgement: &Acknowledgement,
 ) -> Result<()> {
-    if acknowledgement.by == me { unpin(db, group, acknowledgement.id, Pin::Asked) } else { Ok(()) }
+    if acknowledgement.by == db.me {
+        unpin(db, conv, acknowledgement.id, Pin::Asked)
+    } else {
+        Ok(())
+    }
 }
 
-pub(super) fn dismiss(db: &Connection, group: GroupId, id: MessageId) -> Result<()> {
-    unpin(db, group, id, Pin::Urgent)?;
-    unpin(db, group, id, Pin::Asking)
+pub(super) fn dismiss(db: &Index, conv: i64, id: MessageId) -> Result<()> {
+    unpin(db, conv, id, Pin::Urgent)?;
+    unpin(db, conv, id, Pin::Asking)
 }
 
-fn unpin(db: &Connection, group: GroupId, id: MessageId, pin: Pin) -> Result<()> {
+fn unpin(db: &Index, conv: i64, id: MessageId, pin: Pin) -> Result<()> {
     let unpinned = db
-        .prepare_cached("UPDATE entry SET pin = NULL WHERE id = ? AND grp = ? AND pin = ?")?
-        .execute(params![id.0, group.0, stored(&pin)])?;
-    if unpinned > 0 { read_marks::mark_one(db, group, id) } else { Ok(()) }
+        .sql("UPDATE entry INDEXED BY by_id SET pin = NULL WHERE id = ? AND conv = ? AND pin = ?")?
+        .execute(params![short(&id.0), conv, stored(&pin)])?;
+    if unpinned > 0 { read_marks::mark_one(db, conv, id) } else { Ok(()) }
 }
 
 /// Others' messages that wait for a tap, urgent ones first and then the latest, and their number.
-pub(super) fn pinned(db: &Connection, group: GroupId) -> Result<(Vec<Entry>, u64)> {
-    let all = "entry e INDEXED BY pinned WHERE e.grp = ? AND e.pin IS NOT NULL AND e.pin != ?";
-    let values = params![group.0, stored(&Pin::Asking)];
+pub(super) fn pinned(db: &Index, conv: i64) -> Result<(Vec<Entry>, u64)> {
+    let all = "entry e INDEXED BY pinned WHERE e.conv = ? AND e.pin IS NOT NULL AND e.pin != ?";
+    let values = params![conv, stored(&Pin::Asking)];
     let first = format!("{all} ORDER BY e.urgent DESC, e.arrival DESC LIMIT {MOST_PINNED}");
     let count = db
-        .prepare_cached(&format!("SELECT count(*) FROM {all}"))?
+        .sql(&format!("SELECT count(*) FROM {all}"))?
         .query_one(values, |row| row.get(0).map(i64::unsigned_abs))?;
     Ok((select(db, &first, values)?, count))
 }
 
 /// The user's latest orders that they are still following.
-pub(super) fn orders(db: &Connection, group: GroupId) -> Result<Vec<Entry>> {
+pub(super) fn orders(db: &Index, conv: i64) -> Result<Vec<Entry>> {
     let selection = format!(
-        "entry e INDEXED BY pinned WHERE e.grp = ? AND e.pin IS NOT NULL AND e.pin = ?
+        "entry e INDEXED BY pinned WHERE e.conv = ? AND e.pin IS NOT NULL AND e.pin = ?
         ORDER BY e.arrival DESC LIMIT {MOST_ORDERS}"
     );
-    select(db, &selection, params![group.0, stored(&Pin::Asking)])
+    select(db, &selection, params![conv, stored(&Pin::Asking)])
 }

@@ -3,24 +3,25 @@
 use data_encoding::HEXLOWER_PERMISSIVE as HEX;
 use serde::{Deserialize, Serialize};
 use tidewater_core::api::Message;
-use tidewater_store::rusqlite::{
-    Result, ToSql,
-    types::{FromSql, FromSqlResult, ToSqlOutput, ValueRef},
+use tidewater_store::rusqlite::{Result, Row};
+use utoipa::{
+    PartialSchema, ToSchema,
+    openapi::{ObjectBuilder, RefOr, Schema, Type},
 };
-use utoipa::ToSchema;
 
-/// A sender, their steady wall clock, their logical clock and a message's ID.
-const TURN_BYTES: usize = 32 + 8 + 8 + 16;
-/// A clock, a byte that puts messages before notices, and a turn.
-const BYTES: usize = 8 + 1 + TURN_BYTES;
+/// To share so much with someone else's ID takes days of work, and only moves their lines down.
+pub(super) const SENDER_BYTES: usize = 6;
+/// A sender, their steady wall clock, their logical clock and a message's ID, each cut short.
+const TURN_BYTES: usize = SENDER_BYTES + 4 + 4 + size_of::<ShortId>();
 
 /// Sorts messages by sender, and each sender's as they were sent, as far as its clocks tell.
 pub(super) type Turn = [u8; TURN_BYTES];
 
-pub(super) fn turn(message: &Message) -> Turn {
-    let [steady, clock] = [message.steady_unix_s, message.clock].map(u64::to_be_bytes);
-    let parts = [&message.sender.0[..], &steady, &clock, &message.id.0];
-    parts.concat().try_into().expect("the parts add up to a turn")
+/// The end of an ID. A sender can give two messages of its own the same one, but nobody else's.
+pub(super) type ShortId = [u8; 8];
+
+pub(super) fn short(id: &[u8]) -> ShortId {
+    *id.last_chunk().expect("every ID is longer")
 }
 
 /// Where an entry stands in its conversation. Places sort as their hexadecimal strings do.
@@ -28,39 +29,47 @@ pub(super) fn turn(message: &Message) -> Turn {
 /// Messages go by logical clock, and then by sender. So each comes after all that its sender had
 /// been shown, and every member has the same order. A wall clock has a say only between the
 /// messages of one sender who has lost a disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
-#[schema(value_type = String, pattern = "^[0-9a-f]{146}$")]
-pub struct Place([u8; BYTES]);
+pub struct Place {
+    pub(super) clock: i64,
+    pub(super) turn: Turn,
+}
 
 impl Place {
     /// Before every entry.
-    pub const START: Place = Place([0; BYTES]);
+    pub const START: Place = Place { clock: 0, turn: [0; TURN_BYTES] };
     /// After every entry.
-    pub const END: Place = Place([u8::MAX; BYTES]);
+    pub const END: Place = Place { clock: i64::MAX, turn: [u8::MAX; TURN_BYTES] };
 
-    pub(super) fn of_message(clock: u64, turn: &Turn) -> Place {
-        Place::from_parts(&[&clock.to_be_bytes(), &[1], turn])
+    /// Where a message goes, unless its sender has lost a disk.
+    pub(super) fn of_message(message: &Message) -> Place {
+        let steady = u32::try_from(message.steady_unix_s).unwrap_or(u32::MAX);
+        // It only orders the messages of one second, so it may wrap.
+        let [steady, clock] = [steady, message.clock as u32].map(u32::to_be_bytes);
+        let parts = [&message.sender.0[..SENDER_BYTES], &steady, &clock, &short(&message.id.0)];
+        Place::new(message.clock, &parts.concat()).expect("the parts add up to a turn")
     }
 
     /// A notice has no clock of its own. It goes after all that was there when it happened.
-    pub(super) fn of_notice(last: Place, cursor: u64) -> Place {
-        let [clock, cursor] = [last.clock(), cursor].map(u64::to_be_bytes);
-        Place::from_parts(&[&clock, &[2], &cursor, &[0; TURN_BYTES - 8]])
+    pub(super) fn of_notice(last_clock: i64, cursor: u64, id: ShortId) -> Place {
+        let turn = [&[u8::MAX; SENDER_BYTES][..], &cursor.to_be_bytes(), &id].concat();
+        Place { clock: last_clock, turn: turn.try_into().expect("the parts add up to a turn") }
     }
 
-    pub(super) fn clock(&self) -> u64 {
-        u64::from_be_bytes(*self.0.first_chunk().expect("a place starts with a clock"))
+    /// From a row that starts with a clock and a turn.
+    pub(super) fn read(row: &Row<'_>) -> Result<Place> {
+        Ok(Place { clock: row.get(0)?, turn: row.get(1)? })
     }
 
-    fn from_parts(parts: &[&[u8]]) -> Place {
-        Place(parts.concat().try_into().expect("the parts add up to a place"))
+    fn new(clock: u64, turn: &[u8]) -> Option<Place> {
+        Some(Place { clock: clock.try_into().unwrap_or(i64::MAX), turn: turn.try_into().ok()? })
     }
 }
 
 impl From<Place> for String {
     fn from(place: Place) -> String {
-        HEX.encode(&place.0)
+        HEX.encode(&[&place.clock.to_be_bytes()[..], &place.turn].concat())
     }
 }
 
@@ -68,19 +77,18 @@ impl TryFrom<String> for Place {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Place, Self::Error> {
-        let bytes = HEX.decode(text.as_bytes()).ok().and_then(|bytes| bytes.try_into().ok());
-        bytes.map(Place).ok_or("expected the place of an entry")
+        let bytes = HEX.decode(text.as_bytes()).unwrap_or_default();
+        let parts = bytes.split_first_chunk();
+        let place = parts.and_then(|(clock, turn)| Place::new(u64::from_be_bytes(*clock), turn));
+        place.ok_or("expected the place of an entry")
     }
 }
 
-impl ToSql for Place {
-    fn to_sql(&self) -> Result<ToSqlOutput<'_>> {
-        self.0.to_sql()
+impl PartialSchema for Place {
+    fn schema() -> RefOr<Schema> {
+        let text = ObjectBuilder::new().schema_type(Type::String).pattern(Some("^[0-9a-f]{60}$"));
+        text.description(Some("Where an entry stands. Places sort as these strings do.")).into()
     }
 }
 
-impl FromSql for Place {
-    fn column_result(value: ValueRef<'_>) -> FromSqlResult<Place> {
-        FromSql::column_result(value).map(Place)
-    }
-}
+impl ToSchema for Place {}

@@ -6,18 +6,20 @@
 
 use serde::Serialize;
 use tidewater_core::{GroupId, MessageId, UpdateId};
-use tidewater_store::rusqlite::{Connection, OptionalExtension, Result, params};
+use tidewater_store::rusqlite::{OptionalExtension, Result, params};
 use utoipa::ToSchema;
 
 use super::{
-    Entry, Place,
+    Entry, Index, Place,
     drafts::{self, Unfinished},
-    pins, window,
+    pins,
+    place::short,
+    window,
 };
 
 /// Messages that cross in the air land this many ticks of the clock back, a line or two above
 /// the end. That is ordinary, and not worth calling late.
-const CROSSING_TICKS: u64 = 1;
+const CROSSING_TICKS: i64 = 1;
 
 /// A group, as the list of groups shows it.
 #[derive(Debug, Serialize, ToSchema)]
@@ -52,74 +54,73 @@ pub struct Conversation {
     pub applied_again: Vec<UpdateId>,
 }
 
-pub(super) fn conversation(db: &Connection, group: GroupId) -> Result<Conversation> {
-    let count = |sql| -> Result<u64> {
-        db.prepare_cached(sql)?.query_one([group.0], |row| row.get(0).map(i64::unsigned_abs))
+pub(super) fn conversation(db: &Index, group: GroupId) -> Result<Conversation> {
+    let conv = db.conv(group)?;
+    let number =
+        |sql: &str| db.sql(sql)?.query_one([conv], |row| row.get(0).map(i64::unsigned_abs));
+    let unread =
+        |index, kind| format!("FROM entry INDEXED BY {index} WHERE conv = ? AND unread AND {kind}");
+    let (on_time, late) = (unread("unread_on_time", "NOT late"), unread("unread_late", "late"));
+    let (urgent, for_me) = (unread("unread_urgent", "urgent"), unread("unread_for_me", "for_me"));
+    let count = |those| number(&format!("SELECT count(*) {those}"));
+    let first = |those| {
+        let sql = format!("SELECT clock, turn {those} ORDER BY clock, turn LIMIT 1");
+        db.sql(&sql)?.query_one([conv], Place::read).optional()
     };
-    let place = |sql| db.prepare_cached(sql)?.query_one([group.0], |row| row.get(0));
-    let mut again = db.prepare_cached("SELECT id FROM applied WHERE grp = ? AND pending")?;
-    let (pinned, pinned_count) = pins::pinned(db, group)?;
+    let mut again = db.sql("SELECT id FROM applied WHERE conv = ? AND pending")?;
+    let (pinned, pinned_count) = pins::pinned(db, conv)?;
     Ok(Conversation {
         group,
-        for_me: count("SELECT count(*) FROM entry WHERE grp = ? AND unread AND for_me")?,
-        first_for_me: place("SELECT min(place) FROM entry WHERE grp = ? AND unread AND for_me")?,
+        last: window::preview(db, conv)?,
+        for_me: count(&for_me)?,
+        first_for_me: first(&for_me)?,
         pinned,
         pinned_count,
-        orders: pins::orders(db, group)?,
-        draft: drafts::get(db, group)?,
-        unread: count("SELECT coalesce(sum(unread), 0) FROM tally WHERE grp = ?")?,
-        urgent: count("SELECT count(*) FROM entry WHERE grp = ? AND unread AND urgent")?,
-        late: count("SELECT count(*) FROM entry WHERE grp = ? AND unread AND late")?,
-        first_unread: place("SELECT min(place) FROM entry WHERE grp = ? AND unread AND NOT late")?,
-        first_late: place("SELECT min(place) FROM entry WHERE grp = ? AND unread AND late")?,
-        last: window::preview(db, group)?,
+        orders: pins::orders(db, conv)?,
+        draft: drafts::get(db, conv)?,
+        unread: number("SELECT unread FROM conversation WHERE number = ?")?,
+        urgent: count(&urgent)?,
+        late: count(&late)?,
+        first_unread: first(&on_time)?,
+        first_late: first(&late)?,
         applied_again: again
-            .query_map([group.0], |row| row.get(0).map(UpdateId))?
+            .query_map([conv], |row| row.get(0).map(UpdateId))?
             .collect::<Result<_>>()?,
     })
 }
 
 /// Whether a message that arrives now lands where the user has already read.
-pub(super) fn is_late(db: &Connection, group: GroupId, place: Place) -> Result<bool> {
-    let mark: Option<Place> = db
-        .prepare_cached("SELECT place FROM read_mark WHERE grp = ?")?
-        .query_one([group.0], |row| row.get(0))
-        .optional()?;
-    Ok(mark.is_some_and(|mark| mark.clock().saturating_sub(place.clock()) > CROSSING_TICKS))
+pub(super) fn is_late(db: &Index, conv: i64, place: Place) -> Result<bool> {
+    let mut mark = db.sql("SELECT read_mark FROM conversation WHERE number = ?")?;
+    Ok(mark.query_one([conv], |row| row.get::<_, i64>(0))? - place.clock > CROSSING_TICKS)
 }
 
-pub(super) fn count_unread(db: &Connection, group: GroupId, change: i64) -> Result<()> {
-    db.prepare_cached(
-        "INSERT INTO tally VALUES (?1, ?2) ON CONFLICT DO UPDATE SET unread = unread + ?2",
-    )?
-    .execute(params![group.0, change])
-    .map(drop)
+pub(super) fn count_unread(db: &Index, conv: i64, change: i64) -> Result<()> {
+    let sql = "UPDATE conversation SET unread = unread + ? WHERE number = ?";
+    db.sql(sql)?.execute([change, conv]).map(drop)
 }
 
-pub(super) fn mark_one(db: &Connection, group: GroupId, id: MessageId) -> Result<()> {
+pub(super) fn mark_one(db: &Index, conv: i64, id: MessageId) -> Result<()> {
     let marked = db
-        .prepare_cached("UPDATE entry SET unread = 0 WHERE id = ? AND grp = ? AND unread")?
-        .execute(params![id.0, group.0])?;
-    count_unread(db, group, -(marked as i64))
+        .sql("UPDATE entry INDEXED BY by_id SET unread = 0 WHERE id = ? AND conv = ? AND unread")?
+        .execute(params![short(&id.0), conv])?;
+    count_unread(db, conv, -(marked as i64))
 }
 
-pub(super) fn mark(db: &Connection, group: GroupId, seen: &[Place], as_of: i64) -> Result<()> {
+pub(super) fn mark(db: &Index, conv: i64, seen: &[Place], as_of: i64) -> Result<()> {
     let Some(furthest) = seen.iter().max() else { return Ok(()) };
-    let mut marked = db.execute(
+    let mut all = db.sql(
         "UPDATE entry INDEXED BY unread_on_time SET unread = 0
-        WHERE grp = ? AND unread AND NOT late AND place <= ? AND arrival <= ?
+        WHERE conv = ? AND unread AND NOT late AND (clock, turn) <= (?, ?) AND arrival <= ?
             AND NOT urgent AND NOT for_me",
-        params![group.0, furthest, as_of],
     )?;
+    let mut marked = all.execute(params![conv, furthest.clock, furthest.turn, as_of])?;
     let mut one =
-        db.prepare_cached("UPDATE entry SET unread = 0 WHERE grp = ? AND place = ? AND unread")?;
+        db.sql("UPDATE entry SET unread = 0 WHERE conv = ? AND clock = ? AND turn = ? AND unread")?;
     for place in seen {
-        marked += one.execute(params![group.0, place])?;
+        marked += one.execute(params![conv, place.clock, place.turn])?;
     }
-    count_unread(db, group, -(marked as i64))?;
-    db.execute(
-        "INSERT INTO read_mark VALUES (?1, ?2) ON CONFLICT DO UPDATE SET place = max(place, ?2)",
-        params![group.0, furthest],
-    )
-    .map(drop)
+    count_unread(db, conv, -(marked as i64))?;
+    let sql = "UPDATE conversation SET read_mark = max(read_mark, ?) WHERE number = ?";
+    db.sql(sql)?.execute([furthest.clock, conv]).map(drop)
 }

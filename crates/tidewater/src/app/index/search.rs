@@ -1,18 +1,26 @@
 //! Finding messages by any part of their text or of their sender's name, in any script.
+//!
+//! It reads them, the latest first. An index of words would take more room than the messages do,
+//! and would outlive those that are erased.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tidewater_core::{GroupId, PersonId, api::Message};
-use tidewater_store::rusqlite::{Connection, Result, params, params_from_iter, types::Value};
+use tidewater_store::rusqlite::{Result, params};
 use unicode_normalization::UnicodeNormalization;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Entry, entry::select};
+use super::{
+    EVENTS_PER_CALL, Entry, Index,
+    entry::{select, stored},
+};
 
 pub(super) const RESULTS: usize = 50;
-/// Further words of a search are left out, which keeps its statement small.
+/// Further words of a search are left out.
 const MOST_WORDS: usize = 16;
-/// The shortest word that the trigram index can find.
-const TRIGRAM: usize = 3;
+/// How many entries one call looks at. Nothing else is read from the index meanwhile.
+pub(super) const MOST_READ: usize = 10_000;
 
 /// What to look for.
 #[derive(Default, Deserialize, IntoParams)]
@@ -27,7 +35,7 @@ pub struct Search {
     /// Leaves out all other messages.
     #[param(inline)]
     pub only: Option<Only>,
-    /// The `arrival` of the last result so far, to get the next ones.
+    /// The `before` of the last answer, to go on from there.
     pub before: Option<i64>,
 }
 
@@ -55,14 +63,19 @@ pub struct Scope {
 pub struct Found {
     /// The latest to arrive first.
     pub entries: Vec<Entry>,
-    /// Whether there are older ones.
+    /// Whether there may be older ones. One call reads only so far, and may have found none yet.
     pub more: bool,
+    /// The arrival that it has read back to.
+    pub before: i64,
 }
 
 /// Takes away case, and the marks that people leave out when they type in a hurry: those of Latin,
 /// Greek, Cyrillic, Hebrew and Arabic. In other scripts a mark is a vowel or makes another letter.
 /// `web/js/words/text.js` does the same.
 fn fold(text: &str) -> String {
+    if text.is_ascii() {
+        return text.to_ascii_lowercase().replace('\0', " ");
+    }
     let is_accent =
         |c| matches!(c, '\u{300}'..='\u{36f}' | '\u{5b0}'..='\u{5bd}' | '\u{64b}'..='\u{655}');
     let plain = |c| match c {
@@ -71,57 +84,59 @@ fn fold(text: &str) -> String {
         'ł' => 'l',
         'đ' => 'd',
         'ı' => 'i',
-        // SQLite ends a query at a NUL.
         '\0' => ' ',
         c => c,
     };
     text.nfkd().flat_map(char::to_lowercase).filter(|&c| !is_accent(c)).map(plain).nfc().collect()
 }
 
-pub(super) fn add(db: &Connection, arrival: i64, message: &Message) -> Result<()> {
-    db.prepare_cached("INSERT INTO words (rowid, text, sender) VALUES (?, ?, ?)")?
-        .execute(params![arrival, fold(&message.content.text), message.sender.0])
-        .map(drop)
-}
-
-pub(super) fn find(db: &Connection, scope: &Scope, search: &Search) -> Result<Found> {
-    // A set of IDs is passed as one blob. They are hashes and keys, so none is found by chance.
-    let mut selection = String::from(
-        "words CROSS JOIN entry e ON e.arrival = words.rowid
-        WHERE instr(?, e.grp) AND words.rowid < ?",
-    );
+pub(super) fn find(db: &Index, scope: &Scope, search: &Search) -> Result<Found> {
     let groups = scope.groups.iter().filter(|&&id| search.group.is_none_or(|only| only == id));
-    let groups: Vec<u8> = groups.flat_map(|id| id.0).collect();
-    let mut values = vec![Value::from(groups), search.before.unwrap_or(i64::MAX).into()];
-
-    let names: Vec<_> = scope.people.iter().map(|(id, name)| (id, fold(name))).collect();
-    let mut indexed = Vec::new();
-    for word in fold(&search.text).split_whitespace().take(MOST_WORDS) {
-        let senders = names.iter().filter(|(_, name)| name.contains(word));
-        let senders: Vec<u8> = senders.flat_map(|(id, _)| id.0).collect();
-        if senders.is_empty() && word.chars().count() >= TRIGRAM {
-            // In quotes, nothing that the user types is query syntax.
-            indexed.push(format!("\"{}\"", word.replace('"', "\"\"")));
-        } else {
-            selection += " AND (instr(words.text, ?) OR instr(?, words.sender))";
-            values.extend([word.to_owned().into(), senders.into()]);
+    let convs: Vec<i64> = groups.map(|&group| db.conv(group)).collect::<Result<_>>()?;
+    let kind = match search.only {
+        Some(Only::Late) => "late",
+        Some(Only::Urgent) => "urgent",
+        Some(Only::Orders) => "asks",
+        Some(Only::ForMe) => "for_me",
+        None => "true",
+    };
+    let mut older = db.sql(&format!(
+        "SELECT arrival, what FROM entry NOT INDEXED
+        WHERE arrival < ? AND conv IN (SELECT value FROM json_each(?)) AND {kind}
+        ORDER BY arrival DESC LIMIT {EVENTS_PER_CALL}"
+    ))?;
+    let is_match = matcher(scope, &search.text);
+    let mut found =
+        Found { entries: Vec::new(), more: true, before: search.before.unwrap_or(i64::MAX) };
+    for _ in 0..MOST_READ / EVENTS_PER_CALL {
+        let page = older.query_map(params![found.before, stored(&convs)], |row| row.try_into())?;
+        let page: Vec<(i64, i64)> = page.collect::<Result<_>>()?;
+        for (&(arrival, _), what) in page.iter().zip(db.happenings(page.iter().map(|it| it.1))?) {
+            if what.as_ref().and_then(|what| what.message()).is_some_and(&is_match) {
+                if found.entries.len() == RESULTS {
+                    return Ok(found);
+                }
+                found.entries.extend(select(db, "entry e WHERE e.arrival = ?", [arrival])?);
+            }
+            found.before = arrival;
+        }
+        if page.len() < EVENTS_PER_CALL {
+            return Ok(Found { more: false, ..found });
         }
     }
-    if !indexed.is_empty() {
-        selection += " AND words MATCH ?";
-        values.push(indexed.join(" ").into());
-    }
-    selection += match search.only {
-        Some(Only::Late) => " AND e.late",
-        Some(Only::Urgent) => " AND e.urgent",
-        Some(Only::Orders) => " AND e.asks",
-        Some(Only::ForMe) => " AND e.for_me",
-        None => "",
-    };
-    selection += &format!(" ORDER BY words.rowid DESC LIMIT {}", RESULTS + 1);
+    Ok(found)
+}
 
-    let mut entries = select(db, &selection, params_from_iter(values))?;
-    let more = entries.len() > RESULTS;
-    entries.truncate(RESULTS);
-    Ok(Found { entries, more })
+/// Whether each word of a search is in a message's text or in its sender's name.
+fn matcher(scope: &Scope, words: &str) -> impl Fn(&Message) -> bool {
+    let names: Vec<_> = scope.people.iter().map(|(id, name)| (*id, fold(name))).collect();
+    let with_senders = |word: &str| {
+        let senders = names.iter().filter(|(_, name)| name.contains(word));
+        (word.to_owned(), BTreeSet::from_iter(senders.map(|(id, _)| *id)))
+    };
+    let words: Vec<_> = fold(words).split_whitespace().take(MOST_WORDS).map(with_senders).collect();
+    move |message| {
+        let text = fold(&message.content.text);
+        words.iter().all(|(word, senders)| text.contains(word) || senders.contains(&message.sender))
+    }
 }

@@ -1,3 +1,5 @@
+use std::sync::{Arc, Mutex};
+
 use tidewater_core::{GroupId, MessageId, PersonId, UpdateId, api::*};
 use tidewater_store::rusqlite::Connection;
 
@@ -25,14 +27,24 @@ pub fn shown(sender: u8, clock: u64, text: &str) -> Happening {
     Happening::Shown(message(sender, clock, text))
 }
 
+pub fn lookup_in(log: Arc<Mutex<Vec<Event>>>) -> Lookup {
+    Box::new(move |cursors| {
+        let log = log.lock().unwrap();
+        let at = |cursor| log.binary_search_by_key(cursor, |event| event.cursor).ok();
+        Ok(cursors.iter().map(|cursor| Some(log[at(cursor)?].clone())).collect())
+    })
+}
+
 pub struct Fixture {
     pub index: Index,
+    log: Arc<Mutex<Vec<Event>>>,
 }
 
 impl Fixture {
     pub fn with(happenings: impl IntoIterator<Item = Happening>) -> Fixture {
-        let index = Index::open(Connection::open_in_memory().unwrap(), ME).unwrap().unwrap();
-        let mut fixture = Fixture { index };
+        let (db, log) = (Connection::open_in_memory().unwrap(), Arc::<Mutex<_>>::default());
+        let index = Index::open(db, ME, lookup_in(log.clone())).unwrap().unwrap();
+        let mut fixture = Fixture { index, log };
         fixture.add(happenings);
         fixture
     }
@@ -44,7 +56,9 @@ impl Fixture {
     fn add_in(&mut self, group: GroupId, happenings: impl IntoIterator<Item = Happening>) {
         let cursors = self.index.cursor().unwrap() + 1..;
         let events = cursors.zip(happenings).map(|(cursor, what)| Event { cursor, group, what });
-        self.index.record(&events.collect::<Vec<_>>()).unwrap();
+        let events: Vec<_> = events.collect();
+        self.log.lock().unwrap().extend(events.clone());
+        self.index.record(&events).unwrap();
     }
 
     fn end(&self) -> Page {
@@ -352,4 +366,25 @@ fn one_notice_of_joins_names_no_more_people_than_a_group_can_hold() {
     let join = SeatChange { person: ME, generation: 0, state: SeatState::Standing, by: ME };
     let fixture = Fixture::with(vec![Happening::Seat(join); 2 * MAX_MEMBERS]);
     assert_eq!(fixture.end().entries.len(), 2);
+}
+
+#[test]
+fn a_search_goes_on_through_a_history_too_long_for_one_call() {
+    let chatter = (2..search::MOST_READ as u64 + 9).map(|clock| shown(1, clock, "chatter"));
+    let fixture = Fixture::with([shown(1, 1, "needle")].into_iter().chain(chatter));
+    let mut search = Search { text: "needle".into(), ..Search::default() };
+    let first = fixture.index.search(&scope(), &search).unwrap();
+    assert!(first.entries.is_empty() && first.more);
+    search.before = Some(first.before);
+    let second = fixture.index.search(&scope(), &search).unwrap();
+    assert_eq!((texts(&second.entries), second.more), (vec!["needle".to_owned()], false));
+}
+
+#[test]
+fn a_message_cannot_take_the_place_of_another_whose_id_ends_alike() {
+    let (first, mut second) = (message(1, 1, "go north"), message(1, 2, "go south"));
+    second.id = first.id;
+    second.id.0[0] ^= 1;
+    let fixture = Fixture::with([first, second].map(Happening::Shown));
+    assert_eq!(texts(&fixture.end().entries), ["go north", "go south"]);
 }
