@@ -21,7 +21,7 @@ LEAF = record(
 )
 HEADER = record(
     group=GROUP, height=U64, parent=optional(HASH), author=PERSON, ledger=listof(UPDATE_ID),
-    roster=array(20), serials=array(20), commitment=array(32),
+    roster=array(20), serials=array(20), keep_s=optional(U32), commitment=array(32),
 )
 EPOCH_ID = record(height=U64, hash=HASH)
 SEALED_KEY = record(enc=array(32), ciphertext=BYTES)

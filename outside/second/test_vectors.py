@@ -25,7 +25,7 @@ BOBS_LEAF = dict(
 
 def header(serials=SERIALS, **changes):
     fields = dict(group=GROUP, height=200, parent=b"\x33" * 32, ledger=[b"\x11" * 20, b"\x22" * 20])
-    return protocol.make_header(SEEDS[0], KEY, serials, **fields | changes)
+    return protocol.make_header(SEEDS[0], KEY, serials, **fields | dict(keep_s=86_400) | changes)
 
 
 def messages(epoch):
@@ -69,7 +69,7 @@ class Vectors(unittest.TestCase):
             "leaf_hash": protocol.leaf_hash(BOBS_LEAF),
             "header": header(),
             "epoch_hash": epoch.hash,
-            "root_hash": Epoch(GROUP, header(crowd, height=0, parent=None), crowd).hash,
+            "root_hash": Epoch(GROUP, header(crowd, height=0, parent=None, keep_s=None), crowd).hash,
             "fingerprint": protocol.fingerprint(KEY),
             "sealed_key": epoch.seal_key(KEY, BOBS_LEAF, EPHEMERAL),
             "message": message,

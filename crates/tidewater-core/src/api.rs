@@ -14,6 +14,8 @@ pub const MAX_TEXT_BYTES: usize = 16 * 1024;
 pub const MAX_NAME_BYTES: usize = 80;
 /// The most people that one message mentions.
 pub const MAX_MENTIONS: usize = 100;
+/// The shortest time that a group may keep its messages for, in seconds.
+pub const MIN_KEEP_S: u32 = 60;
 /// The longest key that makes a command safe to retry, in bytes.
 pub const MAX_RETRY_KEY_BYTES: usize = 128;
 
@@ -68,6 +70,8 @@ pub enum Error {
     BadMentions,
     #[error("no message with this ID has asked you to acknowledge it; check the message's ID")]
     NotAsked,
+    #[error("messages are kept for at least {MIN_KEEP_S} seconds; choose a longer time")]
+    BadKeep,
     #[error(
         "this certificate is damaged or forged; ask an officer for a new one, and copy all of it"
     )]
@@ -209,7 +213,7 @@ pub enum Happening {
     /// node, when it gets its messages back after losing its disk.
     Ahead(Message),
     /// A message has come after later ones from its sender were shown, so it has no place in the
-    /// inbox. That takes a sender whose disk was put back to a backup.
+    /// inbox. That takes a sender whose disk was put back to a backup, or later ones that expired first.
     Late(Message),
     /// This person signed a message that can't be opened, which no honest node does.
     Unreadable(PersonId),
@@ -231,6 +235,11 @@ pub enum Happening {
     Standing(Standing),
     /// The group has this name now.
     Named(String),
+    /// The group keeps the messages that are written from now on for this long.
+    Keeping(Keeping),
+    /// Messages have been erased from this disk, and their events from the log. A client that keeps
+    /// copies should erase those of this epoch.
+    Expired(Expired),
     /// Someone has been caught telling members different things. There is one for each culprit.
     Twins(Twins),
     /// The ledger has recorded that a device is lost. A seat that it had ends by the next event.
@@ -256,6 +265,32 @@ impl Happening {
     }
 }
 
+/// For how long a group keeps its messages.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Keeping {
+    /// In seconds. None is for good.
+    pub keep_s: Option<u32>,
+    /// Who chose that, if this node's ledger says.
+    pub by: Option<PersonId>,
+}
+
+/// The messages of one epoch, whose time is up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Expired {
+    /// The epoch. Its key is erased too.
+    pub epoch: EpochId,
+    /// How many there were.
+    pub messages: u64,
+    /// How many of them were this node's own, and never found their holders. Nobody may have read them.
+    pub unsaved: u32,
+    /// The lowest of their logical clocks,
+    pub first_clock: u64,
+    /// and the highest.
+    pub last_clock: u64,
+}
+
 /// Two different messages that one sender signed under one number, which no honest node does.
 /// Each member was shown only the one that reached it first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -263,7 +298,8 @@ impl Happening {
 pub struct Twins {
     /// Who signed both.
     pub sender: PersonId,
-    /// What they say. One that can't be opened was shown as nothing, and is left out.
+    /// What they say. One that can't be opened was shown as nothing, and is left out. So are
+    /// both if either is to expire.
     pub contents: Vec<Content>,
 }
 
@@ -360,6 +396,7 @@ pub enum WaitReason {
     /// This node has no keys for the group yet.
     Joining,
     /// The epoch still lists someone who has been removed, or lacks someone just added from here.
+    /// Or it is too old, or has another time than the group keeps its messages for.
     Rekeying,
     /// The user must repeat or withdraw a removal: see [`Group::questions`].
     Question,
@@ -553,6 +590,8 @@ pub struct Group {
     pub members: Vec<Member>,
     /// Everyone who had a seat and has none now.
     pub former: Vec<Member>,
+    /// For how many seconds a message that is sent now is kept, if not for good.
+    pub keep_s: Option<u32>,
     /// Why a message sent now would wait.
     pub waiting: Option<WaitReason>,
     /// How many messages this node knows that it has yet to fetch.

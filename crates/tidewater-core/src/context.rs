@@ -104,8 +104,8 @@ impl Context {
 
     /// What a group's epochs borrow.
     pub fn local(&mut self) -> Local<'_> {
-        let Context { now, identity, records, rng, transport, .. } = self;
-        Local { now: *now, trip: transport.trips(1), identity, records, rng }
+        let Context { now, unix_s, identity, records, rng, transport, .. } = self;
+        Local { now: *now, unix_s: *unix_s, trip: transport.trips(1), identity, records, rng }
     }
 
     /// This node as an officer, if it is one.

@@ -49,10 +49,9 @@ pub fn sealed_keys(frame: &Frame) -> Vec<(EpochHash, SealedKey)> {
     }
 }
 
-/// Every sealed message of a group that is on a disk. Try [`Sealed::open`] on them.
+/// Every sealed message of a group that is in a disk's archive. Try [`Sealed::open`] on them.
 pub fn sealed_messages(disk: &dyn Disk, group: GroupId) -> Vec<Sealed> {
-    let rows = |table| Key::of(table, group).read_named(disk).filter_map(archive::unshelve);
-    rows(Table::Message).chain(rows(Table::FirstTwin)).collect()
+    Key::of(Table::Message, group).read_named(disk).filter_map(archive::unshelve).collect()
 }
 
 /// The epoch that a disk's owner was in, and its key.

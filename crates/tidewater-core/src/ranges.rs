@@ -53,6 +53,13 @@ impl Ranges {
         true
     }
 
+    /// Adds `n` and all below it.
+    pub fn insert_up_to(&mut self, n: u32) {
+        let joined = self.0.partition_point(|&(first, _)| first <= n.saturating_add(1));
+        let last = self.0.drain(..joined).fold(n, |last, range| last.max(range.1));
+        self.0.insert(0, (0, last));
+    }
+
     /// The numbers that are in this set and not in `other`, in ascending order.
     pub fn without<'a>(&'a self, other: &'a Ranges) -> impl Iterator<Item = u32> + 'a {
         self.0.iter().flat_map(move |&(first, last)| {
@@ -85,6 +92,13 @@ mod tests {
     #[test]
     fn neighbours_merge_in_any_order() {
         assert_eq!(set(&[5, 1, 3, 2, 4, 0, 9, u32::MAX]).0, [(0, 5), (9, 9), (u32::MAX, u32::MAX)]);
+    }
+
+    #[test]
+    fn all_below_a_number_merge_with_their_neighbour() {
+        let mut ranges = set(&[2, 5, 6, 9]);
+        ranges.insert_up_to(4);
+        assert_eq!(ranges.0, [(0, 6), (9, 9)]);
     }
 
     #[test]

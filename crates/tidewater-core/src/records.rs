@@ -57,6 +57,14 @@ pub enum Table {
     Shelf,
     /// By epoch: the number that the log knows its shelf by. Among the node's own rows: the reverse.
     ShelfNumber,
+    /// The running time, and how far the erasing has come.
+    Expiry,
+    /// By epoch, lowest first: when the time of a shelf that expires began.
+    Term,
+    /// By epoch: nothing. Its shelf has expired, and is not taken again.
+    Expired,
+    /// By person: by how much their tally differs for good, for shelves that have expired.
+    WrittenOff,
     /// For each person, the tally of the closed shelves that list them.
     Totals,
     /// The shelves that are not in the totals.
@@ -92,7 +100,8 @@ pub enum Table {
     /// By group: those that the user has declined or deleted.
     Dismissed,
     /// By message ID: this node's messages, and those that ask it for acknowledgement. Its own that
-    /// ask for any are here by number too. With one byte more: the cursor of its last delivery event.
+    /// ask for any are here by number too. With one byte more: the cursor of its last delivery event,
+    /// and its retry key.
     Subject,
     /// By message ID and person: who has it, and who has acknowledged it.
     Answer,
@@ -223,9 +232,9 @@ pub struct Records {
     /// How often there has been news of each subject since none was left.
     news_in_reserve: BTreeMap<Vec<u8>, u32>,
     disk: Box<dyn Disk>,
-    /// The bytes written since the start: all, those that a sync has been begun for, and those
-    /// that are synced.
-    written: (u64, u64, u64),
+    written_bytes: u64,
+    /// The bytes of rows and events that are in memory until a sync: the next, and the one under way.
+    held_bytes: [u64; 2],
     need: Option<SyncNeed>,
     next_mark: SyncMark,
     synced: SyncMark,
@@ -250,7 +259,8 @@ impl Records {
             spare_bytes: u64::MAX,
             news_in_reserve: BTreeMap::new(),
             disk,
-            written: (0, 0, 0),
+            written_bytes: 0,
+            held_bytes: [0; 2],
             need: None,
             next_mark: SyncMark(1),
             synced: SyncMark(0),
@@ -285,6 +295,11 @@ impl Records {
         codec::decode(&Zeroizing::new(self.disk.get(&key.0)?))
     }
 
+    /// Whether there is such a row.
+    pub fn has(&self, key: &Key) -> bool {
+        self.disk.get(&key.0).map(Zeroizing::new).is_some()
+    }
+
     /// The first `limit` rows whose keys start with `prefix`.
     pub fn scan<T: DeserializeOwned>(&self, prefix: &Key, limit: usize) -> Vec<T> {
         self.scan_from(prefix, prefix, limit)
@@ -315,7 +330,9 @@ impl Records {
     pub fn put<T: Serialize + ?Sized>(&mut self, key: &Key, value: &T) {
         let value = codec::encode(value);
         self.disk.put(&key.0, &value);
-        self.written.0 += (key.0.len() + value.len()) as u64;
+        let bytes = (key.0.len() + value.len()) as u64;
+        self.written_bytes += bytes;
+        self.held_bytes[0] += bytes;
         self.want(SyncNeed::Lazy);
     }
 
@@ -378,6 +395,7 @@ impl Records {
             self.put(&first, &cursor);
         }
         self.relog(cursor, &logged(cursor));
+        self.held_bytes[0] += what.message().map_or(0, |it| it.content.text.len() as u64);
         let mark = self.sync_soon();
         self.unsynced.push_back((mark, Event { cursor, group, what }));
         cursor
@@ -435,12 +453,12 @@ impl Records {
 
     /// The bytes of all rows written since the start, secrets aside.
     pub fn written_bytes(&self) -> u64 {
-        self.written.0
+        self.written_bytes
     }
 
     /// Whether so much waits in memory for a sync that messages must wait too.
     pub fn is_backed_up(&self) -> bool {
-        self.written.0 - self.written.2 >= tuning::MOST_UNSYNCED_BYTES
+        self.held_bytes[0] + self.held_bytes[1] >= tuning::MOST_UNSYNCED_BYTES
     }
 
     /// About the writes since the last [`Records::begin_sync`].
@@ -455,14 +473,14 @@ impl Records {
             self.disk.put(&Key::own(Table::Cursor).0, &codec::encode(&self.cursor));
         }
         (self.need, self.next_mark) = (None, SyncMark(mark.0 + 1));
-        self.written.1 = self.written.0;
+        self.held_bytes = [0, self.held_bytes[0] + self.held_bytes[1]];
         mark
     }
 
     /// The writes under this mark are durable.
     pub fn on_synced(&mut self, mark: SyncMark) {
         self.synced = self.synced.max(mark);
-        self.written.2 = self.written.1;
+        self.held_bytes[1] = 0;
         while let Some((_, event)) = self.unsynced.pop_front_if(|(waits_for, _)| *waits_for <= mark)
         {
             self.durable_cursor = event.cursor;

@@ -13,6 +13,20 @@ const fn s(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
+// Expiry.
+
+/// An epoch is written under for this part of the time that its messages are kept, and they outlive
+/// that time by two such spans at most. A group that keeps them for a day makes eleven commits in it.
+pub const SPANS_IN_A_KEEP: u32 = 8;
+/// Several times what a commit takes to spread.
+pub const LEAST_SPAN_S: u64 = 30;
+/// Between looks at what is due. Each writes down the running time, so a crash loses no more.
+pub const LONGEST_EXPIRY_WAIT: Duration = s(600);
+/// So many messages are erased in some milliseconds,
+pub const ERASED_AT_ONCE: usize = 256;
+/// and then there is this pause. A busy day's worth takes a quarter of an hour.
+pub const ERASING_PAUSE: Duration = ms(100);
+
 // Bounds on what peers and clients can make a node hold.
 
 /// Ten times what a busy coordinator is in.

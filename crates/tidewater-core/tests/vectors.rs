@@ -77,6 +77,7 @@ fn epoch(parent: Option<EpochId>, listed: BTreeMap<PersonId, u64>) -> Epoch {
         ledger: vec![UpdateId([0x11; _]), UpdateId([0x22; _])],
         roster: Roster::new(listed.keys().copied().collect()),
         serials: listed.into_values().collect(),
+        keep_s: parent.map(|_| 86_400),
     };
     Epoch::new(&people()[0], draft, &key())
 }

@@ -257,6 +257,7 @@ impl Forger {
         let roster = Roster::new(people.into_iter().chain([self.id()]).collect());
         let Forged { epoch: head, leaves, .. } = self.head.clone();
         let draft = Draft {
+            keep_s: None,
             group: self.group,
             parent: height.checked_sub(1).map(|height| EpochId { height, ..head.id }),
             ledger: self.ledger.heads(),

@@ -42,6 +42,10 @@ pub(crate) fn event(event: &Event) {
         Happening::Accepted(message) => debug!(?group, id = ?message.id, "message accepted"),
         Happening::Delivery(own) => debug!(?group, id = ?own.id, state = ?own.state, "delivery"),
         Happening::Acknowledged(it) => debug!(?group, id = ?it.id, "message acknowledged"),
+        Happening::Keeping(it) => {
+            info!(?group, keep_s = it.keep_s, "messages are kept for another time")
+        }
+        Happening::Expired(it) => debug!(?group, it.messages, it.unsaved, "messages expired"),
         Happening::Deleted => debug!(?group, "group deleted"),
         Happening::Named(_) => debug!(?group, "group renamed"),
         Happening::RemovalFell(it) => {

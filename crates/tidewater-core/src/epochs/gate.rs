@@ -12,6 +12,7 @@ use crate::{ids::PersonId, ledger::Ledger};
 ///   would let the removed member read on;
 /// - the serial that it lists for each must be current for their `latest` leaf, so none of them has
 ///   refreshed since;
+/// - its messages must be kept for the time that the group has chosen;
 /// - and none of the `awaited`, whom an earlier epoch of this node's listed, may stand and be
 ///   left out. A committer chooses the ledger heads, and may choose stale ones.
 ///
@@ -24,6 +25,7 @@ pub fn is_open(
 ) -> bool {
     let stands = |person| ledger.seats().stands(person);
     ledger.holds_all(&epoch.header.ledger)
+        && epoch.header.keep_s == ledger.settings().keep_s()
         && epoch.members().all(|(it, listed)| stands(it) && is_current(listed, latest(it)))
         && awaited.all(|person| epoch.roster.lists(person) || !stands(person))
 }

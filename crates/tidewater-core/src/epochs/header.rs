@@ -64,6 +64,8 @@ pub struct Header {
     pub roster: RosterHash,
     /// The hash of their leaves' serials.
     pub serials: [u8; 20],
+    /// For how many seconds its messages are kept, if not for good.
+    pub keep_s: Option<u32>,
     /// Covers the read key and all of the above, so it is of no use in another header.
     pub commitment: [u8; 32],
 }
@@ -127,12 +129,14 @@ pub struct Draft {
     pub roster: Roster,
     /// Their leaves' serials.
     pub serials: Serials,
+    /// The ledger's setting.
+    pub keep_s: Option<u32>,
 }
 
 impl Epoch {
     /// Signs the header of a new epoch with this key.
     pub fn new(author: &Identity, draft: Draft, key: &ReadKey) -> Epoch {
-        let Draft { group, parent, ledger, roster, serials } = draft;
+        let Draft { group, parent, ledger, roster, serials, keep_s } = draft;
         let mut header = Header {
             group,
             height: parent.map_or(0, |parent| parent.height + 1),
@@ -141,6 +145,7 @@ impl Epoch {
             ledger,
             roster: roster.hash(),
             serials: serials.hash(),
+            keep_s,
             commitment: [0; 32],
         };
         header.commitment = header.commitment_for(key);

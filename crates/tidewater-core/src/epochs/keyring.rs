@@ -183,6 +183,13 @@ impl Keyring {
         self.persist_roster(records, &known.epoch);
     }
 
+    /// Erases an epoch whose messages have expired. If it is still the head, it will not be for long.
+    pub fn erase(&mut self, records: &mut Records, tag: EpochTag) {
+        records.erase_all(&self.epoch_key(tag));
+        self.known.retain(|&other, _| other != tag || Some(other) == self.head);
+        self.known.entry(tag).and_modify(|head| head.is_kept = false);
+    }
+
     /// Puts an epoch's roster on disk. Epochs with the same members share it.
     pub fn persist_roster(&self, records: &mut Records, epoch: &Epoch) {
         let key = Key::of(Table::Roster, self.group).and(epoch.header.roster);

@@ -15,13 +15,17 @@ use super::{
     leaves::{Cost, Leaves},
     proof::{self, Asker, Commit, Missing, People, Proof, RosterCode},
     roster::Roster,
+    wear::Wear,
     winner,
 };
 use crate::{
     api::Via,
     codec,
     ids::{GroupId, PersonId},
-    ledger::{book::Book, update::SignedUpdate},
+    ledger::{
+        book::Book,
+        update::{Action, SignedUpdate},
+    },
     rations::Source,
     time::{Allowance, Instant, earliest},
     tuning,
@@ -65,7 +69,7 @@ struct Difference {
     epoch: EpochTag,
     /// The digest of the ledger and the leaves.
     against: [u8; 16],
-    /// Whether it lacks a join, a removal or a refresh.
+    /// Whether it lacks a join, a removal, a refresh or a setting.
     lacks: bool,
     /// Whether it lists a leaf that has yet to come. A commit made now would undo that refresh.
     is_ahead: bool,
@@ -81,6 +85,11 @@ pub(crate) struct Keys {
     pub leaves: Leaves,
     pub claims: Claims,
     committer: Committer,
+    wear: Wear,
+    /// Whether the head was too old to seal under at the last poll.
+    is_worn: bool,
+    /// The last epoch whose commit was pushed here, and which was therefore new.
+    pushed: Option<EpochTag>,
     difference: Option<Difference>,
     commit_at: Option<Instant>,
     /// The updates that this node has started since the last poll.
@@ -110,6 +119,9 @@ impl Keys {
             leaves: Leaves::load(group, local.records),
             claims,
             committer: Committer::default(),
+            wear: Wear::new(local.clocks(), false),
+            is_worn: false,
+            pushed: None,
             difference: None,
             commit_at: None,
             started: Vec::new(),
@@ -123,7 +135,7 @@ impl Keys {
     /// The head, if it passes the gate.
     pub fn sealing_epoch(&self) -> Option<&Known> {
         let latest = |person| self.leaves.serial_of(person);
-        let known = self.keyring.recent(self.head.tag()?)?;
+        let known = self.keyring.recent(self.head.tag()?).filter(|_| !self.is_worn)?;
         gate::is_open(&self.book, &known.epoch, latest, self.head.awaited()).then_some(known)
     }
 
@@ -139,7 +151,7 @@ impl Keys {
 
     /// This node has started an update, and the ledger has taken it.
     pub fn on_start(&mut self, update: SignedUpdate) {
-        if update.concerns().next().is_some() {
+        if update.concerns().next().is_some() || matches!(update.action, Action::Set(_)) {
             self.committer.on_start();
         }
         self.started.push(update);
@@ -295,6 +307,7 @@ impl Keys {
             false => return Err(Missing::Ledger),
         };
         if learned.as_ref().err() != Some(&Missing::Truth) {
+            self.pushed = Some(commit.header.id().into());
             for member in [author, relay] {
                 if member != self.me && self.book.seats().stands(member) {
                     self.claims.on_commit(local.now, member, commit.header.id().into());
@@ -314,6 +327,7 @@ impl Keys {
         if self.book.seats().stands(local.me()) {
             self.leaves.own(local);
             self.follow(local, situation);
+            self.is_worn = self.keep_s().is_some_and(|it| self.wear.is_worn(it, local.clocks()));
             commit = self.take_turn(local, situation);
         } else {
             self.claims = Claims::default();
@@ -347,12 +361,18 @@ impl Keys {
 
     /// When to poll if nothing else happens.
     pub fn deadline(&self, now: Instant, trip: Duration) -> Option<Instant> {
-        earliest([self.commit_at, self.expire_at, self.claims.deadline(now, trip)])
+        let due_at = self.keep_s().map(|keep_s| self.wear.due_at(keep_s)).filter(|&at| now < at);
+        earliest([self.commit_at, self.expire_at, due_at, self.claims.deadline(now, trip)])
     }
 
     /// Enters the first epoch of a group that this node has just founded.
     pub fn found(&mut self, local: &mut Local) {
         self.commit(local, None);
+    }
+
+    /// For how long the head's messages are kept, if not for good.
+    fn keep_s(&self) -> Option<u32> {
+        self.head.epoch()?.header.keep_s
     }
 
     fn check(&mut self, local: &Local, proof: &Proof) -> Result<Known, Missing> {
@@ -404,6 +424,8 @@ impl Keys {
             && let Some(key) = known.own_key()
         {
             let via = if self.head.tag().is_some() { Via::Followed } else { Via::Joined };
+            let is_next = self.wear.was_new && known.epoch.header.parent_tag() == self.head.tag();
+            self.wear = Wear::new(local.clocks(), is_next || best == self.pushed);
             self.head.enter(local, &mut self.keyring, &self.book, &known.epoch, key, via);
             self.leaves.keep_abreast(local, &known.epoch);
             self.has_new_key = true;
@@ -425,8 +447,11 @@ impl Keys {
         let against = codec::hash("wanted", &(self.book.digest(), self.leaves.digest(&self.book)));
         let difference = parent.as_ref().map(|parent| self.difference(parent, against));
         let standing = self.book.seats().standing();
-        let is_needed =
-            difference.is_none_or(|it| it.lacks) || self.claims.is_key_lost(standing.len() - 1);
+        let is_old = self.is_worn && situation.has_message
+            || self.keep_s().is_some_and(|it| self.wear.is_due(it, local.clocks()));
+        let is_needed = difference.is_none_or(|it| it.lacks)
+            || is_old && checked.is_none()
+            || self.claims.is_key_lost(standing.len() - 1);
         let is_ahead = difference.is_some_and(|it| it.is_ahead);
         let facts = Facts {
             parent: difference.map(|it| it.epoch),
@@ -456,6 +481,7 @@ impl Keys {
             epoch: epoch.tag(),
             against,
             lacks: epoch.roster[..] != *self.book.seats().standing()
+                || epoch.header.keep_s != self.book.settings().keep_s()
                 || epoch.members().any(|(it, listed)| !is_current(listed, latest(it))),
             is_ahead: (epoch.members()).any(|(it, listed)| {
                 listed != latest(it)
@@ -475,10 +501,12 @@ impl Keys {
         let key = self.leaves.draw_key(local);
         let serials = roster.iter().map(|&person| self.leaves.serial_of(person)).collect();
         let (group, id) = (self.group, parent.as_ref().map(|parent| parent.id));
-        let draft = Draft { group, parent: id, ledger, roster, serials };
+        let keep_s = self.book.settings().keep_s();
+        let draft = Draft { group, parent: id, ledger, roster, serials, keep_s };
         let epoch = Arc::new(Epoch::new(local.identity, draft, &key));
         tracing::debug!(epoch = ?epoch.id, members = epoch.roster.len(), "committed");
         self.head.enter(local, &mut self.keyring, &self.book, &epoch, &key, Via::Committed);
+        (self.wear, self.is_worn) = (Wear::new(local.clocks(), true), false);
         local.records.sync_before_sending();
         self.keyring.note_sound(epoch.tag());
         self.claims.prune(local.now, self.head.tag(), |_| true);

@@ -25,6 +25,7 @@ pub(crate) mod prover;
 pub mod roster;
 #[cfg(test)]
 mod tests;
+pub(crate) mod wear;
 pub mod winner;
 
 use std::time::Duration;
@@ -37,6 +38,7 @@ use crate::{identity::Identity, ids::PersonId, records::Records, time::Instant};
 /// What a node lends to its epochs for the length of one call.
 pub(crate) struct Local<'a> {
     pub now: Instant,
+    pub unix_s: u64,
     /// The usual round trip to a member.
     pub trip: Duration,
     pub identity: &'a Identity,
@@ -45,6 +47,10 @@ pub(crate) struct Local<'a> {
 }
 
 impl Local<'_> {
+    fn clocks(&self) -> (Instant, u64) {
+        (self.now, self.unix_s)
+    }
+
     fn me(&self) -> PersonId {
         self.identity.id()
     }

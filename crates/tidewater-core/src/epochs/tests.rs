@@ -64,8 +64,14 @@ impl Member {
         let (identity, now) = (identity(number), Instant(1));
         let mut records = Records::new(Box::new(Rows::default()), 0);
         let mut rng = Entropy::new(codec::hash("life", &(number, life)));
-        let mut local =
-            Local { now, trip: TRIP, identity: &identity, records: &mut records, rng: &mut rng };
+        let mut local = Local {
+            now,
+            unix_s: 0,
+            trip: TRIP,
+            identity: &identity,
+            records: &mut records,
+            rng: &mut rng,
+        };
         let mut keys = Keys::load(GroupId(founding().id().0), &mut local);
         ledger.for_each(|update| keys.book.add(&mut records, update));
         Member { keys, identity, records, rng, now }
@@ -73,7 +79,7 @@ impl Member {
 
     fn with<T>(&mut self, act: impl FnOnce(&mut Keys, &mut Local) -> T) -> T {
         let Member { keys, identity, records, rng, now } = self;
-        act(keys, &mut Local { now: *now, trip: TRIP, identity, records, rng })
+        act(keys, &mut Local { now: *now, unix_s: 0, trip: TRIP, identity, records, rng })
     }
 
     fn id(&self) -> PersonId {

@@ -53,6 +53,7 @@ impl Common {
             self.mail.inbox.deadline(&cx.records),
             self.mail.roll_calls.deadline(),
             self.losses.deadline(),
+            self.mail.expiry.deadline(),
             Some(self.sync.gossip.deadline()),
         ])
     }

@@ -149,11 +149,11 @@ impl Fetch {
                 Yield::Spent
             }
             (Want::Messages(pull), Answer::Shelves(total, page)) => {
-                if pull.on_shelves(common.shared(cx, peer), total, &page) {
-                    Yield::More
-                } else {
-                    Yield::Spent
+                let has_more = pull.on_shelves(common.shared(cx, peer), total, &page);
+                if let Some(tally) = pull.write_off.take().filter(|_| common.knows(peer)) {
+                    common.mail.archive.write_off(&mut cx.records, peer, tally);
                 }
+                if has_more { Yield::More } else { Yield::Spent }
             }
             (Want::Messages(pull), Answer::Messages(batch)) => {
                 self.on_batch(cx, common, peer, pull, &batch)

@@ -54,7 +54,7 @@ use crate::{
     identity::Card,
     ids::{GroupId, MessageId, PersonId, UpdateId},
     ledger::{seats::Seat, settings::Setting},
-    messages::sealed::Receipt,
+    messages::{expiry, sealed::Receipt},
     net::Reach,
     push::parking::Pushed,
     records::{Key, Table},
@@ -261,7 +261,7 @@ impl Group {
         }
         let Common { keys, mail, sync, .. } = common;
         hellos.presence.poll(cx, keys);
-        let Context { now, identity, records, rng, transport, .. } = cx;
+        let Context { now, unix_s, identity, records, rng, transport, .. } = cx;
         let is_down = |member| transport.net.reach(member) == Reach::Down;
         let is_fetching =
             sync.is_fetching(transport, &[Topic::Ledger, Topic::Updates, Topic::Leaves]);
@@ -273,7 +273,8 @@ impl Group {
             has_message: mail.outbox.is_waiting(),
             is_lost: &is_down,
         };
-        let mut local = Local { now: *now, trip: transport.trips(1), identity, records, rng };
+        let mut local =
+            Local { now: *now, unix_s: *unix_s, trip: transport.trips(1), identity, records, rng };
         let news = keys.poll(&mut local, &situation);
         let has_moved = keys.head.tag() != head;
         cx.stats.commits_made += u64::from(news.commit.is_some());
@@ -300,14 +301,20 @@ impl Group {
         let is_ledger_coming =
             common.sync.is_fetching(&cx.transport, &[Topic::Ledger, Topic::Updates]);
         common.mail.poll(&mut cx.records, cx.now, &mut common.keys, is_ledger_coming);
+        expiry::poll(&mut common.mail, &mut cx.records, &mut common.keys, cx.now, cx.unix_s);
         post.poll(cx, common);
     }
 }
 
 /// What the client asks.
 impl Group {
-    pub fn send(&mut self, cx: &mut Context, content: Content) -> Result<MessageId, Error> {
-        post::accept(cx, &mut self.common, content)
+    pub fn send(
+        &mut self,
+        cx: &mut Context,
+        content: Content,
+        retry_key: Option<&str>,
+    ) -> Result<MessageId, Error> {
+        post::accept(cx, &mut self.common, content, retry_key)
     }
 
     pub fn roll_call(&mut self, cx: &Context, id: MessageId) -> Result<RollCall, Error> {
@@ -484,7 +491,10 @@ impl Group {
                 fetch.on_answer(cx, common, &mut hellos.presence, peer, (id, answer))
             }
             _ if !(is_known || was_prospect || common.has_room_for(cx, peer)) => {}
-            Talk::Hello(hello) => hellos.on_hello(cx, common, reports, peer, &hello),
+            Talk::Hello(mut hello) => {
+                hello.tally -= common.mail.archive.written_off(peer);
+                hellos.on_hello(cx, common, reports, peer, &hello)
+            }
             _ if was_prospect => {}
             Talk::Ask(id, request) => {
                 questions::answer(cx, common, &hellos.presence, peer, (id, &request))

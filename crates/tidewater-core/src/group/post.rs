@@ -11,7 +11,7 @@ use crate::{
     epochs::keyring::Known,
     ids::{GroupId, MessageId, PersonId, Run},
     messages::{
-        Mail,
+        Mail, roll_call,
         sealed::{Receipt, ReceiptKind},
     },
     net::{Class, Reach},
@@ -21,8 +21,13 @@ use crate::{
 };
 
 /// Puts a message in the outbox, if there is room for it.
-pub fn accept(cx: &mut Context, common: &mut Common, content: Content) -> Result<MessageId, Error> {
-    let Common { keys, mail, .. } = common;
+pub fn accept(
+    cx: &mut Context,
+    common: &mut Common,
+    content: Content,
+    retry_key: Option<&str>,
+) -> Result<MessageId, Error> {
+    let Common { id: group, keys, mail, .. } = common;
     let seat = keys.book.seats().standing_seat(cx.me).ok_or(Error::NotAMember)?;
     if cx.records.spare_bytes() == 0 {
         return Err(Error::DiskFull);
@@ -31,7 +36,11 @@ pub fn accept(cx: &mut Context, common: &mut Common, content: Content) -> Result
     if mail.outbox.is_full() || cx.transport.is_overloaded(class) {
         return Err(Error::Busy);
     }
-    Ok(mail.accept(&mut cx.records, content, cx.unix_s, seat.generation))
+    let id = mail.accept(&mut cx.records, content, cx.unix_s, seat.generation);
+    if let Some(key) = retry_key.filter(|_| keys.book.settings().keep_s().is_some()) {
+        cx.records.put(&roll_call::retry_key(*group, id), key);
+    }
+    Ok(id)
 }
 
 /// The epoch that a message would be sealed under now, or why it would have to wait.

@@ -48,6 +48,7 @@ pub fn group(
         epoch,
         members,
         former,
+        keep_s: keys.book.settings().keep_s(),
         waiting: waiting.filter(|_| common.seats(cx.me)),
         to_go: sync.to_go().saturating_add(mail.inbox.withheld()),
         questions: keys.book.questions().collect(),

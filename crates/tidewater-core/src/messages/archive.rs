@@ -4,8 +4,15 @@
 //! keeps a total for each person: the tally of the shelves that list them. Two members hold the
 //! same exactly when their totals for each other are equal. Memory does not grow with history:
 //! only the totals and the shelves in use are in it.
+//!
+//! A shelf that [expires](super::expiry) stays in the totals. So members who have held the same stay
+//! equal, though each erases at a time of its own. One who has missed such a shelf differs for good,
+//! and that difference is *written off*.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +44,8 @@ pub struct Shelf {
     /// The messages.
     pub tally: Tally,
     roster: RosterHash,
+    /// Whether it will be erased.
+    pub expires: bool,
 }
 
 impl Shelf {
@@ -63,6 +72,8 @@ pub struct Archive {
     open: VecDeque<(Shelf, Roster)>,
     /// The latest arrivals, newest first.
     recent: VecDeque<(Instant, Tally)>,
+    written_off: BTreeMap<PersonId, Tally>,
+    has_erased: bool,
 }
 
 impl Archive {
@@ -71,9 +82,18 @@ impl Archive {
         let rows: Totals = records.get(&Key::of(Table::Totals, group)).unwrap_or_default();
         let each = |(total, people): (Tally, Vec<_>)| people.into_iter().map(move |it| (it, total));
         let totals = rows.into_iter().flat_map(each).collect();
-        let heirs = records.get(&Key::of(Table::Totals, group).and("heirs")).unwrap_or_default();
-        let mut archive =
-            Archive { group, totals, heirs, open: VecDeque::new(), recent: VecDeque::new() };
+        let mut archive = Archive {
+            group,
+            totals,
+            heirs: records.get(&Key::of(Table::Totals, group).and("heirs")).unwrap_or_default(),
+            open: VecDeque::new(),
+            recent: VecDeque::new(),
+            written_off: records
+                .scan(&Key::of(Table::WrittenOff, group), usize::MAX)
+                .into_iter()
+                .collect(),
+            has_erased: !records.scan::<()>(&Key::of(Table::Expired, group), 1).is_empty(),
+        };
         let tags: Vec<EpochTag> =
             records.get(&Key::of(Table::OpenShelves, group)).unwrap_or_default();
         let shelves = tags.into_iter().filter_map(|tag| archive.shelf(records, tag));
@@ -198,6 +218,49 @@ impl Archive {
         total
     }
 
+    /// By how much this person's tally differs from that when neither can give the other anything.
+    pub fn written_off(&self, person: PersonId) -> Tally {
+        self.written_off.get(&person).copied().unwrap_or_default()
+    }
+
+    /// Takes note of that. It bears only on what is asked of them, so a lie hides nobody else's.
+    pub fn write_off(&mut self, records: &mut Records, person: PersonId, tally: Tally) {
+        if tally != self.written_off(person) {
+            records.put(&Key::of(Table::WrittenOff, self.group).and(person.0), &(person, tally));
+            self.written_off.insert(person, tally);
+        }
+    }
+
+    /// Whether any shelf has expired here.
+    pub fn has_erased(&self) -> bool {
+        self.has_erased
+    }
+
+    /// Whether this one has.
+    pub fn is_expired(&self, records: &Records, epoch: EpochTag) -> bool {
+        self.has_erased && records.has(&Key::of(Table::Expired, self.group).and(epoch.key()))
+    }
+
+    /// Lists a shelf no longer, and takes no more for it. Its messages are to be [erased](Self::erase).
+    pub fn retire(&mut self, records: &mut Records, epoch: EpochTag) {
+        if let Some(at) = self.open.iter().position(|(shelf, _)| shelf.epoch == epoch) {
+            self.close(at..at + 1);
+            records.put(&Key::of(Table::Totals, self.group), &self.shared_totals());
+        }
+        records.delete(&self.shelf_key(epoch));
+        records.erase_all(&Key::of(Table::Held, self.group).and(epoch.key()));
+        records.put(&Key::of(Table::Expired, self.group).and(epoch.key()), &());
+        // Or a peer who lacks these would seem only to be behind, and never be written off.
+        self.recent.clear();
+        self.has_erased = true;
+    }
+
+    /// Erases a message of a shelf that is retired, with its twins.
+    pub fn erase(&self, records: &mut Records, place: Place) {
+        records.erase_all(&self.message_key(place));
+        records.erase_all(&key_of(Table::FirstTwin, self.group, place));
+    }
+
     /// How many people it keeps a total for.
     pub fn readers(&self) -> usize {
         self.totals.len()
@@ -318,19 +381,23 @@ impl Archive {
         // Several are closed at once, because the totals are a large row to write.
         let closing =
             if self.open.len() >= tuning::OPEN_SHELVES { tuning::OPEN_SHELVES / 2 } else { 0 };
-        for (shelf, roster) in self.open.drain(..closing) {
-            (self.heirs.with(&roster))
-                .for_each(|person| *self.totals.entry(person).or_default() += shelf.tally);
-        }
+        self.close(0..closing);
         if closed.is_some() || closing > 0 {
             records.put(&Key::of(Table::Totals, self.group), &self.shared_totals());
         }
-        let empty =
-            Shelf { epoch: epoch.tag(), tally: Tally::default(), roster: epoch.header.roster };
+        let (roster, expires) = (epoch.header.roster, epoch.header.keep_s.is_some());
+        let empty = Shelf { epoch: epoch.tag(), tally: Tally::default(), roster, expires };
         self.open.push_back((closed.unwrap_or(empty), epoch.roster.clone()));
         let tags: Vec<_> = self.open.iter().map(|(shelf, _)| shelf.epoch).collect();
         records.put(&Key::of(Table::OpenShelves, self.group), &tags);
         &mut self.open.back_mut().expect("one was just added").0
+    }
+
+    fn close(&mut self, open: Range<usize>) {
+        for (shelf, roster) in self.open.drain(open) {
+            (self.heirs.with(&roster))
+                .for_each(|person| *self.totals.entry(person).or_default() += shelf.tally);
+        }
     }
 
     fn shared_totals(&self) -> Totals {

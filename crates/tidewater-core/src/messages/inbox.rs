@@ -137,7 +137,27 @@ impl Inbox {
     /// Takes a message that has just gone into the archive, and then those that waited for it. They
     /// may be any number, so it pauses whenever the disk has to catch up.
     pub fn deliver(&mut self, desk: &mut Desk, letter: Letter) {
-        let mut ready = self.take(desk, &letter);
+        let ready = self.take(desk, &letter);
+        self.take_all(desk, ready);
+    }
+
+    /// A message is about to be erased. If it still waits for earlier ones, those have most likely
+    /// expired too, and its followers must not wait for them for good.
+    pub fn forget(&mut self, desk: &mut Desk, letter: &Letter) {
+        let (sender, envelope) = (letter.sender(), &letter.sealed.envelope);
+        for earlier in self.predecessors(desk, letter) {
+            let mut progress = self.progress(desk.records, sender, earlier.run);
+            if !progress.shown.contains(earlier.count) {
+                progress.shown.insert_up_to(earlier.count);
+                self.save_progress(desk.records, sender, &progress);
+                let ready = self.waiting.take_followers(desk.records, sender, earlier);
+                self.take_all(desk, ready);
+            }
+        }
+        self.twins.forget(desk.records, sender, envelope.place());
+    }
+
+    fn take_all(&mut self, desk: &mut Desk, mut ready: Vec<Place>) {
         while !desk.records.is_backed_up()
             && let Some(place) = ready.pop()
         {
@@ -194,11 +214,8 @@ impl Inbox {
     /// Shows a message, offers it ahead or withholds it. Returns those whose turn it may be now.
     fn take(&mut self, desk: &mut Desk, letter: &Letter) -> Vec<Place> {
         let (sender, envelope) = (letter.sender(), &letter.sealed.envelope);
-        let roster = &letter.known.epoch.roster;
-        let me =
-            desk.keys.keyring.heirs.key_among(roster, self.me).and_then(|it| roster.position(it));
         let (mut missing, mut follows_given) = (None, true);
-        for earlier in me.map(|me| envelope.after_for(me)).unwrap_or_default() {
+        for earlier in self.predecessors(desk, letter) {
             let Progress { shown, given, .. } = self.progress(desk.records, sender, earlier.run);
             missing = missing.or((!shown.contains(earlier.count)).then_some(earlier));
             follows_given &= given.contains(earlier.count);
@@ -226,19 +243,29 @@ impl Inbox {
         followers.iter().map(|early| early.place).collect()
     }
 
+    /// The messages that this reader has to be shown first.
+    fn predecessors(&self, desk: &Desk, Letter { known, sealed }: &Letter) -> Vec<Number> {
+        let roster = &known.epoch.roster;
+        let me =
+            desk.keys.keyring.heirs.key_among(roster, self.me).and_then(|it| roster.position(it));
+        me.map(|me| sealed.envelope.after_for(me)).unwrap_or_default()
+    }
+
     /// Gives the reader a message in its turn.
     fn show(&mut self, desk: &mut Desk, letter: &Letter) {
         let (sender, envelope) = (letter.sender(), &letter.sealed.envelope);
         let number = envelope.number;
-        let is_late = envelope.is_leftover && self.is_overtaken(desk.records, sender, number);
-        let told = match sender == self.me {
-            true => Told::Returned,
-            false if is_late => Told::Late,
-            false => Told::Shown,
-        };
+        let is_overtaken = envelope.is_leftover && self.is_overtaken(desk.records, sender, number);
         let mut progress = self.progress(desk.records, sender, number.run);
         let is_first = self.give(desk, letter, &mut progress);
-        if progress.shown.insert(number.count) {
+        // One that was given up for expired has had its turn.
+        let is_in_turn = progress.shown.insert(number.count);
+        let told = match sender == self.me {
+            true => Told::Returned,
+            false if is_overtaken || !is_in_turn => Told::Late,
+            false => Told::Shown,
+        };
+        if is_in_turn || is_first {
             self.tell(desk, letter, told, is_first);
             self.save_progress(desk.records, sender, &progress);
         }

@@ -5,9 +5,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use super::archive;
+use super::{archive, expiry, roll_call};
 use crate::{
-    api::{Delivery, Error, Event, Happening},
+    api::{Acknowledgement, Delivery, Error, Event, Happening},
     epochs::{
         header::{Epoch, EpochTag},
         key::ReadKey,
@@ -50,11 +50,46 @@ pub fn erase_group(records: &mut Records, group: GroupId) {
     records.erase_group(group);
 }
 
+/// Has all that points at a shelf dangle.
+pub fn forget_shelf(records: &mut Records, group: GroupId, epoch: EpochTag) {
+    let key = Key::of(Table::ShelfNumber, group).and(epoch.key());
+    records.get(&key).inspect(|&number| records.delete(&shelf_key(number)));
+    records.delete(&key);
+}
+
+/// Takes some events about erased messages out of the log, `from` a cursor on. It stops at the
+/// first of the group's messages that has yet to expire, and says whether it has more to do now.
+pub fn sweep(records: &mut Records, group: GroupId, from: &mut u64) -> bool {
+    let page = records.logged_from(*from, tuning::ERASED_AT_ONCE);
+    let has_more = page.len() == tuning::ERASED_AT_ONCE;
+    for (cursor, logged) in page {
+        let is_erased = match &logged {
+            Logged::Message(it) => match records.get::<(GroupId, EpochTag)>(&shelf_key(it.shelf)) {
+                Some((of, epoch)) if of == group && records.has(&expiry::term_key(of, epoch)) => {
+                    return false;
+                }
+                shelf => shelf.is_none(),
+            },
+            Logged::Whole(
+                of,
+                Happening::Delivery(Delivery { id, .. })
+                | Happening::Acknowledged(Acknowledgement { id, .. }),
+            ) => !records.has(&roll_call::subject_key(*of, *id)),
+            _ => is_dangling(records, cursor, &logged),
+        };
+        if is_erased {
+            records.unlog(cursor);
+        }
+        *from = cursor + 1;
+    }
+    has_more
+}
+
 /// Whether it points at what is gone. Those before it must have been taken out if they did.
 fn is_dangling(records: &Records, cursor: u64, logged: &Logged) -> bool {
     match logged {
         Logged::Whole(..) => false,
-        Logged::Message(it) => records.get::<(GroupId, EpochTag)>(&shelf_key(it.shelf)).is_none(),
+        Logged::Message(it) => !records.has(&shelf_key(it.shelf)),
         Logged::Delivery { back, .. } => records.logged(cursor - back).is_none(),
     }
 }

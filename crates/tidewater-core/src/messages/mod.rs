@@ -6,11 +6,13 @@
 //! each sender's in the order of its [chain], or offers them ahead if they are too [early]. On its
 //! last hop a message may go in [brief]. A sender who signs two under one number is found out: see
 //! [twins]. A [roll_call] tells a sender whom a message has reached, and who has acknowledged it.
+//! The [log] points into the archive, and in a group that has chosen so, [expiry] erases it.
 
 pub(crate) mod archive;
 pub mod brief;
 pub(crate) mod chain;
 pub(crate) mod early;
+pub(crate) mod expiry;
 pub(crate) mod inbox;
 pub(crate) mod log;
 pub(crate) mod outbox;
@@ -20,6 +22,7 @@ pub mod tally;
 pub(crate) mod twins;
 
 use archive::Archive;
+use expiry::Expiry;
 use inbox::{Desk, Inbox, Letter};
 use outbox::Outbox;
 use roll_call::RollCalls;
@@ -43,6 +46,7 @@ pub(crate) struct Mail {
     pub inbox: Inbox,
     pub outbox: Outbox,
     pub roll_calls: RollCalls,
+    pub expiry: Expiry,
     /// A thief can go on writing under an old epoch, but not quickly.
     unseated: Allowance,
     /// By sender: what their messages have had this node write, and the same for marked ones.
@@ -73,6 +77,7 @@ impl Mail {
             inbox: Inbox::load(group, me, records, now),
             outbox: Outbox::load(group, me, run, records, &keys.keyring),
             roll_calls: RollCalls::load(group, me, records),
+            expiry: Expiry::load(group, records, now),
             unseated: Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S),
             rations: Rations::new(tuning::MESSAGE_RATION.per_s),
             marked_rations: Rations::new(tuning::MARKED_RATION.per_s),
@@ -124,11 +129,12 @@ impl Mail {
         identity: &Identity,
         known: &Known,
     ) -> Option<Sealed> {
-        let Mail { me, archive, inbox, outbox, .. } = self;
+        let Mail { me, archive, inbox, outbox, expiry, .. } = self;
         let is_overtaken = |records: &Records, number| inbox.is_overtaken(records, *me, number);
         let sealed = outbox.seal_next(records, identity, &keys.keyring, known, is_overtaken)?;
         archive.add(records, &keys.keyring, now, known, &sealed);
         let letter = Letter { known: known.clone(), sealed: sealed.clone() };
+        expiry.on_message(&letter, None);
         inbox.deliver(&mut Desk { records, now, keys, archive }, letter);
         Some(sealed)
     }
@@ -148,6 +154,9 @@ impl Mail {
         let Some(sender) = sealed.verify(&known.epoch).filter(|_| is_mine_to_read) else {
             return Arrival::Refused;
         };
+        if self.archive.is_expired(records, sealed.envelope.epoch) {
+            return Arrival::AlreadyHeld;
+        }
         let is_held = self.archive.holds(records, &sealed.envelope);
         let twin = is_held.then(|| self.archive.twin_of(records, sealed)).flatten();
         if is_held && twin.is_none() {
@@ -183,8 +192,7 @@ impl Mail {
         if must_wait && !self.inbox.can_defer() || records.is_backed_up() {
             return Arrival::Refused;
         }
-        let (written, withheld) = (records.written_bytes(), self.inbox.withheld());
-        let bytes = sealed.bytes() as u64;
+        let written = records.written_bytes();
         if let Some(twin) = &twin {
             self.archive.add_twin(records, &keys.keyring, now, &known, [twin, &sealed]);
             let pair = [(&known, twin), (&known, &sealed)];
@@ -192,10 +200,8 @@ impl Mail {
         } else {
             self.keep(records, now, keys, Letter { known, sealed }, must_wait);
         }
-        // Measured, so that a made-up epoch or a row that keeps growing costs what it takes. One
-        // that is withheld pays now for being offered ahead.
-        let to_come = if self.inbox.withheld() > withheld { bytes } else { 0 };
-        self.rations(is_marked).charge(now, payer, records.written_bytes() - written + to_come);
+        // Measured, so that a made-up epoch or a row that keeps growing costs what it takes.
+        self.rations(is_marked).charge(now, payer, records.written_bytes() - written);
         Arrival::New
     }
 
@@ -210,7 +216,10 @@ impl Mail {
     ) {
         let Letter { known, sealed } = &letter;
         self.archive.add(records, &keys.keyring, now, known, sealed);
-        if let Some(body) = letter.body() {
+        let body = letter.body();
+        let of_another = body.as_ref().filter(|_| letter.sender() != self.me);
+        self.expiry.on_message(&letter, of_another.map(|body| body.sent_at_unix_s));
+        if let Some(body) = body {
             let (sender, number, epoch) = (letter.sender(), sealed.envelope.number, &known.epoch);
             self.roll_calls.on_message(records, sender, number, Some(epoch.id), &body);
             if sender == self.me {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     chain::Chain,
     log,
+    roll_call::subject_key,
     sealed::{Body, Envelope, Receipt, ReceiptKind, Sealed},
 };
 use crate::{
@@ -190,6 +191,13 @@ impl Outbox {
         }
     }
 
+    /// Seeks holders no longer for the messages of an epoch that has expired, and says for how many.
+    pub fn give_up(&mut self, records: &mut Records, epoch: EpochId) -> u32 {
+        let expired: Vec<_> = self.sent.extract_if(.., |sent| sent.epoch == epoch).collect();
+        expired.iter().for_each(|sent| records.delete(&self.row_key(sent.entry)));
+        expired.len() as u32
+    }
+
     /// Whether a receipt says anything new, and so is worth verifying.
     pub fn wants(&self, receipt: &Receipt) -> bool {
         self.sent.iter().any(|sent| sent.is_news(receipt))
@@ -322,5 +330,5 @@ impl Sent {
 }
 
 fn delivery_key(group: GroupId, id: MessageId) -> Key {
-    Key::of(Table::Subject, group).and(id.0).and([0])
+    subject_key(group, id).and([0])
 }

@@ -97,6 +97,25 @@ impl RollCalls {
         records.put(&self.subject_key(id), &subject);
     }
 
+    /// Erases all that is kept under the ID of a message that has expired.
+    pub fn forget(&mut self, records: &mut Records, sender: PersonId, number: Number, body: &Body) {
+        if sender != self.me && !body.content.asks(self.me) {
+            return;
+        }
+        let id = body.id(self.group, sender, number);
+        if let Some(key) = records.get::<String>(&retry_key(self.group, id)) {
+            records.replace_secret(&Key::of(Table::Retry, self.group).and(key), None::<&()>);
+        }
+        records.erase_all(&self.subject_key(id));
+        records.erase_all(&self.answers_key(id));
+        if sender == self.me {
+            records.delete(&self.number_key(number));
+        } else if self.owed.get_mut(&sender).is_some_and(|owed| owed.numbers.remove(&number)) {
+            records.delete(&self.owed_key(sender, number));
+            self.owed.retain(|_, owed| !owed.numbers.is_empty());
+        }
+    }
+
     /// The epoch of a message of this node's own that has come back from others.
     pub fn epoch_of(&self, records: &Records, id: MessageId) -> Option<EpochId> {
         self.own(records, id).ok()?.epoch
@@ -303,7 +322,7 @@ impl RollCalls {
     }
 
     fn subject_key(&self, id: MessageId) -> Key {
-        Key::of(Table::Subject, self.group).and(id.0)
+        subject_key(self.group, id)
     }
 
     fn number_key(&self, number: Number) -> Key {
@@ -318,4 +337,15 @@ impl RollCalls {
         let key = Key::of(Table::Owed, self.group).and(sender.0);
         key.and(number.run).and(number.count.to_be_bytes())
     }
+}
+
+/// The start of the keys of all that is kept about one of this node's messages.
+pub(super) fn subject_key(group: GroupId, id: MessageId) -> Key {
+    Key::of(Table::Subject, group).and(id.0)
+}
+
+/// Where the client's retry key is, for a message that is to expire. That key's row has a hash of
+/// the text, against which a thief could try guesses.
+pub fn retry_key(group: GroupId, id: MessageId) -> Key {
+    subject_key(group, id).and([1])
 }

@@ -54,6 +54,18 @@ impl Twins {
         }
     }
 
+    /// A message is being erased.
+    pub fn forget(
+        &self,
+        records: &mut Records,
+        sender: PersonId,
+        (epoch, position, number): Place,
+    ) {
+        if records.get(&self.row_key(sender, number)) == Some((epoch, position)) {
+            records.delete(&self.row_key(sender, number));
+        }
+    }
+
     /// Where the message lies that was shown under this number.
     pub fn shown_at(&self, records: &Records, sender: PersonId, number: Number) -> Option<Place> {
         let row =
@@ -73,7 +85,10 @@ impl Twins {
         let bodies = pair.map(|(known, sealed)| sealed.open(known.own_key()?));
         if bodies[0] != bodies[1] && self.two_faced.insert(sender) {
             records.put(&Key::of(Table::TwoFaced, self.group).and(sender.0), &sender);
-            let contents = bodies.into_iter().flatten().map(|body| body.content).collect();
+            // The event would outlive them.
+            let may_quote = pair.iter().all(|(known, _)| known.epoch.header.keep_s.is_none());
+            let quoted = bodies.into_iter().flatten().filter(|_| may_quote);
+            let contents = quoted.map(|body| body.content).collect();
             // Or a removed member could be quoted, unmarked, once for each name that it makes up.
             if book.seats().get(sender).is_some() {
                 records.emit(self.group, Happening::Twins(api::Twins { sender, contents }));

@@ -306,6 +306,9 @@ impl Node {
 
     /// Changes one of a group's settings.
     pub fn set(&mut self, now: Now, group: GroupId, setting: Setting) -> Result<(), Error> {
+        if matches!(setting, Setting::Keep(Some(..api::MIN_KEEP_S))) {
+            return Err(Error::BadKeep);
+        }
         self.command(now, group, |group, cx| group.set(cx, setting))
     }
 
@@ -370,7 +373,7 @@ impl Node {
         self.retried(Key::of(Table::Retry, group), retry_key, &content.clone(), |node| {
             node.command(now, group, |group, cx| {
                 group.touch(cx);
-                group.send(cx, content)
+                group.send(cx, content, retry_key)
             })
         })
     }

@@ -8,6 +8,9 @@
 //! Messages are asked for by number, which finds nothing where two members hold
 //! [twins](crate::messages::twins). So a shelf that still differs is gone through a stretch at a
 //! time, with a salted *print* of each message. Honest groups hardly ever get that far.
+//!
+//! Shelves that have expired are in the totals, and not in the lists. What still differs at the end
+//! of a list is therefore beyond fetching, and is written off, so that it is not sought again.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -17,7 +20,7 @@ use crate::{
     epochs::{header::EpochTag, keyring::Keyring, proof::Asker},
     ids::PersonId,
     messages::{
-        archive::Archive,
+        archive::{Archive, Shelf},
         sealed::Sealed,
         tally::{self, Spot, Tally},
     },
@@ -151,6 +154,10 @@ pub struct Pull {
     owes_answer: bool,
     /// Whether some message has been turned away, as by a ration, and may be taken later.
     pub is_incomplete: bool,
+    /// This node's shelves that the peer has not listed, and may have erased.
+    unlisted: Tally,
+    /// What is to be written off with this peer from now on, once its list has come to an end.
+    pub write_off: Option<Tally>,
 }
 
 impl Pull {
@@ -167,6 +174,8 @@ impl Pull {
             has_yielded: false,
             owes_answer,
             is_incomplete: false,
+            unlisted: Tally::default(),
+            write_off: None,
         }
     }
 
@@ -201,7 +210,9 @@ impl Pull {
         let is_explained = |since| mine.differs_only_by(theirs, shared.archive.arrivals(since));
         if is_explained(in_flight_since) {
             Difference::None
-        } else if theirs.count == 0 || is_explained(Instant::default()) {
+        } else if theirs.count == 0 && !shared.archive.has_erased()
+            || is_explained(Instant::default())
+        {
             Difference::Behind
         } else if theirs
             .count
@@ -245,13 +256,14 @@ impl Pull {
 
     /// Takes in a page of shelves, and the tally of all that the peer shares with this node.
     pub fn on_shelves(&mut self, shared: Shared, total: Tally, page: &[(EpochTag, Tally)]) -> bool {
+        let Shared { records, keyring, archive, peer } = shared;
         let (below, mut their_rest, mut my_rest) = match self.stage {
-            Stage::Heard(..) => (None, total, shared.archive.total_for(shared.peer)),
+            Stage::Heard(..) => (None, total, archive.total_for(peer)),
             Stage::Listing(lowest, theirs, mine) => (Some(lowest), theirs, mine),
             Stage::Fetching | Stage::Searching(..) => return false,
         };
         let page = &page[..page.len().min(tuning::SHELF_PAGES.1.into())];
-        for &(epoch, theirs) in page {
+        for &(epoch, theirs) in page.iter().filter(|it| !archive.is_expired(records, it.0)) {
             their_rest -= theirs;
             let mine = shared.tally(epoch);
             if !mine.differs_only_by(theirs, shared.archive.arrivals(Instant::default())) {
@@ -264,12 +276,26 @@ impl Pull {
             .last()
             .map(|&(lowest, _)| lowest)
             .filter(|&it| below.is_none_or(|below| it < below));
-        let listed =
-            shared.shelves(below).take_while(|(epoch, _)| lowest.is_some_and(|it| *epoch >= it));
-        listed.for_each(|(_, tally)| my_rest -= tally);
-        let has_more = their_rest != my_rest
-            && their_rest.count > 0
-            && self.wanted.len() < tuning::MOST_SHELVES_PULLED;
+        let in_range = |shelf: &Shelf| lowest.is_some_and(|it| shelf.epoch >= it);
+        for shelf in archive.shelves_for((records, keyring), peer, below).take_while(in_range) {
+            my_rest -= shelf.tally;
+            // One above the first that it lists is more likely on its way there.
+            let is_passed = below.is_some() || shelf.epoch < page[0].0;
+            if shelf.expires && is_passed && page.iter().all(|it| it.0 != shelf.epoch) {
+                self.unlisted += shelf.tally;
+            }
+        }
+        let (mut gap, written_off) = (their_rest, archive.written_off(peer));
+        gap -= my_rest;
+        let mut unfetchable = gap;
+        unfetchable -= self.unlisted;
+        let differs = gap != written_off && unfetchable != written_off;
+        if differs && (lowest.is_none() || their_rest.count == 0) {
+            let has_either_erased = their_rest.count > 0 || archive.has_erased();
+            self.write_off = Some(if has_either_erased { unfetchable } else { Tally::default() });
+        }
+        let has_more =
+            differs && their_rest.count > 0 && self.wanted.len() < tuning::MOST_SHELVES_PULLED;
         self.stage = match lowest.filter(|_| has_more) {
             Some(lowest) => Stage::Listing(lowest, their_rest, my_rest),
             None => Stage::Fetching,

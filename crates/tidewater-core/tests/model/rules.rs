@@ -151,6 +151,7 @@ impl Rules {
         }
         let roster = Roster::new(self.ledger(ledger).seats().standing().to_vec());
         let draft = Draft {
+            keep_s: None,
             group: self.group,
             parent: parent.map(|parent| self.epoch(parent).id),
             ledger: self.ledger(ledger).heads(),

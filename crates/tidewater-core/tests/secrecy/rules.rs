@@ -217,7 +217,8 @@ impl Rules {
             let roster = Roster::new(epoch.roster.iter().map(|person| self.ids[person]).collect());
             let serials = roster.iter().map(|&id| self.serial_in(epoch.serials, id)).collect();
             let ledger = self.ledgers[epoch.heads as usize].heads();
-            let draft = Draft { group: self.group, parent: None, ledger, roster, serials };
+            let draft =
+                Draft { group: self.group, parent: None, ledger, roster, serials, keep_s: None };
             Rc::new(header::Epoch::new(&self.author, draft, &[0; 32].into()))
         };
         let alike = Epoch { height: 0, hash: 0, is_forged: false, ..*epoch };

@@ -54,6 +54,8 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
         | api::Happening::Replaced(_)
         | api::Happening::Reinstated(_)
         | api::Happening::Acknowledged(_)
+        | api::Happening::Keeping(_)
+        | api::Happening::Expired(_)
         | api::Happening::Deleted => {
             return Ok(None);
         }

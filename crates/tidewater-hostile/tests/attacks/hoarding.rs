@@ -107,6 +107,8 @@ fn a_member_who_floods_a_small_disk_is_held_back_named_and_removed() {
     let mut siege = Siege::start(4, 4);
     (0..3).for_each(|node| set_spare(&mut siege, node, 400 * MIB));
     let (mut culprit, mut flood) = (siege.turn(3), flood(siege.people(0..3)));
+    // The links take about a minute to bring a whole ration.
+    siege.suffer(4 * SETTLE, &mut culprit, &mut flood);
     assert_rationed(&mut siege, &mut culprit, 32 * MIB, &mut flood);
 
     assert_eq!(siege.group(0, siege.id).unwrap().flooding, [culprit.forger.id()]);
@@ -274,7 +276,8 @@ fn messages_do_not_pile_up_in_memory_behind_a_sync_that_hangs() {
             culprit.intruder.receive(now.instant, address, &datagram.bytes);
         }
     }
-    assert!((15 * MIB..17 * MIB).contains(&disk.bytes()), "{}", disk.bytes());
+    // Each text waits twice: sealed in its row, and open in its event.
+    assert!((15 * MIB..17 * MIB).contains(&(2 * disk.bytes())), "{}", disk.bytes());
 }
 
 #[test]

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, Node, Now, PersonId, UpdateId,
     api::{Error, Group, TreeEpoch, UpdateReport},
+    ledger::settings::Setting,
 };
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -16,6 +17,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(show_group, delete_group))
         .routes(routes!(accept))
         .routes(routes!(rename_group))
+        .routes(routes!(keep_messages))
         .routes(routes!(add_members))
         .routes(routes!(remove_member))
         .routes(routes!(leave))
@@ -42,6 +44,15 @@ pub struct Done {}
 pub struct Cards {
     /// Their contact cards. If one is bad, nobody is added.
     pub cards: Vec<String>,
+}
+
+/// For how long to keep messages.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Keep {
+    /// In seconds. Null is for good.
+    #[schema(minimum = 60, maximum = 4294967295u32)]
+    pub keep_s: Option<u32>,
 }
 
 /// An update that is on this node's disk. Events tell what becomes of it.
@@ -118,6 +129,23 @@ async fn rename_group(
 ) -> Reply<Group> {
     let request = ("rename", group, body.name.clone());
     retry.once(&api, request, move |node, now| node.rename(now, group, &body.name)).await?;
+    show_group(api, Path(group)).await
+}
+
+/// Sets for how long all members keep the messages that are written from now on.
+///
+/// Each erases them, and their keys, up to a quarter of that time later. Earlier messages keep the
+/// time that they were written with. A member who is away for longer never gets them.
+#[utoipa::path(put, path = "/v1/groups/{group}/keep", tag = "groups",
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Group)))]
+async fn keep_messages(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Path(group): Path<GroupId>,
+    Json(Keep { keep_s }): Json<Keep>,
+) -> Reply<Group> {
+    let request = ("keep", group, keep_s);
+    retry.once(&api, request, move |node, now| node.set(now, group, Setting::Keep(keep_s))).await?;
     show_group(api, Path(group)).await
 }
 

@@ -29,6 +29,9 @@ async fn metrics(api: Api) -> impl IntoResponse {
     let is_up = ConstGauge::new(i64::from(seen.is_ok()));
     registry.register("up", "1 while the node runs, 0 while its disk is failing", is_up);
     register_health(&mut registry, api.node.health());
+    if let Some(hours) = api.node.space().full_in_hours {
+        registry.register("disk_full_in_hours", "At the last day's rate", ConstGauge::new(hours));
+    }
     if let Ok((stats, groups, peers)) = seen {
         register_counts(&mut registry, &stats);
         register_levels(&mut registry, &groups, &peers);

@@ -12,13 +12,14 @@ use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::{Api, Json, Problem, Reply, Routes};
-use crate::addresses;
+use crate::{addresses, driver::Space};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(me, set_name))
         .routes(routes!(whereabouts, set_address))
         .routes(routes!(stats))
+        .routes(routes!(disk))
         .routes(routes!(peers))
 }
 
@@ -95,6 +96,12 @@ async fn set_address(api: Api, Json(Address { address }): Json<Address>) -> Repl
 #[utoipa::path(get, path = "/v1/stats", tag = "node", responses((status = OK, body = Stats)))]
 async fn stats(api: Api) -> Reply<Stats> {
     Ok(Json(api.node.read(|node, _| Ok(node.stats())).await?))
+}
+
+/// How much room the disk has, and when it will be full.
+#[utoipa::path(get, path = "/v1/disk", tag = "node", responses((status = OK, body = Space)))]
+async fn disk(api: Api) -> Json<Space> {
+    Json(api.node.space())
 }
 
 /// Those whom this node has tried to talk to, and whether they answer.

@@ -58,6 +58,7 @@ impl From<Error> for Problem {
     fn from(error: Error) -> Problem {
         let (status, code) = match error {
             Error::BadCard => (StatusCode::BAD_REQUEST, "bad_card"),
+            Error::BadKeep => (StatusCode::BAD_REQUEST, "bad_keep"),
             Error::BadName => (StatusCode::BAD_REQUEST, "bad_name"),
             Error::BadPosition => (StatusCode::BAD_REQUEST, "bad_position"),
             Error::BadMentions => (StatusCode::BAD_REQUEST, "bad_mentions"),

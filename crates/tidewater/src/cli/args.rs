@@ -13,6 +13,7 @@ use tidewater_core::{
 };
 use tidewater_store::FORMAT_VERSION;
 
+use super::disk::KeepTime;
 use super::{handout, phones};
 use crate::config::Settings;
 
@@ -168,6 +169,12 @@ pub enum GroupCommand {
     Delete { group: String },
     /// Rename a group for all its members
     Rename { group: String, name: String },
+    /// Have all members erase the messages that are written from now on, after a time
+    Keep {
+        group: String,
+        /// Such as 12h, 7d or forever. Whoever is away for longer never gets those messages
+        time: KeepTime,
+    },
     /// Add people by their cards. They need not be in reach. A member's new card says where they are
     Add {
         group: String,

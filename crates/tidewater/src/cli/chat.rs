@@ -10,6 +10,7 @@ use tidewater_core::{
 
 use super::{
     args::{ReadArgs, SendArgs},
+    disk::KeepTime,
     groups::{name, why_waiting},
     lookup,
     output::{Output, short},
@@ -18,6 +19,7 @@ use crate::{
     api::{
         groups::Done,
         messages::{Accepted, Draft},
+        node::Me,
     },
     client::Client,
 };
@@ -121,6 +123,14 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
                 let by = &names.people[&it.by];
                 (it.person, format!("(STILL A MEMBER, THOUGH {by} HAD REMOVED THEM)"))
             }
+            Happening::Keeping(it) => {
+                let line = format!("(NEW MESSAGES ARE {})", KeepTime(it.keep_s)).to_uppercase();
+                let Some(by) = it.by else { return out.show(&event, |_| line) };
+                (by, line)
+            }
+            Happening::Expired(it) if it.unsaved > 0 => {
+                (me(client)?, format!("({} OF YOUR MESSAGES EXPIRED UNCONFIRMED)", it.unsaved))
+            }
             Happening::Twins(twins) => (twins.sender, describe_twins(twins)),
             other => {
                 if matches!(other, Happening::Named(_)) {
@@ -136,6 +146,10 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
         let to: String = mentions.iter().map(|id| format!(" @{}", names.of(*id))).collect();
         out.show(&event, |_| format!("[{group}] {}{to}: {line}", names.of(sender)))
     })
+}
+
+fn me(client: &Client) -> Result<PersonId> {
+    client.get("/v1/me").map(|me: Me| me.id)
 }
 
 fn each_event(
@@ -189,7 +203,7 @@ fn describe(message: &Message) -> String {
 
 fn describe_twins(twins: &Twins) -> String {
     let texts: Vec<_> = twins.contents.iter().map(|it| format!("{:?}", it.text)).collect();
-    let rest = if texts.len() < 2 { " or nothing" } else { "" };
+    let rest = if texts.len() == 1 { " or nothing" } else { "" };
     format!("(TOLD MEMBERS DIFFERENT THINGS) {}{rest}", texts.join(" or "))
 }
 

@@ -11,13 +11,14 @@ use tidewater_core::{
 
 use super::{
     args::{GroupCommand, Retry},
+    disk::KeepTime,
     lookup,
     output::{Output, short},
     reach,
 };
 use crate::{
     api::{
-        groups::{Cards, Created, Done, Joins, Started},
+        groups::{Cards, Created, Done, Joins, Keep, Started},
         node::{Me, Name},
     },
     client::Client,
@@ -48,6 +49,9 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
         }
         GroupCommand::Rename { group, name } => {
             out.show(client.put(&update(&group, "/name")?, Name { name })?, summary)
+        }
+        GroupCommand::Keep { group, time: KeepTime(keep_s) } => {
+            out.show(client.put(&update(&group, "/keep")?, Keep { keep_s })?, summary)
         }
         GroupCommand::Add { group, mut cards } => {
             let path = update(&group, "/members")?;
@@ -92,6 +96,7 @@ pub fn summary(group: &Group, me: PersonId) -> String {
     notes.extend((group.standing == Standing::Schism).then(|| "split into two groups".to_owned()));
     let two_faced = group.members.iter().filter(|member| group.two_faced.contains(&member.id));
     notes.extend(two_faced.map(|it| format!("{} tells members different things", it.name)));
+    notes.extend(group.keep_s.map(|_| format!("messages are {}", KeepTime(group.keep_s))));
     notes.extend((group.to_go > 0).then(|| format!("catching up, {} to go", group.to_go)));
     notes.extend(group.waiting.map(|reason| format!("messages wait {}", why_waiting(reason))));
     format!("{}  {}: {}", short(group.id), group.name, notes.join("; "))
@@ -102,7 +107,7 @@ pub fn why_waiting(reason: WaitReason) -> &'static str {
     match reason {
         WaitReason::Listening => "until this device has heard another member",
         WaitReason::Joining => "until this device has the group's keys",
-        WaitReason::Rekeying => "until the keys have changed after a removal",
+        WaitReason::Rekeying => "until the keys have changed, as after a removal",
         WaitReason::Question => "until you repeat or withdraw an earlier removal",
     }
 }

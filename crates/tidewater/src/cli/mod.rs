@@ -2,6 +2,7 @@
 
 mod args;
 mod chat;
+mod disk;
 mod doctor;
 mod groups;
 mod handout;

@@ -120,6 +120,7 @@ fn status(client: &Client, out: Output) -> Result<()> {
     let me: Me = client.get("/v1/me")?;
     let groups: Vec<Group> = client.get("/v1/groups")?;
     let peers: Vec<Peer> = client.get("/v1/peers")?;
+    let disk: crate::driver::Space = client.get("/v1/disk")?;
     let labelled = lookup::groups(client)?;
     let addresses = tidewater_core::read_card(&me.card)?.addresses;
     let address = list(&addresses);
@@ -128,7 +129,7 @@ fn status(client: &Client, out: Output) -> Result<()> {
 
     let value = json!({
         "id": me.id, "name": me.name, "addresses": addresses, "listen": listen, "pid": pid,
-        "peers": peers.len(), "peers_in_reach": in_reach, "groups": groups,
+        "peers": peers.len(), "peers_in_reach": in_reach, "groups": groups, "disk": disk,
     });
     out.show(value, |_| {
         let name = me.name.as_deref().unwrap_or("(none yet: `tidewater name NAME`)");
@@ -140,6 +141,7 @@ fn status(client: &Client, out: Output) -> Result<()> {
             groups.len()
         );
         text.extend(labelled.iter().map(|group| format!("\n  {}", groups::summary(group, me.id))));
+        text.extend(super::disk::warning(&disk).map(|advice| format!("\nWARNING  {advice}")));
         text
     })
 }

@@ -8,7 +8,7 @@ use tidewater_core::{
 };
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 
-use super::{health::Health, stamps::Stamps};
+use super::{forecast::Space, health::Health, stamps::Stamps};
 
 /// Calls that may wait for the driver. Further callers wait their turn.
 const CALL_QUEUE: usize = 256;
@@ -53,16 +53,15 @@ pub struct NodeHandle {
     pub(super) feed: broadcast::Sender<Feed>,
     pub(super) health: Arc<Health>,
     pub(super) stamps: watch::Sender<Stamps>,
+    pub(super) space: watch::Sender<Space>,
 }
 
 impl NodeHandle {
     pub(super) fn new() -> (NodeHandle, mpsc::Receiver<Call>) {
         let (calls, queue) = mpsc::channel(CALL_QUEUE);
         let feed = broadcast::Sender::new(FEED_QUEUE);
-        (
-            NodeHandle { calls, feed, health: Arc::default(), stamps: watch::Sender::default() },
-            queue,
-        )
+        let (health, stamps, space) = Default::default();
+        (NodeHandle { calls, feed, health, stamps, space }, queue)
     }
 
     /// Looks at the node, and answers at once.
@@ -114,6 +113,11 @@ impl NodeHandle {
     /// A time by which the event with this cursor was on the disk.
     pub fn durable_by(&self, cursor: u64) -> Option<SystemTime> {
         self.stamps.borrow().durable_by(cursor)
+    }
+
+    /// The room on the disk.
+    pub fn space(&self) -> Space {
+        *self.space.borrow()
     }
 
     /// The driver's own counts, which are there even while the node is closed.

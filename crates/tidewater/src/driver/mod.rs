@@ -9,6 +9,7 @@
 //! as in a crash, and opened again once the disk works.
 
 mod clock;
+mod forecast;
 mod handle;
 mod health;
 mod opened;
@@ -27,6 +28,7 @@ use std::{
 
 use anyhow::Result;
 pub use clock::Clock;
+pub use forecast::Space;
 use handle::Call;
 pub use handle::{CallError, Feed, NodeHandle};
 pub use health::Health;
@@ -69,7 +71,8 @@ impl Driver {
         let clock = Clock::start();
         let opened = recipe.open(clock.now())?;
         let (handle, calls) = NodeHandle::new();
-        let (syncer, reserve) = (Syncer::spawn()?, Reserve::new(reserve_bytes));
+        let reserve = Reserve::new(&recipe.folder, reserve_bytes, handle.space.clone());
+        let syncer = Syncer::spawn()?;
         Ok((Driver { recipe, socket, clock, syncer, reserve, calls, handle }, opened))
     }
 
@@ -109,8 +112,7 @@ impl Driver {
     ) -> Result<(), tidewater_store::Error> {
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
-            let spare_bytes =
-                self.reserve.spare_bytes(&self.recipe.folder, self.clock.now().instant);
+            let spare_bytes = self.reserve.spare_bytes(self.clock.now().instant);
             opened.node.set_spare_bytes(spare_bytes);
             self.emit(&mut opened.node);
             self.syncer.poll(opened, self.clock.now().instant);

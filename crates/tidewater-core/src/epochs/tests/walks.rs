@@ -142,7 +142,11 @@ impl Walk {
         let (serials, parent) = (roster.iter().map(listed).collect(), reader.keys.head.epoch());
         let (group, parent) = (founding().founds().unwrap(), parent.map(|parent| parent.id));
         let key = ReadKey::from(rng.random::<[u8; 32]>());
-        let epoch = Epoch::new(author, Draft { group, parent, ledger, roster, serials }, &key);
+        let epoch = Epoch::new(
+            author,
+            Draft { group, parent, ledger, roster, serials, keep_s: None },
+            &key,
+        );
         let key = if rng.random_bool(0.2) { ReadKey::from([0; 32]) } else { key };
         self.keys.insert(key.fingerprint().0);
         let (leaf, _) = own(reader);

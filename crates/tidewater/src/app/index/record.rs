@@ -1,13 +1,13 @@
 //! What each kind of event does to the index.
 
 use tidewater_core::api::{
-    Event, Happening, MAX_MEMBERS, Message, SeatChange, SeatState, Standing, UpdateReport,
+    Event, Expired, Happening, MAX_MEMBERS, Message, SeatChange, SeatState, Standing, UpdateReport,
     UpdateState,
 };
 use tidewater_store::rusqlite::{OptionalExtension, Result, params};
 
 use super::{
-    Entry, Index, Place,
+    EVENTS_PER_CALL, Entry, Index, Place,
     entry::{self, stored},
     pins,
     place::{ShortId, short},
@@ -29,11 +29,13 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
             Happening::Acknowledged(it) => pins::on_acknowledged(db, conv, it)?,
             Happening::Update(report) => update(db, conv, cursor, report)?,
             Happening::Seat(change) => seat(db, conv, cursor, change)?,
+            Happening::Expired(it) => expire(db, conv, cursor, it)?,
             Happening::Deleted => forget(db, conv)?,
             // Waiting for keys is a passing state, which the app shows while it lasts.
             Happening::Epoch(_) | Happening::Standing(Standing::Joining) => {}
             Happening::Standing(_)
             | Happening::Named(_)
+            | Happening::Keeping(_)
             | Happening::RemovalFell(_)
             | Happening::Lost(_)
             | Happening::Replaced(_)
@@ -119,6 +121,25 @@ fn notice(db: &Index, conv: i64, cursor: u64, id: Option<ShortId>) -> Result<()>
     db.sql("INSERT INTO entry (conv, clock, turn, what) VALUES (?, ?, ?, ?)")?
         .execute(params![conv, place.clock, place.turn, cursor.cast_signed()])
         .map(drop)
+}
+
+/// Takes out the entries of messages that have been erased. Only those that never got through are
+/// worth a notice. An entry that has been moved past these clocks goes when it is next read.
+fn expire(db: &Index, conv: i64, cursor: u64, expired: &Expired) -> Result<()> {
+    let clocks =
+        [expired.first_clock, expired.last_clock].map(|it| it.try_into().unwrap_or(i64::MAX));
+    let entries: Vec<(i64, i64)> = db
+        .sql("SELECT arrival, what FROM entry WHERE conv = ? AND clock BETWEEN ? AND ?")?
+        .query_map([conv, clocks[0], clocks[1]], |row| row.try_into())?
+        .collect::<Result<_>>()?;
+    for entries in entries.chunks(EVENTS_PER_CALL) {
+        for (&(arrival, _), what) in
+            entries.iter().zip(db.happenings(entries.iter().map(|it| it.1))?)
+        {
+            what.map_or_else(|| entry::remove(db, arrival), |_| Ok(()))?;
+        }
+    }
+    if expired.unsaved > 0 { notice(db, conv, cursor, None) } else { Ok(()) }
 }
 
 fn forget(db: &Index, conv: i64) -> Result<()> {

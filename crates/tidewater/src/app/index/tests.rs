@@ -388,3 +388,20 @@ fn a_message_cannot_take_the_place_of_another_whose_id_ends_alike() {
     let fixture = Fixture::with([first, second].map(Happening::Shown));
     assert_eq!(texts(&fixture.end().entries), ["go north", "go south"]);
 }
+
+#[test]
+fn expired_messages_leave_the_count_the_pins_and_the_quotes() {
+    let urgent = saying(1, "urgent", Content { urgent: true, ..Content::default() });
+    let reply = saying(300, "reply", Content { reply_to: Some(urgent.id), ..Content::default() });
+    let chatter = (2..300).map(|clock| message(1, clock, "chatter"));
+    let mut fixture =
+        Fixture::with([urgent].into_iter().chain(chatter).chain([reply]).map(Happening::Shown));
+    fixture.log.lock().unwrap().drain(..299);
+    let epoch = EpochId::default();
+    let gone = Expired { epoch, messages: 299, unsaved: 0, first_clock: 1, last_clock: 299 };
+    fixture.add([Happening::Expired(gone)]);
+    let rows: i64 =
+        fixture.index.db.query_one("SELECT count(*) FROM entry", [], |it| it.get(0)).unwrap();
+    assert_eq!((rows, fixture.unread_and_late(), fixture.pinned().len()), (1, (1, 0), 0));
+    assert_eq!(fixture.end().entries[0].quoted, None);
+}

@@ -102,6 +102,9 @@ impl Findings {
         let client = Client::of(folder)?;
         let me: Me = client.get("/v1/me")?;
         self.add(Level::Ok, "node", "the node is running, and its disk works");
+        if let Some(advice) = super::disk::warning(&client.get("/v1/disk")?) {
+            self.add(Level::Warning, "filling", advice);
+        }
         let groups = super::lookup::groups(&client)?;
         self.examine_network(&Network::of(&client, me.id, &groups)?);
         self.examine_groups(&groups);

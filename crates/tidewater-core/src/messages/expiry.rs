@@ -1,0 +1,275 @@
+//! Erasing messages, in a group that keeps them only for a time.
+//!
+//! The time is in each epoch's header, so a message keeps the terms that it was written on. A shelf
+//! goes as a whole, with its key, once its last message can be that old: see [`wear`].
+//!
+//! Each node counts for itself, from when the shelf's first message came, and nothing that a peer
+//! says erases anything. It counts the time that it has run, which no wrong clock changes. The time
+//! for which it was off counts only if its own wall clock and another member's both say so.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Mail,
+    inbox::{Desk, Letter},
+    log,
+    tally::Spot,
+};
+use crate::{
+    api::{Expired, Happening, Keeping},
+    epochs::{Keys, header::EpochTag, wear},
+    ids::GroupId,
+    ledger::{
+        LedgerDigest,
+        book::Book,
+        settings::Setting,
+        update::{Action, SignedUpdate},
+    },
+    records::{Key, Records, Table},
+    time::Instant,
+    tuning,
+};
+
+/// A shelf's time on this disk.
+#[derive(Serialize, Deserialize)]
+struct Term {
+    epoch: EpochTag,
+    keep_s: u32,
+    /// The running time at its first message.
+    ran_s: u64,
+    /// When the first from someone else came, by the later of their wall clock and this node's.
+    unix_s: Option<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Row {
+    /// For how long this node has run while it had terms to count.
+    ran_s: u64,
+    /// The setting that the client was last told of.
+    told: Option<u32>,
+    /// The shortest time that the group is known to have chosen. Any member can write a shorter one
+    /// into a header, and must not make its own messages vanish so.
+    shortest_s: Option<u32>,
+    /// The shelf that is being erased, and what has gone so far.
+    erasing: Option<Expired>,
+    /// From this cursor on, the log may point at what is erased.
+    unswept: Option<u64>,
+}
+
+/// One group's expiry.
+pub struct Expiry {
+    group: GroupId,
+    row: Row,
+    /// What the running time has been counted up to.
+    counted_to: Instant,
+    /// When to look at the terms, if there are any.
+    look_at: Option<Instant>,
+    ledger: Option<LedgerDigest>,
+    /// The wall clock of the last other member to write.
+    their_unix_s: Option<u64>,
+    /// What has come since the last poll: its epoch, the time in that, and another sender's clock.
+    arrivals: Vec<(EpochTag, u32, Option<u64>)>,
+}
+
+impl Expiry {
+    pub fn load(group: GroupId, records: &Records, now: Instant) -> Expiry {
+        let row: Row = records.get(&Key::of(Table::Expiry, group)).unwrap_or_default();
+        let look_at = row.unswept.map(|_| now);
+        Expiry {
+            group,
+            row,
+            counted_to: now,
+            look_at,
+            ledger: None,
+            their_unix_s: None,
+            arrivals: Vec::new(),
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.look_at
+    }
+
+    /// The archive has a new message. `their_unix_s` is its clock, unless it is this node's own.
+    pub fn on_message(&mut self, letter: &Letter, their_unix_s: Option<u64>) {
+        let epoch = &letter.known.epoch;
+        self.their_unix_s = their_unix_s.or(self.their_unix_s);
+        self.arrivals.extend(epoch.header.keep_s.map(|keep_s| (epoch.tag(), keep_s, their_unix_s)));
+    }
+
+    /// Tells the client of a new setting.
+    fn follow(&mut self, records: &mut Records, book: &Book) {
+        if self.ledger.replace(book.digest()) == Some(book.digest()) {
+            return;
+        }
+        let chosen = |update: &SignedUpdate| match update.action {
+            Action::Set(Setting::Keep(keep_s)) => Some((keep_s, update.author)),
+            _ => None,
+        };
+        let (keep_s, choices) =
+            (book.settings().keep_s(), Vec::from_iter(book.updates().filter_map(chosen)));
+        let times = choices.iter().map(|it| it.0).chain([keep_s, self.row.shortest_s]);
+        let (was, shortest_s) = (self.row.told, times.flatten().min());
+        if (keep_s, shortest_s) != (was, self.row.shortest_s) {
+            (self.row.told, self.row.shortest_s) = (keep_s, shortest_s);
+            self.save(records);
+        }
+        if keep_s != was {
+            let by = choices.iter().rfind(|it| it.0 == keep_s).map(|it| it.1);
+            records.emit(self.group, Happening::Keeping(Keeping { keep_s, by }));
+        }
+    }
+
+    fn begin_terms(&mut self, records: &mut Records, now: Instant, unix_s: u64) {
+        for (epoch, keep_s, theirs) in std::mem::take(&mut self.arrivals) {
+            let (key, unix_s) = (term_key(self.group, epoch), theirs.map(|it| it.max(unix_s)));
+            match records.get::<Term>(&key) {
+                Some(term) if term.unix_s.is_some() || unix_s.is_none() => {}
+                Some(term) => records.put(&key, &Term { unix_s, ..term }),
+                None => {
+                    self.count(now);
+                    records.put(&key, &Term { epoch, keep_s, ran_s: self.row.ran_s, unix_s });
+                    // This node's own message was accepted a little before it was sealed.
+                    let cursor =
+                        records.durable_cursor().saturating_sub(tuning::ERASED_AT_ONCE as u64);
+                    self.row.unswept.get_or_insert(cursor);
+                    self.look_at = Some(self.look_at.unwrap_or(now).min(now + look_every(keep_s)));
+                    self.save(records);
+                }
+            }
+        }
+    }
+
+    /// The lowest shelf whose time is up. It also sets when to look again.
+    fn next_due(&mut self, records: &Records, now: Instant, unix_s: u64) -> Option<EpochTag> {
+        self.count(now);
+        let agreed_unix_s = self.their_unix_s.map(|theirs| theirs.min(unix_s));
+        let all = Key::of(Table::Term, self.group);
+        let page = |from: &Key| {
+            Some(records.scan_from::<Term>(&all, from, tuning::ROWS_PER_VISIT))
+                .filter(|it| !it.is_empty())
+        };
+        let next = |last: &Vec<Term>| page(&term_key(self.group, last.last()?.epoch).past());
+        self.look_at = None;
+        for term in std::iter::successors(page(&all), next).flatten() {
+            let at = now + look_every(term.keep_s);
+            self.look_at = Some(self.look_at.map_or(at, |other| other.min(at)));
+            let Some(shortest_s) = self.row.shortest_s else { continue };
+            // Its last message is written within a span of when its sender entered it, which is
+            // within a span of when it was made.
+            let keep_s = term.keep_s.max(shortest_s);
+            let life_s = u64::from(keep_s) + 2 * wear::span_s(keep_s);
+            let by_clocks =
+                agreed_unix_s.zip(term.unix_s).map_or(0, |(now, then)| now.saturating_sub(then));
+            if by_clocks.max(self.row.ran_s - term.ran_s) >= life_s {
+                return Some(term.epoch);
+            }
+        }
+        None
+    }
+
+    fn count(&mut self, now: Instant) {
+        let seconds = (now - self.counted_to).as_secs();
+        self.row.ran_s += seconds;
+        self.counted_to = self.counted_to + Duration::from_secs(seconds);
+    }
+
+    fn save(&self, records: &mut Records) {
+        records.put(&Key::of(Table::Expiry, self.group), &self.row);
+    }
+}
+
+/// Erases a little of what is due. There may be a month's worth, and the node has other work.
+pub(crate) fn poll(
+    mail: &mut Mail,
+    records: &mut Records,
+    keys: &mut Keys,
+    now: Instant,
+    unix_s: u64,
+) {
+    let expiry = &mut mail.expiry;
+    expiry.follow(records, &keys.book);
+    expiry.begin_terms(records, now, unix_s);
+    if expiry.look_at.is_none_or(|at| now < at) {
+        return;
+    }
+    let mut erasing = expiry.row.erasing.take();
+    if erasing.is_none()
+        && let Some(epoch) = expiry.next_due(records, now, unix_s)
+    {
+        erasing = begin(mail, records, keys, now, epoch);
+    }
+    let mut has_more = erasing.is_some();
+    mail.expiry.row.erasing = erasing.and_then(|so_far| go_on(mail, records, keys, now, so_far));
+    let Expiry { group, row, look_at, .. } = &mut mail.expiry;
+    if let Some(cursor) = row.unswept.as_mut().filter(|_| row.erasing.is_none()) {
+        has_more |= log::sweep(records, *group, cursor);
+    }
+    if has_more {
+        *look_at = Some(now + tuning::ERASING_PAUSE);
+    } else if look_at.is_none() {
+        row.unswept = None;
+    }
+    mail.expiry.save(records);
+}
+
+/// Takes a shelf out of what this node offers and accepts.
+fn begin(
+    mail: &mut Mail,
+    records: &mut Records,
+    keys: &mut Keys,
+    now: Instant,
+    epoch: EpochTag,
+) -> Option<Expired> {
+    mail.archive.retire(records, epoch);
+    records.delete(&term_key(mail.expiry.group, epoch));
+    let epoch = keys.keyring.get(records, now, epoch)?.epoch.id;
+    let unsaved = mail.outbox.give_up(records, epoch);
+    Some(Expired { epoch, messages: 0, unsaved, first_clock: u64::MAX, last_clock: 0 })
+}
+
+/// Erases some of its messages, or else its key. Says what has gone so far, unless that is all.
+fn go_on(
+    mail: &mut Mail,
+    records: &mut Records,
+    keys: &mut Keys,
+    now: Instant,
+    mut gone: Expired,
+) -> Option<Expired> {
+    let Mail { archive, inbox, roll_calls, expiry, .. } = mail;
+    let (group, epoch) = (expiry.group, gone.epoch.into());
+    let known = keys.keyring.get(records, now, epoch)?;
+    let some: Vec<_> =
+        archive.onward(records, epoch, Spot::default()).take(tuning::ERASED_AT_ONCE).collect();
+    let is_all = some.len() < tuning::ERASED_AT_ONCE;
+    for sealed in some {
+        let letter = Letter { known: known.clone(), sealed };
+        inbox.forget(&mut Desk { records, now, keys, archive }, &letter);
+        if let Some(body) = letter.body() {
+            roll_calls.forget(records, letter.sender(), letter.sealed.envelope.number, &body);
+            (gone.first_clock, gone.last_clock) =
+                (gone.first_clock.min(body.clock), gone.last_clock.max(body.clock));
+        }
+        archive.erase(records, letter.sealed.envelope.place());
+        gone.messages += 1;
+    }
+    if !is_all {
+        return Some(gone);
+    }
+    log::forget_shelf(records, group, epoch);
+    keys.keyring.erase(records, epoch);
+    gone.first_clock = gone.first_clock.min(gone.last_clock);
+    records.emit(group, Happening::Expired(gone));
+    None
+}
+
+fn look_every(keep_s: u32) -> Duration {
+    Duration::from_secs(wear::span_s(keep_s) / 4).min(tuning::LONGEST_EXPIRY_WAIT)
+}
+
+/// Lowest first, since those are mostly the first to fall due.
+pub(super) fn term_key(group: GroupId, epoch: EpochTag) -> Key {
+    Key::of(Table::Term, group).and(epoch.height.to_be_bytes()).and(epoch.hash)
+}
