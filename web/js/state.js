@@ -11,6 +11,8 @@ export const state = {
   conversations: {},
   /** This node's updates in the open group. */
   updates: [],
+  /** How much room this device has, and for how long. */
+  disk: null,
   /** Rises whenever a conversation may have changed. */
   revision: 0,
   /** `{ group, panel }`, kept in the browser's history so that Back works on a phone. */

@@ -51,7 +51,10 @@ pub fn sealed_keys(frame: &Frame) -> Vec<(EpochHash, SealedKey)> {
 
 /// Every sealed message of a group that is in a disk's archive. Try [`Sealed::open`] on them.
 pub fn sealed_messages(disk: &dyn Disk, group: GroupId) -> Vec<Sealed> {
-    Key::of(Table::Message, group).read_named(disk).filter_map(archive::unshelve).collect()
+    let epochs = Key::of(Table::Epoch, group).read_all::<Stored>(disk);
+    let keys: BTreeMap<EpochTag, _> = epochs.map(|it| (it.header.id().into(), it.key)).collect();
+    let rows = Key::of(Table::Message, group).read_named(disk).filter_map(archive::placed);
+    rows.map(|(place, shelved)| shelved.at(place, keys.get(&place.0))).collect()
 }
 
 /// The epoch that a disk's owner was in, and its key.

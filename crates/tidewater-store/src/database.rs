@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, config::DbConfig};
+use rusqlite::{Connection, ErrorCode, config::DbConfig, ffi};
 use tidewater_core::Row;
 
 use crate::changes::Changes;
@@ -83,12 +83,27 @@ impl Database {
     /// Durably applies `changes`, which are all that the journal has before `unfolded`. No earlier
     /// version of any page is left, in the database or in its log.
     pub fn fold(&mut self, changes: &Changes, unfolded: Position) -> Result<(), Error> {
-        self.apply(changes, unfolded).at(&self.path)?;
+        self.apply(changes, unfolded).map_err(|error| self.cause_of(error)).at(&self.path)?;
         let checkpoint = "PRAGMA wal_checkpoint(TRUNCATE)";
         if self.connection.query_one(checkpoint, [], |row| row.get(0)).at(&self.path)? {
             return Err(std::io::Error::other("something else is reading it")).at(&self.path);
         }
         Ok(())
+    }
+
+    /// Has all reads share one transaction, or ends it. That saves each two system calls, but no
+    /// fold can end meanwhile.
+    pub fn hold(&self, is_held: bool) -> Result<(), Error> {
+        self.connection.execute_batch(if is_held { "BEGIN" } else { "COMMIT" }).at(&self.path)
+    }
+
+    /// If a page that is only being freed fails its check, SQLCipher says that memory has run out.
+    fn cause_of(&self, error: rusqlite::Error) -> rusqlite::Error {
+        let has_bad_page = || self.connection.prepare("PRAGMA cipher_integrity_check")?.exists([]);
+        if error.sqlite_error_code() == Some(ErrorCode::OutOfMemory) && has_bad_page() == Ok(true) {
+            return rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), None);
+        }
+        error
     }
 
     fn apply(&mut self, changes: &Changes, unfolded: Position) -> rusqlite::Result<()> {

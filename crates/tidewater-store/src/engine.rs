@@ -126,7 +126,9 @@ impl Engine {
             (syncer.fold_asked, syncer.luck) = (None, draw_luck());
             (lock(&self.view).layers.begin_fold(), syncer.journal.switch(blank))
         };
+        lock(&self.view).reader.hold(false)?;
         writer.fold(&changes, unfolded)?;
+        lock(&self.view).reader.hold(true)?;
         lock(&self.view).layers.end_fold();
         journal::remove_before(&self.dir, unfolded)
     }

@@ -40,7 +40,9 @@ pub(crate) fn recover(dir: &Path, keys: &Keys) -> Result<Files, Error> {
     sync_way_to(dir)?;
 
     let journal = Journal::start(blank, next.record, keys);
-    Ok(Files { journal, reader: Database::open(dir, keys)?, writer })
+    let reader = Database::open(dir, keys)?;
+    reader.hold(true)?;
+    Ok(Files { journal, reader, writer })
 }
 
 /// Leaves word for the next `recover`. If that fails, the next run will meet the damage itself.

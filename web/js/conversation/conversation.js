@@ -8,9 +8,10 @@ import { NetworkPanel } from "../views/network.js";
 import { ReachPanel } from "../views/reach.js";
 import { SearchPanel } from "../views/search.js";
 import { Avatar } from "../widgets/avatar.js";
-import { IconButton } from "../widgets/icon.js";
+import { Icon, IconButton } from "../widgets/icon.js";
 import { hasSeat, reach } from "../words/network.js";
 import { faceOf, partnerIn, titleOf } from "../words/people.js";
+import { span } from "../words/text.js";
 import { Banners } from "./banners.js";
 import { Composer } from "./composer.js";
 import { MyOrders } from "./orders.js";
@@ -73,6 +74,7 @@ export function Conversation({ group }) {
           onClick=${toggle("members")}
         />
       </div>
+      ${group.keep_s && html`<p class="keeping"><${Icon} name="clock" />${t.erasedAfter(span(group.keep_s))}</p>`}
       ${conversation && html`<${MyOrders} orders=${conversation.orders} />`}
       <${Banners} group=${group} />
       ${

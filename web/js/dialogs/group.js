@@ -7,6 +7,10 @@ import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { CommandDialog } from "../widgets/dialog.js";
 import { titleOf } from "../words/people.js";
+import { span } from "../words/text.js";
+
+const DAY_S = 24 * 3600;
+const KEEP_TIMES = [null, 30 * DAY_S, 7 * DAY_S, DAY_S];
 
 const confirm = (props, body) => openDialog(() => html`<${CommandDialog} ...${props}>${body}<//>`);
 
@@ -28,6 +32,23 @@ export function openRefresh(group) {
     { title: t.technical.refreshKeys, verb: t.technical.refresh, command },
     html`<p>${t.technical.refreshNote}</p>
       <p class="hint">${t.technical.refreshHint}</p>`,
+  );
+}
+
+export function openKeep(group) {
+  const command = ({ time }) => api.put(`/groups/${group.id}/keep`, { keep_s: Number(time) || null });
+  const choice = (time) => html`
+    <label class="row">
+      <input type="radio" name="time" value=${time ?? 0} defaultChecked=${time === group.keep_s} />
+      ${time ? span(time) : t.forGood}
+    </label>
+  `;
+  confirm(
+    { title: t.keepTitle, verb: t.keepVerb, command },
+    html`<div role="radiogroup" aria-label=${t.keepTitle}>
+        ${[...new Set([...KEEP_TIMES, group.keep_s])].map(choice)}
+      </div>
+      <p class="hint">${t.keepNote}</p>`,
   );
 }
 

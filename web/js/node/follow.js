@@ -16,7 +16,11 @@ const POLL_MS = 2000;
 /** However fast events come, the page asks at most this often. */
 const REFRESH_PAUSE_MS = 100;
 
+/** The forecast for the disk is of days. */
+const DISK_POLL_MS = 60_000;
+
 let groupsChanged = true;
+let diskAskedAt = -Infinity;
 
 const refresh = coalesced(async () => {
   const open = state.route.group;
@@ -25,6 +29,10 @@ const refresh = coalesced(async () => {
   try {
     if (everyGroup) await takeGroups(await api.get("/groups"));
     if (state.groups.some(({ id }) => id === open)) await refreshGroup(open);
+    if (performance.now() - diskAskedAt > DISK_POLL_MS) {
+      change({ disk: await api.get("/disk") });
+      diskAskedAt = performance.now();
+    }
     const conversations = await api.get("/app/conversations");
     change({
       conversations: Object.fromEntries(conversations.map((each) => [each.group, each])),

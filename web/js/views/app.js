@@ -5,6 +5,7 @@ import { onPhone } from "../node/api.js";
 import { acceptedGroups, groupById, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { classes, html } from "../ui.js";
+import { DiskWarning } from "./disk.js";
 import { GroupList } from "./group-list.js";
 import { Pair } from "./pair.js";
 import { PinnedBar, isUrgent, pinnedEntries } from "./pinned.js";
@@ -19,6 +20,7 @@ export function App() {
       ${state.link === "down" && state.me && html`<p class="strip">${onPhone ? t.outOfReach : t.stopped}</p>`}
       <${PinnedBar} />
     </div>
+    <${DiskWarning} />
     <${Screen} />
     ${state.dialog && html`<${state.dialog} />`}
     <p class="unseen" role="status">${state.announcement}</p>

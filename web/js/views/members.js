@@ -1,6 +1,6 @@
 // The panel about a group: its members, and all that can be done to it.
 
-import { openDelete, openExport, openLeave } from "../dialogs/group.js";
+import { openDelete, openExport, openKeep, openLeave } from "../dialogs/group.js";
 import { openInvite } from "../dialogs/invite.js";
 import { openRename } from "../dialogs/names.js";
 import { WriteButton, openPerson } from "../dialogs/person.js";
@@ -44,6 +44,7 @@ export function MembersPanel({ group }) {
       <ul class="actions">
         ${isOpen && action("add", t.addPeople, openInvite)}
         ${isOpen && action("pencil", t.rename, openRename)}
+        ${seated && action("clock", t.keepTitle, openKeep)}
         ${action("download", t.exportTitle, openExport)}
         ${seated ? action("leave", t.leaveGroup, openLeave) : action("bin", t.deleteGroup, openDelete)}
       </ul>

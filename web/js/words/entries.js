@@ -5,7 +5,7 @@ import { t } from "../strings/index.js";
 import { updateSentence } from "./network.js";
 import { doer, isMe, listOf, partnerIn, who, whom } from "./people.js";
 import { coordinates } from "./position.js";
-import { isolated } from "./text.js";
+import { isolated, span } from "./text.js";
 
 const GIST_LENGTH = 160;
 
@@ -38,6 +38,13 @@ export function notice(group, { what, also }) {
   const { seat, standing, named, update, twins, unreadable, removal_fell: fell } = what;
   if (unreadable) return t.unreadable(doer(group, unreadable));
   if (fell) return t.removalFell(doer(group, fell.by), whom(group, fell.person));
+  if (what.expired) return t.expiredUnsaved(what.expired.unsaved);
+  if (what.keeping) {
+    const { keep_s, by } = what.keeping;
+    const rule = keep_s ? t.erasedFromNowOn(span(keep_s)) : t.keptFromNowOn;
+    return by ? `${t.changedKeep(doer(group, by))} ${rule}` : rule;
+  }
+  if (twins?.contents.length === 0) return t.twinsUnquoted(doer(group, twins.sender));
   if (twins) return t.twins(doer(group, twins.sender), ...twins.contents.map(gist));
   if (seat) return seatSentence(group, seat, also);
   if (standing) return t.standing[standing];

@@ -74,6 +74,11 @@ pub fn load(records: &Records, group: GroupId, tag: EpochTag) -> Option<(Arc<Epo
     Some(stored.with(roster))
 }
 
+/// The key alone.
+pub fn load_key(records: &Records, group: GroupId, tag: EpochTag) -> Option<ReadKey> {
+    Some(records.get::<Stored>(&Key::of(Table::Epoch, group).and(tag.key()))?.key)
+}
+
 /// One group's epochs.
 pub struct Keyring {
     group: GroupId,

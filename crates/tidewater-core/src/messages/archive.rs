@@ -25,7 +25,8 @@ use crate::{
     codec,
     epochs::{
         header::EpochTag,
-        keyring::{Keyring, Known},
+        key::ReadKey,
+        keyring::{self, Keyring, Known},
         roster::{Roster, RosterHash},
     },
     ids::{GroupId, Number, PersonId},
@@ -144,7 +145,10 @@ impl Archive {
             return;
         }
         records.put(&key, &held);
-        records.put(&self.message_key(sealed.envelope.place()), &Shelved::new(sealed.clone()));
+        records.put(
+            &self.message_key(sealed.envelope.place()),
+            &Shelved::new(sealed, known.own_key()),
+        );
         self.count(records, keyring, now, known, Tally::of(sealed));
     }
 
@@ -152,10 +156,12 @@ impl Archive {
     ///
     /// Of those under one number the two with the lowest ciphertexts are kept. That is proof
     /// enough, and everyone ends up with the same two however many there are.
-    pub fn twin_of(&self, records: &Records, sealed: &Sealed) -> Option<Sealed> {
+    pub fn twin_of(&self, records: &Records, known: &Known, sealed: &Sealed) -> Option<Sealed> {
         let mut kept = Vec::new();
         let place = sealed.envelope.place();
-        for held in self.twin_keys(place).iter().map_while(|key| read(records, key, place)) {
+        for held in
+            self.twin_keys(place).iter().map_while(|row| read(records, row, place, known.own_key()))
+        {
             (held.ciphertext() != sealed.ciphertext()).then_some(())?;
             kept.push(held);
         }
@@ -174,13 +180,19 @@ impl Archive {
         twins: [&Sealed; 2],
     ) {
         let (mut change, place) = (Tally::default(), twins[0].envelope.place());
-        if let Some(first) = first_to_come(records, self.group, place) {
-            records.put(&key_of(Table::FirstTwin, self.group, place), &Shelved::new(first));
+        if let Some(first) = self.get(records, known, place) {
+            records.put(
+                &key_of(Table::FirstTwin, self.group, place),
+                &Shelved::new(&first, known.own_key()),
+            );
         }
         for (key, sealed) in self.twin_keys(place).iter().zip(twins) {
-            change -= read(records, key, place).as_ref().map(Tally::of).unwrap_or_default();
+            change -= read(records, key, place, known.own_key())
+                .as_ref()
+                .map(Tally::of)
+                .unwrap_or_default();
             change += Tally::of(sealed);
-            records.put(key, &Shelved::new(sealed.clone()));
+            records.put(key, &Shelved::new(sealed, known.own_key()));
         }
         self.count(records, keyring, now, known, change);
     }
@@ -194,9 +206,13 @@ impl Archive {
     ) -> impl Iterator<Item = Sealed> + 'a {
         let all = Key::of(Table::Message, self.group);
         let key = move |spot: Spot| self.message_key((epoch, spot.sender, spot.number));
+        let read_key = keyring::load_key(records, self.group, epoch);
         let under = move |first: Key| {
-            let rows = records.scan_named(&all, &first, 2).filter_map(unshelve);
-            let mut rows: Vec<Sealed> = rows.filter(|it| it.envelope.epoch == epoch).collect();
+            let rows = records.scan_named(&all, &first, 2).filter_map(placed);
+            let mut rows: Vec<Sealed> = rows
+                .filter(|(place, _)| place.0 == epoch)
+                .map(|(place, it)| it.at(place, read_key.as_ref()))
+                .collect();
             let spot = Spot::of(&rows.first()?.envelope);
             rows.retain(|sealed| Spot::of(&sealed.envelope) == spot);
             Some((spot, rows))
@@ -206,8 +222,8 @@ impl Archive {
     }
 
     /// The message that the reader is given for this place.
-    pub fn get(&self, records: &Records, place: Place) -> Option<Sealed> {
-        first_to_come(records, self.group, place)
+    pub fn get(&self, records: &Records, known: &Known, place: Place) -> Option<Sealed> {
+        first_to_come(records, self.group, place, known.own_key())
     }
 
     /// The tally of all that this node holds and `person` is owed.
@@ -334,14 +350,15 @@ impl Archive {
     ) -> impl Iterator<Item = Sealed> + 'a {
         let theirs: BTreeMap<_, _> =
             theirs.iter().map(|held| ((held.sender, held.run), &held.counts)).collect();
-        self.held(records, epoch).into_iter().flat_map(move |Held { sender, run, counts }| {
-            let none = Ranges::default();
-            let lacking = counts.without(theirs.get(&(sender, run)).unwrap_or(&&none));
-            let lacking: Vec<u32> = lacking.take(tuning::PAGE_BYTES / 64).collect();
-            let places =
-                lacking.into_iter().map(move |count| (epoch, sender, Number { run, count }));
-            places.filter_map(move |place| read(records, &self.message_key(place), place))
-        })
+        let places =
+            self.held(records, epoch).into_iter().flat_map(move |Held { sender, run, counts }| {
+                let none = Ranges::default();
+                let lacking = counts.without(theirs.get(&(sender, run)).unwrap_or(&&none));
+                let lacking: Vec<u32> = lacking.take(tuning::PAGE_BYTES / 64).collect();
+                lacking.into_iter().map(move |count| (epoch, sender, Number { run, count }))
+            });
+        let key = keyring::load_key(records, self.group, epoch);
+        places.filter_map(move |place| read(records, &self.message_key(place), place, key.as_ref()))
     }
 
     fn count(
@@ -427,20 +444,25 @@ impl Archive {
 
 /// The message that came first to this place. Twins may have displaced it since, but it is the one
 /// that the reader is given, and that its events point to.
-pub(super) fn first_to_come(records: &Records, group: GroupId, place: Place) -> Option<Sealed> {
-    let from = |table| read(records, &key_of(table, group, place), place);
+pub(super) fn first_to_come(
+    records: &Records,
+    group: GroupId,
+    place: Place,
+    key: Option<&ReadKey>,
+) -> Option<Sealed> {
+    let from = |table| read(records, &key_of(table, group, place), place, key);
     from(Table::FirstTwin).or_else(|| from(Table::Message))
 }
 
-/// The message in the row with this name.
-pub(crate) fn unshelve((name, shelved): (Vec<u8>, Shelved)) -> Option<Sealed> {
+/// The place of the message in the row with this name.
+pub(crate) fn placed((name, shelved): (Vec<u8>, Shelved)) -> Option<(Place, Shelved)> {
     let (epoch, sender, run, count) = codec::decode(name.get(..28 + 2 + 5 + 4)?)?;
     let number = Number { run, count: u32::from_be_bytes(count) };
-    Some(shelved.at((EpochTag::from_key(epoch), u16::from_be_bytes(sender), number)))
+    Some(((EpochTag::from_key(epoch), u16::from_be_bytes(sender), number), shelved))
 }
 
-fn read(records: &Records, key: &Key, place: Place) -> Option<Sealed> {
-    Some(records.get::<Shelved>(key)?.at(place))
+fn read(records: &Records, row: &Key, place: Place, key: Option<&ReadKey>) -> Option<Sealed> {
+    Some(records.get::<Shelved>(row)?.at(place, key))
 }
 
 fn key_of(table: Table, group: GroupId, (epoch, sender, number): Place) -> Key {

@@ -362,7 +362,7 @@ impl Inbox {
 impl Desk<'_> {
     fn fetch(&mut self, place: Place) -> Option<Letter> {
         let known = self.keys.keyring.get(self.records, self.now, place.0)?;
-        Some(Letter { known, sealed: self.archive.get(self.records, place)? })
+        Some(Letter { sealed: self.archive.get(self.records, &known, place)?, known })
     }
 }
 

@@ -152,7 +152,8 @@ impl Reader<'_> {
         let (epoch, key) = self.epoch(shelf)?;
         let group = epoch.header.group;
         let body =
-            archive::first_to_come(records, group, (epoch.tag(), sender, number))?.open(key)?;
+            archive::first_to_come(records, group, (epoch.tag(), sender, number), Some(key))?
+                .open(key)?;
         let mut message = body.into_message(group, epoch.roster[usize::from(sender)], number);
         message.epoch = (told != Told::Drafted).then_some(epoch.id);
         if let Some(marks) = marks {

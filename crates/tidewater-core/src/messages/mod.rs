@@ -158,7 +158,7 @@ impl Mail {
             return Arrival::AlreadyHeld;
         }
         let is_held = self.archive.holds(records, &sealed.envelope);
-        let twin = is_held.then(|| self.archive.twin_of(records, sealed)).flatten();
+        let twin = is_held.then(|| self.archive.twin_of(records, &known, sealed)).flatten();
         if is_held && twin.is_none() {
             return Arrival::AlreadyHeld;
         }

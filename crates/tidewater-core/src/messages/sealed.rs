@@ -177,9 +177,11 @@ impl Sealed {
 
     /// Its body, if this is its key.
     pub fn open(&self, key: &ReadKey) -> Option<Body> {
-        let plaintext =
-            cipher(key, &self.envelope).decrypt(&Nonce::default(), &self.ciphertext[..]);
-        codec::decode::<Body>(&plaintext.ok()?).filter(|body| body.content.check().is_ok())
+        codec::decode::<Body>(&self.decrypt(key)?).filter(|body| body.content.check().is_ok())
+    }
+
+    fn decrypt(&self, key: &ReadKey) -> Option<Vec<u8>> {
+        cipher(key, &self.envelope).decrypt(&Nonce::default(), &self.ciphertext[..]).ok()
     }
 
     /// Under one epoch and number, it is the same exactly if the body is.
@@ -201,11 +203,8 @@ impl Sealed {
         untagged: &[u8],
         signature: Signature,
     ) -> Option<Sealed> {
-        let cipher = cipher(key, &envelope);
-        // A stream cipher is its own inverse.
-        let plaintext = cipher.encrypt(&Nonce::default(), untagged).ok()?;
-        let ciphertext = cipher.encrypt(&Nonce::default(), &plaintext[..untagged.len()]).ok()?;
-        Some(Sealed { envelope, ciphertext: ciphertext.into(), signature, is_in_time: false })
+        let ciphertext = retag(key, &envelope, untagged)?;
+        Some(Sealed { envelope, ciphertext, signature, is_in_time: false })
     }
 
     /// About how long it is.
@@ -216,7 +215,8 @@ impl Sealed {
     }
 }
 
-/// A message as the archive keeps it: without its place, which is the name of its row.
+/// A message as the archive keeps it: without its place, which is the name of its row, and without
+/// the cipher's tag, which its key gives again.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Shelved {
     after: After,
@@ -233,12 +233,18 @@ struct Unusual {
     urgent: bool,
     is_leftover: bool,
     is_marked: bool,
+    /// It won't open, so its tag is kept as it came.
+    is_tagged: bool,
 }
 
 impl Shelved {
-    pub fn new(Sealed { envelope, ciphertext, signature, is_in_time }: Sealed) -> Shelved {
+    pub fn new(sealed: &Sealed, key: Option<&ReadKey>) -> Shelved {
+        let is_tagged = key.and_then(|key| sealed.decrypt(key)).is_none();
+        let Sealed { envelope, mut ciphertext, signature, is_in_time } = sealed.clone();
+        ciphertext.truncate(sealed.ciphertext.len() - if is_tagged { 0 } else { TAG_BYTES });
         let Envelope { after, except, run_ends, urgent, is_leftover, .. } = envelope;
-        let unusual = Unusual { except, run_ends, urgent, is_leftover, is_marked: !is_in_time };
+        let unusual =
+            Unusual { except, run_ends, urgent, is_leftover, is_marked: !is_in_time, is_tagged };
         Shelved {
             after,
             unusual: Some(unusual).filter(|it| *it != Unusual::default()),
@@ -247,14 +253,28 @@ impl Shelved {
         }
     }
 
-    pub fn at(self, (epoch, sender, number): Place) -> Sealed {
+    /// Without its key it stays as short as it is, and is of no use.
+    pub fn at(self, (epoch, sender, number): Place, key: Option<&ReadKey>) -> Sealed {
         let Shelved { after, unusual, ciphertext, signature } = self;
-        let Unusual { except, run_ends, urgent, is_leftover, is_marked } =
+        let Unusual { except, run_ends, urgent, is_leftover, is_marked, is_tagged } =
             unusual.unwrap_or_default();
         let envelope =
             Envelope { epoch, sender, number, after, except, run_ends, urgent, is_leftover };
-        Sealed { envelope, ciphertext, signature, is_in_time: !is_marked }
+        let tagged = key.filter(|_| !is_tagged).and_then(|key| retag(key, &envelope, &ciphertext));
+        Sealed {
+            envelope,
+            ciphertext: tagged.unwrap_or(ciphertext),
+            signature,
+            is_in_time: !is_marked,
+        }
     }
+}
+
+fn retag(key: &ReadKey, envelope: &Envelope, untagged: &[u8]) -> Option<Bytes> {
+    let cipher = cipher(key, envelope);
+    // A stream cipher is its own inverse.
+    let plaintext = cipher.encrypt(&Nonce::default(), untagged).ok()?;
+    cipher.encrypt(&Nonce::default(), &plaintext[..untagged.len()]).ok().map(Bytes::from)
 }
 
 /// Each message has a key of its own, so the nonce can be constant.

@@ -9,6 +9,7 @@ mod camps;
 mod catch_up;
 mod crashes;
 mod crowds;
+mod expiry;
 mod forks;
 mod gate;
 mod input;

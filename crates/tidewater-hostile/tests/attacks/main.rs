@@ -4,6 +4,7 @@
 mod brief;
 mod commits;
 mod door;
+mod expiry;
 mod frames;
 mod greed;
 mod grinding;

@@ -9,7 +9,9 @@ use std::time::Duration;
 use cbc::cipher::{BlockModeDecrypt, KeyIvInit, block_padding::NoPadding};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead, aead::Payload};
 use fastrand::Rng;
-use tidewater_core::{Config, Identity, Node, Now, codec, forensics};
+use tidewater_core::{
+    Config, Identity, Node, Now, api::Content, codec, forensics, ledger::settings::Setting,
+};
 use tidewater_store::Store;
 
 use crate::{KEY, files_under};
@@ -120,6 +122,52 @@ fn the_key_of_an_epoch_that_a_node_has_left_goes_from_all_files() {
     node.refresh(now, group).unwrap();
     let second = synced_key(&mut node);
     by_itself(|| !is_found(&first) && is_found(&second));
+}
+
+/// The thief has the store's key, and has recorded the message too.
+#[test]
+fn a_stolen_disk_no_longer_opens_a_message_that_has_expired() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path(), &KEY).unwrap();
+    let at = |s: u64| Now { instant: tidewater_core::Instant(s * 1_000_000), unix_s: s };
+    let (identity, config) =
+        (Identity::from_secret(&[1; 32]), Config::new(([127, 0, 0, 1], 9).into()));
+    let mut node = Node::open(identity, store.disk(), config, [1; 32], at(0)).unwrap();
+    let run = |node: &mut Node, seconds: std::ops::Range<u64>| {
+        for now in seconds.step_by(10).map(at) {
+            while node.poll_transmit(now).is_some() {}
+            let mark = node.begin_sync();
+            store.commit().wait().unwrap();
+            node.synced(now, mark);
+        }
+    };
+    let group = node.create_group(at(0), "alone").unwrap();
+    node.set(at(0), group, Setting::Keep(Some(3600))).unwrap();
+    let content = Content { text: "the patient's name is".into(), ..Content::default() };
+    let id = node.send(at(0), group, content.clone(), Some("once")).unwrap();
+    run(&mut node, 0..10);
+    let [recorded] = &forensics::sealed_messages(&*store.disk(), group)[..] else { panic!() };
+    let opens = || {
+        let tries = plaintexts(dir.path()).flat_map(|file| {
+            Vec::from_iter(file.array_windows::<32>().copied().filter(|it| it[..4] != [0; 4]))
+        });
+        HashSet::<[u8; 32]>::from_iter(tries)
+            .into_iter()
+            .any(|key| recorded.open(&key.into()).is_some())
+    };
+    // Its signature, some of its ciphertext, and the hash that a retry is checked by.
+    let (wire, digest): (_, [u8; 16]) = (codec::encode(recorded), codec::hash("request", &content));
+    let traces = [&wire[wire.len() - 65..][..64], &wire[wire.len() - 110..][..24], &digest];
+    let is_found = |trace: &[u8]| {
+        plaintexts(dir.path()).any(|file| file.windows(trace.len()).any(|at| at == trace))
+    };
+
+    run(&mut node, 10..3600);
+    store.fold().unwrap();
+    assert!(opens() && traces.into_iter().all(is_found), "the thief's method works");
+    run(&mut node, 3600..4700);
+    by_itself(|| !traces.into_iter().chain([content.text.as_bytes(), &id.0]).any(is_found));
+    assert!(!opens());
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::{
 
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use serde_json::{Value, json};
-use tidewater::random::random_bytes;
+use tidewater::{driver::Space, random::random_bytes};
 use tidewater_core::{
     Entropy, Identity, MAX_DATAGRAM_BYTES, PersonId,
     api::{DeliveryState, Group, Stats},
@@ -71,6 +71,23 @@ fn a_member_with_a_full_disk_does_not_acknowledge() {
     set_disk_full(&c, false);
     a.await_saved(group, id);
     c.await_inbox(&["first", "second"]);
+}
+
+#[test]
+fn a_disk_that_has_been_filling_is_announced_days_ahead_also_after_a_restart() {
+    let mut node = Node::start();
+    let spare = node.api.get::<Space>("/v1/disk").unwrap().spare_bytes.unwrap();
+    assert!(!node.cli(&["status"]).contains("WARNING"));
+    // A day in which it lost a little over a quarter of what it has now.
+    let samples = Vec::from_iter((0..=144).rev().map(|ago| spare + spare * ago * 2 / 7 / 144));
+    fs::write(node.data.join("space.json"), json!(samples).to_string()).unwrap();
+    node.kill();
+    node.start_again();
+
+    let space: Space = node.api.get("/v1/disk").unwrap();
+    assert!(space.is_filling && space.full_in_hours > Some(24), "{space:?}");
+    assert!(node.cli(&["status"]).contains("free some space"));
+    assert!(node.log().contains("the disk is filling"));
 }
 
 #[test]

@@ -1,0 +1,264 @@
+//! Groups that keep their messages only for a time.
+
+use tidewater_core::{
+    GroupId, Now,
+    api::{Content, DeliveryState, Error, Expired, Happening, Keeping},
+    codec, forensics,
+    ledger::settings::Setting,
+    wire::Frame,
+};
+use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+
+use crate::{secs, settled};
+
+const KEEP_S: u64 = 800;
+/// A quarter more, and the wait between two looks.
+const GONE_S: u64 = KEEP_S * 5 / 4 + 30;
+const YEAR_S: f64 = 365.0 * 24.0 * 3600.0;
+
+fn keep(mesh: &mut Script, by: NodeIndex, group: GroupId, keep_s: Option<u64>) {
+    let setting = Setting::Keep(keep_s.map(|it| it as u32));
+    mesh.command(by, |node, now| node.set(now, group, setting));
+    mesh.run_for(secs(5));
+}
+
+fn expiring(members: NodeIndex) -> (Script, GroupId) {
+    let (mut mesh, group) = settled(members, members);
+    keep(&mut mesh, 0, group, Some(KEEP_S));
+    (mesh, group)
+}
+
+/// Every text that a node's log still gives, in any way.
+fn texts(mesh: &Script, node: NodeIndex, group: GroupId) -> Vec<String> {
+    let events = mesh.events(node, group);
+    let mut texts: Vec<_> =
+        events.iter().filter_map(|it| Some(it.message()?.content.text.clone())).collect();
+    texts.sort();
+    texts.dedup();
+    texts
+}
+
+fn expiries(mesh: &Script, node: NodeIndex, group: GroupId) -> Vec<Expired> {
+    let expired = |what| if let Happening::Expired(it) = what { Some(it) } else { None };
+    mesh.events(node, group).into_iter().filter_map(expired).collect()
+}
+
+/// Each of these nodes writes every ten seconds.
+fn chat(mesh: &mut Script, group: GroupId, writers: &[NodeIndex], seconds: u64) {
+    for _ in 0..seconds / 10 {
+        writers.iter().for_each(|&writer| _ = mesh.send(writer, group, "chatter"));
+        mesh.run_for(secs(10));
+    }
+}
+
+/// How many requests for lists of shelves, or for messages, reach four nodes during `act`.
+fn requests(mesh: &mut Script, act: impl FnOnce(&mut Script)) -> usize {
+    let (tap, frames) = std::sync::mpsc::channel();
+    (0..4).for_each(|node| _ = mesh.call(node, |node, _| node.tap_frames(tap.clone())));
+    act(mesh);
+    let frames = frames.try_iter().filter_map(|bytes| codec::decode::<Frame>(&bytes));
+    frames.filter(|frame| ["ask shelves", "ask messages"].contains(&&*format!("{frame:?}"))).count()
+}
+
+#[test]
+fn a_message_is_kept_for_the_time_that_it_was_written_with_and_everyone_is_told_the_time() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.send(1, group, "before");
+    keep(&mut mesh, 2, group, Some(KEEP_S));
+    let id = mesh.send(1, group, "during");
+    mesh.run_for(secs(1));
+    keep(&mut mesh, 3, group, None);
+    mesh.send(1, group, "later");
+
+    mesh.run_for(secs(KEEP_S));
+    (0..4).for_each(|node| assert_eq!(texts(&mesh, node, group), ["before", "during", "later"]));
+    assert_eq!(mesh.delivery(1, group, id).state, DeliveryState::Saved);
+    let cursor = mesh
+        .node(0)
+        .unwrap()
+        .0
+        .events_after(0, usize::MAX)
+        .unwrap()
+        .into_iter()
+        .find(|event| event.what.message().is_some_and(|it| it.id == id))
+        .unwrap()
+        .cursor;
+    mesh.run_for(secs(GONE_S - KEEP_S));
+
+    let told = |keep_s, by| Happening::Keeping(Keeping { keep_s, by: Some(mesh.person(by)) });
+    for node in 0..4 {
+        assert_eq!(texts(&mesh, node, group), ["before", "later"]);
+        assert_eq!(forensics::sealed_messages(mesh.disk(node), group).len(), 2);
+        let mut events = mesh.events(node, group);
+        events.retain(|what| matches!(what, Happening::Keeping(_)));
+        assert_eq!(events, [told(Some(KEEP_S as u32), 2), told(None, 3)]);
+    }
+    assert!(mesh.node(0).unwrap().0.events_after(cursor, 1).is_ok(), "a client can still resume");
+    assert_eq!(mesh.node(1).unwrap().0.delivery(group, id), Err(Error::UnknownMessage));
+}
+
+#[test]
+fn too_short_a_time_is_refused() {
+    let (mut mesh, group) = settled(1, 1);
+    let set =
+        |node: &mut tidewater_core::Node, now: Now| node.set(now, group, Setting::Keep(Some(59)));
+    assert_eq!(mesh.call(0, set), Some(Err(Error::BadKeep)));
+}
+
+#[test]
+fn a_disk_all_but_stops_growing() {
+    let (mut mesh, group) = expiring(3);
+    let mut bytes_after = |seconds| {
+        for n in 0..seconds {
+            let content = Content { text: "x".repeat(127), ..Content::default() };
+            let key = format!("{} {n}", mesh.now());
+            mesh.command(n as NodeIndex % 3, |node, now| {
+                node.send(now, group, content, Some(&key))
+            });
+            mesh.run_for(secs(1));
+        }
+        mesh.disk(0).bytes()
+    };
+    let (full, later) = (bytes_after(GONE_S), bytes_after(3 * GONE_S));
+    assert!(later < full * 5 / 4, "{full} {later}");
+}
+
+#[test]
+fn members_who_erase_at_different_times_ask_each_other_nothing_and_bring_nothing_back() {
+    let (mut mesh, group) = expiring(4);
+    mesh.partition([0..3, 3..4]);
+    mesh.send(0, group, "early");
+    mesh.run_for(secs(KEEP_S / 2));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| texts(mesh, 3, group) == ["early"]);
+    mesh.run_for(secs(10));
+
+    let asked = requests(&mut mesh, |mesh| chat(mesh, group, &[0, 3], GONE_S - KEEP_S / 2));
+    assert_eq!(asked, 0);
+    assert_eq!([texts(&mesh, 0, group).len(), texts(&mesh, 3, group).len()], [1, 2]);
+    // Not even to one who has started again, and so compares with everyone.
+    mesh.restart(0, NodeFault::Kill);
+    chat(&mut mesh, group, &[3], 60);
+    assert_eq!(texts(&mesh, 0, group), ["chatter"]);
+}
+
+#[test]
+fn whoever_has_missed_expired_messages_stops_asking_for_them_and_gets_all_the_rest() {
+    for fault in [NodeFault::Kill, NodeFault::Wipe] {
+        let (mut mesh, group) = expiring(4);
+        mesh.inflict(3, fault);
+        mesh.send(0, group, "too early");
+        chat(&mut mesh, group, &[0, 1], GONE_S + 200);
+        mesh.send(0, group, "in time");
+        mesh.inflict(3, NodeFault::Start);
+        chat(&mut mesh, group, &[0, 1], 200);
+        assert_eq!(texts(&mesh, 3, group), ["chatter", "in time"]);
+
+        assert_eq!(requests(&mut mesh, |mesh| chat(mesh, group, &[0, 1, 3], GONE_S)), 0);
+        // A gap that can never be filled does not mark a sender's messages for good.
+        mesh.send(0, group, "in its turn");
+        mesh.run_for(secs(1));
+        assert_eq!(mesh.inbox(3, group).last().unwrap(), "in its turn");
+
+        // What is written off hides no real difference.
+        mesh.partition([0..3, 3..4]);
+        (mesh.send(0, group, "from here"), mesh.send(3, group, "from there"));
+        mesh.run_for(secs(200));
+        mesh.heal();
+        let has =
+            |mesh: &Script, node, text: &str| texts(mesh, node, group).contains(&text.to_owned());
+        mesh.wait_for(secs(60), |mesh| {
+            (0..4).all(|it| has(mesh, it, "from here") && has(mesh, it, "from there"))
+        });
+    }
+}
+
+#[test]
+fn one_wrong_clock_erases_nothing_early_anywhere_and_keeps_nothing_late() {
+    for (before_s, after_s) in [(0.0, YEAR_S), (-YEAR_S, 0.0), (YEAR_S, 0.0), (-YEAR_S, -YEAR_S)] {
+        let (mut mesh, group) = expiring(4);
+        mesh.inflict(3, NodeFault::Kill);
+        mesh.inflict(0, NodeFault::Clock(before_s));
+        mesh.send(0, group, "by the wrong clock");
+        mesh.run_for(secs(KEEP_S / 4));
+        mesh.send(1, group, "by a right one");
+        mesh.run_for(secs(1));
+        mesh.inflict(0, NodeFault::Clock(after_s));
+        chat(&mut mesh, group, &[0, 1], KEEP_S / 4);
+        mesh.restart(0, NodeFault::Kill);
+        chat(&mut mesh, group, &[1, 0], KEEP_S / 2 - 60);
+        mesh.inflict(3, NodeFault::Start);
+        mesh.run_for(secs(50));
+
+        let all = ["by a right one", "by the wrong clock", "chatter"];
+        (0..4).for_each(|node| assert_eq!(texts(&mesh, node, group), all, "{before_s} {after_s}"));
+        mesh.run_for(secs(GONE_S + 30));
+        (0..4).for_each(|node| {
+            assert_eq!(texts(&mesh, node, group), [""; 0], "{before_s} {after_s}")
+        });
+    }
+}
+
+#[test]
+fn time_switched_off_counts_once_another_members_clock_agrees() {
+    let (mut mesh, group) = expiring(3);
+    mesh.send(0, group, "old");
+    mesh.run_for(secs(5));
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.run_for(secs(GONE_S));
+    mesh.inflict(2, NodeFault::Start);
+    mesh.run_for(secs(60));
+    assert_eq!(texts(&mesh, 2, group), ["old"]);
+    mesh.send(1, group, "new");
+    mesh.run_for(secs(30));
+    assert_eq!(texts(&mesh, 2, group), ["new"]);
+}
+
+#[test]
+fn devices_out_of_a_drawer_do_not_write_under_an_epoch_that_the_rest_have_erased() {
+    let (mut mesh, group) = expiring(5);
+    mesh.inflict(4, NodeFault::Kill);
+    mesh.commit(0, group, 1);
+    mesh.inflict(3, NodeFault::Kill);
+    mesh.send(0, group, "under the epoch that they will find");
+    mesh.run_for(secs(GONE_S));
+    mesh.partition([0..3, 3..5]);
+    for node in [3, 4] {
+        mesh.inflict(node, NodeFault::Start);
+    }
+    mesh.run_for(secs(1));
+    (mesh.send(3, group, "from 3"), mesh.send(4, group, "from 4"));
+    mesh.run_for(secs(30));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| texts(mesh, 0, group) == ["from 3", "from 4"]);
+}
+
+#[test]
+fn a_message_that_expires_before_it_has_found_holders_is_not_dropped_in_silence() {
+    let (mut mesh, group) = expiring(3);
+    mesh.partition([0..1, 1..3]);
+    mesh.send(0, group, "into the void");
+    mesh.run_for(secs(GONE_S));
+    let [gone] = &expiries(&mesh, 0, group)[..] else { panic!("one shelf expires") };
+    assert_eq!((gone.messages, gone.unsaved), (1, 1));
+}
+
+#[test]
+fn erasing_goes_on_after_a_power_cut_in_the_middle() {
+    let (mut mesh, group) = expiring(3);
+    for _ in 0..30 {
+        (0..50).for_each(|_| _ = mesh.send(0, group, "many"));
+        mesh.run_for(secs(1));
+    }
+    let held = |mesh: &Script| forensics::sealed_messages(mesh.disk(1), group).len();
+    mesh.run_for(secs(KEEP_S * 5 / 4 - 40));
+    mesh.wait_for(secs(100), |mesh| held(mesh) < 1500);
+    mesh.command(1, |node, now| node.refresh(now, group));
+    mesh.run_for(secs(1) / 20);
+    mesh.inflict(1, NodeFault::PowerLoss);
+    assert!((1..1500).contains(&held(&mesh)));
+    mesh.inflict(1, NodeFault::Start);
+    mesh.run_for(secs(10));
+    assert_eq!(expiries(&mesh, 1, group).iter().map(|it| it.messages).sum::<u64>(), 1500);
+    assert_eq!((held(&mesh), forensics::read_keys(mesh.disk(1), group).len()), (0, 1));
+}

@@ -1,0 +1,58 @@
+//! Members who try to make use of the time that messages are kept for.
+
+use std::time::Duration;
+
+use tidewater_core::{
+    api::Happening,
+    ledger::settings::Setting,
+    messages::sealed::{After, Envelope},
+    wire::Item,
+};
+
+use crate::siege::{MOMENT, SETTLE, Siege};
+
+/// Several times the shortest that a group may choose.
+const LONG: Duration = Duration::from_secs(300);
+
+#[test]
+fn a_member_cannot_make_its_messages_vanish_sooner_than_the_group_has_chosen() {
+    for keep_s in [None, Some(3600)] {
+        let mut siege = Siege::start(4, 4);
+        let (id, victim) = (siege.id, siege.person(0));
+        siege.command(0, |node, now| node.set(now, id, Setting::Keep(keep_s)));
+        siege.run_for(SETTLE);
+        let mut culprit = siege.turn(3);
+        culprit.forger.commit();
+        let epoch = culprit.forger.falsify(|header| header.keep_s = Some(1));
+        let message = culprit.forger.message(&epoch, 1, "I never said this");
+        culprit.serve(victim, epoch.backlog(victim, vec![message]));
+        siege.pass(SETTLE, &mut [&mut culprit]);
+        siege.run_for(LONG);
+        assert_eq!(siege.inbox(0, id), ["I never said this"]);
+    }
+}
+
+#[test]
+fn a_lasting_message_is_still_given_after_a_follower_has_expired() {
+    let mut siege = Siege::start(4, 4);
+    let (mut sender, id, reader) = (siege.turn(3), siege.id, siege.person(0));
+    siege.command(0, |node, now| node.set(now, id, Setting::Keep(Some(60))));
+    let (lasting, _) = (sender.forger.head.clone(), sender.forger.commit());
+    let fleeting = sender.forger.falsify(|header| header.keep_s = Some(60));
+    let envelope = Envelope { after: After::Previous, ..sender.forger.envelope(&fleeting, 2) };
+    sender.serve(
+        reader,
+        fleeting.backlog(reader, vec![sender.forger.seal(&fleeting, envelope, "second")]),
+    );
+    siege.pass(SETTLE, &mut [&mut sender]);
+    assert_eq!(siege.ahead(0, id), ["second"]);
+    siege.pass(LONG, &mut [&mut sender]);
+
+    let first = sender.forger.message(&lasting, 1, "first");
+    sender.serve(reader, lasting.backlog(reader, vec![first.clone()]));
+    sender.push(reader, Item::Message(first));
+    siege.pass(SETTLE + MOMENT, &mut [&mut sender]);
+    let given: Vec<_> =
+        siege.events(0, id).into_iter().filter(|it| it.message().is_some()).collect();
+    assert!(matches!(&given[..], [Happening::Late(it)] if it.content.text == "first"), "{given:?}");
+}
