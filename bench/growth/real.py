@@ -170,6 +170,7 @@ def disk(setup):
     for writes, count in itertools.product([True, False], DISK_HISTORIES):
         with trio(setup, members=3, groups=1) as three:
             node = three.nodes[1]
+            node.call("POST", f"/v1/groups/{three.groups[0]}/accept")
             three.talkers = [other for other in three.nodes if writes or other is not node]
             three.talk(count)
             without_index = node.disk_mb()

@@ -372,19 +372,14 @@ impl Records {
         self.want(SyncNeed::Now);
     }
 
-    /// Adds to the event log, and gives the event's cursor. Clients see it once it is synced.
-    pub fn emit(&mut self, group: GroupId, what: Happening) -> u64 {
+    /// Adds to the event log. Clients see the event once it is synced.
+    pub fn emit(&mut self, group: GroupId, what: Happening) {
         let logged = Logged::Whole(group, what.clone());
         self.emit_as(group, what, |_| logged)
     }
 
     /// The same, for an event that is kept in a shorter form, which is made from its cursor.
-    pub fn emit_as(
-        &mut self,
-        group: GroupId,
-        what: Happening,
-        logged: impl FnOnce(u64) -> Logged,
-    ) -> u64 {
+    pub fn emit_as(&mut self, group: GroupId, what: Happening, logged: impl FnOnce(u64) -> Logged) {
         let (last, cursor) = (self.cursor, self.cursor + 1 + std::mem::take(&mut self.cursor_leap));
         self.cursor = cursor;
         if cursor > last + 1 {
@@ -398,7 +393,11 @@ impl Records {
         self.held_bytes[0] += what.message().map_or(0, |it| it.content.text.len() as u64);
         let mark = self.sync_soon();
         self.unsynced.push_back((mark, Event { cursor, group, what }));
-        cursor
+    }
+
+    /// The cursor of the last event, durable or not.
+    pub fn last_cursor(&self) -> u64 {
+        self.cursor
     }
 
     /// Keeps an event in another form.

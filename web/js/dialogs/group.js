@@ -36,7 +36,8 @@ export function openRefresh(group) {
 }
 
 export function openKeep(group) {
-  const command = ({ time }) => api.put(`/groups/${group.id}/keep`, { keep_s: Number(time) || null });
+  const command = ({ time }) =>
+    api.put(`/groups/${group.id}/keep`, { keep_s: Number(time) || null });
   const choice = (time) => html`
     <label class="row">
       <input type="radio" name="time" value=${time ?? 0} defaultChecked=${time === group.keep_s} />

@@ -195,12 +195,14 @@ export default {
   keepTitle: "How long messages are kept",
   keepVerb: "Set for everyone",
   forGood: "For good",
-  keepNote: "This applies to new messages, on every member's device. Anyone who is away for longer never gets them. Exports and screenshots are not erased.",
+  keepNote:
+    "This applies to new messages, on every member's device. Anyone who is away for longer never gets them. Exports and screenshots are not erased.",
   erasedAfter: (time) => `New messages are erased after ${time}`,
   changedKeep: (name) => `${name} changed how long messages are kept.`,
   erasedFromNowOn: (time) => `From now on, new messages are erased after ${time}.`,
   keptFromNowOn: "From now on, new messages are kept for good.",
-  expiredUnsaved: (n) => `Your messages that were erased before they were confirmed: ${number(n)}. Perhaps nobody read them.`,
+  expiredUnsaved: (n) =>
+    `Your messages that were erased before they were confirmed: ${number(n)}. Perhaps nobody read them.`,
   twinsUnquoted: (name) => `${name} told members different things in one message.`,
   fullIn: (time) => `This device's storage will be full in about ${time}.`,
   fullToday: "This device's storage will be full within a day.",

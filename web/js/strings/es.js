@@ -196,17 +196,20 @@ export default {
   keepTitle: "Cuánto se guardan los mensajes",
   keepVerb: "Aplicar a todos",
   forGood: "Para siempre",
-  keepNote: "Se aplica a los mensajes nuevos, en los dispositivos de todos los miembros. Quien esté fuera más tiempo no los recibirá nunca. Las exportaciones y las capturas de pantalla no se borran.",
+  keepNote:
+    "Se aplica a los mensajes nuevos, en los dispositivos de todos los miembros. Quien esté fuera más tiempo no los recibirá nunca. Las exportaciones y las capturas de pantalla no se borran.",
   erasedAfter: (time) => `Los mensajes nuevos se borran tras ${time}`,
   changedKeep: (name) => `${name} cambió cuánto se guardan los mensajes.`,
   erasedFromNowOn: (time) => `Desde ahora, los mensajes nuevos se borran tras ${time}.`,
   keptFromNowOn: "Desde ahora, los mensajes nuevos se guardan para siempre.",
-  expiredUnsaved: (n) => `Mensajes tuyos que se borraron sin confirmar: ${number(n)}. Puede que nadie los haya leído.`,
+  expiredUnsaved: (n) =>
+    `Mensajes tuyos que se borraron sin confirmar: ${number(n)}. Puede que nadie los haya leído.`,
   twinsUnquoted: (name) => `${name} dijo cosas distintas a los miembros en un mismo mensaje.`,
   fullIn: (time) => `El almacenamiento de este dispositivo se llenará en aproximadamente ${time}.`,
   fullToday: "El almacenamiento de este dispositivo se llenará en menos de un día.",
   whatToDo: "Qué hacer",
-  whenFull: "Entonces no enviará ni recibirá mensajes hasta que vuelva a haber espacio. No se borra nada.",
+  whenFull:
+    "Entonces no enviará ni recibirá mensajes hasta que vuelva a haber espacio. No se borra nada.",
   diskAdvice: {
     free: "Borra otros archivos de este dispositivo, o pide más almacenamiento a tu técnico.",
     left: "Elimina los grupos de los que ya saliste.",

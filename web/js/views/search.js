@@ -86,7 +86,9 @@ export function SearchPanel({ group, onPick }) {
           ${Object.entries(t.only).map(filter)}
         </div>
         <${Problem} error=${error} />
-        <p class="hint" role="status">${isReading ? t.searching : entries && t.found(entries.length, more)}</p>
+        <p class="hint" role="status">
+          ${isReading ? t.searching : entries && t.found(entries.length, more)}
+        </p>
       </div>
       <ul>
         ${entries?.map(result)}

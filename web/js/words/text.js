@@ -46,7 +46,9 @@ const UNITS = { day: 24 * 3600, hour: 3600, minute: 60, second: 1 };
 /** A length of time, in the largest unit that it is a whole number of. */
 export function span(seconds) {
   const [unit, size] = Object.entries(UNITS).find(([, size]) => seconds % size === 0);
-  return new Intl.NumberFormat(locale, { style: "unit", unit, unitDisplay: "long" }).format(seconds / size);
+  return new Intl.NumberFormat(locale, { style: "unit", unit, unitDisplay: "long" }).format(
+    seconds / size,
+  );
 }
 
 export function ago(ms) {

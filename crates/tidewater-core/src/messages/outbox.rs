@@ -126,7 +126,9 @@ impl Outbox {
     ) -> (MessageId, Number) {
         self.number.count += 1;
         let message = body.clone().into_message(self.group, self.me, self.number);
-        let (id, cursor) = (message.id, records.emit(self.group, Happening::Accepted(message)));
+        let id = message.id;
+        records.emit(self.group, Happening::Accepted(message));
+        let cursor = records.last_cursor();
         let entry = Entry { order: self.next_order, id, number: self.number, generation, cursor };
         records.put(&self.row_key(entry), &(entry, Stage::Draft(body.clone())));
         self.drafts.push_back(entry);
@@ -290,8 +292,8 @@ impl Outbox {
         epoch: Option<EpochId>,
     ) {
         let delivery = Delivery { id, state, epoch, holders: Vec::new() };
-        let cursor = records.emit(self.group, Happening::Delivery(delivery));
-        records.put(&delivery_key(self.group, id), &cursor);
+        records.emit(self.group, Happening::Delivery(delivery));
+        records.put(&delivery_key(self.group, id), &records.last_cursor());
     }
 
     fn report_sealed(
@@ -305,8 +307,8 @@ impl Outbox {
         let logged =
             |cursor| Logged::Delivery { back: cursor - entry.cursor, state, holders: positions };
         let delivery = Delivery { id: entry.id, state, epoch: Some(*epoch), holders };
-        let cursor = records.emit_as(self.group, Happening::Delivery(delivery), logged);
-        records.put(&delivery_key(self.group, entry.id), &cursor);
+        records.emit_as(self.group, Happening::Delivery(delivery), logged);
+        records.put(&delivery_key(self.group, entry.id), &records.last_cursor());
     }
 
     fn row_key(&self, entry: Entry) -> Key {

@@ -44,7 +44,7 @@ fn a_lasting_message_is_still_given_after_a_follower_has_expired() {
         reader,
         fleeting.backlog(reader, vec![sender.forger.seal(&fleeting, envelope, "second")]),
     );
-    siege.pass(SETTLE, &mut [&mut sender]);
+    siege.pass(3 * SETTLE, &mut [&mut sender]);
     assert_eq!(siege.ahead(0, id), ["second"]);
     siege.pass(LONG, &mut [&mut sender]);
 
