@@ -162,7 +162,8 @@ fn whoever_has_missed_expired_messages_stops_asking_for_them_and_gets_all_the_re
 
         // What is written off hides no real difference.
         mesh.partition([0..3, 3..4]);
-        (mesh.send(0, group, "from here"), mesh.send(3, group, "from there"));
+        mesh.send(0, group, "from here");
+        mesh.send(3, group, "from there");
         mesh.run_for(secs(200));
         mesh.heal();
         let has =
@@ -227,7 +228,8 @@ fn devices_out_of_a_drawer_do_not_write_under_an_epoch_that_the_rest_have_erased
         mesh.inflict(node, NodeFault::Start);
     }
     mesh.run_for(secs(1));
-    (mesh.send(3, group, "from 3"), mesh.send(4, group, "from 4"));
+    mesh.send(3, group, "from 3");
+    mesh.send(4, group, "from 4");
     mesh.run_for(secs(30));
     mesh.heal();
     mesh.wait_for(secs(60), |mesh| texts(mesh, 0, group) == ["from 3", "from 4"]);
