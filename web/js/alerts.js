@@ -16,6 +16,8 @@ const offeredAhead = new Set();
 
 /** Looks at one event of the node's log. */
 export async function watchForAlerts({ group: id, what }) {
+  // The last word to screen readers stays in the page, and may be one of those messages.
+  if (what.expired) return change({ announcement: "" });
   const message = messageOf({ what });
   if (!message || isMe(message.sender) || offeredAhead.delete(message.id)) return;
   if (what.ahead) offeredAhead.add(message.id);

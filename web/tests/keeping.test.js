@@ -19,6 +19,7 @@ test("everyone is shown how long a group keeps its messages, and they then go fr
   await english.confirm("Set for everyone");
   await english.press("Back to the conversation");
   await english.sees("New messages are erased after 7 days");
+  await english.sees("You changed how long messages are kept");
   await spanish.sees("Boat 1 cambió cuánto se guardan los mensajes");
   await spanish.sees("Los mensajes nuevos se borran tras 7 días");
   await inspect(english, "keeping");
