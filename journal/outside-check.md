@@ -281,9 +281,9 @@ before it or in the same instant, so the figure may wait for people who are out.
 
 Checks 16, 30 and 52 had no case in some runs. The real cuts were not repeated on 694a60a, and no run covers a later commit.
 
-**Check 16 is wrong about seed 1311,** and we have left it as it is. It says that a wiped node wrote to node 66 although node 0, in its reach, knew of 66's removal. Node 0 had
+**Check 16 was wrong about seed 1311,** and has since been replaced. It said that a wiped node wrote to node 66 although node 0, in its reach, knew of 66's removal. Node 0 had
 asked for that removal at 59.1 s, dropped it at 59.5 s, and withdrawn it; nobody else ever held it. What ended the seat was 66's own leaving, at 73.2 s, beyond a partition that lasted until 76.0 s.
-Nobody on the sender's side knew of that, and the two messages were sealed at 73.3 and 75.0 s. The check counts whoever once reported a removal as knowing of it for good, where
-[the verdict](../docs/verdict.md#readings) does not. It can raise this alarm again.
+Nobody on the sender's side knew of that, and the two messages were sealed at 73.3 and 75.0 s. The check counted whoever once reported a removal as knowing of it for good, where
+[the verdict](../docs/verdict.md#readings) does not. Now a witness counts if it held, when the wait began, a removal by an author whose removal some member still holds at the end.
 
 **Check 32 came close to its limit in large groups** on a2f6256. The four runs on 694a60a were quicker, but nothing shows that its cause is gone.

@@ -30,7 +30,7 @@ class Story:
         for node in range(4):
             self.epoch(node, 1, added=PEOPLE)
         for number, person in enumerate([B, C, D], 1):
-            self.event(0, "seat", {"person": person, "generation": 0, "state": "standing"})
+            self.event(0, "seat", {"person": person, "generation": 0, "state": "standing", "by": A})
             self.update(f"j{number}", {"join": person}, 1)
         self.add("load", "load")
         self.add("partition", "partition", sides=[])
@@ -38,7 +38,7 @@ class Story:
         self.message("m2", 1, [1, 2, 3])
         self.call("remove", "remove", {"update": "r"}, people=[D])
         for node in range(3):
-            self.event(node, "seat", {"person": D, "generation": 0, "state": "removed"})
+            self.event(node, "seat", {"person": D, "generation": 0, "state": "removed", "by": A})
         for node in range(3):
             self.epoch(node, 2, removed=[D])
         self.update("r", {"remove": D}, 2)
@@ -165,6 +165,15 @@ def restore_and_write_to_the_removed(story):
     story.entries[-1]["event"]["what"]["delivery"]["id"] = "m4"
 
 
+def drop_the_removal(story, t, ended_by):
+    """All drop Di's removal at this time, and learn of one after the restored node has written."""
+    restore_and_write_to_the_removed(story)
+    for at, state, by in ((t, "standing", A), (110, "removed", ended_by)):
+        for node in range(1, 3):
+            story.event(node, "seat", {"person": D, "generation": 0, "state": state, "by": by})
+            story.entries[-1]["t"] = at
+
+
 def report_lost_in_another_group_only(story):
     story.event(0, "standing", "member")
     story.call("lost", "lost", {"updates": [{"group": "lake", "update": "l"}]}, people=[C])
@@ -273,7 +282,10 @@ TAMPERINGS = {
         "settled, then refused": lambda s: s.event(
             0, "update", {**s.body("r"), "state": {"refused": "starter_lost_seat"}}),
     },
-    16: {"a restored node writes to the removed": restore_and_write_to_the_removed},
+    16: {
+        "a restored node writes to the removed": restore_and_write_to_the_removed,
+        "the witnesses drop the removal for a while": lambda s: drop_the_removal(s, 101, ended_by=A),
+    },
     17: {"a member is marked": lambda s: s.body("m1 at 1").update(after_removal=True)},
     18: {
         "saved is taken back": lambda s: s.event(0, "delivery", {**s.body("saved m3"), "state": "sent"}),
@@ -458,6 +470,12 @@ class Checks(unittest.TestCase):
         story = Story()
         refresh(story, serial=7)
         self.assertEqual(complaints(story, judge.gate.a_refresh_is_applied_only_with_a_newer_leaf), [])
+
+    def test_a_new_life_does_not_answer_for_a_removal_that_was_refused(self):
+        for dropped_at in (99, 105):
+            story = Story()
+            drop_the_removal(story, dropped_at, ended_by=D)
+            self.assertEqual(complaints(story, judge.removal.new_lives_answer_for_removals), [])
 
     def test_a_schism_that_both_sides_report_is_no_failure_to_converge(self):
         story = Story()

@@ -74,21 +74,38 @@ def new_lives_answer_for_removals(history):
     joins = [(call["group"], person) for call in history.calls("join") for person in call["people"]]
     joins += history.founder.items()
     born = {(entry["node"], entry["life"]): entry["t"] for entry in reversed(history.of("started"))}
-    knows = defaultdict(list)
+    words = defaultdict(lambda: defaultdict(list))
     for node, life, event in history.events("seat"):
         # Only the simple case is judged: a first and only seat, whose end stands.
         person, group = event.body["person"], event.group
         gone = history.node[person] not in members[group] and joins.count((group, person)) == 1
-        witness = node in members[group] and history.kept_disk(node, life)
-        if event.body["state"] == "removed" and gone and witness:
-            knows[group].append((event.t, node, person))
+        if gone and node in members[group] and history.kept_disk(node, life):
+            words[group, person][node].append(event)
     for message in history.by_id.values():
         if message.life and message.epoch:
             since = max(born[message.node, message.life], message.call["began"] - IN_REACH_S)
             near = always_in_reach(history, message.node, since, message.sealed.t) - {message.node}
-            for person in {person for t, node, person in knows[message.group] if t < since and node in near}:
-                yield (person not in history.rosters.get(message.epoch, ()),
-                       f"{message} is open to node {history.node[person]}")
+            for (group, person), by_node in words.items():
+                if group == message.group and near & _witnesses(by_node, since):
+                    yield (person not in history.rosters.get(message.epoch, ()),
+                           f"{message} is open to node {history.node[person]}")
+
+
+def _witnesses(words, at):
+    """The nodes that held at this time a removal that stands, given each node's words on one seat.
+
+    A node that is out drops a removal which the group refuses, and reports the seat again. The seat
+    may then end by someone else's removal, which does not make the first one stand.
+    """
+    def held(events):
+        authors = set()
+        for event in events:
+            authors = authors | {event.body["by"]} if event.body["state"] == "removed" else set()
+        return authors
+
+    standing = set().union(*map(held, words.values()))
+    return {node for node, events in words.items()
+            if held(event for event in events if event.t < at) & standing}
 
 
 def only_the_roster_reads(history):
