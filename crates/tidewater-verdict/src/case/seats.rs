@@ -47,6 +47,11 @@ impl<'a> Seats<'a> {
         self.until(person, at).is_some()
     }
 
+    /// Whether a person had been given any seat by this time.
+    pub fn has_joined(&self, person: Node, at: Micros) -> bool {
+        self.terms.get(&person).is_some_and(|seats| seats.values().any(|term| term.start <= at))
+    }
+
     /// The end of the seat that a person had at this time, if they had one.
     pub fn until(&self, person: Node, at: Micros) -> Option<Micros> {
         Some(self.terms.get(&person)?.values().find(|term| term.contains(&at))?.end)

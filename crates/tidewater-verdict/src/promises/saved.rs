@@ -1,12 +1,12 @@
 //! `saved`: a message is saved only once two other members hold it, and is then never lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Clause, Findings, Promise};
 use crate::{
-    case::{Case, Repaid, Span},
-    facts::MessageFacts,
-    history::{Micros, Node},
+    case::{Case, Repaid},
+    facts::{MessageFacts, UpdateFacts},
+    history::{Micros, Node, SeatState, UpdateKind, UpdateState},
     limits::SETTLE_US,
 };
 
@@ -130,16 +130,47 @@ fn is_stuck(case: &Case, message: &MessageFacts) -> bool {
         && message.call.is_some_and(|call| had_company(case, call.node, call.made.at))
 }
 
-/// Whether a node has had another member in reach, of the group or of its own side of a schism.
+/// Whether a node has had someone in reach who was a member at the time, of the group or of its own
+/// side of a schism: at the end, or for ten seconds on end.
 fn had_company(case: &Case, node: Node, since: Micros) -> bool {
     let epoch = case.group.view(node, case.end).claim();
-    let is_member = |&other: &Node| {
-        case.seats.is_member(other, case.end)
-            || epoch.is_some() && case.group.view(other, case.end).claim() == epoch
+    let is_ally = |other| epoch.is_some() && case.group.view(other, case.end).claim() == epoch;
+    let has_one = |at| {
+        let is_member = |other| {
+            case.seats.is_member(other, at) || is_ally(other) && case.seats.has_joined(other, at)
+        };
+        let mut others = case.people.iter().copied().filter(|&other| other != node);
+        others.any(|other| {
+            is_member(other)
+                && case.reach.at(at).joins(node, other)
+                && !has_put_out(case, node, other, at)
+        })
     };
-    let others = case.people.iter().copied().filter(|&other| other != node).filter(is_member);
-    let has_one = |reach: &Span| others.clone().any(|other| reach.joins(node, other));
-    case.reach.gave_time(since..case.end, has_one)
+    let changes = case.reach.changes().chain(case.seats.changes());
+    let changes: BTreeSet<_> = changes.filter(|at| (since..case.end).contains(at)).collect();
+    let mut began = has_one(since).then_some(since);
+    for at in changes.into_iter().chain([case.end]) {
+        if began.is_some_and(|began| at >= began + SETTLE_US) {
+            return true;
+        }
+        began = has_one(at).then(|| began.unwrap_or(at));
+    }
+    began.is_some()
+}
+
+/// Whether a node holds the removal of someone's newest seat, and that was reported applied. They are
+/// then no member, though a part of the group that has never heard of it lists them to the end.
+fn has_put_out(case: &Case, node: Node, person: Node, at: Micros) -> bool {
+    let seat = (person, case.seats.generation(person, at));
+    let mut words = case.group.reports_on(person).iter();
+    let word = words.rfind(|report| report.reporter == node && report.said.at <= at);
+    let is_applied = |update: &UpdateFacts| {
+        update.kind == UpdateKind::Remove(person)
+            && update.state_at(at) == UpdateState::Applied
+            && case.seats.named_by(update) == Some(seat)
+    };
+    word.is_some_and(|word| (word.generation, word.state) == (seat.1, SeatState::Removed))
+        && case.group.updates.iter().any(is_applied)
 }
 
 fn check_debts(case: &Case, message: &MessageFacts, findings: &mut Findings) {

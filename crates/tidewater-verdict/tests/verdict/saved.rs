@@ -275,6 +275,42 @@ fn a_message_may_wait_for_as_long_as_no_member_is_in_reach() {
 }
 
 #[test]
+fn company_is_whoever_was_a_member_while_in_reach() {
+    // Node 4 is in reach for twenty seconds, before it joins or after.
+    for (joins_first, broken) in [(false, &[][..]), (true, &[Clause::NeverSent])] {
+        let mut story = Story::new();
+        if joins_first {
+            story.join(0, (4, 0), &[1, 2, 3, 4]);
+        }
+        story.cut(&[0, 4], &[1, 2, 3]);
+        story.accept(0);
+        story.wait(20_000);
+        story.cut(&[0], &[1, 2, 3, 4]);
+        if !joins_first {
+            story.join(1, (4, 0), &[2, 3, 4]);
+        }
+        story.breaks(broken);
+    }
+    // Node 1 is, and is removed afterwards.
+    let mut story = Story::new();
+    story.cut(&[0, 1], &[2, 3]);
+    story.accept(0);
+    story.wait(20_000);
+    story.cut(&[0], &[1, 2, 3]);
+    story.remove(2, 1, &[3]);
+    story.breaks(&[Clause::NeverSent]);
+}
+
+#[test]
+fn someone_whom_the_sender_has_removed_is_no_company_though_a_far_side_lists_them() {
+    let mut story = Story::new();
+    story.cut(&[0, 1], &[2, 3]);
+    story.remove(0, 1, &[]);
+    story.accept(0);
+    story.holds();
+}
+
+#[test]
 fn text_that_was_not_yet_sealed_is_no_copy() {
     for is_sealed in [false, true] {
         let mut story = Story::new();
