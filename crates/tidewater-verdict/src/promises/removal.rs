@@ -163,6 +163,8 @@ fn was_sealed_just_before(
     let logged = case.group.reports_on(removal.person).iter().find(|report| {
         (report.reporter, report.life, report.generation, report.state)
             == (message.sender, life, removal.generation, SeatState::Removed)
+            // An earlier removal of that seat, which it has dropped since, is judged by itself.
+            && report.said >= removal.moment
     });
     message.call.is_some_and(|call| call.made < removal.moment)
         && logged.is_some_and(|logged| sent < logged.said && is_same_sync(logged.said))

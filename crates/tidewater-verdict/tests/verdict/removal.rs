@@ -214,6 +214,28 @@ fn within_one_sync_the_senders_log_says_whether_the_seal_or_the_removal_came_fir
 }
 
 #[test]
+fn the_log_says_so_too_for_a_removal_that_repeats_a_withdrawn_one() {
+    for (delay_ms, clauses) in [(0, &[][..]), (1, LEAK)] {
+        let mut story = Story::new();
+        story.seat(&[0], (3, 0), SeatState::Removed, 1);
+        story.seat(&[0], (3, 0), SeatState::Standing, 0);
+        let withdrawal = story.call(0, Command::Withdraw(3));
+        story.reply(withdrawal, Outcome::Done);
+        story.wait(100);
+        let message = Started { epoch: Some(story.epoch(0)), ..story.accept(0) };
+        let removal = story.start(0, Command::Remove(3));
+        story.wait(delay_ms);
+        story.report(message, DeliveryState::Sent, &[]);
+        story.seat(&[0, 1, 2], (3, 0), SeatState::Removed, 0);
+        let epoch = story.commit(0, &[0, 1, 2]);
+        story.enter(&[1, 2], epoch);
+        story.say(removal, UpdateState::Applied);
+        story.deliver(message, &[1, 2, 3]);
+        story.breaks(clauses);
+    }
+}
+
+#[test]
 fn a_removal_that_every_witness_dropped_before_the_restore_does_not_bind_the_new_life() {
     let mut story = Story::new();
     let old = story.epoch(1);
