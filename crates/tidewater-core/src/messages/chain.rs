@@ -73,7 +73,7 @@ impl Chain {
         }
     }
 
-    /// Adds a message that this node has just sealed, or has got back with all that came before it.
+    /// Adds a message that this node has just sealed, or has got back.
     pub fn extend(mut self, records: &mut Records, epoch: &Epoch, envelope: &Envelope) {
         let number = envelope.number;
         for left_behind in self.last_readers.without(&epoch.roster) {

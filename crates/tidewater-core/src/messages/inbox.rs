@@ -226,6 +226,11 @@ impl Inbox {
         };
         if sender == self.me {
             self.pass(desk.records, sender, envelope.earlier().chain([envelope.number]));
+            // What this disk accepted comes before all that it accepts later, gap or no gap.
+            let id = letter.body().map(|body| body.id(self.group, sender, envelope.number));
+            if id.is_some_and(|id| outbox::has_accepted(desk.records, self.group, id)) {
+                self.extend_chain(desk, letter);
+            }
         }
         let clock = letter.body().map_or(0, |body| body.clock);
         let early = Early { sender, missing, clock, place: envelope.place() };
@@ -271,9 +276,13 @@ impl Inbox {
         }
         self.pass(desk.records, sender, envelope.earlier().filter(|end| end.run != number.run));
         if sender == self.me {
-            let chain = Chain::load(self.group, desk.records, &desk.keys.keyring);
-            chain.extend(desk.records, &letter.known.epoch, envelope);
+            self.extend_chain(desk, letter);
         }
+    }
+
+    fn extend_chain(&self, desk: &mut Desk, Letter { known, sealed }: &Letter) {
+        let chain = Chain::load(self.group, desk.records, &desk.keys.keyring);
+        chain.extend(desk.records, &known.epoch, &sealed.envelope);
     }
 
     /// Gives the reader a message ahead of its turn.
