@@ -198,6 +198,9 @@ impl Mail {
             let pair = [(&known, twin), (&known, &sealed)];
             self.inbox.twins.compare(records, &keys.book, sender, pair);
         } else {
+            // A joiner mostly enters its first epoch in this very turn, and says so first.
+            let is_joining = keys.head.epoch().is_none() && keys.book.seats().stands(self.me);
+            let must_wait = must_wait || is_joining && self.inbox.can_defer();
             self.keep(records, now, keys, Letter { known, sealed }, must_wait);
         }
         // Measured, so that a made-up epoch or a row that keeps growing costs what it takes.

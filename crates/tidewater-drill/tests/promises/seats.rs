@@ -252,3 +252,16 @@ fn a_removal_stays_applied_when_its_person_is_invited_and_removed_again() {
     assert!(!mesh.events(0, group)[before..].iter().any(is_word));
     assert_eq!(mesh.update(0, group, first), UpdateState::Applied);
 }
+
+#[test]
+fn a_joiner_is_told_that_it_is_a_member_before_it_is_shown_anything() {
+    let (mut mesh, group) = settled(12, 3);
+    for joiner in 3..12 {
+        mesh.add(0, group, joiner);
+        mesh.send(0, group, "welcome");
+        mesh.wait_for(secs(10), |mesh| !mesh.inbox(joiner, group).is_empty());
+        let events = mesh.events(joiner, group);
+        let before = events.iter().take_while(|what| !matches!(what, Happening::Shown(_)));
+        assert!(before.into_iter().any(|what| *what == Happening::Standing(Standing::Member)));
+    }
+}
