@@ -57,5 +57,6 @@ These decisions have been overturned. Each file says at its top what replaced it
 | | [repair](repair.md) | How do two members find what one lacks, for a few bytes? |
 | | [idling](idle.md) | What does it cost to stay ready? |
 | | [sites](sites.md) | How does a group share a thin pipe? |
+| | [listening](listening.md) | How long does a restarted node wait before it seals? |
 | congestion and paths | [links](links.md) | When to send again, and how much at once? |
 | | [thin links](thin-links.md) | Why do small groups still miss the ten seconds at 256 kbit/s? |

@@ -506,6 +506,8 @@ pub struct SeatChange {
     pub state: SeatState,
     /// Who invited or removed them.
     pub by: PersonId,
+    /// Whether the seat stands again because its removal did not count. Nobody has added them anew.
+    pub is_undone: bool,
 }
 
 /// An officer's word about someone.
@@ -594,6 +596,9 @@ pub struct Group {
     pub keep_s: Option<u32>,
     /// Why a message sent now would wait.
     pub waiting: Option<WaitReason>,
+    /// Members who seem to be in reach, and have long kept this node listening. That is mostly a
+    /// jam. If it lasts while others answer, they should be removed.
+    pub unheard: Vec<PersonId>,
     /// How many messages this node knows that it has yet to fetch.
     pub to_go: u64,
     /// People whom this node removed before it was invited again, and who are still in the

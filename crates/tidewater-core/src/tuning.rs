@@ -398,15 +398,17 @@ pub const REMEMBERED_LEDGERS: usize = 32;
 pub const LEDGER_PAGE_BYTES: usize = 64_000;
 /// What may wait to be sent to people without a seat.
 pub const UNSEATED_QUEUE_BYTES: usize = 100_000;
-/// After a start, a node waits to hear from everyone in a small group, and this many in a large,
+/// After a start, a node waits to hear from everyone in a small group, and this many in a large.
 pub const LISTEN_PEERS: usize = 4;
-/// but no longer than this on a slow link,
+/// Commits and removals wait for that no longer than this on a slow link,
 pub const LISTEN_TRIPS: u32 = 16;
-/// or this on a fast one; and this long for a ledger that it has heard of, or a member who is slow.
+/// or this on a fast one; and this long for a ledger that is on its way.
 pub const LISTEN_LIMITS: (Duration, Duration) = (s(4), s(20));
 /// A listener wakes this often, so that it can tell time in which it was suspended. A small part of
 /// the limits, since that much of each suspension is counted.
 pub const LISTEN_STEP: Duration = ms(500);
+/// Listeners pool this many times within the shorter limit, at first. The largest group takes five.
+pub const POOL_ROUNDS: u32 = 16;
 /// The shortest wait when half of those who answer have just started too: two knocks.
 pub const LEAST_DOUBTFUL_LISTEN: Duration = ms(1500);
 /// How long a message from an unknown sender waits for the updates that would seat them: at least,

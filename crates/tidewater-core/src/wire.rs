@@ -103,6 +103,8 @@ pub struct Hello {
     pub listening: Option<Run>,
     /// The `listening` of the hello that this one answers, to show that it was written since.
     pub echo: Option<Run>,
+    /// From a listener in a large group: who of those who stand was found down, alive, heard or sure.
+    pub pool: Option<[Positions; 4]>,
     /// Whether the receiver has a seat in the sender's ledger.
     pub you_stand: bool,
     /// Whether the sender would like to be told of all news, since few others may reach it.

@@ -196,6 +196,7 @@ impl Forger {
             seat: self.ledger.seats().get(self.id()).map(|seat| seat.join),
             you_stand: true,
             listening: None,
+            pool: None,
             echo: None,
             ledger: self.ledger.digest(),
             head: Some(self.head.tag()),

@@ -42,6 +42,9 @@ function* decisions(group) {
     const text = t.flooding(nameOf(group, id));
     yield { icon: "warning", text };
   }
+  if (group.unheard.length > 0) {
+    yield { icon: "warning", text: t.unheard(listOf(group, group.unheard)) };
+  }
   for (const person of group.two_faced) {
     yield {
       icon: "warning",

@@ -216,6 +216,7 @@ export default {
   directNote: "Only the two of you can read this.",
   twins: (name, one, other) =>
     `${name} told members different things: some were shown “${one}”, and others ${other ? `“${other}”` : "nothing"}.`,
+  removalUndone: (name) => `The removal of ${name} did not count.`,
   removalFell: (name, other) =>
     `${name} had removed ${other}, but was removed too, so that did not count. Find out why, and remove again if need be.`,
   unreadable: (name) =>
@@ -249,6 +250,8 @@ export default {
     "This group has split in two: each side removed the other, and neither can read the other's new messages. Check in person who is on the other side before adding them again.",
   flooding: (name) =>
     `${name} is sending far more than a person could, and is being slowed down. Ask them to stop, or remove them.`,
+  unheard: (names) =>
+    `Your messages wait for an answer from ${names}. The network may be busy. If this lasts while others answer, remove them.`,
   twoFaced: (name) =>
     `${name} has told members different things in one message, which takes a tampered device. Trust nothing from it.`,
   question: (name) =>

@@ -218,6 +218,7 @@ export default {
   directNote: "Solo lo pueden leer las dos personas que están aquí.",
   twins: (name, one, other) =>
     `${name} dijo cosas distintas a los miembros: unos vieron «${one}», y otros ${other ? `«${other}»` : "nada"}.`,
+  removalUndone: (name) => `La baja de ${name} no contó.`,
   removalFell: (name, other) =>
     `${name} había quitado a ${other}, pero también quedó fuera, así que no contó. Averigua por qué y repítelo si hace falta.`,
   unreadable: (name) =>
@@ -251,6 +252,8 @@ export default {
     "Este grupo se ha dividido en dos: cada parte quitó a la otra, y ninguna lee los mensajes nuevos de la otra. Comprueba en persona quién está al otro lado antes de volver a añadirlos.",
   flooding: (name) =>
     `${name} envía mucho más de lo que podría una persona, y se le está frenando. Pídele que pare, o quítalo.`,
+  unheard: (names) =>
+    `Tus mensajes esperan una respuesta de ${names}. Puede que la red esté saturada. Si sigue así mientras los demás responden, quítalos.`,
   twoFaced: (name) =>
     `${name} ha dicho cosas distintas a los miembros en un mismo mensaje, y eso exige un equipo manipulado. No te fíes de nada que envíe.`,
   question: (name) =>

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use super::{
     common::Common,
-    listening::{Facts, Listening},
+    listening::{Facts, Listening, Voice},
     presence::Presence,
     reports::{Reports, Witness},
 };
@@ -31,13 +31,15 @@ use crate::{
 pub struct Hellos {
     pub presence: Presence,
     listening: Option<Listening>,
-    /// The ledgers that the listening has been answered with, and whether each is here yet.
-    answers: BTreeMap<PersonId, Option<Sighting>>,
+    /// The ledgers that the listening has been answered with, and that are not here yet.
+    unheld: BTreeMap<PersonId, Sighting>,
+    has_yet_to_listen: bool,
 }
 
 impl Hellos {
     pub fn load(group: GroupId, cx: &Context) -> Hellos {
-        Hellos { presence: Presence::load(group, cx), listening: None, answers: BTreeMap::new() }
+        let presence = Presence::load(group, cx);
+        Hellos { presence, listening: None, unheld: BTreeMap::new(), has_yet_to_listen: false }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -53,9 +55,21 @@ impl Hellos {
         self.listening.is_some()
     }
 
-    /// Whether this node listens, and has yet to be answered by this member.
+    /// Whether this node listens, and wants an answer from this member.
     pub fn awaits(&self, member: PersonId) -> bool {
-        self.is_listening() && !self.answers.contains_key(&member)
+        self.listening.as_ref().is_some_and(|it| it.awaits(member))
+    }
+
+    /// The listening, while it lasts.
+    pub fn listening(&self) -> Option<&Listening> {
+        self.listening.as_ref()
+    }
+
+    /// Listens again if that ended only because this node had no seat, and it has one now.
+    pub fn on_seated(&mut self, now: Instant) {
+        if std::mem::take(&mut self.has_yet_to_listen) {
+            self.listen(now, true);
+        }
     }
 
     /// Whether this node has the ledgers of the members in reach, or has done listening.
@@ -63,25 +77,28 @@ impl Hellos {
         self.listening.as_ref().is_none_or(Listening::is_abreast)
     }
 
-    /// Whether the listening has just ended. It goes on while something is being fetched that this
-    /// node should have before it seals: updates, or messages that may show that those which wait
-    /// on its disk were sent.
+    /// Whether the listening has just ended.
     pub fn end_listening(&mut self, cx: &Context, common: &mut Common) -> bool {
         let is_seated = common.seats(cx.me);
         let Common { keys, mail, sync, .. } = common;
         let Some(listening) = &mut self.listening else { return false };
-        self.answers.retain(|&peer, ledger| {
-            if ledger.take_if(|it| sync.ledgers.is_exhausted(cx.me, &keys.book, *it)).is_some() {
+        let is_about_updates = |it: &&Lead<Want>| {
+            matches!(it.want.topic(), Topic::Ledger | Topic::Updates)
+                && cx.transport.net.reach(it.peer) != Reach::Down
+        };
+        let sources: Vec<_> =
+            sync.asker.leads().filter(is_about_updates).map(|it| it.peer).collect();
+        self.unheld.retain(|&peer, &mut ledger| {
+            let is_held = sync.ledgers.is_exhausted(cx.me, &keys.book, ledger)
+                || sync.ledgers.has_just_fetched(&keys.book, peer);
+            if is_held {
                 listening.on_ledger_held(peer);
-            }
-            // A ledger that has changed since it was spoken of has to be spoken of again.
-            let is_sought =
-                |lead: &Lead<Want>| lead.peer == peer && lead.want.topic() == Topic::Ledger;
-            let is_good = ledger.is_none() || sync.asker.leads().any(is_sought);
-            if !is_good {
+            } else if !sources.contains(&peer) {
+                // A ledger that has changed since it was spoken of has to be spoken of again.
+                listening.on_stale_answer(peer);
                 sync.gossip.tell(peer, cx.now);
             }
-            is_good
+            !is_held && sources.contains(&peer)
         });
         let net = &cx.transport.net;
         let patience = tuning::LISTEN_LIMITS.0.max(cx.transport.trips(tuning::LISTEN_TRIPS));
@@ -90,20 +107,23 @@ impl Hellos {
             net.reach(member) == Reach::Down
                 && net.heard_at(member).is_none_or(|at| cx.now - at > patience)
         };
-        let is_successor = |member| sync.partners.successors().any(|it| it == member);
         let facts = Facts {
             members: sync.partners.ring(),
-            is_unreachable: &is_down,
-            is_successor: &is_successor,
+            is_down: &is_down,
+            is_alive: &|member| net.heard_at(member).is_some(),
+            is_congested: net.is_congested(cx.now),
             is_seated,
-            is_fetching: sync.is_fetching(&cx.transport, &[Topic::Ledger, Topic::Updates])
-                || mail.outbox.has_leftovers()
-                    && sync.is_fetching(&cx.transport, &[Topic::Messages]),
+            sources: &sources,
+            awaits_leftovers: mail.outbox.has_leftovers()
+                && sync.is_fetching(&cx.transport, &[Topic::Messages]),
             patience,
         };
+        let is_turn_to_pool = listening.take_turn_to_pool(patience);
         let has_ended =
             self.listening.take_if(|listening| listening.poll(cx.now, &facts)).is_some();
-        self.answers.retain(|_, _| !has_ended);
+        sync.gossip.has_rumour |= is_turn_to_pool;
+        self.unheld.retain(|_, _| !has_ended);
+        self.has_yet_to_listen = has_ended && !is_seated;
         has_ended
     }
 
@@ -115,7 +135,7 @@ impl Hellos {
             || common.keys.book.untold().next().is_some()
             || self.is_listening()
             || reports.needs_witness()
-            || self.presence.rivals().len() > 0
+            || self.presence.doubted().next().is_some()
     }
 
     /// Takes in a hello: notes what the peer may have, and answers if the tone asks for that.
@@ -148,13 +168,7 @@ impl Hellos {
             compare_keys(cx, common, peer, hello);
         }
         if is_heeded && common.knows(peer) {
-            if let Some(listening) = &mut self.listening
-                && hello.echo == Some(cx.run)
-                && hello.seat.is_some()
-            {
-                listening.on_answer(peer, hello.listening.is_none());
-                self.answers.insert(peer, Some(ledger));
-            }
+            self.listen_to(cx, common, ledger, hello);
             compare_messages(cx, common, peer, hello);
         }
 
@@ -195,6 +209,7 @@ impl Hellos {
             seat: self.presence.seat_for(cx, keys, peer),
             listening: self.listening.as_ref().map(|_| cx.run),
             echo,
+            pool: self.listening().and_then(|it| it.pool(keys.book.seats().standing())),
             you_stand: common.seats(peer),
             is_following: summary.is_following,
             ledger: keys.book.digest(),
@@ -209,6 +224,23 @@ impl Hellos {
         cx.transport.send(peer, class, &Frame::Talk(common.id, Talk::Hello(hello)), Some(token));
         if common.knows(peer) {
             common.sync.gossip.on_told(cx.now, peer, summary);
+        }
+    }
+
+    /// Hands the listening what a hello has for it.
+    fn listen_to(&mut self, cx: &Context, common: &Common, ledger: Sighting, hello: &Hello) {
+        let Some(listening) = &mut self.listening else { return };
+        if hello.echo == Some(cx.run) {
+            let voice = hello.listening.map_or(Voice::Sure, |_| Voice::Listening);
+            listening.on_answer(ledger.peer, hello.seat.map_or(Voice::Out, |_| voice));
+            self.unheld.insert(ledger.peer, ledger);
+        }
+        let book = &common.keys.book;
+        if let Some(pool) = &hello.pool
+            && hello.ledger == book.digest()
+            && common.seats(ledger.peer)
+        {
+            listening.on_pool(book.seats().standing(), pool);
         }
     }
 

@@ -1,38 +1,68 @@
-//! Hearing from the group after a start, before anything is sealed or committed.
+//! Hearing from the group after a start, before anything is sealed.
 //!
-//! The disk may be an old backup, and lack a removal that this node once applied. So it seals
-//! nothing until it has *heard* another member, however long that takes, and then gives the rest a
-//! moment. A member is heard once it has answered this start and its whole ledger is here. Any
-//! other hello may have been queued while this node was down, by someone who has learned more since.
+//! The disk may be an old backup, and lack a removal that this node once applied. Any one member may
+//! be the only one who still knows of it. So the listening ends only when every member is *accounted
+//! for*: heard, or found down by the failure detector. A member is heard once it has answered this
+//! start and its whole ledger is here. Any other hello may have been queued while this node was down.
+//! One member at least must be heard, however long that takes.
 //!
-//! In a small group, any one member may be the only one who knows of a removal. So one who is merely
-//! slow is waited for as long as a ledger is, and only one who is gone is given up sooner. In a
-//! large one that holds for its successors, until enough have answered who are not listening.
+//! A large group can't afford that for each start. There, it is enough to hear a few who are *sure*,
+//! which is to say not listening themselves. When all have started together there are none, so
+//! listeners with the same ledger pool what they have found.
+//!
+//! No limit of time ends it, since a jam would outlast any. A member who keeps its link up and
+//! withholds its ledger looks just like one in a jam, so it is named, and the user can remove it.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::{ids::PersonId, time::Instant, tuning};
+use crate::{ids::PersonId, positions::Positions, time::Instant, tuning};
 
 /// What the listening has to be told each time.
 pub struct Facts<'a> {
-    /// The others who have a seat.
+    /// The others who have a seat, from the next in the ring on.
     pub members: &'a [PersonId],
     /// Whether one of them is known not to answer.
-    pub is_unreachable: &'a dyn Fn(PersonId) -> bool,
-    /// Whether one of them is a successor in the ring, and so is asked until it answers.
-    pub is_successor: &'a dyn Fn(PersonId) -> bool,
+    pub is_down: &'a dyn Fn(PersonId) -> bool,
+    /// Whether anything has come from one of them since the start.
+    pub is_alive: &'a dyn Fn(PersonId) -> bool,
+    /// Whether a queue stands on the way to most peers.
+    pub is_congested: bool,
     /// Whether this node has a seat, and so could seal anything.
     pub is_seated: bool,
-    /// Whether something is on its way that is needed first.
-    pub is_fetching: bool,
-    /// How long those who can answer may need to.
+    /// Those, with a seat or without, from whom updates are on their way.
+    pub sources: &'a [PersonId],
+    /// Whether messages are on their way, which may show that some that wait on the disk were sent.
+    pub awaits_leftovers: bool,
+    /// How long those who can answer usually need to.
     pub patience: Duration,
 }
 
+/// What a member who has answered is, by its own account.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Voice {
+    /// It has no seat, so it is no company.
+    Out,
+    /// It has just started too. Members who were restored together must not take each other's word.
+    Listening,
+    /// It has done its own listening.
+    Sure,
+}
+
+/// What some listener has found of a member. Each overrules those before it: one failure detector
+/// in hundreds will err, so a member is down only if nobody has had a sign of life.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Finding {
+    Down,
+    Alive,
+    Heard,
+    /// Heard, and not listening itself.
+    Sure,
+}
+
+const FINDINGS: [Finding; 4] = [Finding::Down, Finding::Alive, Finding::Heard, Finding::Sure];
+
 struct Answer {
-    /// Whether the member had done its own listening. Members who were restored together must not
-    /// take each other's word, even if their ledgers name nobody else.
-    is_sure: bool,
+    voice: Voice,
     is_ledger_held: bool,
 }
 
@@ -41,8 +71,16 @@ pub struct Listening {
     /// Whether the group was not on the disk, so that this node knew none of its members.
     is_blank: bool,
     answers: BTreeMap<PersonId, Answer>,
+    /// In a large group, what this listener and others have found.
+    pool: BTreeMap<PersonId, Finding>,
+    /// How long it will have waited when they are next asked.
+    pool_after: Duration,
+    /// Those whom it is waiting for, once they are overdue.
+    overdue: Vec<PersonId>,
     /// For how long it has run, since the start or since it was last alone.
     waited: Duration,
+    /// How much of that had passed when a member last answered for the first time.
+    slowest: Duration,
     /// When it was last polled and must be again, unless it is alone.
     timer: Option<(Instant, Instant)>,
     has_been_alone: bool,
@@ -54,7 +92,11 @@ impl Listening {
         Listening {
             is_blank,
             answers: BTreeMap::new(),
+            pool: BTreeMap::new(),
+            pool_after: Duration::ZERO,
+            overdue: Vec::new(),
             waited: Duration::ZERO,
+            slowest: Duration::ZERO,
             timer: Some((now, now)),
             has_been_alone: false,
             is_abreast: false,
@@ -65,19 +107,50 @@ impl Listening {
         self.timer.map(|(_, due_at)| due_at)
     }
 
-    /// Whether it has the ledgers of the members in reach, though theirs may be old too.
+    /// Whether it has the ledgers of the members in reach, or has waited long for them. That is
+    /// enough to commit, and to remove whoever holds up the rest.
     pub fn is_abreast(&self) -> bool {
         self.is_abreast
     }
 
-    /// Whether nobody has been heard in the time that it takes, so that there is no hurry.
-    pub fn is_alone(&self) -> bool {
-        self.timer.is_none()
+    /// Those who must be asked until they answer or are found down, partners or not.
+    pub fn overdue(&self) -> &[PersonId] {
+        &self.overdue
     }
 
-    /// Someone with a seat has answered this start. `is_sure` says that it is not listening itself.
-    pub fn on_answer(&mut self, peer: PersonId, is_sure: bool) {
-        self.answers.insert(peer, Answer { is_sure, is_ledger_held: false });
+    /// The same once they have taken so long that the user should know.
+    pub fn holdouts(&self) -> &[PersonId] {
+        if self.waited >= tuning::LISTEN_LIMITS.1 { &self.overdue } else { &[] }
+    }
+
+    /// Whether to ask a member. In a large group a listener is asked again, for what it has pooled.
+    pub fn awaits(&self, member: PersonId) -> bool {
+        let is_spent = |answer: &Answer| match answer.voice {
+            _ if self.overdue.contains(&member) => false,
+            Voice::Out => false,
+            Voice::Listening => self.pool.is_empty(),
+            Voice::Sure => true,
+        };
+        !self.answers.get(&member).is_some_and(is_spent)
+    }
+
+    /// The pool, by positions among those who stand.
+    pub fn pool(&self, standing: &[PersonId]) -> Option<[Positions; 4]> {
+        let positions = |finding| {
+            let found = (0..).zip(standing).filter(|(_, it)| self.pool.get(it) == Some(&finding));
+            Positions::new(&found.map(|(at, _)| at).collect::<Vec<_>>())
+        };
+        (!self.pool.is_empty()).then(|| FINDINGS.map(positions))
+    }
+
+    /// Someone has answered this start. Once heard, it stays so, whatever it has learned since.
+    pub fn on_answer(&mut self, peer: PersonId, voice: Voice) {
+        let is_same = |answer: &&Answer| answer.voice == voice;
+        let is_ledger_held =
+            self.answers.get(&peer).filter(is_same).is_some_and(|it| it.is_ledger_held);
+        if self.answers.insert(peer, Answer { voice, is_ledger_held }).is_none() {
+            self.slowest = self.waited;
+        }
     }
 
     /// This node has all of the ledger that the peer last answered with.
@@ -85,53 +158,132 @@ impl Listening {
         self.answers.entry(peer).and_modify(|answer| answer.is_ledger_held = true);
     }
 
+    /// The ledger that the peer answered with is not coming, so it has to be asked again.
+    pub fn on_stale_answer(&mut self, peer: PersonId) {
+        self.answers.retain(|&it, answer| it != peer || answer.is_ledger_held);
+    }
+
+    /// Takes in the pool of a member who has this node's very ledger.
+    pub fn on_pool(&mut self, standing: &[PersonId], pool: &[Positions; 4]) {
+        for (finding, found) in FINDINGS.into_iter().zip(pool) {
+            for at in found.within(standing.len()) {
+                note(&mut self.pool, standing[usize::from(at)], finding);
+            }
+        }
+    }
+
+    /// Whether it is time to ask the partners for their pools again. That grows rarer as it goes on.
+    pub fn take_turn_to_pool(&mut self, patience: Duration) -> bool {
+        let is_due = !self.pool.is_empty() && self.pool_after <= self.waited;
+        if is_due {
+            self.pool_after = self.waited + (patience / tuning::POOL_ROUNDS).max(self.waited / 4);
+        }
+        is_due
+    }
+
     /// Whether it is over.
     pub fn poll(&mut self, now: Instant, facts: &Facts) -> bool {
         // While a node is suspended, nobody has a chance to answer it.
         let step = self.timer.map(|(polled_at, _)| (now - polled_at).min(tuning::LISTEN_STEP));
         self.waited += step.unwrap_or_default();
-        let answer = |member| self.answers.get(member).filter(|answer| answer.is_ledger_held);
-        let heard = facts.members.iter().filter_map(answer).count();
-        let sure = facts.members.iter().filter_map(answer).filter(|it| it.is_sure).count();
-        // Those who were unreachable while this node was alone may be back, as one of them is.
-        let is_excused = |&member| !self.has_been_alone && (facts.is_unreachable)(member);
-        let is_small = facts.members.len() <= tuning::DIRECT_COPIES;
-        let (has_asked_all, sure_needed) = if is_small {
-            let is_done = |member| answer(member).is_some() || is_excused(member);
-            (facts.members.iter().all(is_done), facts.members.len().min(1))
-        } else {
-            (heard >= tuning::LISTEN_PEERS, tuning::LISTEN_PEERS)
-        };
-        let limit = if facts.is_fetching {
+        let count = |least| facts.members.iter().filter(|it| self.voice(it) >= Some(least)).count();
+        let (heard, sure) = (count(Voice::Listening), count(Voice::Sure));
+        let is_large = facts.members.len() > tuning::DIRECT_COPIES;
+        let is_sample_enough = is_large && sure >= tuning::LISTEN_PEERS;
+        // One who has started by itself, as a joiner has, meets no listener to pool with.
+        if is_large && !is_sample_enough && heard > sure {
+            self.add_to_pool(facts);
+        }
+        let (owing, silent) = self.unaccounted(facts);
+        let has_all = owing.is_empty() && (silent.is_empty() || is_sample_enough);
+        let has_sure = sure > 0 || self.pool.values().any(|&it| it == Finding::Sure);
+
+        // These waits only add to the rule. They are for a witness whom the disk does not name.
+        let is_fetching =
+            facts.awaits_leftovers || facts.sources.iter().any(|it| self.is_source(facts, it));
+        let least = if is_fetching {
             tuning::LISTEN_LIMITS.1
-        } else if !has_asked_all || sure < sure_needed {
+        } else if !has_all || !has_sure && !facts.members.is_empty() {
             facts.patience
-        } else if self.is_blank && sure > 0 && heard >= 2 * sure {
+        } else if self.is_blank && heard >= 2 * sure.max(1) {
             // Where as many have lost their disks, the few who are sure may be the ones who were
             // cut off, even removed. Those who know better need a moment to find this node.
             tuning::LEAST_DOUBTFUL_LISTEN
         } else {
             Duration::ZERO
         };
-        let left = limit.saturating_sub(self.waited);
-        self.is_abreast |= has_asked_all && !facts.is_fetching || left.is_zero();
-        let is_slow = |member: &PersonId| {
-            (is_small || sure < sure_needed && (facts.is_successor)(*member))
-                && self.answers.get(member).is_none_or(|answer| !answer.is_ledger_held)
-                && !(facts.is_unreachable)(*member)
-        };
-        let left = match heard > 0 && facts.members.iter().any(is_slow) {
-            true => tuning::LISTEN_LIMITS.1.max(limit).saturating_sub(self.waited),
-            false => left,
-        };
+        let left = least.saturating_sub(self.waited);
+        let has_asked_enough = has_all || is_large && heard >= tuning::LISTEN_PEERS;
+        self.is_abreast |= has_asked_enough && !is_fetching || left.is_zero();
+        let is_over = left.is_zero() && (has_all || !facts.is_seated);
+
+        let asked =
+            if is_large { tuning::SUCCESSORS * usize::from(!is_sample_enough) } else { usize::MAX };
+        self.overdue = owing.into_iter().chain(silent.into_iter().take(asked)).collect();
+        self.overdue.retain(|_| self.waited >= facts.patience);
         let needs_company = heard == 0 && facts.is_seated && !facts.members.is_empty();
-        if needs_company && (left.is_zero() || self.is_alone()) {
+        if needs_company && (is_over || self.timer.is_none()) {
             (self.timer, self.waited, self.has_been_alone) = (None, Duration::ZERO, true);
             return false;
         }
-        self.timer = Some((now, now + left.min(tuning::LISTEN_STEP)));
-        left.is_zero()
+        let wait = if left.is_zero() { tuning::LISTEN_STEP } else { left.min(tuning::LISTEN_STEP) };
+        self.timer = Some((now, now + wait));
+        is_over
     }
+
+    /// The members who are not accounted for: those whose ledgers are on their way, and the silent.
+    fn unaccounted(&self, facts: &Facts) -> (Vec<PersonId>, Vec<PersonId>) {
+        let trusts_detector = self.trusts_detector(facts);
+        let is_unheard =
+            |it: &PersonId| self.voice(it).is_none() && !(trusts_detector && (facts.is_down)(*it));
+        let (owing, mut silent): (Vec<_>, Vec<_>) = (facts.members.iter().copied())
+            .filter(|it| is_unheard(it) || self.is_source(facts, it))
+            .partition(|it| self.answers.contains_key(it) || self.is_source(facts, it));
+        silent.retain(|it| match self.pool.get(it) {
+            Some(Finding::Heard | Finding::Sure) => false,
+            Some(Finding::Down) => !trusts_detector,
+            Some(Finding::Alive) | None => true,
+        });
+        (owing, silent)
+    }
+
+    /// The failure detector errs in a jam, and then answers trickle in, so the silent get as long
+    /// again as the slowest took. Those who were down while this node was alone may be back, as one
+    /// of them is.
+    fn trusts_detector(&self, facts: &Facts) -> bool {
+        !facts.is_congested
+            && self.waited >= self.slowest + self.slowest.min(tuning::LISTEN_LIMITS.1)
+            && (!self.has_been_alone || self.waited >= facts.patience)
+    }
+
+    /// What a member has learned since it was heard matters only once that is some time ago.
+    fn is_source(&self, facts: &Facts, peer: &PersonId) -> bool {
+        facts.sources.contains(peer)
+            && (self.voice(peer).is_none() || self.waited >= facts.patience)
+    }
+
+    /// What a member has been heard to be.
+    fn voice(&self, member: &PersonId) -> Option<Voice> {
+        self.answers.get(member).filter(|it| it.is_ledger_held).map(|it| it.voice)
+    }
+
+    fn add_to_pool(&mut self, facts: &Facts) {
+        for &member in facts.members {
+            let finding = match self.voice(&member) {
+                Some(Voice::Sure) => Finding::Sure,
+                Some(_) => Finding::Heard,
+                None if (facts.is_alive)(member) => Finding::Alive,
+                None if (facts.is_down)(member) && self.trusts_detector(facts) => Finding::Down,
+                None => continue,
+            };
+            note(&mut self.pool, member, finding);
+        }
+    }
+}
+
+fn note(pool: &mut BTreeMap<PersonId, Finding>, member: PersonId, finding: Finding) {
+    let best = pool.entry(member).or_insert(finding);
+    *best = finding.max(*best);
 }
 
 #[cfg(test)]
@@ -142,31 +294,38 @@ mod tests {
     const PATIENCE: Duration = Duration::from_secs(4);
     const UNREACHABLE: Facts = Facts {
         members: &MEMBERS,
-        is_unreachable: &|_| true,
-        is_successor: &|_| false,
+        is_down: &|_| true,
+        is_alive: &|_| false,
+        is_congested: false,
         is_seated: true,
-        is_fetching: false,
+        sources: &[],
+        awaits_leftovers: false,
         patience: PATIENCE,
     };
+    const SLOW: Facts = Facts { is_down: &|_| false, ..UNREACHABLE };
 
-    /// Follows the deadlines from `start`, and says how long it took to end.
+    /// Follows the deadlines from `start`, and says how long it took to end, if less than an hour.
     fn run(listening: &mut Listening, start: Instant, facts: &Facts) -> Option<Duration> {
         let mut now = start;
         while !listening.poll(now, facts) {
-            now = listening.deadline()?;
+            now = listening.deadline().filter(|&at| at - start < Duration::from_secs(3600))?;
         }
         Some(now - start)
     }
 
-    fn hear(listening: &mut Listening, member: PersonId) {
-        listening.on_answer(member, true);
+    fn hear(listening: &mut Listening, member: PersonId, voice: Voice) {
+        listening.on_answer(member, voice);
         listening.on_ledger_held(member);
+    }
+
+    fn crowd() -> Vec<PersonId> {
+        (0..50).map(|number| PersonId([number; 32])).collect()
     }
 
     #[test]
     fn it_never_ends_while_nobody_is_heard_and_then_gives_the_others_their_time() {
         let mut listening = Listening::new(Instant(0), false);
-        listening.on_answer(MEMBERS[0], true);
+        listening.on_answer(MEMBERS[0], Voice::Sure);
         assert_eq!(run(&mut listening, Instant(0), &UNREACHABLE), None);
         assert!(listening.is_abreast(), "a node that is alone can still remove someone");
         listening.on_ledger_held(MEMBERS[0]);
@@ -177,49 +336,86 @@ mod tests {
     fn it_ends_at_once_if_there_is_nobody_else_or_the_rest_are_unreachable() {
         let mut listening = Listening::new(Instant(0), false);
         assert!(listening.poll(Instant(0), &Facts { members: &[], ..UNREACHABLE }));
-        hear(&mut listening, MEMBERS[0]);
+        hear(&mut listening, MEMBERS[0], Voice::Sure);
         assert!(listening.poll(Instant(0), &UNREACHABLE));
     }
 
     #[test]
     fn a_suspension_does_not_count_as_listening() {
         let mut listening = Listening::new(Instant(0), false);
-        hear(&mut listening, MEMBERS[0]);
-        let facts = Facts { is_unreachable: &|_| false, ..UNREACHABLE };
-        let left = run(&mut listening, Instant(0) + 100 * PATIENCE, &facts);
-        assert_eq!(left, Some(tuning::LISTEN_LIMITS.1 - tuning::LISTEN_STEP));
-    }
-
-    #[test]
-    fn a_large_group_waits_for_a_slow_member_while_it_has_heard_only_other_listeners() {
-        let members: Vec<_> = (0..50).map(|number| PersonId([number; 32])).collect();
-        let facts = Facts {
-            members: &members,
-            is_unreachable: &|_| false,
-            is_successor: &|member| member.0[0] < 5,
-            ..UNREACHABLE
-        };
-        for (is_sure, wait) in [(false, tuning::LISTEN_LIMITS.1), (true, Duration::ZERO)] {
-            let mut listening = Listening::new(Instant(0), false);
-            for &member in &members[..4] {
-                listening.on_answer(member, is_sure);
-                listening.on_ledger_held(member);
-            }
-            assert_eq!(run(&mut listening, Instant(0), &facts), Some(wait));
-        }
+        hear(&mut listening, MEMBERS[0], Voice::Listening);
+        let left = run(&mut listening, Instant(0) + 100 * PATIENCE, &UNREACHABLE);
+        assert_eq!(left, Some(PATIENCE - tuning::LISTEN_STEP));
     }
 
     #[test]
     fn a_member_who_is_merely_slow_holds_up_sealing_and_not_commits() {
         let mut listening = Listening::new(Instant(0), false);
-        hear(&mut listening, MEMBERS[0]);
-        let (facts, mut now) = (Facts { is_unreachable: &|_| false, ..UNREACHABLE }, Instant(0));
-        while now < Instant(0) + 2 * PATIENCE {
-            assert!(!listening.poll(now, &facts));
+        hear(&mut listening, MEMBERS[0], Voice::Sure);
+        let mut now = Instant(0);
+        while now < Instant(0) + 100 * PATIENCE {
+            assert!(!listening.poll(now, &SLOW));
             assert_eq!(listening.is_abreast(), now >= Instant(0) + PATIENCE);
+            let is_named = listening.holdouts() == &MEMBERS[1..];
+            assert_eq!(is_named, now >= Instant(0) + tuning::LISTEN_LIMITS.1);
             now = listening.deadline().unwrap();
         }
-        hear(&mut listening, MEMBERS[1]);
-        assert!(listening.poll(now, &facts));
+        hear(&mut listening, MEMBERS[1], Voice::Sure);
+        assert!(listening.poll(now, &SLOW));
+    }
+
+    #[test]
+    fn nobody_is_given_up_under_congestion_or_while_answers_trickle_in() {
+        let mut listening = Listening::new(Instant(0), false);
+        listening.on_answer(MEMBERS[0], Voice::Sure);
+        let jammed = Facts { is_congested: true, ..UNREACHABLE };
+        listening.on_ledger_held(MEMBERS[0]);
+        assert_eq!(run(&mut listening, Instant(0), &jammed), None);
+
+        let (mut listening, mut now) = (Listening::new(Instant(0), false), Instant(0));
+        while !listening.poll(now, &SLOW) && now < Instant(0) + PATIENCE {
+            now = listening.deadline().unwrap();
+        }
+        hear(&mut listening, MEMBERS[0], Voice::Sure);
+        assert_eq!(run(&mut listening, now, &UNREACHABLE), Some(PATIENCE));
+    }
+
+    #[test]
+    fn a_member_who_is_out_by_its_own_account_is_not_waited_for_and_is_no_company() {
+        for (other, is_over) in [(Voice::Sure, true), (Voice::Out, false)] {
+            let mut listening = Listening::new(Instant(0), false);
+            hear(&mut listening, MEMBERS[0], Voice::Out);
+            hear(&mut listening, MEMBERS[1], other);
+            assert_eq!(run(&mut listening, Instant(0), &SLOW).is_some(), is_over);
+        }
+    }
+
+    #[test]
+    fn in_a_large_group_four_who_are_sure_are_enough_unless_a_fifth_has_shown_more() {
+        let members = crowd();
+        let facts = Facts { members: &members, ..SLOW };
+        let mut listening = Listening::new(Instant(0), false);
+        members[..4].iter().for_each(|&member| hear(&mut listening, member, Voice::Sure));
+        assert!(listening.poll(Instant(0), &facts));
+        let facts = Facts { sources: &members[9..10], ..facts };
+        assert_eq!(run(&mut listening, Instant(0), &facts), None);
+    }
+
+    #[test]
+    fn listeners_of_a_large_group_wait_until_they_have_accounted_for_everyone_between_them() {
+        let members = crowd();
+        let facts = Facts { members: &members, ..SLOW };
+        let mut listening = Listening::new(Instant(0), false);
+        members[..4].iter().for_each(|&member| hear(&mut listening, member, Voice::Listening));
+        let found = |down: &[u16], alive: &[u16], heard: &[u16]| {
+            [down, alive, heard, &[]].map(Positions::new)
+        };
+        listening.on_pool(&members, &found(&[], &[49], &Vec::from_iter(0..48)));
+        // Another has found the last two down, and is believed only of one.
+        listening.on_pool(&members, &found(&[48, 49], &[], &[]));
+        assert_eq!(run(&mut listening, Instant(0), &facts), None);
+        assert_eq!(listening.overdue(), &members[49..]);
+        listening.on_pool(&members, &found(&[], &[], &[49]));
+        assert!(listening.poll(Instant(0) + 1000 * PATIENCE, &facts));
     }
 }

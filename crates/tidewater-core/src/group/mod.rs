@@ -204,6 +204,9 @@ impl Group {
             return self.fetch.deadline(cx, &self.common).unwrap_or(cx.now + tuning::PROSPECT_LIFE);
         }
         self.settle_ledger(cx);
+        if self.common.seats(cx.me) {
+            self.hellos.on_seated(cx.now);
+        }
         if self.hellos.is_listening() {
             self.settle_listening(cx);
         }
@@ -410,7 +413,11 @@ impl Group {
     pub fn view(&self, cx: &Context, now: Instant) -> api::Group {
         let standing = self.hellos.presence.standing(cx, &self.common.keys);
         let waiting = post::sealing_epoch(&self.common, self.hellos.is_listening()).err();
-        view::group(cx, &self.common, &self.pushes, now, standing, waiting)
+        let unheard = self.hellos.listening().map(|it| it.holdouts().to_vec()).unwrap_or_default();
+        api::Group {
+            unheard,
+            ..view::group(cx, &self.common, &self.pushes, now, standing, waiting)
+        }
     }
 
     pub fn watch(&mut self, cx: &mut Context) {
@@ -500,7 +507,7 @@ impl Group {
                 questions::answer(cx, common, &hellos.presence, peer, (id, &request))
             }
             Talk::Query(run) if is_known && common.has_room_for(cx, peer) => {
-                common.mail.roll_calls.hurry(cx.now, peer);
+                common.mail.roll_calls.on_query(&cx.records, cx.now, peer, run);
                 post::promise_receipt(cx, common.id, &common.mail, peer, run);
             }
             Talk::Untold(removals) if is_known => common.keys.book.hear_of_fallen(&removals),

@@ -56,6 +56,11 @@ impl Presence {
         self.rivals.keys().copied()
     }
 
+    /// Those who are asked for their state until it is clear whose side they are on.
+    pub fn doubted(&self) -> impl Iterator<Item = PersonId> + '_ {
+        self.rivals().chain(self.strays.keys().copied().filter(|it| !self.rivals.contains_key(it)))
+    }
+
     /// Whether this node is out, and has for some time heard this rival and none of its own side.
     pub fn is_stranded_with(&self, cx: &Context, keys: &Keys, peer: PersonId) -> bool {
         !keys.book.seats().stands(cx.me) && self.rivals.get(&peer).is_some_and(|rival| rival.1)
@@ -168,7 +173,8 @@ impl Presence {
     /// Notes whether the peer is a stray, and gives up on one that has stayed so.
     ///
     /// The wait is for others, whose word may count where these two's does not. It is twice as long
-    /// if there is a member in common, since the peer may first have to give way to that one.
+    /// if there is a member in common, since the peer may first have to give way to that one, or if
+    /// the peer is out by its own account, and may yet cross over.
     pub fn watch_stray(&mut self, cx: &Context, keys: &mut Keys, peer: PersonId, theirs: &Ledger) {
         if !keys.book.is_apart_from(cx.me, theirs) {
             self.strays.remove(&peer);
@@ -179,7 +185,7 @@ impl Presence {
         if stray.due <= cx.now {
             stray.due = due;
             let has_hope = cx.now - stray.since < 2 * tuning::REFUSAL_WAIT
-                && keys.book.has_go_between(peer, theirs);
+                && (keys.book.has_go_between(peer, theirs) || !theirs.seats().stands(peer));
             if !has_hope && keys.book.finds_deadlock(cx.now, cx.me, peer, theirs) {
                 self.parted.insert(peer);
             }

@@ -429,9 +429,12 @@ fn ask_around(cx: &mut Context, common: &mut Common, hellos: &Hellos, needs_answ
     let (net, partners) = (&cx.transport.net, &common.sync.partners);
     let near = || partners.successors().chain(partners.shortcuts(|it| net.reach(it)));
     let mut asked: Vec<_> = match common.is_large() {
-        true => near().filter(|&it| hellos.awaits(it)).collect(),
-        false => partners.ring().iter().copied().filter(|&it| hellos.awaits(it)).collect(),
+        true => near()
+            .chain(hellos.listening().into_iter().flat_map(|it| it.overdue().to_vec()))
+            .collect(),
+        false => partners.ring().to_vec(),
     };
+    asked.retain(|&it| hellos.awaits(it));
     // A question is repeated until it arrives, so one who is slow is not asked in every round.
     let (gossip, is_waiting) = (&common.sync.gossip, !asked.is_empty());
     let is_recent = |at| cx.now - at < tuning::RESTLESS_ROUND;
@@ -439,7 +442,7 @@ fn ask_around(cx: &mut Context, common: &mut Common, hellos: &Hellos, needs_answ
         net.reach(it) >= Reach::Suspect || !gossip.greeted_at(it).is_some_and(is_recent)
     });
     asked.extend(near().filter(|_| needs_answers).choose(&mut cx.rng));
-    asked.extend(hellos.presence.rivals().choose(&mut cx.rng));
+    asked.extend(hellos.presence.doubted().choose(&mut cx.rng));
     // A claim runs out unless it is repeated.
     asked.extend(common.keys.claims.all().map(|(member, _)| member).choose(&mut cx.rng));
     asked.sort_unstable();

@@ -50,6 +50,7 @@ pub fn group(
         former,
         keep_s: keys.book.settings().keep_s(),
         waiting: waiting.filter(|_| common.seats(cx.me)),
+        unheard: Vec::new(),
         to_go: sync.to_go().saturating_add(mail.inbox.withheld()),
         questions: keys.book.questions().collect(),
         old_states: keys.keyring.old_keys(),

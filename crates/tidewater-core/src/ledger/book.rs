@@ -50,7 +50,7 @@ pub struct Book {
     doubts_own_word: bool,
     /// The steps that each member's offers have cost. All others share this node's own account.
     work: Rations,
-    /// The authors of the updates that have fallen since this was last taken.
+    /// The authors of the updates that have fallen, or have come after all, since this was last taken.
     pub overruled: BTreeSet<PersonId>,
     /// Whether it has dropped an update since this was last taken.
     pub has_shrunk: bool,
@@ -439,6 +439,10 @@ impl Book {
             self.deeds.extend(Deed::of(&self.ledger, (&before.name, &before.standing), &new));
         }
         self.note_overruled(old.as_ref(), &before);
+        // Someone who is out may have called an update refused that a member takes after all.
+        let was_out =
+            |it: &PersonId| self.told.get(it).is_some_and(|it| it.state != SeatState::Standing);
+        self.overruled.extend(new.iter().map(|update| update.author).filter(was_out));
         if let Some(old) = &old {
             // The pages that wait may follow updates that are gone.
             self.gathering = Gathering::default();
@@ -559,7 +563,14 @@ impl Book {
             }
         }
         let mut tell = |person, generation, state, by| {
-            records.emit(self.group, Happening::Seat(SeatChange { person, generation, state, by }));
+            let had_ended = |was: &Seat| {
+                (generation, SeatState::Removed) == (was.generation, was.state)
+                    || generation < was.generation
+            };
+            let is_undone =
+                state == SeatState::Standing && self.told.get(&person).is_some_and(had_ended);
+            let change = SeatChange { person, generation, state, by, is_undone };
+            records.emit(self.group, Happening::Seat(change));
         };
         if before.len == 0 {
             return;

@@ -123,8 +123,8 @@ impl Ledger {
         is_due.then(|| std::mem::replace(self, taken))
     }
 
-    /// Whether a `peer` who stands here is a member of `theirs` instead, and neither it nor `me` can
-    /// bring the other round, under whichever join they speak.
+    /// Whether a `peer` who stands here goes by `theirs` instead, as a member or not, and neither it
+    /// nor `me` can bring the other round, under whichever join they speak.
     ///
     /// Each side of a long partition comes to that, once it has removed all who were there before
     /// it. To either, the other then looks exactly like a thief's private branch.
@@ -135,14 +135,13 @@ impl Ledger {
             let offer = Offer {
                 updates,
                 heads: other.heads(),
-                seat: ledger.join_of(giver).or(other.join_of(giver)),
+                seat: other.join_of(giver).map(|own| ledger.join_of(giver).unwrap_or(own)),
             };
             let mut after = ledger.clone();
             after.take((taker, None), giver, &offer);
             after.digest == ledger.digest
         };
         self.seats.stands(peer)
-            && theirs.seats.stands(peer)
             && self.is_apart_from(me, theirs)
             && is_unmoved((me, self), (peer, theirs))
             && is_unmoved((peer, theirs), (me, self))

@@ -5,7 +5,8 @@
 //! - A sender who wants to know asks each reader for an ordinary receipt. It does so only while its
 //!   user is looking, and at a pace that the largest group can bear.
 //! - A reader whose user has acknowledged a message keeps that on disk, and repeats it ever more
-//!   slowly until the sender has noted it. So it crosses a partition of any length.
+//!   slowly until the sender has noted it. So it crosses a partition of any length. It says it again
+//!   whenever the sender asks.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -194,6 +195,10 @@ impl RollCalls {
         };
         if self.note(records, id, self.me, Answer::Acknowledged) {
             records.put(&self.owed_key(sender, number), &(sender, number));
+            let key = self.given_key(sender, number.run);
+            let mut given: Ranges = records.get(&key).unwrap_or_default();
+            given.insert(number.count);
+            records.put(&key, &given);
             self.owe(now, sender, number);
         }
         Ok(())
@@ -245,6 +250,17 @@ impl RollCalls {
             }
         }
         None
+    }
+
+    /// A sender asks about one of its runs. It may have lost what it had noted, with its disk.
+    pub fn on_query(&mut self, records: &Records, now: Instant, sender: PersonId, run: Run) {
+        let given: Ranges = records.get(&self.given_key(sender, run)).unwrap_or_default();
+        // Only the latest, so that they leave room in a receipt for a new one.
+        let older = given.count().saturating_sub(tuning::ACKNOWLEDGEMENTS_PER_RECEIPT / 2);
+        for count in given.without(&Ranges::default()).skip(older) {
+            self.owe(now, sender, Number { run, count });
+        }
+        self.hurry(now, sender);
     }
 
     /// This person seems to be in reach, so what is owed to them is worth sending now.
@@ -331,6 +347,10 @@ impl RollCalls {
 
     fn answers_key(&self, id: MessageId) -> Key {
         Key::of(Table::Answer, self.group).and(id.0)
+    }
+
+    fn given_key(&self, sender: PersonId, run: Run) -> Key {
+        Key::of(Table::Answer, self.group).and(sender.0).and(run)
     }
 
     fn owed_key(&self, sender: PersonId, number: Number) -> Key {

@@ -47,6 +47,11 @@ impl Ledgers {
         self.fetched.push_front((theirs, mine.digest()));
     }
 
+    /// Whether all that may be taken of this peer's ledger has been, and nothing has come since.
+    pub fn has_just_fetched(&self, mine: &Ledger, peer: PersonId) -> bool {
+        self.fetched.iter().any(|(theirs, then)| (theirs.peer, *then) == (peer, mine.digest()))
+    }
+
     /// Whether there is nothing to be had from a ledger.
     pub fn is_exhausted(&self, me: PersonId, mine: &Ledger, theirs: Sighting) -> bool {
         // A node that is out has to look at smaller ledgers too, to learn what was refused.

@@ -147,6 +147,8 @@ fn every_member_is_told_once_when_a_settled_removal_falls() {
     for member in [0, 1, 4] {
         assert_eq!(mesh.events(member, group).iter().filter(|it| **it == told).count(), 1);
     }
+    let is_back = |what: &Happening| matches!(what, Happening::Seat(it) if it.is_undone && it.person == mesh.person(4));
+    assert!(mesh.events(3, group).iter().any(is_back), "nobody has added node 4 anew");
 }
 
 /// Node 3 took a removal from node 2 before it heard that node 2 was out. Node 5 joined after that,

@@ -96,6 +96,19 @@ fn a_sender_that_lost_its_disk_is_told_of_an_acknowledgement_once_it_has_the_mes
 }
 
 #[test]
+fn a_roll_call_brings_back_the_acknowledgements_that_a_sender_lost_with_its_disk() {
+    let (mut mesh, group) = settled(3, 3);
+    let id = order(&mut mesh, group, &[]);
+    mesh.run_for(secs(1));
+    mesh.command(1, |node, now| node.acknowledge(now, group, id));
+    mesh.run_for(secs(5));
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.run_for(secs(20));
+    let RollCall { acknowledged, awaited, .. } = call_roll(&mut mesh, group, id, 2);
+    assert_eq!((acknowledged, awaited), (people(&mesh, [1]), people(&mesh, [2])));
+}
+
+#[test]
 fn in_a_crowd_each_acknowledgement_and_each_answer_costs_a_few_datagrams() {
     const CROWD: NodeIndex = 120;
     let (mut mesh, group) = settled_on(Script::start_with(1, CROWD, reference_link()), CROWD);

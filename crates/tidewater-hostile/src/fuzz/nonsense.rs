@@ -235,6 +235,7 @@ impl Nonsense {
             seat: if rarely(u)? { maybe(u, |u| self.update_id(u))? } else { honest.seat },
             you_stand: !rarely(u)?,
             listening: rarely(u)?.then(Default::default),
+            pool: rarely(u)?.then(Default::default),
             echo: self.runs.last().copied(),
             ledger: if rarely(u)? { [u.arbitrary()?; _] } else { honest.ledger },
             head: maybe(u, |u| self.tag(u))?,

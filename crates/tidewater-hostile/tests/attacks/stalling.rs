@@ -89,3 +89,19 @@ fn a_flood_of_refreshes_is_held_back_and_named_and_stops_neither_talk_nor_a_rejo
         siege.outlast(0..honest, &mut culprit, flood);
     }
 }
+
+#[test]
+fn a_member_who_keeps_a_restarted_node_listening_is_named_and_its_removal_ends_that() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id) = (siege.turn(3), siege.id);
+    // It keeps its link up, and never answers the start.
+    let mut mischief = rumour(siege.people(0..3), 0);
+    siege.restart(0, NodeFault::Kill);
+    siege.send(0, id, "at last");
+    siege.suffer(3 * SETTLE, &mut culprit, &mut mischief);
+    assert_eq!(siege.inbox(1, id), [""; 0]);
+    assert_eq!(siege.group(0, id).unwrap().unheard, [culprit.forger.id()]);
+
+    siege.outlast(0..3, &mut culprit, mischief);
+    assert_eq!(siege.inbox(1, id)[0], "at last");
+}

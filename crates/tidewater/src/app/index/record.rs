@@ -69,7 +69,9 @@ fn message(db: &Index, conv: i64, cursor: u64, message: &Message, unread: bool) 
 /// Adding three hundred people makes one notice. Each removal keeps its own. A notice is written
 /// anew for each person, so it names no more than a group can hold.
 fn seat(db: &Index, conv: i64, cursor: u64, change: &SeatChange) -> Result<()> {
-    let joined = |seat: &SeatChange| (seat.state == SeatState::Standing).then_some(seat.by);
+    let joined = |seat: &SeatChange| {
+        (seat.state == SeatState::Standing && !seat.is_undone).then_some(seat.by)
+    };
     let last = "entry e WHERE e.conv = ? ORDER BY e.clock DESC, e.arrival DESC LIMIT 1";
     match entry::select(db, last, [conv])?.pop() {
         Some(Entry { what: Happening::Seat(first), mut also, arrival, .. })

@@ -132,7 +132,7 @@ fn the_notice_of_a_join_does_not_hide_the_first_message_from_the_list() {
 fn joins_in_a_row_by_one_person_share_a_notice_and_removals_do_not() {
     let seat = |(by, state, person)| {
         let (by, person) = (PersonId([by; 32]), PersonId([person; 32]));
-        Happening::Seat(SeatChange { person, generation: 0, state, by })
+        Happening::Seat(SeatChange { person, generation: 0, state, by, is_undone: false })
     };
     let (added, removed) = (SeatState::Standing, SeatState::Removed);
     let changes = [(1, added, 2), (1, added, 3), (2, added, 4), (2, removed, 3), (2, removed, 4)];
@@ -363,7 +363,13 @@ fn a_sender_who_has_lost_its_disk_is_listed_in_send_order_whatever_the_order_of_
 #[test]
 fn one_notice_of_joins_names_no_more_people_than_a_group_can_hold() {
     use tidewater_core::api::{MAX_MEMBERS, SeatChange, SeatState};
-    let join = SeatChange { person: ME, generation: 0, state: SeatState::Standing, by: ME };
+    let join = SeatChange {
+        person: ME,
+        generation: 0,
+        state: SeatState::Standing,
+        by: ME,
+        is_undone: false,
+    };
     let fixture = Fixture::with(vec![Happening::Seat(join); 2 * MAX_MEMBERS]);
     assert_eq!(fixture.end().entries.len(), 2);
 }

@@ -117,8 +117,13 @@ impl Findings {
                           your card (`tidewater card`), or create a group";
             self.add(Level::Warning, "groups", advice);
         }
-        for Group { name, standing, waiting, shortage, flooding, two_faced, members, .. } in groups
-        {
+        for group in groups {
+            let Group { name, standing, waiting, shortage, flooding, two_faced, members, .. } =
+                group;
+            for member in members.iter().filter(|member| group.unheard.contains(&member.id)) {
+                let advice = "has yet to answer, so messages wait; if that lasts, remove them";
+                self.add(Level::Problem, "unheard", format!("in {name}, {} {advice}", member.name));
+            }
             if let Some(shortage) = shortage {
                 let message = match shortage {
                     Shortage::Disk => "the disk is too full for messages; free some space",
