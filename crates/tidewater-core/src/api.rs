@@ -52,8 +52,18 @@ pub enum Error {
     Busy,
     #[error("this node's disk is nearly full, so it takes no messages; free some space")]
     DiskFull,
-    #[error("this group has had all the joins and names that it can hold; start a new group")]
+    #[error(
+        "this group has had more joins and names at once than it can hold; remove whoever is flooding it"
+    )]
     LedgerFull,
+    #[error("only this group's admins may do that; ask one, or if all are gone, claim to be one")]
+    NotAnAdmin,
+    #[error(
+        "the first admins are chosen by the member who has been here longest, and an admin can't unmake themselves or one who has been here longer; list the group to see who may"
+    )]
+    NotYoursToChoose,
+    #[error("you may already add and remove in this group, so there is nothing to claim")]
+    NothingToClaim,
     #[error(
         "this cursor is not from this node's disk, which may have been restored or wiped; read from cursor 0"
     )]
@@ -248,6 +258,8 @@ pub enum Happening {
     Replaced(Succession),
     /// Someone whom a lost device had put out has taken back their seat, on an officer's warrant.
     Reinstated(Report),
+    /// The group's admins have changed, or someone's claim to be one has been made or answered.
+    Authority(Authority),
     /// The group has been erased from this disk, and its earlier events from the log.
     Deleted,
 }
@@ -457,6 +469,8 @@ pub enum Refusal {
     GroupFull,
     /// The person was already in, or already out.
     AlreadyDone,
+    /// The group had chosen, before anyone else heard of it, that only admins add and remove.
+    NotAnAdmin,
 }
 
 /// A node's entry into an epoch.
@@ -544,6 +558,18 @@ pub struct FallenRemoval {
     pub by: PersonId,
 }
 
+/// Who adds and removes in a group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Authority {
+    /// The members who alone may, longest-standing first. With none, anyone may.
+    pub admins: Vec<PersonId>,
+    /// While there are none: the longest-standing member, who may choose some.
+    pub chooser: Option<PersonId>,
+    /// A member who says that the admins are gone, and becomes one if none answers for an hour.
+    pub claimant: Option<PersonId>,
+}
+
 /// The states of a seat.
 #[derive(Clone, Debug, PartialEq, Copy, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
@@ -590,10 +616,12 @@ pub struct Group {
     pub epoch: Option<Epoch>,
     /// Everyone whose seat stands.
     pub members: Vec<Member>,
-    /// Everyone who had a seat and has none now.
+    /// Those who had a seat and have none now. Of those who left long ago, only the last few dozen.
     pub former: Vec<Member>,
     /// For how many seconds a message that is sent now is kept, if not for good.
     pub keep_s: Option<u32>,
+    /// Who adds and removes.
+    pub authority: Authority,
     /// Why a message sent now would wait.
     pub waiting: Option<WaitReason>,
     /// Members who seem to be in reach, and have long kept this node listening. That is mostly a
@@ -688,7 +716,7 @@ pub struct Colleague {
 pub enum Shortage {
     /// No message is sent, shown or acknowledged until space is freed. Then the rest are fetched.
     Disk,
-    /// Nobody can be added, and the name can't be changed. The cure is a new group.
+    /// Nobody can be added, and the name can't be changed. The cure is to remove whoever filled it.
     Ledger,
 }
 

@@ -54,6 +54,8 @@ pub struct Context {
     pub untouched_weight: u64,
     /// The weight of the pages that wait for the rest of their ledgers, in those groups.
     pub gathered_weight: u64,
+    /// See [`Config::summary_period`](crate::Config::summary_period).
+    pub summary_period: Option<usize>,
     /// Receipts that may be sent once a sync has made them true.
     pub receipts: Vec<(SyncMark, Receipt)>,
 }
@@ -92,6 +94,7 @@ impl Context {
             stats: Stats::default(),
             untouched_weight: 0,
             gathered_weight: 0,
+            summary_period: None,
             receipts: Vec::new(),
         }
     }

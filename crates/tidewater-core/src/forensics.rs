@@ -18,7 +18,7 @@ use crate::{
         roster::Roster,
     },
     ids::{EpochHash, GroupId},
-    ledger::{Ledger, book},
+    ledger::{Ledger, history::History},
     messages::{archive, sealed::Sealed},
     records::{Key, Table},
     wire::{Answer, Frame, Item, Talk},
@@ -77,7 +77,7 @@ pub fn leaves(disk: &dyn Disk, group: GroupId) -> Vec<SignedLeaf> {
 
 /// The ledger of a group that is on a disk.
 pub fn ledger(disk: &dyn Disk, group: GroupId) -> Ledger {
-    book::ledger_of_rows(group, Key::of(Table::Update, group).read_all(disk).collect())
+    History::read_whole(disk, group)
 }
 
 /// The roster of each epoch that has a message on a disk. An envelope names its sender by these.

@@ -35,9 +35,9 @@ pub enum Table {
     Cursor,
     /// One row for each group that this node knows.
     Group,
-    /// By ID: the ledger.
+    /// By depth and ID: the ledger.
     Update,
-    /// What the ledger has dropped and must not be forgotten.
+    /// What belongs beside the ledger: its summaries, and what it has dropped or folded away.
     Aside,
     /// By person: their latest leaf.
     Leaf,

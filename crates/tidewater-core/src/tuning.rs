@@ -148,8 +148,8 @@ pub const WORK_RATION: Ration = Ration { at_once: 256 << 20, per_s: 32 << 20 };
 pub const MOST_LEDGER_FETCHES: usize = 4;
 /// How long those pages wait for the next: several retries on the worst link.
 pub const LEDGER_PAGE_WAIT: Duration = s(60);
-/// From this weight on, a node adds no joins or names: some 30,000 updates, of which a joiner
-/// has to fetch 8 MB.
+/// From this weight in memory on, a node adds no joins or names: some 30,000 updates since a
+/// summary, which takes an attack or a split of weeks.
 pub const FULL_LEDGER: u64 = 32 << 20;
 /// And from this one on, it takes none. Between the two lies what others wrote meanwhile.
 pub const MOST_LEDGER_WEIGHT: u64 = 48 << 20;
@@ -170,6 +170,30 @@ pub const MOST_DEFERRED: usize = 2048;
 pub const MOST_FOLLOWERS: usize = 16;
 /// Those that one message follows: one for each disk that its sender has lost since it last wrote.
 pub const MOST_PREDECESSORS: usize = 4;
+
+// Summaries and admins. See journal/summaries.md.
+
+/// The updates between two summaries: one for this many members, and for this many who have left.
+/// That adds a sixth to what a joiner fetches of the first, and five bytes of memory to the second.
+pub const PEOPLE_PER_UPDATE: (usize, usize) = (8, 512);
+/// But at least this many, which are 5 KB. Each summary is an update too.
+pub const LEAST_SUMMARY_PERIOD: usize = 24;
+/// The most history that a node without any is sent, as after a wipe: most of a day's, and 120 KB.
+/// With it that node can bring back a member who has been away so long.
+pub const HISTORY_HANDED_ON: u32 = 512;
+/// The weight to which a ledger is unfolded for updates that no member is behind: three days'.
+pub const UNFOLDED_FOR_OUTSIDERS: u64 = 2 << 20;
+/// The steps that it takes to check a summary from a peer, which are mostly its signatures'.
+pub const STEPS_PER_SUMMARY_BYTE: usize = 64;
+/// The updates of a request that are looked for on the disk: all that an honest one names.
+pub const MOST_LANDMARKS: usize = MOST_HEADS + 128;
+/// The removals of one seat that are read back from the disk. Honestly there are one or two.
+pub const MOST_FOLDED_REMOVALS: usize = 8;
+/// Those who left before a summary, and are still listed and greeted: five hours of a busy group's.
+pub const FORMERS_REMEMBERED: usize = 64;
+/// How long a claim to be an admin has to go unanswered for a node to believe that it has been made
+/// good, and for its own to be. The first is less, since others hear of a claim later, or restart.
+pub const CLAIM_WAITS: (Duration, Duration) = (s(30 * 60), s(60 * 60));
 
 // Epochs. See journal/flat-commits.md.
 

@@ -176,6 +176,7 @@ impl Forger {
             seen: Vec::new(),
             requests: Vec::new(),
             loss: None,
+            is_repeat: false,
         })
     }
 
@@ -186,6 +187,7 @@ impl Forger {
             updates: self.ledger.updates().cloned().collect(),
             heads: self.ledger.heads(),
             seat,
+            start: None,
         }
     }
 

@@ -48,6 +48,9 @@ pub(crate) fn event(event: &Event) {
         Happening::Expired(it) => debug!(?group, it.messages, it.unsaved, "messages expired"),
         Happening::Deleted => debug!(?group, "group deleted"),
         Happening::Named(_) => debug!(?group, "group renamed"),
+        Happening::Authority(it) => {
+            info!(?group, admins = ?it.admins, claimant = ?it.claimant, "admins")
+        }
         Happening::RemovalFell(it) => {
             warn!(?group, person = ?it.person, by = ?it.by, "a removal did not count");
         }

@@ -10,7 +10,7 @@ import { html } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
 import { hasSeat, isUnderWay, updateSentence } from "../words/network.js";
-import { listOf, nameOf, partnerIn } from "../words/people.js";
+import { isMe, listOf, mayManage, nameOf, partnerIn } from "../words/people.js";
 
 /** More of my updates than this are summed up in one line. */
 const MOST_UPDATES = 2;
@@ -37,6 +37,11 @@ export function Banners({ group }) {
 
 function* decisions(group) {
   if (group.standing === "schism") yield { icon: "warning", text: t.schism };
+  const { claimant } = group.authority;
+  if (claimant) {
+    const text = isMe(claimant) ? t.admins.myClaim : t.admins.theirClaim(nameOf(group, claimant));
+    yield { icon: "warning", text };
+  }
   if (group.shortage) yield { icon: "warning", text: t.shortage[group.shortage] };
   for (const { id } of group.members.filter(({ id }) => group.flooding.includes(id))) {
     const text = t.flooding(nameOf(group, id));
@@ -65,7 +70,7 @@ function* decisions(group) {
   const overturned = group.former.filter(
     ({ id, seat }) => seat === "overturned" && !localStorage.getItem(leftOut(group, id)),
   );
-  if (overturned.length > 0) {
+  if (overturned.length > 0 && mayManage(group)) {
     const names = listOf(
       group,
       overturned.map(({ id }) => id),

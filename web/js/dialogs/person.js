@@ -9,7 +9,8 @@ import { html } from "../ui.js";
 import { CommandDialog, Dialog, Problem } from "../widgets/dialog.js";
 import { Icon, IconButton } from "../widgets/icon.js";
 import { hasSeat } from "../words/network.js";
-import { isMe, labelOf, nameOf, partnerIn, tagOf, titleOf } from "../words/people.js";
+import { isMe, labelOf, mayManage, nameOf, partnerIn, tagOf, titleOf } from "../words/people.js";
+import { AdminButton } from "./admins.js";
 import { openMyCard } from "./my-card.js";
 
 export const openPerson = (group, id) =>
@@ -35,7 +36,7 @@ function Person({ group, id }) {
   const digits = useAnswer(`/people/${id}`)?.safety_number.match(/\d{5}/g);
   const shared = sharedWith(id);
   const write = async () => (await run(() => writeTo(id))) && closeDialog();
-  const mayChange = hasSeat(group) && !group.is_request;
+  const mayChange = hasSeat(group) && !group.is_request && mayManage(group);
   return html`
     <${Dialog} title=${name}>
       ${tagOf(id) && html`<p class="problem">${t.lookalikePerson}</p>`}
@@ -49,6 +50,7 @@ function Person({ group, id }) {
           ? html`<button onClick=${() => openRemove(group, id)}>${t.removeFromGroup}</button>`
           : html`<button onClick=${() => openInviteAgain(group, id)}>${t.inviteAgain}</button>`)
       }
+      ${mayChange && isIn(group, id) && html`<${AdminButton} group=${group} id=${id} />`}
       <${Problem} error=${error} />
       ${shared.length > 0 && html`<button class="primary" disabled=${busy} onClick=${write}><${Icon} name="chat" />${t.writePrivately}</button>`}
     <//>
@@ -82,7 +84,9 @@ const openInviteAgain = (group, id) =>
     `,
   );
 
-const openLost = (name, id, groups) =>
+function openLost(name, id, shared) {
+  const groups = shared.filter(mayManage);
+  const others = shared.filter((group) => !mayManage(group));
   openDialog(
     () => html`
       <${CommandDialog}
@@ -95,7 +99,9 @@ const openLost = (name, id, groups) =>
         <ul class="bullets">
           ${groups.map((group) => html`<li>${partnerIn(group) ? t.direct : titleOf(group)}</li>`)}
         </ul>
+        ${others.length > 0 && html`<p class="problem">${t.admins.tell(others.map(titleOf).join(", "))}</p>`}
         <p class="hint">${t.lostHint}</p>
       <//>
     `,
   );
+}

@@ -233,6 +233,7 @@ export default {
     starter_lost_seat: "you were removed by someone who had not seen it",
     group_full: "others filled the group first",
     already_done: "it had been done already",
+    not_an_admin: "only admins may do that now",
   },
   changeRefused: (what, why) => `${what} was refused, because ${why}.`,
   changePending: (what, again) => `${what} is being applied${again ? " again" : ""}.`,
@@ -244,7 +245,7 @@ export default {
   shortage: {
     disk: "This device's storage is nearly full, so no messages are sent or received. Free some space, and what you missed will arrive.",
     ledger:
-      "This group has had all the changes that it can hold, so nobody can be added. Start a new group.",
+      "This group has had more changes at once than it can hold, so nobody can be added. Remove whoever is flooding it.",
   },
   schism:
     "This group has split in two: each side removed the other, and neither can read the other's new messages. Check in person who is on the other side before adding them again.",
@@ -413,6 +414,40 @@ export default {
   create: "Create",
   rename: "Rename",
   renameTitle: "Rename for everyone",
+  admins: {
+    label: "Admin",
+    are: (names) => `Only admins add and remove now: ${names}.`,
+    none: "Any member can add and remove now.",
+    claimed: (name) => `${name} said that the admins are gone.`,
+    myClaim: "You will become an admin unless one is heard from within an hour. Keep this device on.",
+    theirClaim: (name) => `${name} will become an admin unless one is heard from within an hour.`,
+    tell: (groups) => `Only an admin can remove them from ${groups}. Tell one at once.`,
+    only: {
+      title: "Let only admins add and remove",
+      verb: "Make me an admin",
+      note: "You can then make others admins too. Choose several: while none is in reach, nobody can remove a lost device for an hour.",
+    },
+    anyone: {
+      title: "Let anyone add and remove",
+      verb: "Let anyone",
+      note: "The group will have no admins. Whoever has been in it longest can choose some again.",
+    },
+    claim: {
+      title: "The admins are gone",
+      verb: "Tell the group",
+      note: "Everyone is told. If no admin's device is heard from within an hour, you become an admin too.",
+    },
+    make: {
+      title: (name) => `Make ${name} an admin?`,
+      verb: "Make admin",
+      note: "They will be able to add and remove anyone, you included.",
+    },
+    unmake: {
+      title: (name) => `Stop ${name} being an admin?`,
+      verb: "No longer admin",
+      note: "They stay in the group, and can't add or remove any more.",
+    },
+  },
   leaveGroup: "Leave group",
   leaveTitle: (name) => `Leave ${name}?`,
   leaveNote:
@@ -444,6 +479,9 @@ export default {
     busy: "Too much of what you sent is still on its way. Wait a moment.",
     disk_full: "This device's storage is nearly full. Free some space.",
     group_full: "A group holds at most 500 members. Remove someone, or start a second group.",
+    not_an_admin: "Only this group's admins may do that. Ask one.",
+    not_yours_to_choose: "Someone who has been in the group longer has to make that choice.",
+    nothing_to_claim: "You can add and remove already.",
     not_a_member: "You are not a member of this group any more. Ask a member to add you again.",
     unknown_group: "This group is no longer on this device.",
   },

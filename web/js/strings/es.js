@@ -235,6 +235,7 @@ export default {
     starter_lost_seat: "te quitó alguien que no la había visto",
     group_full: "otros llenaron antes el grupo",
     already_done: "ya estaba hecha",
+    not_an_admin: "ahora solo pueden hacerlo quienes administran",
   },
   changeRefused: (what, why) => `${what} fue rechazada, porque ${why}.`,
   changePending: (what, again) => `${what} se está aplicando${again ? " de nuevo" : ""}.`,
@@ -246,7 +247,7 @@ export default {
   shortage: {
     disk: "Este equipo casi no tiene espacio, así que no envía ni recibe mensajes. Libera espacio y llegará lo que falte.",
     ledger:
-      "Este grupo no admite más cambios, así que no se puede añadir a nadie. Crea un grupo nuevo.",
+      "Este grupo ha tenido más cambios seguidos de los que admite, así que no se puede añadir a nadie. Quita a quien lo esté saturando.",
   },
   schism:
     "Este grupo se ha dividido en dos: cada parte quitó a la otra, y ninguna lee los mensajes nuevos de la otra. Comprueba en persona quién está al otro lado antes de volver a añadirlos.",
@@ -417,6 +418,40 @@ export default {
   create: "Crear",
   rename: "Cambiar el nombre",
   renameTitle: "Cambiar el nombre para todos",
+  admins: {
+    label: "Administra el grupo",
+    are: (names) => `Ahora solo añaden y quitan quienes administran: ${names}.`,
+    none: "Ahora cualquier miembro puede añadir y quitar.",
+    claimed: (name) => `${name} avisó de que ya no está nadie de quienes administran.`,
+    myClaim: "Pasarás a administrar si en una hora no responde nadie de quienes administran. No apagues este equipo.",
+    theirClaim: (name) => `${name} pasará a administrar si en una hora no responde nadie de quienes administran.`,
+    tell: (groups) => `En ${groups} solo puede quitar quien administra. Avísale cuanto antes.`,
+    only: {
+      title: "Que solo añadan y quiten quienes administran",
+      verb: "Administrar yo",
+      note: "Después podrás nombrar a más personas. Elige a varias: mientras ninguna esté al alcance, nadie podrá quitar un equipo perdido durante una hora.",
+    },
+    anyone: {
+      title: "Que cualquiera pueda añadir y quitar",
+      verb: "Permitir a cualquiera",
+      note: "Nadie administrará el grupo. Quien lleve más tiempo en él podrá volver a elegir.",
+    },
+    claim: {
+      title: "Ya no está nadie de quienes administran",
+      verb: "Avisar al grupo",
+      note: "Se avisa a todos. Si en una hora no responde el equipo de nadie que administre, pasarás a administrar tú también.",
+    },
+    make: {
+      title: (name) => `¿Que ${name} administre el grupo?`,
+      verb: "Dejar que administre",
+      note: "Podrá añadir y quitar a cualquiera, también a ti.",
+    },
+    unmake: {
+      title: (name) => `¿Que ${name} deje de administrar?`,
+      verb: "Que ya no administre",
+      note: "Sigue en el grupo, pero ya no podrá añadir ni quitar.",
+    },
+  },
   leaveGroup: "Salir del grupo",
   leaveTitle: (name) => `¿Salir de ${name}?`,
   leaveNote:
@@ -449,6 +484,9 @@ export default {
     busy: "Aún hay demasiados envíos tuyos en camino. Espera un momento.",
     disk_full: "Este equipo casi no tiene espacio. Libera un poco.",
     group_full: "Un grupo admite 500 miembros como máximo. Quita a alguien, o crea otro grupo.",
+    not_an_admin: "Solo pueden hacerlo quienes administran este grupo. Pídeselo.",
+    not_yours_to_choose: "Tiene que decidirlo alguien que lleve más tiempo en el grupo.",
+    nothing_to_claim: "Ya puedes añadir y quitar.",
     not_a_member: "Ya no eres miembro de este grupo. Pide a un miembro que te añada de nuevo.",
     unknown_group: "Este grupo ya no está en este equipo.",
   },

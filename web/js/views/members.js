@@ -1,5 +1,6 @@
 // The panel about a group: its members, and all that can be done to it.
 
+import { adminsAction } from "../dialogs/admins.js";
 import { openDelete, openExport, openKeep, openLeave } from "../dialogs/group.js";
 import { openInvite } from "../dialogs/invite.js";
 import { openRename } from "../dialogs/names.js";
@@ -10,12 +11,13 @@ import { Icon } from "../widgets/icon.js";
 import { Panel } from "../widgets/panel.js";
 import { PeopleList, PersonRow } from "../widgets/people-list.js";
 import { hasSeat } from "../words/network.js";
-import { isMe, partnerIn, whom } from "../words/people.js";
+import { isAdmin, isMe, mayManage, partnerIn, whom } from "../words/people.js";
 
 export function MembersPanel({ group }) {
   const seated = hasSeat(group);
   // Whoever writes privately should not find a third person reading along after one wrong tap.
   const isOpen = seated && !partnerIn(group);
+  const admins = isOpen && adminsAction(group);
   const action = (icon, label, onClick) => html`
     <li>
       <button class="row" onClick=${() => onClick(group)}><${Icon} name=${icon} />${label}</button>
@@ -31,6 +33,7 @@ export function MembersPanel({ group }) {
         onClick=${() => openPerson(group, id)}
         after=${write && html`<${WriteButton} person=${person} />`}
       >
+        ${isAdmin(group, id) && html`<small>${t.admins.label}</small>`}
         <small>${t.seat[seat] ?? origin}</small>
       <//>
     `;
@@ -42,9 +45,10 @@ export function MembersPanel({ group }) {
   return html`
     <${Panel} title=${t.group}>
       <ul class="actions">
-        ${isOpen && action("add", t.addPeople, openInvite)}
+        ${isOpen && mayManage(group) && action("add", t.addPeople, openInvite)}
         ${isOpen && action("pencil", t.rename, openRename)}
-        ${seated && action("clock", t.keepTitle, openKeep)}
+        ${seated && mayManage(group) && action("clock", t.keepTitle, openKeep)}
+        ${admins && action("people", ...admins)}
         ${action("download", t.exportTitle, openExport)}
         ${seated ? action("leave", t.leaveGroup, openLeave) : action("bin", t.deleteGroup, openDelete)}
       </ul>

@@ -35,8 +35,14 @@ function seatSentence(group, { person, state, by, is_undone }, also) {
   return (state === "removed" ? t.removed : t.added)(doer(group, by), people);
 }
 
+function authoritySentence(group, { admins, claimant }) {
+  if (claimant) return t.admins.claimed(doer(group, claimant));
+  return admins.length > 0 ? t.admins.are(listOf(group, admins, 8)) : t.admins.none;
+}
+
 export function notice(group, { what, also }) {
   const { seat, standing, named, update, twins, unreadable, removal_fell: fell } = what;
+  if (what.authority) return authoritySentence(group, what.authority);
   if (unreadable) return t.unreadable(doer(group, unreadable));
   if (fell) return t.removalFell(doer(group, fell.by), whom(group, fell.person));
   if (what.expired) return t.expiredUnsaved(what.expired.unsaved);

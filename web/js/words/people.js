@@ -14,6 +14,11 @@ const alphabet = new Intl.Collator(locale, { numeric: true });
 
 export const isMe = (id) => id === state.me.id;
 
+export const isAdmin = (group, id) => group.authority.admins.includes(id);
+
+/** Whether a member may add and remove, if that member is the user. */
+export const mayManage = ({ authority: { admins } }) => admins.length === 0 || admins.some(isMe);
+
 /** Anyone who ever had a seat in the group. */
 export function personIn(group, id) {
   if (!group) return undefined;

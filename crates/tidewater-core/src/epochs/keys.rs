@@ -69,7 +69,7 @@ struct Difference {
     epoch: EpochTag,
     /// The digest of the ledger and the leaves.
     against: [u8; 16],
-    /// Whether it lacks a join, a removal, a refresh or a setting.
+    /// Whether it lacks a join, a removal, a refresh, a setting or a summary.
     lacks: bool,
     /// Whether it lists a leaf that has yet to come. A commit made now would undo that refresh.
     is_ahead: bool,
@@ -482,6 +482,7 @@ impl Keys {
             against,
             lacks: epoch.roster[..] != *self.book.seats().standing()
                 || epoch.header.keep_s != self.book.settings().keep_s()
+                || !self.book.is_past_last_waist(&epoch.header.ledger)
                 || epoch.members().any(|(it, listed)| !is_current(listed, latest(it))),
             is_ahead: (epoch.members()).any(|(it, listed)| {
                 listed != latest(it)

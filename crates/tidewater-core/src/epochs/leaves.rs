@@ -228,6 +228,12 @@ impl Leaves {
         self.rations.flooding(now)
     }
 
+    /// This person left long ago. They bring a leaf with any request for a key.
+    pub fn forget(&mut self, records: &mut Records, person: PersonId) {
+        self.held.remove(&person);
+        records.delete(&Key::of(Table::Leaf, self.group).and(person.0));
+    }
+
     pub fn expire(&mut self, now: Instant) {
         self.rations.expire(now);
     }

@@ -1,6 +1,9 @@
 //! The updates that this node starts: each is checked, signed, taken and pushed.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use rand::RngExt;
 
@@ -10,7 +13,7 @@ use super::{
     reports::{Carrier, Reports},
 };
 use crate::{
-    api::{Error, MAX_MEMBERS, Refusal, SeatState, UpdateKind, UpdateState},
+    api::{Authority, Error, MAX_MEMBERS, Refusal, SeatState, UpdateKind, UpdateState},
     context::Context,
     identity::{Card, Profile, Signed},
     ids::{GroupId, PersonId, UpdateId},
@@ -90,13 +93,21 @@ pub fn unseat(
     if state != SeatState::Standing {
         return Ok(Carrier::ALREADY_DONE);
     }
+    let admins = common.keys.book.authority().admins;
+    if person != cx.me && !admins.is_empty() && !admins.contains(&cx.me) {
+        return Err(Error::NotAnAdmin);
+    }
     // A removal overturns the joins that it has not seen, and with them the right of those
     // joiners to remove anyone. From an old disk it could so hide what that disk has forgotten.
     if !is_abreast {
         return Ok(Carrier::Unsigned);
     }
     let seen = common.mail.inbox.last_shown(&cx.records, person);
-    let id = start(cx, common, Action::Remove { person, generation, seen, requests, loss: None })?;
+    let id = start(
+        cx,
+        common,
+        Action::Remove { person, generation, seen, requests, loss: None, is_repeat: false },
+    )?;
     Ok(Carrier::Ledger { id, generation })
 }
 
@@ -105,7 +116,11 @@ pub fn record_loss(cx: &mut Context, common: &mut Common, loss: Loss) -> Result<
     let (person, seats) = (loss.revocation.lost, common.keys.book.seats());
     let generation = seats.next_generation(person).saturating_sub((!seats.stands(person)).into());
     let (seen, loss) = (common.mail.inbox.last_shown(&cx.records, person), Some(Box::new(loss)));
-    start(cx, common, Action::Remove { person, generation, seen, requests: Vec::new(), loss })
+    start(
+        cx,
+        common,
+        Action::Remove { person, generation, seen, requests: Vec::new(), loss, is_repeat: false },
+    )
 }
 
 /// Starts the join of the key that replaces a lost one, and makes it that one's heir.
@@ -147,6 +162,7 @@ pub fn sign_waiting_removal(
     let requests = waiting.iter().map(|request| request.id).take(tuning::MOST_REQUESTS).collect();
     let carrier = match unseat(cx, common, person, requests, true) {
         Err(Error::NotAMember) => Carrier::Closed(UpdateState::Refused(Refusal::StarterLostSeat)),
+        Err(Error::NotAnAdmin) => Carrier::Closed(UpdateState::Refused(Refusal::NotAnAdmin)),
         other => other.unwrap_or(Carrier::ALREADY_DONE),
     };
     for request in waiting {
@@ -192,6 +208,7 @@ pub fn restart_fallen(
         };
         let carrier = match carrier {
             Err(Error::GroupFull) => Carrier::Closed(UpdateState::Refused(Refusal::GroupFull)),
+            Err(Error::NotAnAdmin) => Carrier::Closed(UpdateState::Refused(Refusal::NotAnAdmin)),
             other => other.ok().flatten().unwrap_or(Carrier::ALREADY_DONE),
         };
         reports.carry_again(&mut cx.records, at, carrier);
@@ -207,6 +224,23 @@ pub fn rename(cx: &mut Context, common: &mut Common, name: &str) -> Result<(), E
 pub fn set(cx: &mut Context, common: &mut Common, setting: Setting) -> Result<(), Error> {
     common.quota.check_own_update(cx, &common.keys.book)?;
     start(cx, common, Action::Set(setting)).map(|_| ())
+}
+
+/// Has only these members add and remove, or with none, anyone.
+pub fn choose_admins(
+    cx: &mut Context,
+    common: &mut Common,
+    admins: &[PersonId],
+) -> Result<(), Error> {
+    let Authority { admins: present, .. } = common.keys.book.authority();
+    let seat = |&it: &PersonId| Some((it, common.keys.book.seats().standing_seat(it)?.generation));
+    let seats: Option<BTreeSet<_>> = admins.iter().map(seat).collect();
+    let seats = seats.ok_or(Error::UnknownPerson)?;
+    // A claimant has the right on paper, and is held to the wait.
+    if common.seats(cx.me) && !present.is_empty() && !present.contains(&cx.me) {
+        return Err(Error::NotAnAdmin);
+    }
+    set(cx, common, Setting::Admins(seats.into_iter().collect()))
 }
 
 /// Tells the group this node's name and address if it has old ones, and says whether it did.
@@ -244,13 +278,30 @@ pub fn mend(
     while let Some(chore) = common.keys.book.next_chore(cx.now, cx.me)
         && start(cx, common, chore).is_ok()
     {}
+    let period = summary_period(cx, common);
+    common.keys.book.fold(&mut cx.records, cx.me, period);
     common.keys.book.digest() != digest
 }
 
+fn summary_period(cx: &Context, common: &Common) -> usize {
+    cx.summary_period.unwrap_or_else(|| common.keys.book.summary_period())
+}
+
 /// Starts an update that follows all that this node holds, however many heads that has.
+///
+/// Only updates make a ledger grow, so whoever makes one also makes the summary that is due.
 fn start(cx: &mut Context, common: &mut Common, action: Action) -> Result<UpdateId, Error> {
+    let draft = common.keys.book.draft(cx.me, action.clone()).ok_or(Error::NotAMember)?;
+    common.keys.book.permits(&draft).then_some(()).ok_or(match action {
+        Action::Set(Setting::Admins(_)) => Error::NotYoursToChoose,
+        Action::Set(Setting::Claim(_)) => Error::NothingToClaim,
+        _ => Error::NotAnAdmin,
+    })?;
     while common.keys.book.is_frayed() {
         sign(cx, common, Action::Merge)?;
+    }
+    if common.keys.book.is_summary_due(summary_period(cx, common)) {
+        sign(cx, common, Action::Summary(common.keys.book.summary().hash()))?;
     }
     sign(cx, common, action)
 }

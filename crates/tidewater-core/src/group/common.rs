@@ -75,6 +75,24 @@ impl Common {
         self.quota.updates.expire(now);
     }
 
+    /// Someone has spoken. If they left long ago, what is kept for them comes back from the disk.
+    pub fn remember(&mut self, cx: &mut Context, peer: PersonId) {
+        self.keys.book.remember(&mut cx.records, cx.me, peer);
+        self.follow_people(cx);
+    }
+
+    /// Keeps in memory only what concerns those whose profiles are.
+    pub fn follow_people(&mut self, cx: &mut Context) {
+        for person in self.keys.book.take_moved() {
+            if let Some(profile) = self.keys.book.profile(person) {
+                cx.transport.learn_address(profile);
+            } else {
+                self.keys.leaves.forget(&mut cx.records, person);
+                self.sync.outsiders.forget(&mut cx.records, person);
+            }
+        }
+    }
+
     /// Whether the group's ledger has yet to come.
     pub fn is_prospect(&self) -> bool {
         self.keys.book.updates().next().is_none()
@@ -87,7 +105,7 @@ impl Common {
 
     /// Whether this person has ever had a seat in the group, by anyone's account.
     pub fn knows(&self, person: PersonId) -> bool {
-        self.keys.book.profile(person).is_some()
+        self.keys.book.knows(person)
     }
 
     /// Someone without a seat can't be removed for asking too much, so they get what room is left.

@@ -195,7 +195,7 @@ impl Fetch {
             }
             Want::Head(_) if is_patient && common.sync.is_asking_for_updates() => return None,
             Want::Ledger(_) | Want::Updates(_) | Want::Head(_) => {
-                Request::Ledger(keys.book.bookmark(peer))
+                Request::Ledger(keys.book.bookmark(cx.me, peer))
             }
             Want::Leaves(_) => Request::Leaves(keys.leaves.summary(&keys.book, cx.rng.random())),
             &mut Want::Epoch(which) => {

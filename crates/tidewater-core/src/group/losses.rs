@@ -14,9 +14,10 @@ use crate::{
     context::Context,
     epochs::committer,
     identity::{Profile, Signed},
-    ids::{GroupId, PersonId},
+    ids::{GroupId, PersonId, UpdateId},
     ledger::{
         Ledger, LedgerDigest,
+        book::Book,
         deeds::{Deed, Lost, Reckoning, reckon},
         seats::Outcome,
         update::{Action, Invite, Loss, Reinstatement, SignedUpdate},
@@ -143,14 +144,19 @@ impl Losses {
     pub fn replacements<'a>(
         &'a self,
         cx: &'a Context,
-        ledger: &'a Ledger,
+        ledger: &'a Book,
     ) -> impl Iterator<Item = (&'a Notice, &'a Signed<Profile>)> {
         let seats = ledger.seats();
         let was_only_revoked = move |old| {
             seats.get(old).is_some_and(|seat| {
-                let has_loss = |removal: &SignedUpdate| removal.notices().next().is_some();
-                seats.outcome(old, seat.join) == Outcome::Ended
-                    && ledger.removals(old, seat.generation).all(has_loss)
+                let removals: Vec<_> =
+                    ledger.all_removals(&cx.records, old, seat.generation).collect();
+                // A join that is folded away is taken to have held. Whoever came later lacks the
+                // removals too, and leaves this to those who were there.
+                (seat.join == UpdateId::default()
+                    || seats.outcome(old, seat.join) == Outcome::Ended)
+                    && !removals.is_empty()
+                    && removals.iter().all(|removal| removal.notices().next().is_some())
             })
         };
         cx.organisation.replacements().filter(move |&(notice, new)| {

@@ -152,7 +152,7 @@ impl Group {
     }
 
     pub fn seat_of(&self, person: PersonId) -> Option<Seat> {
-        self.common.keys.book.seats().get(person)
+        self.common.keys.book.people().get(&person).copied()
     }
 
     /// Whether this node is out, and others hold its leave and its messages, or nobody is left.
@@ -262,6 +262,7 @@ impl Group {
         if losses::poll(cx, common, hellos.is_abreast()) || has_mended {
             seen.follow_ledger(cx, common, reports, hellos.is_abreast());
         }
+        common.follow_people(cx);
         let Common { keys, mail, sync, .. } = common;
         hellos.presence.poll(cx, keys);
         let Context { now, unix_s, identity, records, rng, transport, .. } = cx;
@@ -403,6 +404,10 @@ impl Group {
         commands::set(cx, &mut self.common, setting)
     }
 
+    pub fn choose_admins(&mut self, cx: &mut Context, admins: &[PersonId]) -> Result<(), Error> {
+        commands::choose_admins(cx, &mut self.common, admins)
+    }
+
     pub fn withdraw(&mut self, cx: &mut Context, person: PersonId) -> Result<(), Error> {
         let book = &mut self.common.keys.book;
         book.questions().find(|&asked_about| asked_about == person).ok_or(Error::NoQuestion)?;
@@ -492,6 +497,7 @@ impl Group {
 
     pub fn on_talk(&mut self, cx: &mut Context, peer: PersonId, talk: Talk) {
         let Group { common, reports, hellos, fetch, .. } = self;
+        common.remember(cx, peer);
         let (was_prospect, is_known) = (common.is_prospect(), common.knows(peer));
         match talk {
             Talk::Answer(id, answer) => {
@@ -510,7 +516,7 @@ impl Group {
                 common.mail.roll_calls.on_query(&cx.records, cx.now, peer, run);
                 post::promise_receipt(cx, common.id, &common.mail, peer, run);
             }
-            Talk::Untold(removals) if is_known => common.keys.book.hear_of_fallen(&removals),
+            Talk::Untold(removals) if is_known => offers::on_untold(cx, common, peer, &removals),
             Talk::Query(_) | Talk::Untold(_) => {}
             Talk::Survey => surveyor::on_ping(cx, common, peer),
             Talk::Receipt(kind, run, counts) => {

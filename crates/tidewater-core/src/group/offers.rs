@@ -8,13 +8,16 @@ use crate::{
     ids::PersonId,
     ledger::{
         Ledger, Offer,
+        book::Linked,
         pages::Gathered,
-        update::{self, SignedUpdate},
+        update::{self, Action, SignedUpdate},
     },
+    net::Class,
     rations::Source,
     sync::ledgers::Sighting,
     time::Allowance,
     tuning,
+    wire::Talk,
 };
 
 /// Takes in an update that came with a commit.
@@ -22,7 +25,7 @@ pub fn on_pushed(cx: &mut Context, common: &mut Common, from: PersonId, update: 
     let (book, id) = (&common.keys.book, update.id());
     let is_by_member = book.seats().stands_under(update.author, update.under);
     if is_by_member && !book.holds(id) && update::is_well_formed(update) {
-        let offer = Offer { updates: vec![update.clone()], heads: vec![id], seat: None };
+        let offer = Offer { updates: vec![update.clone()], heads: vec![id], ..Offer::default() };
         let offer = common.quota.trim(cx, book, Source::Unvouched, &offer);
         let new = common.keys.book.take(&mut cx.records, cx.now, cx.me, from, &offer);
         common.on_updates(cx, &new);
@@ -38,10 +41,17 @@ pub fn on_fetched(
     offer: &Offer,
 ) -> Yield {
     let room = common.quota.room_to_gather(cx, &common.keys.book);
-    let offer = match common.keys.book.gather(cx.now, cx.me, (peer, offer), room) {
+    let offer = match common.keys.book.gather(&cx.records, cx.now, cx.me, (peer, offer), room) {
         Gathered::Offer(offer) => offer,
         Gathered::More => return Yield::More,
         Gathered::Astray => return Yield::Retry,
+    };
+    let offer = match common.keys.book.link(&mut cx.records, cx.now, (cx.me, peer), offer) {
+        Linked::Offer(offer) => offer,
+        Linked::Apart(offer, theirs) => {
+            return on_apart(cx, common, presence, peer, &offer, &theirs);
+        }
+        Linked::PutOff => return Yield::Retry,
     };
     let (offered, source) = (offer.updates.len(), common.source(peer));
     let offer = &common.quota.trim(cx, &common.keys.book, source, &offer);
@@ -59,7 +69,7 @@ pub fn on_fetched(
         common.keys.book.give_way(&mut cx.records, cx.now, cx.me, peer, offer);
     }
     common.on_updates(cx, &new);
-    let is_whole = !offer.heads.is_empty() && common.keys.book.holds_all(&offer.heads);
+    let is_whole = !offer.heads.is_empty() && common.keys.book.has_all(&cx.records, &offer.heads);
     if is_whole {
         presence.on_held(peer);
     }
@@ -83,6 +93,62 @@ pub fn on_fetched(
     let theirs = Sighting { peer, digest: Some(offer.digest()), seat: offer.seat };
     common.sync.ledgers.on_fetched(&common.keys.book, theirs, is_whole);
     Yield::Spent
+}
+
+/// Takes in a ledger that can't be checked against this node's, since a summary lies between.
+fn on_apart(
+    cx: &mut Context,
+    common: &mut Common,
+    presence: &mut Presence,
+    peer: PersonId,
+    offer: &Offer,
+    theirs: &Ledger,
+) -> Yield {
+    // It is fetched again until it has this node's removals.
+    let repeats = common.keys.book.repeats(&cx.records, cx.now, cx.me, theirs);
+    let is_owed = repeats.as_ref().is_none_or(|repeats| !repeats.is_empty());
+    if let Some(repeats) = repeats.filter(|_| is_owed) {
+        let signed = repeats.into_iter().map(|update| Signed::new(&cx.identity, update).into());
+        cx.transport.talk(peer, Class::Keys, common.id, Talk::Untold(signed.collect()));
+    }
+    let (rival, mut new) = ((peer, presence.is_stranded_with(cx, &common.keys, peer)), Vec::new());
+    let has_room = common.quota.has_room_for(cx, theirs);
+    if has_room && !is_owed {
+        new = common.keys.book.start_over(&mut cx.records, cx.now, cx.me, rival, (offer, theirs));
+    }
+    if !new.is_empty() {
+        theirs.named().for_each(|profile| cx.transport.learn_address(profile));
+        common.on_updates(cx, &new);
+        common.sync.gossip.has_rumour = true;
+        common.sync.gossip.tell(peer, cx.now);
+    } else if common.knows(peer) && !common.keys.book.may_follow(theirs) {
+        on_refused(cx, common, presence, peer, theirs);
+    }
+    let is_whole = common.keys.book.holds_all(&offer.heads) && !offer.heads.is_empty();
+    if is_owed || !has_room || !is_whole && common.keys.book.puts_off(cx.now, cx.me, peer) {
+        return Yield::Retry;
+    } else if !is_whole && !new.is_empty() {
+        return Yield::More;
+    }
+    let theirs = Sighting { peer, digest: Some(offer.digest()), seat: offer.seat };
+    common.sync.ledgers.on_fetched(&common.keys.book, theirs, is_whole);
+    Yield::Spent
+}
+
+/// Takes in removals that have fallen, or that a member repeats because its ledger is apart.
+pub fn on_untold(cx: &mut Context, common: &mut Common, from: PersonId, removals: &[SignedUpdate]) {
+    let is_repeat =
+        |it: &&SignedUpdate| matches!(it.action, Action::Remove { is_repeat: true, .. });
+    for removal in removals.iter().take(tuning::MOST_UNTOLD).filter(is_repeat) {
+        if common.keys.book.seats().stands_under(removal.author, removal.under)
+            && update::is_well_formed(removal)
+        {
+            let offer = Offer { updates: vec![removal.clone()], ..Offer::default() };
+            common.keys.book.link(&mut cx.records, cx.now, (cx.me, from), offer);
+            on_pushed(cx, common, from, removal);
+        }
+    }
+    common.keys.book.hear_of_fallen(removals);
 }
 
 /// A ledger that is refused still says who else has been in the group. They may be owed
@@ -127,7 +193,10 @@ impl Strangers {
     pub fn hear_out(&mut self, cx: &mut Context, common: &mut Common, offer: &Offer) {
         let is_heard = self.0.take(cx.now)
             && offer.updates.iter().all(|update| update::is_well_formed(update));
-        let theirs = is_heard.then(|| common.keys.book.theirs(cx.now, cx.me, offer)).flatten();
+        let (book, offer) = (&mut common.keys.book, Offer { start: None, ..offer.clone() });
+        let linked = is_heard.then(|| book.link(&mut cx.records, cx.now, (cx.me, cx.me), offer));
+        let Some(Linked::Offer(offer)) = linked else { return };
+        let theirs = book.theirs(cx.now, cx.me, &offer);
         let met = theirs.map(|theirs| common.keys.book.meet(&mut cx.records, &theirs));
         on_met(cx, common, &met.unwrap_or_default());
     }

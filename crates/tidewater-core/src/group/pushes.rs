@@ -152,7 +152,7 @@ impl Pushes {
             return Ok(sealed.verify(&known.epoch).map(|_| (parcel, true)));
         }
         let (is_member, heads) = (common.seats(pushed.from), &known.epoch.header.ledger);
-        if !common.keys.book.holds_all(heads) {
+        if !common.keys.book.has_all(&cx.records, heads) {
             let due_at = cx.now + cx.transport.flight_time();
             common.sync.asker.note(pushed.from, is_member, Want::Updates(heads.clone()), due_at);
         }

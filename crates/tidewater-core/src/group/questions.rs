@@ -53,8 +53,9 @@ fn reply(
     let is_member = common.seats(peer);
     let Common { keys, push, .. } = &*common;
     Some(match request {
-        Request::Ledger(bookmark) => Answer::Ledger(keys.book.page(
-            bookmark,
+        Request::Ledger(bookmark) => Answer::Ledger(keys.book.serve(
+            &cx.records,
+            (peer, bookmark),
             presence.seat_for(cx, keys, peer),
             tuning::LEDGER_PAGE_BYTES,
         )),

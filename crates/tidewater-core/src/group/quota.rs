@@ -15,7 +15,7 @@ use crate::{
     epochs::Keys,
     ids::{GroupId, PersonId},
     ledger::{
-        Offer,
+        Ledger, Offer,
         book::Book,
         update::{Action, SignedUpdate},
     },
@@ -93,6 +93,11 @@ impl Quota {
         (tuning::MOST_LEDGER_WEIGHT + tuning::ROOM_FOR_REMOVALS).saturating_sub(others)
     }
 
+    /// Whether there is room for a whole other ledger in place of this one.
+    pub fn has_room_for(&self, cx: &Context, ledger: &Ledger) -> bool {
+        ledger.weight() < tuning::MOST_LEDGER_WEIGHT && !self.is_crowded_out(cx, ledger.weight(), 0)
+    }
+
     /// The offer without the updates that there is no room or ration for.
     pub fn trim(&mut self, cx: &Context, book: &Book, source: Source, offer: &Offer) -> Offer {
         let seats = book.seats();
@@ -127,7 +132,7 @@ impl Quota {
         let kept = (offer.updates.iter().enumerate())
             .filter(|&(at, update)| book.holds(update.id()) || is_admitted(at, update));
         let updates = kept.map(|(_, update)| update.clone()).collect();
-        Offer { updates, heads: offer.heads.clone(), seat: offer.seat }
+        Offer { updates, heads: offer.heads.clone(), seat: offer.seat, start: None }
     }
 
     /// Charges updates to their authors. The history that a joiner fetches is nobody's flood.

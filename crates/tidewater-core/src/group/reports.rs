@@ -13,7 +13,7 @@ use crate::{
     context::Context,
     epochs::{Keys, header::EpochTag, leaf::Serial},
     ids::{GroupId, PersonId, UpdateId},
-    ledger::{Ledger, seats::Outcome},
+    ledger::{book::Book, seats::Outcome},
     records::{Key, Records, Table},
     time::Instant,
     tuning,
@@ -199,6 +199,9 @@ impl Reports {
         for row in &mut self.rows {
             let is_held = match row.carrier {
                 _ if row.report.settled => true,
+                Carrier::Ledger { id, .. } if keys.book.has_counted(id) => {
+                    witness.is_some() || keys.book.updates().any(|it| it.author != cx.me)
+                }
                 Carrier::Ledger { id, .. } => {
                     witness.is_some()
                         || !keys.book.holds(id)
@@ -288,16 +291,21 @@ enum Fate {
 
 /// An update is about one seat. While this node keeps its own, it is all one whose entry gives or
 /// ends that seat. Afterwards only its own entries count.
-fn fate(ledger: &Ledger, row: &Row) -> Option<Fate> {
+fn fate(ledger: &Book, row: &Row) -> Option<Fate> {
     let Carrier::Ledger { id, generation } = row.carrier else { return None };
     let (seats, mut ids) = (ledger.seats(), row.fallen.iter().copied().chain([id]));
     let stands = |person| seats.standing_seat(person).is_some_and(|s| s.generation == generation);
+    // Of an entry that is folded away, a summary keeps only that the seat has ended.
+    let has_counted = ids.clone().any(|id| ledger.has_counted(id));
+    let is_past = |person| has_counted && seats.has_ended(person, generation);
     Some(match row.report.kind {
+        UpdateKind::Remove(person) if is_past(person) => Fate::Unseated(person),
         UpdateKind::Join(person) => {
             match ids.map(|id| seats.outcome(person, id)).find(|&found| found != Outcome::Void) {
                 Some(Outcome::Stands) => Fate::Seated(person),
                 Some(Outcome::Ended) => Fate::Outlived,
                 Some(_) => Fate::NoRoom,
+                None if is_past(person) => Fate::Outlived,
                 None if row.is_forfeit => Fate::Fallen,
                 None if seats.has_ended(person, generation) => Fate::Outlived,
                 None if stands(person) => Fate::Seated(person),

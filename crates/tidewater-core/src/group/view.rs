@@ -9,7 +9,6 @@ use crate::{
     epochs::{Keys, keyring::Known},
     identity::{Profile, Signed},
     ids::PersonId,
-    ledger::seats::Seat,
     net::Reach,
     organisation::notice::Notice,
     time::Instant,
@@ -49,6 +48,7 @@ pub fn group(
         members,
         former,
         keep_s: keys.book.settings().keep_s(),
+        authority: keys.book.authority(),
         waiting: waiting.filter(|_| common.seats(cx.me)),
         unheard: Vec::new(),
         to_go: sync.to_go().saturating_add(mail.inbox.withheld()),
@@ -73,7 +73,7 @@ fn people(
     now: Instant,
 ) -> impl Iterator<Item = api::Member> {
     let book = &common.keys.book;
-    book.seats().all().map(move |(id, seat): (PersonId, Seat)| api::Member {
+    book.people().iter().map(move |(&id, seat)| api::Member {
         id,
         name: book.profile(id).map(|profile| cx.name_of(profile).to_owned()).unwrap_or_default(),
         verified: book.profile(id).and_then(|profile| cx.verified(profile)),

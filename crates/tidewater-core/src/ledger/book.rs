@@ -8,12 +8,18 @@ use super::{
     Ledger, LedgerDigest, Offer,
     deeds::Deed,
     graph::Entry,
-    pages::{Bookmark, Gathered, Gathering},
+    history::History,
+    pages::{Bookmark, Gathered, Gathering, Holdings, Start},
+    people::People,
     seats::{Outcome, Seat},
-    update::{self, Action, SignedUpdate},
+    summary::Summary,
+    update::{self, Action, SignedUpdate, Update},
 };
 use crate::{
-    api::{FallenRemoval, Happening, MAX_MEMBERS, Report, SeatChange, SeatState, Succession},
+    api::{
+        Authority, FallenRemoval, Happening, MAX_MEMBERS, Report, SeatChange, SeatState, Succession,
+    },
+    codec,
     identity::{Card, Profile, Signed},
     ids::{GroupId, Number, PersonId, UpdateId},
     rations::Rations,
@@ -31,6 +37,18 @@ struct Aside {
     lost: Option<UpdateId>,
     /// The latest removals that this node has dropped, or has been told that another has.
     untold: Vec<SignedUpdate>,
+    /// This node's latest joins and removals that counted when they left memory, with their depths.
+    own: BTreeMap<UpdateId, u32>,
+}
+
+/// What a whole offer has to do with this node's ledger.
+pub enum Linked {
+    /// It goes on from the ledger, which has been unfolded as far as that takes.
+    Offer(Offer),
+    /// It is of this ledger, which begins at a summary that nothing here leads to or from.
+    Apart(Offer, Box<Ledger>),
+    /// It is forged, or there is no time for it now.
+    PutOff,
 }
 
 /// One group's ledger and its surroundings.
@@ -38,16 +56,16 @@ pub struct Book {
     group: GroupId,
     ledger: Ledger,
     aside: Aside,
-    /// The newest profile of everyone who has ever been named.
-    profiles: BTreeMap<PersonId, Signed<Profile>>,
-    /// Those of them whom only dropped or refused updates name. Each has a row on the disk.
-    strangers: BTreeSet<PersonId>,
-    /// Everyone's seat as the client last heard of it.
-    told: BTreeMap<PersonId, Seat>,
+    history: History,
+    people: People,
     gathering: Gathering,
     /// The ledger in which a chore was last looked for.
     checked: Option<LedgerDigest>,
     doubts_own_word: bool,
+    /// Since when, in this run, someone has claimed to be an admin and no admin has signed anything.
+    claimed_at: Option<Instant>,
+    /// Since when this ledger has been seen to have a removal that one which is apart from it lacks.
+    apart_since: Option<(LedgerDigest, Instant)>,
     /// The steps that each member's offers have cost. All others share this node's own account.
     work: Rations,
     /// The authors of the updates that have fallen, or have come after all, since this was last taken.
@@ -73,27 +91,24 @@ struct Before {
     name: String,
     standing: Vec<PersonId>,
     my_seat: Option<Seat>,
+    authority: Option<Authority>,
 }
 
 impl Book {
     /// Loads a book, which is empty for a group that is new to this node.
     pub fn load(group: GroupId, records: &Records) -> Book {
-        let rows = records.scan(&Key::of(Table::Update, group), usize::MAX);
-        let ledger = ledger_of_rows(group, rows);
-        let strangers: Vec<Signed<Profile>> = records.scan(&strangers_key(group), usize::MAX);
-        let mut profiles = BTreeMap::new();
-        let named = ledger.updates().flat_map(|update| update.profiles()).chain(&strangers);
-        named.for_each(|profile| keep_newest(&mut profiles, profile));
+        let (history, ledger) = History::load(group, records);
         Book {
             group,
             aside: records.get(&Key::of(Table::Aside, group)).unwrap_or_default(),
-            profiles,
-            strangers: strangers.iter().map(|profile| profile.person).collect(),
-            told: ledger.seats.all().collect(),
+            history,
+            people: People::load(group, records, &ledger),
             ledger,
             gathering: Gathering::default(),
             checked: None,
             doubts_own_word: false,
+            claimed_at: None,
+            apart_since: None,
             work: Rations::new(tuning::WORK_RATION.per_s),
             overruled: BTreeSet::new(),
             has_shrunk: false,
@@ -102,14 +117,34 @@ impl Book {
     }
 
     /// What to ask this peer for, to have the next page of its ledger.
-    pub fn bookmark(&self, peer: PersonId) -> Bookmark {
-        self.gathering.bookmark(&self.ledger, peer)
+    pub fn bookmark(&self, me: PersonId, peer: PersonId) -> Bookmark {
+        let mut bookmark = self.gathering.bookmark(&self.ledger, peer);
+        self.history.describe(&self.ledger, &mut bookmark);
+        Bookmark { is_out: !self.seats().stands(me), ..bookmark }
+    }
+
+    /// The answer to such a request, under the join `seat`.
+    pub fn serve(
+        &self,
+        records: &Records,
+        request: (PersonId, &Bookmark),
+        seat: Option<UpdateId>,
+        bytes: usize,
+    ) -> Offer {
+        self.history.page((records, &self.ledger), request, seat, bytes)
+    }
+
+    /// Whether it has all of these updates, in memory or not.
+    pub fn has_all(&self, records: &Records, ids: &[UpdateId]) -> bool {
+        let holdings = self.history.holdings(records, &self.ledger);
+        ids.iter().all(|&id| holdings.has(id))
     }
 
     /// Takes in a page that was asked for, and keeps it if it weighs no more than `room` with the
-    /// rest. An offer that comes of it is for [`Book::take`].
+    /// rest. An offer that comes of it is for [`Book::link`].
     pub fn gather(
         &mut self,
+        records: &Records,
         now: Instant,
         me: PersonId,
         (peer, page): (PersonId, &Offer),
@@ -119,12 +154,123 @@ impl Book {
         if self.is_overworked(now, account) {
             return Gathered::Astray;
         }
-        let gathered = self.gathering.add(&self.ledger, now, (peer, page), room);
+        let held = self.history.holdings(records, &self.ledger);
+        let gathered = self.gathering.add(&held, now, (peer, page), room);
         // A short page can name much that others have sent, all of which is then read again.
         if let Gathered::Offer(offer) = &gathered {
             self.work.charge(now, account, offer.updates.iter().map(|it| it.weight()).sum());
         }
         gathered
+    }
+
+    /// Brings into memory all that it takes to judge an offer.
+    pub fn link(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        (me, peer): (PersonId, PersonId),
+        offer: Offer,
+    ) -> Linked {
+        if offer.start.is_none() && self.base.is_none() {
+            return Linked::Offer(offer);
+        }
+        let link = |book: &mut Book| book.link_now(records, (me, peer), offer);
+        self.metered(now, self.account(me, peer), link).flatten().unwrap_or(Linked::PutOff)
+    }
+
+    /// Forgets what came before a summary that at least `period` updates have followed.
+    ///
+    /// It waits for the chores, and for a while if this member may have to [give way](Self::give_way).
+    pub fn fold(&mut self, records: &mut Records, me: PersonId, period: usize) {
+        let is_sure = self.checked == Some(self.digest())
+            && (!self.doubts_own_word || self.len() > tuning::HISTORY_HANDED_ON as usize);
+        let tail = if self.weight() < tuning::FULL_LEDGER / 2 { period } else { 0 };
+        if (is_sure || !self.seats().stands(me))
+            && let Some(folded) = self.history.fold(records, &self.ledger, tail)
+        {
+            let old = self.replace(folded);
+            self.people.on_folded(records, me, &old, &self.ledger);
+            self.outlast(records, me, &old);
+        }
+    }
+
+    /// Goes by a ledger that is apart from this one: see [`Ledger::start_over`].
+    pub fn start_over(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        me: PersonId,
+        peer: (PersonId, bool),
+        theirs: (&Offer, &Ledger),
+    ) -> Vec<SignedUpdate> {
+        let lost = self.aside.lost;
+        let start = |ledger: &mut Ledger| ledger.start_over((me, lost), peer, theirs);
+        self.metered(now, me, |book| book.change(records, me, start)).unwrap_or_default()
+    }
+
+    /// The removals that a ledger which is apart from this one lacks, drafted anew to follow it; or
+    /// None while it is too soon, since someone who has what lies between may yet unite the two.
+    ///
+    /// No summary's word will do here either: it takes a removal that one of their members signed.
+    pub fn repeats(
+        &mut self,
+        records: &Records,
+        now: Instant,
+        me: PersonId,
+        theirs: &Ledger,
+    ) -> Option<Vec<Update>> {
+        let repeat = |&person: &PersonId| {
+            let Seat { generation, join, .. } = theirs.seats.standing_seat(person)?;
+            self.seats.has_ended(person, generation).then_some(())?;
+            let mut removals = self.all_removals(records, person, generation);
+            let removal = removals.find(|it| theirs.seats.stands_under(it.author, it.under))?;
+            let Action::Remove { seen, loss, .. } = removal.action.clone() else { return None };
+            let requests = Vec::new();
+            let action =
+                Action::Remove { person, generation, seen, requests, loss, is_repeat: true };
+            // Like the removal itself, it has seen none of the joins that they have made there.
+            let after = vec![if theirs.holds(join) { join } else { theirs.graph.entries[0].id }];
+            let update = Update { after, ..theirs.draft(me, action)? };
+            let past = || theirs.graph.past_of(&Vec::from_iter(update.predecessors()));
+            (theirs.permits(&update) && theirs.permitted(&update, past)).then_some(update)
+        };
+        let standing = theirs.seats.standing().iter().filter(|_| !self.may_follow(theirs));
+        let mut repeats: Vec<_> = standing.filter_map(repeat).take(tuning::MOST_UNTOLD).collect();
+        repeats.sort_by_key(|update| update.removes(me));
+        if repeats.is_empty() {
+            return Some(repeats);
+        }
+        self.apart_since.take_if(|(digest, _)| *digest != self.ledger.digest);
+        let (_, since) = *self.apart_since.get_or_insert((self.ledger.digest, now));
+        (now - since >= tuning::REFUSAL_WAIT).then_some(repeats)
+    }
+
+    /// Whether a ledger that is apart from this one may be nothing but its past.
+    pub fn may_follow(&self, theirs: &Ledger) -> bool {
+        theirs.depth() < self.history.origin()
+    }
+
+    /// The removals that ended a seat, in memory or not.
+    pub fn all_removals(
+        &self,
+        records: &Records,
+        person: PersonId,
+        generation: u32,
+    ) -> impl Iterator<Item = SignedUpdate> + '_ {
+        let folded =
+            self.base.as_ref().map(|_| self.history.removals(records, (person, generation)));
+        self.removals(person, generation).cloned().chain(folded.into_iter().flatten())
+    }
+
+    /// Whether this join or removal of this node's own counted when it left memory.
+    pub fn has_counted(&self, id: UpdateId) -> bool {
+        !self.holds(id) && self.aside.own.contains_key(&id)
+    }
+
+    /// The last join that this node stood under and lost.
+    #[cfg(test)]
+    pub fn lost(&self) -> Option<UpdateId> {
+        self.aside.lost
     }
 
     /// The fetches that are under way.
@@ -151,6 +297,7 @@ impl Book {
             return Vec::new();
         }
         let lost = self.aside.lost;
+        self.ledger.has_claim_lasted = self.has_claim_lasted(now, tuning::CLAIM_WAITS.0);
         let take = |ledger: &mut Ledger| ledger.take((me, lost), peer, offer);
         let account = self.account(me, peer);
         self.metered(now, account, |book| book.change(records, me, take)).unwrap_or_default()
@@ -204,7 +351,10 @@ impl Book {
     /// to [vouch](Ledger::needs_word_of). A large group has earlier members enough to do without that.
     pub fn next_chore(&mut self, now: Instant, me: PersonId) -> Option<Action> {
         self.seats().stands(me).then_some(())?;
+        self.claimed_at = self.settings.claimant().and(self.claimed_at.or(Some(now)));
+        let claim = self.claim_chore(me, self.has_claim_lasted(now, tuning::CLAIM_WAITS.1));
         let recall = self.untold().find_map(|removal| self.recall_of(removal));
+        let recall = recall.or(claim.map(Action::Set));
         if recall.is_some() || self.checked == Some(self.digest()) {
             return recall;
         }
@@ -247,6 +397,8 @@ impl Book {
             let profiles = update.invites().iter().map(|invite| &invite.profile);
             profiles.filter(move |it| theirs.seats.outcome(it.person, id) != Outcome::Void)
         });
+        let earlier = theirs.base.iter().flat_map(|base| &base.seats).map(|(_, profile)| profile);
+        let seated = seated.chain(earlier);
         self.meet_all(records, seated)
     }
 
@@ -258,10 +410,8 @@ impl Book {
     ) -> Vec<Signed<Profile>> {
         let mut met = Vec::new();
         for profile in profiles {
-            if !self.profiles.contains_key(&profile.person)
-                && self.strangers.len() < tuning::MOST_STRANGERS
-            {
-                self.keep_stranger(records, profile);
+            if !self.knows(profile.person) && self.people.strangers() < tuning::MOST_STRANGERS {
+                self.people.keep_stranger(records, profile);
                 met.push(profile.clone());
             }
         }
@@ -271,7 +421,7 @@ impl Book {
     /// About how many bytes it takes up.
     pub fn weight(&self) -> u64 {
         self.ledger.weight
-            + tuning::ENTRY_WEIGHT * (self.strangers.len() + self.aside.questions.len()) as u64
+            + tuning::ENTRY_WEIGHT * (self.people.strangers() + self.aside.questions.len()) as u64
     }
 
     /// The updates that this node last dropped with all word of someone, who may be itself. They
@@ -280,14 +430,34 @@ impl Book {
         records.get(&self.fallen_key())
     }
 
-    /// A person's newest profile.
-    pub fn profile(&self, person: PersonId) -> Option<&Signed<Profile>> {
-        self.profiles.get(&person)
+    /// Whether a person has ever had a seat in the group, by anyone's account.
+    pub fn knows(&self, person: PersonId) -> bool {
+        self.profile(person).is_some() || self.seats().get(person).is_some()
     }
 
-    /// The newest profile of everyone who has ever been named, in order of ID.
+    /// A person's newest profile, unless they left long ago.
+    pub fn profile(&self, person: PersonId) -> Option<&Signed<Profile>> {
+        self.people.profile(person)
+    }
+
+    /// All of those, in order of ID.
     pub fn profiles(&self) -> impl ExactSizeIterator<Item = &Signed<Profile>> {
-        self.profiles.values()
+        self.people.profiles()
+    }
+
+    /// The latest seats of those people.
+    pub fn people(&self) -> &BTreeMap<PersonId, Seat> {
+        &self.people.told
+    }
+
+    /// Someone has spoken, who may have left long ago.
+    pub fn remember(&mut self, records: &mut Records, me: PersonId, person: PersonId) {
+        self.people.remember(records, &self.ledger, me, person);
+    }
+
+    /// Those whose profiles have come into memory, or gone from it, since this was last called.
+    pub fn take_moved(&mut self) -> BTreeSet<PersonId> {
+        std::mem::take(&mut self.people.moved)
     }
 
     /// A person's card.
@@ -316,7 +486,7 @@ impl Book {
     pub fn hear_of_fallen(&mut self, removals: &[SignedUpdate]) {
         for removal in removals.iter().take(tuning::MOST_UNTOLD) {
             if self.recall_of(removal).is_some()
-                && self.profiles.contains_key(&removal.author)
+                && self.knows(removal.author)
                 && update::is_well_formed(removal)
             {
                 self.keep_untold(removal);
@@ -329,7 +499,12 @@ impl Book {
     /// A removal can name numbers that have yet to be used, so its word counts only while its author
     /// has a seat to answer with. If none has, as when the sender has left, it also takes a member's
     /// word that the message `is_in_time`.
-    pub fn is_after_removal(&self, sender: PersonId, number: Number, is_in_time: bool) -> bool {
+    pub fn is_after_removal(
+        &self,
+        records: &Records,
+        (sender, number): (PersonId, Number),
+        is_in_time: bool,
+    ) -> bool {
         let has_seen = |removal: &SignedUpdate| match &removal.action {
             Action::Remove { seen, .. } => {
                 seen.iter().any(|s| s.run == number.run && s.count >= number.count)
@@ -338,11 +513,11 @@ impl Book {
         };
         let is_vouched_for = |generation| {
             let (by_members, by_others): (Vec<_>, Vec<_>) = self
-                .removals(sender, generation)
+                .all_removals(records, sender, generation)
                 .take(MAX_MEMBERS)
                 .partition(|it| self.seats().stands(it.author));
             let by_holder = by_members.is_empty() && is_in_time;
-            by_members.into_iter().any(has_seen) || by_holder && by_others.into_iter().any(has_seen)
+            by_members.iter().any(has_seen) || by_holder && by_others.iter().any(has_seen)
         };
         match self.seats().get(sender) {
             Some(seat) if seat.state == SeatState::Standing => self.is_in_question(sender),
@@ -363,11 +538,93 @@ impl Book {
         untold.drain(..untold.len().saturating_sub(tuning::MOST_UNTOLD));
     }
 
-    fn keep_stranger(&mut self, records: &mut Records, profile: &Signed<Profile>) {
-        keep_newest(&mut self.profiles, profile);
-        self.strangers.insert(profile.person);
-        let newest = &self.profiles[&profile.person];
-        records.put(&strangers_key(self.group).and(profile.person.0), newest);
+    fn has_claim_lasted(&self, now: Instant, wait: std::time::Duration) -> bool {
+        self.claimed_at.is_some_and(|since| now - since >= wait)
+    }
+
+    fn link_now(
+        &mut self,
+        records: &mut Records,
+        (me, peer): (PersonId, PersonId),
+        mut offer: Offer,
+    ) -> Option<Linked> {
+        if let Some(start) = offer.start.take() {
+            let root = offer.updates.first()?;
+            let is_linked = self.has_all(records, &[start.root])
+                || self.has_all(records, &root.after) && (self.len() == 0) == root.after.is_empty();
+            if !is_linked {
+                let theirs = self.ledger_from(&start, &offer)?;
+                if self.history.extend_back(records, &theirs).is_none() {
+                    tracing::debug!(?peer, root = ?start.root, "a ledger is apart");
+                    return Some(Linked::Apart(offer, Box::new(theirs)));
+                }
+            }
+        }
+        let is_new = |it: &&SignedUpdate| !self.has_all(records, &[it.id()]);
+        let new: Vec<_> = offer.updates.iter().filter(is_new).cloned().collect();
+        // What no member is behind will be refused, and is read only to learn who else there is.
+        let is_by_member = |it: &SignedUpdate| self.seats.stands_under(it.author, it.under);
+        let is_backed = peer != me && self.seats.stands(peer) || new.iter().any(is_by_member);
+        let most = tuning::MOST_LEDGER_WEIGHT + tuning::ROOM_FOR_REMOVALS;
+        let room = if is_backed { most } else { tuning::UNFOLDED_FOR_OUTSIDERS };
+        // A ledger that has nothing new matters only to a node that may have to drop something.
+        let may_drop = !self.seats.stands(me) || self.doubts_own_word;
+        let heads = offer.heads.iter().copied().filter(|_| may_drop);
+        let needed = new.iter().flat_map(|update| update.anchors()).chain(heads);
+        if let Some(unfolded) = self.history.unfold(records, &self.ledger, needed, room) {
+            tracing::debug!(?peer, updates = unfolded.len(), "unfolded the ledger");
+            self.replace(unfolded);
+            self.people.take_in(&self.ledger);
+        }
+        Some(Linked::Offer(Offer { updates: new, ..offer }))
+    }
+
+    /// The ledger of an offer that begins at its founding or at a summary.
+    fn ledger_from(&self, start: &Start, offer: &Offer) -> Option<Ledger> {
+        let mut theirs = Ledger::of(self.group, []);
+        if start.root.0 != self.group.0 {
+            self.graph.meter.add(start.summary.len() * tuning::STEPS_PER_SUMMARY_BYTE);
+            let summary: Summary = codec::decode(&start.summary)?;
+            summary.is_well_formed(self.group).then_some(())?;
+            theirs = Ledger::resume(self.group, offer.updates.first()?, summary)?;
+        }
+        theirs.graph.meter = self.graph.meter.clone();
+        let offered: Vec<_> = offer.updates.iter().map(|update| (update.id(), update)).collect();
+        theirs.extend(offered.iter().copied(), theirs.limit_for(&offered));
+        (theirs.len() > 0).then_some(theirs)
+    }
+
+    /// Puts in the ledger's place one that says the same, and begins elsewhere.
+    fn replace(&mut self, mut ledger: Ledger) -> Ledger {
+        ledger.graph.meter = self.graph.meter.clone();
+        std::mem::replace(&mut self.ledger, ledger)
+    }
+
+    /// The updates of `old` have left memory without being refused. This keeps what must outlast them.
+    fn outlast(&mut self, records: &mut Records, me: PersonId, old: &Ledger) {
+        let Book { ledger, aside: Aside { own, questions, .. }, .. } = self;
+        for entry in old.graph.entries.iter().filter(|it| it.update.author == me) {
+            let is_reported = entry.update.concerns().next().is_some() && old.counts(entry);
+            own.remove(&entry.id);
+            own.extend((is_reported && !ledger.holds(entry.id)).then_some((entry.id, entry.depth)));
+        }
+        let mut oldest: Vec<_> = own.iter().map(|(&id, &depth)| (depth, id)).collect();
+        oldest.sort_unstable();
+        oldest.iter().rev().skip(tuning::MOST_REPORTS).for_each(|(_, id)| _ = own.remove(id));
+        questions.retain(|&person, generation| !ledger.seats.has_ended(person, *generation));
+        records.put(&Key::of(Table::Aside, self.group), &self.aside);
+    }
+
+    /// The ledger is one that has nothing in common with `old`. It is not believed that a seat which
+    /// had ended there has not: each such is a question for the user.
+    fn on_started_over(&mut self, records: &mut Records, me: PersonId, old: &Ledger) {
+        for former in old.seats.formers().iter().filter(|it| it.person != me && it.ended > 0) {
+            let latest = self.aside.questions.entry(former.person).or_default();
+            *latest = (former.ended - 1).max(*latest);
+        }
+        self.outlast(records, me, old);
+        self.people.take_in(&self.ledger);
+        self.people.on_folded(records, me, old, &self.ledger);
     }
 
     /// Who pays for the work on a peer's offers. Anyone can make up keys, and a node that is out
@@ -404,10 +661,6 @@ impl Book {
         Key::of(Table::Aside, self.group).and("fallen")
     }
 
-    fn update_key(&self, id: UpdateId) -> Key {
-        Key::of(Table::Update, self.group).and(id.0)
-    }
-
     /// Changes the ledger, and brings the disk and the client into step with it. A change that puts
     /// another ledger in its place returns the old one, and only then is more read than what is new.
     fn change(
@@ -422,22 +675,33 @@ impl Book {
             name: self.name().to_owned(),
             standing: self.seats.standing().to_vec(),
             my_seat: self.seats.standing_seat(me),
+            authority: self.settings.admins().map(|_| self.authority()),
         };
         let old = change(&mut self.ledger);
         if old.is_none() && self.len() == before.len {
             return Vec::new();
         }
-        let was_held = |id| old.as_ref()?.graph.position(id).filter(|&at| at < before.len);
+        let root = |ledger: &Ledger| ledger.graph.entries.first().map(|entry| entry.id);
+        let is_anew = old.as_ref().is_some_and(|old| root(old) != root(self))
+            && (before.len > 0 || self.base.is_some());
+        if is_anew {
+            self.history.begin_again(records, &self.ledger);
+        }
+        let kept = old.as_ref().filter(|_| !is_anew);
+        let was_held = |id| kept?.graph.position(id).filter(|&at| at < before.len);
         let entries = &self.ledger.graph.entries[if old.is_some() { 0 } else { before.len }..];
         let mut new = Vec::new();
         for entry in entries.iter().filter(|entry| was_held(entry.id).is_none()) {
-            records.put(&self.update_key(entry.id), &(entry.depth, &entry.update));
-            entry.update.profiles().for_each(|profile| keep_newest(&mut self.profiles, profile));
+            self.history.put(records, entry);
+            entry.update.profiles().for_each(|profile| self.people.learn(profile));
             new.push(entry.update.clone());
         }
         if before.len > 0 {
             self.deeds.extend(Deed::of(&self.ledger, (&before.name, &before.standing), &new));
         }
+        self.history.follow(records, &self.ledger);
+        let admins = before.authority.as_ref().map_or(&[][..], |it| &it.admins);
+        self.claimed_at.take_if(|_| new.iter().any(|update| admins.contains(&update.author)));
         self.note_overruled(old.as_ref(), &before);
         // Someone who is out may have called an update refused that a member takes after all.
         let was_out =
@@ -458,15 +722,20 @@ impl Book {
             before.standing.iter().chain(self.seats.standing()).copied().collect();
         people.extend(new.iter().flat_map(|update| update.concerns()));
         if old.is_some() {
-            people.extend(self.told.keys().copied().chain(self.seats.all().map(|it| it.0)));
+            people.extend(self.people.told.keys().copied().chain(self.seats.all().map(|it| it.0)));
         }
         self.report(records, me, (old.as_ref().unwrap_or(self), &before), &new, &people);
         for person in people {
+            let told = &mut self.people.told;
             match self.ledger.seats.get(person) {
-                Some(seat) => self.told.insert(person, seat),
-                None => self.told.remove(&person),
-            };
+                Some(seat) if self.ledger.seats.names(person) => _ = told.insert(person, seat),
+                Some(Seat { generation, state, .. }) => {
+                    told.entry(person).and_modify(|it| *it = Seat { generation, state, ..*it });
+                }
+                None => _ = told.remove(&person),
+            }
         }
+        old.filter(|_| is_anew).inspect(|old| self.on_started_over(records, me, old));
         new
     }
 
@@ -486,11 +755,12 @@ impl Book {
     fn set_aside(&mut self, records: &mut Records, me: PersonId, held: &[Entry]) {
         let dropped: Vec<_> = held.iter().filter(|entry| !self.holds(entry.id)).collect();
         let mut is_anyone_gone = false;
-        for Entry { id, update, .. } in &dropped {
-            records.delete(&self.update_key(*id));
+        for entry @ Entry { id, update, .. } in &dropped {
+            self.history.delete(records, entry);
+            self.aside.own.remove(id);
             for profile in update.profiles() {
                 if self.seats().get(profile.person).is_none() {
-                    self.keep_stranger(records, profile);
+                    self.people.keep_stranger(records, profile);
                     is_anyone_gone = true;
                 }
             }
@@ -507,14 +777,14 @@ impl Book {
             records.put(&Key::of(Table::Aside, self.group), &self.aside);
         }
         // While this node is not named, its own invitation matters more than anyone's.
-        if is_anyone_gone && self.told.contains_key(&me) {
+        if is_anyone_gone && self.people.told.contains_key(&me) {
             let mut heads: BTreeSet<_> = held.iter().map(|entry| entry.id).collect();
             held.iter()
                 .flat_map(|it| it.update.predecessors())
                 .for_each(|id| _ = heads.remove(&id));
             let heads = heads.into_iter().take(tuning::MOST_HEADS).collect();
             let updates = dropped.iter().map(|entry| entry.update.clone()).collect();
-            records.put(&self.fallen_key(), &Offer { updates, heads, seat: None });
+            records.put(&self.fallen_key(), &Offer { updates, heads, ..Offer::default() });
         }
     }
 
@@ -552,6 +822,13 @@ impl Book {
         if self.name() != before.name {
             records.emit(self.group, Happening::Named(self.name().to_owned()));
         }
+        if let Some(authority) = self.settings.admins().map(|_| self.authority())
+            && before.authority.as_ref().map_or(!authority.admins.is_empty(), |it| {
+                (&it.admins, it.claimant) != (&authority.admins, authority.claimant)
+            })
+        {
+            records.emit_latest(self.group, "authority", Happening::Authority(authority));
+        }
         for update in new.iter().filter(|_| before.len > 0) {
             self.official_news(update).into_iter().for_each(|it| records.emit(self.group, it));
             if let Action::Recall { person, generation, by } = update.action
@@ -577,7 +854,7 @@ impl Book {
         }
         // A seat can also vanish, with the updates that a node drops when it is out.
         for &person in &before.standing {
-            let old = self.told[&person];
+            let old = self.people.told[&person];
             if self.seats().get(person).is_none_or(|seat| seat.generation < old.generation) {
                 tell(person, old.generation, SeatState::Overturned, old.inviter);
             }
@@ -593,9 +870,8 @@ impl Book {
         }
         // Several may remove one person, and each of them did. But once that person is back, one
         // more removal of the old seat would read as the end of the new.
-        let had_ended = |person, generation| {
-            grown.seats.removals_of(person, generation).next().is_some_and(|at| at < before.len)
-        };
+        let had_ended =
+            |person, generation| grown.seats.had_ended(person, generation, |at| at < before.len);
         let mut ended = BTreeSet::new();
         for update in new {
             if let Action::Remove { person, generation, .. } = update.action
@@ -608,26 +884,11 @@ impl Book {
         let gist = |seat: &Seat| (seat.generation, seat.state);
         for &person in people {
             if let Some(seat) = self.seats().get(person).filter(|it| it.state != SeatState::Removed)
-                && self.told.get(&person).map(gist) != Some(gist(&seat))
+                && self.seats().names(person)
+                && self.people.told.get(&person).map(gist) != Some(gist(&seat))
             {
                 tell(person, seat.generation, seat.state, seat.inviter);
             }
         }
-    }
-}
-
-fn strangers_key(group: GroupId) -> Key {
-    Key::of(Table::Aside, group).and("stranger")
-}
-
-/// The ledger of some updates from a disk, each with its depth.
-pub fn ledger_of_rows(group: GroupId, mut rows: Vec<(u32, SignedUpdate)>) -> Ledger {
-    rows.sort_by_key(|&(depth, _)| depth);
-    Ledger::of(group, rows.iter().map(|(_, update)| update))
-}
-
-fn keep_newest(profiles: &mut BTreeMap<PersonId, Signed<Profile>>, profile: &Signed<Profile>) {
-    if profiles.get(&profile.person).is_none_or(|known| known.version < profile.version) {
-        profiles.insert(profile.person, profile.clone());
     }
 }

@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use super::update::{SignedUpdate, Update};
+use super::update::{Action, SignedUpdate, Update};
 use crate::{ids::UpdateId, tuning};
 
 /// Counts the work that does not follow from an update's size, in *steps* of a nanosecond or two.
@@ -65,6 +65,10 @@ pub struct Graph {
     pub meter: Meter,
     positions: BTreeMap<UpdateId, usize>,
     heads: BTreeMap<UpdateId, usize>,
+    /// The positions of the entries that follow all earlier ones, and behind which no later one reaches.
+    cuts: Vec<usize>,
+    /// The first of those, and the rest that are summaries: see [`summary`](super::summary).
+    waists: Vec<usize>,
 }
 
 impl Graph {
@@ -85,10 +89,25 @@ impl Graph {
         self.heads.iter().filter(|(_, at)| **at >= first).map(|(&id, _)| id).collect()
     }
 
-    /// The positions of an update's predecessors, if they are all here.
+    pub fn waists(&self) -> &[usize] {
+        &self.waists
+    }
+
+    /// The latest entry that leads up to this one or is it, and behind which nothing later reaches.
+    pub fn cut_at(&self, at: usize) -> &Entry {
+        &self.entries[self.cuts[self.cuts.partition_point(|&cut| cut <= at) - 1]]
+    }
+
+    /// The depth of the deepest entry.
+    pub fn depth(&self) -> u32 {
+        self.heads.values().map(|&at| self.entries[at].depth).max().unwrap_or(0)
+    }
+
+    /// The positions of an update's predecessors, if all are here that have to be.
     pub fn parents(&self, update: &Update) -> Option<Vec<usize>> {
-        let parents: Option<Vec<_>> = update.predecessors().map(|id| self.position(id)).collect();
+        let parents: Option<Vec<_>> = update.anchors().map(|id| self.position(id)).collect();
         let mut parents = parents?;
+        parents.extend(update.under.and_then(|join| self.position(join)));
         parents.sort_unstable();
         parents.dedup();
         Some(parents)
@@ -99,10 +118,24 @@ impl Graph {
         parents.iter().map(|&at| self.entries[at].depth + 1).max().unwrap_or(0)
     }
 
+    /// Begins with a waist, whose past is left out.
+    pub fn begin(&mut self, waist: &SignedUpdate, depth: u32) {
+        self.push(waist.id(), waist, &[], 0);
+        self.entries[0].depth = depth;
+    }
+
     pub fn push(&mut self, id: UpdateId, update: &SignedUpdate, parents: &[usize], steps: u64) {
         let (at, depth) = (self.entries.len(), self.depth_after(parents));
         parents.iter().for_each(|&parent| _ = self.heads.remove(&self.entries[parent].id));
         self.heads.insert(id, at);
+        let anchor = update.anchors().filter_map(|id| self.position(id)).min().unwrap_or(0);
+        self.waists.truncate(self.waists.partition_point(|&waist| waist <= anchor));
+        self.cuts.truncate(self.cuts.partition_point(|&cut| cut <= anchor));
+        if self.heads.len() == 1 {
+            self.cuts.push(at);
+            let is_waist = at == 0 || matches!(update.action, Action::Summary(_));
+            self.waists.extend(is_waist.then_some(at));
+        }
         self.positions.insert(id, at);
         self.entries.push(Entry {
             id,

@@ -5,31 +5,40 @@
 //! someone who has a seat in that update's own past. The [seats] follow from that set alone. The
 //! one thing that depends on the order of arrival is whose word a node takes: see [`Ledger::take`].
 //!
-//! A ledger travels in [`pages`], and `book` keeps it on disk. All else here is pure rules.
+//! A ledger may begin at a [summary] in place of its founding, and a group may have [admins].
+//!
+//! It travels in [`pages`]. `book` keeps it on disk, with its `history` and its `people`. All else
+//! here is pure rules.
 
+pub mod admins;
 pub(crate) mod book;
 pub mod deeds;
 mod graph;
+pub(crate) mod history;
 pub mod official;
 pub mod pages;
+mod people;
 pub mod seats;
 pub mod settings;
+pub mod summary;
 #[cfg(test)]
 mod tests;
 mod trust;
 pub mod update;
 
-use std::{cell::LazyCell, collections::BTreeMap};
+use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 use graph::{Entry, Graph};
 use official::Official;
 use seats::{Outcome, Seats};
 use serde::{Deserialize, Serialize};
 use settings::Settings;
+use summary::Summary;
 use update::{Action, Reinstatement, SignedUpdate, Update};
 
 use crate::{
     codec,
+    identity::{Profile, Signed},
     ids::{GroupId, PersonId, UpdateId},
     tuning,
 };
@@ -38,8 +47,10 @@ use crate::{
 pub type LedgerDigest = [u8; 20];
 
 /// Updates that a peer passes on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Offer {
+    /// If it does not go on from its receiver's ledger: the summary that it begins with.
+    pub start: Option<pages::Start>,
     /// Well formed, and each after its predecessors.
     pub updates: Vec<SignedUpdate>,
     /// The latest updates of the ledger that they come from, or none if more of it is to follow.
@@ -63,6 +74,8 @@ fn digest(heads: &[UpdateId]) -> LedgerDigest {
 #[derive(Clone, Debug)]
 pub struct Ledger {
     group: GroupId,
+    /// What came before its first update, unless that is the founding.
+    base: Option<Arc<Summary>>,
     graph: Graph,
     seats: Seats,
     official: Official,
@@ -76,6 +89,8 @@ pub struct Ledger {
     weight: u64,
     digest: LedgerDigest,
     hides_seats: bool,
+    /// Whether this node has seen the claim to be an admin go unanswered for long enough.
+    has_claim_lasted: bool,
 }
 
 impl Ledger {
@@ -84,6 +99,7 @@ impl Ledger {
         let (graph, seats, name, recalled, recalled_by, weight, digest) = Default::default();
         let mut ledger = Ledger {
             group,
+            base: None,
             graph,
             seats,
             official: Official::default(),
@@ -94,6 +110,7 @@ impl Ledger {
             weight,
             digest,
             hides_seats: false,
+            has_claim_lasted: false,
         };
         ledger.insert_all(updates);
         ledger
@@ -112,7 +129,9 @@ impl Ledger {
         let ended = generation.checked_sub(1).and_then(|last| self.removals(author, last).next());
         let mut after = self.graph.latest_heads(tuning::MOST_HEADS - 1);
         after.extend(ended.map(|removal| removal.id()));
-        let under = Some(self.seats.get(author)?.join);
+        // A summary stands in for a join that it has left out.
+        let join = Some(self.seats.get(author)?.join).filter(|&join| self.holds(join));
+        let under = join.or(Some(self.graph.entries[0].id));
         Some(Update { author, under, after, action: Action::Reinstate(Box::new(grounds)) })
     }
 
@@ -143,6 +162,11 @@ impl Ledger {
     /// Equal for two ledgers exactly when they hold the same updates.
     pub fn digest(&self) -> LedgerDigest {
         self.digest
+    }
+
+    /// The length of its longest chain of updates, counted from the founding.
+    pub fn depth(&self) -> u32 {
+        self.graph.depth()
     }
 
     /// The updates that no other comes after, or the latest if there are [too many](Self::is_frayed).
@@ -179,6 +203,12 @@ impl Ledger {
     /// Every update, each after its predecessors.
     pub fn updates(&self) -> impl Iterator<Item = &SignedUpdate> {
         self.graph.entries.iter().map(|entry| &entry.update)
+    }
+
+    /// The profiles in those, and in the summary that it begins with.
+    pub fn named(&self) -> impl Iterator<Item = &Signed<Profile>> {
+        let earlier = self.base.iter().flat_map(|base| &base.seats).map(|(_, profile)| profile);
+        earlier.chain(self.updates().flat_map(|update| update.profiles()))
     }
 
     /// The removals that ended a seat.
@@ -219,6 +249,11 @@ impl Ledger {
         self.graph.past_of(ids).rest().map(|at| &self.graph.entries[at].update)
     }
 
+    /// About how many bytes it takes up.
+    pub fn weight(&self) -> u64 {
+        self.weight
+    }
+
     /// What an update weighs here: its bytes, and the work that it took to check.
     pub fn weight_of(&self, id: UpdateId) -> u64 {
         self.graph.position(id).map_or(0, |at| self.graph.entries[at].weight)
@@ -242,10 +277,13 @@ impl Ledger {
 
     /// A ledger of the entries at some positions, without those that follow any other.
     fn part(&self, is_kept: impl Fn(usize) -> bool) -> Ledger {
-        let mut part = Ledger::of(self.group, []);
+        let mut part = match &self.base {
+            Some(base) => Ledger::resumed(self.group, &self.graph.entries[0].update, base.clone()),
+            None => Ledger::of(self.group, []),
+        };
         part.graph.meter = self.graph.meter.clone();
         let kept = self.listed().enumerate().filter(|&(at, _)| is_kept(at));
-        part.extend(kept.map(|(_, listed)| listed), u64::MAX);
+        part.restore(kept.map(|(_, listed)| listed));
         self.graph.meter.add(part.weight as usize * tuning::STEPS_TO_REBUILD);
         part
     }
@@ -258,35 +296,68 @@ impl Ledger {
     ) -> bool {
         let before = self.len();
         for (id, update) in updates {
-            if self.graph.meter.read() < limit && !self.holds(id) {
-                self.insert(id, update);
+            let began = self.graph.meter.read();
+            if began < limit && !self.holds(id) && self.is_true_and_permitted(update) {
+                self.insert(id, update, began);
             }
         }
         if self.len() > before {
-            self.seats.settle();
-            self.digest = digest(&self.graph.heads().collect::<Vec<_>>());
-            self.graph.meter.add(16 * self.graph.heads().len());
-            self.hides_seats = self.is_frayed()
-                && self.standing_at(&self.heads()).as_deref() != Some(self.seats.standing());
+            self.settle();
         }
         self.len() > before
     }
 
-    /// Inserts an update if it counts, which depends on nothing but its own past.
-    fn insert(&mut self, id: UpdateId, update: &SignedUpdate) -> Option<()> {
+    /// Inserts updates that a ledger has taken before, and so spares them the costliest checks.
+    fn restore<'a>(&mut self, updates: impl IntoIterator<Item = (UpdateId, &'a SignedUpdate)>) {
+        for (id, update) in updates {
+            if !self.holds(id) {
+                self.insert(id, update, self.graph.meter.read());
+            }
+        }
+        self.settle();
+    }
+
+    /// Works out what follows from all the updates together.
+    fn settle(&mut self) {
+        self.seats.settle();
+        if self.len() > 0 {
+            self.digest = digest(&self.graph.heads().collect::<Vec<_>>());
+        }
+        self.graph.meter.add(16 * self.graph.heads().len());
+        self.hides_seats = self.is_frayed()
+            && self.standing_at(&self.heads()).as_deref() != Some(self.seats.standing());
+    }
+
+    /// Whether a summary is that of its own past, and any other update is one that the admins of
+    /// its past allow.
+    fn is_true_and_permitted(&self, update: &Update) -> bool {
+        let Some(parents) = self.graph.parents(update) else { return false };
+        let Action::Summary(hash) = update.action else {
+            return self.permitted(update, || self.graph.past(&parents));
+        };
+        let past = self.graph.past(&parents);
+        let is_all = self.graph.past(&parents).rest().next().is_none();
+        hash == if is_all { self.summary() } else { self.part(|at| past.has(at)).summary() }.hash()
+    }
+
+    /// Inserts an update if it counts, which depends on nothing but its own past. The work on it
+    /// `began` at that reading of the meter.
+    fn insert(&mut self, id: UpdateId, update: &SignedUpdate, began: u64) -> Option<()> {
         let Ledger { group, graph, seats, official, .. } = self;
         let (parents, meter) = (graph.parents(update)?, &graph.meter);
-        let (at, depth, began) = (graph.entries.len(), graph.depth_after(&parents), meter.read());
+        let (at, depth) = (graph.entries.len(), graph.depth_after(&parents));
         let past = LazyCell::new(|| graph.past(&parents));
         // A seat that is live now was live in every past, so few updates need theirs looked at.
         let had_seat = seats.grant_of(update).is_some_and(|grant| {
             seats.is_live(grant) || seats.live_given(|_, at| past.has(at), meter)[grant]
         });
         let has_right = match &update.action {
-            Action::Found { .. } => update.under.is_none() && id.0 == group.0,
-            Action::Reinstate(_) => seats.grant_of(update).is_some() && official.backs(update),
+            Action::Found { .. } => at == 0 && update.under.is_none() && id.0 == group.0,
+            Action::Reinstate(_) => {
+                official.backs(update) && seats.had_named(update.author, &past, meter)
+            }
             Action::Replace { notice, .. } => {
-                let is_out = seats.removals_of(notice.lost, 0).any(|at| past.has(at));
+                let is_out = seats.had_ended(notice.lost, 0, |at| past.has(at));
                 had_seat && is_out && official.backs(update)
             }
             _ => had_seat,
@@ -294,7 +365,10 @@ impl Ledger {
         has_right.then_some(())?;
         let skips = |person, generation: u32| {
             generation.checked_sub(1).is_some_and(|earlier| {
-                !seats.removals_of(person, earlier).inspect(|_| meter.add(1)).any(|at| past.has(at))
+                !seats.had_ended(person, earlier, |at| {
+                    meter.add(1);
+                    past.has(at)
+                })
             })
         };
         match update.action {

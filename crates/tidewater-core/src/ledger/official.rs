@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     Ledger,
     seats::Outcome,
-    update::{Action, Update},
+    update::{self, Action, SignedUpdate, Update},
 };
-use crate::ids::{PersonId, UpdateId};
+use crate::ids::{GroupId, PersonId, UpdateId};
 
 /// The part of a ledger's state that its organisation has a say in.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,6 +46,44 @@ impl Official {
     }
 }
 
+/// The same in a [summary](super::summary). Heirs are given old keys, so nobody's word will do for
+/// them, or for the organisation: the signed updates go along.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Carried {
+    /// The founding, and then the replacements that hold, in order of ID.
+    pub updates: Vec<SignedUpdate>,
+    /// For each key that a revocation has ended a seat of, the highest such generation.
+    pub revoked: BTreeMap<PersonId, u32>,
+}
+
+impl Carried {
+    pub(super) fn of(ledger: &Ledger) -> Carried {
+        let is_carried = |(id, update): &(UpdateId, &SignedUpdate)| match &update.action {
+            Action::Found { .. } => true,
+            Action::Replace { invite, .. } => ledger.gives_an_heir(invite.profile.person, *id),
+            _ => false,
+        };
+        let earlier = ledger.base.iter().flat_map(|base| &base.official.updates);
+        let mut updates: Vec<_> =
+            earlier.chain(ledger.listed().filter(is_carried).map(|it| it.1)).cloned().collect();
+        updates.sort_by_cached_key(|update| (update.under.is_some(), update.id()));
+        Carried { updates, revoked: ledger.official.revoked.clone() }
+    }
+
+    pub(super) fn is_well_formed(&self, group: GroupId) -> bool {
+        let (official, mut updates) = (self.resume(), self.updates.iter());
+        updates.next().is_some_and(|first| first.founds() == Some(group))
+            && updates.all(|it| matches!(it.action, Action::Replace { .. }) && official.backs(it))
+            && self.updates.iter().all(|update| update::is_well_formed(update))
+    }
+
+    pub(super) fn resume(&self) -> Official {
+        let mut official = Official { revoked: self.revoked.clone(), ..Official::default() };
+        self.updates.iter().for_each(|update| official.on_update(update.id(), update));
+        official
+    }
+}
+
 impl Ledger {
     /// The organisation whose notices count in this group.
     pub fn organisation(&self) -> Option<PersonId> {
@@ -69,8 +107,12 @@ impl Ledger {
     /// Each new key and the old one that it replaces, where the join that says so holds.
     pub fn replacements(&self) -> impl Iterator<Item = (PersonId, PersonId)> + '_ {
         let all = self.official.replacements.iter();
-        all.filter(|&&(new, _, join)| self.seats.outcome(new, join) != Outcome::Void)
-            .map(|&(new, old, _)| (new, old))
+        all.filter(|it| self.gives_an_heir(it.0, it.2)).map(|&(new, old, _)| (new, old))
+    }
+
+    /// A summary carries only the replacements that hold.
+    fn gives_an_heir(&self, heir: PersonId, join: UpdateId) -> bool {
+        !self.holds(join) || self.seats.outcome(heir, join) != Outcome::Void
     }
 }
 

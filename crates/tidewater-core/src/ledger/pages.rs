@@ -26,6 +26,42 @@ pub struct Bookmark {
     pub landmarks: Vec<UpdateId>,
     /// The last update of the page before, if there was one.
     pub resume: Option<UpdateId>,
+    /// The depths of the first update that the asker has, and of its deepest.
+    pub depths: Option<(u32, u32)>,
+    /// Whether it has no seat, and so may be sent a summary in place of a long history.
+    pub is_out: bool,
+    /// If the pages before had a [`Start`]: its root, and how much of its summary has come.
+    pub start: Option<(UpdateId, u32)>,
+}
+
+/// Marks a page of a ledger that is sent whole from one update on: a waist, or one that its receiver has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Start {
+    /// That update, which is the first to be sent.
+    pub root: UpdateId,
+    /// How much of the encoding of its summary was in earlier pages.
+    pub offset: u32,
+    /// The next piece of that.
+    #[serde(with = "serde_bytes")]
+    pub summary: Vec<u8>,
+}
+
+/// The updates that a node has.
+pub trait Holdings {
+    /// Whether this is one of them.
+    fn has(&self, id: UpdateId) -> bool;
+}
+
+impl Holdings for Ledger {
+    fn has(&self, id: UpdateId) -> bool {
+        self.holds(id)
+    }
+}
+
+impl<F: Fn(UpdateId) -> bool> Holdings for F {
+    fn has(&self, id: UpdateId) -> bool {
+        self(id)
+    }
 }
 
 impl Ledger {
@@ -46,11 +82,11 @@ impl Ledger {
             let update = &self.graph.entries[at].update;
             used += codec::encode(update).len();
             if used > bytes && !updates.is_empty() {
-                return Offer { updates, heads: Vec::new(), seat };
+                return Offer { updates, seat, ..Offer::default() };
             }
             updates.push(update.clone());
         }
-        Offer { updates, heads: self.heads(), seat }
+        Offer { updates, heads: self.heads(), seat, start: None }
     }
 }
 
@@ -72,6 +108,9 @@ struct Fetch {
     /// The updates that it has sent, in order.
     sent: Vec<UpdateId>,
     seat: Option<UpdateId>,
+    /// If it is sending its ledger whole: the summary so far, and the updates. They follow nothing
+    /// that this node need have, so they are not shared.
+    whole: Option<(Start, Box<Gathering>)>,
     /// Of all those, also the ones that were held already, so that no fetch goes on for ever.
     weight: u64,
     heard_at: Instant,
@@ -94,33 +133,55 @@ impl Gathering {
     /// What to ask this peer for.
     pub fn bookmark(&self, ledger: &Ledger, peer: PersonId) -> Bookmark {
         let gathered = doubling_back(self.updates.len(), 0).map(|at| self.updates[at].0);
+        let fetch = self.fetches.get(&peer);
+        let start = fetch.and_then(|fetch| fetch.whole.as_ref());
         Bookmark {
             landmarks: ledger.landmarks().into_iter().chain(gathered).collect(),
-            resume: self.fetches.get(&peer).and_then(|fetch| fetch.sent.last().copied()),
+            resume: fetch.and_then(|fetch| fetch.sent.last().copied()),
+            start: start.map(|(start, _)| (start.root, start.summary.len() as u32)),
+            ..Bookmark::default()
         }
     }
 
     /// Takes in a page that was asked for. All that waits may weigh `room`.
     pub fn add(
         &mut self,
-        ledger: &Ledger,
+        held: &impl Holdings,
         now: Instant,
         (peer, page): (PersonId, &Offer),
         room: u64,
     ) -> Gathered {
-        // A peer vouches under one join for all that it offers.
-        let fetch = self.fetches.remove(&peer).filter(|fetch| fetch.seat == page.seat);
-        let fresh = Fetch { sent: Vec::new(), seat: page.seat, weight: 0, heard_at: now };
-        let mut fetch = Fetch { heard_at: now, ..fetch.unwrap_or(fresh) };
-        let is_sound = self.keep(ledger, &mut fetch, page).is_some();
-        let is_full = self.weight.max(fetch.weight) > room;
-        let gathered = if !is_sound {
+        // A peer vouches under one join for all that it offers, and begins at one root.
+        let root = page.start.as_ref().map(|start| start.root);
+        let is_same =
+            |it: &Fetch| it.seat == page.seat && it.whole.as_ref().map(|it| it.0.root) == root;
+        let whole =
+            root.map(|root| (Start { root, offset: 0, summary: Vec::new() }, Box::default()));
+        let fresh = Fetch { sent: Vec::new(), seat: page.seat, whole, weight: 0, heard_at: now };
+        let fetch = self.fetches.remove(&peer).filter(is_same).unwrap_or(fresh);
+        let mut fetch = Fetch { heard_at: now, ..fetch };
+        let mut whole = fetch.whole.take();
+        let is_sound = match whole.as_mut().zip(page.start.as_ref()) {
+            Some(((start, own), piece)) => own.keep_whole(start, &mut fetch, page, piece),
+            None => self.keep(held, &mut fetch, page),
+        };
+        fetch.whole = whole;
+        let own = if root.is_some() { self.weight() } else { 0 } + fetch.weight;
+        let is_full = self.weight().max(own) > room;
+        let gathered = if is_sound.is_none() {
             Gathered::Astray
         } else if !page.heads.is_empty() || is_full {
-            Gathered::Offer(self.offer(ledger, fetch, &page.heads))
+            Gathered::Offer(match fetch.whole.take() {
+                Some((start, own)) => {
+                    Offer { start: Some(start), ..own.offer(&|_| false, fetch, &page.heads) }
+                }
+                None => self.offer(held, fetch, &page.heads),
+            })
         } else {
-            let stalest = self.fetches.iter().min_by_key(|(_, fetch)| fetch.heard_at);
-            let is_crowded = self.fetches.len() >= tuning::MOST_LEDGER_FETCHES;
+            // Nobody else can go on with a ledger that is sent whole, so only `room` bounds those.
+            let shared = || self.fetches.iter().filter(|(_, fetch)| fetch.whole.is_none());
+            let stalest = shared().min_by_key(|(_, fetch)| fetch.heard_at);
+            let is_crowded = shared().count() >= tuning::MOST_LEDGER_FETCHES;
             if let Some((&stalest, _)) = stalest.filter(|_| is_crowded) {
                 self.fetches.remove(&stalest);
             }
@@ -147,17 +208,37 @@ impl Gathering {
 
     /// About how many bytes it takes up.
     pub fn weight(&self) -> u64 {
-        self.weight
+        let wholes = self.fetches.values().filter(|fetch| fetch.whole.is_some());
+        self.weight + wholes.map(|fetch| fetch.weight).sum::<u64>()
+    }
+
+    /// Keeps a page of a ledger that is sent whole: first its summary, and then the root and the rest.
+    fn keep_whole(
+        &mut self,
+        start: &mut Start,
+        fetch: &mut Fetch,
+        page: &Offer,
+        piece: &Start,
+    ) -> Option<()> {
+        (piece.offset as usize == start.summary.len()).then_some(())?;
+        start.summary.extend(&piece.summary);
+        fetch.weight += piece.summary.len() as u64;
+        if page.updates.is_empty() && page.heads.is_empty() {
+            return (!piece.summary.is_empty()).then_some(());
+        }
+        let root = self.updates.first().map(|it| &it.1).or(page.updates.first())?.clone();
+        (root.id() == start.root).then_some(())?;
+        self.keep(&|id| root.anchors().any(|it| it == id), fetch, page)
     }
 
     /// Keeps what is new in a page, as far as it is sound and leaves nothing out.
-    fn keep(&mut self, ledger: &Ledger, fetch: &mut Fetch, page: &Offer) -> Option<()> {
+    fn keep(&mut self, held: &impl Holdings, fetch: &mut Fetch, page: &Offer) -> Option<()> {
         let is_empty = page.updates.is_empty() && page.heads.is_empty();
         (!is_empty && page.heads.len() <= tuning::MOST_HEADS).then_some(())?;
         for update in &page.updates {
             let (id, weight) = (update.id(), update.weight());
-            if !self.has(ledger, id) {
-                let follows = update.predecessors().all(|earlier| self.has(ledger, earlier));
+            if !self.has(held, id) {
+                let follows = update.anchors().all(|earlier| self.has(held, earlier));
                 (follows && update::is_well_formed(update)).then_some(())?;
                 self.positions.insert(id, self.updates.len());
                 self.updates.push((id, update.clone()));
@@ -166,29 +247,29 @@ impl Gathering {
             fetch.sent.push(id);
             fetch.weight += weight;
         }
-        page.heads.iter().all(|&head| self.has(ledger, head)).then_some(())
+        page.heads.iter().all(|&head| self.has(held, head)).then_some(())
     }
 
-    fn has(&self, ledger: &Ledger, id: UpdateId) -> bool {
-        self.positions.contains_key(&id) || ledger.holds(id)
+    fn has(&self, held: &impl Holdings, id: UpdateId) -> bool {
+        self.positions.contains_key(&id) || held.has(id)
     }
 
     /// The peer may have dropped updates since it sent them, so only what leads up to its heads is
     /// on offer. If it has yet to name those, or has too many to name, all that it sent is.
-    fn offer(&self, ledger: &Ledger, fetch: Fetch, heads: &[UpdateId]) -> Offer {
+    fn offer(&self, held: &impl Holdings, fetch: Fetch, heads: &[UpdateId]) -> Offer {
         let is_named = (1..tuning::MOST_HEADS).contains(&heads.len());
         let (mut needed, mut found) =
             (if is_named { Vec::new() } else { fetch.sent }, BTreeSet::new());
         needed.extend(heads);
         while let Some(id) = needed.pop() {
-            if let Some(&at) = self.positions.get(&id).filter(|_| !ledger.holds(id))
+            if let Some(&at) = self.positions.get(&id).filter(|_| !held.has(id))
                 && found.insert(at)
             {
                 needed.extend(self.updates[at].1.predecessors());
             }
         }
         let updates = found.into_iter().map(|at| self.updates[at].1.clone()).collect();
-        Offer { updates, heads: heads.to_vec(), seat: fetch.seat }
+        Offer { updates, heads: heads.to_vec(), seat: fetch.seat, start: None }
     }
 }
 

@@ -9,7 +9,10 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
 };
+
+use serde::{Deserialize, Serialize};
 
 use super::{
     graph::{Meter, Past},
@@ -22,7 +25,7 @@ use crate::{
 };
 
 /// A person's latest seat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seat {
     /// Counts their seats from 0.
     pub generation: u32,
@@ -45,6 +48,30 @@ pub enum Outcome {
     NoRoom,
     /// Its inviter had no right to it.
     Void,
+}
+
+/// A live grant, as a summary has it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Held {
+    /// Of the seat.
+    pub generation: u32,
+    /// The depth by which it is ranked.
+    pub depth: u32,
+    /// The join that made it.
+    pub join: UpdateId,
+    /// The author of that join.
+    pub inviter: PersonId,
+}
+
+/// All that a summary says of someone's earlier seats.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Former {
+    /// Whose.
+    pub person: PersonId,
+    /// How many have ended.
+    pub ended: u32,
+    /// One more than the highest generation that a join has named.
+    pub named: u32,
 }
 
 /// Orders grants alike at every node: by their joins' depths and IDs, and then as each lists them.
@@ -73,6 +100,8 @@ struct Grant {
 struct Tenure {
     person: PersonId,
     generation: u32,
+    /// Whether it had ended before the summary that the ledger begins with.
+    is_over: bool,
     /// The position and the grants of each join that they made from it.
     joins: Vec<(usize, Range<usize>)>,
     /// The position of each of its removals, and which of those joins it had seen.
@@ -103,6 +132,8 @@ impl Sight {
 /// The seats of a ledger.
 #[derive(Clone, Debug, Default)]
 pub struct Seats {
+    /// From the summary that the ledger begins with, in order of ID.
+    formers: Arc<[Former]>,
     /// Each after the one that it hangs from.
     grants: Vec<Grant>,
     by_join: BTreeMap<(PersonId, UpdateId), usize>,
@@ -129,19 +160,32 @@ impl Seats {
         &self.standing
     }
 
-    /// Everyone whom a join has named, with their latest seat.
+    /// Everyone whom a join has named, with their latest seat, but for those who left before a summary.
     pub fn all(&self) -> impl Iterator<Item = (PersonId, Seat)> + '_ {
         self.latest.keys().filter_map(|&person| Some((person, self.get(person)?)))
     }
 
-    /// A person's latest seat.
+    /// Whether a person is one of those.
+    pub(super) fn names(&self, person: PersonId) -> bool {
+        self.latest.contains_key(&person)
+    }
+
+    /// A person's latest seat. Of one that was lost before a summary, the join and inviter are zeros.
     pub fn get(&self, person: PersonId) -> Option<Seat> {
         self.standing_seat(person).or_else(|| {
-            let &(Reverse(generation), (_, _, grant)) = self.latest.get(&person)?;
+            let latest = self.latest.get(&person).map(|&(Reverse(it), (_, _, grant))| (it, grant));
+            let generation = self.former(person).named.checked_sub(1).max(latest.map(|it| it.0))?;
             let has_ended = self.has_ended(person, generation);
             let state = if has_ended { SeatState::Removed } else { SeatState::Overturned };
-            Some(self.seat(grant, state))
+            let (join, inviter) = Default::default();
+            let known = latest.filter(|it| it.0 == generation).map(|it| self.seat(it.1, state));
+            known.or(Some(Seat { generation, state, join, inviter }))
         })
+    }
+
+    /// How many people had left before the summary that the ledger begins with.
+    pub fn summarised(&self) -> usize {
+        self.formers.len()
     }
 
     /// A person's seat, if it stands.
@@ -172,13 +216,24 @@ impl Seats {
 
     /// Whether a removal has ended this seat.
     pub fn has_ended(&self, person: PersonId, generation: u32) -> bool {
-        self.removals_of(person, generation).next().is_some()
+        self.had_ended(person, generation, |_| true)
+    }
+
+    /// The same, if only the removals at the positions that `count` did.
+    pub(super) fn had_ended(
+        &self,
+        person: PersonId,
+        generation: u32,
+        count: impl FnMut(usize) -> bool,
+    ) -> bool {
+        generation < self.former(person).ended || self.removals_of(person, generation).any(count)
     }
 
     /// The generation that a join of this person has to name.
     pub fn next_generation(&self, person: PersonId) -> u32 {
         // Generations end in order, so the first that has not can be found by halving.
-        let (mut low, mut high) = (0, self.tenures.len() as u32);
+        let mut low = self.former(person).ended;
+        let mut high = low.saturating_add(self.tenures.len() as u32);
         while low < high {
             let middle = low.midpoint(high);
             (low, high) =
@@ -223,12 +278,35 @@ impl Seats {
         let all = self.by_join.range((update.author, UpdateId::default())..);
         let mut own =
             all.take_while(|((person, _), _)| *person == update.author).map(|(_, &it)| it);
-        own.find(is_invited).or(self.grant_of(update))
+        // It may be under a summary, in place of a join.
+        let latest = || self.latest.get(&update.author).map(|&(_, (_, _, grant))| grant);
+        own.find(is_invited).or(self.grant_of(update)).or_else(latest)
     }
 
     pub(super) fn is_live(&self, grant: usize) -> bool {
         let Grant { holds, tenure, .. } = self.grants[grant];
-        holds && self.tenures[tenure].removals.is_empty()
+        holds && !self.tenures[tenure].is_over && self.tenures[tenure].removals.is_empty()
+    }
+
+    /// The depth of the join by which a person stands.
+    pub(super) fn joined_at(&self, person: PersonId) -> Option<u32> {
+        Some(self.grants[self.seated[self.standing.binary_search(&person).ok()?]].rank.0)
+    }
+
+    /// The seats that stand, in the order in which they were given.
+    pub(super) fn seniority(&self) -> Vec<(PersonId, u32)> {
+        let tenure = |&(_, _, grant): &Rank| &self.tenures[self.grants[grant].tenure];
+        self.queue
+            .iter()
+            .take(MAX_MEMBERS)
+            .map(tenure)
+            .map(|it| (it.person, it.generation))
+            .collect()
+    }
+
+    fn former(&self, person: PersonId) -> Former {
+        let at = self.formers.binary_search_by_key(&person, |former| former.person);
+        at.map_or(Former { person, ended: 0, named: 0 }, |at| self.formers[at])
     }
 
     fn seat(&self, grant: usize, state: SeatState) -> Seat {
@@ -267,23 +345,75 @@ impl Seats {
             });
             holds.push(is_rightful && !grant.skips);
         }
-        self.grants.iter().zip(holds).map(|(it, is)| is && sights[it.tenure].is_none()).collect()
+        let is_open = |tenure: usize| !self.tenures[tenure].is_over && sights[tenure].is_none();
+        self.grants.iter().zip(holds).map(|(it, is)| is && is_open(it.tenure)).collect()
     }
 
     /// Everyone who stands in a past, in order of ID.
     pub(super) fn standing_in(&self, past: &Past, meter: &Meter) -> Vec<PersonId> {
+        let mut standing: Vec<_> = self.seniority_in(past, meter).iter().map(|it| it.0).collect();
+        standing.sort_unstable();
+        standing
+    }
+
+    /// Their seats, in the order in which they were given.
+    pub(super) fn seniority_in(&self, past: &Past, meter: &Meter) -> Vec<(PersonId, u32)> {
         let is_live = self.live_given(|_, at| past.has(at), meter);
         let live = self.grants.iter().zip(is_live).filter(|(grant, is)| *is && past.has(grant.at));
-        let mut live: Vec<_> =
-            live.map(|(it, _)| (it.rank, self.tenures[it.tenure].person)).collect();
+        let mut live: Vec<_> = live.map(|(it, _)| (it.rank, it.tenure)).collect();
         live.sort_unstable();
-        let mut standing = BTreeSet::new();
-        for (_, person) in live {
-            if standing.len() < MAX_MEMBERS {
-                standing.insert(person);
-            }
+        let mut seen = BTreeSet::new();
+        let first = live.into_iter().filter(|it| seen.insert(it.1)).map(|it| &self.tenures[it.1]);
+        first.take(MAX_MEMBERS).map(|it| (it.person, it.generation)).collect()
+    }
+
+    /// Whether a join in this past has named a person.
+    pub(super) fn had_named(&self, person: PersonId, past: &Past, meter: &Meter) -> bool {
+        let grants = self.by_join.range((person, UpdateId::default())..);
+        let mut grants = grants.take_while(|(it, _)| it.0 == person).inspect(|_| meter.add(8));
+        self.former(person).named > 0 || grants.any(|(_, &grant)| past.has(self.grants[grant].at))
+    }
+}
+
+/// To and from a [summary](super::summary).
+impl Seats {
+    /// The live grants, in the order in which they are seated.
+    pub(super) fn held(&self) -> impl Iterator<Item = (PersonId, Held)> + '_ {
+        let ranks: BTreeSet<_> = self.live.iter().map(|&(_, rank)| rank).collect();
+        ranks.into_iter().map(|(depth, join, grant)| {
+            let Grant { tenure, inviter, .. } = self.grants[grant];
+            let Tenure { person, generation, .. } = self.tenures[tenure];
+            (person, Held { generation, depth, join, inviter })
+        })
+    }
+
+    /// Everyone of whom those do not say it all.
+    pub(super) fn formers(&self) -> Arc<[Former]> {
+        let changed: BTreeSet<_> = self.tenures.iter().map(|tenure| tenure.person).collect();
+        let update = |&person: &PersonId| {
+            let latest = self.latest.get(&person).map_or(0, |it| it.0.0.saturating_add(1));
+            let (ended, named) =
+                (self.next_generation(person), self.former(person).named.max(latest));
+            let first = self.by_generation.get(&(person, 0)).and_then(|&it| self.first_live(it));
+            (named > 1 || first.is_none()).then_some(Former { person, ended, named })
+        };
+        let kept = self.formers.iter().copied().filter(|it| !changed.contains(&it.person));
+        let mut formers: Vec<_> = kept.chain(changed.iter().filter_map(update)).collect();
+        formers.sort_by_key(|former| former.person);
+        formers.into()
+    }
+
+    /// Begins with those. They hang from nothing, since every later removal has seen their joins.
+    pub(super) fn resume(
+        &mut self,
+        formers: Arc<[Former]>,
+        seats: impl Iterator<Item = (PersonId, Held)>,
+    ) {
+        self.formers = formers;
+        for (person, held) in seats {
+            let skips = held.generation > self.former(person).ended;
+            self.grant((0, person, held), None, skips, !skips);
         }
-        standing.into_iter().collect()
     }
 }
 
@@ -307,23 +437,43 @@ impl Seats {
         // A removal that is here already can't have seen it.
         let is_rightful = above.is_none_or(|above| self.is_live(above));
         for (invite, skips) in invites {
-            let (person, index) = (invite.profile.person, self.grants.len());
-            if *self.by_join.entry((person, id)).or_insert(index) != index {
-                continue;
-            }
-            let (rank, tenure) = ((depth, id, index), self.tenure(person, invite.generation));
-            let (inviter, holds, guests) = (join.author, is_rightful && !skips, Vec::new());
-            self.grants.push(Grant { rank, at, tenure, inviter, from, skips, holds, guests });
-            let own = (Reverse(invite.generation), rank);
-            self.latest.entry(person).and_modify(|it| *it = own.min(*it)).or_insert(own);
-            if self.is_live(index) {
-                self.change_live(tenure, |live| _ = live.insert((tenure, rank)));
-            }
+            let held =
+                Held { generation: invite.generation, depth, join: id, inviter: join.author };
+            self.grant((at, invite.profile.person, held), from, skips, is_rightful && !skips);
         }
         if let Some(above) = above {
             let made = first..self.grants.len();
             self.tenures[self.grants[above].tenure].joins.push((at, made.clone()));
             self.grants[above].guests.push(made);
+        }
+    }
+
+    fn grant(
+        &mut self,
+        (at, person, Held { generation, depth, join, inviter }): (usize, PersonId, Held),
+        from: Option<(usize, usize)>,
+        skips: bool,
+        holds: bool,
+    ) {
+        let index = self.grants.len();
+        if *self.by_join.entry((person, join)).or_insert(index) != index {
+            return;
+        }
+        let (rank, tenure) = ((depth, join, index), self.tenure(person, generation));
+        self.grants.push(Grant {
+            rank,
+            at,
+            tenure,
+            inviter,
+            from,
+            skips,
+            holds,
+            guests: Vec::new(),
+        });
+        let own = (Reverse(generation), rank);
+        self.latest.entry(person).and_modify(|it| *it = own.min(*it)).or_insert(own);
+        if self.is_live(index) {
+            self.change_live(tenure, |live| _ = live.insert((tenure, rank)));
         }
     }
 
@@ -390,10 +540,12 @@ impl Seats {
     }
 
     fn tenure(&mut self, person: PersonId, generation: u32) -> usize {
+        let is_over = generation < self.former(person).ended;
         *self.by_generation.entry((person, generation)).or_insert_with(|| {
             self.tenures.push(Tenure {
                 person,
                 generation,
+                is_over,
                 joins: Vec::new(),
                 removals: Vec::new(),
             });

@@ -4,20 +4,30 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::UpdateId;
+use crate::ids::{PersonId, UpdateId};
 
 /// One choice.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Setting {
     /// For how many seconds messages are kept, if not for good.
     Keep(Option<u32>),
+    /// The seats of the [admins](super::admins), each a person and a generation.
+    Admins(Vec<(PersonId, u32)>),
+    /// A member who says that the admins are gone, and means to become one. None is their answer.
+    Claim(Option<PersonId>),
 }
+
+const KEEP: u8 = 0;
+const ADMINS: u8 = 1;
+const CLAIM: u8 = 2;
 
 impl Setting {
     /// Settings of one kind replace each other.
     fn kind(&self) -> u8 {
         match self {
-            Setting::Keep(_) => 0,
+            Setting::Keep(_) => KEEP,
+            Setting::Admins(_) => ADMINS,
+            Setting::Claim(_) => CLAIM,
         }
     }
 }
@@ -29,7 +39,24 @@ pub struct Settings(BTreeMap<u8, ((u32, UpdateId), Setting)>);
 impl Settings {
     /// For how many seconds messages are kept, if not for good.
     pub fn keep_s(&self) -> Option<u32> {
-        self.all().find_map(|Setting::Keep(seconds)| *seconds)
+        let Some((_, Setting::Keep(seconds))) = self.0.get(&KEEP) else { return None };
+        *seconds
+    }
+
+    /// The seats that were last made admins', if the group has ever had any.
+    pub(super) fn admins(&self) -> Option<&[(PersonId, u32)]> {
+        let Some((_, Setting::Admins(seats))) = self.0.get(&ADMINS) else { return None };
+        Some(seats)
+    }
+
+    /// Who has claimed to be one since, and has had no answer.
+    pub(super) fn claimant(&self) -> Option<PersonId> {
+        let (Some((made, Setting::Claim(claimant))), Some((chosen, _))) =
+            (self.0.get(&CLAIM), self.0.get(&ADMINS))
+        else {
+            return None;
+        };
+        claimant.filter(|_| made > chosen)
     }
 
     /// Of concurrent settings, every node keeps the same.
@@ -37,9 +64,5 @@ impl Settings {
         if self.0.get(&setting.kind()).is_none_or(|(latest, _)| *latest < rank) {
             self.0.insert(setting.kind(), (rank, setting.clone()));
         }
-    }
-
-    fn all(&self) -> impl Iterator<Item = &Setting> {
-        self.0.values().map(|(_, setting)| setting)
     }
 }

@@ -1,3 +1,8 @@
+mod admins;
+mod holder;
+mod model;
+mod summaries;
+
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
@@ -70,6 +75,7 @@ impl Cast {
             seen: vec![],
             requests: vec![],
             loss: None,
+            is_repeat: false,
         }
     }
 
@@ -313,7 +319,7 @@ fn a_page_that_leaves_out_a_dropped_head_is_no_answer_unless_more_is_to_follow()
     let [left, right] =
         [0, 1].map(|it| cast.sign(0, &cast.founding, &[], Action::Rename(format!("{it}"))));
     let add = |mine: &Ledger, heads| {
-        let page = Offer { updates: vec![right.clone()], heads, seat: None };
+        let page = Offer { updates: vec![right.clone()], heads, seat: None, start: None };
         Gathering::default().add(mine, Instant::default(), (cast.id(0), &page), u64::MAX)
     };
     assert!(matches!(add(&cast.ledger([&left]), vec![left.id(), right.id()]), Gathered::Offer(_)));
@@ -328,7 +334,7 @@ fn a_peer_does_not_vouch_for_an_earlier_page_that_it_has_dropped_since() {
         [0, 1].map(|it| cast.sign(0, &cast.founding, &[], Action::Rename(format!("{it}"))));
     let (mine, mut gathering) = (cast.ledger([]), Gathering::default());
     let mut add = |update: &SignedUpdate, heads| {
-        let page = Offer { updates: vec![update.clone()], heads, seat: None };
+        let page = Offer { updates: vec![update.clone()], heads, seat: None, start: None };
         gathering.add(&mine, Instant::default(), (cast.id(0), &page), u64::MAX)
     };
     add(&dropped, Vec::new());
@@ -340,7 +346,7 @@ fn pages_without_end_from_many_peers_stay_within_their_room() {
     let (cast, room) = (Cast::new(1), 50_000);
     let (mine, mut gathering) = (cast.ledger([]), Gathering::default());
     for update in cast.chain(0, &cast.founding, names(200)) {
-        let page = Offer { updates: vec![update], heads: Vec::new(), seat: None };
+        let page = Offer { updates: vec![update], heads: Vec::new(), seat: None, start: None };
         for peer in 0..3 {
             gathering.add(&mine, Instant::default(), (PersonId([peer; 32]), &page), room);
             assert!(gathering.weight() <= room);
@@ -358,7 +364,7 @@ fn the_work_on_an_update_does_not_grow_with_the_history_before_it() {
     let mut ledger = cast.ledger([]);
     for update in cast.chain(0, &cast.founding, (0..2000).map(turn)) {
         let (began, heads) = (ledger.graph.meter.read(), vec![update.id()]);
-        let offer = Offer { updates: vec![update], heads, seat: None };
+        let offer = Offer { updates: vec![update], heads, seat: None, start: None };
         assert!(ledger.take((cast.id(0), None), cast.id(0), &offer).is_none());
         assert!(ledger.graph.meter.read() - began < 1000);
     }
@@ -383,7 +389,8 @@ fn an_offer_that_is_made_to_be_costly_is_cut_short_and_weighs_what_it_cost() {
     }
 
     let (began, weight) = (ledger.graph.meter.read(), ledger.weight);
-    let offer = Offer { heads: vec![removals[999].id()], updates: removals, seat: None };
+    let offer =
+        Offer { heads: vec![removals[999].id()], updates: removals, seat: None, start: None };
     ledger.take((cast.id(2), None), cast.id(2), &offer);
     let steps = ledger.graph.meter.read() - began;
     assert!(steps < 3 * tuning::STEPS_PER_OFFER);
@@ -419,12 +426,14 @@ fn offers_that_each_take_a_rebuilding_of_the_ledger_are_soon_put_off() {
     let mut book = book::Book::load(ledger.group, records);
     book.take(records, start, me, stranger, &whole(&ledger, None));
 
-    let offer = Offer { updates: Vec::new(), heads: vec![history[2990].id()], seat: None };
+    let offer =
+        Offer { updates: Vec::new(), heads: vec![history[2990].id()], seat: None, start: None };
     let rebuilt = (0..200).filter(|_| book.theirs(start, me, &offer).is_some()).count();
     assert!((10..100).contains(&rebuilt), "{rebuilt}");
     // That holds up no member's update, and passes.
     let removal = cast.sign(1, &join, &[&history[2999]], cast.remove(1, 0));
-    let pushed = Offer { heads: vec![removal.id()], updates: vec![removal], seat: None };
+    let pushed =
+        Offer { heads: vec![removal.id()], updates: vec![removal], seat: None, start: None };
     assert_eq!(book.take(records, start, me, cast.id(1), &pushed).len(), 1);
     assert!(book.theirs(start + std::time::Duration::from_secs(1), me, &offer).is_some());
 }

@@ -7,7 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Ledger, Offer, update::SignedUpdate};
+use super::{
+    Ledger, Offer,
+    seats::Outcome,
+    update::{Action, SignedUpdate},
+};
 use crate::{
     ids::{PersonId, UpdateId},
     tuning,
@@ -111,6 +115,34 @@ impl Ledger {
         Some(std::mem::replace(self, cleared.unwrap_or(theirs)))
     }
 
+    /// Goes by a ledger that is [apart](super::history) from this one, if `me` has no seat to lose.
+    /// It returns what it was before.
+    ///
+    /// Nothing can be checked, so a node that is out goes only forward: to a longer history, on the
+    /// word of a member or when it `is_stranded`, or to a seat that it has not had.
+    pub fn start_over(
+        &mut self,
+        (me, lost): (PersonId, Option<UpdateId>),
+        (peer, is_stranded): (PersonId, bool),
+        (offer, theirs): (&Offer, &Ledger),
+    ) -> Option<Ledger> {
+        let is_later = theirs.depth() > self.depth();
+        let is_witness =
+            self.seats.stands_under(peer, offer.seat) || is_stranded && theirs.seats.stands(peer);
+        let is_new_seat = theirs.seats.next_generation(me) >= self.seats.next_generation(me);
+        let is_invited = || is_new_seat && self.is_invitation((me, lost), peer, theirs);
+        let is_due = !self.seats.stands(me)
+            && (is_later && is_witness && (is_new_seat || !theirs.seats.stands(me))
+                || is_invited());
+        (self.len() == 0 || is_due).then_some(())?;
+        let voucher = offer.seat.map(|join| (peer, join));
+        let cleared = |join| theirs.cleared_for((me, join), voucher, &offer.heads);
+        Some(std::mem::replace(
+            self,
+            theirs.join_of(me).and_then(cleared).unwrap_or(theirs.clone()),
+        ))
+    }
+
     /// Drops what the member whose whole ledger this offer completes would not take from `me`. It
     /// returns what it was before.
     ///
@@ -136,6 +168,7 @@ impl Ledger {
                 updates,
                 heads: other.heads(),
                 seat: other.join_of(giver).map(|own| ledger.join_of(giver).unwrap_or(own)),
+                start: None,
             };
             let mut after = ledger.clone();
             after.take((taker, None), giver, &offer);
@@ -191,6 +224,7 @@ impl Ledger {
         // Where two joins give it one seat, the others may hold only the second.
         let mut joins = self.seats.live_joins(me).take(tuning::MOST_JOINS_TRIED);
         joins.any(|join| self.cleared_for((me, join), None, &[]).is_some())
+            || self.may_have_overstepped(me)
     }
 
     /// What `theirs` would become, if `me` offered this ledger under the best join that it has.
@@ -213,7 +247,7 @@ impl Ledger {
     }
 
     /// The reading of the meter at which work on these updates stops. The rest can be offered again.
-    fn limit_for(&self, updates: &Listed) -> u64 {
+    pub(super) fn limit_for(&self, updates: &Listed) -> u64 {
         let weight: u64 = updates.iter().map(|(_, update)| update.weight()).sum();
         let earned = 2 * tuning::STEPS_PER_WEIGHT * weight;
         self.graph.meter.read() + tuning::STEPS_PER_OFFER + earned
@@ -238,7 +272,8 @@ impl Ledger {
             let cleared = self.cleared_for((me, join), None, &[]);
             cleared.is_some_and(|cleared| cleared.seats.stands(me))
         };
-        let is_news = lost != Some(join) && (!self.holds(join) || is_hearsay());
+        let is_known = self.holds(join) || self.seats.outcome(me, join) != Outcome::Void;
+        let is_news = lost != Some(join) && (!is_known || is_hearsay());
         theirs.seats.stands(peer) && (is_news || !has_witness || together().seats.stands(me))
     }
 
@@ -289,7 +324,8 @@ impl Ledger {
     /// Those of these new updates that the `peer` or an author who stands can vouch for.
     fn vouched(&self, new: &Listed, peer: Option<Voucher>, limit: u64) -> BTreeSet<UpdateId> {
         // Nearly always every seat that is acted under is live, and then it is all one who vouches.
-        let is_disputed = !self.barred(new, |grant| self.seats.is_live(grant), |_| true).is_empty();
+        let is_live = |grant| self.seats.is_live(grant);
+        let is_disputed = !self.barred(new, is_live, |_| true, |_| true).is_empty();
         let mut barred = BTreeMap::new();
         let mut can_vouch = |voucher: Voucher, id: UpdateId| {
             !is_disputed
@@ -302,7 +338,10 @@ impl Ledger {
         let mut vouched = BTreeSet::new();
         for &(id, update) in new.iter().rev() {
             let author = update.under.map(|join| (update.author, join));
-            let author = author.filter(|_| self.seats.stands_under(update.author, update.under));
+            let is_blind = matches!(update.action, Action::Remove { is_repeat: true, .. })
+                && !self.holds_all(&update.after);
+            let author = author
+                .filter(|_| !is_blind && self.seats.stands_under(update.author, update.under));
             if vouched.contains(&id) || peer.into_iter().chain(author).any(|it| can_vouch(it, id)) {
                 vouched.extend(update.predecessors().chain([id]));
             }
@@ -323,22 +362,26 @@ impl Ledger {
     fn barred_for(&self, voucher: Voucher, new: &Listed) -> BTreeSet<UpdateId> {
         let (is_live, past) = (self.live_for(voucher), self.graph.past_of(&[voucher.1]));
         let counts = |at: usize| past.has(at) && !self.graph.entries[at].update.removes(voucher.0);
-        self.barred(new, |grant| is_live[grant], counts)
+        self.barred(new, |grant| is_live[grant], counts, |author| author == voucher.0)
     }
 
     /// Those of these new updates that were made under a seat that is not live, or follow one that
     /// was. A seat that a new join gives is live unless a removal that `counts` has ended it.
+    ///
+    /// So it is with those that [overstep](Self::oversteps), if the word `is_own` of their author.
     fn barred(
         &self,
         new: &Listed,
         is_live: impl Fn(usize) -> bool,
         counts: impl Fn(usize) -> bool,
+        is_own: impl Fn(PersonId) -> bool,
     ) -> BTreeSet<UpdateId> {
         let (mut barred, mut ended, mut steps) = (BTreeSet::new(), BTreeSet::new(), 0);
         for &(id, update) in new {
             if self.seats.authority_for(update).is_some_and(|grant| !is_live(grant))
                 || ended.contains(&(update.author, update.under))
                 || update.predecessors().any(|earlier| barred.contains(&earlier))
+                || is_own(update.author) && self.oversteps(update)
             {
                 barred.insert(id);
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::settings::Setting;
+use super::{settings::Setting, summary::SummaryHash};
 use crate::{
     api::MAX_MEMBERS,
     codec,
@@ -58,6 +58,9 @@ pub enum Action {
         requests: Vec<UpdateId>,
         /// Why, if it is because their device is lost.
         loss: Option<Box<Loss>>,
+        /// Whether it repeats a removal for a ledger that is [apart](super::history) from its
+        /// author's. They can't check that ledger, so this vouches for none of it.
+        is_repeat: bool,
     },
     /// Gives the group a new name.
     Rename(String),
@@ -87,6 +90,8 @@ pub enum Action {
     Reinstate(Box<Reinstatement>),
     /// Changes one of the group's settings.
     Set(Setting),
+    /// Changes nothing, and names the [summary](super::summary) of its own past.
+    Summary(SummaryHash),
 }
 
 /// A group's record of a revocation.
@@ -146,6 +151,12 @@ impl Update {
     /// The updates that must be taken first.
     pub fn predecessors(&self) -> impl Iterator<Item = UpdateId> + '_ {
         self.after.iter().copied().chain(self.under)
+    }
+
+    /// Those of them that a summary can't stand in for. It does for the join of a seat that is live.
+    pub fn anchors(&self) -> impl Iterator<Item = UpdateId> + '_ {
+        let needs_join = self.after.is_empty() || matches!(self.action, Action::Reinstate(_));
+        self.after.iter().copied().chain(self.under.filter(|_| needs_join))
     }
 
     /// Whether it is a removal of this person.
@@ -215,7 +226,8 @@ pub fn is_well_formed(update: &Signed<Update>) -> bool {
         }
         Action::Rename(name) => is_name(name),
         Action::Introduce(profile) => profile.person == update.author,
-        Action::Merge | Action::Recall { .. } | Action::Set(_) => true,
+        Action::Set(Setting::Admins(seats)) => seats.len() <= MAX_MEMBERS,
+        Action::Merge | Action::Recall { .. } | Action::Set(_) | Action::Summary(_) => true,
     };
     makes_sense
         && update.under.is_none() == matches!(update.action, Action::Found { .. })

@@ -130,7 +130,7 @@ impl Inbox {
         let fills_gap =
             || self.progress(records, sender, number.run).shown.last() >= Some(number.count);
         sender != self.me
-            && (book.is_after_removal(sender, number, sealed.is_in_time)
+            && (book.is_after_removal(records, (sender, number), sealed.is_in_time)
                 || !book.seats().stands(sender) && fills_gap())
     }
 
@@ -196,7 +196,7 @@ impl Inbox {
         let (least, most) = tuning::LEDGER_PATIENCE;
         let until = since + if is_ledger_coming { most } else { least };
         let is_ready = |&mut (epoch, ..): &mut Place| {
-            let is_vouched_for = |known: Known| book.holds_all(&known.epoch.header.ledger);
+            let is_vouched_for = |known: Known| book.has_all(records, &known.epoch.header.ledger);
             until <= *now || keyring.get(records, *now, epoch).is_none_or(is_vouched_for)
         };
         for place in self.row.deferred.extract_if(.., is_ready).collect::<Vec<_>>() {

@@ -178,8 +178,9 @@ impl Mail {
         {
             return Arrival::Refused;
         }
-        if self.archive.readers() > keys.book.profiles().len() + tuning::MOST_UNNAMED_READERS
-            && known.epoch.roster.iter().any(|&reader| keys.book.profile(reader).is_none())
+        let named = keys.book.profiles().len() + keys.book.seats().summarised();
+        if self.archive.readers() > named + tuning::MOST_UNNAMED_READERS
+            && known.epoch.roster.iter().any(|&reader| !keys.book.knows(reader))
         {
             return Arrival::Refused;
         }
@@ -188,7 +189,7 @@ impl Mail {
         let is_stranger =
             keys.book.seats().get(sender).is_none() && keys.book.profile(sender).is_some();
         let must_wait =
-            is_unseated && !is_stranger && !keys.book.holds_all(&known.epoch.header.ledger);
+            is_unseated && !is_stranger && !keys.book.has_all(records, &known.epoch.header.ledger);
         if must_wait && !self.inbox.can_defer() || records.is_backed_up() {
             return Arrival::Refused;
         }

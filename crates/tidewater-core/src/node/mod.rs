@@ -40,6 +40,8 @@ pub struct Config {
     pub site: Option<String>,
     /// How often keys refresh by themselves.
     pub refresh_every: Option<Duration>,
+    /// How many updates lie between two summaries of a ledger, if that is not to follow its size.
+    pub summary_period: Option<usize>,
 }
 
 impl Config {
@@ -52,7 +54,7 @@ impl Config {
 impl Default for Config {
     fn default() -> Config {
         let refresh_every = Some(Duration::from_secs(24 * 3600));
-        Config { addresses: Vec::new(), site: None, refresh_every }
+        Config { addresses: Vec::new(), site: None, refresh_every, summary_period: None }
     }
 }
 
@@ -117,6 +119,7 @@ impl Node {
             tap: None,
         };
         organisation::find_contacts(&mut node.cx);
+        node.cx.summary_period = config.summary_period;
         for id in node.cx.records.scan::<GroupId>(&Key::own(Table::Group), usize::MAX) {
             let group = Group::load(&mut node.cx, id);
             if group.is_prospect() {
@@ -310,6 +313,21 @@ impl Node {
             return Err(Error::BadKeep);
         }
         self.command(now, group, |group, cx| group.set(cx, setting))
+    }
+
+    /// Has only these members add and remove in a group, or with none, anyone.
+    pub fn choose_admins(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        admins: &[PersonId],
+    ) -> Result<(), Error> {
+        self.command(now, group, |group, cx| group.choose_admins(cx, admins))
+    }
+
+    /// Says that a group's admins are gone. If none answers for an hour, this node becomes one.
+    pub fn claim_admin(&mut self, now: Now, group: GroupId) -> Result<(), Error> {
+        self.set(now, group, Setting::Claim(Some(self.cx.me)))
     }
 
     /// Invites people: one update for each card, in order, all carried out by one commit. The card of

@@ -58,6 +58,13 @@ impl Outsiders {
         }
     }
 
+    /// This person left long ago, and is not greeted any more.
+    pub fn forget(&mut self, records: &mut Records, person: PersonId) {
+        self.untold.remove(&person);
+        self.level.remove(&person);
+        records.delete(&Key::of(Table::Level, self.group).and(person.0));
+    }
+
     /// Whether an outsider, for whom this node holds `mine`, is still to be greeted.
     pub fn is_open(&self, person: PersonId, mine: Tally) -> bool {
         self.is_untold(person) || mine != self.level.get(&person).copied().unwrap_or_default()

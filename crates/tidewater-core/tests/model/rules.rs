@@ -117,6 +117,7 @@ impl Rules {
                 seen: vec![],
                 requests: vec![],
                 loss: None,
+                is_repeat: false,
             },
         };
         let drafted = self.append(by, self.ledger(from).clone(), action);

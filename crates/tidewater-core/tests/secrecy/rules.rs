@@ -137,6 +137,7 @@ impl Rules {
                 seen: vec![],
                 requests: vec![],
                 loss: None,
+                is_repeat: false,
             },
         ]
         .map(|action| {

@@ -28,6 +28,9 @@ pub struct Swarm {
     /// Passes over those whose main group is larger.
     #[arg(long, value_name = "N", default_value_t = 500)]
     max_members: NodeIndex,
+    /// Has ledgers summarised after this many updates, so that short runs have summaries.
+    #[arg(long, value_name = "N")]
+    summary_period: Option<usize>,
     /// The folder for the scenario files of seeds that fail.
     #[arg(long, value_name = "DIR", default_value = "target/swarm")]
     out: PathBuf,
@@ -41,29 +44,39 @@ impl Swarm {
         panic::set_hook(Box::new(|_| ()));
         let (mut progress, mut failed_seeds) = (Progress::new(), Vec::new());
         let seeds = swarm::seeds(self.from, self.min_members..=self.max_members);
-        let summary = swarm::run(seeds.take(self.seeds), |seed, trial, summary| {
-            let (done, failed) = (summary.seeds, summary.failed);
-            progress.show(&format_args!("{done} of {} seeds, {failed} failed", self.seeds));
-            if !trial.failures.is_empty() {
-                progress.print(&headline(seed, trial));
-            }
-            for failure in trial.failures.iter().filter(|f| summary.count(f) <= SHOWN_OF_A_KIND) {
-                let replay = self.keep(seed).unwrap_or_else(|error| format!("{error:#}"));
-                progress.print(&format!("    {}\n    {replay}", failure.detail));
-            }
-            failed_seeds.extend(trial.failures.first().map(|_| seed));
-        });
+        let summary = swarm::run_drawn(
+            seeds.take(self.seeds),
+            |seed| self.scenario(seed),
+            |seed, trial, summary| {
+                let (done, failed) = (summary.seeds, summary.failed);
+                progress.show(&format_args!("{done} of {} seeds, {failed} failed", self.seeds));
+                if !trial.failures.is_empty() {
+                    progress.print(&headline(seed, trial));
+                }
+                for failure in trial.failures.iter().filter(|f| summary.count(f) <= SHOWN_OF_A_KIND)
+                {
+                    let replay = self.keep(seed).unwrap_or_else(|error| format!("{error:#}"));
+                    progress.print(&format!("    {}\n    {replay}", failure.detail));
+                }
+                failed_seeds.extend(trial.failures.first().map(|_| seed));
+            },
+        );
         drop((progress, panic::take_hook()));
         failed_seeds.into_iter().try_for_each(|seed| self.keep(seed).map(drop))?;
         println!("{summary}");
         Ok(summary.failed == 0)
     }
 
+    fn scenario(&self, seed: u64) -> String {
+        let period = self.summary_period.map(|period| format!("summary_period = {period}\n"));
+        period.unwrap_or_default() + &swarm::scenario(seed)
+    }
+
     /// Writes a seed's scenario file, and returns the command that replays it.
     fn keep(&self, seed: u64) -> Result<String> {
         let run = self.out.join(format!("swarm-{seed}"));
         let file = run.with_extension("toml");
-        fs::write(&file, swarm::scenario(seed))?;
+        fs::write(&file, self.scenario(seed))?;
         Ok(format!("tidewater-drill {} --out {} --simulated", file.display(), run.display()))
     }
 }

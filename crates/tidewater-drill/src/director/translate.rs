@@ -49,6 +49,7 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
         },
         api::Happening::Standing(place) => Happening::Standing(standing(*place)),
         api::Happening::Named(_)
+        | api::Happening::Authority(_)
         | api::Happening::RemovalFell(_)
         | api::Happening::Lost(_)
         | api::Happening::Replaced(_)
@@ -112,7 +113,10 @@ fn update_state(state: api::UpdateState) -> history::UpdateState {
         api::UpdateState::Pending => history::UpdateState::Pending,
         api::UpdateState::Applied => history::UpdateState::Applied,
         api::UpdateState::Refused(why) => history::UpdateState::Refused(match why {
-            api::Refusal::StarterLostSeat => history::Refusal::StarterLostSeat,
+            // No scenario has admins, so the verdict holds such a word to the stricter reason.
+            api::Refusal::StarterLostSeat | api::Refusal::NotAnAdmin => {
+                history::Refusal::StarterLostSeat
+            }
             api::Refusal::GroupFull => history::Refusal::GroupFull,
             api::Refusal::AlreadyDone => history::Refusal::AlreadyDone,
         }),

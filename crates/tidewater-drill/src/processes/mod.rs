@@ -227,8 +227,14 @@ fn notes(scenario: &Scenario, fleet: &Fleet, machines: Option<&Machines>) -> Res
     if happens(|fault| matches!(fault, NodeFault::Clock(_))) && !fleet.can_set_clocks() {
         notes.push("The clock events had no effect, because libfaketime is not installed.".into());
     }
-    if scenario.cpu_share.is_some() || scenario.sync_ms.is_some() {
-        notes.push("cpu_share and sync_ms were ignored: they are for the simulator.".into());
+    if scenario.cpu_share.is_some()
+        || scenario.sync_ms.is_some()
+        || scenario.summary_period.is_some()
+    {
+        notes.push(
+            "cpu_share, sync_ms and summary_period were ignored: they are for the simulator."
+                .into(),
+        );
     }
     let excuse = || Entry::Unusable(format!("the drill's own relay did not keep up. {relay}"));
     Ok(notes.into_iter().map(Entry::Note).chain((!relay.kept_up()).then(excuse)).collect())

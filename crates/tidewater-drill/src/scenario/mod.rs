@@ -52,6 +52,8 @@ pub struct Scenario {
     pub cpu_share: Option<f64>,
     /// In the simulator, what a disk's sync takes.
     pub sync_ms: Option<f64>,
+    /// In the simulator, how many updates lie between two summaries of a ledger.
+    pub summary_period: Option<usize>,
     /// Whether all cells are one subnet, with no routers between them.
     #[serde(default)]
     pub bridged: bool,

@@ -91,6 +91,7 @@ pub(super) struct Host {
     /// How many datagrams found the socket full.
     pub overflows: u64,
     seed: u64,
+    summary_period: Option<usize>,
     starts: u64,
     process: Option<Box<Process>>,
     /// How far the client has read the event log.
@@ -107,7 +108,7 @@ pub(super) struct Host {
 }
 
 impl Host {
-    pub fn new(seed: u64, node: NodeIndex) -> Host {
+    pub fn new(seed: u64, node: NodeIndex, summary_period: Option<usize>) -> Host {
         Host {
             identity: Identity::from_secret(&chance::secret(seed, "identity", node.into())),
             address: Address::first(node),
@@ -121,6 +122,7 @@ impl Host {
             syncs: 0,
             overflows: 0,
             seed,
+            summary_period,
             starts: 0,
             process: None,
             cursor: 0,
@@ -234,7 +236,10 @@ impl Host {
             Node::open(
                 self.identity.clone(),
                 Box::new(self.disk.clone()),
-                Config::new(socket(links, self.address)),
+                Config {
+                    summary_period: self.summary_period,
+                    ..Config::new(socket(links, self.address))
+                },
                 chance::secret(self.seed, "start", index),
                 process::clocks(at, at, self.clock_offset_s),
             )
@@ -492,7 +497,7 @@ mod tests {
     fn a_flood_in_one_instant_overflows_the_socket_only_if_work_takes_time() {
         for (cpu_share, overflows) in [(None, 0), (Some(1.0), 200 - SOCKET_DATAGRAMS as u64)] {
             let links = Conditions::new(Layout::flat(1, 2, <_>::default()));
-            let mut host = Host::new(1, 0);
+            let mut host = Host::new(1, 0, None);
             host.suffer(0, &links, NodeFault::Start);
             host.processor = Processor::new(Hardware { cpu_share, ..Hardware::FAST });
             for _ in 0..200 {

@@ -52,7 +52,7 @@ impl Mesh {
         let Layout { seed, nodes, .. } = layout;
         let mut mesh = Mesh {
             now: 0,
-            hosts: (0..nodes).map(|node| Host::new(seed, node)).collect(),
+            hosts: (0..nodes).map(|node| Host::new(seed, node, hardware.summary_period)).collect(),
             channels: Channels::new(&layout, &(0..nodes).into()),
             links: Conditions::new(layout),
             hardware,

@@ -31,16 +31,23 @@ pub struct Hardware {
     pub cpu_share: Option<f64>,
     /// What a sync takes.
     pub sync_time: Micros,
+    /// How often its node is set to summarise ledgers, from the first start on.
+    pub summary_period: Option<usize>,
 }
 
 impl Hardware {
     /// What every device has during set-up, and afterwards unless the scenario says otherwise.
-    pub const FAST: Hardware = Hardware { cpu_share: None, sync_time: super::SYNC_TIME };
+    pub const FAST: Hardware =
+        Hardware { cpu_share: None, sync_time: super::SYNC_TIME, summary_period: None };
 
     /// What a scenario asks for.
     pub fn of(scenario: &Scenario) -> Hardware {
         let sync_time = scenario.sync_ms.map_or(super::SYNC_TIME, time::from_millis);
-        Hardware { cpu_share: scenario.cpu_share, sync_time }
+        Hardware {
+            cpu_share: scenario.cpu_share,
+            sync_time,
+            summary_period: scenario.summary_period,
+        }
     }
 }
 

@@ -63,9 +63,21 @@ impl Script {
         link: LinkKeys,
         between: &[Between],
     ) -> Script {
-        super::trace_if_asked();
         let layout = Layout { between: between.to_vec(), ..Layout::flat(seed, nodes, link) };
-        let mut mesh = Mesh::new(layout, Hardware::FAST);
+        Script::start_on(layout, Hardware::FAST)
+    }
+
+    /// Starts nodes that summarise a ledger after this many updates.
+    pub fn start_summarising(nodes: NodeIndex, period: usize) -> Script {
+        let link = LinkKeys { delay_ms: Some(20.0), ..LinkKeys::default() };
+        let hardware = Hardware { summary_period: Some(period), ..Hardware::FAST };
+        Script::start_on(Layout::flat(1, nodes, link), hardware)
+    }
+
+    fn start_on(layout: Layout, hardware: Hardware) -> Script {
+        super::trace_if_asked();
+        let nodes = layout.nodes;
+        let mut mesh = Mesh::new(layout, hardware);
         mesh.change_links(&LinkFault::EndSetUp);
         let mut script = Script { mesh, cards: vec![String::new(); nodes as usize] };
         script.run_for(Duration::from_micros(10 * MILLISECOND));

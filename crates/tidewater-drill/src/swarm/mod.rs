@@ -78,6 +78,15 @@ pub fn seeds(first: u64, sizes: RangeInclusive<NodeIndex>) -> impl Iterator<Item
 /// Tries the seeds on all cores, and tells `each` of every one as it ends.
 pub fn run(
     seeds: impl Iterator<Item = u64> + Send,
+    each: impl FnMut(u64, &Trial, &Summary),
+) -> Summary {
+    run_drawn(seeds, scenario, each)
+}
+
+/// The same, with each seed's scenario as `scenario` gives it.
+pub fn run_drawn(
+    seeds: impl Iterator<Item = u64> + Send,
+    scenario: impl Fn(u64) -> String + Send + Sync,
     mut each: impl FnMut(u64, &Trial, &Summary),
 ) -> Summary {
     let (done, trials) = mpsc::channel();

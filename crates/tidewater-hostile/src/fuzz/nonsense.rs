@@ -171,7 +171,10 @@ impl Nonsense {
         Ok(match u.int_in_range(0..=8)? {
             0 => {
                 let landmarks = few(u, |u| self.update_id(u))?;
-                Request::Ledger(Bookmark { resume: landmarks.get(2).copied(), landmarks })
+                let (resume, root) = (landmarks.get(2).copied(), landmarks.get(1).copied());
+                let (depths, is_out) = u.arbitrary()?;
+                let start = root.zip(u.arbitrary()?);
+                Request::Ledger(Bookmark { resume, landmarks, depths, is_out, start })
             }
             1 => Request::Leaves(Summary { salt: [0; 8], prints: few(u, |u| u.arbitrary())? }),
             2 => Request::Epoch(Which::Tag(self.tag(u)?), self.asker(u)?),
@@ -290,6 +293,7 @@ impl Nonsense {
                 seen: few(u, |u| self.number(u))?,
                 requests: Vec::new(),
                 loss: None,
+                is_repeat: false,
             },
             2 => Action::Rename(name(u)?),
             3 => Action::Introduce(self.profile(u)?),

@@ -419,6 +419,7 @@ fn messages_that_wait_for_updates_that_never_come_are_bounded() {
         seen,
         requests: Vec::new(),
         loss: None,
+        is_repeat: false,
     });
     accomplice.push_update(victim, removal);
     siege.pass(4 * MOMENT, &mut [&mut thief, &mut accomplice]);

@@ -372,7 +372,12 @@ impl Endless {
             }
             for (peer, id, request) in enemy.requests() {
                 if peer == victim && matches!(request, Request::Ledger(_)) {
-                    let offer = Offer { updates: self.page(), heads: vec![self.last.id()], seat };
+                    let offer = Offer {
+                        updates: self.page(),
+                        heads: vec![self.last.id()],
+                        seat,
+                        start: None,
+                    };
                     enemy.talk(victim, Talk::Answer(id, Answer::Ledger(offer)));
                 }
             }
@@ -445,8 +450,10 @@ pub fn press_groups(siege: &mut Siege, stranger: &mut Enemy, count: u32, pages: 
             Endless { author: author.clone(), under: founding.clone(), last: founding.clone() };
         for updates in [vec![founding]].into_iter().chain((0..pages).map(|_| rest.page())) {
             let heads = vec![updates[updates.len() - 1].id()];
-            let (hello, offer) =
-                (Hello { seat, ..stranger.forger.hello() }, Offer { updates, heads, seat });
+            let (hello, offer) = (
+                Hello { seat, ..stranger.forger.hello() },
+                Offer { updates, heads, seat, start: None },
+            );
             stranger.intruder.serve(victim, group, hello, Answer::Ledger(offer));
             while !stranger.intruder.is_idle() {
                 siege.pass(MOMENT / 5, &mut [stranger]);

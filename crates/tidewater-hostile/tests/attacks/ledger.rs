@@ -27,7 +27,14 @@ fn invite(siege: &Siege, nodes: impl IntoIterator<Item = u32>) -> Action {
 }
 
 fn remove(person: PersonId) -> Action {
-    Action::Remove { person, generation: 0, seen: Vec::new(), requests: Vec::new(), loss: None }
+    Action::Remove {
+        person,
+        generation: 0,
+        seen: Vec::new(),
+        requests: Vec::new(),
+        loss: None,
+        is_repeat: false,
+    }
 }
 
 fn signed(by: &Identity, under: UpdateId, after: Vec<UpdateId>, action: Action) -> SignedUpdate {

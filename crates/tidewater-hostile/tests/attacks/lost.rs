@@ -147,7 +147,14 @@ fn a_puppets_record_of_the_loss_does_not_save_it() {
     let loss = Some(Box::new(Loss { revocation, is_witness: true }));
     puppet.forger.ledger.insert_all([&join]);
     let (seen, requests) = Default::default();
-    puppet.forger.update(Action::Remove { person, generation: 0, seen, requests, loss });
+    puppet.forger.update(Action::Remove {
+        person,
+        generation: 0,
+        seen,
+        requests,
+        loss,
+        is_repeat: false,
+    });
     offer(&mut siege, &mut puppet, 0..3);
     siege.pass(SETTLE, &mut [&mut puppet]);
 

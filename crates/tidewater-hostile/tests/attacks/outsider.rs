@@ -231,7 +231,7 @@ fn a_stranger_cannot_pass_for_a_joiner_whose_join_fell() {
             let own = Update { author: identity.id(), ..(**join).clone() };
             join = Signed::new(&identity, own).into();
         }
-        let offer = Offer { heads: vec![join.id()], updates: vec![join], seat: None };
+        let offer = Offer { heads: vec![join.id()], updates: vec![join], seat: None, start: None };
         stranger.serve(victim, Answer::Fallen(offer));
         siege.pass(SETTLE, &mut [&mut stranger]);
         let epoch = stranger.forger.invent(1, siege.people(0..2));

@@ -181,7 +181,14 @@ fn someone_who_leaves_cannot_vouch_for_its_own_future_messages() {
     let (mut thief, victim) = (siege.turn(3), siege.person(0));
     let (person, epoch) = (thief.forger.id(), thief.forger.head.clone());
     let seen = vec![thief.forger.envelope(&epoch, u32::MAX).number];
-    let leave = Action::Remove { person, generation: 0, seen, requests: Vec::new(), loss: None };
+    let leave = Action::Remove {
+        person,
+        generation: 0,
+        seen,
+        requests: Vec::new(),
+        loss: None,
+        is_repeat: false,
+    };
     let leave = thief.forger.update(leave);
     thief.push_update(victim, leave);
     siege.pass(SETTLE, &mut [&mut thief]);

@@ -18,6 +18,8 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(accept))
         .routes(routes!(rename_group))
         .routes(routes!(keep_messages))
+        .routes(routes!(choose_admins))
+        .routes(routes!(claim_admin))
         .routes(routes!(add_members))
         .routes(routes!(remove_member))
         .routes(routes!(leave))
@@ -53,6 +55,14 @@ pub struct Keep {
     /// In seconds. Null is for good.
     #[schema(minimum = 60, maximum = 4294967295u32)]
     pub keep_s: Option<u32>,
+}
+
+/// Who alone may add and remove.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Admins {
+    /// Members. With none, anyone may.
+    pub admins: Vec<PersonId>,
 }
 
 /// An update that is on this node's disk. Events tell what becomes of it.
@@ -146,6 +156,32 @@ async fn keep_messages(
 ) -> Reply<Group> {
     let request = ("keep", group, keep_s);
     retry.once(&api, request, move |node, now| node.set(now, group, Setting::Keep(keep_s))).await?;
+    show_group(api, Path(group)).await
+}
+
+/// Has only these members add and remove, or with none, anyone. `authority` says who may choose.
+#[utoipa::path(put, path = "/v1/groups/{group}/admins", tag = "groups",
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Group)))]
+async fn choose_admins(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Path(group): Path<GroupId>,
+    Json(Admins { admins }): Json<Admins>,
+) -> Reply<Group> {
+    let request = ("admins", group, admins.clone());
+    retry.once(&api, request, move |node, now| node.choose_admins(now, group, &admins)).await?;
+    show_group(api, Path(group)).await
+}
+
+/// Tells the group that its admins are gone. If none answers for an hour, this node becomes one.
+#[utoipa::path(post, path = "/v1/groups/{group}/admins/claim", tag = "groups",
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Group)))]
+async fn claim_admin(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Path(group): Path<GroupId>,
+) -> Reply<Group> {
+    retry.once(&api, ("claim", group), move |node, now| node.claim_admin(now, group)).await?;
     show_group(api, Path(group)).await
 }
 

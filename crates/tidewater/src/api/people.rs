@@ -60,6 +60,8 @@ pub struct Person {
 pub struct Removals {
     /// One for each group that both were in.
     pub updates: Vec<Removal>,
+    /// But for these, in which only an admin may remove them.
+    pub for_admins: Vec<GroupId>,
 }
 
 /// A removal from one group.
@@ -144,8 +146,8 @@ async fn report_lost(
     Path(person): Path<PersonId>,
 ) -> Reply<Removals> {
     api.node.read(move |node, _| Ok(node.card_of(person))).await?.ok_or_else(stranger)?;
-    let updates = retry.once(&api, ("lost", person), move |node, now| {
-        let mut updates = Vec::new();
+    let removals = retry.once(&api, ("lost", person), move |node, now| {
+        let (mut updates, mut for_admins) = (Vec::new(), Vec::new());
         for group in groups::all(node, now)? {
             if group.standing == Standing::Out || group.members.iter().all(|m| m.id != person) {
                 continue;
@@ -153,12 +155,13 @@ async fn report_lost(
             match node.remove(now, group.id, person) {
                 Ok(update) => updates.push(Removal { group: group.id, update }),
                 Err(Error::NotAMember) => {}
+                Err(Error::NotAnAdmin) => for_admins.push(group.id),
                 Err(error) => return Err(error),
             }
         }
-        Ok(updates)
+        Ok(Removals { updates, for_admins })
     });
-    Ok(Json(Removals { updates: updates.await? }))
+    Ok(Json(removals.await?))
 }
 
 /// Those whose invitations are declined unseen.

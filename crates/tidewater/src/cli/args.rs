@@ -175,6 +175,18 @@ pub enum GroupCommand {
         /// Such as 12h, 7d or forever. Whoever is away for longer never gets those messages
         time: KeepTime,
     },
+    /// Have only these members add and remove
+    Admins {
+        group: String,
+        /// All of the admins, yourself included
+        #[arg(required_unless_present = "anyone")]
+        people: Vec<String>,
+        /// Have no admins, so that anyone may
+        #[arg(long, conflicts_with = "people")]
+        anyone: bool,
+    },
+    /// Say that the admins are gone. If none answers for an hour, you become one
+    Claim { group: String },
     /// Add people by their cards. They need not be in reach. A member's new card says where they are
     Add {
         group: String,

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     api::{
-        groups::{Cards, Created, Done, Joins, Keep, Started},
+        groups::{Admins, Cards, Created, Done, Joins, Keep, Started},
         node::{Me, Name},
     },
     client::Client,
@@ -52,6 +52,14 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
         }
         GroupCommand::Keep { group, time: KeepTime(keep_s) } => {
             out.show(client.put(&update(&group, "/keep")?, Keep { keep_s })?, summary)
+        }
+        GroupCommand::Admins { group, people, anyone: _ } => {
+            let admins = people.iter().map(|person| lookup::person(client, person));
+            let admins = Admins { admins: admins.collect::<Result<_>>()? };
+            out.show(client.put(&update(&group, "/admins")?, admins)?, details)
+        }
+        GroupCommand::Claim { group } => {
+            out.show(client.post(&update(&group, "/admins/claim")?, ())?, summary)
         }
         GroupCommand::Add { group, mut cards } => {
             let path = update(&group, "/members")?;
@@ -97,6 +105,10 @@ pub fn summary(group: &Group, me: PersonId) -> String {
     let two_faced = group.members.iter().filter(|member| group.two_faced.contains(&member.id));
     notes.extend(two_faced.map(|it| format!("{} tells members different things", it.name)));
     notes.extend(group.keep_s.map(|_| format!("messages are {}", KeepTime(group.keep_s))));
+    let claimant = group.authority.claimant.map(|person| name(group, person));
+    notes.extend(
+        claimant.map(|it| format!("{it} becomes an admin unless one answers within an hour")),
+    );
     notes.extend((group.to_go > 0).then(|| format!("catching up, {} to go", group.to_go)));
     notes.extend(group.waiting.map(|reason| format!("messages wait {}", why_waiting(reason))));
     format!("{}  {}: {}", short(group.id), group.name, notes.join("; "))
@@ -114,6 +126,9 @@ pub fn why_waiting(reason: WaitReason) -> &'static str {
 
 fn details(group: &Group, me: PersonId) -> String {
     let mut text = vec![summary(group, me), format!("ID               {}", group.id)];
+    let admins: Vec<_> = group.authority.admins.iter().map(|&it| name(group, it)).collect();
+    let who = if admins.is_empty() { "anyone".to_owned() } else { admins.join(", ") };
+    text.push(format!("adds and removes {who}"));
     if let Some(epoch) = &group.epoch {
         text.push(format!("epoch            {}", epoch.id.height));
         text.push(format!("epoch hash       {}", epoch.id.hash));
@@ -166,6 +181,7 @@ fn describe_update(group: &Group, update: &UpdateReport) -> String {
         }
         UpdateState::Refused(Refusal::GroupFull) => "refused, because the group is full",
         UpdateState::Refused(Refusal::AlreadyDone) => "refused, because it was already done",
+        UpdateState::Refused(Refusal::NotAnAdmin) => "refused, because only admins may do that now",
     };
     format!("{}  {what}: {state}", short(update.id))
 }

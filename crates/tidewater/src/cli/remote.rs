@@ -98,11 +98,14 @@ pub fn run(command: Remote, client: &Client, folder: &Folder, out: Output) -> Re
 
 fn lost(person: &str, retry: &Retry, client: &Client, out: Output) -> Result<()> {
     let path = format!("/v1/people/{}/lost{}", lookup::person(client, person)?, retry.query());
-    out.show(client.post(&path, ())?, |Removals { updates }| {
+    out.show(client.post(&path, ())?, |Removals { updates, for_admins }| {
+        let tell =
+            |&id| format!("\nTHEY ARE STILL IN {}: only an admin can remove them.", short(id));
         format!(
             "Groups that they are being removed from: {}. A removal is settled once another \
-             member holds it; see `tidewater group updates`.",
-            updates.len()
+             member holds it; see `tidewater group updates`.{}",
+            updates.len(),
+            for_admins.iter().map(tell).collect::<String>()
         )
     })
 }

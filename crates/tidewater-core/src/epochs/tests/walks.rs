@@ -90,6 +90,7 @@ impl Walk {
                 seen: vec![],
                 requests: vec![],
                 loss: None,
+                is_repeat: false,
             };
             let removal = first.keys.book.draft(first.id(), removal).expect("it stands");
             first

@@ -36,6 +36,7 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
             Happening::Standing(_)
             | Happening::Named(_)
             | Happening::Keeping(_)
+            | Happening::Authority(_)
             | Happening::RemovalFell(_)
             | Happening::Lost(_)
             | Happening::Replaced(_)

@@ -1,0 +1,161 @@
+//! Admins: a group may choose that only some of its members add and remove.
+//!
+//! An update counts only if its author had the right to it in its own past. But an author chooses
+//! that past, so there is a second rule, as there is for someone who is removed: a member's
+//! [own word](Ledger::oversteps) does not count for what it has no right to now.
+//!
+//! Admins can't trap a group. If none has a seat, anyone adds and removes. If they have seats and are
+//! gone all the same, a member *claims* to be one. An admin's node answers that by itself, and a
+//! claim that has had no answer for long enough is made good.
+
+use super::{
+    Ledger,
+    graph::Past,
+    settings::{Setting, Settings},
+    update::{Action, Update},
+};
+use crate::{api::Authority, ids::PersonId};
+
+/// A person and a generation.
+type SeatId = (PersonId, u32);
+
+/// Who may do what, in a ledger or in some past of it.
+struct Rule {
+    /// Whoever has had their seat longest.
+    senior: Option<PersonId>,
+    /// By seniority.
+    admins: Vec<SeatId>,
+    claimant: Option<PersonId>,
+}
+
+impl Rule {
+    /// `seats` are by seniority.
+    fn new(settings: &Settings, seats: &[SeatId]) -> Rule {
+        let chosen = settings.admins().unwrap_or_default();
+        let admins: Vec<_> = seats.iter().copied().filter(|seat| chosen.contains(seat)).collect();
+        let is_open = |&it: &PersonId| !admins.is_empty() && seats.iter().any(|seat| seat.0 == it);
+        let claimant = settings.claimant().filter(is_open);
+        Rule { senior: seats.first().map(|seat| seat.0), admins, claimant }
+    }
+
+    /// Two members who took away each other's right would refuse each other for good. So only one
+    /// can choose the first admins, and no admin can unmake itself or one who is senior to it.
+    fn permits(&self, author: PersonId, action: &Action) -> bool {
+        let keeps = |kept: &[SeatId], chosen: &[SeatId]| kept.iter().all(|it| chosen.contains(it));
+        match (action, self.admins.iter().position(|seat| seat.0 == author)) {
+            (Action::Set(Setting::Admins(chosen)), Some(rank)) => {
+                chosen.is_empty() || keeps(&self.admins[..=rank], chosen)
+            }
+            (Action::Set(Setting::Admins(_)), None) if self.admins.is_empty() => {
+                self.senior == Some(author)
+            }
+            (Action::Set(Setting::Admins(chosen)), None) => {
+                let is_known = |seat: &SeatId| seat.0 == author || self.admins.contains(seat);
+                self.claimant == Some(author)
+                    && keeps(&self.admins, chosen)
+                    && chosen.iter().all(is_known)
+            }
+            (&Action::Set(Setting::Claim(Some(claimant))), rank) => {
+                claimant == author && rank.is_none() && !self.admins.is_empty()
+            }
+            (_, rank) => rank.is_some() || self.admins.is_empty(),
+        }
+    }
+}
+
+impl Ledger {
+    /// The admins, and who claims to be one.
+    pub fn authority(&self) -> Authority {
+        let Rule { senior, admins, claimant } = self.rule();
+        let admins: Vec<_> = admins.into_iter().map(|seat| seat.0).collect();
+        Authority { chooser: senior.filter(|_| admins.is_empty()), admins, claimant }
+    }
+
+    /// Whether its author may make this update now.
+    pub fn permits(&self, update: &Update) -> bool {
+        !self.is_restricted(update) || self.rule().permits(update.author, &update.action)
+    }
+
+    /// Whether they might in this past.
+    pub(super) fn permitted(&self, update: &Update, past: impl FnOnce() -> Past) -> bool {
+        if !self.is_restricted(update) {
+            return true;
+        }
+        let past = past();
+        let mut settings = self.base.as_ref().map(|base| base.settings.clone()).unwrap_or_default();
+        for (_, entry) in self.graph.entries.iter().enumerate().filter(|&(at, _)| past.has(at)) {
+            if let Action::Set(setting) = &entry.update.action {
+                settings.on_set((entry.depth, entry.id), setting);
+            }
+        }
+        self.graph.meter.add(4 * self.len());
+        let seats = self.seats.seniority_in(&past, &self.graph.meter);
+        Rule::new(&settings, &seats).permits(update.author, &update.action)
+    }
+
+    /// Whether a new update takes a right that its author lacks now. Someone else has to vouch for
+    /// such a one, and an honest member will only if it came before the right was gone.
+    pub(super) fn oversteps(&self, update: &Update) -> bool {
+        if self.settings.admins().is_none() || !self.is_restricted(update) {
+            return false;
+        }
+        let Rule { senior, admins, claimant } = self.rule();
+        self.graph.meter.add(64 * self.seats.standing().len());
+        let author = Some(update.author);
+        let has_right = match update.action {
+            Action::Set(Setting::Claim(Some(_))) => true,
+            Action::Set(Setting::Admins(_)) if admins.is_empty() => senior == author,
+            Action::Set(Setting::Admins(_)) => self.has_claim_lasted && claimant == author,
+            _ => admins.is_empty(),
+        };
+        !has_right && admins.iter().all(|seat| seat.0 != update.author)
+    }
+
+    /// Whether `me` has made an update that nobody has built on, and that may overstep for others:
+    /// one beside another's choice of admins, or one that made good a claim.
+    pub(super) fn may_have_overstepped(&self, me: PersonId) -> bool {
+        if self.settings.admins().is_none() {
+            return false;
+        }
+        let by_others = self.listed().filter(|(_, it)| it.author != me).map(|(id, _)| id);
+        let by_others: Vec<_> = by_others.collect();
+        let mut unseen = self.beyond(&by_others);
+        let is_choice = |it: &Update| matches!(it.action, Action::Set(Setting::Admins(_)));
+        let is_claim = |it: &Update| matches!(it.action, Action::Set(Setting::Claim(Some(_))));
+        let Some(first) = unseen.find(|it| self.is_restricted(it) && !is_claim(it)) else {
+            return false;
+        };
+        is_choice(first) && self.updates().any(|it| it.author == me && is_claim(it))
+            || self.beyond(&[first.id()]).any(|it| it.author != me && is_choice(it))
+    }
+
+    /// What `me` has to sign about a claim: an admin's answer, or the choice that makes its own good.
+    pub(super) fn claim_chore(&self, me: PersonId, has_waited: bool) -> Option<Setting> {
+        self.settings.claimant()?;
+        let Rule { mut admins, claimant, .. } = self.rule();
+        let claimant = claimant?;
+        if admins.iter().any(|seat| seat.0 == me) {
+            return Some(Setting::Claim(None));
+        }
+        admins.push((me, self.seats.standing_seat(me)?.generation));
+        (claimant == me && has_waited).then_some(Setting::Admins(admins))
+    }
+
+    fn rule(&self) -> Rule {
+        Rule::new(&self.settings, &self.seats.seniority())
+    }
+
+    /// Whether not every member may always make it. Anyone may leave, and may carry out what the
+    /// organisation has ordered.
+    fn is_restricted(&self, update: &Update) -> bool {
+        let has_admins = self.settings.admins().is_some();
+        match update.action {
+            Action::Set(Setting::Admins(_) | Setting::Claim(Some(_))) => true,
+            Action::Join(_) | Action::Set(_) => has_admins,
+            Action::Remove { person, .. } => {
+                has_admins && person != update.author && !self.is_by_organisation(update)
+            }
+            _ => false,
+        }
+    }
+}

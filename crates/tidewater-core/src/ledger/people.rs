@@ -1,0 +1,144 @@
+//! The people of a group: their profiles, and their seats as the client last heard of them.
+//!
+//! Memory has those whom the ledger's updates in memory name, some strangers, and the latest to have
+//! left. The rest are on disk, and come back if they speak.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Ledger, seats::Seat};
+use crate::{
+    identity::{Profile, Signed},
+    ids::{GroupId, PersonId},
+    records::{Key, Records, Table},
+    tuning,
+};
+
+/// One group's people.
+pub struct People {
+    group: GroupId,
+    /// The newest of each.
+    profiles: BTreeMap<PersonId, Signed<Profile>>,
+    /// Those whom only dropped or refused updates name. Each has a row on the disk.
+    strangers: BTreeSet<PersonId>,
+    /// Those whom only folded updates name, with the depth at which they last mattered.
+    formers: BTreeMap<PersonId, u32>,
+    /// Everyone's seat as the client last heard of it.
+    pub told: BTreeMap<PersonId, Seat>,
+    /// Those who have come into memory, or gone from it, since this was last taken.
+    pub moved: BTreeSet<PersonId>,
+}
+
+impl People {
+    pub fn load(group: GroupId, records: &Records, ledger: &Ledger) -> People {
+        let (profiles, strangers, formers, told, moved) = Default::default();
+        let mut people = People { group, profiles, strangers, formers, told, moved };
+        for profile in records.scan::<Signed<Profile>>(&people.key("stranger"), usize::MAX) {
+            people.learn(&profile);
+            people.strangers.insert(profile.person);
+        }
+        people.formers = records.get(&people.key("latest")).unwrap_or_default();
+        people.formers.clone().into_keys().for_each(|it| _ = people.read(records, ledger, it));
+        people.take_in(ledger);
+        people.moved.clear();
+        people
+    }
+
+    pub fn profile(&self, person: PersonId) -> Option<&Signed<Profile>> {
+        self.profiles.get(&person)
+    }
+
+    /// In order of ID.
+    pub fn profiles(&self) -> impl ExactSizeIterator<Item = &Signed<Profile>> {
+        self.profiles.values()
+    }
+
+    pub fn strangers(&self) -> usize {
+        self.strangers.len()
+    }
+
+    /// Keeps a profile if it is the newest.
+    pub fn learn(&mut self, profile: &Signed<Profile>) {
+        let known = self.profiles.get(&profile.person);
+        self.moved.extend(known.is_none().then_some(profile.person));
+        if known.is_none_or(|known| known.version < profile.version) {
+            self.profiles.insert(profile.person, profile.clone());
+        }
+    }
+
+    /// The same for someone whom the ledger does not name.
+    pub fn keep_stranger(&mut self, records: &mut Records, profile: &Signed<Profile>) {
+        self.learn(profile);
+        self.strangers.insert(profile.person);
+        records.put(&self.key("stranger").and(profile.person.0), &self.profiles[&profile.person]);
+    }
+
+    /// Learns of all whom a ledger names, without a word to the client.
+    pub fn take_in(&mut self, ledger: &Ledger) {
+        ledger.named().for_each(|profile| self.learn(profile));
+        for (person, seat) in ledger.seats.all() {
+            self.told.entry(person).or_insert(seat);
+        }
+    }
+
+    /// The ledger that was `old` has been folded. This node itself is never forgotten.
+    pub fn on_folded(&mut self, records: &mut Records, me: PersonId, old: &Ledger, new: &Ledger) {
+        let mut depths = BTreeMap::new();
+        for entry in &old.graph.entries {
+            depths.extend(entry.update.concerns().map(|person| (person, entry.depth)));
+        }
+        self.formers.retain(|&person, _| !new.seats.names(person));
+        for (&person, seat) in self.told.iter().filter(|(it, _)| !new.seats.names(**it)) {
+            if old.seats.names(person) || !self.formers.contains_key(&person) {
+                let row = self.profiles.get(&person).map(|profile| (profile, seat));
+                row.inspect(|row| records.put(&self.key("former").and(person.0), row));
+                let latest = self.formers.entry(person).or_default();
+                *latest = depths.get(&person).map_or(0, |&it| it).max(*latest);
+            }
+        }
+        self.trim(records, me);
+    }
+
+    /// Brings back someone who left long ago, if this node was there.
+    pub fn remember(
+        &mut self,
+        records: &mut Records,
+        ledger: &Ledger,
+        me: PersonId,
+        who: PersonId,
+    ) {
+        if !self.profiles.contains_key(&who) && self.read(records, ledger, who).is_some() {
+            self.formers.insert(who, ledger.depth());
+            self.formers.retain(|&person, _| !ledger.seats.names(person));
+            self.trim(records, me);
+        }
+    }
+
+    fn read(&mut self, records: &Records, ledger: &Ledger, person: PersonId) -> Option<()> {
+        let Seat { generation, state, .. } = ledger.seats.get(person)?;
+        let (profile, seat) = records.get(&self.key("former").and(person.0))?;
+        self.learn(&profile);
+        if !ledger.seats.names(person) {
+            self.told.insert(person, Seat { generation, state, ..seat });
+        }
+        Some(())
+    }
+
+    fn trim(&mut self, records: &mut Records, me: PersonId) {
+        let others = self.formers.iter().filter(|(person, _)| **person != me);
+        let mut oldest: Vec<_> = others.map(|(&person, &depth)| (depth, person)).collect();
+        oldest.sort_unstable();
+        oldest.truncate(oldest.len().saturating_sub(tuning::FORMERS_REMEMBERED));
+        for (_, person) in oldest {
+            self.formers.remove(&person);
+            if self.told.remove(&person).is_some() && !self.strangers.contains(&person) {
+                self.profiles.remove(&person);
+                self.moved.insert(person);
+            }
+        }
+        records.put(&self.key("latest"), &self.formers);
+    }
+
+    fn key(&self, name: &str) -> Key {
+        Key::of(Table::Aside, self.group).and(name)
+    }
+}

@@ -1,0 +1,152 @@
+//! Summaries: all that a ledger's past still means, in a size that follows the group's.
+//!
+//! An [`Action::Summary`] holds only the hash of the [`Summary`] of its own past, and counts only if
+//! that is true. So it changes nothing, and a lie is refused by whoever has that past.
+//!
+//! It is a *waist* of a ledger if every other update either leads up to it, or follows it and names
+//! nothing before it. Those that follow have seen all that went before, so they can overturn none of
+//! it, and a ledger that [resumes](Ledger::resume) at the waist gives the same seats as the whole.
+//! An update that was made beside it is of no use to such a ledger: see [`history`](super::history).
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Ledger,
+    official::Carried,
+    seats::{Former, Held},
+    settings::Settings,
+    update::{Action, SignedUpdate},
+};
+use crate::{
+    codec,
+    identity::{Profile, Signed, is_name},
+    ids::{GroupId, PersonId},
+    tuning,
+};
+
+/// Names a summary.
+pub type SummaryHash = [u8; 32];
+
+/// What follows from a set of updates, and matters to those that come after all of them.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Summary {
+    /// That of the update which names it.
+    pub depth: u32,
+    /// The group's name.
+    pub name: String,
+    /// Its settings.
+    pub settings: Settings,
+    /// What its organisation has had a say in.
+    pub official: Carried,
+    /// The invites that hold, of seats that have not ended, in the order in which they are seated.
+    pub seats: Vec<(Held, Signed<Profile>)>,
+    /// Everyone of whom those do not say it all, in order of ID.
+    pub formers: Arc<[Former]>,
+    /// The seats that have not ended, and whose fallen removal the group has been told of.
+    pub recalled: Vec<(PersonId, u32)>,
+}
+
+impl Summary {
+    /// Its hash.
+    pub fn hash(&self) -> SummaryHash {
+        codec::hash("summary", self)
+    }
+
+    /// Whether it makes sense by itself, and all its signatures hold.
+    pub fn is_well_formed(&self, group: GroupId) -> bool {
+        (1..u32::MAX / 2).contains(&self.depth)
+            && is_name(&self.name)
+            && self.formers.is_sorted_by(|a, b| a.person < b.person)
+            && self.official.is_well_formed(group)
+            && self.seats.iter().all(|(_, profile)| profile.is_sound())
+    }
+
+    /// About how many bytes it takes to hold.
+    fn weight(&self) -> u64 {
+        let updates: u64 = self.official.updates.iter().map(|update| update.weight()).sum();
+        let seats = 2 * tuning::ENTRY_WEIGHT * self.seats.len() as u64;
+        updates
+            + seats
+            + size_of::<Former>() as u64 * (self.formers.len() + self.recalled.len()) as u64
+    }
+}
+
+impl Ledger {
+    /// The ledger that begins with `waist`, if that update names this summary.
+    pub fn resume(group: GroupId, waist: &SignedUpdate, summary: Summary) -> Option<Ledger> {
+        let is_named = waist.action == Action::Summary(summary.hash());
+        is_named.then(|| Ledger::resumed(group, waist, Arc::new(summary)))
+    }
+
+    pub(super) fn resumed(group: GroupId, waist: &SignedUpdate, summary: Arc<Summary>) -> Ledger {
+        let mut ledger = Ledger::of(group, []);
+        let seats = summary.seats.iter().map(|(held, profile)| (profile.person, *held));
+        ledger.seats.resume(summary.formers.clone(), seats);
+        ledger.graph.begin(waist, summary.depth);
+        ledger.official = summary.official.resume();
+        ledger.settings = summary.settings.clone();
+        ledger.name.2 = summary.name.clone();
+        ledger.recalled = summary.recalled.iter().map(|&seat| (seat, 0)).collect();
+        ledger.weight = summary.weight() + waist.weight();
+        ledger.base = Some(summary);
+        ledger.settle();
+        ledger
+    }
+
+    /// The summary of all of it. Every node must come to the same, wherever its own ledger begins.
+    pub fn summary(&self) -> Summary {
+        // Each invite goes with the newest profile that came with it, or was introduced under it.
+        let mut profiles = BTreeMap::new();
+        for (held, profile) in self.base.iter().flat_map(|base| &base.seats) {
+            profiles.insert((profile.person, held.join), ((profile.version, None), profile));
+        }
+        for entry in &self.graph.entries {
+            let is_introduction = matches!(entry.update.action, Action::Introduce(_));
+            let join = entry.update.under.filter(|_| is_introduction).unwrap_or(entry.id);
+            for profile in entry.update.profiles() {
+                let new = ((profile.version, Some((entry.depth, entry.id))), profile);
+                let known = profiles.entry((profile.person, join)).or_insert(new);
+                *known = if known.0 < new.0 { new } else { *known };
+            }
+        }
+        let seat = |(person, held): (_, Held)| (held, profiles[&(person, held.join)].1.clone());
+        let recalled = self.recalled.keys().copied();
+        let summary = Summary {
+            depth: self.depth() + 1,
+            name: self.name().to_owned(),
+            settings: self.settings.clone(),
+            official: Carried::of(self),
+            seats: self.seats.held().map(seat).collect(),
+            formers: self.seats.formers(),
+            recalled: recalled.filter(|it| !self.seats.has_ended(it.0, it.1)).collect(),
+        };
+        self.graph.meter.add(summary.weight() as usize / 4 + 64 * self.len());
+        summary
+    }
+
+    /// How many updates lie between two summaries: few beside the size of one, so that a joiner
+    /// fetches little more than that, and enough to pay for the work of making it.
+    pub fn summary_period(&self) -> usize {
+        let formers = self.base.as_ref().map_or(0, |base| base.formers.len());
+        let (members, leavers) = tuning::PEOPLE_PER_UPDATE;
+        (self.seats.standing().len() / members + formers / leavers)
+            .max(tuning::LEAST_SUMMARY_PERIOD)
+    }
+
+    /// Whether a member should sign a summary before its next update. Of two that are made side by
+    /// side neither is a waist, so in a storm it leaves a gap.
+    pub fn is_summary_due(&self, period: usize) -> bool {
+        let since = &self.graph.entries[self.graph.waists().last().map_or(0, |&at| at + 1)..];
+        let mut latest = since.iter().rev().take(period / 4);
+        since.len() >= period && !latest.any(|it| matches!(it.update.action, Action::Summary(_)))
+    }
+
+    /// Whether the past of these heads has the latest waist. If not, some members may be unable to
+    /// check an epoch that names them.
+    pub fn is_past_last_waist(&self, heads: &[crate::ids::UpdateId]) -> bool {
+        let last = self.graph.waists().last();
+        self.holds_all(heads) && last.is_some_and(|&at| self.graph.past_of(heads).has(at))
+    }
+}

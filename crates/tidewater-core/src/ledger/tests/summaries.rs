@@ -1,0 +1,224 @@
+use super::{
+    holder::{Holder, Rows, lie},
+    *,
+};
+
+/// Has a member do this many things, each with a summary before it.
+fn age(holder: &mut Holder, count: usize) {
+    for name in names(count) {
+        holder.summarise();
+        holder.sign(name);
+    }
+}
+
+#[test]
+fn a_ledger_that_resumes_at_a_waist_takes_the_same_updates_and_comes_to_the_same_summary() {
+    let (cast, mut resumed_after) = (Cast::new(6), 0);
+    for seed in 0..120 {
+        let rng = &mut crate::Entropy::new([seed; 32]);
+        let (mut whole, mut held) = (cast.ledger([]), vec![cast.founding.clone()]);
+        let (mut joins, mut resumed) = (held.clone(), whole.clone());
+        for step in 1..90 {
+            let under = joins.choose(rng).unwrap().clone();
+            let by = under.invites().choose(rng).unwrap().profile.person;
+            let by = (0..6).position(|it| cast.id(it) == by).unwrap();
+            let (whom, generation) = (rng.random_range(0..6), rng.random_range(0..3));
+            let profile = Profile {
+                version: generation.into(),
+                name: format!("{step}"),
+                ..(*invite(&cast.people[by], 0).profile).clone()
+            };
+            let action = match rng.random_range(0..12) {
+                0..2 => Action::Summary(whole.summary().hash()),
+                2..4 => cast.remove(whom, generation),
+                4 => Action::Introduce(Signed::new(&cast.people[by], profile)),
+                5 => Action::Recall { person: cast.id(whom), generation, by: cast.id(0) },
+                6 => Action::Rename(format!("{step}")),
+                7 if seed % 2 == 0 => {
+                    Action::Set(settings::Setting::Admins(vec![(cast.id(whom), 0)]))
+                }
+                _ => Action::Join(vec![invite(&cast.people[whom], generation)]),
+            };
+            let is_summary = matches!(action, Action::Summary(_));
+            let after: Vec<_> = match is_summary {
+                true => held.iter().filter(|it| whole.heads().contains(&it.id())).collect(),
+                false => held.sample(rng, 2).collect(),
+            };
+            let (update, summary) = (cast.sign(by, &under, &after, action), whole.summary());
+            let counts = whole.insert_all([&update]);
+            assert_eq!(resumed.insert_all([&update]), counts, "seed {seed}");
+            assert_eq!(resumed.summary().hash(), whole.summary().hash(), "seed {seed}");
+            assert_eq!(resumed.seats().standing(), whole.seats().standing(), "seed {seed}");
+            resumed_after += usize::from(counts && resumed.base.is_some());
+            if counts && is_summary {
+                assert!(summary.is_well_formed(whole.group));
+                (resumed, held) =
+                    (Ledger::resume(whole.group, &update, summary).unwrap(), Vec::new());
+            }
+            joins.extend((counts && !update.invites().is_empty()).then(|| update.clone()));
+            held.extend(counts.then_some(update));
+        }
+    }
+    assert!(resumed_after > 1000, "{resumed_after}");
+}
+
+#[test]
+fn a_false_summary_does_not_count_and_nor_does_what_follows_it() {
+    let cast = Cast::new(3);
+    let [mut honest, mut liar, _] = Holder::all(&cast, 3);
+    let seats = liar.book.summary().seats;
+    honest.sign(cast.remove(2, 0));
+    liar.hear(&honest);
+    let mut liar =
+        Holder::with(&cast, 1, &lie(&liar, |it| (it.seats, it.formers) = (seats, [].into())));
+    assert!(liar.book.seats().stands(cast.id(2)));
+    liar.sign(cast.remove(0, 0));
+
+    let before = honest.book.digest();
+    honest.hear(&liar);
+    assert_eq!(honest.book.digest(), before);
+}
+
+#[test]
+fn a_removal_that_was_made_beside_many_summaries_counts_and_overturns_what_it_had_not_seen() {
+    let cast = Cast::new(5);
+    let [mut stayer, mut away, mut thief, mut puppet, mut joiner] = Holder::all(&cast, 3);
+    away.sign(cast.remove(2, 0));
+    age(&mut away, 3);
+    thief.sign(cast.join(&[3]));
+    stayer.hear(&thief);
+    age(&mut stayer, 40);
+    stayer.sign(cast.join(&[4]));
+    joiner.hear_in_pages(&stayer, 100, false);
+    puppet.hear(&stayer);
+    assert!(joiner.book.len() == 3 && joiner.book.seats().stands(cast.id(3)));
+
+    stayer.hear_in_pages(&away, 100, false);
+    joiner.hear_in_pages(&stayer, 100, false);
+    away.hear(&joiner);
+    for holder in [&stayer, &joiner, &away] {
+        assert_eq!(holder.book.digest(), stayer.book.digest());
+        assert!([2, 3].iter().all(|&it| !holder.book.seats().stands(cast.id(it))));
+    }
+    age(&mut joiner, 1);
+    assert_eq!(Holder::open(&cast, 4, joiner.rows()).book.len(), 2);
+}
+
+#[test]
+fn a_removal_reaches_a_group_in_which_nobody_has_the_history_that_it_was_made_in() {
+    let cast = Cast::new(4);
+    let [mut stayer, mut away, _, mut joiner] = Holder::all(&cast, 3);
+    away.sign(cast.remove(2, 0));
+    age(&mut away, 2);
+    age(&mut stayer, 5);
+    stayer.sign(cast.join(&[3]));
+    joiner.hear(&stayer);
+
+    assert!(joiner.hear(&away).is_apart && joiner.book.seats().stands(cast.id(2)));
+    let repeats = away.hear(&joiner).repeats;
+    joiner.be_told(&repeats);
+    let by: Vec<_> = joiner.book.removals(cast.id(2), 0).map(|it| it.author).collect();
+    assert_eq!(by, [cast.id(1)]);
+    assert!(away.hear(&joiner).repeats.is_empty());
+}
+
+#[test]
+fn a_guest_who_began_at_a_summary_that_the_group_refused_learns_that_it_has_no_seat() {
+    let cast = Cast::new(3);
+    let [mut member, mut inviter, mut guest] = Holder::all(&cast, 2);
+    member.sign(cast.remove(1, 0));
+    age(&mut inviter, 3);
+    inviter.sign(cast.join(&[2]));
+    guest.hear(&inviter);
+    assert!(guest.hear(&member).is_apart && guest.seat().is_some());
+    guest.be_told(&member.hear(&guest).repeats);
+    assert!(guest.seat().is_none());
+}
+
+/// Person 2 is removed, and shows a member its private branch from a summary on.
+#[test]
+fn a_repeated_removal_vouches_for_nothing_that_it_follows() {
+    let cast = Cast::new(4);
+    let [mut remover, mut dupe, mut thief, mut puppet] = Holder::all(&cast, 3);
+    remover.sign(cast.remove(2, 0));
+    dupe.hear(&remover);
+    age(&mut thief, 3);
+    thief.sign(cast.join(&[3]));
+    puppet.hear(&thief);
+    let repeats = dupe.hear(&puppet).repeats;
+    assert_eq!(repeats.len(), 1);
+
+    thief.be_told(&repeats);
+    let before = remover.book.digest();
+    remover.hear(&thief);
+    assert!(thief.book.holds(repeats[0].id()) && remover.book.digest() == before);
+}
+
+#[test]
+fn a_joiner_who_believes_a_false_summary_leads_no_member_astray() {
+    let cast = Cast::new(4);
+    let [mut member, _, mut thief, mut joiner] = Holder::all(&cast, 3);
+    member.sign(cast.remove(2, 0));
+    member.sign(cast.join(&[3]));
+    // It has the joiner's true join, and says that all the members have left.
+    thief.hear(&member);
+    let mut forged = lie(&thief, |summary| {
+        let gone = [0, 1].map(|it| seats::Former { person: cast.id(it), ended: 1, named: 1 });
+        let mut gone = gone.to_vec();
+        gone.sort_by_key(|it| it.person);
+        (summary.formers, summary.depth) = (gone.into(), 1000);
+        summary.seats.retain(|(_, profile)| profile.person == cast.id(3));
+    });
+    joiner.hear(&Holder::with(&cast, 2, &forged));
+    forged = joiner.book.clone();
+    assert_eq!(forged.seats().standing(), [cast.id(3)]);
+    age(&mut joiner, 2);
+
+    let before = member.book.digest();
+    member.hear(&joiner);
+    let repeats = joiner.hear(&member).repeats;
+    member.be_told(&repeats);
+    assert_eq!(member.book.digest(), before);
+}
+
+#[test]
+fn a_node_that_is_out_is_asked_about_each_removal_that_a_summary_leaves_out() {
+    let cast = Cast::new(3);
+    let [mut out, mut liar, _] = Holder::all(&cast, 3);
+    let seats = liar.book.summary().seats;
+    out.sign(cast.remove(2, 0));
+    age(&mut out, 2);
+    out.sign(cast.remove(0, 0));
+    liar.sign(cast.remove(0, 0));
+    age(&mut liar, 9);
+    let forged = lie(&liar, |it| it.seats = seats);
+    let mut liar = Holder::with(&cast, 1, &forged);
+    liar.sign(Action::Join(vec![invite(&cast.people[0], 1)]));
+
+    assert!(out.hear(&liar).is_apart && out.seat().is_some());
+    assert_eq!(Vec::from_iter(Holder::open(&cast, 0, out.rows()).book.questions()), [cast.id(2)]);
+}
+
+#[test]
+fn a_wiped_member_gets_enough_history_to_bring_back_one_who_was_away() {
+    let cast = Cast::new(3);
+    let [mut stayer, mut away, _] = Holder::all(&cast, 3);
+    age(&mut stayer, 50);
+    let mut wiped = Holder::open(&cast, 2, Rows::new());
+    wiped.hear(&stayer);
+    away.hear(&wiped);
+    assert_eq!(away.book.digest(), stayer.book.digest());
+}
+
+#[test]
+fn someone_who_is_invited_again_long_after_fetches_no_more_than_a_newcomer() {
+    let cast = Cast::new(3);
+    let [mut stayer, mut former, mut newcomer] = Holder::all(&cast, 2);
+    stayer.sign(cast.remove(1, 0));
+    former.hear(&stayer);
+    age(&mut stayer, tuning::HISTORY_HANDED_ON as usize);
+    stayer.sign(Action::Join(vec![invite(&cast.people[1], 1), invite(&cast.people[2], 0)]));
+    assert_eq!(former.hear(&stayer).bytes, newcomer.hear(&stayer).bytes);
+    assert!(former.seat().is_some() && former.book.digest() == stayer.book.digest());
+    assert_eq!(Holder::open(&cast, 1, former.rows()).book.digest(), stayer.book.digest());
+}

@@ -1,0 +1,34 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { cast } from "./harness/scene.js";
+
+test("only admins are offered adding and removing, and everyone is shown who they are", async (t) => {
+  const { mesh, nodes, openAt } = await cast(t, "Base", "Medic 2", "Radio");
+  await nodes[0].found("North sector", nodes.slice(1));
+  const [base, medic, radio] = await Promise.all(nodes.map((node) => openAt(node, "North sector")));
+  const offered = (who, name) => who.page.getByRole("button", { name, exact: true }).count();
+
+  await base.press("Members and settings", "Let only admins add and remove");
+  await base.confirm("Make me an admin");
+  await medic.sees("Only admins add and remove now: Base.");
+  await medic.press("Members and settings");
+  await medic.sees("The admins are gone");
+  assert.equal(await offered(medic, "Add people"), 0);
+
+  await base.openPerson("Medic 2");
+  await base.press("Make admin");
+  await base.confirm("Make admin");
+  await radio.sees("Only admins add and remove now: Base and Medic 2.");
+  await medic.sees("Add people");
+
+  await mesh.split(nodes[2]);
+  await radio.press("Members and settings", "The admins are gone");
+  await radio.confirm("Tell the group");
+  await radio.sees("You will become an admin unless one is heard from within an hour.");
+  await mesh.heal();
+  await base.sees("Radio said that the admins are gone.");
+
+  await base.press("Let anyone add and remove");
+  await base.confirm("Let anyone");
+  await radio.sees("Any member can add and remove now.");
+});
