@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use tidewater_core::{
-    Disk, GroupId, Identity, PersonId, codec,
+    Disk, GroupId, Identity, KeyFingerprint, PersonId, codec,
     epochs::key::ReadKey,
     forensics::{self, Handover},
     messages::sealed::Sealed,
@@ -87,12 +87,11 @@ impl Removed {
             held.sort_by_cached_key(ReadKey::fingerprint);
             held.dedup_by_key(|key| key.fingerprint());
         }
+        let locks: BTreeMap<_, _> = self.0.keys().map(|&id| (id, loot.try_every_key(id))).collect();
         let attacks = loot.keys.par_iter().filter_map(|(&(id, node), keys)| {
             let messages = loot.messages.get(&id)?;
-            let opened = messages.values().filter_map(|(sender, sealed)| {
-                let body = keys.iter().find_map(|key| sealed.open(key))?;
-                Some(Id::of(&body.id(id, *sender, sealed.envelope.number).0))
-            });
+            let held: BTreeSet<_> = keys.iter().map(ReadKey::fingerprint).collect();
+            let opened = locks[&id].iter().filter(|it| held.contains(&it.0)).map(|it| it.1);
             let (keys, tried) = (keys.len() as u64, messages.len() as u64);
             Some(Attack { node, group: self.0[&id].0, keys, tried, opened: opened.collect() })
         });
@@ -141,6 +140,23 @@ impl Loot {
             self.messages.entry(id).or_default().insert(codec::encode(&sealed), (sender, sealed));
         }
         Ok(count)
+    }
+
+    /// Each message of a group that opens with some thief's key, and that key. Thieves have most of
+    /// their keys in common, so each is tried once for all of them.
+    fn try_every_key(&self, group: GroupId) -> Vec<(KeyFingerprint, Id)> {
+        let keys =
+            self.keys.iter().filter(|(thief, _)| thief.0 == group).flat_map(|(_, keys)| keys);
+        let keys: BTreeMap<_, _> = keys.map(|key| (key.fingerprint(), key)).collect();
+        let messages: Vec<_> =
+            self.messages.get(&group).into_iter().flat_map(BTreeMap::values).collect();
+        let opened = messages.par_iter().flat_map_iter(|(sender, sealed)| {
+            keys.iter().filter_map(move |(&fingerprint, key)| {
+                let id = sealed.open(key)?.id(group, *sender, sealed.envelope.number);
+                Some((fingerprint, Id::of(&id.0)))
+            })
+        });
+        opened.collect()
     }
 
     /// The keys that were sealed to a thief, whether or not they arrived, and those that were

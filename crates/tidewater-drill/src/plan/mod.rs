@@ -128,10 +128,19 @@ impl Plan {
     fn add_updates(&mut self, scenario: &Scenario) {
         let (load, rng) = (&scenario.load, &mut chance::stream(scenario.seed, "updates", 0));
         let rate = load.updates_per_group_per_hour / 3600.0 * self.groups.len() as f64;
+        let mut has_grown = vec![false; self.groups.len()];
         for at_s in arrivals(rng, rate, scenario.duration_s) {
             let group = rng.u32(..self.groups.len() as GroupIndex);
             let starter = Starter { group, by: None, event: None };
-            let kind = draw_kind(rng, &load.update_mix);
+            let mut kind = draw_kind(rng, &load.update_mix);
+            if load.keeps_size && kind != UpdateChoice::Refresh {
+                has_grown[group as usize] ^= true;
+                kind = if has_grown[group as usize] {
+                    UpdateChoice::Join
+                } else {
+                    UpdateChoice::Remove
+                };
+            }
             self.add(at_s, Deed::Update { starter, kind, target: None });
         }
     }

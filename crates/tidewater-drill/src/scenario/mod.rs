@@ -185,6 +185,8 @@ pub struct Load {
     pub updates_per_group_per_hour: f64,
     /// Their kinds.
     pub update_mix: Mix,
+    /// Whether each group's joins and removals take turns. Drawn freely, its size wanders.
+    pub keeps_size: bool,
 }
 
 impl Default for Load {
@@ -196,6 +198,7 @@ impl Default for Load {
             message_bytes: Span { min: 20, max: 400 },
             updates_per_group_per_hour: 0.0,
             update_mix: Mix { join: 1.0, remove: 1.0, refresh: 1.0 },
+            keeps_size: false,
         }
     }
 }

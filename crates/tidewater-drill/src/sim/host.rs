@@ -90,6 +90,8 @@ pub(super) struct Host {
     pub syncs: u64,
     /// How many datagrams found the socket full.
     pub overflows: u64,
+    /// The node that was last stopped, if such are being kept.
+    pub remains: Option<Option<Node>>,
     seed: u64,
     summary_period: Option<usize>,
     starts: u64,
@@ -121,6 +123,7 @@ impl Host {
             trap: None,
             syncs: 0,
             overflows: 0,
+            remains: None,
             seed,
             summary_period,
             starts: 0,
@@ -281,6 +284,7 @@ impl Host {
     fn stop(&mut self, at: Micros, fault: NodeFault) {
         if let Some(process) = self.process.take() {
             self.report(at, Seen::Stats(process.node.stats()));
+            self.remains = self.remains.take().map(|_| Some(process.node));
         }
         (self.waiting, self.waiting_datagrams) = (VecDeque::new(), 0);
         (self.turn, self.paused, self.processor.busy_until) = (None, false, at);

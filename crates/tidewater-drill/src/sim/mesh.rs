@@ -124,6 +124,12 @@ impl Mesh {
         self.hosts[node as usize].trap = Some((syncs, fault));
     }
 
+    /// The node that last ran on a device, once, if it has been stopped since this was first asked.
+    /// What is freed when it is dropped is all the memory that it had.
+    pub fn take_remains(&mut self, node: NodeIndex) -> Option<Node> {
+        self.hosts[node as usize].remains.replace(None).flatten()
+    }
+
     /// From now on, keeps a copy of every datagram that is sent.
     pub fn tap(&mut self) {
         self.hosts.iter_mut().for_each(|host| host.output.tapped = Some(Vec::new()));

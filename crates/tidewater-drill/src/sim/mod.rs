@@ -44,6 +44,15 @@ pub fn run(
     log: Log,
     mut show_progress: impl FnMut(&dyn Display),
 ) -> Result<(Log, Mesh)> {
+    run_watched(scenario, log, |_, progress| show_progress(progress))
+}
+
+/// The same, and lends the mesh to `watch` after each stride.
+pub fn run_watched(
+    scenario: &Scenario,
+    log: Log,
+    mut watch: impl FnMut(&mut Mesh, &dyn Display),
+) -> Result<(Log, Mesh)> {
     let mut mesh = Mesh::new(Layout::of(scenario), Hardware::of(scenario));
     let mut director = Director::new(scenario, Mode::Simulated, Share::whole(scenario), log);
     loop {
@@ -63,7 +72,7 @@ pub fn run(
             log.write(now, Entry::Note(mesh.bill()))?;
             return Ok((log, mesh));
         }
-        show_progress(&director.progress(now));
+        watch(&mut mesh, &director.progress(now));
         mesh.run_until(next.min(now + STRIDE));
     }
 }
