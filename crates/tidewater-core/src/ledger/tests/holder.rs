@@ -90,6 +90,10 @@ impl Holder {
         self.identity.id()
     }
 
+    pub fn has(&self, id: UpdateId) -> bool {
+        self.book.has_all(&self.records, &[id])
+    }
+
     pub fn rows(&self) -> Rows {
         self.disk.0.lock().unwrap().clone()
     }

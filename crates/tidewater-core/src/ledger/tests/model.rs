@@ -215,7 +215,11 @@ impl World {
         let (me, id) = (self.cast.id(author), self.cast.id(peer));
         let (was, now) = (theirs.seats.clone(), &known.disks[end.disks[peer]].1.seats);
         theirs.take((id, None), me, &mine.page(&Default::default(), None, usize::MAX));
-        let is_mine = |it: &&SignedUpdate| it.author == me && was.stands_under(me, it.under);
+        // An author that has begun again from a summary, as a liar does, has thrown the removal away.
+        let holder = Holder::open(&self.cast, author, known.disks[state.disks[author]].0.clone());
+        let is_mine = |it: &&SignedUpdate| {
+            it.author == me && was.stands_under(me, it.under) && holder.has(it.id())
+        };
         let mut removals = mine.updates().filter(is_mine).filter(|it| theirs.holds(it.id()));
         !was.stands(id)
             || removals.all(|update| {
@@ -293,17 +297,8 @@ fn check<const N: usize>(members: usize, budget: [usize; 3], expected: &[&'stati
         (holders.iter().map(|it| known.store(it)).collect(), budget);
     let first = State { disks, updates, summaries, lies };
     let world = World { cast, first, expected: expected.to_vec(), known: Mutex::new(known) };
-    let checker = world.checker().timeout(std::time::Duration::from_secs(40)).spawn_bfs().join();
-    println!(
-        "{members} of {N}, {budget:?}: {} states, {} disks, {} effects, depth {}",
-        checker.unique_state_count(),
-        checker.model().known.lock().unwrap().disks.len(),
-        {
-            let n = checker.model().known.try_lock().map_or(0, |k| k.effects.len());
-            n
-        },
-        checker.max_depth()
-    );
+    let checker = world.checker().spawn_bfs().join();
+    println!("{members} of {N}, {budget:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
