@@ -1,12 +1,16 @@
 //! A group has no last day: what it costs follows its size, and not its age.
 
-use std::{path::Path, time::Duration};
+use std::{net::SocketAddr, path::Path, time::Duration};
 
+use tidewater_core::{
+    Config, Identity, Node, PersonId, codec,
+    identity::{Card, Profile, Signed},
+};
 use tidewater_drill::{
     NodeIndex,
-    director::Log,
+    director::{Log, Runner as _},
     scenario::{NodeFault, Scenario},
-    sim::{self, Mesh},
+    sim::{self, Mesh, Script},
 };
 
 /// The bytes of heap that a node had when it was stopped, if it just has been.
@@ -31,8 +35,7 @@ fn check_days(scenario: &Scenario, day_s: u64) {
     let memory: Vec<_> = memory.iter().map(|day| mean(day)).collect();
     let air: Vec<_> = report.air.by_second.chunks_exact(day_s as usize).map(mean).collect();
     // The first node has never been stopped.
-    mesh.call(0, |_, _| ());
-    tidewater_drill::director::Runner::inflict(&mut mesh, 0, NodeFault::Kill);
+    mesh.inflict(0, NodeFault::Kill);
     let tireless = weigh(&mut mesh, 0).unwrap();
     println!(
         "{report}\nheap of a node each evening {memory:?}, and of one that never stopped {tireless}"
@@ -69,4 +72,88 @@ fn so_do_a_few_short_and_busy_days() {
         (0..4).map(night).collect::<String>()
     );
     check_days(&text.parse().unwrap(), 1200);
+}
+
+/// What a group of a hundred costs, of whom three are running.
+#[derive(Debug)]
+struct Costs {
+    /// All that a joiner receives until it is in the epoch.
+    fetched: u64,
+    /// The heap of a member that has been there throughout: as it is, and just after a start.
+    running: u64,
+    started: u64,
+    /// The bytes that such a start allocates, which stand for its work, and the time that it takes.
+    start_work: u64,
+    start_time: Duration,
+}
+
+fn card(number: u32) -> (PersonId, String) {
+    let identity = Identity::from_secret(&codec::hash("guest", &number));
+    let (name, address) =
+        (format!("Guest {}", number % 1000), SocketAddr::from(([192, 0, 2, 1], 9)));
+    let profile = Profile {
+        person: identity.id(),
+        name,
+        whereabouts: address.into(),
+        version: 1,
+        card: [0; 2],
+        certificate: None,
+    };
+    (identity.id(), Card { profile: Signed::new(&identity, profile) }.to_text())
+}
+
+/// Has three members take turns to replace the longest-standing guest with a new one, and write.
+fn costs_after(leavers: u32) -> Costs {
+    let mut mesh = Script::start(4);
+    let group = mesh.create_group(0..3);
+    let cards: Vec<_> = (0..97).map(|number| card(number).1).collect();
+    mesh.command(0, |node, now| node.add(now, group, &cards));
+    mesh.run_for(Duration::from_secs(30));
+    // A new group's nodes have buffers to fill too, so each has the same last two hundred messages.
+    for turn in 0..leavers + 200 {
+        let (by, old, new) = (turn % 3, card(turn).0, card(turn + 97).1);
+        if turn < leavers {
+            mesh.command(by, |node, now| node.remove(now, group, old));
+            mesh.command(by, |node, now| node.add(now, group, &[new]));
+        }
+        if turn % 10 == 0 || turn >= leavers {
+            mesh.send(by, group, "still here");
+        }
+        mesh.run_for(Duration::from_secs(3));
+    }
+    mesh.add(0, group, 3);
+    mesh.wait_for(Duration::from_secs(60), |mesh| mesh.agree(group, 0..4));
+    let fetched = mesh.node(3).unwrap().0.stats().bytes_received;
+
+    weigh(&mut mesh, 1);
+    mesh.inflict(1, NodeFault::Kill);
+    let running = weigh(&mut mesh, 1).unwrap();
+    let (disk, config) = (Box::new(mesh.disk(1).clone()), Config::new(mesh.address(1)));
+    let (identity, now, mut node) = (mesh.identity(1).clone(), mesh.node(0).unwrap().1, None);
+    let began = std::time::Instant::now();
+    let start = allocation_counter::measure(|| {
+        node = Node::open(identity, disk, config, [1; 32], now).ok()
+    });
+    let start_time = began.elapsed();
+    let started = allocation_counter::measure(|| drop(node.unwrap())).bytes_current.unsigned_abs();
+    Costs { fetched, running, started, start_work: start.bytes_total, start_time }
+}
+
+fn check_age(leavers: u32) {
+    let (new, old) = (costs_after(0), costs_after(leavers));
+    println!("new: {new:?}\nafter {} updates: {old:?}", 2 * leavers);
+    let allowed = |new: u64| 2 * new + 50 * u64::from(leavers);
+    assert!(old.fetched <= allowed(new.fetched));
+    assert!(old.running <= allowed(new.running) && old.started <= allowed(new.started));
+}
+
+#[test]
+#[ignore = "takes a quarter of an hour"]
+fn after_a_hundred_thousand_updates_a_group_costs_twice_a_new_one_and_fifty_bytes_a_leaver() {
+    check_age(std::env::var("LEAVERS").map_or(50_000, |it| it.parse().unwrap()));
+}
+
+#[test]
+fn and_so_it_does_after_two_thousand() {
+    check_age(1000);
 }

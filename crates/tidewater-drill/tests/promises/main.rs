@@ -3,6 +3,7 @@
 //! Which of two commits has the greater hash changes with any change to the code. So a test that
 //! needs a certain winner makes that branch higher, and one about a tie holds for either outcome.
 
+mod admins;
 mod ahead;
 mod bridges;
 mod camps;
@@ -27,6 +28,7 @@ mod roll_calls;
 mod saved;
 mod seats;
 mod seeds;
+mod summaries;
 mod thin_links;
 
 use std::{collections::BTreeMap, time::Duration};

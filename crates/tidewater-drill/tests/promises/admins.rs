@@ -1,0 +1,107 @@
+//! A group in which only admins add and remove.
+
+use tidewater_core::{
+    GroupId,
+    api::{Error, Refusal, UpdateState},
+};
+use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+
+use crate::secs;
+
+fn choose(mesh: &mut Script, by: NodeIndex, group: GroupId, admins: &[NodeIndex]) {
+    let admins: Vec<_> = admins.iter().map(|&node| mesh.person(node)).collect();
+    mesh.command(by, |node, now| node.choose_admins(now, group, &admins));
+}
+
+fn admins(mesh: &Script, node: NodeIndex, group: GroupId) -> usize {
+    mesh.group(node, group).unwrap().authority.admins.len()
+}
+
+/// Four members, of whom the first is the admin, and someone else.
+fn ruled() -> (Script, GroupId) {
+    let mut mesh = Script::start_summarising(5, 2);
+    let group = mesh.create_group(0..4);
+    choose(&mut mesh, 0, group, &[0]);
+    mesh.converge(group, 0..4);
+    (mesh, group)
+}
+
+#[test]
+fn a_member_is_refused_and_an_admin_is_not_and_a_joiner_learns_who_they_are() {
+    let (mut mesh, group) = ruled();
+    let (card, [me, other]) = (mesh.card(4), [1, 2].map(|node| mesh.person(node)));
+    let errors = mesh.call(1, |node, now| {
+        let (added, removed) = (node.add(now, group, &[card]), node.remove(now, group, other));
+        [added.err(), removed.err(), node.choose_admins(now, group, &[me]).err()]
+    });
+    assert!(errors.unwrap().iter().all(|error| *error == Some(Error::NotAnAdmin)));
+    mesh.remove(3, group, 3);
+    mesh.remove(0, group, 2);
+    mesh.run_for(secs(2));
+    mesh.add(0, group, 4);
+    mesh.converge(group, [0, 1, 4]);
+    assert_eq!(mesh.group(4, group).unwrap().authority.admins, [mesh.person(0)]);
+}
+
+#[test]
+fn a_removal_beside_the_choice_stands_if_another_member_took_it_and_is_refused_if_none_did() {
+    for (cut_off, word) in
+        [(2..4, UpdateState::Applied), (3..4, UpdateState::Refused(Refusal::NotAnAdmin))]
+    {
+        let mut mesh = Script::start(4);
+        let group = mesh.create_group(0..4);
+        mesh.partition([0..cut_off.start, cut_off]);
+        choose(&mut mesh, 0, group, &[0]);
+        let removal = mesh.remove(3, group, 1);
+        mesh.run_for(secs(10));
+        mesh.heal();
+        let stays = |&node: &NodeIndex| node != 1 || word != UpdateState::Applied;
+        mesh.converge(group, (0..4).filter(stays).collect::<tidewater_drill::scenario::NodeSet>());
+        assert_eq!(mesh.update(3, group, removal), word);
+    }
+}
+
+#[test]
+fn a_group_whose_only_admin_is_destroyed_has_another_an_hour_after_a_claim() {
+    let (mut mesh, group) = ruled();
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.inflict(3, NodeFault::Kill);
+    mesh.command(1, |node, now| node.claim_admin(now, group));
+    mesh.run_for(secs(3590));
+    assert_eq!(admins(&mesh, 1, group), 1);
+    mesh.wait_for(secs(40), |mesh| admins(mesh, 2, group) == 2);
+    mesh.remove(1, group, 0);
+    mesh.inflict(3, NodeFault::Start);
+    mesh.converge(group, 1..4);
+}
+
+/// The others have only just started, and so have not seen the claim last.
+#[test]
+fn so_has_one_whose_other_members_were_off_for_that_hour() {
+    let (mut mesh, group) = ruled();
+    mesh.inflict(0, NodeFault::Destroy);
+    (2..4).for_each(|node| mesh.inflict(node, NodeFault::Kill));
+    mesh.command(1, |node, now| node.claim_admin(now, group));
+    mesh.run_for(secs(3700));
+    (2..4).for_each(|node| mesh.inflict(node, NodeFault::Start));
+    mesh.run_for(secs(10));
+    assert!(mesh.agree(group, 1..4));
+    mesh.run_for(secs(3700));
+    assert!((1..4).all(|node| admins(&mesh, node, group) == 2));
+}
+
+#[test]
+fn a_claim_comes_to_nothing_while_an_admin_is_in_reach_or_if_its_maker_was_alone() {
+    for is_alone in [false, true] {
+        let (mut mesh, group) = ruled();
+        is_alone.then(|| mesh.partition([0..3, 3..4]));
+        mesh.command(3, |node, now| node.claim_admin(now, group));
+        mesh.run_for(secs(3700));
+        mesh.heal();
+        mesh.converge(group, 0..4);
+        for node in 0..4 {
+            let authority = mesh.group(node, group).unwrap().authority;
+            assert_eq!((authority.admins.len(), authority.claimant), (1, None));
+        }
+    }
+}
