@@ -56,6 +56,8 @@ pub struct Context {
     pub gathered_weight: u64,
     /// See [`Config::summary_period`](crate::Config::summary_period).
     pub summary_period: Option<usize>,
+    /// Those whom some group has lately forgotten, since they left it long ago.
+    pub forgotten: Vec<PersonId>,
     /// Receipts that may be sent once a sync has made them true.
     pub receipts: Vec<(SyncMark, Receipt)>,
 }
@@ -95,6 +97,7 @@ impl Context {
             untouched_weight: 0,
             gathered_weight: 0,
             summary_period: None,
+            forgotten: Vec::new(),
             receipts: Vec::new(),
         }
     }

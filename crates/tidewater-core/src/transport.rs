@@ -171,6 +171,15 @@ impl Transport {
         }
     }
 
+    /// No group has any use for this person's addresses any more, though they may be a contact.
+    pub fn forget(&mut self, records: &mut Records, person: PersonId) {
+        if !self.outreach.contacts().contains(&person) && self.net.reach(person) != Reach::Up {
+            self.book.forget(person);
+            self.net.forget(person);
+            records.delete(&entries_key().and(person.0));
+        }
+    }
+
     /// Notes where a handshake has shown someone to be.
     pub fn on_moved(&mut self, records: &mut Records, person: PersonId, to: SocketAddr) {
         if self.book.on_proof(person, to) {

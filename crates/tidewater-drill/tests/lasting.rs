@@ -19,6 +19,10 @@ fn weigh(mesh: &mut Mesh, node: NodeIndex) -> Option<u64> {
     Some(allocation_counter::measure(|| drop(remains)).bytes_current.unsigned_abs())
 }
 
+fn mean(all: &[u64]) -> u64 {
+    all.iter().sum::<u64>() / all.len() as u64
+}
+
 /// Plays days in which nodes are switched off each evening, and compares the last with the second.
 fn check_days(scenario: &Scenario, day_s: u64) {
     let days = (scenario.duration_s as u64 / day_s) as usize;
@@ -26,12 +30,15 @@ fn check_days(scenario: &Scenario, day_s: u64) {
     let (log, mut mesh) = sim::run_watched(scenario, Log::in_memory(), |mesh, _| {
         let day = (Duration::from_micros(mesh.now()).as_secs() / day_s) as usize;
         let weights = (0..scenario.nodes).filter_map(|node| weigh(mesh, node));
+        let weights: Vec<_> = weights.collect();
+        if weights.len() > scenario.nodes as usize / 4 {
+            println!("day {}: {} bytes of heap a node", day + 1, mean(&weights));
+        }
         memory[day.min(days - 1)].extend(weights);
     })
     .unwrap();
     let report = log.close().unwrap().unwrap().finish().unwrap();
 
-    let mean = |all: &[u64]| all.iter().sum::<u64>() / all.len() as u64;
     let memory: Vec<_> = memory.iter().map(|day| mean(day)).collect();
     let air: Vec<_> = report.air.by_second.chunks_exact(day_s as usize).map(mean).collect();
     // The first node has never been stopped.
@@ -102,7 +109,8 @@ fn card(number: u32) -> (PersonId, String) {
     (identity.id(), Card { profile: Signed::new(&identity, profile) }.to_text())
 }
 
-/// Has three members take turns to replace the longest-standing guest with a new one, and write.
+/// Has the longest-standing guest replaced with a new one this many times. The member who is weighed
+/// does its share of that, which is one in a hundred, and the two others do the rest.
 fn costs_after(leavers: u32) -> Costs {
     let mut mesh = Script::start(4);
     let group = mesh.create_group(0..3);
@@ -111,16 +119,19 @@ fn costs_after(leavers: u32) -> Costs {
     mesh.run_for(Duration::from_secs(30));
     // A new group's nodes have buffers to fill too, so each has the same last two hundred messages.
     for turn in 0..leavers + 200 {
-        let (by, old, new) = (turn % 3, card(turn).0, card(turn + 97).1);
+        let by = if turn % 100 == 0 { 1 } else { turn % 2 * 2 };
+        let (old, new) = (card(turn).0, card(turn + 97).1);
         if turn < leavers {
             mesh.command(by, |node, now| node.remove(now, group, old));
             mesh.command(by, |node, now| node.add(now, group, &[new]));
         }
         if turn % 10 == 0 || turn >= leavers {
-            mesh.send(by, group, "still here");
+            mesh.send(turn % 3, group, "still here");
         }
-        mesh.run_for(Duration::from_secs(3));
+        mesh.run_for(Duration::from_secs(5));
     }
+    // Epochs stay in memory for a quarter of an hour, however old their group is.
+    mesh.run_for(Duration::from_secs(900));
     mesh.add(0, group, 3);
     mesh.wait_for(Duration::from_secs(60), |mesh| mesh.agree(group, 0..4));
     let fetched = mesh.node(3).unwrap().0.stats().bytes_received;
@@ -143,6 +154,8 @@ fn check_age(leavers: u32) {
     let (new, old) = (costs_after(0), costs_after(leavers));
     println!("new: {new:?}\nafter {} updates: {old:?}", 2 * leavers);
     let allowed = |new: u64| 2 * new + 50 * u64::from(leavers);
+    println!("a start took {:?} and {:?}", new.start_time, old.start_time);
+    assert!(old.start_work <= allowed(new.start_work));
     assert!(old.fetched <= allowed(new.fetched));
     assert!(old.running <= allowed(new.running) && old.started <= allowed(new.started));
 }

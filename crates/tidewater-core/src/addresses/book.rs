@@ -137,6 +137,11 @@ impl Book {
         self.gateways.truncate(tuning::MOST_GATEWAYS);
     }
 
+    /// Drops all that is known of someone.
+    pub fn forget(&mut self, person: PersonId) {
+        self.entries.remove(&person);
+    }
+
     /// This node has moved, so others are nearby now.
     pub fn forget_gateways(&mut self) {
         self.gateways.clear();

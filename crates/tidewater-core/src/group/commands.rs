@@ -275,6 +275,10 @@ pub fn mend(
             reports.forfeit_latest(&mut cx.records);
         }
     }
+    if common.keys.book.watch_claim(cx.now) {
+        // What was refused before may be taken now.
+        common.sync.ledgers.on_change(digest, false);
+    }
     while let Some(chore) = common.keys.book.next_chore(cx.now, cx.me)
         && start(cx, common, chore).is_ok()
     {}

@@ -79,17 +79,29 @@ impl Common {
     pub fn remember(&mut self, cx: &mut Context, peer: PersonId) {
         self.keys.book.remember(&mut cx.records, cx.me, peer);
         self.follow_people(cx);
+        if self.keys.book.profile(peer).is_none() {
+            self.mail.archive.bring_back(&mut cx.records, peer);
+        }
     }
 
     /// Keeps in memory only what concerns those whose profiles are.
     pub fn follow_people(&mut self, cx: &mut Context) {
-        for person in self.keys.book.take_moved() {
-            if let Some(profile) = self.keys.book.profile(person) {
+        let Common { keys: Keys { book, leaves, .. }, mail, sync, .. } = self;
+        let forgotten = cx.forgotten.len();
+        for person in book.take_moved() {
+            if let Some(profile) = book.profile(person) {
                 cx.transport.learn_address(profile);
+                mail.archive.bring_back(&mut cx.records, person);
             } else {
-                self.keys.leaves.forget(&mut cx.records, person);
-                self.sync.outsiders.forget(&mut cx.records, person);
+                leaves.forget(&mut cx.records, person);
+                sync.outsiders.forget(&mut cx.records, person);
+                sync.gossip.drop_contact(person);
+                cx.forgotten.push(person);
             }
+        }
+        if cx.forgotten.len() > forgotten {
+            let is_long_gone = |person| book.knows(person) && book.profile(person).is_none();
+            mail.archive.set_aside(&mut cx.records, is_long_gone);
         }
     }
 

@@ -162,7 +162,9 @@ impl Pushes {
         let arrival = mail.receive(&mut cx.records, cx.now, keys, known, sealed, Source::Unvouched);
         if arrival == Arrival::New {
             common.on_message(cx);
-            common.knows(sender).then(|| self.spoke_at.insert(sender, cx.now));
+            if common.knows(sender) && self.spoke_at.insert(sender, cx.now).is_none() {
+                self.spoke_at.retain(|&person, _| common.keys.book.profile(person).is_some());
+            }
         }
         if pushed.duty.wants_receipt && (arrival == Arrival::New || is_member) {
             post::promise_receipt(cx, common.id, &common.mail, sender, sealed.envelope.number.run);

@@ -64,6 +64,7 @@ pub struct Book {
     doubts_own_word: bool,
     /// Since when, in this run, someone has claimed to be an admin and no admin has signed anything.
     claimed_at: Option<Instant>,
+    believes_claim: bool,
     /// Since when this ledger has been seen to have a removal that one which is apart from it lacks.
     apart_since: Option<(LedgerDigest, Instant)>,
     /// The steps that each member's offers have cost. All others share this node's own account.
@@ -108,6 +109,7 @@ impl Book {
             checked: None,
             doubts_own_word: false,
             claimed_at: None,
+            believes_claim: false,
             apart_since: None,
             work: Rations::new(tuning::WORK_RATION.per_s),
             overruled: BTreeSet::new(),
@@ -351,7 +353,6 @@ impl Book {
     /// to [vouch](Ledger::needs_word_of). A large group has earlier members enough to do without that.
     pub fn next_chore(&mut self, now: Instant, me: PersonId) -> Option<Action> {
         self.seats().stands(me).then_some(())?;
-        self.claimed_at = self.settings.claimant().and(self.claimed_at.or(Some(now)));
         let claim = self.claim_chore(me, self.has_claim_lasted(now, tuning::CLAIM_WAITS.1));
         let recall = self.untold().find_map(|removal| self.recall_of(removal));
         let recall = recall.or(claim.map(Action::Set));
@@ -364,6 +365,13 @@ impl Book {
         self.doubts_own_word = self.metered(now, me, |book| book.exceeds_word_of(me))?;
         self.checked = Some(self.digest());
         is_due.then_some(Action::Merge)
+    }
+
+    /// Times any claim to be an admin, and says whether it has just come to be believed.
+    pub fn watch_claim(&mut self, now: Instant) -> bool {
+        self.claimed_at = self.settings.claimant().and(self.claimed_at.or(Some(now)));
+        let is_believed = self.has_claim_lasted(now, tuning::CLAIM_WAITS.0);
+        !std::mem::replace(&mut self.believes_claim, is_believed) && is_believed
     }
 
     /// Whether this member, when it last looked for a chore, held more than it could pass on.
@@ -704,8 +712,9 @@ impl Book {
         self.claimed_at.take_if(|_| new.iter().any(|update| admins.contains(&update.author)));
         self.note_overruled(old.as_ref(), &before);
         // Someone who is out may have called an update refused that a member takes after all.
-        let was_out =
-            |it: &PersonId| self.told.get(it).is_some_and(|it| it.state != SeatState::Standing);
+        let was_out = |it: &PersonId| {
+            self.people.told.get(it).is_some_and(|it| it.state != SeatState::Standing)
+        };
         self.overruled.extend(new.iter().map(|update| update.author).filter(was_out));
         if let Some(old) = &old {
             // The pages that wait may follow updates that are gone.
@@ -844,8 +853,8 @@ impl Book {
                 (generation, SeatState::Removed) == (was.generation, was.state)
                     || generation < was.generation
             };
-            let is_undone =
-                state == SeatState::Standing && self.told.get(&person).is_some_and(had_ended);
+            let is_undone = state == SeatState::Standing
+                && self.people.told.get(&person).is_some_and(had_ended);
             let change = SeatChange { person, generation, state, by, is_undone };
             records.emit(self.group, Happening::Seat(change));
         };

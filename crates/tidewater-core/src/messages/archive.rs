@@ -117,6 +117,7 @@ impl Archive {
             let shelves = self.shelves_for((records, keyring), heir, None);
             shelves.filter(is_closed).for_each(|shelf| total += shelf.tally);
             self.totals.insert(heir, total);
+            records.delete(&self.aside_key(heir));
         }
         records.put(&Key::of(Table::Totals, self.group), &self.shared_totals());
         records.put(&Key::of(Table::Totals, self.group).and("heirs"), &self.heirs);
@@ -277,6 +278,27 @@ impl Archive {
         records.erase_all(&key_of(Table::FirstTwin, self.group, place));
     }
 
+    /// Moves the totals of those who left long ago out of memory. Each is added to what is there.
+    pub fn set_aside(&mut self, records: &mut Records, is_long_gone: impl Fn(PersonId) -> bool) {
+        let gone: Vec<_> = self.totals.extract_if(.., |&person, _| is_long_gone(person)).collect();
+        for (person, mut total) in gone {
+            total += records.get(&self.aside_key(person)).unwrap_or_default();
+            records.put(&self.aside_key(person), &total);
+            self.written_off.remove(&person);
+            records.delete(&Key::of(Table::WrittenOff, self.group).and(person.0));
+        }
+        records.put(&Key::of(Table::Totals, self.group), &self.shared_totals());
+    }
+
+    /// Brings one back, which must be done before it is compared.
+    pub fn bring_back(&mut self, records: &mut Records, person: PersonId) {
+        if let Some(total) = records.get(&self.aside_key(person)) {
+            *self.totals.entry(person).or_default() += total;
+            records.delete(&self.aside_key(person));
+            records.put(&Key::of(Table::Totals, self.group), &self.shared_totals());
+        }
+    }
+
     /// How many people it keeps a total for.
     pub fn readers(&self) -> usize {
         self.totals.len()
@@ -423,6 +445,10 @@ impl Archive {
         let row =
             |same: &[(&PersonId, &Tally)]| (*same[0].1, same.iter().map(|it| *it.0).collect());
         totals.chunk_by(|a, b| a.1 == b.1).map(row).collect()
+    }
+
+    fn aside_key(&self, person: PersonId) -> Key {
+        Key::of(Table::Totals, self.group).and("aside").and(person.0)
     }
 
     fn shelf_key(&self, epoch: EpochTag) -> Key {

@@ -33,23 +33,29 @@ pub struct Chain {
 #[derive(Default, Serialize, Deserialize)]
 struct Row {
     last: Option<(Number, RosterHash)>,
-    /// The ends for those readers for whom the last message is not the only one.
+    /// The ends for those readers for whom the last message is not the only one. Those of people
+    /// who can't read it have rows of their own, since there is no end to how many have left.
     others: BTreeMap<PersonId, Vec<Number>>,
     /// The last message of each of the latest runs, oldest first.
     run_ends: Vec<Number>,
 }
 
 impl Chain {
-    pub fn load(group: GroupId, records: &Records, keyring: &Keyring) -> Chain {
+    /// As much of it as concerns a message under this epoch.
+    pub fn load(group: GroupId, records: &Records, keyring: &Keyring, epoch: &Epoch) -> Chain {
         let key = Key::of(Table::Chain, group);
-        let row: Row = records.get(&key).unwrap_or_default();
+        let mut row: Row = records.get(&key).unwrap_or_default();
         let last_readers = row.last.and_then(|(_, roster)| keyring.roster(records, roster));
-        Chain {
-            key,
-            row,
-            last_readers: last_readers.unwrap_or_default(),
-            heirs: keyring.heirs.clone(),
+        let (last_readers, heirs) = (last_readers.unwrap_or_default(), keyring.heirs.clone());
+        for reader in epoch.roster.without(&last_readers) {
+            for &person in [&reader].into_iter().chain(heirs.forebears(reader)) {
+                if !last_readers.lists(person) {
+                    row.others
+                        .extend(records.get(&key.clone().and(person.0)).map(|it| (person, it)));
+                }
+            }
         }
+        Chain { key, row, last_readers, heirs }
     }
 
     /// The envelope of an ordinary message that goes next. `sender` is this node's position.
@@ -89,6 +95,9 @@ impl Chain {
             } else {
                 self.row.others.insert(reader, ends);
             }
+        }
+        for (person, ends) in self.row.others.extract_if(.., |&it, _| !epoch.roster.lists(it)) {
+            records.put(&self.key.clone().and(person.0), &ends);
         }
         add_end(&mut self.row.run_ends, number, tuning::MOST_RUNS_SEEN);
         self.row.last = Some((number, epoch.header.roster));

@@ -174,7 +174,7 @@ impl Outbox {
         let envelope = Envelope {
             urgent: body.content.urgent,
             is_leftover: entry.number.run != self.number.run,
-            ..Chain::load(self.group, records, keyring).envelope(epoch, sender, entry.number)
+            ..Chain::load(self.group, records, keyring, epoch).envelope(epoch, sender, entry.number)
         };
         let seeks_holders = !(envelope.is_leftover && is_overtaken(records, entry.number));
         self.on_sealed(records, entry, epoch, seeks_holders);

@@ -493,6 +493,12 @@ impl<T: Clone> Net<T> {
         parcel
     }
 
+    /// Drops the link to someone who is of no more interest.
+    pub fn forget(&mut self, person: PersonId) {
+        self.search.remove(person);
+        self.table.forget(person);
+    }
+
     /// Begins a link anew that can't send: its numbers are used up, or its ID is no key.
     fn reset(&mut self, person: PersonId) {
         let path = self.table.get(person).map(|link| link.path.clone());

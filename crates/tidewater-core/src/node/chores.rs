@@ -37,6 +37,12 @@ impl Chores {
         if self.sweep_at <= cx.now {
             self.sweep_at = cx.now + tuning::SWEEP_INTERVAL;
             consent.poll(cx, groups);
+            for person in std::mem::take(&mut cx.forgotten) {
+                let is_named = groups.iter().any(|group| group.card_of(person).is_some());
+                if !is_named && !cx.spread.contacts.contains(&person) {
+                    cx.transport.forget(&mut cx.records, person);
+                }
+            }
             let watched = groups.iter().flat_map(|group| group.watched(cx)).collect();
             cx.transport.watch(watched);
             let hailed = groups.iter().flat_map(|group| group.hailed(cx)).collect();

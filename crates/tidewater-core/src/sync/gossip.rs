@@ -201,6 +201,11 @@ impl Gossip {
             (contact.is_follower, contact.is_owed) = (false, false);
         }
     }
+
+    /// This person left long ago.
+    pub fn drop_contact(&mut self, peer: PersonId) {
+        self.contacts.remove(&peer);
+    }
 }
 
 #[cfg(test)]

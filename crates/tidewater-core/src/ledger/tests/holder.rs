@@ -117,6 +117,7 @@ impl Holder {
     /// The chore that is due, which is not done.
     pub fn rest(&mut self) -> Option<Action> {
         let (me, tail) = (self.id(), self.tail.unwrap_or(self.book.summary_period()));
+        self.book.watch_claim(self.now);
         let chore = self.book.next_chore(self.now, me);
         self.book.fold(&mut self.records, me, tail);
         self.book.take_moved();
