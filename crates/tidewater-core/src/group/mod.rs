@@ -256,7 +256,7 @@ impl Group {
     /// Enters the best head, commits what it lacks, and tells the client what has come of that.
     fn settle_epoch(&mut self, cx: &mut Context) {
         let Group { common, reports, hellos, seen, .. } = self;
-        let has_mended = !hellos.is_listening()
+        let has_mended = hellos.is_abreast()
             && (commands::introduce(cx, common)
                 | commands::mend(cx, common, &mut hellos.presence, reports));
         if losses::poll(cx, common, hellos.is_abreast()) || has_mended {

@@ -2,6 +2,7 @@
 
 use tidewater_core::{
     PersonId,
+    api::WaitReason,
     epochs::header::EpochTag,
     wire::{Hello, Talk},
 };
@@ -104,4 +105,16 @@ fn a_member_who_keeps_a_restarted_node_listening_is_named_and_its_removal_ends_t
 
     siege.outlast(0..3, &mut culprit, mischief);
     assert_eq!(siege.inbox(1, id)[0], "at last");
+}
+
+#[test]
+fn a_node_that_is_kept_listening_still_tells_the_group_its_new_address() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id) = (siege.turn(3), siege.id);
+    let card = |siege: &Siege| siege.node(1).unwrap().0.card_of(siege.person(0));
+    let before = card(&siege);
+    siege.restart(0, NodeFault::Move);
+    let mischief = rumour(siege.people(0..3), 0);
+    siege.endure(3 * SETTLE, &mut culprit, mischief, |siege| card(siege) != before);
+    assert_eq!(siege.group(0, id).unwrap().waiting, Some(WaitReason::Listening));
 }
