@@ -72,8 +72,10 @@ impl Own {
         unix_s: u64,
     ) {
         let (name, certificate) = (it.name.clone(), Some(Box::new(it)));
-        let profile = Profile { name, certificate, version: unix_s, ..(*self.profile).clone() };
-        self.revise(identity, records, profile);
+        if certificate != self.profile.certificate {
+            let profile = Profile { name, certificate, version: unix_s, ..(*self.profile).clone() };
+            self.revise(identity, records, profile);
+        }
     }
 
     /// Takes its whereabouts, which make a new profile if they are new.

@@ -117,11 +117,18 @@ impl Losses {
     }
 
     /// Whether this node vouches for an update, and so for its past, though its author has no seat:
-    /// it is a reinstatement, on a warrant in force, of someone whom a thief is known to have put out.
-    pub fn vouches_for(&self, organisation: &Organisation, update: &SignedUpdate) -> bool {
+    /// it is a reinstatement, on a warrant in force, of someone whom a thief is known to have put out,
+    /// or whom this side of a partition has brought back too.
+    pub fn vouches_for(
+        &self,
+        organisation: &Organisation,
+        ledger: &Ledger,
+        update: &SignedUpdate,
+    ) -> bool {
         let is_warranted = |it: &Reinstatement| organisation.honours(&it.warrant, update.author);
         matches!(&update.action, Action::Reinstate(it) if is_warranted(it))
-            && self.reckoning.wronged.contains_key(&update.author)
+            && (self.reckoning.wronged.contains_key(&update.author)
+                || ledger.seats().stands(update.author))
     }
 
     /// The grounds on which this node may take back its seat: a revocation, and a warrant unless it

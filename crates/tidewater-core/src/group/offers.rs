@@ -56,8 +56,10 @@ pub fn on_fetched(
     let (offered, source) = (offer.updates.len(), common.source(peer));
     let offer = &common.quota.trim(cx, &common.keys.book, source, &offer);
     let mut new = common.keys.book.take(&mut cx.records, cx.now, cx.me, peer, offer);
-    if let Some(at) =
-        offer.updates.iter().rposition(|it| common.losses.vouches_for(&cx.organisation, it))
+    if let Some(at) = offer
+        .updates
+        .iter()
+        .rposition(|it| common.losses.vouches_for(&cx.organisation, &common.keys.book, it))
         && common.seats(cx.me)
     {
         new.extend(common.keys.book.adopt(&mut cx.records, cx.me, &offer.updates[..=at]));

@@ -218,7 +218,7 @@ impl State {
     }
 
     /// Keys go with the seat that they were for.
-    fn change_ledger(&mut self, rules: &Rules, me: Person, ledger: LedgerRef) -> Option<()> {
+    pub fn change_ledger(&mut self, rules: &Rules, me: Person, ledger: LedgerRef) -> Option<()> {
         let (seat, node) = (self.seat(rules, me, me), &mut self.nodes[me]);
         if !rules.ledger(ledger).seats().stands_under(rules.ids[me], seat) {
             (node.head, node.lost) = (None, seat.or(node.lost));

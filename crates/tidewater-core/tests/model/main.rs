@@ -7,6 +7,7 @@
 //! may commit a difference at any moment, as if every wait had run out at once.
 
 mod group;
+mod losses;
 mod properties;
 mod rules;
 

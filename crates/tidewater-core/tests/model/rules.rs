@@ -14,6 +14,7 @@ use tidewater_core::{
         pages::{Gathered, Gathering},
         update::{Action, Invite, Update},
     },
+    organisation::notice::Signatory,
 };
 
 /// Counts the people from 0.
@@ -50,7 +51,7 @@ pub enum Change {
 
 /// Every ledger and epoch that has come up, and the answers that have been worked out.
 pub struct Rules {
-    identities: Vec<Identity>,
+    pub identities: Vec<Identity>,
     pub ids: Vec<PersonId>,
     group: GroupId,
     ledgers: Vec<Ledger>,
@@ -66,7 +67,11 @@ impl Rules {
     pub fn new(people: usize, founders: usize) -> (Rules, LedgerRef) {
         let identities: Vec<_> =
             (0..people).map(|person| Identity::from_secret(&[person as u8; 32])).collect();
-        let (name, founder) = ("model".to_owned(), invite(&identities[0], 0));
+        let (name, mut founder) = ("model".to_owned(), invite(&identities[0], 0));
+        let certificate = organisation().certify(identities[0].id(), ("founder", ""), false).ok();
+        let profile =
+            Profile { certificate: certificate.map(Box::new), ..(*founder.profile).clone() };
+        founder.profile = Signed::new(&identities[0], profile);
         let action = Action::Found { name, nonce: [0; 16], founder };
         let founding = Update { author: identities[0].id(), under: None, after: vec![], action };
         let group = founding.founds().unwrap();
@@ -164,7 +169,12 @@ impl Rules {
         *self.commits.entry((by, parent, ledger)).or_insert(epoch)
     }
 
-    fn append(&mut self, by: Person, mut ledger: Ledger, action: Action) -> (LedgerRef, UpdateId) {
+    pub fn append(
+        &mut self,
+        by: Person,
+        mut ledger: Ledger,
+        action: Action,
+    ) -> (LedgerRef, UpdateId) {
         let update = ledger.draft(self.ids[by], action).expect("only members ask");
         let id = update.id();
         ledger.insert_all([&Arc::new(Signed::new(&self.identities[by], update))]);
@@ -173,7 +183,7 @@ impl Rules {
 
     /// Treating two ledgers with one digest as one is sound only if the order in which their
     /// updates came has left no trace in their seats, so that is checked every time.
-    fn store(&mut self, ledger: Ledger) -> LedgerRef {
+    pub fn store(&mut self, ledger: Ledger) -> LedgerRef {
         let next = LedgerRef(self.ledgers.len() as u32);
         let stored = *self.by_digest.entry(ledger.digest()).or_insert(next);
         if stored == next {
@@ -183,7 +193,12 @@ impl Rules {
                 let later: Vec<_> = ledger.beyond(&heads).collect();
                 let past =
                     Ledger::of(self.group, ledger.updates().filter(|it| !later.contains(it)));
-                assert!(past.seats().stands_under(update.author, update.under));
+                let is_out = past.seats().get(update.author).is_some()
+                    && !past.seats().stands(update.author);
+                assert!(match update.action {
+                    Action::Reinstate(_) => is_out,
+                    _ => past.seats().stands_under(update.author, update.under),
+                });
                 assert_eq!(ledger.standing_at(&heads).unwrap(), past.seats().standing());
             }
             self.ledgers.push(ledger);
@@ -192,6 +207,11 @@ impl Rules {
         }
         stored
     }
+}
+
+/// The founder's organisation.
+pub fn organisation() -> Signatory {
+    Signatory::organisation(Identity::from_secret(&[0xff; 32]), "model")
 }
 
 /// Fetches a ledger in pages of one update, which must come to the same as one page of all.
@@ -214,7 +234,7 @@ fn fetch(mine: &Ledger, peer: PersonId, theirs: &Ledger) -> Offer {
     whole
 }
 
-fn invite(guest: &Identity, generation: u32) -> Invite {
+pub fn invite(guest: &Identity, generation: u32) -> Invite {
     let address = std::net::SocketAddr::from(([192, 0, 2, 1], 7400));
     let profile = Profile {
         person: guest.id(),

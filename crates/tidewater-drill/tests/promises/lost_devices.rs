@@ -170,6 +170,27 @@ fn two_officers_who_each_bring_everyone_back_end_in_one_group() {
     goes_on(&mut mesh, group, 1..5, &[0]);
 }
 
+/// Node 1 hears only of the first removal, so each side brings the other back.
+#[test]
+fn a_member_and_an_officer_who_bring_each_other_back_in_a_split_end_in_one_group() {
+    let (mut mesh, group) = organised(3, 3);
+    mesh.remove(0, group, 2);
+    mesh.run_for(secs(3));
+    mesh.partition([NodeSet::from([1]), NodeSet::from([0, 2])]);
+    mesh.remove(0, group, 1);
+    mesh.run_for(secs(10));
+    let at_unix_s = mesh.node(2).unwrap().1.unix_s;
+    let order = Order::Revoke { at_unix_s, age_s: 30, upheld: None };
+    let notice = Script::organisation().announce(mesh.person(0), order).unwrap().to_text();
+    for node in [1, 2] {
+        mesh.command(node, |node, now| node.take_notice(now, &notice));
+        bring_all_back(&mut mesh, node, group);
+    }
+    mesh.run_for(secs(5));
+    mesh.heal();
+    goes_on(&mut mesh, group, 1..3, &[0]);
+}
+
 /// The thief leaves one member seated, who is away, so that it looks as if nobody needs an officer.
 #[test]
 fn a_member_who_was_spared_and_away_follows_those_who_were_brought_back() {
