@@ -65,6 +65,11 @@ impl Mesh {
         mesh
     }
 
+    /// How many nodes there are.
+    pub fn nodes(&self) -> NodeIndex {
+        self.hosts.len() as NodeIndex
+    }
+
     /// The virtual time.
     pub fn now(&self) -> Micros {
         self.now

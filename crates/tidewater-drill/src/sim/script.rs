@@ -79,7 +79,12 @@ impl Script {
         let nodes = layout.nodes;
         let mut mesh = Mesh::new(layout, hardware);
         mesh.change_links(&LinkFault::EndSetUp);
-        let mut script = Script { mesh, cards: vec![String::new(); nodes as usize] };
+        Script::on(mesh)
+    }
+
+    /// Takes over a mesh that has just been made.
+    pub fn on(mesh: Mesh) -> Script {
+        let mut script = Script { cards: vec![String::new(); mesh.nodes() as usize], mesh };
         script.run_for(Duration::from_micros(10 * MILLISECOND));
         script
     }
@@ -258,11 +263,6 @@ impl Script {
     /// Kills, starts, pauses or wipes a node, and so on. After a move, start it again.
     pub fn inflict(&mut self, node: NodeIndex, fault: NodeFault) {
         self.mesh.inflict(node, fault);
-    }
-
-    /// How many nodes there are.
-    pub fn nodes(&self) -> NodeIndex {
-        self.cards.len() as NodeIndex
     }
 
     /// Who a node is.
