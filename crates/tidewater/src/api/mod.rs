@@ -7,6 +7,7 @@ mod guard;
 pub mod messages;
 mod metrics;
 pub mod node;
+pub mod organisation;
 pub mod people;
 pub mod phones;
 mod problem;
@@ -66,6 +67,7 @@ pub fn routes() -> Routes {
         .merge(messages::routes())
         .merge(events::routes())
         .merge(people::routes())
+        .merge(organisation::routes())
         .merge(phones::routes())
         .merge(metrics::routes())
 }

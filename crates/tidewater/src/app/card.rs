@@ -1,14 +1,15 @@
-//! This node's contact card as a QR code.
+//! This node's contact card, or an enrolment, as a QR code.
 
+use axum::http::StatusCode;
 use qrcode::{Color, EcLevel, QrCode};
 use serde::Serialize;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use crate::api::{Api, Json, Reply, Routes};
+use crate::api::{Api, Json, Problem, Reply, Routes, organisation::Enrolment};
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(card_code))
+    Routes::new().routes(routes!(card_code)).routes(routes!(enrolment_code))
 }
 
 /// A contact card and its QR code.
@@ -24,9 +25,24 @@ struct CardCode {
 #[utoipa::path(get, path = "/v1/app/card", tag = "app", responses((status = OK, body = CardCode)))]
 async fn card_code(api: Api) -> Reply<CardCode> {
     let card = api.node.read(|node, _| Ok(node.card())).await?;
+    code_of(card)
+}
+
+/// An enrolment that an officer has made, as a QR code.
+#[utoipa::path(post, path = "/v1/app/enrolment", tag = "app", responses((status = OK, body = CardCode)))]
+async fn enrolment_code(Json(Enrolment { enrolment }): Json<Enrolment>) -> Reply<CardCode> {
+    code_of(enrolment)
+}
+
+fn code_of(card: String) -> Reply<CardCode> {
     // A screen does not get scratched, so the least correction, and the largest modules, read best.
-    let code = QrCode::with_error_correction_level(&card, EcLevel::L)
-        .expect("a card is far shorter than the 2,953 bytes that a code holds");
+    let code = QrCode::with_error_correction_level(&card, EcLevel::L).map_err(|_| {
+        Problem::new(
+            StatusCode::BAD_REQUEST,
+            "bad_body",
+            "this is too long for a code; copy it as text",
+        )
+    })?;
     let row = |colors: &[Color]| colors.iter().map(|color| color.select('1', '0')).collect();
     Ok(Json(CardCode { modules: code.to_colors().chunks(code.width()).map(row).collect(), card }))
 }

@@ -9,7 +9,7 @@ use std::{
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use tidewater_core::{
     MessageId, WIRE_VERSION,
-    api::{Addressees, Position},
+    api::{Addressees, MAX_LOSS_AGE_S, Position},
 };
 use tidewater_store::FORMAT_VERSION;
 
@@ -49,13 +49,9 @@ pub enum Command {
     /// Back up, restore, lock or unlock this node's identity
     Identity(IdentityArgs),
     /// Make a data folder for each person in a CSV file, with their groups
-    Provision {
-        /// A spreadsheet saved as CSV, with the columns Name and Groups, and perhaps Address and Site
-        csv: PathBuf,
-        /// A new folder to put the data folders in
-        #[arg(long, value_name = "DIR")]
-        out: PathBuf,
-    },
+    Provision(ProvisionArgs),
+    /// Make an organisation's key, and sign with it. This needs no node and no network
+    Charter(CharterArgs),
     /// Hand this program and its package to a newcomer on the same network
     Share {
         /// More files to offer, such as the package for another kind of computer
@@ -134,9 +130,15 @@ pub enum Remote {
     Events(ReadArgs),
     /// Show a person's ID, card and safety number
     Person { person: String },
-    /// Remove a person whose device is lost from all of your groups
+    /// Show your organisation, join one, or act as its officer
+    #[command(subcommand)]
+    Org(OrgCommand),
+    /// Put a lost device out: of every group if you are an officer, and otherwise of all of yours
     Lost {
         person: String,
+        /// For an officer: how long ago its owner last had it. If in doubt, say more
+        #[arg(long, value_name = "AGE", default_value = "1h", value_parser = age)]
+        since: u32,
         #[command(flatten)]
         retry: Retry,
     },
@@ -201,10 +203,110 @@ pub enum GroupCommand {
     Refresh { group: String },
     /// Withdraw an earlier removal of yours that the group lacks
     Withdraw { group: String, person: String },
+    /// Bring back those whom a lost device put out
+    BringBack {
+        group: String,
+        /// Only these [default: all that `group show` lists]
+        people: Vec<String>,
+    },
+    /// Confirm that a lost device's replacement is that person's. It gets their history
+    Confirm { group: String, lost: String },
     /// List your latest updates, and what became of each
     Updates { group: String },
     /// List the recent epochs, forks included
     Epochs { group: String },
+}
+
+#[derive(Subcommand)]
+pub enum OrgCommand {
+    /// Show your organisation, and the devices that are lost
+    Show,
+    /// Join an organisation for good, with the enrolment that its officer made for this device
+    Enrol {
+        /// [default: all of stdin]
+        enrolment: Option<String>,
+    },
+    /// List the people in your kit. An officer's has everyone
+    People,
+    /// As an officer, sign someone's name and role, and print their enrolment
+    Certify {
+        /// The card of their device
+        card: String,
+        #[arg(long)]
+        name: String,
+        #[arg(long, default_value = "")]
+        role: String,
+        /// The lost device that this one replaces
+        #[arg(long, value_name = "PERSON")]
+        replaces: Option<String>,
+    },
+    /// As an officer, let someone bring back the groups that a thief has put everyone out of
+    Allow {
+        deputy: String,
+        /// The lost device
+        #[arg(long, value_name = "PERSON")]
+        lost: String,
+    },
+    /// Take a notice that `tidewater charter` has printed, and spread it
+    Take { notice: String },
+}
+
+#[derive(Args)]
+pub struct ProvisionArgs {
+    /// A spreadsheet saved as CSV, with the columns Name and Groups, and perhaps Address, Site,
+    /// Role and Officer (yes or no)
+    pub csv: PathBuf,
+    /// A new folder to put the data folders in
+    #[arg(long, value_name = "DIR")]
+    pub out: PathBuf,
+    /// Enrol them in the organisation whose folder this is, beside those of its earlier kits
+    #[arg(long, value_name = "DIR")]
+    pub charter: Option<PathBuf>,
+    /// A file with that folder's passphrase [default: ask at the terminal]
+    #[arg(long, value_name = "FILE", requires = "charter")]
+    pub passphrase_file: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct CharterArgs {
+    /// The organisation's folder. Keep it offline
+    pub folder: PathBuf,
+    /// A file with its passphrase [default: ask at the terminal]
+    #[arg(long, global = true, value_name = "FILE")]
+    pub passphrase_file: Option<PathBuf>,
+    #[command(subcommand)]
+    pub command: CharterCommand,
+}
+
+#[derive(Subcommand)]
+pub enum CharterCommand {
+    /// Make a new organisation
+    Create { name: String },
+    /// Sign someone's name and role, and print their enrolment
+    Certify {
+        /// The card of their device
+        card: String,
+        #[arg(long)]
+        name: String,
+        #[arg(long, default_value = "")]
+        role: String,
+        /// Let them enrol others, and revoke any device
+        #[arg(long)]
+        officer: bool,
+    },
+    /// Print a revocation, for `tidewater org take` on any node
+    Revoke {
+        person: String,
+        /// How long ago its owner last had it. If in doubt, say more
+        #[arg(long, value_name = "AGE", default_value = "1h", value_parser = age)]
+        since: u32,
+        /// Also take back every revocation that this device has signed as an officer's
+        #[arg(long)]
+        rule: bool,
+        /// But not that of this person. It can be given several times
+        #[arg(long, value_name = "PERSON", requires = "rule")]
+        uphold: Vec<String>,
+    },
 }
 
 #[derive(Args)]
@@ -293,6 +395,14 @@ pub enum IdentityCommand {
 
 fn addressees(text: &str) -> Result<Addressees, &'static str> {
     serde_json::from_value(text.into()).map_err(|_| "write `everyone` or `mentioned`")
+}
+
+fn age(text: &str) -> Result<u32, &'static str> {
+    let seconds = |(unit, seconds): (char, u32)| {
+        text.strip_suffix(unit)?.parse::<u32>().ok()?.checked_mul(seconds)
+    };
+    let age = [('s', 1), ('m', 60), ('h', 3600), ('d', 86_400)].into_iter().find_map(seconds);
+    age.filter(|&age| age <= MAX_LOSS_AGE_S).ok_or("write an age such as 20m, 6h or 2d, up to 14d")
 }
 
 fn position(text: &str) -> Result<Position, &'static str> {

@@ -131,6 +131,8 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
             Happening::Expired(it) if it.unsaved > 0 => {
                 (me(client)?, format!("({} OF YOUR MESSAGES EXPIRED UNCONFIRMED)", it.unsaved))
             }
+            Happening::Lost(it) => (it.person, "(THIS DEVICE HAS BEEN REPORTED LOST)".into()),
+            Happening::Replaced(it) => (it.new, "(A NEW DEVICE, IN PLACE OF A LOST ONE)".into()),
             Happening::Twins(twins) => (twins.sender, describe_twins(twins)),
             other => {
                 if matches!(other, Happening::Named(_)) {

@@ -4,15 +4,15 @@ use anyhow::Result;
 use tidewater_core::{
     GroupId, PersonId,
     api::{
-        Group, Member, Refusal, SeatState, Standing, TreeEpoch, UpdateKind, UpdateReport,
-        UpdateState, WaitReason,
+        Group, Member, Refusal, SeatState, Standing, Succession, TreeEpoch, UpdateKind,
+        UpdateReport, UpdateState, WaitReason,
     },
 };
 
 use super::{
     args::{GroupCommand, Retry},
     disk::KeepTime,
-    lookup,
+    lookup, organisation,
     output::{Output, short},
     reach,
 };
@@ -20,6 +20,7 @@ use crate::{
     api::{
         groups::{Admins, Cards, Created, Done, Joins, Keep, Started},
         node::{Me, Name},
+        organisation::Returns,
     },
     client::Client,
 };
@@ -83,6 +84,15 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
             let question = format!("/questions/{}", lookup::person(client, &person)?);
             out.show(client.delete(&path(&group, &question)?)?, summary)
         }
+        GroupCommand::BringBack { group, people } => {
+            let people = organisation::returning(client, &path(&group, "")?, &people)?;
+            let joins: Joins = client.post(&update(&group, "/returns")?, Returns { people })?;
+            out.show(joins, |joins| format!("Others brought back: {}.", joins.updates.len()))
+        }
+        GroupCommand::Confirm { group, lost } => {
+            let new = organisation::replacement(client, &path(&group, "")?, &lost)?;
+            started(client.put(&update(&group, &format!("/replacements/{new}"))?, ())?)
+        }
         GroupCommand::Updates { group } => {
             let updates = client.get(&path(&group, "/updates")?)?;
             let group = lookalikes.label(client.get(&path(&group, "")?)?);
@@ -109,6 +119,8 @@ pub fn summary(group: &Group, me: PersonId) -> String {
     notes.extend(
         claimant.map(|it| format!("{it} becomes an admin unless one answers within an hour")),
     );
+    let is_asked = group.may_bring_back || !group.replacements.is_empty();
+    notes.extend(is_asked.then(|| "SOMEONE WAITS TO BE LET IN: see `group show`".to_owned()));
     notes.extend((group.to_go > 0).then(|| format!("catching up, {} to go", group.to_go)));
     notes.extend(group.waiting.map(|reason| format!("messages wait {}", why_waiting(reason))));
     format!("{}  {}: {}", short(group.id), group.name, notes.join("; "))
@@ -141,6 +153,18 @@ fn details(group: &Group, me: PersonId) -> String {
         let person = name(group, person);
         format!("You once removed {person}, who is still in. `group remove` or `group withdraw`?")
     }));
+    if !group.wronged.is_empty() {
+        let names = Vec::from_iter(group.wronged.iter().map(|&it| name(group, it))).join(", ");
+        let cure = if group.may_bring_back {
+            "`group bring-back`?"
+        } else {
+            "Ask a member or an officer."
+        };
+        text.push(format!("A lost device put out {names}. {cure}"));
+    }
+    text.extend(group.replacements.iter().map(|Succession { old, new, officer, .. }| {
+        format!("{} has the new device {new}, says {officer}. `group confirm`?", name(group, *old))
+    }));
     text.join("\n")
 }
 
@@ -163,7 +187,10 @@ fn describe_member(group: &Group, member: &Member, me: PersonId) -> String {
         founder if founder == member.id => "started the group".to_owned(),
         inviter => format!("added by {}", name(group, inviter)),
     };
-    format!("  {}  {}, {origin}: {state}", short(member.id), member.name)
+    let lost = member.is_lost.then(|| "LOST DEVICE".to_owned());
+    let mark = lost.or(member.verified.as_ref().map(organisation::standing));
+    let mark = mark.map(|mark| format!(" [{mark}]")).unwrap_or_default();
+    format!("  {}{mark}  {}, {origin}: {state}", short(member.id), member.name)
 }
 
 fn describe_update(group: &Group, update: &UpdateReport) -> String {

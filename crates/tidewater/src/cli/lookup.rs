@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt::Display};
 use anyhow::{Result, bail};
 use tidewater_core::{
     GroupId, PersonId,
-    api::{Group, Member},
+    api::{Colleague, Group, Member},
 };
 
 use crate::{
@@ -41,7 +41,9 @@ pub fn person(client: &Client, typed: &str) -> Result<PersonId> {
         return Ok(id);
     }
     let groups = groups(client)?;
-    let known = everyone(&groups).map(|member| (member.id, member.name.as_str()));
+    let colleagues: Vec<Colleague> = client.get("/v1/organisation/colleagues")?;
+    let in_kit = colleagues.iter().map(|it| (it.id, it.name.as_str()));
+    let known = in_kit.chain(everyone(&groups).map(|member| (member.id, member.name.as_str())));
     the_one(typed, known, "person", "tidewater group show GROUP")
 }
 
@@ -51,7 +53,7 @@ pub fn everyone(groups: &[Group]) -> impl Iterator<Item = &Member> {
 }
 
 /// Never guesses: anyone can take any name, and the command may be a removal.
-fn the_one<'a, Id: Copy + Ord + Display>(
+pub fn the_one<'a, Id: Copy + Ord + Display>(
     typed: &str,
     known: impl Iterator<Item = (Id, &'a str)>,
     kind: &str,

@@ -1,6 +1,7 @@
 //! The command line. It exits with 0 on success, 1 on failure, and 2 on a mistake in the arguments.
 
 mod args;
+mod charter;
 mod chat;
 mod disk;
 mod doctor;
@@ -8,6 +9,7 @@ mod groups;
 mod handout;
 mod identity;
 mod lookup;
+mod organisation;
 mod output;
 mod phones;
 mod provision;
@@ -45,7 +47,8 @@ fn run(cli: Cli, out: Output) -> Result<ExitCode> {
         }
         Command::Doctor => return doctor::run(&folder()?, out),
         Command::Identity(args) => identity::run(args, &folder()?, out)?,
-        Command::Provision { csv, out: into } => provision::run(&csv, &into, out)?,
+        Command::Provision(args) => provision::run(args, out)?,
+        Command::Charter(args) => charter::run(args, out)?,
         Command::Share { files, address } => share::run(address, &files, out)?,
         Command::Manual { out: into } => {
             std::fs::create_dir_all(&into)?;

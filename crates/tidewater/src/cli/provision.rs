@@ -6,6 +6,9 @@
 //!
 //! Nobody needs an address. Those who have none find each other when they are on one network, or
 //! through the first few who do have one, whose cards they are given as contacts.
+//!
+//! With an organisation's [charter](super::charter), each is enrolled too. A later kit extends the
+//! earlier ones, but can't put anyone in their groups: only a member can do that.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -22,13 +25,15 @@ use tidewater_core::{
 };
 
 use super::{
+    args::ProvisionArgs,
+    charter::{Charter, Entry},
     output::{Output, lines},
     sheet,
 };
 use crate::{
     driver::{Clock, Recipe},
     folder::{Folder, create_private_dir, write_private},
-    identity::Secret,
+    identity::{Passphrase, Secret},
 };
 
 /// As many contacts as a node keeps.
@@ -39,6 +44,8 @@ struct Row {
     name: String,
     address: Option<SocketAddr>,
     site: Option<String>,
+    role: String,
+    is_officer: bool,
 }
 
 /// The whole file, checked.
@@ -52,6 +59,8 @@ struct Plan {
 struct Made {
     people: Vec<MadePerson>,
     groups: Vec<MadeGroup>,
+    /// For each group of an earlier kit, the names of those whom a member has to add.
+    to_add: BTreeMap<String, Vec<String>>,
 }
 
 #[derive(Serialize)]
@@ -70,14 +79,24 @@ struct MadeGroup {
     members: usize,
 }
 
-pub fn run(csv: &Path, into: &Path, out: Output) -> Result<()> {
+pub fn run(args: ProvisionArgs, out: Output) -> Result<()> {
+    let ProvisionArgs { csv, out: into, charter, passphrase_file } = &args;
     let read = || Plan::read(&fs::read(csv)?);
     let plan = read().with_context(|| format!("nothing was made from {}", csv.display()))?;
     let is_new = into.read_dir().map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_new, "{} is not empty; name a new folder with --out", into.display());
+    let charter =
+        charter.as_ref().map(|it| Charter::open(it, Passphrase(passphrase_file.as_deref())));
+    let mut charter = charter.transpose()?;
+    let has_officers = plan.people.iter().any(|row| row.is_officer);
+    ensure!(
+        charter.is_some() || !has_officers,
+        "officers need an organisation; name it with --charter"
+    );
     create_private_dir(into).with_context(|| format!("can't create {}", into.display()))?;
 
-    let made = plan.carry_out(into)?;
+    let made = plan.carry_out(into, charter.as_mut())?;
+    charter.as_ref().map(Charter::save).transpose()?;
     let mut index = csv::Writer::from_writer(Vec::new());
     made.people.iter().try_for_each(|person| index.serialize(person))?;
     write_private(&into.join("people.csv"), &index.into_inner()?)?;
@@ -86,6 +105,10 @@ pub fn run(csv: &Path, into: &Path, out: Output) -> Result<()> {
         let groups = lines(&made.groups, |MadeGroup { name, founder, members, .. }| {
             format!("  {name}: {members} members, invited once the node of {founder} is in reach")
         });
+        let to_add = made.to_add.iter().map(|(group, names)| {
+            format!("\n  {group} is from an earlier kit; have a member add {}", names.join(", "))
+        });
+        let groups = groups + &to_add.collect::<String>();
         format!(
             "Made {} data folders in {}, listed in people.csv.\n{groups}\n\
              Each folder holds a person's secret key: move it to their device, and keep no copy.",
@@ -103,6 +126,8 @@ impl Plan {
             bail!("it lists nobody; write the headings, and then a row for each person");
         };
         let ([name, groups], [address, site]) = find_columns(headings)?;
+        let [role, officer] =
+            ["role", "officer"].map(|it| column(headings, it).unwrap_or(usize::MAX));
         let mut plan = Plan { people: Vec::new(), groups: BTreeMap::new() };
         let (mut mistakes, mut taken) = (Vec::new(), HashMap::new());
         for (place, sheet::Row { number, cells }) in rows.iter().enumerate() {
@@ -110,6 +135,11 @@ impl Plan {
             let cell = |column: usize| cells.get(column).map_or("", String::as_str);
             let name = cell(name).to_owned();
             check_name(&name).unwrap_or_else(&mut note);
+            let role = cell(role).to_owned();
+            if !role.is_empty() {
+                check_name(&role).unwrap_or_else(&mut note);
+            }
+            let is_officer = read_yes(cell(officer)).map_err(&mut note).unwrap_or_default();
             let [address, site] =
                 [address, site].map(|at| at.map(cell).filter(|it| !it.is_empty()));
             let address = address.and_then(|text| read_address(text).map_err(&mut note).ok());
@@ -119,7 +149,13 @@ impl Plan {
             {
                 note(format!("row {first} has {address} already"));
             }
-            plan.people.push(Row { name, address, site: site.map(str::to_owned) });
+            plan.people.push(Row {
+                name,
+                address,
+                site: site.map(str::to_owned),
+                role,
+                is_officer,
+            });
             // In a file that was written by hand, a list of groups may spill over its last column.
             let spilled = cells.get(headings.cells.len()..).unwrap_or_default();
             if groups + 1 < headings.cells.len() && !spilled.concat().is_empty() {
@@ -146,14 +182,27 @@ impl Plan {
         Ok(())
     }
 
-    fn carry_out(&self, into: &Path) -> Result<Made> {
+    fn carry_out(&self, into: &Path, mut charter: Option<&mut Charter>) -> Result<Made> {
         let clock = Clock::start();
-        let mut made = Made { people: Vec::new(), groups: Vec::new() };
+        let mut made = Made { people: Vec::new(), groups: Vec::new(), to_add: BTreeMap::new() };
+        let earlier = charter.as_ref().map_or(&[][..], |charter| &charter.register);
+        let (first, earlier) = (earlier.len(), earlier.iter().flat_map(|it| it.groups.split(';')));
+        let earlier: BTreeSet<_> = earlier.map(str::to_lowercase).collect();
         let mut recipes = Vec::new();
-        for (place, row @ Row { name, .. }) in self.people.iter().enumerate() {
+        for (place, row @ Row { name, role, is_officer, .. }) in self.people.iter().enumerate() {
             let recipe = new_folder(&into.join(folder_name(place, name)), row)?;
             let mut opened = recipe.open(clock.now())?;
             opened.node.set_name(clock.now(), name)?;
+            if let Some(charter) = &mut charter {
+                // Colleagues' cards are to have their certificates, so each is enrolled twice.
+                let (id, card) = (opened.node.id(), String::new());
+                let groups = self.groups.iter().filter(|(_, members)| members.contains(&place));
+                let groups = Vec::from_iter(groups.map(|(name, _)| name.as_str())).join(";");
+                let (name, role, is_officer) = (name.clone(), role.clone(), *is_officer);
+                charter.register.push(Entry { name, role, is_officer, groups, id, card });
+                opened.node.enrol(clock.now(), &charter.enrolment(first + place, &[], true)?)?;
+                charter.register[first + place].card = opened.node.card();
+            }
             opened.sync(clock.now())?;
             let (id, card) = (opened.node.id(), opened.node.card());
             made.people.push(MadePerson {
@@ -166,6 +215,11 @@ impl Plan {
             recipes.push(recipe);
         }
         for (name, members) in &self.groups {
+            if earlier.contains(&name.to_lowercase()) {
+                let names = members.iter().map(|&member| self.people[member].name.clone());
+                made.to_add.insert(name.clone(), names.collect());
+                continue;
+            }
             let founder = *members.first().expect("a group is listed because of a member");
             let cards: Vec<_> =
                 members.iter().skip(1).map(|&m| made.people[m].card.clone()).collect();
@@ -179,8 +233,12 @@ impl Plan {
         }
         let anchors = made.people.iter().zip(&self.people).filter(|(_, row)| row.address.is_some());
         let anchors: Vec<_> = anchors.map(|(person, _)| &person.card).take(ANCHORS).collect();
+        let cards = charter.as_deref().map(Charter::cards).transpose()?.unwrap_or_default();
         for (place, recipe) in recipes.iter().enumerate() {
             let mut opened = recipe.open(clock.now())?;
+            if let Some(charter) = &charter {
+                opened.node.enrol(clock.now(), &charter.enrolment(first + place, &cards, true)?)?;
+            }
             for card in anchors.iter().filter(|_| self.people[place].address.is_none()) {
                 opened.node.meet(clock.now(), card)?;
             }
@@ -196,7 +254,7 @@ impl Plan {
 /// Where the name and the groups are, and the address and the site if there are any. Other columns
 /// are the user's own business.
 fn find_columns(headings: &sheet::Row) -> Result<([usize; 2], [Option<usize>; 2])> {
-    let find = |wanted: &str| headings.cells.iter().position(|it| it.eq_ignore_ascii_case(wanted));
+    let find = |wanted| column(headings, wanted);
     match [find("name"), find("groups").or(find("group"))] {
         [Some(name), Some(groups)] => Ok(([name, groups], [find("address"), find("site")])),
         _ => bail!(
@@ -204,6 +262,18 @@ fn find_columns(headings: &sheet::Row) -> Result<([usize; 2], [Option<usize>; 2]
             headings.number,
             headings.cells
         ),
+    }
+}
+
+fn column(headings: &sheet::Row, wanted: &str) -> Option<usize> {
+    headings.cells.iter().position(|it| it.eq_ignore_ascii_case(wanted))
+}
+
+fn read_yes(text: &str) -> Result<bool, String> {
+    match &*text.to_lowercase() {
+        "yes" | "sí" | "si" | "true" | "x" => Ok(true),
+        "no" | "false" | "" => Ok(false),
+        _ => Err(format!("{text:?} does not say whether this is an officer; write yes or no")),
     }
 }
 

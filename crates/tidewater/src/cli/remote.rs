@@ -11,8 +11,8 @@ use tidewater_core::{
 };
 
 use super::{
-    args::{OnOff, Remote, Retry},
-    chat, groups, lookup,
+    args::{OnOff, Remote},
+    chat, groups, lookup, organisation,
     output::{Output, heard, lines, short},
     phones,
 };
@@ -21,7 +21,7 @@ use crate::{
     api::{
         groups::Created,
         node::{Me, Name},
-        people::{Card, Person, Removals, Switch},
+        people::{Card, Person, Switch},
     },
     client::Client,
     discovery::Nearby,
@@ -78,7 +78,10 @@ pub fn run(command: Remote, client: &Client, folder: &Folder, out: Output) -> Re
                 format!("{name}\nID             {id}\nsafety number  {safety_number}\n{card}")
             })
         }
-        Remote::Lost { person, retry } => lost(&person, &retry, client, out),
+        Remote::Org(command) => organisation::run(command, client, out),
+        Remote::Lost { person, since, retry } => {
+            organisation::lost(&person, since, &retry, client, out)
+        }
         Remote::Nearby => out.list(client.get("/v1/nearby")?, "Nobody was found.", |n: &Nearby| {
             format!("{}  {}\n{}", short(n.id), n.name, n.card)
         }),
@@ -94,20 +97,6 @@ pub fn run(command: Remote, client: &Client, folder: &Folder, out: Output) -> Re
             lines(&Vec::from_iter(stats), |(name, count)| format!("{name:20} {count}"))
         }),
     }
-}
-
-fn lost(person: &str, retry: &Retry, client: &Client, out: Output) -> Result<()> {
-    let path = format!("/v1/people/{}/lost{}", lookup::person(client, person)?, retry.query());
-    out.show(client.post(&path, ())?, |Removals { updates, for_admins }| {
-        let tell =
-            |&id| format!("\nTHEY ARE STILL IN {}: only an admin can remove them.", short(id));
-        format!(
-            "Groups that they are being removed from: {}. A removal is settled once another \
-             member holds it; see `tidewater group updates`.{}",
-            updates.len(),
-            for_admins.iter().map(tell).collect::<String>()
-        )
-    })
 }
 
 fn block(is_blocked: bool, person: Option<String>, client: &Client, out: Output) -> Result<()> {

@@ -6,6 +6,7 @@ mod harness;
 mod locks;
 mod orders;
 #[cfg(target_os = "linux")]
+mod organisation;
 mod pressure;
 mod strangers;
 mod technician;

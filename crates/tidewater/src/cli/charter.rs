@@ -1,0 +1,147 @@
+//! `tidewater charter`: an organisation's own key, which lives in a folder that is kept offline.
+//!
+//! The folder holds the key, locked with a passphrase; the organisation's name; and a register of
+//! everyone whom the key has enrolled, so that a later kit can name them as colleagues.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tidewater_core::{
+    PersonId,
+    api::MAX_NAME_BYTES,
+    identity::Card,
+    organisation::notice::{Enrolment, Order, Signatory, kit_colleagues},
+};
+
+use super::{
+    args::{CharterArgs, CharterCommand},
+    lookup,
+    output::Output,
+};
+use crate::{
+    folder::{create_private_dir, write_private},
+    identity::{Passphrase, Secret},
+};
+
+/// One line of the register.
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    pub name: String,
+    pub role: String,
+    pub is_officer: bool,
+    /// The groups that their kit put them in, parted by semicolons.
+    pub groups: String,
+    pub id: PersonId,
+    pub card: String,
+}
+
+/// An organisation's folder, unlocked.
+pub struct Charter {
+    folder: PathBuf,
+    pub signatory: Signatory,
+    pub register: Vec<Entry>,
+}
+
+impl Charter {
+    pub fn open(folder: &Path, passphrase: Passphrase) -> Result<Charter> {
+        let name = fs::read_to_string(folder.join("name")).with_context(|| {
+            format!("{} holds no organisation; make one with `tidewater charter`", folder.display())
+        })?;
+        let key = Secret::load(&folder.join("key"), passphrase)?.identity();
+        let register = fs::read(folder.join("register.csv"))?;
+        let register =
+            csv::Reader::from_reader(&register[..]).deserialize().collect::<Result<_, _>>();
+        Ok(Charter {
+            folder: folder.to_owned(),
+            signatory: Signatory::organisation(key, name.trim()),
+            register: register.context("register.csv is damaged; put back a copy")?,
+        })
+    }
+
+    /// The enrolment of the person at this place in the register. An officer may have to revoke
+    /// anyone, so if it `is_for_a_kit`, and need not be carried as text, it names everyone.
+    pub fn enrolment(&self, place: usize, cards: &[Card], is_for_a_kit: bool) -> Result<String> {
+        let Entry { name, role, is_officer, id, .. } = &self.register[place];
+        let colleagues = match *is_officer && is_for_a_kit {
+            true => cards.iter().filter(|card| card.profile.person != *id).cloned().collect(),
+            false => kit_colleagues(place, cards.len()).map(|it| cards[it].clone()).collect(),
+        };
+        let certificate = self.signatory.certify(*id, (name, role), *is_officer)?;
+        Ok(Enrolment { certificate, colleagues }.to_text())
+    }
+
+    /// The card of everyone in the register.
+    pub fn cards(&self) -> Result<Vec<Card>> {
+        let read = |entry: &Entry| {
+            Card::from_text(&entry.card).with_context(|| format!("{}, in register.csv", entry.name))
+        };
+        self.register.iter().map(read).collect()
+    }
+
+    pub fn save(&self) -> Result<()> {
+        let mut register = csv::Writer::from_writer(Vec::new());
+        self.register.iter().try_for_each(|entry| register.serialize(entry))?;
+        write_private(&self.folder.join("register.csv"), &register.into_inner()?)
+    }
+
+    fn person(&self, typed: &str) -> Result<PersonId> {
+        let known = self.register.iter().map(|entry| (entry.id, entry.name.as_str()));
+        typed.parse().or_else(|_| lookup::the_one(typed, known, "person", "register.csv"))
+    }
+}
+
+pub fn run(
+    CharterArgs { folder, passphrase_file, command }: CharterArgs,
+    out: Output,
+) -> Result<()> {
+    let passphrase = Passphrase(passphrase_file.as_deref());
+    match command {
+        CharterCommand::Create { name } => create(&folder, name.trim(), passphrase, out),
+        CharterCommand::Certify { card, name, role, officer: is_officer } => {
+            let mut charter = Charter::open(&folder, passphrase)?;
+            let card: String = card.split_whitespace().collect();
+            let id = Card::from_text(&card)?.profile.person;
+            let earlier = charter.register.extract_if(.., |entry| entry.id == id).last();
+            let groups = earlier.map(|entry| entry.groups).unwrap_or_default();
+            charter.register.push(Entry { name, role, is_officer, groups, id, card });
+            let enrolment =
+                charter.enrolment(charter.register.len() - 1, &charter.cards()?, false)?;
+            charter.save()?;
+            out.show(json!({ "enrolment": enrolment }), |_| enrolment.clone())
+        }
+        CharterCommand::Revoke { person, since: age_s, rule, uphold } => {
+            let charter = Charter::open(&folder, passphrase)?;
+            let upheld: Vec<_> =
+                uphold.iter().map(|it| charter.person(it)).collect::<Result<_>>()?;
+            let at_unix_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
+            let order = Order::Revoke { at_unix_s, age_s, upheld: rule.then_some(upheld) };
+            let notice = charter.signatory.announce(charter.person(&person)?, order)?.to_text();
+            out.show(json!({ "notice": notice }), |_| notice.clone())
+        }
+    }
+}
+
+fn create(folder: &Path, name: &str, passphrase: Passphrase, out: Output) -> Result<()> {
+    ensure!((1..=MAX_NAME_BYTES).contains(&name.len()), "a name needs 1 to {MAX_NAME_BYTES} bytes");
+    let is_new = folder.read_dir().map_or(true, |mut entries| entries.next().is_none());
+    ensure!(is_new, "{} is not empty, and is left as it is; name a new folder", folder.display());
+    let (secret, passphrase) = (Secret::generate(), passphrase.choose()?);
+    create_private_dir(folder).with_context(|| format!("can't create {}", folder.display()))?;
+    secret.save(&folder.join("key"), Some(&passphrase))?;
+    write_private(&folder.join("register.csv"), b"")?;
+    write_private(&folder.join("name"), name.as_bytes())?;
+    let id = secret.identity().id();
+    out.show(json!({ "id": id, "name": name }), |_| {
+        format!(
+            "{name} is {id}.\nKeep {} offline, and a copy elsewhere. Its key can't be replaced: \
+             whoever has it and the passphrase speaks for the organisation.",
+            folder.display()
+        )
+    })
+}

@@ -1,0 +1,100 @@
+//! `tidewater org` and `tidewater lost`: what a running node does for its organisation.
+
+use anyhow::Result;
+use tidewater_core::api::{Colleague, LostDevice, Organisation, Verified};
+
+use super::{
+    args::{OrgCommand, Retry},
+    lookup,
+    output::{Output, short},
+};
+use crate::{
+    api::{
+        organisation::{Applicant, Enrolment, Membership, Notice, Revocation, Warrant},
+        people::Removals,
+    },
+    client::Client,
+};
+
+const ROOT: &str = "/v1/organisation";
+
+pub fn run(command: OrgCommand, client: &Client, out: Output) -> Result<()> {
+    let show = |membership: Membership| out.show(membership, describe);
+    match command {
+        OrgCommand::Show => show(client.get(ROOT)?),
+        OrgCommand::Enrol { enrolment } => show(client.put(ROOT, Enrolment { enrolment })?),
+        OrgCommand::People => {
+            let line = |it: &Colleague| format!("{}  {}  {}", short(it.id), it.name, it.role);
+            out.list(client.get(&format!("{ROOT}/colleagues"))?, "The kit lists nobody.", line)
+        }
+        OrgCommand::Certify { card, name, role, replaces } => {
+            let replaces = replaces.map(|it| lookup::person(client, &it)).transpose()?;
+            let applicant = Applicant { card, name, role, replaces };
+            let made = client.post(&format!("{ROOT}/certificates"), applicant)?;
+            out.show(made, |Enrolment { enrolment }| enrolment.clone())
+        }
+        OrgCommand::Allow { deputy, lost } => {
+            let [lost, deputy] = [lost, deputy].map(|it| lookup::person(client, &it));
+            show(
+                client
+                    .post(&format!("{ROOT}/warrants"), Warrant { lost: lost?, deputy: deputy? })?,
+            )
+        }
+        OrgCommand::Take { notice } => {
+            show(client.post(&format!("{ROOT}/notices"), Notice { notice })?)
+        }
+    }
+}
+
+/// An officer revokes the key. Anyone else can only remove it from the groups that the two share.
+pub fn lost(person: &str, age_s: u32, retry: &Retry, client: &Client, out: Output) -> Result<()> {
+    let (person, Membership { organisation }) =
+        (lookup::person(client, person)?, client.get(ROOT)?);
+    let is_enrolled = organisation.is_some();
+    if organisation.and_then(|it| it.verified).is_some_and(|it| it.is_officer) {
+        let path = format!("{ROOT}/revocations{}", retry.query());
+        return out.show(client.post(&path, Revocation { person, age_s })?, |_: &Membership| {
+            format!(
+                "Revoked. Every group puts that device out as soon as it hears, with whomever it \
+                 invited in the last {} minutes.",
+                age_s / 60
+            )
+        });
+    }
+    let path = format!("/v1/people/{person}/lost{}", retry.query());
+    out.show(client.post(&path, ())?, |Removals { updates }| {
+        format!(
+            "Groups that they are being removed from: {}. A removal is settled once another \
+             member holds it; see `tidewater group updates`.{}",
+            updates.len(),
+            if is_enrolled { "\nTell an officer, who can shut it out of all others." } else { "" }
+        )
+    })
+}
+
+/// What the organisation says of someone, to follow their name.
+pub fn standing(verified: &Verified) -> String {
+    let role = Some(verified.role.as_str()).filter(|role| !role.is_empty());
+    let parts = [Some("verified"), role, verified.is_officer.then_some("officer")];
+    Vec::from_iter(parts.into_iter().flatten()).join(", ")
+}
+
+fn describe(Membership { organisation }: &Membership) -> String {
+    let Some(Organisation { id, name, verified, is_lost, lost }) = organisation else {
+        return "This device belongs to no organisation. Show an officer its card.".to_owned();
+    };
+    let you = match verified {
+        _ if *is_lost => "THIS DEVICE HAS BEEN REPORTED LOST".to_owned(),
+        Some(verified) => standing(verified),
+        None => "not verified, since the officer who enrolled you is lost; ask another".to_owned(),
+    };
+    let lost = lost.iter().map(|LostDevice { person, name, reported_by, .. }| {
+        let by = if reported_by.is_empty() { "the organisation's key" } else { reported_by };
+        format!(
+            "\nlost     {}  {}, says {by}",
+            short(person),
+            name.as_deref().unwrap_or("(unknown)")
+        )
+    });
+    format!("{name}\nID       {id}\nyou      {you}{}", lost.collect::<String>())
+}

@@ -1,0 +1,113 @@
+//! An organisation from the command line: its key, its kits, and a device that is lost and replaced.
+
+use std::{fs, net::UdpSocket, process::Command};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::harness::{Node, PRIVATE, eventually, fails_saying, succeeds, tidewater};
+
+/// The technician's laptop.
+struct Office(TempDir);
+
+impl Office {
+    fn open() -> Office {
+        let office = Office(TempDir::new().unwrap());
+        fs::write(office.0.path().join("words"), "dry socks").unwrap();
+        succeeds(&mut office.run(&["charter", "relief", "create", "Tidewater Relief"]));
+        office
+    }
+
+    fn run(&self, args: &[&str]) -> Command {
+        let mut command = tidewater(self.0.path());
+        command.current_dir(&self.0).args(args).args(["--passphrase-file", "words"]);
+        command
+    }
+
+    /// Makes a kit of these rows of name, role, officer and groups, and starts its nodes.
+    fn kit<const N: usize>(&self, name: &str, rows: [&str; N]) -> (Value, [Node; N]) {
+        let sockets = rows.map(|_| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let addresses = sockets.each_ref().map(|it| it.local_addr().unwrap().to_string());
+        let rows: String =
+            addresses.iter().zip(rows).map(|(at, row)| format!("{at},{row}\n")).collect();
+        let sheet = format!("Address,Name,Role,Officer,Groups\n{rows}");
+        fs::write(self.0.path().join("people.csv"), sheet).unwrap();
+        let args = ["provision", "people.csv", "--out", name, "--charter", "relief", "--json"];
+        let made: Value = serde_json::from_str(&succeeds(&mut self.run(&args))).unwrap();
+        let mut sockets = sockets.into_iter();
+        let nodes = std::array::from_fn(|place| {
+            let mut flags = PRIVATE;
+            flags[1] = &addresses[place];
+            drop(sockets.next());
+            let folder = made["people"][place]["folder"].as_str().unwrap();
+            Node::start_in(&self.0.path().join(folder), &flags)
+        });
+        (made, nodes)
+    }
+}
+
+fn says(node: &Node, args: &[&str], words: &str) {
+    eventually(&format!("{args:?} says {words:?}"), || node.cli(args).contains(words));
+}
+
+#[test]
+fn an_officer_in_no_group_revokes_a_device_and_its_replacement_gets_the_history() {
+    let rows = ["Base,radio,,boats", "Ana,medic,no,boats", "Luis,,,boats", "Chief,lead,yes,"];
+    let office = Office::open();
+    let (made, [base, mut ana, luis, chief]) = office.kit("kit", rows);
+    let boats = made["groups"][0]["id"].as_str().unwrap().parse().unwrap();
+    [&ana, &luis].iter().for_each(|node| node.await_membership(boats));
+    assert!(luis.cli(&["group", "show", "boats"]).contains("[verified, medic]  Ana"));
+    base.await_saved(boats, base.send(boats, "from before"));
+
+    ana.kill();
+    assert!(chief.cli(&["lost", "Ana", "--since", "20m"]).starts_with("Revoked."));
+    says(&luis, &["group", "show", "boats"], "[LOST DEVICE]  Ana, added by Base");
+    assert!(luis.cli(&["org", "show"]).contains("Ana, says Chief"));
+
+    let spare = Node::start();
+    let card = spare.cli(&["card"]);
+    let certify = ["org", "certify", &card, "--name", "Ana", "--replaces", "Ana"];
+    fails_saying(tidewater(&luis.data).args(certify), "this takes an officer");
+    spare.cli(&["org", "enrol", &chief.cli(&certify)]);
+    says(&luis, &["group", "show", "boats"], "says Chief. `group confirm`?");
+    assert!(spare.group(boats).is_none());
+    luis.cli(&["group", "confirm", "boats", "Ana"]);
+    spare.await_inbox(&["from before"]);
+}
+
+#[test]
+fn a_later_kit_joins_the_earlier_and_the_key_rules_on_a_thief_who_was_an_officer() {
+    let office = Office::open();
+    let (made, [base, boat]) = office.kit("first", ["Base,,,all", "Boat,,yes,all"]);
+    let all = made["groups"][0]["id"].as_str().unwrap().parse().unwrap();
+    let (made, [late]) = office.kit("second", ["Late,,,All"]);
+    assert_eq!((&made["to_add"]["All"][0], &made["groups"][0]), (&"Late".into(), &Value::Null));
+    base.cli(&["group", "add", "all", &late.cli(&["card"])]);
+    [&boat, &late].iter().for_each(|node| node.await_membership(all));
+    assert!(!late.group(all).unwrap().is_request);
+
+    boat.cli(&["lost", "Late", "--since", "0s"]);
+    says(&base, &["read"], "Late: (THIS DEVICE HAS BEEN REPORTED LOST)");
+    let ruling = succeeds(&mut office.run(&["charter", "relief", "revoke", "Boat", "--rule"]));
+    base.cli(&["org", "take", &ruling]);
+    says(&base, &["group", "show", "all"], "A lost device put out Late");
+    base.cli(&["group", "bring-back", "all"]);
+    base.send(all, "welcome back");
+    late.await_inbox(&["welcome back"]);
+}
+
+#[test]
+fn another_organisations_kit_a_wrong_passphrase_and_a_second_key_are_refused() {
+    let (ours, theirs, node) = (Office::open(), Office::open(), Node::start());
+    let certify = ["charter", "relief", "certify", &node.cli(&["card"]), "--name", "Ana"];
+    let [own, foreign] = [&ours, &theirs].map(|office| succeeds(&mut office.run(&certify)));
+    let before = node.cli(&["org", "enrol", &own]);
+    let enrol = ["org", "enrol", &foreign, "--json"];
+    fails_saying(tidewater(&node.data).args(enrol), r#""error":"other_organisation""#);
+    assert_eq!(node.cli(&["org", "show"]), before);
+
+    fails_saying(&mut ours.run(&["charter", "relief", "create", "Again"]), "is left as it is");
+    fs::write(ours.0.path().join("words"), "wet socks").unwrap();
+    fails_saying(&mut ours.run(&certify), "wrong passphrase");
+}
