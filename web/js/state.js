@@ -4,6 +4,8 @@ export const state = {
   /** "starting", "up", "down" (the node does not answer) or "locked" (no valid token). */
   link: "starting",
   me: null,
+  /** The organisation that this device belongs to, or null. */
+  organisation: null,
   groups: [],
   /** By ID, the tags of the people and groups whose names look like another's. */
   lookalikes: { people: {}, groups: {} },
@@ -51,6 +53,8 @@ export function change(fields) {
 }
 
 export const groupById = (id) => state.groups.find((group) => group.id === id);
+
+export const isOfficer = () => Boolean(state.organisation?.verified?.is_officer);
 
 /** Only these may show a message, count as unread or ring. */
 export const acceptedGroups = () => state.groups.filter((group) => !group.is_request);

@@ -1,8 +1,9 @@
 // What the user should know or decide about a group right now. With nothing to say, nothing shows.
 
 import { openInvite } from "../dialogs/invite.js";
+import { openReturns } from "../dialogs/returns.js";
 import { api } from "../node/api.js";
-import { inviteAgain } from "../node/commands.js";
+import { bringBack, inviteAgain } from "../node/commands.js";
 import { useCommand } from "../node/hooks.js";
 import { state } from "../state.js";
 import { t } from "../strings/index.js";
@@ -10,7 +11,15 @@ import { html } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
 import { hasSeat, isUnderWay, updateSentence } from "../words/network.js";
-import { isMe, listOf, mayManage, nameOf, partnerIn } from "../words/people.js";
+import {
+  isMe,
+  listOf,
+  mayManage,
+  nameOf,
+  officerName,
+  partnerIn,
+  personIn,
+} from "../words/people.js";
 
 /** More of my updates than this are summed up in one line. */
 const MOST_UPDATES = 2;
@@ -27,12 +36,38 @@ export function Banners({ group }) {
     </div>
   `;
   const all = [
+    ...losses(group),
     ...(hasSeat(group) ? [...decisions(group), ...progress(group)] : []),
     ...myUpdates(group),
   ];
   return html`<div class="banners" role="status">
     ${all.map(banner)}<${Problem} error=${error} />
   </div>`;
+}
+
+function* losses(group) {
+  const { wronged, may_bring_back, replacements } = group;
+  if (wronged.length > 0) {
+    const choices = [
+      [t.choose, () => openReturns(group)],
+      [t.bringBack(wronged.length), () => bringBack(group, wronged)],
+    ];
+    const text = t.wronged(listOf(group, wronged));
+    yield may_bring_back
+      ? { icon: "warning", text, choices }
+      : { icon: "warning", text: `${text} ${t.askToBeBroughtBack}` };
+  }
+  for (const { old, new: heir, officer } of replacements) {
+    const path = `/groups/${group.id}/replacements/${heir}`;
+    yield {
+      icon: "warning",
+      text: t.replacement(nameOf(group, old), officerName(officer)),
+      choices: [
+        [t.notThem, () => api.delete(path)],
+        [t.confirm, () => api.put(path)],
+      ],
+    };
+  }
 }
 
 function* decisions(group) {
@@ -67,8 +102,15 @@ function* decisions(group) {
       ],
     };
   }
+  // Nobody should be one tap away from inviting a thief's guest again.
+  const isGuestOfLost = (id) => personIn(group, personIn(group, id).added_by)?.is_lost;
   const overturned = group.former.filter(
-    ({ id, seat }) => seat === "overturned" && !localStorage.getItem(leftOut(group, id)),
+    ({ id, seat, is_lost }) =>
+      seat === "overturned" &&
+      !is_lost &&
+      !group.wronged.includes(id) &&
+      !isGuestOfLost(id) &&
+      !localStorage.getItem(leftOut(group, id)),
   );
   if (overturned.length > 0 && mayManage(group)) {
     const names = listOf(

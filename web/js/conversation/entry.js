@@ -9,11 +9,12 @@ import { state } from "../state.js";
 import { t } from "../strings/index.js";
 import { Component, classes, html } from "../ui.js";
 import { hue } from "../widgets/avatar.js";
+import { Seal } from "../widgets/credentials.js";
 import { Problem } from "../widgets/dialog.js";
 import { Icon, IconButton } from "../widgets/icon.js";
 import { asksMe, gist, messageOf, notice, placeName } from "../words/entries.js";
 import { deliveryMark, hasSeat } from "../words/network.js";
-import { isMe, listOf, nameOf, who, whom } from "../words/people.js";
+import { isMe, listOf, nameOf, personIn, who, whom } from "../words/people.js";
 import { wayTo } from "../words/position.js";
 import { ago, sentAt } from "../words/text.js";
 
@@ -42,8 +43,11 @@ function looks({ group, entry, continues, followsGap, startsUnread, found }) {
   const message = messageOf(entry);
   if (!message) return notice(group, entry);
   const { position, mentions } = message.content;
+  const { verified, is_lost } = personIn(group, message.sender) ?? {};
   return [
     who(group, message.sender),
+    Boolean(verified),
+    is_lost,
     entry.quoted && who(group, entry.quoted.sender),
     mentions.length > 0 && listOf(group, mentions),
     markOf(group, entry)?.short,
@@ -92,7 +96,9 @@ function Message({ group, entry, message, continues, onShow }) {
       class=${classes({ message: true, mine, urgent, "for-me": forMe, doubtful: after_removal, unsent })}
     >
       <div class="bubble" tabindex="-1" onClick=${onClick} onKeyDown=${onKeyDown}>
-        <b class=${mine || continues ? "unseen" : `sender ${hue(sender)}`}>${who(group, sender)}</b>
+        <b class=${mine || continues ? "unseen" : `sender ${hue(sender)}`}
+          >${!mine && html`<${Seal} person=${personIn(group, sender)} />`}${who(group, sender)}</b
+        >
         ${
           after_removal
             ? html`<p>${t.afterRemoval(nameOf(group, sender))}</p>`

@@ -7,6 +7,7 @@ import { acceptedGroups, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html, useRef, useState } from "../ui.js";
 import { Avatar } from "../widgets/avatar.js";
+import { Seal } from "../widgets/credentials.js";
 import { CommandDialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
 import { PeopleList } from "../widgets/people-list.js";
@@ -74,7 +75,7 @@ function Invite({ group }) {
     <label class="row">
       <${Avatar} ...${person} />
       <span class="lines">
-        <b>${labelOf(person, tags?.[person.id])}</b>
+        <b><${Seal} person=${person} />${labelOf(person, tags?.[person.id])}</b>
         <small><code>${person.id.slice(0, 8)}</code></small>
       </span>
       <input type="checkbox" checked=${chosen.has(person.id)} onChange=${() => toggle(person)} />

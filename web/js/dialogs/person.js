@@ -3,15 +3,28 @@
 import { api } from "../node/api.js";
 import { inviteAgain, writeTo } from "../node/commands.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
-import { acceptedGroups, closeDialog, openDialog } from "../state.js";
+import { acceptedGroups, closeDialog, isOfficer, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
+import { Seal } from "../widgets/credentials.js";
 import { CommandDialog, Dialog, Problem } from "../widgets/dialog.js";
 import { Icon, IconButton } from "../widgets/icon.js";
 import { hasSeat } from "../words/network.js";
-import { isMe, labelOf, mayManage, nameOf, partnerIn, tagOf, titleOf } from "../words/people.js";
+import {
+  isMe,
+  labelOf,
+  mayManage,
+  nameOf,
+  partnerIn,
+  personIn,
+  roleOf,
+  tagOf,
+  titleOf,
+} from "../words/people.js";
+import { isolated } from "../words/text.js";
 import { AdminButton } from "./admins.js";
 import { openMyCard } from "./my-card.js";
+import { openRevoke } from "./organisation.js";
 
 export const openPerson = (group, id) =>
   isMe(id) ? openMyCard() : openDialog(() => html`<${Person} group=${group} id=${id} />`);
@@ -36,14 +49,20 @@ function Person({ group, id }) {
   const digits = useAnswer(`/people/${id}`)?.safety_number.match(/\d{5}/g);
   const shared = sharedWith(id);
   const write = async () => (await run(() => writeTo(id))) && closeDialog();
-  const mayChange = hasSeat(group) && !group.is_request && mayManage(group);
+  const person = personIn(group, id);
+  const reportLost = () => (isOfficer() ? openRevoke(name, id) : openLost(name, id, shared));
+  const mayReturn = isIn(group, id) || !person?.is_lost;
+  const mayChange = hasSeat(group) && !group.is_request && mayManage(group) && mayReturn;
   return html`
     <${Dialog} title=${name}>
       ${tagOf(id) && html`<p class="problem">${t.lookalikePerson}</p>`}
+      ${person?.is_lost && html`<p class="problem">${t.lostDeviceNote}</p>`}
+      ${person?.verified && html`<p><${Seal} person=${person} />${t.verifiedBy(isolated(state.organisation?.name ?? ""), roleOf(person))}</p>`}
+      ${state.organisation && !person?.verified && !person?.is_lost && html`<p>${t.notVerifiedNote}</p>`}
       <h3>${t.safetyNumber}</h3>
       <p class="safety-number">${digits?.map((five) => html`<code>${five} </code>`)}</p>
       <p class="hint">${t.safetyNumberNote(name)}</p>
-      ${shared.length > 0 && html`<button class="warned" onClick=${() => openLost(name, id, shared)}>${t.deviceIsLost}</button>`}
+      ${!person?.is_lost && (isOfficer() || shared.length > 0) && html`<button class="warned" onClick=${reportLost}>${t.deviceIsLost}</button>`}
       ${
         mayChange &&
         (isIn(group, id)
@@ -100,7 +119,7 @@ function openLost(name, id, shared) {
           ${groups.map((group) => html`<li>${partnerIn(group) ? t.direct : titleOf(group)}</li>`)}
         </ul>
         ${others.length > 0 && html`<p class="problem">${t.admins.tell(others.map(titleOf).join(", "))}</p>`}
-        <p class="hint">${t.lostHint}</p>
+        <p class="hint">${state.organisation ? t.tellAnOfficer : t.lostHint}</p>
       <//>
     `,
   );

@@ -29,6 +29,9 @@ export async function inviteAgain(group, people) {
   await api.post(`/groups/${group.id}/members`, { cards: known.map(({ card }) => card) });
 }
 
+/** Brings back these of the people whom a lost device put out, and gives up on the others. */
+export const bringBack = (group, people) => api.post(`/groups/${group.id}/returns`, { people });
+
 /** Saves a whole conversation as a file. */
 export async function exportConversation(group, format) {
   const response = await request("GET", `/app/conversations/${group.id}/export?format=${format}`);

@@ -24,9 +24,13 @@ let diskAskedAt = -Infinity;
 
 const refresh = coalesced(async () => {
   const open = state.route.group;
-  const everyGroup = groupsChanged;
+  let everyGroup = groupsChanged;
   groupsChanged = false;
   try {
+    // An organisation's notice makes no event, and can change what any group asks of the user.
+    const { organisation } = await api.get("/organisation");
+    everyGroup ||= JSON.stringify(organisation) !== JSON.stringify(state.organisation);
+    change({ organisation });
     if (everyGroup) await takeGroups(await api.get("/groups"));
     if (state.groups.some(({ id }) => id === open)) await refreshGroup(open);
     if (performance.now() - diskAskedAt > DISK_POLL_MS) {
@@ -100,7 +104,14 @@ export async function followNode(onEvent) {
       if (error.status === 409) cursor = null;
       // A phone that has been unpaired shows nothing more of what it knew.
       if (error.status === 401)
-        change({ link: "locked", me: null, groups: [], conversations: {}, dialog: null });
+        change({
+          link: "locked",
+          me: null,
+          organisation: null,
+          groups: [],
+          conversations: {},
+          dialog: null,
+        });
       else change({ link: "down" });
     }
     await sleep(RECONNECT_MS);

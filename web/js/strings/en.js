@@ -365,6 +365,88 @@ export default {
   lostHint:
     "Whoever has the device can still read its old messages. Tell someone in each of their other groups, too.",
 
+  // The organisation, and who it vouches for.
+  joinOrganisation: "Join an organisation",
+  joinNote:
+    "Show your card to one of its officers, and give this device the code that they make. A device joins for good, and its officers can shut it out.",
+  join: "Join",
+  enrolment: "The officer's code",
+  newCertificate: "Take a new code from an officer",
+  organisationKey: "Its key begins",
+  theOrganisation: "the organisation",
+  officer: "officer",
+  verified: "Verified",
+  verifiedBy: (organisation, role) => `Verified by ${organisation}${role && `: ${role}`}.`,
+  youAreVerified: (role) => `Your name is verified${role && `: ${role}`}.`,
+  verifiedNoMore:
+    "The officer who verified your name has lost their device. Ask another to do it again.",
+  notVerified: "Not verified",
+  notVerifiedNote: "Your organisation has not verified this name.",
+  foreignGroup:
+    "This group belongs to an organisation that you are not in. Its officers have a say in who is in it.",
+  colleagues: "People",
+  enrolSomeone: "Enrol someone",
+  enrolReplacement: "Enrol a replacement device",
+  theirCard: "The card of their device",
+  theirName: "Their name",
+  theirRole: "Their role",
+  enrolHint: "Everyone will take this name on your word. Do it face to face.",
+  enrol: "Enrol",
+  enrolmentAsCode: "Their enrolment as a QR code",
+  enrolmentNote: "On their device: My card, then Join an organisation. This holds no secret.",
+  replacementNote: "One member of each of their groups now has to confirm the new device.",
+
+  // Lost devices.
+  reportLost: "Report a lost device",
+  whoseDevice: "Whose is it?",
+  revokeNote:
+    "It is put out of every group, also those that you are not in, and gets no more messages, old or new. You can't undo this.",
+  lastHadIt: "When did they last have it?",
+  lostAges: [
+    "Within 10 minutes",
+    "Within an hour",
+    "Within 6 hours",
+    "Within a day",
+    "Within 3 days",
+    "Within 2 weeks",
+  ],
+  revokeHint: "Whomever it has added since then is removed too. If in doubt, choose longer.",
+  revoke: "Shut it out",
+  lostDevices: "Lost devices",
+  lostDevice: "Lost device",
+  lostDeviceNote:
+    "This device has been reported lost. Someone else may have written its last messages.",
+  thisDeviceIsLost:
+    "This device has been reported lost, and nobody talks to it any more. Take it to an officer.",
+  tellAnOfficer:
+    "Tell an officer too, who can shut it out of all other groups and of old messages.",
+  reportedBy: (officer) => `Reported by ${officer}`,
+  replacementNamed: "Has a replacement",
+  lostSince: (time, officer) => `Lost since ${time}, says ${officer}.`,
+  lostEarlier: "It was lost earlier",
+  reportedLost: (name, officer) => `The device of ${name} is lost, says ${officer}.`,
+  someoneWaits: "Someone waits to be let in",
+  wronged: (names) => `A lost device removed ${names}.`,
+  askToBeBroughtBack:
+    "Ask a member to bring you back. If none is left, ask an officer to let you do it.",
+  choose: "Choose",
+  chooseReturns: "Who comes back?",
+  returnsNote: "Leave out anyone whom its owner had meant to remove.",
+  putOut: "Removed by the lost device",
+  bringBack: (n) => (n === 0 ? "Leave all out" : `Bring back ${count(n, "person", "people")}`),
+  allowSomeone: "Let someone restore their groups",
+  allowNote: (name) =>
+    `Where the device of ${name} removed everyone, this person can come back and bring the others.`,
+  allowTitle: (name) => `Let ${name} restore their groups?`,
+  allow: "Allow",
+  reinstated: (name, officer) => `${name} came back, with leave from ${officer}.`,
+  replacement: (name, officer) =>
+    `${name} has a new device, says ${officer}. Check with them first: it will get their old messages here.`,
+  confirm: "Confirm",
+  notThem: "Not them",
+  replaced: (member, name, officer) =>
+    `${member} confirmed a new device for ${name}, named by ${officer}. It gets their old messages.`,
+
   // Adding people.
   addPeople: "Add people",
   addCount: (n) => `Add ${count(n, "person", "people")}`,
@@ -474,6 +556,14 @@ export default {
     bad_code: "This code has been used, or is too old. Run “tidewater pair” again.",
     bad_card:
       "This is not a valid contact card. Ask its owner to show it again, and copy all of it.",
+    bad_certificate:
+      "This code is damaged or forged. Ask an officer for a new one, and copy all of it.",
+    not_your_certificate:
+      "This code was made for another device. Show the officer this one's card.",
+    other_organisation: "This is from another organisation than yours.",
+    revoked: "That device has been reported lost. Ask an officer for a replacement.",
+    bad_order: "A replacement has to be a new device: not the lost one, and not your own.",
+    nothing_to_confirm: "Someone else has dealt with this already.",
     bad_name: "That name is empty or too long. Choose another.",
     bad_mentions: "A message can mention at most 100 people.",
     busy: "Too much of what you sent is still on its way. Wait a moment.",

@@ -368,6 +368,91 @@ export default {
   lostHint:
     "Quien tenga el equipo aún puede leer sus mensajes antiguos. Avisa también a alguien de cada uno de sus otros grupos.",
 
+  // The organisation, and who it vouches for.
+  joinOrganisation: "Unirse a una organización",
+  joinNote:
+    "Muestra tu tarjeta a uno de sus responsables, y dale a este equipo el código que genere. Un equipo se une para siempre, y sus responsables pueden excluirlo.",
+  join: "Unirse",
+  enrolment: "El código del responsable",
+  newCertificate: "Usar un código nuevo de un responsable",
+  organisationKey: "Su clave empieza por",
+  theOrganisation: "la organización",
+  officer: "responsable",
+  verified: "Verificado",
+  verifiedBy: (organisation, role) => `Verificado por ${organisation}${role && `: ${role}`}.`,
+  youAreVerified: (role) => `Tu nombre está verificado${role && `: ${role}`}.`,
+  verifiedNoMore:
+    "Quien verificó tu nombre ha perdido su equipo. Pide a otro responsable que lo haga de nuevo.",
+  notVerified: "Sin verificar",
+  notVerifiedNote: "Tu organización no ha verificado este nombre.",
+  foreignGroup:
+    "Este grupo es de una organización a la que no perteneces. Sus responsables influyen en quién está en él.",
+  colleagues: "Personas",
+  enrolSomeone: "Inscribir a alguien",
+  enrolReplacement: "Inscribir un equipo de reemplazo",
+  theirCard: "La tarjeta de su equipo",
+  theirName: "Su nombre",
+  theirRole: "Su función",
+  enrolHint: "Todos confiarán en este nombre por tu palabra. Hazlo en persona.",
+  enrol: "Inscribir",
+  enrolmentAsCode: "Su inscripción como código QR",
+  enrolmentNote:
+    "En su equipo: Mi tarjeta, y luego Unirse a una organización. No contiene ningún secreto.",
+  replacementNote:
+    "Ahora un miembro de cada uno de sus grupos tiene que confirmar el equipo nuevo.",
+
+  // Lost devices.
+  reportLost: "Avisar de un equipo perdido",
+  whoseDevice: "¿De quién es?",
+  revokeNote:
+    "Sale de todos los grupos, también de aquellos en los que no estás, y no recibe más mensajes, ni viejos ni nuevos. No podrás deshacerlo.",
+  lastHadIt: "¿Cuándo lo tuvo por última vez?",
+  lostAges: [
+    "Hace 10 minutos o menos",
+    "Hace una hora o menos",
+    "Hace 6 horas o menos",
+    "Hace un día o menos",
+    "Hace 3 días o menos",
+    "Hace 2 semanas o menos",
+  ],
+  revokeHint:
+    "También se quita a quien haya añadido desde entonces. En caso de duda, elige más tiempo.",
+  revoke: "Excluirlo",
+  lostDevices: "Equipos perdidos",
+  lostDevice: "Equipo perdido",
+  lostDeviceNote:
+    "Este equipo se ha dado por perdido. Otra persona puede haber escrito sus últimos mensajes.",
+  thisDeviceIsLost:
+    "Este equipo se ha dado por perdido, y ya nadie se comunica con él. Llévalo a un responsable.",
+  tellAnOfficer:
+    "Avisa también a un responsable, que puede excluirlo de los demás grupos y de los mensajes viejos.",
+  reportedBy: (officer) => `Aviso de ${officer}`,
+  replacementNamed: "Tiene reemplazo",
+  lostSince: (time, officer) => `Perdido desde: ${time}, según ${officer}.`,
+  lostEarlier: "Se perdió antes",
+  reportedLost: (name, officer) => `El equipo de ${name} se ha perdido, según ${officer}.`,
+  someoneWaits: "Alguien espera para entrar",
+  wronged: (names) => `Un equipo perdido quitó a ${names}.`,
+  askToBeBroughtBack:
+    "Pide a un miembro que te readmita. Si no queda ninguno, pide permiso a un responsable para hacerlo tú.",
+  choose: "Elegir",
+  chooseReturns: "¿Quién vuelve?",
+  returnsNote: "Deja fuera a quien su dueño sí quiso quitar.",
+  putOut: "Quitados por el equipo perdido",
+  bringBack: (n) => (n === 0 ? "Dejar a todos fuera" : `Readmitir a ${count(n, "persona")}`),
+  allowSomeone: "Permitir que alguien recupere sus grupos",
+  allowNote: (name) =>
+    `Donde el equipo de ${name} quitó a todos, esta persona podrá volver y readmitir a los demás.`,
+  allowTitle: (name) => `¿Permitir que ${name} recupere sus grupos?`,
+  allow: "Permitir",
+  reinstated: (name, officer) => `${name} volvió, con permiso de ${officer}.`,
+  replacement: (name, officer) =>
+    `${name} tiene un equipo nuevo, según ${officer}. Compruébalo antes con esa persona: recibirá sus mensajes viejos de este grupo.`,
+  confirm: "Confirmar",
+  notThem: "No es suyo",
+  replaced: (member, name, officer) =>
+    `${member} confirmó un equipo nuevo de ${name}, indicado por ${officer}. Recibe sus mensajes viejos.`,
+
   // Adding people.
   addPeople: "Añadir personas",
   addCount: (n) => `Añadir a ${count(n, "persona")}`,
@@ -479,6 +564,14 @@ export default {
     bad_code: "Este código ya se usó o ha caducado. Ejecuta «tidewater pair» de nuevo.",
     bad_card:
       "Esta tarjeta de contacto no es válida. Pide que te la muestren de nuevo, y cópiala entera.",
+    bad_certificate:
+      "Este código está dañado o es falso. Pide otro a un responsable, y cópialo entero.",
+    not_your_certificate:
+      "Este código es para otro equipo. Muestra al responsable la tarjeta de este.",
+    other_organisation: "Esto es de una organización que no es la tuya.",
+    revoked: "Ese equipo se ha dado por perdido. Pide un reemplazo a un responsable.",
+    bad_order: "El reemplazo tiene que ser un equipo nuevo: ni el perdido, ni el tuyo.",
+    nothing_to_confirm: "Otra persona ya se ha ocupado de esto.",
     bad_name: "Ese nombre está vacío o es demasiado largo. Elige otro.",
     bad_mentions: "Un mensaje puede mencionar a 100 personas como máximo.",
     busy: "Aún hay demasiados envíos tuyos en camino. Espera un momento.",

@@ -62,6 +62,7 @@ export function GroupList() {
 
 function secondLine(group) {
   if (group.is_request) return t.requestFrom(nameOf(group, inviterOf(group)));
+  if (group.may_bring_back || group.replacements.length > 0) return t.someoneWaits;
   if (!hasSeat(group)) return t.notAMember;
   const { last, unread } = conversationOf(group);
   const { content } = draftOf(group.id);

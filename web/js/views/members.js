@@ -5,8 +5,10 @@ import { openDelete, openExport, openKeep, openLeave } from "../dialogs/group.js
 import { openInvite } from "../dialogs/invite.js";
 import { openRename } from "../dialogs/names.js";
 import { WriteButton, openPerson } from "../dialogs/person.js";
+import { state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
+import { credentials } from "../widgets/credentials.js";
 import { Icon } from "../widgets/icon.js";
 import { Panel } from "../widgets/panel.js";
 import { PeopleList, PersonRow } from "../widgets/people-list.js";
@@ -18,6 +20,7 @@ export function MembersPanel({ group }) {
   // Whoever writes privately should not find a third person reading along after one wrong tap.
   const isOpen = seated && !partnerIn(group);
   const admins = isOpen && adminsAction(group);
+  const isForeign = group.organisation && group.organisation !== state.organisation?.id;
   const action = (icon, label, onClick) => html`
     <li>
       <button class="row" onClick=${() => onClick(group)}><${Icon} name=${icon} />${label}</button>
@@ -34,7 +37,7 @@ export function MembersPanel({ group }) {
         after=${write && html`<${WriteButton} person=${person} />`}
       >
         ${isAdmin(group, id) && html`<small>${t.admins.label}</small>`}
-        <small>${t.seat[seat] ?? origin}</small>
+        <small>${[credentials(person), t.seat[seat] ?? origin].filter(Boolean).join(" · ")}</small>
       <//>
     `;
   }
@@ -52,6 +55,7 @@ export function MembersPanel({ group }) {
         ${action("download", t.exportTitle, openExport)}
         ${seated ? action("leave", t.leaveGroup, openLeave) : action("bin", t.deleteGroup, openDelete)}
       </ul>
+      ${isForeign && html`<p class="hint padded">${t.foreignGroup}</p>`}
       <${PeopleList} sections=${sections} />
     <//>
   `;

@@ -6,6 +6,7 @@ import { byName, fitting, isMe, labelOf } from "../words/people.js";
 import { lastHeard, presence } from "../words/reach.js";
 import { number } from "../words/text.js";
 import { Avatar } from "./avatar.js";
+import { Seal } from "./credentials.js";
 
 /** So many are taken in at a glance, and need no filter. */
 const FEW = 5;
@@ -63,7 +64,11 @@ export const PersonRow = ({ person, onClick, after, children }) => html`
     <button type="button" class="row" onClick=${onClick}>
       <${Avatar} ...${person} />
       <span class="lines">
-        <b>${isMe(person.id) ? t.nameIsMine(labelOf(person)) : labelOf(person)}</b>${children}
+        <b
+          ><${Seal}
+            person=${person}
+          />${isMe(person.id) ? t.nameIsMine(labelOf(person)) : labelOf(person)}</b
+        >${children}
       </span>
     </button>
     ${after}

@@ -3,7 +3,7 @@
 import { state } from "../state.js";
 import { t } from "../strings/index.js";
 import { updateSentence } from "./network.js";
-import { doer, isMe, listOf, partnerIn, who, whom } from "./people.js";
+import { doer, isMe, listOf, officerName, partnerIn, who, whom } from "./people.js";
 import { coordinates } from "./position.js";
 import { isolated, span } from "./text.js";
 
@@ -43,6 +43,16 @@ function authoritySentence(group, { admins, claimant }) {
 export function notice(group, { what, also }) {
   const { seat, standing, named, update, twins, unreadable, removal_fell: fell } = what;
   if (what.authority) return authoritySentence(group, what.authority);
+  const { lost, replaced, reinstated } = what;
+  if (lost) return t.reportedLost(whom(group, lost.person), officerName(lost.officer));
+  if (replaced)
+    return t.replaced(
+      doer(group, replaced.by),
+      whom(group, replaced.old),
+      officerName(replaced.officer),
+    );
+  if (reinstated)
+    return t.reinstated(doer(group, reinstated.person), officerName(reinstated.officer));
   if (unreadable) return t.unreadable(doer(group, unreadable));
   if (fell) return t.removalFell(doer(group, fell.by), whom(group, fell.person));
   if (what.expired) return t.expiredUnsaved(what.expired.unsaved);

@@ -37,6 +37,13 @@ export const labelOf = ({ id, name }, tag = tagOf(id)) =>
 
 export const nameOf = (group, id) => labelOf(personIn(group, id) ?? { id, name: id.slice(0, 8) });
 
+/** What my organisation says that someone does. */
+export const roleOf = ({ verified: { role, is_officer } }) =>
+  [role && isolated(role), is_officer && t.officer].filter(Boolean).join(", ");
+
+/** Whoever signed a notice. The organisation's own key has no name. */
+export const officerName = (name) => (name ? isolated(name) : t.theOrganisation);
+
 /** A person as the author of a message. */
 export const who = (group, id) => (isMe(id) ? t.you : nameOf(group, id));
 

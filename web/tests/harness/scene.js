@@ -1,7 +1,7 @@
 // What every browser test starts from, and what is checked after each.
 
 import assert from "node:assert/strict";
-import { spawn, spawnSync } from "node:child_process";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -79,6 +79,21 @@ export async function beside(t, count) {
     return JSON.parse(spawnSync(path("tidewater"), args).stdout).people.map(({ card }) => card);
   }
   return { nodes, run, absent, open: await browse(t) };
+}
+
+/** Makes an organisation, and returns the way to enrol a node in it. It ends with `t`. */
+export function charter(t, name) {
+  const folder = mkdtempSync(join(tmpdir(), "tidewater-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  writeFileSync(join(folder, "words"), "dry socks");
+  const program = join(process.env.TIDEWATER_BIN, "tidewater");
+  const start = ["charter", join(folder, "key"), "--passphrase-file", join(folder, "words")];
+  const sign = (...args) => String(execFileSync(program, [...start, ...args])).trim();
+  sign("create", name);
+  return async (node, name, ...flags) => {
+    const enrolment = sign("certify", await node.card(), "--name", name, ...flags);
+    await node.api("PUT", "/organisation", { enrolment });
+  };
 }
 
 /** A scene with one new node for each name. A node whose name is null is left without one. */

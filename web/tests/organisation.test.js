@@ -1,0 +1,143 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { inspect } from "./harness/inspect.js";
+import { until } from "./harness/mesh.js";
+import { PHONE } from "./harness/responder.js";
+import { cast, charter } from "./harness/scene.js";
+
+const onPhone = { viewport: PHONE };
+
+/** The last of `names` is an officer. Nodes beyond those belong to no organisation. */
+async function relief(t, names, others = []) {
+  const all = await cast(t, ...names, ...others);
+  const enrol = charter(t, "Tidewater Relief");
+  for (const [index, name] of names.entries()) {
+    const flags = index === names.length - 1 ? ["--officer"] : [];
+    await enrol(all.nodes[index], name, "--role", "North sector lead", ...flags);
+  }
+  return all;
+}
+
+test("the real Base has a seal that an impostor can't get, and needs no accepting", async (t) => {
+  const { nodes, openAt } = await relief(t, ["Base", "Medic 2"], ["Base ✓"]);
+  const group = await nodes[0].invite("North sector", nodes.slice(1));
+  await nodes[0].say(group, "Hold your position");
+  await nodes[2].say(group, "Everyone to the pier");
+  const medic = await openAt(nodes[1], "North sector", onPhone);
+  const seals = async (text) => {
+    await medic.reads(text);
+    return medic.message(text).getByRole("img", { name: "Verified" }).count();
+  };
+  assert.deepEqual(
+    [await seals("Hold your position"), await seals("Everyone to the pier")],
+    [1, 0],
+  );
+  await inspect(medic, "verified");
+
+  await medic.press("Members and settings");
+  await medic.sees("Not verified");
+  await inspect(medic, "verified-members");
+  await medic.openPerson("Started the group");
+  await medic.sees("Verified by Tidewater Relief");
+  await inspect(medic, "verified-person");
+});
+
+test("an officer shuts a device out of a group that it is not in, and a member confirms its replacement", async (t) => {
+  const { mesh, nodes, open, openAt } = await relief(
+    t,
+    ["Base", "Ana", "Luis", "Chief"],
+    ["Spare"],
+  );
+  const group = await nodes[0].found("North sector", nodes.slice(1, 3));
+  await nodes[0].say(group, "From before");
+  const [chief, luis] = [
+    await open(nodes[3], onPhone),
+    await openAt(nodes[2], "North sector", onPhone),
+  ];
+  await luis.reads("From before");
+
+  await chief.press("My card", "Tidewater Relief");
+  await inspect(chief, "organisation");
+  await chief.press("Report a lost device");
+  await chief.sees("Ana");
+  await inspect(chief, "whose-device");
+  await chief.openPerson("Ana");
+  await inspect(chief, "revoke");
+  await chief.confirm("Shut it out");
+  await luis.sees("The device of Ana is lost, says Chief.");
+  const thief = await open(nodes[1], onPhone);
+  await thief.sees("This device has been reported lost");
+  await inspect(thief, "revoked");
+  await mesh.kill(nodes[1]);
+
+  await chief.press("My card", "Tidewater Relief", "Reported by Chief");
+  await inspect(chief, "lost-device");
+  await chief.press("Enrol a replacement device");
+  await chief.type("The card of their device", await nodes[3].card());
+  await chief.press("Enrol");
+  await chief.sees("not the lost one, and not your own");
+  await chief.type("The card of their device", await nodes[4].card());
+  await inspect(chief, "enrol");
+  await chief.press("Enrol");
+  await chief.sees("now has to confirm the new device");
+  await inspect(chief, "enrolment");
+
+  const ana = await open(nodes[4], onPhone);
+  await ana.press("My card", "Join an organisation");
+  await ana.type("The officer's code", "tidewater-enrolment:AAAA");
+  await ana.press("Join");
+  await ana.sees("This code is damaged or forged");
+  await inspect(ana, "join");
+  const picture = await chief.download("Save code");
+  await ana.dialog.locator("input[type=file]").setInputFiles(picture);
+  const field = ana.page.getByLabel("The officer's code");
+  await until("the code is read", async () => (await field.inputValue()).length > 100);
+  await ana.confirm("Join");
+  await ana.sees("No groups yet");
+
+  await luis.sees("Ana has a new device, says Chief.");
+  await inspect(luis, "replacement");
+  await luis.press("Confirm");
+  await ana.openGroup("North sector");
+  await ana.reads("From before");
+  const base = await openAt(nodes[0], "North sector", onPhone);
+  await base.sees("confirmed a new device for Ana");
+  await inspect(base, "replaced");
+});
+
+test("a thief removes everyone, and a victim whom an officer allows brings back those it chooses", async (t) => {
+  const { nodes, open, openAt } = await relief(t, ["Base", "Ana", "Luis", "Radio", "Chief"]);
+  const group = await nodes[0].found("North sector", nodes.slice(1, 4));
+  for (const { id } of nodes.slice(1, 4))
+    await nodes[0].api("DELETE", `/groups/${group}/members/${id}`);
+  const ana = await openAt(nodes[1], "North sector", { ...onPhone, locale: "es-MX" });
+  const isOut = async (node) => (await node.api("GET", `/groups/${group}`)).former.length === 3;
+  for (const node of nodes.slice(1, 4)) await until("a victim has heard", () => isOut(node));
+  await nodes[4].api("POST", "/organisation/revocations", { person: nodes[0].id, age_s: 600 });
+  await ana.sees("pide permiso a un responsable");
+  await inspect(ana, "wronged");
+
+  const chief = await open(nodes[4], onPhone);
+  await chief.press(
+    "My card",
+    "Tidewater Relief",
+    "Reported by Chief",
+    "Let someone restore their groups",
+  );
+  await chief.openPerson("Ana");
+  await chief.confirm("Allow");
+  await ana.sees("Readmitir a 3 personas");
+  await inspect(ana, "bring-back");
+  await ana.press("Elegir");
+  await ana.dialog.getByRole("checkbox", { name: "Radio" }).uncheck();
+  await inspect(ana, "returns");
+  await ana.confirm("Readmitir a 2 personas");
+
+  await nodes[2].joined(group);
+  await ana.say("Seguimos");
+  const luis = await openAt(nodes[2], "North sector", onPhone);
+  await luis.reads("Seguimos");
+  await luis.sees("Ana came back, with leave from Chief.");
+  await inspect(luis, "brought-back");
+  assert.equal((await nodes[3].api("GET", `/groups/${group}`)).standing, "out");
+});
