@@ -65,6 +65,7 @@ test("an officer shuts a device out of a group that it is not in, and a member c
   await inspect(chief, "revoke");
   await chief.confirm("Shut it out");
   await luis.sees("The device of Ana is lost, says Chief.");
+  assert.equal(await luis.text("removed Ana").count(), 0, "nobody is named as having chosen it");
   const thief = await open(nodes[1], onPhone);
   await thief.sees("This device has been reported lost");
   await inspect(thief, "revoked");
@@ -102,6 +103,7 @@ test("an officer shuts a device out of a group that it is not in, and a member c
   await ana.reads("From before");
   const base = await openAt(nodes[0], "North sector", onPhone);
   await base.sees("confirmed a new device for Ana");
+  await base.sees("Luis added Ana.");
   await inspect(base, "replaced");
 });
 

@@ -41,9 +41,13 @@ impl Lookalikes {
         let salt = me.derive_key("name tags");
         let people = groups.iter().flat_map(|group| {
             let all = group.members.iter().chain(&group.former);
-            all.map(|it| (it.id, it.name.as_str(), !group.is_request || it.id == me.id()))
+            all.map(|it| {
+                let is_known = !it.is_lost && (!group.is_request || it.id == me.id());
+                (it.id, it.name.as_str(), (it.verified.is_some(), is_known))
+            })
         });
-        let people = people.chain(nearby.into_iter().map(|(id, name)| (id, name, false)));
+        let people =
+            people.chain(nearby.into_iter().map(|(id, name)| (id, name, Default::default())));
         let named = groups.iter().filter(|group| !is_direct(group));
         let named = named.map(|group| (group.id, group.name.as_str(), !group.is_request));
         Lookalikes {
@@ -70,18 +74,20 @@ pub fn is_direct(group: &Group) -> bool {
     group.name == DIRECT && group.members.len() + group.former.len() == 2
 }
 
-/// Those whose name looks like another's. A stranger is marked, but can't get anyone marked whom
-/// the user knows.
-fn alike<'a, Id: Copy + Ord>(
-    named: impl Iterator<Item = (Id, &'a str, bool)>,
+/// Those whose name looks like another's, but for one who has the best claim to it. So a stranger
+/// can't get anyone marked whom the user knows, nor an impostor or a lost device anyone verified.
+fn alike<'a, Id: Copy + Ord, Claim: Copy + Ord + Default>(
+    named: impl Iterator<Item = (Id, &'a str, Claim)>,
 ) -> impl Iterator<Item = Id> {
-    let mut by_likeness = HashMap::<String, BTreeMap<Id, bool>>::new();
-    for (id, name, is_known) in BTreeSet::from_iter(named) {
-        *by_likeness.entry(likeness(name)).or_default().entry(id).or_default() |= is_known;
+    let mut by_likeness = HashMap::<String, BTreeMap<Id, Claim>>::new();
+    for (id, name, claim) in BTreeSet::from_iter(named) {
+        let best = by_likeness.entry(likeness(name)).or_default().entry(id).or_default();
+        *best = claim.max(*best);
     }
     by_likeness.into_values().filter(|ids| ids.len() > 1).flat_map(|ids| {
-        let known = ids.values().filter(|&&is_known| is_known).count();
-        ids.into_iter().filter(move |&(_, is_known)| !is_known || known > 1).map(|(id, _)| id)
+        let best = ids.values().copied().max().unwrap_or_default();
+        let is_shared = ids.values().filter(|&&claim| claim == best).count() > 1;
+        ids.into_iter().filter(move |&(_, claim)| claim < best || is_shared).map(|(id, _)| id)
     })
 }
 

@@ -61,7 +61,15 @@ let comparedNames;
 
 /** No name is drawn before the node has said whether it looks like another. */
 async function takeGroups(groups) {
-  const names = JSON.stringify(groups, ["id", "name", "is_request", "members", "former"]);
+  const names = JSON.stringify(groups, [
+    "id",
+    "name",
+    "is_request",
+    "members",
+    "former",
+    "verified",
+    "is_lost",
+  ]);
   const lookalikes = names === comparedNames ? state.lookalikes : await api.get("/lookalikes");
   comparedNames = names;
   change({ groups, lookalikes });

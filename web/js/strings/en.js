@@ -424,7 +424,8 @@ export default {
   replacementNamed: "Has a replacement",
   lostSince: (time, officer) => `Lost since ${time}, says ${officer}.`,
   lostEarlier: "It was lost earlier",
-  reportedLost: (name, officer) => `The device of ${name} is lost, says ${officer}.`,
+  reportedLost: (name, officer) =>
+    `The device of ${name} is lost, says ${officer}. It is shut out, with anyone whom it has added since.`,
   someoneWaits: "Someone waits to be let in",
   wronged: (names) => `A lost device removed ${names}.`,
   askToBeBroughtBack:
@@ -458,7 +459,8 @@ export default {
   usePicture: "Use a picture of a code",
   noCode: "No code can be read in this picture. Take it closer, straight on and sharp.",
   memberAlready: (name) => `${name} is a member already.`,
-  memberMoved: (name) => `${name} is a member already, and will now be called at their new address.`,
+  memberMoved: (name) =>
+    `${name} is a member already, and will now be called at their new address.`,
   fromCards: "From cards",
   nearby: "Nearby",
   fromYourGroups: "From your groups",

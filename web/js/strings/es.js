@@ -430,7 +430,8 @@ export default {
   replacementNamed: "Tiene reemplazo",
   lostSince: (time, officer) => `Perdido desde: ${time}, según ${officer}.`,
   lostEarlier: "Se perdió antes",
-  reportedLost: (name, officer) => `El equipo de ${name} se ha perdido, según ${officer}.`,
+  reportedLost: (name, officer) =>
+    `El equipo de ${name} se ha perdido, según ${officer}. Queda excluido, con quienes haya añadido desde entonces.`,
   someoneWaits: "Alguien espera para entrar",
   wronged: (names) => `Un equipo perdido quitó a ${names}.`,
   askToBeBroughtBack:

@@ -168,11 +168,13 @@ impl Losses {
         };
         cx.organisation.replacements().filter(move |&(notice, new)| {
             let old = notice.lost;
+            let is_ours = ledger.organisation() == cx.organisation.id();
             // Where it can bring no history, a replacement is only a join.
             let is_done = ledger.replacements().any(|(_, replaced)| replaced == old)
-                || ledger.organisation() != cx.organisation.id() && seats.get(new.person).is_some();
+                || !is_ours && seats.get(new.person).is_some();
             seats.stands(cx.me)
                 && (was_only_revoked(old) || self.reckoning.wronged.contains_key(&old))
+                && (ledger.is_revoked(old) || !is_ours)
                 && !is_done
                 && ![notice.signer, new.person].contains(&cx.me)
                 && cx.records.get::<bool>(&declined_key(ledger, notice)).is_none()

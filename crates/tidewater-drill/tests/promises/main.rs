@@ -29,6 +29,7 @@ mod saved;
 mod seats;
 mod seeds;
 mod summaries;
+mod thefts;
 mod thin_links;
 
 use std::{collections::BTreeMap, time::Duration};

@@ -168,7 +168,7 @@ async fn bring_back(
 ) -> Reply<Joins> {
     let request = ("bring back", group, people.clone());
     let updates = retry.once(&api, request, move |node, now| node.bring_back(now, group, &people));
-    Ok(Json(Joins { updates: updates.await? }))
+    Ok(Json(Joins { updates: updates.await?, moved: Vec::new() }))
 }
 
 /// Confirms that this key replaces a lost one, which gives it that one's seat and history.

@@ -29,6 +29,9 @@ use crate::{
     identity::{Passphrase, Secret},
 };
 
+/// The cards that fit in one request to a node.
+const MOST_AS_TEXT: usize = 1000;
+
 /// One line of the register.
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
@@ -65,10 +68,10 @@ impl Charter {
     }
 
     /// The enrolment of the person at this place in the register. An officer may have to revoke
-    /// anyone, so if it `is_for_a_kit`, and need not be carried as text, it names everyone.
+    /// anyone, so theirs names everyone, unless that is too many for text and it is not for a kit.
     pub fn enrolment(&self, place: usize, cards: &[Card], is_for_a_kit: bool) -> Result<String> {
         let Entry { name, role, is_officer, id, .. } = &self.register[place];
-        let colleagues = match *is_officer && is_for_a_kit {
+        let colleagues = match *is_officer && (is_for_a_kit || cards.len() <= MOST_AS_TEXT) {
             true => cards.iter().filter(|card| card.profile.person != *id).cloned().collect(),
             false => kit_colleagues(place, cards.len()).map(|it| cards[it].clone()).collect(),
         };

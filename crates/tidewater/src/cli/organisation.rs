@@ -22,7 +22,11 @@ pub fn run(command: OrgCommand, client: &Client, out: Output) -> Result<()> {
     let show = |membership: Membership| out.show(membership, describe);
     match command {
         OrgCommand::Show => show(client.get(ROOT)?),
-        OrgCommand::Enrol { enrolment } => show(client.put(ROOT, Enrolment { enrolment })?),
+        OrgCommand::Enrol { enrolment } => {
+            let enrolment =
+                enrolment.map_or_else(|| std::io::read_to_string(std::io::stdin()), Ok)?;
+            show(client.put(ROOT, Enrolment { enrolment })?)
+        }
         OrgCommand::People => {
             let line = |it: &Colleague| format!("{}  {}  {}", short(it.id), it.name, it.role);
             out.list(client.get(&format!("{ROOT}/colleagues"))?, "The kit lists nobody.", line)

@@ -75,6 +75,12 @@ fn seat(db: &Index, conv: i64, cursor: u64, change: &SeatChange) -> Result<()> {
     };
     let last = "entry e WHERE e.conv = ? ORDER BY e.clock DESC, e.arrival DESC LIMIT 1";
     match entry::select(db, last, [conv])?.pop() {
+        // The notice of a loss says that the seat has ended. Whose node recorded it is of no interest.
+        Some(Entry { what: Happening::Lost(lost), .. })
+            if (lost.person, SeatState::Removed) == (change.person, change.state) =>
+        {
+            Ok(())
+        }
         Some(Entry { what: Happening::Seat(first), mut also, arrival, .. })
             if joined(change).is_some()
                 && joined(change) == joined(&first)
