@@ -90,7 +90,7 @@ pub struct Losses {
     /// The ledger and the notices that the rest was worked out for.
     reckoned: Option<(LedgerDigest, [u8; 8])>,
     reckoning: Reckoning,
-    /// The revoked keys whose end the ledger has yet to record.
+    /// The revoked keys whose end the ledger has yet to record, or to record convincingly.
     unrecorded: BTreeMap<PersonId, Lost>,
     /// When it is this node's turn to act on those, and on the puppets.
     due_at: Option<Instant>,
@@ -209,12 +209,16 @@ fn review(cx: &mut Context, common: &mut Common) {
     let entries = diary.read(&cx.records, if is_moot { 0 } else { usize::MAX });
     let entries: Vec<_> = entries.into_iter().map(|((at, _), deed)| (at, deed)).collect();
     let horizon = cx.unix_s.saturating_sub(MAX_LOSS_AGE_S.into());
-    losses.reckoning = reckon(book, &entries, &lost, horizon);
+    losses.reckoning = reckon(book, (cx.me, &entries), &lost, horizon);
     losses.reckoning.puppets.retain(|&puppet| puppet != cx.me);
     // Those of other organisations, or of none, learn from the record to shut their doors too.
     let is_ours = book.organisation() == organisation.id();
-    let is_due = |person| book.seats().stands(person) || is_ours && !book.is_revoked(person);
+    let is_open = |key| !book.is_revoked(key) || losses.reckoning.unattested.contains(&key);
+    let is_due = |person| book.seats().stands(person) || is_ours && is_open(person);
     losses.unrecorded = here.filter(|it| is_due(*it.0)).map(|(&key, &it)| (key, it)).collect();
+    // Nobody's messages should wait until they have repeated or withdrawn what a thief did.
+    let moot = Vec::from_iter(book.questions().filter(|it| losses.reckoning.victims.contains(it)));
+    moot.into_iter().for_each(|victim| book.withdraw(&mut cx.records, victim));
 }
 
 /// Acts on any loss, when it is this node's turn, and says whether that changed the ledger.

@@ -101,8 +101,13 @@ pub struct Reckoning {
     pub puppets: Vec<PersonId>,
     /// Those who don't, and have only a thief to blame; each with the lost key behind it.
     pub wronged: BTreeMap<PersonId, PersonId>,
+    /// Those whom a thief has removed, and nobody else has.
+    pub victims: BTreeSet<PersonId>,
     /// The name that the group had, if a thief has changed it.
     pub name: Option<String>,
+    /// The lost keys whose records might not convince a member who was away: none is by a witness
+    /// who has been here as long as this member.
+    pub unattested: BTreeSet<PersonId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -115,26 +120,30 @@ enum Status {
     Puppet(PersonId),
 }
 
-/// Goes through a diary. Deeds from before `horizon` make nobody a puppet any more, since what
+/// Goes through the diary of `me`. Deeds from before `horizon` make nobody a puppet any more, since what
 /// justified them may be older than the diary.
 ///
 /// A member who was away takes rightful deeds late, and would think them the thief's. So once a
-/// witness has recorded a revocation, whomever that witness has left seated stays.
+/// witness has recorded a revocation, whomever that witness has left seated stays. That member may
+/// doubt the witness too, if the lost key let it in, so those who were here earlier also record it.
 pub fn reckon(
     ledger: &Ledger,
-    diary: &[(u64, Deed)],
+    (me, diary): (PersonId, &[(u64, Deed)]),
     lost: &BTreeMap<PersonId, Lost>,
     horizon: u64,
 ) -> Reckoning {
     let replay = |settled| {
-        let (people, witnessed, striker, name) = Default::default();
-        let mut replay = Replay { ledger, lost, settled, people, witnessed, striker, name };
+        let (people, removed, witnessed, striker, name) = Default::default();
+        let mut replay =
+            Replay { ledger, lost, settled, people, removed, witnessed, striker, name };
         diary.iter().for_each(|(at, deed)| replay.take(*at, deed, *at >= horizon));
         replay
     };
-    let Replay { people, name, .. } = replay(replay(BTreeSet::new()).witnessed);
-    let mut reckoning =
-        Reckoning { name: name.filter(|it| it != ledger.name()), ..Default::default() };
+    let Replay { people, removed, name, .. } = replay(replay(BTreeSet::new()).witnessed);
+    let (name, unattested) = (name.filter(|it| it != ledger.name()), unattested(me, diary, lost));
+    let victims =
+        removed.into_iter().filter(|(_, is_rightly)| !is_rightly).map(|it| it.0).collect();
+    let mut reckoning = Reckoning { victims, name, unattested, ..Default::default() };
     for (person, status) in people {
         match (status, ledger.seats.stands(person)) {
             (Status::Puppet(_), true) if !lost.contains_key(&person) => {
@@ -147,6 +156,36 @@ pub fn reckon(
     reckoning
 }
 
+/// See [`Reckoning::unattested`].
+fn unattested(
+    me: PersonId,
+    diary: &[(u64, Deed)],
+    lost: &BTreeMap<PersonId, Lost>,
+) -> BTreeSet<PersonId> {
+    // Those who came after this member, by way of a lost key.
+    let mut juniors = BTreeSet::new();
+    let mut is_attested = BTreeMap::new();
+    for (_, deed) in diary {
+        match deed {
+            Deed::Invited { guests, .. } if guests.iter().any(|it| it.0 == me) => juniors.clear(),
+            Deed::Invited { by, guests } if lost.contains_key(by) || juniors.contains(by) => {
+                juniors.extend(guests.iter().filter(|it| !it.1).map(|it| it.0));
+            }
+            &Deed::Recorded { by, whom: (key, _), is_witness, .. } => {
+                *is_attested.entry(key).or_default() |=
+                    by == me || is_witness && !juniors.contains(&by);
+            }
+            _ => {}
+        }
+    }
+    let is_due = |key: &PersonId| lost.get(key).is_some_and(|it| it.is_witness);
+    is_attested
+        .into_iter()
+        .filter(|(key, is): &(_, bool)| !is && is_due(key))
+        .map(|it| it.0)
+        .collect()
+}
+
 struct Replay<'a> {
     ledger: &'a Ledger,
     lost: &'a BTreeMap<PersonId, Lost>,
@@ -154,6 +193,8 @@ struct Replay<'a> {
     settled: BTreeSet<PersonId>,
     witnessed: BTreeSet<PersonId>,
     people: BTreeMap<PersonId, Status>,
+    /// Who has been removed, and whether ever rightly.
+    removed: BTreeMap<PersonId, bool>,
     /// The lost key behind the last removal, if one was.
     striker: Option<PersonId>,
     name: Option<String>,
@@ -178,6 +219,7 @@ impl Replay<'_> {
             }
             &Deed::Removed { by, whom } => {
                 self.striker = self.thief_behind(by, at);
+                *self.removed.entry(whom.0).or_default() |= self.striker.is_none();
                 self.put_out(whom, false);
             }
             &Deed::Recorded { by, whom, officer, notice, is_witness } => {
@@ -190,6 +232,7 @@ impl Replay<'_> {
                 // A revocation that a ruling has taken back was the work of that officer's thief.
                 let is_taken_back = lost.is_none() && self.lost.contains_key(&officer);
                 self.striker = is_taken_back.then_some(officer).or(self.thief_behind(by, at));
+                *self.removed.entry(whom.0).or_default() |= self.striker.is_none();
                 self.put_out(whom, true);
             }
             Deed::Fell(people) => people.iter().for_each(|&it| self.put_out((it, true), true)),

@@ -92,8 +92,12 @@ impl Theft {
         let lost =
             (rules.ids[self.owner], Lost { notice: self.revocation.id(), since: 1, is_witness });
         let lost = BTreeMap::from_iter(state.informed.contains(&me).then_some(lost));
-        let mut it =
-            reckon(rules.ledger(state.group.nodes[me].ledger), &state.diaries[me], &lost, 0);
+        let mut it = reckon(
+            rules.ledger(state.group.nodes[me].ledger),
+            (rules.ids[me], &state.diaries[me]),
+            &lost,
+            0,
+        );
         it.puppets.retain(|&puppet| puppet != rules.ids[me]);
         it.wronged.remove(&rules.ids[self.owner]);
         it
@@ -187,8 +191,9 @@ impl Theft {
             let (ledger, _) = rules.draft(me, state.group.nodes[me].ledger, Change::Remove(puppet));
             self.change(rules, state, me, ledger);
         }
+        let is_unattested = !self.reckoning(rules, state, me).unattested.is_empty();
         let (ledger, person) = (rules.ledger(state.group.nodes[me].ledger), rules.ids[self.owner]);
-        if !ledger.is_revoked(person) {
+        if is_unattested || !ledger.is_revoked(person) {
             let seats = ledger.seats();
             let generation =
                 seats.next_generation(person).saturating_sub((!seats.stands(person)).into());

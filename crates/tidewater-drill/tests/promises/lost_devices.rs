@@ -298,6 +298,24 @@ fn a_member_who_was_away_puts_out_nobody_whom_another_held_before_the_loss() {
     }
 }
 
+/// Whichever member is the first to record the loss: here it is the guest.
+#[test]
+fn a_record_by_the_lost_devices_own_guest_is_seconded_by_an_older_member() {
+    let (mut mesh, group) = organised(5, 3);
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(60));
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.revoke(4, 0, 30);
+    mesh.run_for(secs(20));
+    assert!(mesh.group(3, group).unwrap().members.len() == 3);
+    for returning in [1, 2] {
+        mesh.inflict(returning, NodeFault::Start);
+        mesh.run_for(secs(20));
+    }
+    goes_on(&mut mesh, group, 1..4, &[0]);
+}
+
 #[test]
 fn someone_whom_the_lost_device_had_rightly_removed_stays_out() {
     let (mut mesh, group) = organised(6, 5);

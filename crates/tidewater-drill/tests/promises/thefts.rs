@@ -143,7 +143,7 @@ fn run(seed: u64) {
     let inboxes = Vec::from_iter((0..NODES).map(|it| mesh.inbox(it, group)));
     for (number, Sent { by, id, text, is_secret }) in sent.iter().enumerate() {
         let delivery = mesh.delivery(*by, group, *id);
-        assert!(!matches!(delivery.state, DeliveryState::Waiting(_)), "{text} still waits");
+        assert!(!matches!(delivery.state, DeliveryState::Waiting(_)), "{text}: {delivery:?}");
         let Some(epoch) = delivery.epoch else { continue };
         let roster = &forensics::rosters(mesh.disk(*by), group)[&epoch.into()];
         assert!(!is_secret || !enemies.iter().any(|&it| roster.lists(it)), "{text} was leaked");

@@ -1,7 +1,10 @@
 //! `tidewater org` and `tidewater lost`: what a running node does for its organisation.
 
 use anyhow::Result;
-use tidewater_core::api::{Colleague, LostDevice, Organisation, Verified};
+use tidewater_core::{
+    PersonId,
+    api::{Colleague, Group, LostDevice, Organisation, Verified},
+};
 
 use super::{
     args::{OrgCommand, Retry},
@@ -101,4 +104,23 @@ fn describe(Membership { organisation }: &Membership) -> String {
         )
     });
     format!("{name}\nID       {id}\nyou      {you}{}", lost.collect::<String>())
+}
+
+/// Whom `group bring-back` means: those who are named, or else all who were put out.
+pub fn returning(client: &Client, group_path: &str, named: &[String]) -> Result<Vec<PersonId>> {
+    if named.is_empty() {
+        return Ok(client.get::<Group>(group_path)?.wronged);
+    }
+    named.iter().map(|it| lookup::person(client, it)).collect()
+}
+
+/// The new key that `group confirm` means. If two officers have named two devices in place of one,
+/// only the new key says which.
+pub fn replacement(client: &Client, group_path: &str, typed: &str) -> Result<PersonId> {
+    let Group { replacements, .. } = client.get(group_path)?;
+    let person = lookup::person(client, typed)?;
+    Ok(match replacements.iter().filter(|it| it.old == person).collect::<Vec<_>>()[..] {
+        [only] => only.new,
+        _ => person,
+    })
 }

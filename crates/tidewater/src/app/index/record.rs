@@ -75,7 +75,12 @@ fn seat(db: &Index, conv: i64, cursor: u64, change: &SeatChange) -> Result<()> {
     };
     let last = "entry e WHERE e.conv = ? ORDER BY e.clock DESC, e.arrival DESC LIMIT 1";
     match entry::select(db, last, [conv])?.pop() {
-        // The notice of a loss says that the seat has ended. Whose node recorded it is of no interest.
+        // A loss and a reinstatement have notices of their own, which say what became of the seat.
+        Some(Entry { what: Happening::Reinstated(it), .. })
+            if joined(change) == Some(it.person) && change.person == it.person =>
+        {
+            Ok(())
+        }
         Some(Entry { what: Happening::Lost(lost), .. })
             if (lost.person, SeatState::Removed) == (change.person, change.state) =>
         {
