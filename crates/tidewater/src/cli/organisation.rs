@@ -69,11 +69,14 @@ pub fn lost(person: &str, age_s: u32, retry: &Retry, client: &Client, out: Outpu
         });
     }
     let path = format!("/v1/people/{person}/lost{}", retry.query());
-    out.show(client.post(&path, ())?, |Removals { updates }| {
+    out.show(client.post(&path, ())?, |Removals { updates, for_admins }| {
+        let tell =
+            |&id| format!("\nTHEY ARE STILL IN {}: only an admin can remove them.", short(id));
         format!(
             "Groups that they are being removed from: {}. A removal is settled once another \
-             member holds it; see `tidewater group updates`.{}",
+             member holds it; see `tidewater group updates`.{}{}",
             updates.len(),
+            for_admins.iter().map(tell).collect::<String>(),
             if is_enrolled { "\nTell an officer, who can shut it out of all others." } else { "" }
         )
     })
