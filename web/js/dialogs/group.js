@@ -12,7 +12,8 @@ import { span } from "../words/text.js";
 const DAY_S = 24 * 3600;
 const KEEP_TIMES = [null, 30 * DAY_S, 7 * DAY_S, DAY_S];
 
-export const confirm = (props, body) => openDialog(() => html`<${CommandDialog} ...${props}>${body}<//>`);
+export const confirm = (props, body) =>
+  openDialog(() => html`<${CommandDialog} ...${props}>${body}<//>`);
 
 export function openLeave(group) {
   const command = () => api.post(`/groups/${group.id}/leave`);

@@ -503,7 +503,8 @@ export default {
     are: (names) => `Only admins add and remove now: ${names}.`,
     none: "Any member can add and remove now.",
     claimed: (name) => `${name} said that the admins are gone.`,
-    myClaim: "You will become an admin unless one is heard from within an hour. Keep this device on.",
+    myClaim:
+      "You will become an admin unless one is heard from within an hour. Keep this device on.",
     theirClaim: (name) => `${name} will become an admin unless one is heard from within an hour.`,
     tell: (groups) => `Only an admin can remove them from ${groups}. Tell one at once.`,
     only: {

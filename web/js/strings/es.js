@@ -509,8 +509,10 @@ export default {
     are: (names) => `Ahora solo añaden y quitan quienes administran: ${names}.`,
     none: "Ahora cualquier miembro puede añadir y quitar.",
     claimed: (name) => `${name} avisó de que ya no está nadie de quienes administran.`,
-    myClaim: "Pasarás a administrar si en una hora no responde nadie de quienes administran. No apagues este equipo.",
-    theirClaim: (name) => `${name} pasará a administrar si en una hora no responde nadie de quienes administran.`,
+    myClaim:
+      "Pasarás a administrar si en una hora no responde nadie de quienes administran. No apagues este equipo.",
+    theirClaim: (name) =>
+      `${name} pasará a administrar si en una hora no responde nadie de quienes administran.`,
     tell: (groups) => `En ${groups} solo puede quitar quien administra. Avísale cuanto antes.`,
     only: {
       title: "Que solo añadan y quiten quienes administran",

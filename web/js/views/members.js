@@ -51,8 +51,7 @@ export function MembersPanel({ group }) {
         ${isOpen && mayManage(group) && action("add", t.addPeople, openInvite)}
         ${isOpen && action("pencil", t.rename, openRename)}
         ${seated && mayManage(group) && action("clock", t.keepTitle, openKeep)}
-        ${admins && action("people", ...admins)}
-        ${action("download", t.exportTitle, openExport)}
+        ${admins && action("people", ...admins)} ${action("download", t.exportTitle, openExport)}
         ${seated ? action("leave", t.leaveGroup, openLeave) : action("bin", t.deleteGroup, openDelete)}
       </ul>
       ${isForeign && html`<p class="hint padded">${t.foreignGroup}</p>`}

@@ -199,8 +199,14 @@ impl Theft {
                 seats.next_generation(person).saturating_sub((!seats.stands(person)).into());
             let (revocation, is_witness) = (self.revocation.clone(), me < self.limits.founders);
             let loss = Some(Box::new(Loss { revocation, is_witness }));
-            let record =
-                Action::Remove { person, generation, seen: vec![], requests: vec![], loss };
+            let record = Action::Remove {
+                person,
+                generation,
+                seen: vec![],
+                requests: vec![],
+                loss,
+                is_repeat: false,
+            };
             let (key, ledger) = ((state.group.nodes[me].ledger, Step::Act(me)), ledger.clone());
             let signed = *self
                 .signed

@@ -76,7 +76,6 @@ impl Script {
 
     fn start_on(layout: Layout, hardware: Hardware) -> Script {
         super::trace_if_asked();
-        let nodes = layout.nodes;
         let mut mesh = Mesh::new(layout, hardware);
         mesh.change_links(&LinkFault::EndSetUp);
         Script::on(mesh)

@@ -62,18 +62,7 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
         GroupCommand::Claim { group } => {
             out.show(client.post(&update(&group, "/admins/claim")?, ())?, summary)
         }
-        GroupCommand::Add { group, mut cards } => {
-            let path = update(&group, "/members")?;
-            if cards.is_empty() {
-                let text = std::io::read_to_string(std::io::stdin())?;
-                cards = text.split_whitespace().map(str::to_owned).collect();
-            }
-            let joins: Joins = client.post(&path, Cards { cards })?;
-            out.show(joins, |Joins { updates, moved }| {
-                let moved = moved.iter().map(|&id| format!("\n{} has a new address.", short(id)));
-                format!("People invited: {}.{}", updates.len(), String::from_iter(moved))
-            })
-        }
+        GroupCommand::Add { group, cards } => add(&update(&group, "/members")?, cards, client, out),
         GroupCommand::Remove { group, person } => {
             let member = format!("/members/{}", lookup::person(client, &person)?);
             started(client.delete(&update(&group, &member)?)?)
@@ -102,6 +91,19 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
             out.list(client.get(&path(&group, "/epochs")?)?, "None yet.", describe_epoch)
         }
     }
+}
+
+/// With no cards, it reads them from standard input.
+fn add(path: &str, mut cards: Vec<String>, client: &Client, out: Output) -> Result<()> {
+    if cards.is_empty() {
+        let text = std::io::read_to_string(std::io::stdin())?;
+        cards = text.split_whitespace().map(str::to_owned).collect();
+    }
+    let joins: Joins = client.post(path, Cards { cards })?;
+    out.show(joins, |Joins { updates, moved }| {
+        let moved = moved.iter().map(|&id| format!("\n{} has a new address.", short(id)));
+        format!("People invited: {}.{}", updates.len(), String::from_iter(moved))
+    })
 }
 
 /// A group in one line.
