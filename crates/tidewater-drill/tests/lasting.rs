@@ -26,9 +26,13 @@ fn mean(all: &[u64]) -> u64 {
 /// Plays days in which nodes are switched off each evening, and compares the last with the second.
 fn check_days(scenario: &Scenario, day_s: u64) {
     let days = (scenario.duration_s as u64 / day_s) as usize;
-    let mut memory = vec![Vec::new(); days];
+    let (mut memory, mut weighed_s) = (vec![Vec::new(); days], 0);
     let (log, mut mesh) = sim::run_watched(scenario, Log::in_memory(), |mesh, _| {
-        let day = (Duration::from_micros(mesh.now()).as_secs() / day_s) as usize;
+        let now_s = Duration::from_micros(mesh.now()).as_secs();
+        if std::mem::replace(&mut weighed_s, now_s) == now_s {
+            return;
+        }
+        let day = (now_s / day_s) as usize;
         let weights = (0..scenario.nodes).filter_map(|node| weigh(mesh, node));
         let weights: Vec<_> = weights.collect();
         if weights.len() > scenario.nodes as usize / 4 {

@@ -149,6 +149,8 @@ pub struct Pull {
     suspects: Vec<(EpochTag, Tally)>,
     /// How many messages are known to be still to fetch.
     to_go: u64,
+    /// How many were on the first of the wanted shelves when it was last asked for.
+    asked_with: u64,
     pub has_gained: bool,
     has_yielded: bool,
     owes_answer: bool,
@@ -170,6 +172,7 @@ impl Pull {
             wanted,
             suspects,
             to_go: 0,
+            asked_with: 0,
             has_gained: false,
             has_yielded: false,
             owes_answer,
@@ -192,6 +195,10 @@ impl Pull {
     /// Whether the peer waits to hear if it lacks anything itself. That is said once.
     pub fn take_owed_answer(&mut self) -> bool {
         std::mem::take(&mut self.owes_answer)
+    }
+
+    fn first_count(&self, shared: Shared) -> u64 {
+        self.wanted.front().map_or(0, |&epoch| shared.tally(epoch).count)
     }
 
     /// Starts over if the pull has ended incomplete, and says whether it has.
@@ -236,6 +243,7 @@ impl Pull {
             }
             Stage::Fetching => {
                 let (mut wanted, mut runs) = (Vec::new(), 0);
+                self.asked_with = self.first_count(shared);
                 for &epoch in self.wanted.iter().take(tuning::MOST_SHELVES_WANTED) {
                     let held = shared.archive.held(shared.records, epoch);
                     runs += held.len();
@@ -315,7 +323,9 @@ impl Pull {
             }
             Stage::Fetching => {
                 // A shelf that yields nothing is given up, or a peer could keep this node busy for good.
-                let done = usize::from(finished).max(usize::from(gained == 0));
+                // But another peer may have brought the same batch first.
+                let is_barren = gained == 0 && self.first_count(shared) == self.asked_with;
+                let done = usize::from(finished).max(usize::from(is_barren));
                 self.wanted.drain(..done.min(self.wanted.len()));
                 !self.wanted.is_empty() || self.begin_search(shared, lot)
             }
