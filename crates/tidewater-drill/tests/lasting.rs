@@ -113,8 +113,7 @@ fn card(number: u32) -> (PersonId, String) {
     (identity.id(), Card { profile: Signed::new(&identity, profile) }.to_text())
 }
 
-/// Has the longest-standing guest replaced with a new one this many times. The member who is weighed
-/// does its share of that, which is one in a hundred, and the two others do the rest.
+/// Has three members take turns to replace the longest-standing guest with a new one, and write.
 fn costs_after(leavers: u32) -> Costs {
     let mut mesh = Script::start(4);
     let group = mesh.create_group(0..3);
@@ -123,16 +122,15 @@ fn costs_after(leavers: u32) -> Costs {
     mesh.run_for(Duration::from_secs(30));
     // A new group's nodes have buffers to fill too, so each has the same last two hundred messages.
     for turn in 0..leavers + 200 {
-        let by = if turn % 100 == 0 { 1 } else { turn % 2 * 2 };
-        let (old, new) = (card(turn).0, card(turn + 97).1);
+        let (by, old, new) = (turn % 3, card(turn).0, card(turn + 97).1);
         if turn < leavers {
             mesh.command(by, |node, now| node.remove(now, group, old));
             mesh.command(by, |node, now| node.add(now, group, &[new]));
         }
         if turn % 10 == 0 || turn >= leavers {
-            mesh.send(turn % 3, group, "still here");
+            mesh.send(by, group, "still here");
         }
-        mesh.run_for(Duration::from_secs(5));
+        mesh.run_for(Duration::from_secs(3));
     }
     // Epochs stay in memory for a quarter of an hour, however old their group is.
     mesh.run_for(Duration::from_secs(900));

@@ -283,7 +283,9 @@ pub fn mend(
         && start(cx, common, chore).is_ok()
     {}
     let period = summary_period(cx, common);
-    common.keys.book.fold(&mut cx.records, cx.me, period);
+    if common.keys.book.fold(&mut cx.records, cx.me, period) {
+        reports.on_folded(&mut cx.records, &common.keys.book);
+    }
     common.keys.book.digest() != digest
 }
 

@@ -157,8 +157,8 @@ impl Group {
 
     /// Whether this node is out, and others hold its leave and its messages, or nobody is left.
     pub fn has_handed_over(&self, me: PersonId) -> bool {
-        let leave = self.reports.all().into_iter().rfind(|it| it.kind == UpdateKind::Remove(me));
-        let is_held = leave.is_none_or(|it| it.settled) && !self.common.mail.outbox.has_unsaved();
+        let is_held = self.reports.is_settled(&UpdateKind::Remove(me))
+            && !self.common.mail.outbox.has_unsaved();
         !self.seats(me) && (is_held || self.common.keys.book.seats().standing().is_empty())
     }
 
@@ -437,8 +437,8 @@ impl Group {
         self.common.mail.outbox.delivery(&cx.records, id)
     }
 
-    pub fn reports(&self) -> Vec<api::UpdateReport> {
-        self.reports.all()
+    pub fn reports(&self, cx: &Context) -> Vec<api::UpdateReport> {
+        self.reports.all(&cx.records)
     }
 
     pub fn card_of(&self, person: PersonId) -> Option<Card> {

@@ -67,9 +67,19 @@ struct Row {
     report: UpdateReport,
 }
 
+impl Row {
+    fn is_done(&self) -> bool {
+        self.report.settled && self.report.state != UpdateState::Pending
+    }
+}
+
 /// One group's reports.
 pub struct Reports {
     group: GroupId,
+    /// The order of the oldest row on the disk, and of the first in memory. The word on those between
+    /// can't change while the ledger stays folded past them.
+    oldest: u64,
+    first: u64,
     rows: VecDeque<Row>,
     unsettled: usize,
     /// Whether this node is out, and has yet to hear that a member will carry its updates out.
@@ -80,9 +90,39 @@ pub struct Reports {
 
 impl Reports {
     pub fn load(group: GroupId, records: &Records) -> Reports {
-        let rows: VecDeque<Row> = records.scan(&Key::of(Table::Report, group), usize::MAX).into();
+        let (oldest, first) = records.get(&bounds_key(group)).unwrap_or_default();
+        let all = Key::of(Table::Report, group);
+        let rows: VecDeque<Row> = records.scan_from(&all, &key(group, first), usize::MAX).into();
         let unsettled = rows.iter().filter(|row| !row.report.settled).count();
-        Reports { group, rows, unsettled, is_in_doubt: false, hopes_until: None }
+        Reports { group, oldest, first, rows, unsettled, is_in_doubt: false, hopes_until: None }
+    }
+
+    /// The ledger has been folded. The rows up to the last whose entry went with that leave memory.
+    pub fn on_folded(&mut self, records: &mut Records, book: &Book) {
+        let entry =
+            |row: &Row| if let Carrier::Ledger { id, .. } = row.carrier { Some(id) } else { None };
+        let is_still = |row: &&Row| row.is_done() && entry(row).is_none_or(|id| !book.holds(id));
+        let still = self.rows.iter().take_while(is_still);
+        let last = still.filter(|row| entry(row).is_some_and(|id| book.has_counted(id))).last();
+        if let Some(next) = last.map(|row| row.order + 1) {
+            self.rows.drain(..(next - self.first) as usize);
+            self.rows.shrink_to_fit();
+            self.first = next;
+            self.write_bounds(records);
+        }
+    }
+
+    /// Brings those back, since the ledger has been unfolded or has dropped something.
+    pub fn reopen(&mut self, records: &mut Records) {
+        if self.first > self.oldest {
+            self.rows = records.scan(&Key::of(Table::Report, self.group), usize::MAX).into();
+            self.first = self.oldest;
+            self.write_bounds(records);
+        }
+    }
+
+    fn write_bounds(&self, records: &mut Records) {
+        records.put(&bounds_key(self.group), &(self.oldest, self.first));
     }
 
     /// Whether the word on some update waits for a member's hello.
@@ -95,8 +135,14 @@ impl Reports {
         self.hopes_until
     }
 
-    pub fn all(&self) -> Vec<UpdateReport> {
-        self.rows.iter().map(|row| row.report.clone()).collect()
+    pub fn all(&self, records: &Records) -> Vec<UpdateReport> {
+        let rows = records.scan::<Row>(&Key::of(Table::Report, self.group), usize::MAX);
+        rows.into_iter().map(|row| row.report).collect()
+    }
+
+    /// Whether the last such update, if there is one, is known to be held by another member.
+    pub fn is_settled(&self, kind: &UpdateKind) -> bool {
+        self.rows.iter().rfind(|row| row.report.kind == *kind).is_none_or(|row| row.report.settled)
     }
 
     /// Begins to follow an update.
@@ -113,18 +159,19 @@ impl Reports {
         };
         let epoch = keys.head.epoch().map(|head| head.id);
         let report = UpdateReport { id: UpdateId(cx.rng.random()), kind, state, epoch, settled };
-        let order = self.rows.back().map_or(0, |last| last.order + 1);
+        let order = self.first + self.rows.len() as u64;
         let row = Row { order, carrier, fallen: Vec::new(), is_forfeit: false, report };
         write(&mut cx.records, self.group, &row);
         self.unsettled += usize::from(!settled);
         let id = row.report.id;
         self.rows.push_back(row);
-        let is_done =
-            |row: &mut Row| row.report.settled && row.report.state != UpdateState::Pending;
-        while self.rows.len() > tuning::MOST_REPORTS
-            && let Some(old) = self.rows.pop_front_if(is_done)
+        while order - self.oldest >= tuning::MOST_REPORTS as u64
+            && (self.oldest < self.first || self.rows.pop_front_if(|row| row.is_done()).is_some())
         {
-            cx.records.delete(&key(self.group, &old));
+            cx.records.delete(&key(self.group, self.oldest));
+            self.oldest += 1;
+            self.first = self.first.max(self.oldest);
+            self.write_bounds(&mut cx.records);
         }
         id
     }
@@ -133,7 +180,7 @@ impl Reports {
     pub fn forfeit_latest(&mut self, records: &mut Records) {
         if let Some(row) = self.rows.back_mut() {
             row.is_forfeit = true;
-            records.put(&key(self.group, row), row);
+            records.put(&key(self.group, row.order), row);
         }
     }
 
@@ -148,7 +195,7 @@ impl Reports {
                 Some(Fate::Undone) => return Some((at, row.report.kind.clone())),
                 Some(Fate::Fallen) if !row.is_forfeit => {
                     row.is_forfeit = true;
-                    cx.records.put(&key(self.group, row), row);
+                    cx.records.put(&key(self.group, row.order), row);
                 }
                 _ => {}
             }
@@ -173,11 +220,12 @@ impl Reports {
         if let Carrier::Ledger { id, .. } = std::mem::replace(&mut row.carrier, carrier) {
             row.fallen.push(id);
         }
-        records.put(&key(self.group, row), row);
+        records.put(&key(self.group, row.order), row);
     }
 
     /// This node has lost its seat, and its keys with it. Being invited again revives nothing.
     pub fn on_unseated(&mut self, cx: &mut Context) {
+        self.reopen(&mut cx.records);
         for row in self.rows.iter_mut().filter(|row| !row.is_forfeit) {
             row.is_forfeit = true;
             if let Carrier::Leaf(_) | Carrier::Unsigned = row.carrier {
@@ -185,7 +233,7 @@ impl Reports {
                 row.carrier =
                     Carrier::Closed(if is_pending { LOST_SEAT } else { row.report.state });
             }
-            cx.records.put(&key(self.group, row), row);
+            cx.records.put(&key(self.group, row.order), row);
         }
     }
 
@@ -322,11 +370,15 @@ fn fate(ledger: &Book, row: &Row) -> Option<Fate> {
     })
 }
 
-fn key(group: GroupId, row: &Row) -> Key {
-    Key::of(Table::Report, group).and(row.order.to_be_bytes())
+fn key(group: GroupId, order: u64) -> Key {
+    Key::of(Table::Report, group).and(order.to_be_bytes())
+}
+
+fn bounds_key(group: GroupId) -> Key {
+    Key::of(Table::Told, group).and("reports")
 }
 
 fn write(records: &mut Records, group: GroupId, row: &Row) {
-    records.put(&key(group, row), row);
+    records.put(&key(group, row.order), row);
     records.emit_latest(group, row.report.id.0, Happening::Update(row.report.clone()));
 }

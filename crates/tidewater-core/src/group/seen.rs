@@ -36,6 +36,9 @@ impl Seen {
         // The author of an update is owed the last word on it, even long after going out.
         sync.outsiders.tell(std::mem::take(&mut keys.book.overruled));
         let has_shrunk = std::mem::take(&mut keys.book.has_shrunk);
+        if std::mem::take(&mut keys.book.has_unfolded) || has_shrunk {
+            reports.reopen(&mut cx.records);
+        }
         let (digest, seats) = (keys.book.digest(), keys.book.seats());
         if self.ledger.replace(digest) == Some(digest) {
             return;

@@ -73,6 +73,8 @@ pub struct Book {
     pub overruled: BTreeSet<PersonId>,
     /// Whether it has dropped an update since this was last taken.
     pub has_shrunk: bool,
+    /// Whether it has been unfolded since this was last taken.
+    pub has_unfolded: bool,
     /// What its new updates have done since this was last taken. The first ledger has none.
     pub deeds: Vec<Deed>,
 }
@@ -114,6 +116,7 @@ impl Book {
             work: Rations::new(tuning::WORK_RATION.per_s),
             overruled: BTreeSet::new(),
             has_shrunk: false,
+            has_unfolded: false,
             deeds: Vec::new(),
         }
     }
@@ -180,20 +183,20 @@ impl Book {
         self.metered(now, self.account(me, peer), link).flatten().unwrap_or(Linked::PutOff)
     }
 
-    /// Forgets what came before a summary that at least `period` updates have followed.
+    /// Forgets what came before a summary that at least `period` updates have followed, and says whether
+    /// there was anything.
     ///
     /// It waits for the chores, and for a while if this member may have to [give way](Self::give_way).
-    pub fn fold(&mut self, records: &mut Records, me: PersonId, period: usize) {
+    pub fn fold(&mut self, records: &mut Records, me: PersonId, period: usize) -> bool {
         let is_sure = self.checked == Some(self.digest())
             && (!self.doubts_own_word || self.len() > tuning::HISTORY_HANDED_ON as usize);
         let tail = if self.weight() < tuning::FULL_LEDGER / 2 { period } else { 0 };
-        if (is_sure || !self.seats().stands(me))
-            && let Some(folded) = self.history.fold(records, &self.ledger, tail)
-        {
-            let old = self.replace(folded);
-            self.people.on_folded(records, me, &old, &self.ledger);
-            self.outlast(records, me, &old);
-        }
+        let may_fold = is_sure || !self.seats().stands(me);
+        let folded = may_fold.then(|| self.history.fold(records, &self.ledger, tail)).flatten();
+        let Some(old) = folded.map(|folded| self.replace(folded)) else { return false };
+        self.people.on_folded(records, me, &old, &self.ledger);
+        self.outlast(records, me, &old);
+        true
     }
 
     /// Goes by a ledger that is apart from this one: see [`Ledger::start_over`].
@@ -582,6 +585,7 @@ impl Book {
         if let Some(unfolded) = self.history.unfold(records, &self.ledger, needed, room) {
             tracing::debug!(?peer, updates = unfolded.len(), "unfolded the ledger");
             self.replace(unfolded);
+            self.has_unfolded = true;
             self.people.take_in(&self.ledger);
         }
         Some(Linked::Offer(Offer { updates: new, ..offer }))

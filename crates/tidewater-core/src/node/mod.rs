@@ -453,7 +453,7 @@ impl Node {
 
     /// This node's latest updates in a group, oldest first.
     pub fn updates(&self, group: GroupId) -> Result<Vec<api::UpdateReport>, Error> {
-        Ok(self.listed(group)?.reports())
+        Ok(self.listed(group)?.reports(&self.cx))
     }
 
     /// The epochs of a group that this node has heard of lately.

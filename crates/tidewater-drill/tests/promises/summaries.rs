@@ -76,6 +76,25 @@ fn removals_on_both_sides_of_a_split_stand_although_both_sides_summarised_and_to
 }
 
 #[test]
+fn the_word_on_a_join_changes_if_it_is_overturned_many_summaries_later() {
+    let mut mesh = Script::start_summarising(6, 2);
+    let group = mesh.create_group(0..4);
+    mesh.partition(
+        [vec![0, 1, 4, 5], vec![2, 3]].map(tidewater_drill::scenario::NodeSet::from_iter),
+    );
+    mesh.remove(2, group, 1);
+    let join = mesh.add(1, group, 4);
+    mesh.run_for(secs(5));
+    churn(&mut mesh, 0, group, 5, 8);
+    mesh.restart(1, NodeFault::Kill);
+    mesh.run_for(secs(5));
+    assert_eq!(mesh.update(1, group, join), UpdateState::Applied);
+    mesh.heal();
+    mesh.converge(group, [0, 2, 3]);
+    assert!(matches!(mesh.update(1, group, join), UpdateState::Refused(_)));
+}
+
+#[test]
 fn a_removal_reaches_a_group_in_which_nobody_is_left_who_has_the_history() {
     let mut mesh = Script::start_summarising(5, 2);
     let group = mesh.create_group(0..3);

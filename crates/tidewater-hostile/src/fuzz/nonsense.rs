@@ -17,7 +17,8 @@ use tidewater_core::{
     identity::{Profile, Signed, Whereabouts},
     ledger::{
         Offer,
-        pages::Bookmark,
+        pages::{Bookmark, Start},
+        settings::Setting,
         update::{Action, Invite, SignedUpdate, Update},
     },
     messages::{
@@ -295,7 +296,15 @@ impl Nonsense {
                 loss: None,
                 is_repeat: false,
             },
-            2 => Action::Rename(name(u)?),
+            2 => match u.int_in_range(0..=4)? {
+                0 => Action::Rename(name(u)?),
+                1 => Action::Summary(self.forger.ledger.summary().hash()),
+                2 => Action::Summary(u.arbitrary()?),
+                3 => Action::Set(Setting::Claim(maybe(u, |u| self.person(u))?)),
+                _ => {
+                    Action::Set(Setting::Admins(few(u, |u| Ok((self.person(u)?, generation(u)?)))?))
+                }
+            },
             3 => Action::Introduce(self.profile(u)?),
             _ => {
                 let founder = Invite { profile: self.profile(u)?, generation: generation(u)? };
@@ -339,6 +348,21 @@ impl Nonsense {
             1 => offer.seat = maybe(u, |u| self.update_id(u))?,
             2 => _ = offer.updates.remove(u.choose_index(offer.updates.len())?),
             3 => offer.updates.reverse(),
+            _ if rarely(u)? => {
+                let mut summary = self.forger.ledger.summary();
+                summary.depth = edge(u)? as u32;
+                summary.seats.iter_mut().try_for_each(|(held, _)| {
+                    held.generation = edge(u)? as u32;
+                    Ok(())
+                })?;
+                let (author, under, after) =
+                    (self.forger.id(), offer.seat, few(u, |u| self.update_id(u))?);
+                let root = Update { author, under, after, action: Action::Summary(summary.hash()) };
+                offer.start =
+                    Some(Start { root: root.id(), offset: 0, summary: codec::encode(&summary) });
+                offer.heads = vec![root.id()];
+                offer.updates = vec![Arc::new(Signed::new(&self.forger.identity, root))];
+            }
             _ => {}
         }
         Ok(offer)

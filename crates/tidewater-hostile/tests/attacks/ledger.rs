@@ -5,10 +5,13 @@ use std::{ops::Range, time::Duration};
 use tidewater_core::{
     Identity, PersonId, UpdateId,
     api::{Happening, Standing, UpdateState},
-    forensics,
+    codec, forensics,
     identity::{Card, Signed},
     ledger::{
-        Ledger,
+        Ledger, Offer,
+        pages::Start,
+        settings::Setting,
+        summary::Summary,
         update::{Action, Invite, SignedUpdate, Update},
     },
     wire::{Answer, Hello, Request, Talk},
@@ -283,4 +286,92 @@ fn a_ledger_takes_memory_in_proportion_to_its_bytes() {
 
     assert!(forensics::ledger(siege.disk(0), id).holds(updates[3499].id()));
     assert!(grown.bytes_max < 20_000_000, "{} bytes", grown.bytes_max);
+}
+
+/// Has one node fetch a ledger that begins at this summary, which the enemy signs after these heads.
+fn tell_summary(
+    siege: &mut Siege,
+    enemy: &mut Enemy,
+    to: u32,
+    summary: &Summary,
+    after: Vec<UpdateId>,
+) {
+    let seat = enemy.forger.hello().seat;
+    let root =
+        signed(&enemy.forger.identity, seat.unwrap(), after, Action::Summary(summary.hash()));
+    let start = Some(Start { root: root.id(), offset: 0, summary: codec::encode(summary) });
+    let offer = Offer { start, heads: vec![root.id()], updates: vec![root], seat };
+    enemy.reaches = (to..to + 1).into();
+    let hello = Hello { ledger: offer.digest(), head: None, ..enemy.forger.hello() };
+    enemy.intruder.serve(siege.person(to), siege.id, hello, Answer::Ledger(offer));
+    siege.pass(SETTLE, &mut [enemy]);
+    assert!(enemy.intruder.is_idle());
+}
+
+#[test]
+fn a_members_false_summary_brings_back_nobody_whether_or_not_its_past_can_be_checked() {
+    let mut siege = Siege::start(5, 5);
+    let (id, before) = (siege.id, forensics::ledger(siege.disk(0), siege.id).summary());
+    siege.remove(0, id, 4);
+    siege.converge(id, 0..4);
+    let (mut liar, ledger) = (siege.turn(3), forensics::ledger(siege.disk(0), id));
+    for (depth, after) in [(ledger.depth() + 1, ledger.heads()), (5000, vec![UpdateId([7; 20])])] {
+        let summary = Summary { depth, ..codec::decode(&codec::encode(&before)).unwrap() };
+        tell_summary(&mut siege, &mut liar, 0, &summary, after);
+        assert_eq!(forensics::ledger(siege.disk(0), id).digest(), ledger.digest());
+    }
+    liar.reaches = (0..3).into();
+    siege.outlast(0..3, &mut liar, |_| ());
+}
+
+/// It has the joiner's true join, so the joiner speaks to the members as one of them.
+#[test]
+fn a_removed_thiefs_false_summary_puts_out_no_member_through_a_joiner_who_believes_it() {
+    let (mut siege, mut thief) = after_a_theft(4, 1);
+    let (id, joiner, stolen) = (siege.id, siege.person(5), thief.forger.ledger.summary());
+    siege.partition([0..4, 5..6]);
+    siege.add(0, id, 5);
+    siege.run_for(SETTLE);
+    let mut summary = forensics::ledger(siege.disk(0), id).summary();
+    summary.seats.retain(|(_, profile)| profile.person == joiner);
+    summary.seats.extend(stolen.seats.into_iter().filter(|it| it.1.person == thief.forger.id()));
+    let mut people = siege.people(0..4);
+    people.sort();
+    let gone = |person| tidewater_core::ledger::seats::Former { person, ended: 1, named: 1 };
+    (summary.formers, summary.depth) = (people.into_iter().map(gone).collect(), 5000);
+    tell_summary(&mut siege, &mut thief, 5, &summary, vec![UpdateId([7; 20])]);
+    assert!(siege.is_seated(5, thief.forger.id()));
+
+    siege.heal();
+    siege.command(5, |node, now| node.rename(now, id, "ours"));
+    siege.pass(6 * SETTLE, &mut [&mut thief]);
+    assert_nobody_is_out(&siege, 0..4);
+    assert!((0..4).all(|node| !siege.is_seated(node, thief.forger.id())));
+}
+
+#[test]
+fn a_member_who_is_no_admin_gains_nothing_by_signing_as_if_there_were_none_or_they_were_gone() {
+    let mut siege = Siege::start(4, 5);
+    let (mut culprit, id, admin) = (siege.turn(3), siege.id, siege.person(0));
+    let (open, me) = (culprit.forger.ledger.clone(), culprit.forger.id());
+    siege.command(0, |node, now| node.choose_admins(now, id, &[admin]));
+    siege.run_for(SETTLE);
+    let ruled = forensics::ledger(siege.disk(0), id);
+    let usurp =
+        [Setting::Claim(Some(me)), Setting::Admins(vec![(admin, 0), (me, 0)])].map(Action::Set);
+    let attempts = [(&open, vec![]), (&ruled, vec![]), (&ruled, usurp.to_vec())];
+    for (ledger, first) in attempts {
+        for action in [remove(admin), invite(&siege, [4])] {
+            culprit.forger.ledger = ledger.clone();
+            let actions = first.iter().cloned().chain([action]);
+            let updates: Vec<_> = actions.map(|it| culprit.forger.update(it)).collect();
+            hand_over(&mut siege, &mut culprit, 1, &updates);
+            assert_eq!(
+                forensics::ledger(siege.disk(1), id).seats().standing(),
+                open.seats().standing()
+            );
+        }
+    }
+    culprit.reaches = (0..3).into();
+    siege.outlast(0..3, &mut culprit, |_| ());
 }
