@@ -24,8 +24,7 @@ use crate::{driver::NodeHandle, interfaces::Link, random::random_bytes};
 
 /// Anyone can announce any number of cards, so the list has a bound.
 const MAX_NEARBY: usize = 1000;
-/// Someone stays on the list until this many of their beacons have been missed, and at most this long.
-const MISSES: f32 = 3.5;
+/// Nobody is listed for longer than this after their last beacon.
 const LONGEST_LIFE: Duration = Duration::from_secs(1800);
 /// The beacons that are read before a pause. Checking their signatures takes a fortieth of a core.
 const BATCH: (u32, Duration) = (50, Duration::from_millis(100));
@@ -66,14 +65,15 @@ struct Neighbour {
     edition: ([u8; 2], u64),
     lacks_ipv4: bool,
     airtime: Duration,
-    until: Instant,
+    heard_at: Instant,
+    life: Duration,
 }
 
 impl Crowd {
     /// Takes in a beacon, and returns its card if that is genuine.
     fn hear(&mut self, now: Instant, beacon: &Beacon, airtime: Duration) -> Option<Card> {
         let (text, profile) = (beacon.card.to_text(), &beacon.card.profile);
-        self.0.retain(|_, neighbour| now < neighbour.until);
+        self.expire(now);
         let known = self.0.get(&profile.person);
         if known.is_none_or(|known| known.listing.card != text) {
             Card::from_text(&text).ok()?;
@@ -84,12 +84,20 @@ impl Crowd {
         });
         if is_listed {
             let listing = Nearby { id: profile.person, name: profile.name.clone(), card: text };
-            let until = now + LONGEST_LIFE.min(Duration::from_secs(beacon.life_s.into()));
-            let lacks_ipv4 = beacon.lacks_ipv4;
-            self.0
-                .insert(profile.person, Neighbour { listing, edition, lacks_ipv4, airtime, until });
+            let (life, lacks_ipv4) = (Duration::from_secs(beacon.life_s.into()), beacon.lacks_ipv4);
+            let neighbour =
+                Neighbour { listing, edition, lacks_ipv4, airtime, heard_at: now, life };
+            self.0.insert(profile.person, neighbour);
         }
         (beacon.life_s > 0).then(|| beacon.card.clone())
+    }
+
+    fn expire(&mut self, now: Instant) {
+        let crowd = self.airtime();
+        self.0.retain(|_, &mut Neighbour { heard_at, life, .. }| {
+            let silence = now - heard_at;
+            !life.is_zero() && silence < LONGEST_LIFE && pace::is_present(silence, life, crowd)
+        });
     }
 
     fn needs_ipv6(&self) -> bool {
@@ -142,9 +150,9 @@ impl Discovery {
 
     /// Those found, in order of name.
     pub fn nearby(&self) -> Vec<Nearby> {
-        let (crowd, now) = (self.crowd(), Instant::now());
-        let present = crowd.0.values().filter(|neighbour| now < neighbour.until);
-        let mut nearby = Vec::from_iter(present.map(|neighbour| neighbour.listing.clone()));
+        let mut crowd = self.crowd();
+        crowd.expire(Instant::now());
+        let mut nearby = Vec::from_iter(crowd.0.values().map(|it| it.listing.clone()));
         nearby.sort_by(|a, b| (&a.name, a.id).cmp(&(&b.name, b.id)));
         nearby
     }
@@ -193,12 +201,14 @@ impl Stay<'_> {
     async fn serve(&mut self) {
         let (mut buffer, mut heard) = ([0; MAX_DATAGRAM_BYTES], 0u32);
         loop {
+            self.discovery.crowd().expire(Instant::now());
+            self.pace.crowd = self.discovery.crowd().airtime();
             if self.pace.take(Instant::now(), lot()) {
                 // A command waits for the disk, before which a new card may not be given out.
                 let card = self.node.command(|node, _| Card::from_text(&node.card())).await;
                 self.card = card.ok().or(self.card.take());
                 self.has_settled |= !self.pace.is_news();
-                self.send(self.pace.interval().mul_f32(MISSES));
+                self.send(pace::life(self.pace.crowd));
             }
             tokio::select! {
                 () = tokio::time::sleep_until(self.pace.due_at().into()) => {}
@@ -218,7 +228,7 @@ impl Stay<'_> {
     fn send(&self, life: Duration) {
         let Some(card) = &self.card else { return };
         // One who hears nobody may have had its address before its radio found the network.
-        let is_new = !self.has_settled || self.discovery.nearby().is_empty();
+        let is_new = !self.has_settled || self.pace.crowd.is_zero();
         let is_for_all = is_new || self.pace.is_news() || self.discovery.crowd().needs_ipv6();
         for channel in &self.channels {
             let lacks_ipv4 = self.lacks_ipv4(channel.link);
