@@ -180,10 +180,18 @@ pub(crate) fn is_name(name: &str) -> bool {
 pub struct Card {
     /// Who they are.
     pub profile: Signed<Profile>,
+    /// A node on their network that seems to be its router, at its address outside. It is one more
+    /// relay for the inviter to try, in case they are behind NAT and don't know it. It is not signed.
+    pub router: Option<(PersonId, SocketAddr)>,
 }
 
 impl Card {
     const PREFIX: &str = "tidewater:";
+
+    /// The card that has only this profile.
+    pub fn of(profile: Signed<Profile>) -> Card {
+        Card { profile, router: None }
+    }
 
     /// The card as a link.
     pub fn to_text(&self) -> String {

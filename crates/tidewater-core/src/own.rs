@@ -54,7 +54,7 @@ impl Own {
 
     /// The card.
     pub fn card(&self) -> Card {
-        Card { profile: self.profile.clone() }
+        Card::of(self.profile.clone())
     }
 
     /// Takes a new name.

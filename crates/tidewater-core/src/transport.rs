@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use crate::{
-    addresses::{Book, Entry, Outreach, Source, Standing},
+    addresses::{Book, Entry, Outreach, Relay, Source, Standing},
     codec,
     identity::{Profile, Whereabouts},
     ids::{GroupId, PersonId},
@@ -164,8 +164,8 @@ impl Transport {
     }
 
     /// Notes those on a card that has just been handed in.
-    pub fn on_card(&mut self, records: &mut Records, profile: &Profile) {
-        if profile.person != self.me && self.book.learn(profile, Source::Card) {
+    pub fn on_card(&mut self, records: &mut Records, profile: &Profile, router: Option<Relay>) {
+        if profile.person != self.me && self.book.on_card(profile, router) {
             self.save(records, profile.person);
             self.locate(profile.person);
         }
@@ -213,7 +213,7 @@ impl Transport {
     }
 
     pub fn add_contact(&mut self, records: &mut Records, profile: &Profile) {
-        self.on_card(records, profile);
+        self.on_card(records, profile, None);
         self.save(records, profile.person);
         self.outreach.add_contact(profile.person);
         records.put(&contacts_key(), self.outreach.contacts());

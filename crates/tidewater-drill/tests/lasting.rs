@@ -110,7 +110,7 @@ fn card(number: u32) -> (PersonId, String) {
         card: [0; 2],
         certificate: None,
     };
-    (identity.id(), Card { profile: Signed::new(&identity, profile) }.to_text())
+    (identity.id(), Card::of(Signed::new(&identity, profile)).to_text())
 }
 
 /// Has three members take turns to replace the longest-standing guest with a new one, and write.

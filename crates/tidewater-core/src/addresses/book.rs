@@ -14,6 +14,9 @@ use crate::{
     tuning,
 };
 
+/// A node that may pass datagrams on to someone, and where it is.
+pub type Relay = (PersonId, SocketAddr);
+
 /// How a profile came. Its signature has been checked, but says nothing of its age.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Source {
@@ -34,6 +37,8 @@ pub struct Entry {
     edition: Option<([u8; 2], u64)>,
     /// The highest version from any disk.
     highest: u64,
+    /// What the card that was last handed in says besides, until they sign other addresses.
+    router: Option<Relay>,
     /// Where the last handshake came from, and whether the person has signed other addresses since.
     proven: Option<SocketAddr>,
     is_proof_stale: bool,
@@ -50,8 +55,17 @@ pub struct Book {
     entries: BTreeMap<PersonId, Entry>,
     /// Those who were strangers when they came, oldest first. Anyone can make up any number.
     strangers: VecDeque<PersonId>,
-    /// Nodes nearby, with how many addresses they have and when they were last heard.
-    gateways: Vec<(PersonId, usize, Instant)>,
+    /// Best first.
+    gateways: Vec<Gateway>,
+}
+
+/// A node nearby that may reach someone whom this node can't.
+struct Gateway {
+    person: PersonId,
+    /// Its likeliest address, if that is not the one that it has here. So its way out is another link.
+    outside: Option<SocketAddr>,
+    addresses: usize,
+    heard_at: Instant,
 }
 
 impl Book {
@@ -78,8 +92,9 @@ impl Book {
     }
 
     /// The relays that this person has named.
-    pub fn relays(&self, person: PersonId) -> Vec<(PersonId, SocketAddr)> {
-        self.entries.get(&person).map(|entry| entry.signed.relays.clone()).unwrap_or_default()
+    pub fn relays(&self, person: PersonId) -> Vec<Relay> {
+        let entry = self.entries.get(&person).into_iter();
+        entry.flat_map(|it| it.signed.relays.iter().chain(&it.router)).copied().collect()
     }
 
     /// Whether this profile would change where its person is thought to be.
@@ -97,13 +112,20 @@ impl Book {
             let Whereabouts { addresses, .. } = &profile.whereabouts;
             if entry.edition.is_some() && entry.signed.addresses != *addresses {
                 entry.is_proof_stale = entry.proven.is_some_and(|it| !addresses.contains(&it));
-                entry.hearsay.clear();
+                (entry.hearsay, entry.router) = Default::default();
             }
             entry.signed = profile.whereabouts.clone();
             entry.edition = Some((profile.card, profile.version));
             entry.highest = entry.highest.max(profile.version);
         }
         is_news
+    }
+
+    /// Takes in a card that has just been handed in, and says whether it was news.
+    pub fn on_card(&mut self, profile: &Profile, router: Option<Relay>) -> bool {
+        let is_news = self.learn(profile, Source::Card);
+        let entry = self.entry(profile.person, false);
+        is_news | router.is_some_and(|it| entry.router.replace(it) != router)
     }
 
     /// A handshake has shown where someone is. Says whether that was news.
@@ -126,14 +148,17 @@ impl Book {
     pub fn on_nearby(&mut self, now: Instant, profile: &Profile, from: SocketAddr) {
         self.learn(profile, Source::Nearby);
         self.on_hearsay(profile.person, from);
-        // The more networks a node is on, the likelier it is to join two. Of equals, the first stays.
-        let heard = (profile.person, profile.whereabouts.addresses.len(), now);
-        self.gateways.retain(|&(_, _, at)| now - at < tuning::GATEWAY_LIFE);
-        match self.gateways.iter_mut().find(|(person, ..)| *person == profile.person) {
+        let (person, addresses) = (profile.person, &profile.whereabouts.addresses);
+        let is_outside = |first: &SocketAddr| first.is_ipv4() && from.is_ipv4() && *first != from;
+        let outside = addresses.first().copied().filter(is_outside);
+        let heard = Gateway { person, outside, addresses: addresses.len(), heard_at: now };
+        self.gateways.retain(|it| now - it.heard_at < tuning::GATEWAY_LIFE);
+        match self.gateways.iter_mut().find(|it| it.person == person) {
             Some(known) => *known = heard,
             None => self.gateways.push(heard),
         }
-        self.gateways.sort_by_key(|&(_, addresses, _)| std::cmp::Reverse(addresses));
+        // The more networks a node is on, the likelier it is to join two. Of equals, the first stays.
+        self.gateways.sort_by_key(|it| std::cmp::Reverse((it.addresses, it.outside.is_some())));
         self.gateways.truncate(tuning::MOST_GATEWAYS);
     }
 
@@ -149,7 +174,12 @@ impl Book {
 
     /// The nodes nearby that are likeliest to reach someone whom this node can't.
     pub fn gateways(&self) -> impl Iterator<Item = PersonId> {
-        self.gateways.iter().map(|&(person, ..)| person)
+        self.gateways.iter().map(|it| it.person)
+    }
+
+    /// The one of those that seems to be this network's router.
+    pub fn router(&self) -> Option<Relay> {
+        self.gateways.iter().find_map(|it| Some((it.person, it.outside?)))
     }
 
     fn entry(&mut self, person: PersonId, may_be_stranger: bool) -> &mut Entry {
@@ -279,6 +309,15 @@ mod tests {
         assert_eq!(book.gateways().next(), Some(ANA));
         crowd(&mut book, Instant(0) + tuning::GATEWAY_LIFE);
         assert!(book.gateways().all(|gateway| gateway != ANA));
+    }
+
+    #[test]
+    fn a_neighbour_is_taken_for_the_router_only_if_its_way_out_is_another_link() {
+        let mut book = Book::default();
+        book.on_nearby(Instant(0), &profile(1, &[1, 201]), at(1));
+        assert_eq!(book.router(), None);
+        book.on_nearby(Instant(0), &profile(2, &[201, 1]), at(1));
+        assert_eq!(book.router(), Some((ANA, at(201))));
     }
 
     #[test]

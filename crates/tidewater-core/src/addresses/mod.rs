@@ -12,5 +12,5 @@
 mod book;
 mod outreach;
 
-pub use book::{Book, Entry, Source};
+pub use book::{Book, Entry, Relay, Source};
 pub use outreach::{Outreach, Standing};

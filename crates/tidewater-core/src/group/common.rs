@@ -230,7 +230,7 @@ impl Common {
         // old one. So between the cards of two disks, the later to come is believed.
         for (person, profile) in latest {
             if self.keys.book.profile(person).is_some_and(|known| known.card != profile.card) {
-                cx.transport.on_card(&mut cx.records, profile);
+                cx.transport.on_card(&mut cx.records, profile, None);
             }
         }
     }

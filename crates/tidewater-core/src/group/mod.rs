@@ -370,7 +370,7 @@ impl Group {
         let Group { common, reports, .. } = self;
         let (notice, profile) = losses::replacement(cx, common, new)?;
         if common.keys.book.organisation() != Some(notice.organisation) {
-            return Ok(self.add(cx, &[Card { profile }])?[0]);
+            return Ok(self.add(cx, &[Card::of(profile)])?[0]);
         }
         common.quota.check_own_update(cx, &common.keys.book)?;
         let carrier = commands::replace(cx, common, (notice, profile))?;

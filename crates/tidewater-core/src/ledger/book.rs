@@ -473,7 +473,7 @@ impl Book {
 
     /// A person's card.
     pub fn card(&self, person: PersonId) -> Option<Card> {
-        Some(Card { profile: self.profile(person)?.clone() })
+        Some(Card::of(self.profile(person)?.clone()))
     }
 
     /// The members whose removal this node had applied before it was invited again.

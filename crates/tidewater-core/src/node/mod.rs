@@ -240,7 +240,7 @@ impl Node {
 
     /// Their contact card. It is valid once the first sync after [`Node::open`] has finished.
     pub fn card(&self) -> String {
-        self.cx.own.card().to_text()
+        Card { router: self.cx.transport.book().router(), ..self.cx.own.card() }.to_text()
     }
 
     /// The card of someone who has been in one of this node's groups, to invite them again.
@@ -341,8 +341,11 @@ impl Node {
         self.command(now, group, |group, cx| {
             let cards = cards.iter().map(|text| Card::from_text(text));
             let cards: Vec<Card> = cards.collect::<Result<_, _>>()?;
-            for card in cards.iter().filter(|card| group.seats(card.profile.person)) {
-                cx.transport.on_card(&mut cx.records, &card.profile);
+            // The ledger will say all that is on any other card.
+            for card in
+                cards.iter().filter(|it| it.router.is_some() || group.seats(it.profile.person))
+            {
+                cx.transport.on_card(&mut cx.records, &card.profile, card.router);
             }
             group.add(cx, &cards)
         })

@@ -86,7 +86,7 @@ impl Node {
         (name, role): (&str, &str),
         replaces: Option<PersonId>,
     ) -> Result<String, Error> {
-        let Card { profile } = Card::from_text(card)?;
+        let Card { profile, .. } = Card::from_text(card)?;
         let (cx, signatory) = (&self.cx, self.cx.signatory()?);
         if profile.organisation().is_some_and(|it| Some(it) != cx.organisation.id()) {
             return Err(Error::OtherOrganisation);

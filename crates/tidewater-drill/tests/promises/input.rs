@@ -23,7 +23,7 @@ fn strangers(numbers: std::ops::Range<usize>) -> Vec<String> {
             card: [0; 2],
             certificate: None,
         };
-        Card { profile: Signed::new(&identity, profile) }.to_text()
+        Card::of(Signed::new(&identity, profile)).to_text()
     };
     numbers.map(card).collect()
 }

@@ -99,7 +99,7 @@ fn a_bad_certificate_or_another_organisations_kit_is_refused_and_changes_nothing
 
     let own = Card::from_text(&mesh.card(0)).unwrap().profile;
     let profile = Profile { certificate: Some(forged.certificate.into()), ..(*own).clone() };
-    let card = Card { profile: Signed::new(mesh.identity(0), profile) }.to_text();
+    let card = Card::of(Signed::new(mesh.identity(0), profile)).to_text();
     let error = refusal(&mut mesh, 1, |node, now| node.add(now, group, &[card]));
     assert_eq!(error, Error::BadCertificate);
 }

@@ -46,7 +46,7 @@ pub fn decoders(input: &[u8]) {
 pub fn samples() -> Vec<(&'static str, Vec<u8>)> {
     let tagged = |kind: u8, bytes: &[u8]| [&[kind], bytes].concat();
     let profile = READER.ledger.updates().flat_map(|update| update.profiles()).next();
-    let card = Card { profile: profile.expect("a founder").clone() };
+    let card = Card::of(profile.expect("a founder").clone());
     let mut samples = vec![
         ("decoders", tagged(1, &codec::encode(&card))),
         ("decoders", tagged(2, card.to_text().as_bytes())),

@@ -188,7 +188,7 @@ fn anyone_with_a_card_can_put_a_node_in_a_group_and_have_it_keep_calling_any_add
         card: [0; 2],
         certificate: None,
     };
-    let card = Card { profile: Signed::new(&puppet, profile) };
+    let card = Card::of(Signed::new(&puppet, profile));
     let (group, cards) = (siege.create_group(2..3), [siege.card(0), card.to_text()]);
     siege.command(2, |node, now| node.add(now, group, &cards));
     siege.wait_for(SETTLE, |mesh| mesh.standing(0, group) == Some(Standing::Member));

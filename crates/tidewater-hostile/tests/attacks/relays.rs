@@ -36,7 +36,7 @@ impl Gap {
                 card: [0; 2],
                 certificate: None,
             };
-            let card = Card { profile: Signed::new(&identity, profile) };
+            let card = Card::of(Signed::new(&identity, profile));
             siege.command(0, |node, now| node.add(now, id, &[card.to_text()]));
             siege.run_for(SETTLE);
         }

@@ -206,7 +206,7 @@ impl Stay<'_> {
             if self.pace.take(Instant::now(), lot()) {
                 // A command waits for the disk, before which a new card may not be given out.
                 let card = self.node.command(|node, _| Card::from_text(&node.card())).await;
-                self.card = card.ok().or(self.card.take());
+                self.card = card.ok().map(|card| Card::of(card.profile)).or(self.card.take());
                 self.has_settled |= !self.pace.is_news();
                 self.send(pace::life(self.pace.crowd));
             }
@@ -290,7 +290,7 @@ mod tests {
         let name = format!("version {version}");
         let profile =
             Profile { person, name, whereabouts, version, card: [0; 2], certificate: None };
-        let card = Card { profile: Signed::new(&identity(signer), profile) };
+        let card = Card::of(Signed::new(&identity(signer), profile));
         Beacon {
             version: WIRE_VERSION,
             asks: false,

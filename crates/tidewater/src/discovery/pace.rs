@@ -128,11 +128,13 @@ mod tests {
         Duration::from_secs(count)
     }
 
+    /// When each was last heard, and for how long it asked to be listed.
+    type Listed = BTreeMap<usize, (Instant, Duration)>;
+
     /// Nodes on one link, in virtual time. One beacon in ten is lost to each of them.
     struct Link {
         now: Instant,
-        /// Each with those whom it lists: when they were heard, and for how long they asked.
-        nodes: Vec<(Pace, BTreeMap<usize, (Instant, Duration)>)>,
+        nodes: Vec<(Pace, Listed)>,
         card_bytes: usize,
         air: Duration,
         chance: u64,

@@ -244,7 +244,7 @@ impl Node {
     pub fn restart(&mut self) {
         self.kill();
         let mut command = self.command(&["node"]);
-        command.env("TIDEWATER_LOG", std::env::var("TIDEWATER_LOG").unwrap_or("warn".into()));
+        command.env("TIDEWATER_LOG", std::env::var("TIDEWATER_LOG").unwrap_or("error".into()));
         self.process = Some(self.host.within(|| start(&mut command)));
     }
 

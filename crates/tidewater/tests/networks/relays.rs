@@ -2,7 +2,7 @@
 
 use std::{thread, time::Duration};
 
-use tidewater_core::api::Whereabouts;
+use tidewater_core::{api::Whereabouts, identity::Card};
 
 use crate::lab::{Host, Lease, Node, Wifi, chat, eventually, need, team, timed};
 
@@ -30,6 +30,21 @@ fn someone_behind_nat_is_invited_by_a_stranger_through_the_one_node_that_it_know
     });
     hidden.await_diagnosis("note", "this node is behind NAT, and is seen at 10.3.0.2");
     hidden.assert_not_called_ok("192.168.8.2");
+}
+
+#[test]
+fn someone_behind_nat_who_knows_nobody_is_invited_through_a_node_on_their_router() {
+    need!("nft");
+    let (router, pocket) = (Host::router(), Node::start(Host::router()));
+    let wifis = [1, 2].map(|number| Wifi::new(&router, number, Lease::Ipv4));
+    let (inviter, inside) = (wifis[0].node(), wifis[1].pocket(&pocket.host));
+    timed("one NAT, with a node on the router: started, invited and chatting", || {
+        let hidden = inside.node();
+        eventually("its card names the router", || {
+            Card::from_text(&hidden.card()).unwrap().router.is_some()
+        });
+        team(&[&inviter, &hidden]);
+    });
 }
 
 #[test]
