@@ -15,6 +15,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [place](place.md) | How does a group learn where its thin links are, and spare them? |
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
 | | [ahead](ahead.md) | What is a reader shown while an earlier message is missing? |
+| | [expiry](expiry.md) | How are messages erased, when no clock can be trusted and anti-entropy would bring them back? |
 | the network | [congestion](congestion.md) | How do hundreds of senders share a channel that none of them can measure? |
 | | [paths](paths.md) | Who is down, how are they found again, and through whom? |
 | | [addresses](addresses.md) | How do people stay found as their addresses change, and what may discovery cost? |
@@ -23,6 +24,8 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [bridges](bridges.md) | Why was news slow to cross a cut? |
 | the program | [the shape of a group](shape-of-a-group.md) | How is the core's largest struct kept from knowing everything? |
 | | [store](store.md) | How to sync often to an encrypted database? |
+| | [bytes](bytes.md) | Why did a message of 127 bytes take 1,900, and what does it take now? |
+| | [footprint](footprint.md) | Where do a node's processor time and memory go? |
 | | [driver](driver.md) | How many threads? |
 | | [local secrets](local-secrets.md) | How are the identity and the API's token kept? |
 | | [randomness](randomness.md) | What does one copy of a node's memory foretell? |

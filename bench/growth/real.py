@@ -177,9 +177,9 @@ def disk(setup):
             began = time.monotonic()
             node.call("GET", "/v1/app/conversations")
             index_s, began = time.monotonic() - began, time.monotonic()
-            found = node.call("GET", "/v1/app/search?text=0")
+            found = node.call("GET", "/v1/app/search?text=~")
             while found["more"]:
-                found = node.call("GET", f"/v1/app/search?text=0&before={found['before']}")
+                found = node.call("GET", f"/v1/app/search?text=~&before={found['before']}")
             yield {
                 "messages": count,
                 "its own, %": 100 * three.sent[node] / count,
