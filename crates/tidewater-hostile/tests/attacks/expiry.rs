@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidewater_core::{
     api::Happening,
+    forensics,
     ledger::settings::Setting,
     messages::sealed::{After, Envelope},
     wire::Item,
@@ -55,4 +56,26 @@ fn a_lasting_message_is_still_given_after_a_follower_has_expired() {
     let given: Vec<_> =
         siege.events(0, id).into_iter().filter(|it| it.message().is_some()).collect();
     assert!(matches!(&given[..], [Happening::Late(it)] if it.content.text == "first"), "{given:?}");
+}
+
+#[test]
+fn an_expired_message_and_its_key_cannot_be_put_back_on_a_disk() {
+    let mut siege = Siege::start(4, 4);
+    let (id, victim) = (siege.id, siege.person(0));
+    siege.command(0, |node, now| node.set(now, id, Setting::Keep(Some(60))));
+    siege.run_for(MOMENT);
+    siege.send(1, id, "fleeting");
+    siege.run_for(MOMENT);
+    let (mut hoarder, hoard) = (siege.turn(3), forensics::sealed_messages(siege.disk(3), id));
+    let epoch = hoarder.forger.head.clone();
+    assert_eq!(hoard[0].envelope.epoch, epoch.epoch.tag());
+    siege.run_for(LONG);
+
+    hoarder.serve(victim, epoch.backlog(victim, hoard));
+    siege.pass(SETTLE, &mut [&mut hoarder]);
+    let disk = siege.disk(0);
+    assert_eq!(
+        (forensics::sealed_messages(disk, id).len(), forensics::read_keys(disk, id).len()),
+        (0, 1)
+    );
 }
