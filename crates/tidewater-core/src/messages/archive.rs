@@ -17,6 +17,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{
+    inbox::Letter,
     sealed::{Envelope, Sealed, Shelved},
     tally::{Held, Spot, Tally},
     twins::Place,
@@ -130,14 +131,8 @@ impl Archive {
     }
 
     /// Adds a message that has been verified, with its epoch's key and proof.
-    pub fn add(
-        &mut self,
-        records: &mut Records,
-        keyring: &Keyring,
-        now: Instant,
-        known: &Known,
-        sealed: &Sealed,
-    ) {
+    pub fn add(&mut self, records: &mut Records, keyring: &Keyring, now: Instant, letter: &Letter) {
+        let Letter { known, sealed, body } = letter;
         let Envelope { sender, number, .. } = sealed.envelope;
         let key = self.held_key(&sealed.envelope);
         let none = || Held { sender, run: number.run, counts: Ranges::default() };
@@ -146,10 +141,8 @@ impl Archive {
             return;
         }
         records.put(&key, &held);
-        records.put(
-            &self.message_key(sealed.envelope.place()),
-            &Shelved::new(sealed, known.own_key()),
-        );
+        records
+            .put(&self.message_key(sealed.envelope.place()), &Shelved::new(sealed, body.is_some()));
         self.count(records, keyring, now, known, Tally::of(sealed));
     }
 
@@ -180,11 +173,12 @@ impl Archive {
         known: &Known,
         twins: [&Sealed; 2],
     ) {
+        let opens = |it: &Sealed| known.own_key().is_some_and(|key| it.open(key).is_some());
         let (mut change, place) = (Tally::default(), twins[0].envelope.place());
         if let Some(first) = self.get(records, known, place) {
             records.put(
                 &key_of(Table::FirstTwin, self.group, place),
-                &Shelved::new(&first, known.own_key()),
+                &Shelved::new(&first, opens(&first)),
             );
         }
         for (key, sealed) in self.twin_keys(place).iter().zip(twins) {
@@ -193,7 +187,7 @@ impl Archive {
                 .map(Tally::of)
                 .unwrap_or_default();
             change += Tally::of(sealed);
-            records.put(key, &Shelved::new(sealed, known.own_key()));
+            records.put(key, &Shelved::new(sealed, opens(sealed)));
         }
         self.count(records, keyring, now, known, change);
     }

@@ -32,6 +32,8 @@ pub struct Waiting {
     group: GroupId,
     /// How many have not been offered to the reader.
     withheld: u64,
+    /// Whether any is filed. Mostly none is, and then no message has to look for its followers.
+    has_any: bool,
     /// When each sender's fall due.
     due_at: BTreeMap<PersonId, Instant>,
 }
@@ -45,7 +47,7 @@ impl Waiting {
         let senders = std::iter::successors(next(&all), after);
         let due_at = senders.map(|sender| (sender, now + tuning::URGENT_GAP_PATIENCE)).collect();
         let withheld = records.get(&Waiting::count_key(group)).unwrap_or(0);
-        Waiting { group, withheld, due_at }
+        Waiting { group, withheld, has_any: Waiting::is_any_filed(group, records), due_at }
     }
 
     /// How many the reader has not been offered.
@@ -58,7 +60,8 @@ impl Waiting {
     }
 
     /// Files a message under the one that it lacks.
-    pub fn add(&self, records: &mut Records, early: &Early) {
+    pub fn add(&mut self, records: &mut Records, early: &Early) {
+        self.has_any = true;
         records.put(&self.early_key(early), early);
     }
 
@@ -85,12 +88,14 @@ impl Waiting {
             records.delete(&self.early_key(early));
             self.release(records, early);
         }
+        self.has_any &= followers.is_empty() || Waiting::is_any_filed(self.group, records);
         followers.iter().map(|early| early.place).collect()
     }
 
     /// The messages that lack this one.
     pub fn followers(&self, records: &Records, sender: PersonId, number: Number) -> Vec<Early> {
-        records.scan(&self.missing_key(sender, number), tuning::MOST_FOLLOWERS)
+        let scan = || records.scan(&self.missing_key(sender, number), tuning::MOST_FOLLOWERS);
+        if self.has_any { scan() } else { Vec::new() }
     }
 
     /// The next message that has been withheld for long enough. It stays filed.
@@ -123,6 +128,10 @@ impl Waiting {
 
     fn first_withheld(&self, records: &Records, sender: PersonId) -> Option<Early> {
         records.scan(&Key::of(Table::Withheld, self.group).and(sender.0), 1).pop()
+    }
+
+    fn is_any_filed(group: GroupId, records: &Records) -> bool {
+        !records.scan::<Early>(&Key::of(Table::Early, group), 1).is_empty()
     }
 
     fn count_key(group: GroupId) -> Key {

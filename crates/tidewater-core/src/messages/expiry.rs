@@ -245,10 +245,10 @@ fn go_on(
         archive.onward(records, epoch, Spot::default()).take(tuning::ERASED_AT_ONCE).collect();
     let is_all = some.len() < tuning::ERASED_AT_ONCE;
     for sealed in some {
-        let letter = Letter { known: known.clone(), sealed };
+        let letter = Letter::new(known.clone(), sealed);
         inbox.forget(&mut Desk { records, now, keys, archive }, &letter);
-        if let Some(body) = letter.body() {
-            roll_calls.forget(records, letter.sender(), letter.sealed.envelope.number, &body);
+        if let Some(body) = &letter.body {
+            roll_calls.forget(records, letter.sender(), letter.sealed.envelope.number, body);
             (gone.first_clock, gone.last_clock) =
                 (gone.first_clock.min(body.clock), gone.last_clock.max(body.clock));
         }

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     api::{Content, Happening},
-    epochs::{Keys, keyring::Known},
+    epochs::{Keys, header::EpochTag, keyring::Known},
     ids::{GroupId, Number, PersonId, Run},
     ledger::book::Book,
     ranges::Ranges,
@@ -37,6 +37,8 @@ pub struct Desk<'a> {
 pub struct Letter {
     pub known: Known,
     pub sealed: Sealed,
+    /// What it says, unless it won't open.
+    pub body: Option<Body>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -67,6 +69,8 @@ pub struct Inbox {
     /// Since when the deferred messages have waited, and when that is long enough.
     deferred_span: Option<(Instant, Instant)>,
     waiting: Waiting,
+    /// The number that the log knows the last message's shelf by.
+    last_shelf: Option<(EpochTag, u32)>,
     pub twins: Twins,
 }
 
@@ -79,6 +83,7 @@ impl Inbox {
             row: records.get(&Key::of(Table::Inbox, group)).unwrap_or_default(),
             deferred_span: None,
             waiting: Waiting::load(group, records, now),
+            last_shelf: None,
             twins: Twins::load(group, records),
         }
     }
@@ -227,12 +232,12 @@ impl Inbox {
         if sender == self.me {
             self.pass(desk.records, sender, envelope.earlier().chain([envelope.number]));
             // What this disk accepted comes before all that it accepts later, gap or no gap.
-            let id = letter.body().map(|body| body.id(self.group, sender, envelope.number));
+            let id = letter.body.as_ref().map(|body| body.id(self.group, sender, envelope.number));
             if id.is_some_and(|id| outbox::has_accepted(desk.records, self.group, id)) {
                 self.extend_chain(desk, letter);
             }
         }
-        let clock = letter.body().map_or(0, |body| body.clock);
+        let clock = letter.body.as_ref().map_or(0, |body| body.clock);
         let early = Early { sender, missing, clock, place: envelope.place() };
         self.waiting.add(desk.records, &early);
         if !follows_given {
@@ -249,7 +254,7 @@ impl Inbox {
     }
 
     /// The messages that this reader has to be shown first.
-    fn predecessors(&self, desk: &Desk, Letter { known, sealed }: &Letter) -> Vec<Number> {
+    fn predecessors(&self, desk: &Desk, Letter { known, sealed, .. }: &Letter) -> Vec<Number> {
         let roster = &known.epoch.roster;
         let me =
             desk.keys.keyring.heirs.key_among(roster, self.me).and_then(|it| roster.position(it));
@@ -313,7 +318,7 @@ impl Inbox {
     fn tell(&mut self, desk: &mut Desk, letter: &Letter, told: Told, is_first: bool) {
         let Desk { records, keys: Keys { book, .. }, .. } = desk;
         let (sender, number) = (letter.sender(), letter.sealed.envelope.number);
-        let Some(body) = letter.body() else {
+        let Some(body) = letter.body.clone() else {
             if is_first {
                 records.emit(self.group, Happening::Unreadable(sender));
             }
@@ -334,7 +339,9 @@ impl Inbox {
         message.left_out = letter.known.epoch.roster.omissions(book.seats().standing());
         let marks = Some((message.clock, message.after_removal, message.left_out));
         let (epoch, sender, _) = letter.sealed.envelope.place();
-        let shelf = log::number_shelf(records, self.group, epoch);
+        self.last_shelf.take_if(|(last, _)| *last != epoch);
+        let number_shelf = || (epoch, log::number_shelf(records, self.group, epoch));
+        let (_, shelf) = *self.last_shelf.get_or_insert_with(number_shelf);
         let pointer =
             Pointer { told, shelf, sender, number, marks: marks.filter(|it| *it != ordinary) };
         records.emit_as(self.group, told.of(message), |_| Logged::Message(pointer));
@@ -371,14 +378,15 @@ impl Inbox {
 impl Desk<'_> {
     fn fetch(&mut self, place: Place) -> Option<Letter> {
         let known = self.keys.keyring.get(self.records, self.now, place.0)?;
-        Some(Letter { sealed: self.archive.get(self.records, &known, place)?, known })
+        let sealed = self.archive.get(self.records, &known, place)?;
+        Some(Letter::new(known, sealed))
     }
 }
 
 impl Letter {
-    /// What it says, unless it won't open.
-    pub fn body(&self) -> Option<Body> {
-        self.sealed.open(self.known.own_key()?)
+    pub fn new(known: Known, sealed: Sealed) -> Letter {
+        let body = known.own_key().and_then(|key| sealed.open(key));
+        Letter { known, sealed, body }
     }
 
     /// Who signed it.

@@ -132,8 +132,8 @@ impl Mail {
         let Mail { me, archive, inbox, outbox, expiry, .. } = self;
         let is_overtaken = |records: &Records, number| inbox.is_overtaken(records, *me, number);
         let sealed = outbox.seal_next(records, identity, &keys.keyring, known, is_overtaken)?;
-        archive.add(records, &keys.keyring, now, known, &sealed);
-        let letter = Letter { known: known.clone(), sealed: sealed.clone() };
+        let letter = Letter::new(known.clone(), sealed.clone());
+        archive.add(records, &keys.keyring, now, &letter);
         expiry.on_message(&letter, None);
         inbox.deliver(&mut Desk { records, now, keys, archive }, letter);
         Some(sealed)
@@ -202,7 +202,7 @@ impl Mail {
             // A joiner mostly enters its first epoch in this very turn, and says so first.
             let is_joining = keys.head.epoch().is_none() && keys.book.seats().stands(self.me);
             let must_wait = must_wait || is_joining && self.inbox.can_defer();
-            self.keep(records, now, keys, Letter { known, sealed }, must_wait);
+            self.keep(records, now, keys, Letter::new(known, sealed), must_wait);
         }
         // Measured, so that a made-up epoch or a row that keeps growing costs what it takes.
         self.rations(is_marked).charge(now, payer, records.written_bytes() - written);
@@ -218,14 +218,13 @@ impl Mail {
         letter: Letter,
         must_wait: bool,
     ) {
-        let Letter { known, sealed } = &letter;
-        self.archive.add(records, &keys.keyring, now, known, sealed);
-        let body = letter.body();
+        let Letter { known, sealed, body } = &letter;
+        self.archive.add(records, &keys.keyring, now, &letter);
         let of_another = body.as_ref().filter(|_| letter.sender() != self.me);
         self.expiry.on_message(&letter, of_another.map(|body| body.sent_at_unix_s));
         if let Some(body) = body {
             let (sender, number, epoch) = (letter.sender(), sealed.envelope.number, &known.epoch);
-            self.roll_calls.on_message(records, sender, number, Some(epoch.id), &body);
+            self.roll_calls.on_message(records, sender, number, Some(epoch.id), body);
             if sender == self.me {
                 let id = body.id(epoch.header.group, sender, number);
                 self.outbox.on_returned(records, id, epoch);

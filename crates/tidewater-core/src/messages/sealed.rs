@@ -177,11 +177,9 @@ impl Sealed {
 
     /// Its body, if this is its key.
     pub fn open(&self, key: &ReadKey) -> Option<Body> {
-        codec::decode::<Body>(&self.decrypt(key)?).filter(|body| body.content.check().is_ok())
-    }
-
-    fn decrypt(&self, key: &ReadKey) -> Option<Vec<u8>> {
-        cipher(key, &self.envelope).decrypt(&Nonce::default(), &self.ciphertext[..]).ok()
+        let plaintext =
+            cipher(key, &self.envelope).decrypt(&Nonce::default(), &self.ciphertext[..]);
+        codec::decode::<Body>(&plaintext.ok()?).filter(|body| body.content.check().is_ok())
     }
 
     /// Under one epoch and number, it is the same exactly if the body is.
@@ -238,8 +236,8 @@ struct Unusual {
 }
 
 impl Shelved {
-    pub fn new(sealed: &Sealed, key: Option<&ReadKey>) -> Shelved {
-        let is_tagged = key.and_then(|key| sealed.decrypt(key)).is_none();
+    pub fn new(sealed: &Sealed, opens: bool) -> Shelved {
+        let is_tagged = !opens;
         let Sealed { envelope, mut ciphertext, signature, is_in_time } = sealed.clone();
         ciphertext.truncate(sealed.ciphertext.len() - if is_tagged { 0 } else { TAG_BYTES });
         let Envelope { after, except, run_ends, urgent, is_leftover, .. } = envelope;
