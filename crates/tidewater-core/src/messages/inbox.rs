@@ -285,7 +285,7 @@ impl Inbox {
         }
     }
 
-    fn extend_chain(&self, desk: &mut Desk, Letter { known, sealed }: &Letter) {
+    fn extend_chain(&self, desk: &mut Desk, Letter { known, sealed, .. }: &Letter) {
         let chain = Chain::load(self.group, desk.records, &desk.keys.keyring, &known.epoch);
         chain.extend(desk.records, &known.epoch, &sealed.envelope);
     }

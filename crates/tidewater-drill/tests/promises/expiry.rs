@@ -1,7 +1,11 @@
 //! Groups that keep their messages only for a time.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use fastrand::Rng;
+use rayon::prelude::*;
 use tidewater_core::{
-    GroupId, Now,
+    GroupId, MessageId, Now,
     api::{Content, DeliveryState, Error, Expired, Happening, Keeping},
     codec, forensics,
     ledger::settings::Setting,
@@ -9,7 +13,7 @@ use tidewater_core::{
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
 
-use crate::{secs, settled};
+use crate::{reference_link, secs, settled, settled_on};
 
 const KEEP_S: u64 = 800;
 /// A quarter more, and the wait between two looks.
@@ -263,4 +267,102 @@ fn erasing_goes_on_after_a_power_cut_in_the_middle() {
     mesh.run_for(secs(10));
     assert_eq!(expiries(&mesh, 1, group).iter().map(|it| it.messages).sum::<u64>(), 1500);
     assert_eq!((held(&mesh), forensics::read_keys(mesh.disk(1), group).len()), (0, 1));
+}
+
+/// What the clients of a mesh have sent and been given.
+#[derive(Default)]
+struct Record {
+    /// By text: the second in which it was sent, and its ID.
+    sent: BTreeMap<String, (u64, MessageId)>,
+    saved: BTreeSet<MessageId>,
+    /// By node: what it has been given since it last lost a disk, and what ever.
+    given: BTreeMap<NodeIndex, (BTreeSet<String>, BTreeSet<String>)>,
+}
+
+impl Record {
+    /// Someone writes every two seconds. No node may lose a message that is younger than the time.
+    fn chat(&mut self, mesh: &mut Script, group: GroupId, rng: &mut Rng, seconds: u64) {
+        for _ in 0..seconds.div_ceil(20) {
+            for _ in 0..10 {
+                let (text, now_s) = (self.sent.len().to_string(), mesh.now() / 1_000_000);
+                let content = Content { text: text.clone(), ..Content::default() };
+                let id = mesh.call(rng.u32(..6), |node, now| node.send(now, group, content, None));
+                self.sent.extend(id.and_then(Result::ok).map(|id| (text, (now_s, id))));
+                mesh.run_for(secs(2));
+            }
+            for node in (0..6).filter(|&node| mesh.node(node).is_some()) {
+                let held = BTreeSet::from_iter(texts(mesh, node, group));
+                let (lately, ever) = self.given.entry(node).or_default();
+                for text in lately.difference(&held) {
+                    let age_s = mesh.now() / 1_000_000 - self.sent[text].0;
+                    assert!(age_s >= KEEP_S, "node {node} lost {text} after {age_s} s");
+                }
+                ever.extend(held.clone());
+                *lately = held;
+                self.saved.extend(mesh.events(node, group).iter().filter_map(|what| match what {
+                    Happening::Delivery(it) if it.state == DeliveryState::Saved => Some(it.id),
+                    _ => None,
+                }));
+            }
+        }
+    }
+}
+
+/// Node 5 is away for longer than messages are kept, and node 4's clock leaps about.
+fn expiry_holds_through_faults(seed: u64) {
+    let (mut mesh, group) = settled_on(Script::start_with(seed, 6, reference_link()), 6);
+    keep(&mut mesh, 0, group, Some(KEEP_S));
+    let (rng, mut record) = (&mut Rng::with_seed(seed), Record::default());
+    (0..6).for_each(|node| mesh.inflict(node, NodeFault::Backup));
+    for round in 0..12 {
+        let (node, cut) = (rng.u32(..5), rng.u32(1..5));
+        let faults = [NodeFault::Kill, NodeFault::PowerLoss, NodeFault::Wipe, NodeFault::Restore];
+        let fault = rng.choice(faults).unwrap();
+        mesh.inflict(4, NodeFault::Clock(YEAR_S * f64::from(rng.i8(-1..=1))));
+        mesh.inflict(rng.u32(..5), NodeFault::Backup);
+        match round {
+            1 => mesh.inflict(5, NodeFault::Kill),
+            8 => mesh.inflict(5, NodeFault::Start),
+            _ => {}
+        }
+        mesh.partition([0..cut, cut..6]);
+        record.chat(&mut mesh, group, rng, 40);
+        mesh.inflict(node, fault);
+        if matches!(fault, NodeFault::Wipe | NodeFault::Restore) {
+            record.given.entry(node).or_default().0.clear();
+        }
+        record.chat(&mut mesh, group, rng, 40);
+        mesh.inflict(node, NodeFault::Start);
+        record.chat(&mut mesh, group, rng, 40);
+        mesh.heal();
+        record.chat(&mut mesh, group, rng, 100);
+    }
+    let last = record.saved.clone();
+    record.chat(&mut mesh, group, rng, 60);
+    assert!(last.len() > 500, "{}", last.len());
+    for (text, (sent_s, _)) in record.sent.iter().filter(|(_, (_, id))| last.contains(id)) {
+        let readers = if *sent_s > 8 * 220 - KEEP_S + 200 { 6 } else { 5 };
+        let lacking = (0..readers).find(|node| !record.given[node].1.contains(text));
+        assert_eq!(lacking, None, "was never given {text}, of {sent_s} s");
+    }
+
+    mesh.run_for(secs(GONE_S + 60));
+    for node in 0..6 {
+        let disk = mesh.disk(node);
+        let left = (
+            forensics::sealed_messages(disk, group).len(),
+            forensics::read_keys(disk, group).len(),
+        );
+        assert_eq!(left, (0, 1), "node {node}");
+    }
+    assert_eq!(requests(&mut mesh, |mesh| mesh.run_for(secs(KEEP_S))), 0);
+}
+
+/// `EXPIRY_SEEDS` runs more of them.
+#[test]
+fn under_load_and_faults_everyone_in_reach_gets_every_saved_message_and_none_is_erased_early() {
+    let seeds = std::env::var("EXPIRY_SEEDS").map_or(2, |count| count.parse().unwrap());
+    let fails =
+        |&seed: &u64| std::panic::catch_unwind(|| expiry_holds_through_faults(seed)).is_err();
+    assert_eq!(Vec::from_iter(0..seeds).into_par_iter().filter(fails).collect::<Vec<_>>(), [0; 0]);
 }
