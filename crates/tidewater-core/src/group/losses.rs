@@ -20,6 +20,7 @@ use crate::{
         book::Book,
         deeds::{Deed, Lost, Reckoning, reckon},
         seats::Outcome,
+        settings::Setting,
         update::{Action, Invite, Loss, Reinstatement, SignedUpdate},
     },
     organisation::{
@@ -131,6 +132,15 @@ impl Losses {
                 || ledger.seats().stands(update.author))
     }
 
+    /// Whether this node has the right to, as a member or by taking back its seat.
+    pub fn may_bring_back(&self, cx: &Context, ledger: &Ledger) -> bool {
+        if !ledger.seats().stands(cx.me) {
+            return self.grounds(cx, ledger).is_some();
+        }
+        let admins = ledger.authority().admins;
+        admins.is_empty() || admins.contains(&cx.me) || self.reckoning.is_usurped
+    }
+
     /// The grounds on which this node may take back its seat: a revocation, and a warrant unless it
     /// is an officer and can sign its own.
     pub fn grounds<'a>(
@@ -216,6 +226,7 @@ fn review(cx: &mut Context, common: &mut Common) {
     let is_open = |key| !book.is_revoked(key) || losses.reckoning.unattested.contains(&key);
     let is_due = |person| book.seats().stands(person) || is_ours && is_open(person);
     losses.unrecorded = here.filter(|it| is_due(*it.0)).map(|(&key, &it)| (key, it)).collect();
+    book.set_usurped(losses.reckoning.is_usurped);
     // Nobody's messages should wait until they have repeated or withdrawn what a thief did.
     let moot = Vec::from_iter(book.questions().filter(|it| losses.reckoning.victims.contains(it)));
     moot.into_iter().for_each(|victim| book.withdraw(&mut cx.records, victim));
@@ -224,9 +235,9 @@ fn review(cx: &mut Context, common: &mut Common) {
 /// Acts on any loss, when it is this node's turn, and says whether that changed the ledger.
 pub fn poll(cx: &mut Context, common: &mut Common, is_abreast: bool) -> bool {
     review(cx, common);
-    let Losses { reckoning: Reckoning { puppets, name, .. }, unrecorded, due_at, .. } =
-        &common.losses;
-    let has_work = !(puppets.is_empty() && name.is_none() && unrecorded.is_empty());
+    let Losses { reckoning, unrecorded, due_at, .. } = &common.losses;
+    let (puppets, has_work) =
+        (&reckoning.puppets, !(reckoning.is_clear() && unrecorded.is_empty()));
     if !(has_work && is_abreast && common.seats(cx.me)) || cx.organisation.is_revoked(cx.me) {
         common.losses.due_at = None;
         return false;
@@ -244,9 +255,13 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_abreast: bool) -> bool {
     due_at <= cx.now && act(cx, common)
 }
 
-/// Puts out the puppets, and then records that the lost keys' authority has ended.
+/// Undoes what thieves have done, and then records that the lost keys' authority has ended.
 fn act(cx: &mut Context, common: &mut Common) -> bool {
     let digest = common.keys.book.digest();
+    if common.losses.reckoning.is_usurped {
+        _ = depose(cx, common);
+        review(cx, common);
+    }
     // In a full group, each puppet that goes makes room for another.
     while let puppets = common.losses.reckoning.puppets.clone()
         && !puppets.is_empty()
@@ -254,14 +269,18 @@ fn act(cx: &mut Context, common: &mut Common) -> bool {
     {
         review(cx, common);
     }
-    let Reckoning { puppets, name, .. } = common.losses.reckoning.clone();
+    let Reckoning { name, keep, .. } = common.losses.reckoning.clone();
     if let Some(name) = &name {
         _ = commands::rename(cx, common, name);
     }
+    if let Some(keep) = keep {
+        _ = commands::set(cx, common, keep);
+    }
+    review(cx, common);
+    let is_clear = common.losses.reckoning.is_clear();
     for (person, lost) in common.losses.unrecorded.clone() {
         if let Some(held) = cx.organisation.revocation(person) {
-            let (revocation, is_witness) =
-                (held.notice.clone(), lost.is_witness && puppets.is_empty());
+            let (revocation, is_witness) = (held.notice.clone(), lost.is_witness && is_clear);
             _ = commands::record_loss(cx, common, Loss { revocation, is_witness });
         }
     }
@@ -269,6 +288,19 @@ fn act(cx: &mut Context, common: &mut Common) -> bool {
     common.losses.due_at = Some(cx.now + tuning::PUPPET_WAIT);
     review(cx, common);
     common.keys.book.digest() != digest
+}
+
+/// Leaves the group without admins. To have that right, this member first makes good a claim.
+fn depose(cx: &mut Context, common: &mut Common) -> Result<(), Error> {
+    let book = &common.keys.book;
+    let admins = book.authority().admins;
+    if !admins.contains(&cx.me) {
+        let seat = |&it: &PersonId| Some((it, book.seats().standing_seat(it)?.generation));
+        let seats = admins.iter().chain([&cx.me]).filter_map(seat).collect();
+        commands::set(cx, common, Setting::Claim(Some(cx.me)))?;
+        commands::set(cx, common, Setting::Admins(seats))?;
+    }
+    commands::set(cx, common, Setting::Admins(Vec::new()))
 }
 
 /// Checks that these people can be brought back, and gives up on the rest. If this node is out

@@ -57,8 +57,7 @@ pub fn group(
         shortage: quota.shortage(cx, &keys.book),
         flooding: flooding.into_iter().filter(|&person| common.knows(person)).collect(),
         organisation: keys.book.organisation(),
-        may_bring_back: !wronged.is_empty()
-            && (common.seats(cx.me) || losses.grounds(cx, &keys.book).is_some()),
+        may_bring_back: !wronged.is_empty() && losses.may_bring_back(cx, &keys.book),
         wronged,
         replacements: losses.replacements(cx, &keys.book).map(offer).collect(),
         two_faced: mail.inbox.twins.two_faced().filter(|&person| common.seats(person)).collect(),

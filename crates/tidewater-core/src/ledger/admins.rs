@@ -96,7 +96,7 @@ impl Ledger {
     /// Whether a new update takes a right that its author lacks now. Someone else has to vouch for
     /// such a one, and an honest member will only if it came before the right was gone.
     pub(super) fn oversteps(&self, update: &Update) -> bool {
-        if self.settings.admins().is_none() || !self.is_restricted(update) {
+        if self.settings.admins().is_none() || self.is_usurped || !self.is_restricted(update) {
             return false;
         }
         let Rule { senior, admins, claimant } = self.rule();

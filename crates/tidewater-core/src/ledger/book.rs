@@ -92,6 +92,7 @@ struct Before {
     len: usize,
     overturned: usize,
     name: String,
+    keep_s: Option<u32>,
     standing: Vec<PersonId>,
     my_seat: Option<Seat>,
     authority: Option<Authority>,
@@ -373,8 +374,13 @@ impl Book {
     /// Times any claim to be an admin, and says whether it has just come to be believed.
     pub fn watch_claim(&mut self, now: Instant) -> bool {
         self.claimed_at = self.settings.claimant().and(self.claimed_at.or(Some(now)));
-        let is_believed = self.has_claim_lasted(now, tuning::CLAIM_WAITS.0);
+        let is_believed = self.is_usurped || self.has_claim_lasted(now, tuning::CLAIM_WAITS.0);
         !std::mem::replace(&mut self.believes_claim, is_believed) && is_believed
+    }
+
+    /// Says whether this node takes the admins for a thief's. It then believes any claim at once.
+    pub fn set_usurped(&mut self, is_usurped: bool) {
+        self.ledger.is_usurped = is_usurped;
     }
 
     /// Whether this member, when it last looked for a chore, held more than it could pass on.
@@ -685,6 +691,7 @@ impl Book {
             len: self.len(),
             overturned: self.seats.overturned.len(),
             name: self.name().to_owned(),
+            keep_s: self.settings.keep_s(),
             standing: self.seats.standing().to_vec(),
             my_seat: self.seats.standing_seat(me),
             authority: self.settings.admins().map(|_| self.authority()),
@@ -709,7 +716,8 @@ impl Book {
             new.push(entry.update.clone());
         }
         if before.len > 0 {
-            self.deeds.extend(Deed::of(&self.ledger, (&before.name, &before.standing), &new));
+            let was = (&before.name[..], before.keep_s, &before.standing[..]);
+            self.deeds.extend(Deed::of(&self.ledger, was, &new));
         }
         self.history.follow(records, &self.ledger);
         let admins = before.authority.as_ref().map_or(&[][..], |it| &it.admins);

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Ledger,
+    settings::Setting,
     update::{Action, SignedUpdate},
 };
 use crate::{api::SeatState, ids::PersonId, organisation::notice::NoticeId};
@@ -36,13 +37,17 @@ pub enum Deed {
     Renamed { by: PersonId, from: String },
     /// Someone took back their seat on an officer's warrant, which concerns the key `lost`.
     Reinstated { who: Subject, officer: PersonId, lost: PersonId },
+    /// A new time for which messages are kept.
+    Retimed { by: PersonId, from: Option<u32> },
+    /// A choice of admins.
+    Appointed { by: PersonId },
 }
 
 impl Deed {
-    /// The deeds of the `new` updates of a ledger, which had this name and these members before.
+    /// The deeds of the `new` updates of a ledger, which had this name, time to keep and members before.
     pub fn of(
         ledger: &Ledger,
-        (name, stood): (&str, &[PersonId]),
+        (name, mut keep_s, stood): (&str, Option<u32>, &[PersonId]),
         new: &[SignedUpdate],
     ) -> Vec<Deed> {
         let subject = |person| (person, stood.binary_search(&person).is_ok());
@@ -66,6 +71,10 @@ impl Deed {
                 Action::Rename(to) => {
                     Deed::Renamed { by, from: std::mem::replace(&mut name, to.clone()) }
                 }
+                &Action::Set(Setting::Keep(to)) => {
+                    Deed::Retimed { by, from: std::mem::replace(&mut keep_s, to) }
+                }
+                Action::Set(Setting::Admins(_)) => Deed::Appointed { by },
                 Action::Reinstate(it) => {
                     let (officer, lost) = (it.warrant.signer, it.warrant.lost);
                     Deed::Reinstated { who: subject(by), officer, lost }
@@ -105,9 +114,20 @@ pub struct Reckoning {
     pub victims: BTreeSet<PersonId>,
     /// The name that the group had, if a thief has changed it.
     pub name: Option<String>,
+    /// Likewise its setting of how long messages are kept.
+    pub keep: Option<Setting>,
+    /// Whether its admins are a thief's choice, or are all thieves and puppets.
+    pub is_usurped: bool,
     /// The lost keys whose records might not convince a member who was away: none is by a witness
     /// who has been here as long as this member.
     pub unattested: BTreeSet<PersonId>,
+}
+
+impl Reckoning {
+    /// Whether nothing is left that a member undoes unasked.
+    pub fn is_clear(&self) -> bool {
+        self.puppets.is_empty() && self.name.is_none() && self.keep.is_none() && !self.is_usurped
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -133,17 +153,19 @@ pub fn reckon(
     horizon: u64,
 ) -> Reckoning {
     let replay = |settled| {
-        let (people, removed, witnessed, striker, name) = Default::default();
+        let (people, removed, witnessed, striker, found) = Default::default();
         let mut replay =
-            Replay { ledger, lost, settled, people, removed, witnessed, striker, name };
+            Replay { ledger, lost, settled, people, removed, witnessed, striker, found };
         diary.iter().for_each(|(at, deed)| replay.take(*at, deed, *at >= horizon));
         replay
     };
-    let Replay { people, removed, name, .. } = replay(replay(BTreeSet::new()).witnessed);
-    let (name, unattested) = (name.filter(|it| it != ledger.name()), unattested(me, diary, lost));
-    let victims =
-        removed.into_iter().filter(|(_, is_rightly)| !is_rightly).map(|it| it.0).collect();
-    let mut reckoning = Reckoning { victims, name, unattested, ..Default::default() };
+    let Replay { people, removed, found: mut reckoning, .. } =
+        replay(replay(BTreeSet::new()).witnessed);
+    reckoning.name.take_if(|it| it == ledger.name());
+    reckoning.keep.take_if(|it| *it == Setting::Keep(ledger.settings().keep_s()));
+    reckoning.unattested = unattested(me, diary, lost);
+    reckoning.victims =
+        removed.into_iter().filter(|(_, rightly)| !rightly).map(|it| it.0).collect();
     for (person, status) in people {
         match (status, ledger.seats.stands(person)) {
             (Status::Puppet(_), true) if !lost.contains_key(&person) => {
@@ -152,6 +174,12 @@ pub fn reckon(
             (Status::Wronged(by), false) => _ = reckoning.wronged.insert(person, by),
             _ => {}
         }
+    }
+    if reckoning.is_usurped || !reckoning.puppets.is_empty() {
+        let admins = ledger.authority().admins;
+        let is_enemy = |it| lost.contains_key(it) || reckoning.puppets.contains(it);
+        reckoning.is_usurped =
+            !admins.is_empty() && (reckoning.is_usurped || admins.iter().all(is_enemy));
     }
     reckoning
 }
@@ -197,7 +225,8 @@ struct Replay<'a> {
     removed: BTreeMap<PersonId, bool>,
     /// The lost key behind the last removal, if one was.
     striker: Option<PersonId>,
-    name: Option<String>,
+    /// What the group had chosen, where a thief has chosen otherwise.
+    found: Reckoning,
 }
 
 impl Replay<'_> {
@@ -237,10 +266,14 @@ impl Replay<'_> {
             }
             Deed::Fell(people) => people.iter().for_each(|&it| self.put_out((it, true), true)),
             Deed::Renamed { by, from } => {
-                let is_void =
-                    self.thief_behind(*by, at).is_some_and(|it| !self.settled.contains(&it));
-                self.name = is_void.then(|| self.name.take().unwrap_or_else(|| from.clone()));
+                let earliest = self.found.name.take().unwrap_or_else(|| from.clone());
+                self.found.name = self.is_void(*by, at).then_some(earliest);
             }
+            &Deed::Retimed { by, from } => {
+                let earliest = self.found.keep.take().unwrap_or(Setting::Keep(from));
+                self.found.keep = self.is_void(by, at).then_some(earliest);
+            }
+            &Deed::Appointed { by } => self.found.is_usurped = self.is_void(by, at),
             // A warrant gives back only what a thief took. A member who came after the loss may
             // not have seen that happen, and leaves it to those who were there.
             &Deed::Reinstated { who, officer, lost } => {
@@ -270,6 +303,11 @@ impl Replay<'_> {
 
     fn status(&mut self, (person, stood): Subject) -> &mut Status {
         self.people.entry(person).or_insert(if stood { Status::Rightful } else { Status::Gone })
+    }
+
+    /// Whether a choice is a thief's, and no witness has let it stand.
+    fn is_void(&self, author: PersonId, at: u64) -> bool {
+        self.thief_behind(author, at).is_some_and(|key| !self.settled.contains(&key))
     }
 
     /// The key that makes a deed void, if any does.

@@ -91,6 +91,8 @@ pub struct Ledger {
     hides_seats: bool,
     /// Whether this node has seen the claim to be an admin go unanswered for long enough.
     has_claim_lasted: bool,
+    /// Whether it takes the admins for a thief's: see [`deeds::Reckoning::is_usurped`].
+    is_usurped: bool,
 }
 
 impl Ledger {
@@ -111,6 +113,7 @@ impl Ledger {
             digest,
             hides_seats: false,
             has_claim_lasted: false,
+            is_usurped: false,
         };
         ledger.insert_all(updates);
         ledger

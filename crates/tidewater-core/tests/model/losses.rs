@@ -265,7 +265,7 @@ impl Theft {
         state.group.change_ledger(rules, me, to)?;
         if old.updates().next().is_some() && !state.enemies.contains(&me) {
             let taken = Vec::from_iter(new.updates().filter(|it| !old.holds(it.id())).cloned());
-            let deeds = Deed::of(new, (old.name(), old.seats().standing()), &taken);
+            let deeds = Deed::of(new, (old.name(), None, old.seats().standing()), &taken);
             state.diaries[me].extend(deeds.into_iter().map(|deed| (state.is_lost.into(), deed)));
         }
         Some(())

@@ -4,6 +4,7 @@
 use tidewater_core::{
     GroupId,
     api::{Error, Happening, SeatState, Standing},
+    ledger::settings::Setting,
     organisation::notice::Order,
 };
 use tidewater_drill::{
@@ -314,6 +315,47 @@ fn a_record_by_the_lost_devices_own_guest_is_seconded_by_an_older_member() {
         mesh.run_for(secs(20));
     }
     goes_on(&mut mesh, group, 1..4, &[0]);
+}
+
+/// The puppet's node answers every claim, so waiting would not get rid of it.
+#[test]
+fn a_thief_who_makes_its_puppet_the_admin_and_messages_expire_has_both_undone() {
+    for stays_an_admin in [false, true] {
+        let (mut mesh, group) = organised(6, 4);
+        mesh.run_for(secs(60));
+        mesh.add(0, group, 4);
+        mesh.run_for(secs(3));
+        let admins = [4, 0].map(|it| mesh.person(it));
+        mesh.command(0, |node, now| {
+            node.set(now, group, Setting::Keep(Some(60)))?;
+            node.choose_admins(now, group, &admins[..1 + usize::from(stays_an_admin)])
+        });
+        mesh.run_for(secs(3));
+        mesh.revoke(5, 0, 30);
+        goes_on(&mut mesh, group, 1..4, &[0, 4]);
+        let view = mesh.group(3, group).unwrap();
+        assert_eq!((view.keep_s, view.authority.admins), (None, vec![]));
+    }
+}
+
+#[test]
+fn admins_who_were_chosen_before_the_loss_stay_and_the_puppets_go_whoever_is_left() {
+    for chosen in [0..1, 0..2] {
+        let (mut mesh, group) = organised(6, 4);
+        let admins = Vec::from_iter(chosen.map(|it| mesh.person(it)));
+        mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
+        mesh.run_for(secs(60));
+        mesh.add(0, group, 4);
+        mesh.remove(0, group, 3);
+        mesh.run_for(secs(3));
+        mesh.revoke(5, 0, 30);
+        goes_on(&mut mesh, group, 1..3, &[0, 3, 4]);
+        let view = mesh.group(2, group).unwrap();
+        assert_eq!(view.authority.admins, admins[1..]);
+        assert_eq!(view.may_bring_back, admins.len() == 1);
+        bring_all_back(&mut mesh, 1, group);
+        goes_on(&mut mesh, group, 1..4, &[0, 4]);
+    }
 }
 
 #[test]

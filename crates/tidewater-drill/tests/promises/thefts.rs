@@ -78,8 +78,9 @@ impl Theft {
         }
     }
 
-    /// The thief or a puppet invites a puppet or removes a member, if its own node lets it.
-    fn strike(&mut self) {
+    /// The thief or a puppet invites a puppet or removes a member, if its own node lets it. With
+    /// `usurps` it then tries to make the two of them the admins.
+    fn strike(&mut self, usurps: bool) {
         let by = self.rng.choice([self.thief, self.thief, PUPPETS[0]]).unwrap();
         let (card, group) = (self.mesh.card(self.rng.choice(PUPPETS).unwrap()), self.group);
         let victims = self.honest().into_iter().filter(|_| self.rng.u8(..3) == 0);
@@ -89,6 +90,10 @@ impl Theft {
             true => _ = node.add(now, group, &[card]),
             false => victims.into_iter().for_each(|it| _ = node.remove(now, group, it)),
         });
+        if usurps {
+            let admins = [self.thief, PUPPETS[0]].map(|it| self.mesh.person(it));
+            self.mesh.call(by, |node, now| _ = node.choose_admins(now, group, &admins));
+        }
     }
 
     /// One person at a time taps, a member if any is asked to, until nobody is.
@@ -106,8 +111,12 @@ impl Theft {
     }
 }
 
-fn run(seed: u64) {
-    let mut mesh = Script::start_with(seed, NODES, reference_link());
+/// If it `is_harder`, ledgers are summarised all the time, and the thief chooses admins.
+fn run(seed: u64, is_harder: bool) {
+    let mut mesh = match is_harder {
+        true => Script::start_summarising(NODES, 2 + seed as usize % 5),
+        false => Script::start_with(seed, NODES, reference_link()),
+    };
     mesh.enrol(0..MEMBERS, [OFFICER]);
     let (group, mut rng) = (mesh.create_group(0..MEMBERS), Rng::with_seed(seed));
     let thief = if rng.bool() { 0 } else { rng.u32(1..OFFICER) };
@@ -115,7 +124,7 @@ fn run(seed: u64) {
     theft.talk(10, false);
     let (lost_at, owed) = (theft.mesh.now(), theft.sent.len());
     for turn in 0..8 {
-        theft.strike();
+        theft.strike(is_harder);
         theft.talk(3, true);
         if turn == seed % 8 {
             theft.mesh.revoke(OFFICER, thief, (theft.mesh.now() - lost_at) as u32 / 1_000_000 + 3);
@@ -158,9 +167,18 @@ fn run(seed: u64) {
 
 #[test]
 fn after_any_theft_the_members_are_back_the_enemies_read_nothing_and_the_replacement_has_it_all() {
+    run_all(false);
+}
+
+#[test]
+fn so_it_is_across_summaries_and_with_a_thief_who_chooses_admins() {
+    run_all(true);
+}
+
+fn run_all(is_harder: bool) {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let first = number("FIRST_THEFT", 0);
     let failed = (first..first + number("THEFTS", 8))
-        .filter(|&seed| std::panic::catch_unwind(|| run(seed)).is_err());
+        .filter(|&seed| std::panic::catch_unwind(|| run(seed, is_harder)).is_err());
     assert_eq!(Vec::from_iter(failed), [0u64; 0]);
 }
