@@ -163,7 +163,7 @@ impl Losses {
         cx: &'a Context,
         ledger: &'a Book,
     ) -> impl Iterator<Item = (&'a Notice, &'a Signed<Profile>)> {
-        let seats = ledger.seats();
+        let (seats, Reckoning { wronged, forestalled, .. }) = (ledger.seats(), &self.reckoning);
         let was_only_revoked = move |old| {
             seats.get(old).is_some_and(|seat| {
                 let removals: Vec<_> =
@@ -183,7 +183,9 @@ impl Losses {
             let is_done = ledger.replacements().any(|(_, replaced)| replaced == old)
                 || !is_ours && seats.get(new.person).is_some();
             seats.stands(cx.me)
-                && (was_only_revoked(old) || self.reckoning.wronged.contains_key(&old))
+                && (was_only_revoked(old)
+                    || wronged.contains_key(&old)
+                    || forestalled.contains(&old))
                 && (ledger.is_revoked(old) || !is_ours)
                 && !is_done
                 && ![notice.signer, new.person].contains(&cx.me)

@@ -112,6 +112,8 @@ pub struct Reckoning {
     pub wronged: BTreeMap<PersonId, PersonId>,
     /// Those whom a thief has removed, and nobody else has.
     pub victims: BTreeSet<PersonId>,
+    /// The lost keys that a member removed after their loss, as one does who hears of it before an officer.
+    pub forestalled: BTreeSet<PersonId>,
     /// The name that the group had, if a thief has changed it.
     pub name: Option<String>,
     /// Likewise its setting of how long messages are kept.
@@ -225,7 +227,7 @@ struct Replay<'a> {
     removed: BTreeMap<PersonId, bool>,
     /// The lost key behind the last removal, if one was.
     striker: Option<PersonId>,
-    /// What the group had chosen, where a thief has chosen otherwise.
+    /// What needs no more than one pass through the diary.
     found: Reckoning,
 }
 
@@ -247,6 +249,10 @@ impl Replay<'_> {
                 }
             }
             &Deed::Removed { by, whom } => {
+                let was_lost = self.lost.get(&whom.0).is_some_and(|it| it.since <= at);
+                if was_lost && *self.status(whom) == Status::Rightful {
+                    self.found.forestalled.insert(whom.0);
+                }
                 self.striker = self.thief_behind(by, at);
                 *self.removed.entry(whom.0).or_default() |= self.striker.is_none();
                 self.put_out(whom, false);

@@ -125,6 +125,54 @@ fn a_replacement_is_not_offered_where_the_person_had_been_removed_or_it_was_decl
     assert_eq!(mesh.group(0, group).unwrap().replacements.len(), 1);
 }
 
+/// That is what a member who hears of the loss first is told to do.
+#[test]
+fn a_replacement_is_offered_where_a_member_removed_the_lost_device_before_an_officer_revoked_it() {
+    let (mut mesh, group) = talking();
+    mesh.inflict(3, NodeFault::Destroy);
+    mesh.run_for(secs(10));
+    mesh.remove(0, group, 3);
+    mesh.run_for(secs(10));
+    mesh.revoke(4, 3, 20);
+    replace(&mut mesh, 3, 5);
+    confirm(&mut mesh, 1, group, 5);
+    mesh.converge(group, [0, 1, 2, 5]);
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.inbox(5, group).len(), 24);
+}
+
+#[test]
+fn in_a_group_that_an_outsider_founded_a_replacement_gets_a_seat_and_no_history() {
+    let mut mesh = Script::start(6);
+    mesh.enrol(1..5, [4]);
+    let (mut mesh, group) = settled_on(mesh, 4);
+    mesh.send(0, group, "earlier");
+    mesh.run_for(secs(2));
+    replace(&mut mesh, 3, 5);
+    confirm(&mut mesh, 1, group, 5);
+    mesh.converge(group, [0, 1, 2, 5]);
+    mesh.run_for(secs(30));
+    assert!(mesh.inbox(5, group).is_empty());
+}
+
+/// The officer is in no group. The second key is its own, which no node can know.
+#[test]
+fn an_officers_second_device_gets_nothing_until_a_member_is_taken_in_and_then_all_are_shown() {
+    let (mut mesh, group) = talking();
+    replace(&mut mesh, 3, 5);
+    let new = mesh.person(5);
+    mesh.command(4, |node, now| {
+        node.deputise(now, node.organisation().unwrap().lost[0].person, new)
+    });
+    mesh.run_for(secs(600));
+    assert_eq!([4, 5].map(|it| mesh.group(it, group)), [None, None]);
+
+    confirm(&mut mesh, 2, group, 5);
+    mesh.converge(group, [0, 1, 2, 5]);
+    let names_both = |it: &Happening| matches!(it, Happening::Replaced(it) if it.by == mesh.person(2) && it.officer == "Responder 4");
+    assert!((0..3).all(|node| mesh.events(node, group).iter().any(names_both)));
+}
+
 #[test]
 fn an_officer_who_names_its_own_key_as_a_replacement_opens_no_group() {
     let (mut mesh, group) = talking();
