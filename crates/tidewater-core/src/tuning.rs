@@ -460,6 +460,8 @@ pub const MOST_NOTICES_EACH: usize = 256;
 pub const MOST_CHECKED_CERTIFICATES: usize = 6000;
 /// The colleagues from a node's kit whom it tells of every notice,
 pub const CONTACTS: usize = 6;
+/// those who have it as such a contact, of whom a kit makes as many again and anyone can make up more,
+pub const MOST_CALLERS: usize = 32;
 /// and the peers in reach. Together they leave about one node in 100,000 to anti-entropy.
 pub const NOTICE_FANOUT: usize = 6;
 /// The new notices that are passed on unasked. More than that is a backlog, which most peers have.

@@ -52,6 +52,7 @@ struct Trial {
 
 fn main() -> Result<()> {
     let Args { scenario, every, losses, plain } = Args::parse();
+    tidewater_drill::sim::trace_if_asked();
     let scenario = Scenario::read(&scenario)?;
     let mut mesh = Script::on(Mesh::new(Layout::of(&scenario), Hardware::of(&scenario)));
     mesh.enrol(0..scenario.nodes, 0..losses);

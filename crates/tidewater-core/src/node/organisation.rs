@@ -88,9 +88,7 @@ impl Node {
     ) -> Result<String, Error> {
         let Card { profile, .. } = Card::from_text(card)?;
         let (cx, signatory) = (&self.cx, self.cx.signatory()?);
-        if profile.organisation().is_some_and(|it| Some(it) != cx.organisation.id()) {
-            return Err(Error::OtherOrganisation);
-        }
+        signatory.may_enrol(&profile)?;
         if cx.organisation.is_revoked(profile.person) {
             return Err(Error::Revoked);
         }
@@ -186,7 +184,7 @@ impl Node {
 pub fn find_contacts(cx: &mut Context) {
     let contacts = organisation::colleagues(&cx.records, cx.me, tuning::CONTACTS);
     contacts.iter().for_each(|profile| cx.transport.learn_address(profile));
-    cx.spread.contacts = contacts.iter().map(|profile| profile.person).collect();
+    cx.spread.set_contacts(contacts.iter().map(|profile| profile.person).collect());
 }
 
 /// Tells a contact of this node's notices, if it is time to.

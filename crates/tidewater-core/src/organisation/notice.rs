@@ -182,6 +182,12 @@ impl Signatory {
         })
     }
 
+    /// Refuses someone who belongs to another organisation, since their device would.
+    pub fn may_enrol(&self, profile: &Profile) -> Result<(), Error> {
+        let is_free = profile.organisation().is_none_or(|it| it == self.organisation);
+        is_free.then_some(()).ok_or(Error::OtherOrganisation)
+    }
+
     /// Signs a person's name and role.
     pub fn certify(
         &self,

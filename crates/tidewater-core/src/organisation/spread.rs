@@ -3,9 +3,10 @@
 //! A node that takes a notice tells a few of its peers at once, as in any rumour. What that misses is
 //! left to anti-entropy: whoever says hello, about any group, is told the digest of this node's
 //! notices, unless the two are known to be level. And so that this needs no group at all, each node
-//! also has a few *contacts* from its kit, which join the whole organisation in a ring.
+//! also has a few *contacts* from its kit, which join the whole organisation in a ring. No earlier kit
+//! names someone who is enrolled later, so a node also takes as contacts those who have it as one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -30,18 +31,30 @@ pub struct Bulletin {
     pub held: Option<Vec<NoticeId>>,
     /// How many more may be exchanged, so that an exchange which brings nothing comes to an end.
     pub turns: u8,
+    /// Whether the receiver is one of the sender's contacts.
+    pub is_contact: bool,
 }
 
 /// Who is still to be told.
 #[derive(Default)]
 pub(crate) struct Spread {
+    /// In the order of their turns.
     pub contacts: Vec<PersonId>,
+    /// Those of them who are contacts only because they have this node as one, the oldest first.
+    callers: VecDeque<PersonId>,
     /// Until when each peer need not be told: it is level, or has just been.
     told: BTreeMap<PersonId, Instant>,
     round_at: Instant,
 }
 
 impl Spread {
+    /// Sets the contacts that come from this node's kit.
+    pub fn set_contacts(&mut self, chosen: Vec<PersonId>) {
+        self.callers.retain(|it| !chosen.contains(it));
+        self.contacts = chosen;
+        self.contacts.extend(&self.callers);
+    }
+
     /// When [`Spread::poll`] is next due.
     pub fn deadline(&self) -> Option<Instant> {
         (!self.contacts.is_empty()).then_some(self.round_at)
@@ -90,7 +103,11 @@ impl Spread {
         gained: bool,
     ) -> Option<Bulletin> {
         let state = state(mine);
-        let differs = state.zip(theirs.state).is_some_and(|(a, b)| a.0 == b.0 && a.1 != b.1);
+        let digests = state.zip(theirs.state).filter(|(a, b)| a.0 == b.0);
+        let differs = digests.is_some_and(|(a, b)| a.1 != b.1);
+        if theirs.is_contact && digests.is_some() && !self.contacts.contains(&peer) {
+            self.add_caller(peer);
+        }
         let turns = if gained { TURNS } else { theirs.turns.min(TURNS) };
         if !differs && mine.id().is_some() {
             self.note(peer, now + tuning::LEVEL_LIFE);
@@ -98,7 +115,21 @@ impl Spread {
         (turns == TURNS || differs && turns > 0).then_some(())?;
         let lacking = theirs.held.iter().filter(|_| differs).flat_map(|held| mine.beyond(held));
         let notices = lacking.take(tuning::NOTICE_PAGE).cloned().collect();
-        Some(Bulletin { state, notices, held: differs.then(|| mine.summary()), turns: turns - 1 })
+        let (held, is_contact) = (differs.then(|| mine.summary()), self.has_chosen(peer));
+        Some(Bulletin { state, notices, held, turns: turns - 1, is_contact })
+    }
+
+    fn add_caller(&mut self, peer: PersonId) {
+        if self.callers.len() >= tuning::MOST_CALLERS {
+            let oldest = self.callers.pop_front();
+            self.contacts.retain(|&it| Some(it) != oldest);
+        }
+        self.callers.push_back(peer);
+        self.contacts.push(peer);
+    }
+
+    fn has_chosen(&self, peer: PersonId) -> bool {
+        self.contacts.contains(&peer) && !self.callers.contains(&peer)
     }
 
     fn open(
@@ -109,7 +140,8 @@ impl Spread {
         news: &[Notice],
     ) -> Bulletin {
         self.note(peer, now + tuning::BULLETIN_WAIT);
-        Bulletin { state: state(mine), notices: news.to_vec(), held: None, turns: TURNS }
+        let (notices, is_contact) = (news.to_vec(), self.has_chosen(peer));
+        Bulletin { state: state(mine), notices, held: None, turns: TURNS, is_contact }
     }
 
     fn is_due(&self, now: Instant, peer: PersonId) -> bool {

@@ -4,8 +4,9 @@
 use tidewater_core::{
     GroupId,
     api::{Error, Happening, SeatState, Standing},
+    identity::Card,
     ledger::settings::Setting,
-    organisation::notice::Order,
+    organisation::notice::{Enrolment, Order},
 };
 use tidewater_drill::{
     NodeIndex,
@@ -111,6 +112,27 @@ fn a_node_that_was_off_or_cut_off_hears_of_a_revocation_though_it_is_in_no_group
     mesh.inflict(4, NodeFault::Start);
     mesh.run_for(secs(1));
     mesh.wait_for(secs(60), |mesh| knows_of_a_loss(mesh, 4) && knows_of_a_loss(mesh, 5));
+}
+
+/// Those of the first kit know nothing of the second, and the two have no group in common.
+#[test]
+fn a_revocation_is_as_quick_to_reach_those_who_were_enrolled_later() {
+    let mut mesh = Script::start_with(1, 24, reference_link());
+    mesh.enrol(0..20, [0, 1]);
+    for newcomer in 20..24 {
+        let certificate =
+            Script::organisation().certify(mesh.person(newcomer), ("Late", ""), false);
+        let colleagues = vec![Card::from_text(&mesh.card(newcomer - 10)).unwrap()];
+        let enrolment = Enrolment { certificate: certificate.unwrap(), colleagues };
+        mesh.enrol_with(newcomer, &enrolment.to_text());
+    }
+    mesh.create_group(0..20);
+    let theirs = mesh.create_group(20..23);
+    mesh.run_for(secs(600));
+    mesh.revoke(0, 22, 0);
+    mesh.wait_for(secs(5), |mesh| {
+        knows_of_a_loss(mesh, 23) && mesh.roster(20, theirs) == (20..22).into()
+    });
 }
 
 #[test]
@@ -299,6 +321,56 @@ fn a_member_who_was_away_puts_out_nobody_whom_another_held_before_the_loss() {
     }
 }
 
+/// The same story without node 1, which shows that node 2 does doubt the guest, and is held back only
+/// by a witness. To node 2 this is just like a thief who works through a member that was offline.
+#[test]
+fn with_no_witness_in_reach_a_member_who_was_away_puts_out_the_lost_devices_earlier_guest() {
+    let (mut mesh, group) = organised(5, 3);
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(60));
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.inflict(2, NodeFault::Start);
+    mesh.run_for(secs(10));
+    mesh.revoke(4, 0, 30);
+    mesh.run_for(secs(20));
+    assert_eq!(mesh.standing(3, group), Some(Standing::Out));
+
+    mesh.inflict(1, NodeFault::Start);
+    mesh.add(2, group, 3);
+    goes_on(&mut mesh, group, 1..4, &[0]);
+}
+
+#[test]
+fn a_member_who_was_away_is_offered_someone_who_was_rightly_removed_and_seats_nobody_unasked() {
+    let (mut mesh, group) = organised(5, 4);
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.remove(0, group, 3);
+    mesh.run_for(secs(60));
+    mesh.revoke(4, 0, 30);
+    mesh.inflict(2, NodeFault::Start);
+    goes_on(&mut mesh, group, 1..3, &[0, 3]);
+    assert_eq!([1, 2].map(|it| wronged(&mesh, it, group).contains(3)), [false, true]);
+}
+
+/// Node 3 has a ledger in which the puppet already stands, and no date for that.
+#[test]
+fn a_member_who_joined_after_a_puppet_writes_to_it_until_an_older_member_is_in_reach() {
+    let (mut mesh, group) = organised(5, 2);
+    mesh.add(0, group, 2);
+    mesh.run_for(secs(3));
+    mesh.add(1, group, 3);
+    mesh.converge(group, 0..4);
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.revoke(4, 0, 30);
+    mesh.run_for(secs(20));
+    mesh.send(3, group, "leaked");
+    mesh.run_for(secs(5));
+    assert_eq!(mesh.inbox(2, group), ["leaked"]);
+    mesh.inflict(1, NodeFault::Start);
+    goes_on(&mut mesh, group, [1, 3], &[0, 2]);
+}
+
 /// Whichever member is the first to record the loss: here it is the guest.
 #[test]
 fn a_record_by_the_lost_devices_own_guest_is_seconded_by_an_older_member() {
@@ -436,6 +508,35 @@ fn a_revocation_also_ends_a_seat_in_a_group_that_an_outsider_founded() {
     let (mut mesh, group) = settled_on(mesh, 4);
     mesh.revoke(4, 3, 0);
     goes_on(&mut mesh, group, 0..3, &[3]);
+}
+
+#[test]
+fn a_seat_outlasts_its_revocation_where_no_other_member_is_of_the_organisation() {
+    let mut mesh = Script::start(4);
+    mesh.enrol([0, 3], [3]);
+    let (mut mesh, group) = settled_on(mesh, 3);
+    mesh.revoke(3, 0, 0);
+    mesh.run_for(secs(60));
+    mesh.converge(group, 0..3);
+}
+
+/// Node 1 does what it can: it seals nothing while the lost device has a seat.
+#[test]
+fn in_an_outsiders_group_with_admins_only_those_can_end_a_revoked_keys_seat() {
+    let mut mesh = Script::start(4);
+    mesh.enrol(1..4, [3]);
+    let (mut mesh, group) = settled_on(mesh, 3);
+    let admins = [mesh.person(0)];
+    mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
+    mesh.run_for(secs(5));
+    mesh.revoke(3, 2, 0);
+    mesh.run_for(secs(5));
+    mesh.send(1, group, "secret");
+    mesh.run_for(secs(60));
+    assert!(mesh.roster(0, group).contains(2) && mesh.inbox(0, group).is_empty());
+    mesh.remove(0, group, 2);
+    goes_on(&mut mesh, group, 0..2, &[2]);
+    assert!(mesh.inbox(0, group) == ["secret"] && mesh.inbox(2, group).is_empty());
 }
 
 #[test]

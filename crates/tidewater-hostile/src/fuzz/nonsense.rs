@@ -333,6 +333,7 @@ impl Nonsense {
             Ok(organisation.announce(self.person(u)?, order).ok())
         })?;
         Ok(Frame::Bulletin(Bulletin {
+            is_contact: true,
             state: maybe(u, |u| Ok((self.forger.id(), u.arbitrary()?)))?,
             notices: notices.into_iter().flatten().collect(),
             held: maybe(u, |u| few(u, |u| u.arbitrary()))?,

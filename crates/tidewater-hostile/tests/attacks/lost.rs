@@ -42,7 +42,7 @@ fn revocation(by: &Signatory, lost: PersonId) -> Notice {
 }
 
 fn announce(enemy: &mut Enemy, to: PersonId, notices: Vec<Notice>) {
-    let bulletin = Bulletin { state: None, notices, held: None, turns: u8::MAX };
+    let bulletin = Bulletin { state: None, notices, held: None, turns: u8::MAX, is_contact: false };
     enemy.intruder.say(to, &Frame::Bulletin(bulletin));
 }
 
@@ -245,6 +245,25 @@ fn forged_and_foreign_revocations_from_the_air_change_nothing() {
     announce(&mut stranger, siege.person(0), vec![revocation(&officer(&siege, 4), victim)]);
     siege.pass(SETTLE, &mut [&mut stranger]);
     assert!((0..5).all(|node| lost_count(&siege, node) == 1));
+}
+
+/// Nothing dates a notice, so one from after the theft is like one from before that was slow.
+#[test]
+fn a_revoked_officers_thief_can_still_revoke_others_until_the_organisations_key_rules() {
+    for is_ruled_on in [false, true] {
+        let mut siege = organised(3, 5);
+        let (signatory, mut thief) = (officer(&siege, 3), siege.stranger(77, 0));
+        let order = Order::Revoke { at_unix_s: 0, age_s: 0, upheld: is_ruled_on.then(Vec::new) };
+        let notice = Script::organisation().announce(siege.person(3), order).unwrap().to_text();
+        siege.command(4, |node, now| node.take_notice(now, &notice));
+        siege.run_for(SETTLE);
+
+        let (victim, id) = (siege.person(2), siege.id);
+        let late = revocation(&signatory, victim);
+        announce(&mut thief, siege.person(1), vec![late]);
+        siege.pass(SETTLE, &mut [&mut thief]);
+        siege.converge(id, 0..2 + NodeIndex::from(is_ruled_on));
+    }
 }
 
 /// It tells each node of other made-up keys, so that no two ever hold the same.
