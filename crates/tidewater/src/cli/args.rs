@@ -136,9 +136,9 @@ pub enum Remote {
     /// Put a lost device out: of every group if you are an officer, and otherwise of all of yours
     Lost {
         person: String,
-        /// For an officer: how long ago its owner last had it. If in doubt, say more
-        #[arg(long, value_name = "AGE", default_value = "1h", value_parser = age)]
-        since: u32,
+        /// Only for an officer: how long ago its owner last had it. If in doubt, say more [default: 1h]
+        #[arg(long, value_name = "AGE", value_parser = age)]
+        since: Option<u32>,
         #[command(flatten)]
         retry: Retry,
     },

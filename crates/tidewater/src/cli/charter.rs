@@ -109,7 +109,9 @@ pub fn run(
         CharterCommand::Certify { card, name, role, officer: is_officer } => {
             let mut charter = Charter::open(&folder, passphrase)?;
             let card: String = card.split_whitespace().collect();
-            let id = Card::from_text(&card)?.profile.person;
+            let profile = Card::from_text(&card)?.profile;
+            charter.signatory.may_enrol(&profile)?;
+            let id = profile.person;
             let earlier = charter.register.extract_if(.., |entry| entry.id == id).last();
             let groups = earlier.map(|entry| entry.groups).unwrap_or_default();
             charter.register.push(Entry { name, role, is_officer, groups, id, card });
@@ -124,7 +126,13 @@ pub fn run(
                 uphold.iter().map(|it| charter.person(it)).collect::<Result<_>>()?;
             let at_unix_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
             let order = Order::Revoke { at_unix_s, age_s, upheld: rule.then_some(upheld) };
-            let notice = charter.signatory.announce(charter.person(&person)?, order)?.to_text();
+            let lost = charter.person(&person)?;
+            if !rule && charter.register.iter().any(|it| it.id == lost && it.is_officer) {
+                eprintln!(
+                    "That is an officer's device. Without --rule it can still revoke others."
+                );
+            }
+            let notice = charter.signatory.announce(lost, order)?.to_text();
             out.show(json!({ "notice": notice }), |_| notice.clone())
         }
     }

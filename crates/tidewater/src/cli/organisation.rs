@@ -20,6 +20,7 @@ use crate::{
 };
 
 const ROOT: &str = "/v1/organisation";
+const USUAL_AGE_S: u32 = 3600;
 
 pub fn run(command: OrgCommand, client: &Client, out: Output) -> Result<()> {
     let show = |membership: Membership| out.show(membership, describe);
@@ -53,12 +54,20 @@ pub fn run(command: OrgCommand, client: &Client, out: Output) -> Result<()> {
     }
 }
 
-/// An officer revokes the key. Anyone else can only remove it from the groups that the two share.
-pub fn lost(person: &str, age_s: u32, retry: &Retry, client: &Client, out: Output) -> Result<()> {
+/// An officer revokes the key. Anyone else can only remove it from the groups that the two share,
+/// which undoes nothing. So if they say since when it is lost, the node refuses.
+pub fn lost(
+    person: &str,
+    since: Option<u32>,
+    retry: &Retry,
+    client: &Client,
+    out: Output,
+) -> Result<()> {
     let (person, Membership { organisation }) =
         (lookup::person(client, person)?, client.get(ROOT)?);
     let is_enrolled = organisation.is_some();
-    if organisation.and_then(|it| it.verified).is_some_and(|it| it.is_officer) {
+    let is_officer = organisation.and_then(|it| it.verified).is_some_and(|it| it.is_officer);
+    if let Some(age_s) = since.or(is_officer.then_some(USUAL_AGE_S)) {
         let path = format!("{ROOT}/revocations{}", retry.query());
         return out.show(client.post(&path, Revocation { person, age_s })?, |_: &Membership| {
             format!(

@@ -61,6 +61,9 @@ fn an_officer_in_no_group_revokes_a_device_and_its_replacement_gets_the_history(
     base.await_saved(boats, base.send(boats, "from before"));
 
     ana.kill();
+    let lost = ["lost", "Base", "--since", "20m", "--json"];
+    fails_saying(tidewater(&luis.data).args(lost), r#""error":"not_an_officer""#);
+    assert_eq!(luis.group(boats).unwrap().members.len(), 3);
     assert!(chief.cli(&["lost", "Ana", "--since", "20m"]).starts_with("Revoked."));
     says(&luis, &["group", "show", "boats"], "[LOST DEVICE]  Ana, added by Base");
     assert!(luis.cli(&["org", "show"]).contains("Ana, says Chief"));
@@ -106,6 +109,12 @@ fn another_organisations_kit_a_wrong_passphrase_and_a_second_key_are_refused() {
     let enrol = ["org", "enrol", &foreign, "--json"];
     fails_saying(tidewater(&node.data).args(enrol), r#""error":"other_organisation""#);
     assert_eq!(node.cli(&["org", "show"]), before);
+
+    let register = || fs::read(theirs.0.path().join("relief/register.csv")).unwrap();
+    let (listed, card) = (register(), node.cli(&["card"]));
+    let poach = ["charter", "relief", "certify", &card, "--name", "Anna"];
+    fails_saying(&mut theirs.run(&poach), "not from the organisation");
+    assert_eq!(register(), listed);
 
     fails_saying(&mut ours.run(&["charter", "relief", "create", "Again"]), "is left as it is");
     fs::write(ours.0.path().join("words"), "wet socks").unwrap();
