@@ -748,7 +748,9 @@ pub struct Member {
     pub replaces: Option<PersonId>,
     /// The state of their latest seat.
     pub seat: SeatState,
-    /// Who invited them. A founder names themselves.
+    /// Counts their seats in this group from 0.
+    pub generation: u32,
+    /// Who invited them. A founder names themselves, and so does whoever took back a seat on a warrant.
     pub added_by: PersonId,
     /// When a datagram or a new message last came from them, if one has since this node started.
     pub last_heard_ms_ago: Option<u64>,

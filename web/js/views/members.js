@@ -27,8 +27,9 @@ export function MembersPanel({ group }) {
     </li>
   `;
   function row(person) {
-    const { id, seat, added_by } = person;
-    const origin = added_by === id ? t.founder : t.addedBy(whom(group, added_by));
+    const { id, seat, added_by, generation } = person;
+    const unasked = generation === 0 ? t.founder : t.cameBack;
+    const origin = added_by === id ? unasked : t.addedBy(whom(group, added_by));
     const write = isOpen && seat === "standing" && !isMe(id);
     return html`
       <${PersonRow}

@@ -79,6 +79,7 @@ fn people(
         is_lost: cx.organisation.is_revoked(id) || book.is_revoked(id),
         replaces: common.keys.keyring.heirs.forebears(id).first().copied(),
         seat: seat.state,
+        generation: seat.generation,
         added_by: seat.inviter,
         last_heard_ms_ago: (cx.transport.net.heard_at(id).max(pushes.spoke_at(id)))
             .map(|at| (now - at).as_millis() as u64),

@@ -186,7 +186,8 @@ fn describe_member(group: &Group, member: &Member, me: PersonId) -> String {
         SeatState::Overturned => "their invitation was cancelled; add them again".to_owned(),
     };
     let origin = match member.added_by {
-        founder if founder == member.id => "started the group".to_owned(),
+        own if own == member.id && member.generation == 0 => "started the group".to_owned(),
+        own if own == member.id => "came back with an officer's leave".to_owned(),
         inviter => format!("added by {}", name(group, inviter)),
     };
     let lost = member.is_lost.then(|| "LOST DEVICE".to_owned());

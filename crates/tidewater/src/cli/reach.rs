@@ -69,6 +69,7 @@ mod tests {
             is_lost,
             replaces,
             seat,
+            generation: 0,
             added_by: id,
             last_heard_ms_ago,
             in_reach,
