@@ -247,6 +247,23 @@ fn forged_and_foreign_revocations_from_the_air_change_nothing() {
     assert!((0..5).all(|node| lost_count(&siege, node) == 1));
 }
 
+#[test]
+fn a_stranger_who_asks_is_told_which_keys_are_lost() {
+    let mut siege = organised(3, 5);
+    let (mut stranger, lost) = (siege.stranger(77, 0), siege.person(2));
+    siege.revoke(4, 2, 0);
+    siege.run_for(SETTLE);
+    let own = Card::from_text(&siege.card(0)).unwrap().profile;
+    let (state, held) = (own.organisation().map(|id| (id, [0; 8])), Some(Vec::new()));
+    let question = Bulletin { state, notices: Vec::new(), held, turns: 3, is_contact: false };
+    stranger.intruder.say(own.person, &Frame::Bulletin(question));
+    siege.pass(SETTLE, &mut [&mut stranger]);
+    let names_it = |it: &Bulletin| it.notices.iter().any(|notice| notice.revokes(lost));
+    assert!(
+        stranger.intruder.heard().any(|it| matches!(&it.1, Frame::Bulletin(it) if names_it(it)))
+    );
+}
+
 /// Nothing dates a notice, so one from after the theft is like one from before that was slow.
 #[test]
 fn a_revoked_officers_thief_can_still_revoke_others_until_the_organisations_key_rules() {
