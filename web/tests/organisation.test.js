@@ -140,7 +140,7 @@ test("a thief removes everyone, and a victim whom an officer allows brings back 
   const luis = await openAt(nodes[2], "North sector", onPhone);
   await luis.reads("Seguimos");
   await luis.sees("Ana came back, with leave from Chief.");
-  await luis.sees("Ana rejoined the group.");
+  assert.equal(await luis.text("Ana started the group.").count(), 0);
   await inspect(luis, "brought-back");
   await luis.press("Members and settings");
   await luis.sees("Came back with an officer's leave");

@@ -187,7 +187,6 @@ export default {
     schism: "This group has split in two.",
   },
   started: (name) => `${name} started the group.`,
-  rejoined: (name) => `${name} rejoined the group.`,
   left: (name) => `${name} left.`,
   added: (name, names) => `${name} added ${names}.`,
   removed: (name, names) => `${name} removed ${names}.`,

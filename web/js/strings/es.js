@@ -188,7 +188,6 @@ export default {
     schism: "Este grupo se ha dividido en dos.",
   },
   started: (name) => `${name} creó el grupo.`,
-  rejoined: (name) => `${name} volvió al grupo.`,
   left: (name) => `${name} salió.`,
   added: (name, names) => `${name} añadió a ${names}.`,
   removed: (name, names) => `${name} quitó a ${names}.`,

@@ -27,11 +27,10 @@ export function gist({ text, position }) {
   return isolated(line.length > GIST_LENGTH ? `${line.slice(0, GIST_LENGTH)}…` : line);
 }
 
-function seatSentence(group, { person, state, by, generation, is_undone }, also) {
+function seatSentence(group, { person, state, by, is_undone }, also) {
   if (is_undone) return t.removalUndone(whom(group, person));
   if (state === "overturned") return t.invitationCancelled(whom(group, person));
-  const entered = generation === 0 ? t.started : t.rejoined;
-  if (person === by) return (state === "removed" ? t.left : entered)(doer(group, by));
+  if (person === by) return (state === "removed" ? t.left : t.started)(doer(group, by));
   const people = listOf(group, [person, ...also]);
   return (state === "removed" ? t.removed : t.added)(doer(group, by), people);
 }

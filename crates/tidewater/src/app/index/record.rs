@@ -76,11 +76,7 @@ fn seat(db: &Index, conv: i64, cursor: u64, change: &SeatChange) -> Result<()> {
     let last = "entry e WHERE e.conv = ? ORDER BY e.clock DESC, e.arrival DESC LIMIT 1";
     match entry::select(db, last, [conv])?.pop() {
         // A loss and a reinstatement have notices of their own, which say what became of the seat.
-        Some(Entry { what: Happening::Reinstated(it), .. })
-            if joined(change) == Some(it.person) && change.person == it.person =>
-        {
-            Ok(())
-        }
+        _ if joined(change) == Some(change.person) && change.generation > 0 => Ok(()),
         Some(Entry { what: Happening::Lost(lost), .. })
             if (lost.person, SeatState::Removed) == (change.person, change.state) =>
         {
