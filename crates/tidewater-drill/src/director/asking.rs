@@ -117,8 +117,9 @@ impl Witness {
                 "a removed node asked for keys {asks} times in vain: its peer is {:?}, and said {busy} times that it was busy",
                 net.reach(self.node.id())
             );
-            // A second answer must not be taken for the next epoch's.
-            for _ in (0..MOST_TURNS).filter(|_| asks > 1) {
+            // A second answer must not be taken for the next epoch's. And one that is never
+            // acknowledged would keep the peer too busy for the next thief.
+            for _ in 0..if asks > 1 { MOST_TURNS } else { 1 } {
                 keys.extend(
                     self.turn(&mut net).iter().flat_map(forensics::sealed_keys).filter_map(open),
                 );
