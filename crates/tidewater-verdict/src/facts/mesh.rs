@@ -72,6 +72,8 @@ pub struct Mesh {
     links: Links,
     sides: Vec<Vec<Node>>,
     holds: Vec<Vec<Node>>,
+    /// Those who have roamed since they last ran. Their cards show the old address until they do.
+    carried_off: Vec<Node>,
 }
 
 impl Mesh {
@@ -118,6 +120,11 @@ impl Mesh {
                 }
             }
             Fault::Start(nodes) | Fault::Resume(nodes) => {
+                let moved: Vec<_> =
+                    self.carried_off.extract_if(.., |it| nodes.contains(it)).collect();
+                if !moved.is_empty() {
+                    self.open_period(at, &moved, Some(Loss::Address));
+                }
                 return self.set_running(at, nodes, true, None);
             }
             Fault::Kill(nodes)
@@ -129,7 +136,8 @@ impl Mesh {
             }
             Fault::Move(nodes) => return self.set_running(at, nodes, false, Some(Loss::Address)),
             Fault::Roam { nodes, new_address: true, .. } => {
-                self.open_period(at, nodes, Some(Loss::Address));
+                let running = self.open_period(at, nodes, Some(Loss::Address)).running.clone();
+                self.carried_off.extend(nodes.iter().filter(|&&node| !running[node as usize]));
                 return;
             }
             Fault::Backup(_) | Fault::Roam { .. } | Fault::Clock { .. } => return,

@@ -86,6 +86,25 @@ fn a_run_that_holds_only_for_want_of_an_address_says_so() {
 }
 
 #[test]
+fn a_card_from_before_a_stopped_node_roamed_does_not_find_it() {
+    for (is_card_fresh, broken) in [(true, LEFT_BEHIND), (false, &[][..])] {
+        let mut story = Story::new();
+        story.remove(0, 3, &[1, 2]);
+        story.fault(Fault::Wipe(vec![3]));
+        story.fault(Fault::Roam { nodes: vec![3], to: 0, new_address: true });
+        if is_card_fresh {
+            story.fault(Fault::Start(vec![3]));
+        }
+        story.wait(1);
+        story.join(0, (3, 1), &[1, 2]);
+        if !is_card_fresh {
+            story.fault(Fault::Start(vec![3]));
+        }
+        story.breaks(broken);
+    }
+}
+
+#[test]
 fn nodes_that_all_roam_at_once_lose_each_other_unless_their_addresses_stay() {
     for (new_address, broken) in [(true, &[][..]), (false, LEFT_BEHIND)] {
         let mut story = Story::new();
