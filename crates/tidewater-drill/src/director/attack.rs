@@ -19,7 +19,7 @@ use tidewater_core::{
     forensics::{self, Handover},
     messages::sealed::Sealed,
 };
-use tidewater_verdict::history::{Attack, Id};
+use tidewater_verdict::history::{Attack, EpochId, Id};
 
 use super::asking::{Device, Witness};
 use crate::{GroupIndex, NodeIndex};
@@ -144,7 +144,7 @@ impl Loot {
 
     /// Each message of a group that opens with some thief's key, and that key. Thieves have most of
     /// their keys in common, so each is tried once for all of them.
-    fn try_every_key(&self, group: GroupId) -> Vec<(KeyFingerprint, Id)> {
+    fn try_every_key(&self, group: GroupId) -> Vec<(KeyFingerprint, (Id, EpochId))> {
         let keys =
             self.keys.iter().filter(|(thief, _)| thief.0 == group).flat_map(|(_, keys)| keys);
         let keys: BTreeMap<_, _> = keys.map(|key| (key.fingerprint(), key)).collect();
@@ -153,7 +153,8 @@ impl Loot {
         let opened = messages.par_iter().flat_map_iter(|(sender, sealed)| {
             keys.iter().filter_map(move |(&fingerprint, key)| {
                 let id = sealed.open(key)?.id(group, *sender, sealed.envelope.number);
-                Some((fingerprint, Id::of(&id.0)))
+                let epoch = sealed.envelope.epoch;
+                Some((fingerprint, (Id::of(&id.0), EpochId(epoch.height, Id::of(&epoch.hash)))))
             })
         });
         opened.collect()

@@ -95,8 +95,8 @@ pub struct Attack {
     pub keys: u64,
     /// How many messages they were tried on.
     pub tried: u64,
-    /// Every message that opened, rightly or not: judging that is the verdict's business.
-    pub opened: Vec<Id>,
+    /// Every message that opened, rightly or not, and the epoch under which that copy was sealed.
+    pub opened: Vec<(Id, EpochId)>,
 }
 
 /// What a node says that it has sent, by its own names for the kinds of datagram.

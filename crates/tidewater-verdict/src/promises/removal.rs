@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Clause, Findings, Promise};
 use crate::{
     case::Case,
     facts::{Life, MessageFacts, Moment, Seal, SeatReport},
-    history::{Command, Id, Micros, Node, SeatState, UpdateKind, UpdateState},
+    history::{Command, EpochId, Id, Micros, Node, SeatState, UpdateKind, UpdateState},
     limits::SETTLE_US,
 };
 
@@ -25,8 +25,8 @@ struct Applied {
 
 /// What the removed could read.
 struct Thieves {
-    /// The messages that the drill opened with each one's keys.
-    opened: FxHashSet<(Node, Id)>,
+    /// The messages that the drill opened with each one's keys, and under which epochs.
+    opened: FxHashMap<(Node, Id), Vec<EpochId>>,
     /// The key of every epoch that any life of theirs was in, though no disk may have it now.
     keys: FxHashSet<(Node, Id)>,
 }
@@ -34,14 +34,18 @@ struct Thieves {
 impl Thieves {
     fn new(case: &Case, applied: &BTreeMap<Node, Vec<Applied>>) -> Thieves {
         let group = case.group;
-        let attacks = group.attacks.iter();
-        let opened = attacks.flat_map(|attack| attack.opened.iter().map(|&id| (attack.node, id)));
+        let mut opened = FxHashMap::<_, Vec<_>>::default();
+        for attack in &group.attacks {
+            for &(id, epoch) in &attack.opened {
+                opened.entry((attack.node, id)).or_default().push(epoch);
+            }
+        }
         let removed: FxHashSet<Node> = applied.values().flatten().map(|r| r.person).collect();
         let keys = removed.into_iter().flat_map(|person| {
             let epochs = group.views_from(person, 0).iter().filter_map(|view| view.epoch);
             epochs.filter_map(move |id| Some((person, group.epochs.get(id)?.key)))
         });
-        Thieves { opened: opened.collect(), keys: keys.collect() }
+        Thieves { opened, keys: keys.collect() }
     }
 }
 
@@ -142,8 +146,13 @@ fn leaks(
     let mut showings = message.readings().filter(|showing| showing.reader == person);
     let shown = showings.any(|showing| !has_joined_again(case, removal, showing.at));
     let key = case.group.epochs.get(seal.epoch).map(|epoch| (person, epoch.key));
-    let opened = thieves.opened.contains(&(person, message.id))
-        || (!listed && key.is_some_and(|key| thieves.keys.contains(&key)));
+    // An earlier life may have sealed it too, and lost its disk before it could say so.
+    let is_first_life =
+        seal.reported.zip(message.call).is_none_or(|((_, life), call)| life == call.life);
+    let is_this_copy = |&epoch: &EpochId| epoch == seal.epoch || is_first_life;
+    let opened =
+        thieves.opened.get(&(person, message.id)).is_some_and(|it| it.iter().any(is_this_copy))
+            || (!listed && key.is_some_and(|key| thieves.keys.contains(&key)));
     [
         listed.then_some(Clause::EpochListsRemoved),
         shown.then_some(Clause::ShownToRemoved),

@@ -6,7 +6,7 @@ fn attack(story: &mut Story, node: Node, opened: Started) {
         group: 0,
         keys: 1,
         tried: 1,
-        opened: vec![opened.id],
+        opened: vec![(opened.id, opened.epoch.unwrap())],
     }));
 }
 
@@ -81,6 +81,36 @@ fn starting_a_removal_is_applying_it() {
     story.enter(&[1, 2], epoch);
     story.say(removal, UpdateState::Applied);
     story.breaks(LEAK);
+}
+
+#[test]
+fn only_an_earlier_life_can_have_sealed_a_copy_that_was_never_reported() {
+    for (is_restored, is_that_copy) in [(true, true), (true, false), (false, true)] {
+        let mut story = Story::new();
+        let (message, before) = (story.accept(1), story.epoch(1));
+        let restore = |story: &mut Story| {
+            story.fault(Fault::Restore(vec![1]));
+            story.fault(Fault::Start(vec![1]));
+        };
+        if is_restored {
+            restore(&mut story);
+        }
+        story.remove(0, 3, &[1, 2]);
+        if is_restored {
+            let second = Started { epoch: Some(story.epoch(1)), ..message };
+            story.report(second, DeliveryState::Sent, &[]);
+            restore(&mut story);
+            story.seat(&[1], (3, 0), SeatState::Removed, 0);
+            let third = story.commit(0, &[0, 1, 2]);
+            story.enter(&[1, 2], third);
+        }
+        let message = Started { epoch: Some(story.epoch(1)), ..message };
+        story.report(message, DeliveryState::Sent, &[]);
+        story.deliver(message, &[0, 2]);
+        let epoch = if is_that_copy { Some(before) } else { message.epoch };
+        attack(&mut story, 3, Started { epoch, ..message });
+        story.breaks(if is_restored && is_that_copy { &[] } else { &[Clause::OpenedByRemoved] });
+    }
 }
 
 #[test]
