@@ -8,6 +8,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 |---|---|---|
 | members | [ledger](ledger.md) | Who is in the group, whatever the order of arrival? |
 | | [vouching](vouching.md) | Whose word counts for an update, and what may checking it cost? |
+| | [summaries](summaries.md) | How does a group last without its ledger growing, and how may it have admins? |
 | | [long splits](long-splits.md) | What if nobody is left who knew both sides? |
 | | [organisation](organisation.md) | How is a thief undone, when no clock can be trusted and the officer has never seen the group? |
 | epochs | [winner rule](winner-rule.md) | Which branch wins? |

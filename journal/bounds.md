@@ -36,6 +36,8 @@ attention. Groups that the user has never touched share one pool, and looking at
 
 ## No compaction
 
+*[Summaries](summaries.md) have since replaced this.*
+
 A ledger is never compacted. Every join, removal and rename stays in it for as long as the group lasts, and every joiner
 fetches them all. Who stands follows from the whole past of each update, and no epoch is ever final, so there is no point
 that all members know to be settled. Compaction was not built or measured. A group that reaches 32 MB, some 30,000

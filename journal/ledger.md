@@ -181,4 +181,4 @@ that is out says what is true of one side of a split, and the other side has tak
 
 ## Not built
 
-The summary for joiners. They fetch the whole ledger, which grows with joins and removals.
+The summary for joiners came [later](summaries.md).
