@@ -234,7 +234,9 @@ impl Keys {
                 None if source.is_rationed(leaf.person) => Cost::Rationed,
                 _ => Cost::Charged,
             };
-            self.book.profile(leaf.person).is_some() && self.leaves.take(local, leaf, cost)
+            // A summary has no profile of a former member, which this node may be.
+            let is_named = leaf.person == self.me || self.book.profile(leaf.person).is_some();
+            is_named && self.leaves.take(local, leaf, cost)
         };
         leaves.into_iter().filter(is_new).count()
     }

@@ -65,8 +65,8 @@ pub struct Book {
     /// Since when, in this run, someone has claimed to be an admin and no admin has signed anything.
     claimed_at: Option<Instant>,
     believes_claim: bool,
-    /// Since when this ledger has been seen to have a removal that one which is apart from it lacks.
-    apart_since: Option<(LedgerDigest, Instant)>,
+    /// From when to when this ledger has been seen to have a removal that one apart from it lacks.
+    apart_span: Option<(Instant, Instant)>,
     /// The steps that each member's offers have cost. All others share this node's own account.
     work: Rations,
     /// The authors of the updates that have fallen, or have come after all, since this was last taken.
@@ -113,7 +113,7 @@ impl Book {
             doubts_own_word: false,
             claimed_at: None,
             believes_claim: false,
-            apart_since: None,
+            apart_span: None,
             work: Rations::new(tuning::WORK_RATION.per_s),
             overruled: BTreeSet::new(),
             has_shrunk: false,
@@ -225,11 +225,11 @@ impl Book {
         me: PersonId,
         theirs: &Ledger,
     ) -> Option<Vec<Update>> {
-        let repeat = |&person: &PersonId| {
-            let Seat { generation, join, .. } = theirs.seats.standing_seat(person)?;
+        let repeat = |(person, generation, join): (PersonId, u32, UpdateId)| {
             self.seats.has_ended(person, generation).then_some(())?;
             let mut removals = self.all_removals(records, person, generation);
             let removal = removals.find(|it| theirs.seats.stands_under(it.author, it.under))?;
+            (!theirs.holds(removal.id())).then_some(())?;
             let Action::Remove { seen, loss, .. } = removal.action.clone() else { return None };
             let requests = Vec::new();
             let action =
@@ -238,16 +238,29 @@ impl Book {
             let after = vec![if theirs.holds(join) { join } else { theirs.graph.entries[0].id }];
             let update = Update { after, ..theirs.draft(me, action)? };
             let past = || theirs.graph.past_of(&Vec::from_iter(update.predecessors()));
-            (theirs.permits(&update) && theirs.permitted(&update, past)).then_some(update)
+            let is_new = !theirs.holds(update.id());
+            (is_new && theirs.permits(&update) && theirs.permitted(&update, past)).then_some(update)
         };
-        let standing = theirs.seats.standing().iter().filter(|_| !self.may_follow(theirs));
-        let mut repeats: Vec<_> = standing.filter_map(repeat).take(tuning::MOST_UNTOLD).collect();
+        // A seat that has ended there too may have left guests whom this removal had not seen.
+        let is_unseen = |id, guest| {
+            theirs.seats.stands_under(guest, Some(id))
+                && self.seats.outcome(guest, id) == Outcome::Void
+                && !self.has_all(records, &[id])
+        };
+        let joins =
+            theirs.listed().filter(|(id, it)| it.concerns().any(|guest| is_unseen(*id, guest)));
+        let inviters = joins.filter_map(|(_, it)| Some((it.author, it.under?)));
+        let standing = theirs.seats.held().map(|(person, held)| (person, held.join));
+        let seat = |(person, join)| Some((person, theirs.seats.generation_by(person, join)?, join));
+        let seats: BTreeSet<_> = standing.chain(inviters).filter_map(seat).collect();
+        let seats = seats.into_iter().filter(|_| !self.may_follow(theirs));
+        let mut repeats: Vec<_> = seats.filter_map(repeat).take(tuning::MOST_UNTOLD).collect();
         repeats.sort_by_key(|update| update.removes(me));
         if repeats.is_empty() {
             return Some(repeats);
         }
-        self.apart_since.take_if(|(digest, _)| *digest != self.ledger.digest);
-        let (_, since) = *self.apart_since.get_or_insert((self.ledger.digest, now));
+        let span = self.apart_span.filter(|&(_, last)| now - last < tuning::LEDGER_PAGE_WAIT);
+        let (since, _) = *self.apart_span.insert((span.map_or(now, |(since, _)| since), now));
         (now - since >= tuning::REFUSAL_WAIT).then_some(repeats)
     }
 

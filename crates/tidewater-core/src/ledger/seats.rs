@@ -288,6 +288,11 @@ impl Seats {
         holds && !self.tenures[tenure].is_over && self.tenures[tenure].removals.is_empty()
     }
 
+    /// The generation of the seat that a join gave, or would have.
+    pub(super) fn generation_by(&self, person: PersonId, join: UpdateId) -> Option<u32> {
+        Some(self.tenures[self.grants[*self.by_join.get(&(person, join))?].tenure].generation)
+    }
+
     /// The depth of the join by which a person stands.
     pub(super) fn joined_at(&self, person: PersonId) -> Option<u32> {
         Some(self.grants[self.seated[self.standing.binary_search(&person).ok()?]].rank.0)

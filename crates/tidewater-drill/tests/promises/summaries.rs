@@ -56,6 +56,20 @@ fn someone_who_was_removed_while_away_is_still_owed_their_messages_many_summarie
 }
 
 #[test]
+fn so_is_one_who_has_refreshed_and_been_wiped_and_whom_the_summary_only_counts() {
+    let mut mesh = Script::start_summarising(5, 2);
+    let group = mesh.create_group(0..4);
+    mesh.commit(3, group, 1);
+    mesh.inflict(3, NodeFault::Wipe);
+    mesh.send(1, group, "owed");
+    mesh.run_for(secs(5));
+    mesh.remove(0, group, 3);
+    churn(&mut mesh, 0, group, 4, 4);
+    mesh.inflict(3, NodeFault::Start);
+    mesh.wait_for(secs(30), |mesh| mesh.inbox(3, group) == ["owed"]);
+}
+
+#[test]
 fn removals_on_both_sides_of_a_split_stand_although_both_sides_summarised_and_took_in_joiners() {
     let mut mesh = Script::start_summarising(10, 2);
     let group = mesh.create_group(0..6);

@@ -131,6 +131,8 @@ fn a_guest_who_began_at_a_summary_that_the_group_refused_learns_that_it_has_no_s
     inviter.sign(cast.join(&[2]));
     guest.hear(&inviter);
     assert!(guest.hear(&member).is_apart && guest.seat().is_some());
+    // Its own removal of the inviter has seen its join, and the group's had not.
+    guest.sign(cast.remove(1, 0));
     guest.be_told(&member.hear(&guest).repeats);
     assert!(guest.seat().is_none());
 }
