@@ -88,7 +88,7 @@ fn so_do_a_few_short_and_busy_days() {
 /// What a group of a hundred costs, of whom three are running.
 #[derive(Debug)]
 struct Costs {
-    /// All that a joiner receives until it is in the epoch.
+    /// All that a joiner receives until it is in the epoch, and in the minute after.
     fetched: u64,
     /// The heap of a member that has been there throughout: as it is, and just after a start.
     running: u64,
@@ -113,21 +113,49 @@ fn card(number: u32) -> (PersonId, String) {
     (identity.id(), Card::of(Signed::new(&identity, profile)).to_text())
 }
 
-/// Has three members take turns to replace the longest-standing guest with a new one, and write.
-fn costs_after(leavers: u32) -> Costs {
+/// How a group of a hundred grows old. Three members take turns to replace the longest-standing guest.
+#[derive(Clone, Copy, Debug)]
+enum Churn {
+    /// With someone new, so that as many as can be have left.
+    Strangers,
+    /// With the one who left last, and they refresh their keys too. Next to nothing is allowed for that.
+    Regulars,
+}
+
+impl Churn {
+    fn updates_a_turn(self) -> u32 {
+        match self {
+            Churn::Strangers => 2,
+            Churn::Regulars => 3,
+        }
+    }
+
+    fn guests(self) -> u32 {
+        match self {
+            Churn::Strangers => u32::MAX,
+            Churn::Regulars => 98,
+        }
+    }
+}
+
+fn costs_after(churn: Churn, turns: u32) -> Costs {
     let mut mesh = Script::start(4);
     let group = mesh.create_group(0..3);
     let cards: Vec<_> = (0..97).map(|number| card(number).1).collect();
     mesh.command(0, |node, now| node.add(now, group, &cards));
     mesh.run_for(Duration::from_secs(30));
     // A new group's nodes have buffers to fill too, so each has the same last two hundred messages.
-    for turn in 0..leavers + 200 {
-        let (by, old, new) = (turn % 3, card(turn).0, card(turn + 97).1);
-        if turn < leavers {
+    for turn in 0..turns + 200 {
+        let guest = |number| card(number % churn.guests());
+        let (by, old, new) = (turn % 3, guest(turn).0, guest(turn + 97).1);
+        if turn < turns {
             mesh.command(by, |node, now| node.remove(now, group, old));
             mesh.command(by, |node, now| node.add(now, group, &[new]));
+            if matches!(churn, Churn::Regulars) {
+                mesh.command(by, |node, now| node.refresh(now, group));
+            }
         }
-        if turn % 10 == 0 || turn >= leavers {
+        if turn % 10 == 0 || turn >= turns {
             mesh.send(by, group, "still here");
         }
         mesh.run_for(Duration::from_secs(3));
@@ -136,6 +164,7 @@ fn costs_after(leavers: u32) -> Costs {
     mesh.run_for(Duration::from_secs(900));
     mesh.add(0, group, 3);
     mesh.wait_for(Duration::from_secs(60), |mesh| mesh.agree(group, 0..4));
+    mesh.run_for(Duration::from_secs(60));
     let fetched = mesh.node(3).unwrap().0.stats().bytes_received;
 
     weigh(&mut mesh, 1);
@@ -152,10 +181,11 @@ fn costs_after(leavers: u32) -> Costs {
     Costs { fetched, running, started, start_work: start.bytes_total, start_time }
 }
 
-fn check_age(leavers: u32) {
-    let (new, old) = (costs_after(0), costs_after(leavers));
-    println!("new: {new:?}\nafter {} updates: {old:?}", 2 * leavers);
-    let allowed = |new: u64| 2 * new + 50 * u64::from(leavers);
+fn check_age(churn: Churn, updates: u32) {
+    let turns = updates.div_ceil(churn.updates_a_turn());
+    let (new, old) = (costs_after(churn, 0), costs_after(churn, turns));
+    println!("{churn:?}, new: {new:?}\n{churn:?}, after {updates} updates: {old:?}");
+    let allowed = |new: u64| 2 * new + 50 * u64::from(turns.min(churn.guests()));
     println!("a start took {:?} and {:?}", new.start_time, old.start_time);
     assert!(old.start_work <= allowed(new.start_work));
     assert!(old.fetched <= allowed(new.fetched));
@@ -165,10 +195,21 @@ fn check_age(leavers: u32) {
 #[test]
 #[ignore = "takes a quarter of an hour"]
 fn after_a_hundred_thousand_updates_a_group_costs_twice_a_new_one_and_fifty_bytes_a_leaver() {
-    check_age(std::env::var("LEAVERS").map_or(50_000, |it| it.parse().unwrap()));
+    check_age(Churn::Strangers, 100_000);
+}
+
+#[test]
+#[ignore = "takes a quarter of an hour"]
+fn after_a_hundred_thousand_updates_among_the_same_people_it_costs_twice_a_new_one() {
+    check_age(Churn::Regulars, 100_000);
 }
 
 #[test]
 fn and_so_it_does_after_two_thousand() {
-    check_age(1000);
+    check_age(Churn::Strangers, 2000);
+}
+
+#[test]
+fn and_after_two_thousand_among_the_same_people() {
+    check_age(Churn::Regulars, 2000);
 }

@@ -2,7 +2,7 @@
 
 use tidewater_core::{
     GroupId,
-    api::{Error, Refusal, UpdateState},
+    api::{Error, Happening, Refusal, Standing, UpdateState},
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
 
@@ -104,4 +104,27 @@ fn a_claim_comes_to_nothing_while_an_admin_is_in_reach_or_if_its_maker_was_alone
             assert_eq!((authority.admins.len(), authority.claimant), (1, None));
         }
     }
+}
+
+#[test]
+fn a_guest_whose_join_came_too_late_is_a_member_once_an_admin_adds_it() {
+    let mut mesh = Script::start(4);
+    let group = mesh.create_group(0..3);
+    mesh.partition([0..2, 2..4]);
+    choose(&mut mesh, 0, group, &[0]);
+    let join = mesh.add(2, group, 3);
+    mesh.run_for(secs(10));
+    mesh.heal();
+    mesh.converge(group, 0..3);
+    assert_eq!(mesh.update(2, group, join), UpdateState::Refused(Refusal::NotAnAdmin));
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.standing(3, group), Some(Standing::Member), "by its own account");
+    mesh.send(0, group, "not for the guest");
+    mesh.send(3, group, "hello?");
+    mesh.run_for(secs(30));
+    let is_marked = |what: &Happening| what.message().is_some_and(|it| it.after_removal);
+    assert!(mesh.inbox(3, group).is_empty() && mesh.events(0, group).iter().any(is_marked));
+
+    mesh.add(0, group, 3);
+    mesh.converge(group, 0..4);
 }

@@ -44,6 +44,42 @@ fn two_people_chat_from_the_command_line_by_names() {
 }
 
 #[test]
+fn a_group_chooses_admins_and_a_member_is_told_why_it_cannot_add_or_remove() {
+    let [base, boat, medic] = [(); 3].map(|()| Node::start());
+    base.cli(&["name", "Base"]);
+    boat.cli(&["name", "Boat 1"]);
+    let group = base.cli(&["group", "create", "River"]).parse().unwrap();
+    base.cli(&["group", "add", "River", &boat.cli(&["card"])]);
+    boat.await_membership(group);
+    boat.cli(&["group", "accept", "River"]);
+    let refuses = |args: &[&str], error| {
+        fails_saying(tidewater(&boat.data).args(["--json", "group"]).args(args), error);
+    };
+    let is_told = |who: &str| {
+        let line = format!("adds and removes {who}");
+        eventually("the boat is told", || boat.cli(&["group", "show", "River"]).contains(&line));
+    };
+    is_told("anyone");
+    refuses(&["admins", "River", "Boat 1"], "not_yours_to_choose");
+    refuses(&["claim", "River"], "nothing_to_claim");
+
+    base.cli(&["group", "admins", "River", "Base"]);
+    is_told("Base");
+    let card = medic.cli(&["card"]);
+    refuses(&["add", "River", &card], "not_an_admin");
+    refuses(&["remove", "River", "Base"], "not_an_admin");
+    refuses(&["keep", "River", "7d"], "not_an_admin");
+    refuses(&["admins", "River", "--anyone"], "not_an_admin");
+    assert!(boat.cli(&["group", "claim", "River"]).contains("becomes an admin unless"));
+    eventually("the admin's node answers", || !boat.cli(&["group", "list"]).contains("becomes"));
+
+    base.cli(&["group", "admins", "River", "--anyone"]);
+    is_told("anyone");
+    boat.cli(&["group", "add", "River", &card]);
+    medic.await_membership(group);
+}
+
+#[test]
 fn a_clean_stop_ends_streams_and_leaves_the_folder_free() {
     let mut node = Node::start();
     let group = node.found(&[]);

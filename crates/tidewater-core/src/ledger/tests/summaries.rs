@@ -224,3 +224,24 @@ fn someone_who_is_invited_again_long_after_fetches_no_more_than_a_newcomer() {
     assert!(former.seat().is_some() && former.book.digest() == stayer.book.digest());
     assert_eq!(Holder::open(&cast, 1, former.rows()).book.digest(), stayer.book.digest());
 }
+
+#[test]
+fn a_removed_member_cannot_have_a_long_history_read_back_into_memory() {
+    let cast = Cast::new(3);
+    let [mut member, mut away, mut thief] = Holder::all(&cast, 3);
+    member.sign(cast.remove(2, 0));
+    for name in names((tuning::UNFOLDED_FOR_OUTSIDERS / tuning::ENTRY_WEIGHT) as usize) {
+        (member.book.len() > 200).then(|| member.summarise());
+        member.sign(name);
+    }
+    // It would hide an unfolding if the ledger were folded again at once.
+    member.tail = Some(usize::MAX / 2);
+    let held = member.book.len();
+    thief.sign(cast.remove(0, 0));
+    member.hear(&thief);
+    assert_eq!(member.book.len(), held);
+
+    away.sign(Action::Merge);
+    member.hear(&away);
+    assert!(member.book.len() > 5 * held);
+}
