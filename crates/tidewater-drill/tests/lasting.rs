@@ -13,10 +13,16 @@ use tidewater_drill::{
     sim::{self, Mesh, Script},
 };
 
-/// The bytes of heap that a node had when it was stopped, if it just has been.
-fn weigh(mesh: &mut Mesh, node: NodeIndex) -> Option<u64> {
-    let remains = mesh.take_remains(node)?;
-    Some(allocation_counter::measure(|| drop(remains)).bytes_current.unsigned_abs())
+/// The bytes of heap that a node has.
+fn weigh(node: Node) -> u64 {
+    allocation_counter::measure(|| drop(node)).bytes_current.unsigned_abs()
+}
+
+/// Stops a node, and weighs it.
+fn stop_and_weigh(mesh: &mut Mesh, node: NodeIndex) -> u64 {
+    mesh.take_remains(node);
+    mesh.inflict(node, NodeFault::Kill);
+    weigh(mesh.take_remains(node).unwrap())
 }
 
 fn mean(all: &[u64]) -> u64 {
@@ -33,10 +39,12 @@ fn check_days(scenario: &Scenario, day_s: u64) {
             return;
         }
         let day = (now_s / day_s) as usize;
-        let weights = (0..scenario.nodes).filter_map(|node| weigh(mesh, node));
-        let weights: Vec<_> = weights.collect();
+        let stopped = (0..scenario.nodes).filter_map(|node| mesh.take_remains(node));
+        let (sent, weights): (Vec<_>, Vec<_>) =
+            stopped.map(|node| (node.stats().bytes_sent, weigh(node))).unzip();
         if weights.len() > scenario.nodes as usize / 4 {
-            println!("day {}: {} bytes of heap a node", day + 1, mean(&weights));
+            let (heap, sent) = (mean(&weights), mean(&sent));
+            println!("day {}: a node has {heap} bytes of heap, and has sent {sent}", day + 1);
         }
         memory[day.min(days - 1)].extend(weights);
     })
@@ -46,8 +54,7 @@ fn check_days(scenario: &Scenario, day_s: u64) {
     let memory: Vec<_> = memory.iter().map(|day| mean(day)).collect();
     let air: Vec<_> = report.air.by_second.chunks_exact(day_s as usize).map(mean).collect();
     // The first node has never been stopped.
-    mesh.inflict(0, NodeFault::Kill);
-    let tireless = weigh(&mut mesh, 0).unwrap();
+    let tireless = stop_and_weigh(&mut mesh, 0);
     println!(
         "{report}\nheap of a node each evening {memory:?}, and of one that never stopped {tireless}"
     );
@@ -158,7 +165,8 @@ fn costs_after(churn: Churn, turns: u32) -> Costs {
         if turn % 10 == 0 || turn >= turns {
             mesh.send(by, group, "still here");
         }
-        mesh.run_for(Duration::from_secs(3));
+        // Any faster, and the three would in the end be told to wait: see `UPDATE_RATION`.
+        mesh.run_for(Duration::from_secs(5));
     }
     // Epochs stay in memory for a quarter of an hour, however old their group is.
     mesh.run_for(Duration::from_secs(900));
@@ -167,9 +175,7 @@ fn costs_after(churn: Churn, turns: u32) -> Costs {
     mesh.run_for(Duration::from_secs(60));
     let fetched = mesh.node(3).unwrap().0.stats().bytes_received;
 
-    weigh(&mut mesh, 1);
-    mesh.inflict(1, NodeFault::Kill);
-    let running = weigh(&mut mesh, 1).unwrap();
+    let running = stop_and_weigh(&mut mesh, 1);
     let (disk, config) = (Box::new(mesh.disk(1).clone()), Config::new(mesh.address(1)));
     let (identity, now, mut node) = (mesh.identity(1).clone(), mesh.node(0).unwrap().1, None);
     let began = std::time::Instant::now();
@@ -177,7 +183,7 @@ fn costs_after(churn: Churn, turns: u32) -> Costs {
         node = Node::open(identity, disk, config, [1; 32], now).ok()
     });
     let start_time = began.elapsed();
-    let started = allocation_counter::measure(|| drop(node.unwrap())).bytes_current.unsigned_abs();
+    let started = weigh(node.unwrap());
     Costs { fetched, running, started, start_work: start.bytes_total, start_time }
 }
 
