@@ -17,7 +17,7 @@ test("only admins are offered adding and removing, and everyone is shown who the
   await base.confirm("Make me an admin");
   await medic.sees("Only admins add and remove now: Base.");
   await medic.press("Members and settings");
-  await medic.sees("The admins are gone");
+  await medic.sees("In this group only admins add and remove.");
   assert.equal(await offered(medic, "Add people"), 0);
   await inspect(medic, "admins-member");
   await medic.openPerson("Radio");
@@ -35,7 +35,7 @@ test("only admins are offered adding and removing, and everyone is shown who the
   await medic.sees("Add people");
 
   await mesh.split(nodes[2]);
-  await radio.press("Members and settings", "The admins are gone");
+  await radio.press("Members and settings", "Report that the admins are gone");
   await inspect(radio, "admins-claim");
   await radio.confirm("Tell the group");
   await radio.press("Back to the conversation");

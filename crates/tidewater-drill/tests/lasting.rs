@@ -1,17 +1,18 @@
 //! A group has no last day: what it costs follows its size, and not its age.
 
-use std::{net::SocketAddr, path::Path, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, path::Path, time::Duration};
 
 use tidewater_core::{
-    Config, Identity, Node, PersonId, codec,
+    Config, Disk, Identity, Node, PersonId, codec,
     identity::{Card, Profile, Signed},
 };
 use tidewater_drill::{
     NodeIndex,
     director::{Log, Runner as _},
     scenario::{NodeFault, Scenario},
-    sim::{self, Mesh, Script},
+    sim::{self, Mesh, Script, SimDisk},
 };
+use tidewater_store::Store;
 
 /// The bytes of heap that a node has.
 fn weigh(node: Node) -> u64 {
@@ -64,7 +65,7 @@ fn check_days(scenario: &Scenario, day_s: u64) {
 }
 
 #[test]
-#[ignore = "takes half an hour and 20 GB"]
+#[ignore = "takes two hours"]
 fn a_fortnight_keeps_every_promise_and_its_last_day_costs_no_more_than_its_second() {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/fortnight.toml");
     let file = std::env::var("FORTNIGHT").map_or(file, Into::into);
@@ -100,9 +101,8 @@ struct Costs {
     /// The heap of a member that has been there throughout: as it is, and just after a start.
     running: u64,
     started: u64,
-    /// The bytes that such a start allocates, which stand for its work, and the time that it takes.
+    /// The bytes that such a start allocates, which stand for its work.
     start_work: u64,
-    start_time: Duration,
 }
 
 fn card(number: u32) -> (PersonId, String) {
@@ -176,15 +176,29 @@ fn costs_after(churn: Churn, turns: u32) -> Costs {
     let fetched = mesh.node(3).unwrap().0.stats().bytes_received;
 
     let running = stop_and_weigh(&mut mesh, 1);
-    let (disk, config) = (Box::new(mesh.disk(1).clone()), Config::new(mesh.address(1)));
-    let (identity, now, mut node) = (mesh.identity(1).clone(), mesh.node(0).unwrap().1, None);
-    let began = std::time::Instant::now();
-    let start = allocation_counter::measure(|| {
-        node = Node::open(identity, disk, config, [1; 32], now).ok()
-    });
-    let start_time = began.elapsed();
-    let started = weigh(node.unwrap());
-    Costs { fetched, running, started, start_work: start.bytes_total, start_time }
+    let (identity, now) = (mesh.identity(1), mesh.node(0).unwrap().1);
+    let open = |disk| {
+        Node::open(identity.clone(), disk, Config::new(mesh.address(1)), [1; 32], now).unwrap()
+    };
+    let (disk, mut node) = (Box::new(mesh.disk(1).copy()), None);
+    let start_work = allocation_counter::measure(|| node = Some(open(disk))).bytes_total;
+    println!("{churn:?}, {turns} turns: starts take {:?}", time_starts(mesh.disk(1), open));
+    Costs { fetched, running, started: weigh(node.unwrap()), start_work }
+}
+
+/// How long it takes, five times over, to open a real store with these rows and a node on that.
+fn time_starts(rows: &SimDisk, open: impl Fn(Box<dyn Disk>) -> Node) -> [Duration; 5] {
+    let folder = tempfile::tempdir().unwrap();
+    let open_store = || Store::open(folder.path(), &[1; 32]).unwrap();
+    let store = open_store();
+    rows.rows().iter().for_each(|(key, value)| store.disk().put(key, value));
+    store.commit().wait().unwrap();
+    store.close().unwrap();
+    [(); 5].map(|()| {
+        let (began, store) = (std::time::Instant::now(), open_store());
+        let _node = open(store.disk());
+        began.elapsed()
+    })
 }
 
 fn check_age(churn: Churn, updates: u32) {
@@ -192,7 +206,6 @@ fn check_age(churn: Churn, updates: u32) {
     let (new, old) = (costs_after(churn, 0), costs_after(churn, turns));
     println!("{churn:?}, new: {new:?}\n{churn:?}, after {updates} updates: {old:?}");
     let allowed = |new: u64| 2 * new + 50 * u64::from(turns.min(churn.guests()));
-    println!("a start took {:?} and {:?}", new.start_time, old.start_time);
     assert!(old.start_work <= allowed(new.start_work));
     assert!(old.fetched <= allowed(new.fetched));
     assert!(old.running <= allowed(new.running) && old.started <= allowed(new.started));
@@ -218,4 +231,43 @@ fn and_so_it_does_after_two_thousand() {
 #[test]
 fn and_after_two_thousand_among_the_same_people() {
     check_age(Churn::Regulars, 2000);
+}
+
+/// One member's rows go to a real store as they are written. The app's index is not in this: it
+/// adds about a hundred bytes, as `bench/growth/measure.py disk-real` shows.
+#[test]
+fn a_message_of_127_bytes_takes_under_300_in_the_store() {
+    const MEMBERS: u32 = 20;
+    // At the stated rates each member writes four or five messages in an epoch.
+    const IN_AN_EPOCH: u32 = 9 * MEMBERS / 2;
+    let mut mesh = Script::start(MEMBERS);
+    let group = mesh.create_group(0..MEMBERS);
+    let (folder, mut stored) = (tempfile::tempdir().unwrap(), BTreeMap::new());
+    let mut bytes_after = |epochs: u32| {
+        let store = Store::open(folder.path(), &[1; 32]).unwrap();
+        for epoch in 0..epochs {
+            for turn in 0..IN_AN_EPOCH {
+                mesh.send(turn % MEMBERS, group, &"x".repeat(127));
+                mesh.run_for(Duration::from_secs(1));
+            }
+            mesh.commit(epoch % MEMBERS, group, 1);
+            let (rows, mut disk) = (BTreeMap::from_iter(mesh.disk(1).rows()), store.disk());
+            stored
+                .keys()
+                .filter(|it| !rows.contains_key(*it))
+                .for_each(|it: &Vec<u8>| disk.delete(it));
+            let changed = rows.iter().filter(|&(key, value)| stored.get(key) != Some(value));
+            changed.for_each(|(key, value)| disk.put(key, value));
+            stored = rows;
+            store.commit().wait().unwrap();
+            store.fold().unwrap();
+        }
+        store.close().unwrap();
+        let files = std::fs::read_dir(folder.path().join("store")).unwrap();
+        files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>()
+    };
+    let (before, after) = (bytes_after(2), bytes_after(16));
+    let each = (after - before) / u64::from(16 * IN_AN_EPOCH);
+    println!("{each} bytes a message");
+    assert!((127..300).contains(&each));
 }

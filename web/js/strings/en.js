@@ -501,6 +501,7 @@ export default {
   renameTitle: "Rename for everyone",
   admins: {
     label: "Admin",
+    hint: "In this group only admins add and remove.",
     are: (names) => `Only admins add and remove now: ${names}.`,
     none: "Any member can add and remove now.",
     claimed: (name) => `${name} said that the admins are gone.`,
@@ -519,7 +520,7 @@ export default {
       note: "The group will have no admins. Whoever has been in it longest can choose some again.",
     },
     claim: {
-      title: "The admins are gone",
+      title: "Report that the admins are gone",
       verb: "Tell the group",
       note: "Everyone is told. If no admin's device is heard from within an hour, you become an admin too.",
     },

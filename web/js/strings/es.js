@@ -507,6 +507,7 @@ export default {
   renameTitle: "Cambiar el nombre para todos",
   admins: {
     label: "Administra el grupo",
+    hint: "En este grupo solo añaden y quitan quienes administran.",
     are: (names) => `Ahora solo añaden y quitan quienes administran: ${names}.`,
     none: "Ahora cualquier miembro puede añadir y quitar.",
     claimed: (name) => `${name} avisó de que ya no está nadie de quienes administran.`,
@@ -526,7 +527,7 @@ export default {
       note: "Nadie administrará el grupo. Quien lleve más tiempo en él podrá volver a elegir.",
     },
     claim: {
-      title: "Ya no está nadie de quienes administran",
+      title: "Avisar de que faltan quienes administran",
       verb: "Avisar al grupo",
       note: "Se avisa a todos. Si en una hora no responde el equipo de nadie que administre, pasarás a administrar tú también.",
     },

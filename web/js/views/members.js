@@ -55,6 +55,7 @@ export function MembersPanel({ group }) {
         ${admins && action("people", ...admins)} ${action("download", t.exportTitle, openExport)}
         ${seated ? action("leave", t.leaveGroup, openLeave) : action("bin", t.deleteGroup, openDelete)}
       </ul>
+      ${seated && !mayManage(group) && html`<p class="hint padded">${t.admins.hint}</p>`}
       ${isForeign && html`<p class="hint padded">${t.foreignGroup}</p>`}
       <${PeopleList} sections=${sections} />
     <//>

@@ -130,3 +130,28 @@ fn a_removal_reaches_a_group_in_which_nobody_is_left_who_has_the_history() {
     mesh.add(3, group, 1);
     mesh.wait_for(secs(30), |mesh| mesh.agree(group, [1, 3]));
 }
+
+/// No member whom it knew is left, and each who came since began at a summary that it has not seen.
+#[test]
+fn a_member_who_was_away_while_everyone_was_replaced_twice_gets_back_through_those_who_left() {
+    let mut mesh = Script::start_summarising(8, 2);
+    let group = mesh.create_group(0..3);
+    mesh.inflict(0, NodeFault::Kill);
+    for (old, new) in [([1, 2], [3, 4]), ([3, 4], [5, 6])] {
+        mesh.send(old[1], group, &format!("from {}", old[1]));
+        churn(&mut mesh, old[0], group, 7, 6);
+        for (old, new) in old.into_iter().zip(new) {
+            mesh.add(old, group, new);
+            mesh.run_for(secs(10));
+            mesh.remove(new, group, old);
+            mesh.run_for(secs(10));
+        }
+    }
+    churn(&mut mesh, 5, group, 7, 6);
+    mesh.inflict(7, NodeFault::Destroy);
+    mesh.send(6, group, "from 6");
+    mesh.run_for(secs(600));
+    mesh.inflict(0, NodeFault::Start);
+    mesh.converge(group, [0, 5, 6]);
+    mesh.wait_for(secs(30), |mesh| mesh.inbox(0, group).len() == 3);
+}
