@@ -180,7 +180,7 @@ fn costs_after(churn: Churn, turns: u32) -> Costs {
     let open = |disk| {
         Node::open(identity.clone(), disk, Config::new(mesh.address(1)), [1; 32], now).unwrap()
     };
-    let (disk, mut node) = (Box::new(mesh.disk(1).copy()), None);
+    let (disk, mut node) = (Box::new(mesh.disk(1).clone()), None);
     let start_work = allocation_counter::measure(|| node = Some(open(disk))).bytes_total;
     println!("{churn:?}, {turns} turns: starts take {:?}", time_starts(mesh.disk(1), open));
     Costs { fetched, running, started: weigh(node.unwrap()), start_work }

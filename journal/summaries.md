@@ -1,0 +1,54 @@
+# Summaries and admins: a group without a last day
+
+## The problem
+
+A ledger was kept whole, loaded whole and fetched whole. [On real nodes](../docs/growth.md#history) each update added 1 KB of memory and 20 µs to a start, and after
+some 30,000, which is 47 days at the stated rate, a group took no more joins. But who has a seat follows from the whole past of each update, no epoch is ever final,
+and a removal that was made in a split may turn up at any time. So there is no point that all members know to be settled.
+
+## What a summary is worth
+
+The options were weighed on paper, and only the last was built.
+
+| a summary is | what follows |
+|---|---|
+| agreed by most members | That is a quorum, which the design rules out, and a small side could never make one. |
+| believed on a member's word | One stolen device undoes every removal, its own included. |
+| believed once it is old | A removal from a longer split is lost, and no clock can be trusted. |
+| **a hash of its own past, which counts only if it is true** | Chosen. It changes nothing, so it needs nobody's agreement. |
+
+A node then *folds* its ledger: it keeps in memory only what follows a summary that nothing was made beside, and the rest on its disk. When an update comes that was made beside it after all,
+the node reads the older part back and the usual rules decide. So folding is a cache, and there is no second set of rules to get wrong. The model check holds it to that: wherever
+two histories can be linked, hearing a peer must come to just what it does for whole ledgers.
+
+## The price
+
+A joiner can't both fetch little and check everything. It believes the summary that it is first given, and has nothing from before it. Two things follow.
+
+- Whoever reaches a node with no ledger first can put it in a false group. That harms no member, since a node with a seat takes nothing that it can't check.
+- For the same reason, a member who comes back needs someone in reach who has what it missed. Those who have left will do, one after another. If they are all gone, the two ledgers are *apart*:
+  its removals are signed anew to follow the other ledger, and it has to be invited again. One tap to go by the other ledger was considered. It would let any stranger with the group's ID
+  put a button on every member's screen that moves them to a group of its making, so it was not built.
+
+The 50 bytes for each person who ever left are what keeps an old join from being replayed: an ID and two generations, which are 40 bytes in memory.
+
+## Admins
+
+An update counts only if its author had the right to it in its own past. An author chooses that past, so the rule for [someone who is removed](vouching.md) is used again: a member's own word does not count
+for what it has no right to now. Another member's does, or an update that was rightly made in a split would be refused for good. So the choice binds each member, but not two who work together.
+
+| when the admins are gone | what follows |
+|---|---|
+| start a new group | Everyone has to be found and invited again, in the middle of the work. |
+| the members vote | That is a quorum again. |
+| the group opens by itself after a silence | Every long split opens it, and nobody has asked for that. |
+| **a member claims it, and any admin's node answers by itself** | Chosen. It takes an hour of silence and a person's tap, and everyone is shown. |
+
+## Figures
+
+`cargo test --release -p tidewater-drill --test lasting -- --ignored --nocapture` gives these. The group has a hundred members, of whom three are running. Bytes of heap are the core's alone.
+
+| a group of a hundred | a joiner receives | heap, running | heap, after a start | allocated by a start |
+|---|--:|--:|--:|--:|
+| new | 26,168 | 583,022 | 315,746 | 564,006 |
+| after 100,000 updates among the same 98 guests | 40,277 | 833,652 | 526,616 | 1,075,718 |
