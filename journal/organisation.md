@@ -41,6 +41,21 @@ The price is that a revoked officer's thief can go on revoking, up to the 256 no
 | by reading how kits are extended | Contacts were one-way, and no earlier kit names a later person. Four who were enrolled later, and shared no group with the first twenty, were not all told within 5 s. They would have asked only every half hour. | Whoever has a node as a contact becomes one of its contacts. Asking every 20 s instead would cost 12,000 nodes 600 exchanges a second, across every thin link. |
 | in the browser | A victim who took back her seat was said to have started the group. | Only a first seat is a founding. |
 
+## Can the tests fail?
+
+A member who was away keeps a rightful guest by three rules. `lost_devices::a_member_who_was_away_puts_out_nobody_whom_another_held_before_the_loss` passed on 40 seeds of 40. With one rule taken out, it failed on:
+
+| without | seeds of 40 |
+|---|---|
+| a witness's record settling who stays | 40 |
+| the longer wait of a member who sees puppets | 24 |
+| an older witness recording it again | 19 |
+
+The model visits 510,000 states in four searches. It fails if puppets are taken for rightful, if victims are taken for rightly removed, or if the time of the loss is ignored. It does not notice if a puppet's record is believed,
+since its enemies only invite and remove; an attack test has that case. It has no officers, rulings, replacements or admins either.
+
+The scripted stories held on 30 further seeds. So did 600 random thefts, with splits and power cuts under five messages a second, half of them across summaries and with a thief who chooses admins (`THEFTS=50`, from 1000, 1500 and so on to 3500).
+
 ## The spread
 
 A notice goes as a rumour, to six contacts from the kit, to those who have this node as theirs, and to six peers in reach. Digests at each hello bring it to the rest. Going only through groups would have been
