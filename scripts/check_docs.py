@@ -21,12 +21,11 @@ SOURCES = {".rs", ".py", ".js", ".sh", ".toml", ".service"}
 # What a module may not use although it comes later, so that the layers stay side by side.
 KEPT_APART = {
     "push": {"sync"},
+    "overlay": {"net"},
     "messages": {"net"},
     "epochs": {"net"},
     "ledger": {"net"},
 }
-# The one use against the order: a frame carries the labels that the push defines.
-BORROWED = {"wire": {"push"}}
 
 
 def tracked_files():
@@ -119,7 +118,7 @@ def uses_against_the_layers():
         if module not in order:
             yield f"the module `{module}` is not in the table"
             continue
-        earlier = set(order[: order.index(module)]) - BORROWED.get(module, set())
+        earlier = set(order[: order.index(module)])
         for used in sorted(modules_used(source) & (earlier | KEPT_APART.get(module, set()))):
             yield f"{name} may not use `{used}`"
 

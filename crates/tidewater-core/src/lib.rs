@@ -28,6 +28,7 @@ pub mod messages;
 pub mod net;
 mod node;
 pub mod organisation;
+mod overlay;
 mod own;
 mod positions;
 mod push;

@@ -8,6 +8,7 @@ use crate::{
     identity::{Profile, Whereabouts},
     ids::{GroupId, PersonId},
     net::{Class, Net, Outgoing, Reach},
+    overlay::Network,
     records::{Key, Records, Table},
     sync::asker::Peers,
     time::Instant,
@@ -65,7 +66,10 @@ impl Transport {
     /// How long something that has been pushed may still be on its way.
     pub fn flight_time(&self) -> Duration {
         let (usual, congested) = tuning::IN_FLIGHT_TRIPS;
-        self.trips(if self.net.is_congested(self.now) { congested } else { usual })
+        match self.net.is_congested(self.now) {
+            true => self.trips(congested),
+            false => self.trips(usual).min(tuning::LONGEST_FLIGHT),
+        }
     }
 
     /// Whether someone without a seat can be answered, and leave room for members. Their answers are
@@ -113,16 +117,26 @@ impl Transport {
         self.send(to, Class::Request, &Frame::Ping, None);
     }
 
+    /// Opens a session with someone, if that has not been tried.
+    pub fn meet(&mut self, person: PersonId) {
+        if self.net.reach(person) == Reach::Unknown && self.net.heard_at(person).is_none() {
+            self.ping(person);
+        }
+    }
+
     /// Has someone looked for, for a while. `is_eager` says that they lack news.
     pub fn seek(&mut self, person: PersonId, is_eager: bool) {
         self.introduce(person);
         self.net.seek(self.now, person, is_eager);
     }
 
-    /// Has one of many looked for, for a while.
-    pub fn scan(&mut self, person: PersonId) {
-        self.introduce(person);
-        self.net.scan(self.now, person);
+    /// Finds out for a group whether someone is there, and how far away, without a session.
+    pub fn sound(&mut self, group: GroupId, person: PersonId) {
+        let mut addresses = self.book.addresses(person).unwrap_or_default();
+        addresses.extend(self.net.address(person).filter(|it| !addresses.contains(it)));
+        for address in addresses {
+            self.net.sound(person, address, Token { group, job: None, is_hello: false });
+        }
     }
 
     /// Gives the network some frames.
@@ -137,12 +151,6 @@ impl Transport {
     pub fn watch(&mut self, people: Vec<PersonId>) {
         people.iter().for_each(|&person| self.introduce(person));
         self.net.watch(people);
-    }
-
-    /// Has these people hailed in turn, in case this node is the only one whom they hear.
-    pub fn hail(&mut self, people: Vec<PersonId>) {
-        people.iter().for_each(|&person| self.introduce(person));
-        self.net.hail(people);
     }
 }
 
@@ -276,6 +284,36 @@ fn entries_key() -> Key {
 
 fn contacts_key() -> Key {
     Key::own(Table::Address).and("contacts")
+}
+
+impl Network for Transport {
+    fn now(&self) -> Instant {
+        self.now
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.net.round_trip()
+    }
+
+    fn is_silent(&self, peer: PersonId) -> bool {
+        self.net.is_silent(peer)
+    }
+
+    fn is_sounding(&self, peer: PersonId) -> bool {
+        self.net.is_sounding(peer)
+    }
+
+    fn met_at(&self, peer: PersonId) -> Option<Instant> {
+        self.net.met_at(peer)
+    }
+
+    fn tries(&self) -> u8 {
+        self.net.tries()
+    }
+
+    fn is_congested(&self) -> bool {
+        self.net.is_congested(self.now)
+    }
 }
 
 impl Peers for Transport {

@@ -259,12 +259,10 @@ pub const ROOT_WAIT: Duration = s(2);
 pub const DIRECT_COPIES: usize = 36;
 /// The same for the longest message, which takes longer to copy than to pass on.
 pub const FEWEST_COPIES: usize = 4;
-/// Those who are tried in turn for a copy that goes between places.
-pub const CARRIERS: usize = 3;
 /// The items whose duties are still done: two seconds of the busiest group.
 pub const RECENT_PUSHES: usize = 64;
 /// After this long a duty is not given to another, nor a push kept parked. Anti-entropy has it.
-pub const PUSH_LIFE: Duration = s(5);
+pub const PUSH_LIFE: Duration = s(8);
 /// The duties that can be given to another: those of ten messages to the largest group.
 pub const MOST_OPEN_DUTIES: usize = 256;
 /// What waits for its epoch: several seconds of the busiest group.
@@ -280,26 +278,51 @@ pub const MOST_SEND_QUEUE_BYTES: usize = 2 << 20;
 /// What a group says while its writes wait for the disk: a burst of messages to the largest group.
 pub const MOST_HELD_FRAMES: usize = 4096;
 
-// Places. See journal/place.md.
+// The overlay. See journal/place.md.
 
-/// A member is far if its round trip is this many times that of the nearest, and this much more.
-/// Jitter alone seldom does that, and a pipe that adds a few milliseconds to a quick mesh does.
-pub const FAR: (f32, Duration) = (1.5, ms(2));
-/// For fewer who are far, a label would save less than its survey costs.
-pub const FEWEST_FAR: usize = 6;
-/// How often a busy group's round trips are looked at: at first, and after many surveys.
-pub const SURVEY_RESTS: (Duration, Duration) = (ms(125), s(300));
-/// The first of a place's members by ID, who begin a survey at once. Of twelve, each of three camps
-/// nearly always has one.
-pub const FIRST_SURVEYORS: usize = 12;
-/// How long the others wait each time that their rank doubles: time for one to ping everyone.
-pub const SURVEY_TURN: Duration = s(3);
-/// A survey's passes. It goes on beyond the least while it finds more who are near.
-pub const SURVEY_PASSES: (u32, u32) = (4, 24);
-/// How long each takes.
-pub const SURVEY_PASS_TRIPS: u32 = 3;
+/// The members who stand for a place: as its gateway's understudies, in another's survey, and as
+/// carriers. At 20% loss each way, all four are missed once in sixty times.
+pub const SAMPLE: usize = 4;
+/// A smaller difference between two round trips is a Wi-Fi hop or a busy processor, and no link.
+pub const LEAST_GAP: Duration = Duration::from_micros(2500);
+/// For fewer who are far, a place of their own would save less than its two hops cost.
+pub const FEWEST_FAR: usize = 3;
+/// The round trips of which the least is taken, before anyone is called far.
+pub const DISTANCE_SAMPLES: u8 = 3;
+/// The most soundings of one member in a survey.
+pub const MOST_SOUNDINGS: u8 = 24;
+/// How often a survey may miss someone who is there. Each costs a claim, and a moment without pushes.
+pub const CHANCE: f32 = 0.0005;
+/// What each sounding adds to a pass, and the longest wait for its echoes.
+pub const SOUNDING_TIME: Duration = Duration::from_micros(260);
+/// See [`SOUNDING_TIME`].
+pub const LONGEST_PASS: Duration = s(1);
+/// The rest after a survey, and after many in a row.
+pub const SURVEY_RESTS: (Duration, Duration) = (ms(200), s(3));
+/// A member who has asked for a survey and seen nothing come of it makes its own after this long,
+/// or up to twice as long.
+pub const SECOND_OPINION: Duration = s(3);
+/// Another place is not missing if any of it has been heard this lately.
+pub const LINK_PATIENCE: Duration = s(2);
+/// How long one of the missing is left to the gateway, once a member has heard it.
+pub const LINK_WAIT: Wait = Wait { trips: 16, least: s(3), most: s(4) };
+/// How long any but a bridge puts off greeting someone in another place.
+pub const ABROAD_WAIT: Duration = s(5);
+/// The first lap of a sweep. Each takes four times as long as the last.
+pub const FIRST_LAP: Duration = s(3);
+/// What each member of a place adds to the time between two of them: 200 a second in all.
+pub const SWEEP_SHARE: Duration = ms(5);
+/// The longest between two soundings of a sweep: by a gateway, and by another member.
+pub const SWEEP_GAPS: (Duration, Duration) = (ms(250), s(2));
+/// The members that a node looks for through relays, in one group.
+pub const MOST_SOUGHT: usize = 3;
+/// Each member of the gossip tree has up to three children at each of its levels. With seven, a
+/// thin radio takes too long over a backlog, and with one there are too many steps.
+pub const TREE_BITS: usize = 2;
 /// How often a node asks for labels. Honestly they change once for each place.
 pub const MAPS_PER_S: u32 = 2;
+/// And the pushed claims that it takes in: those of a dozen places that form at once.
+pub const CLAIMS_PER_S: u32 = 12;
 
 // Receipts.
 
@@ -332,12 +355,6 @@ pub const ACKNOWLEDGEMENTS_PER_RECEIPT: usize = 64;
 
 /// The next members in the ring who are told of a new key. One would do if nobody ever failed.
 pub const SUCCESSORS: usize = 2;
-/// The long links. With three, a rumour crosses the largest group in about four steps.
-pub const SHORTCUTS: usize = 3;
-/// A walk takes one partner more for each this many who are silent.
-pub const SILENT_PER_PARTNER: usize = 32;
-/// The waves in which a node's partners are told.
-pub const GOSSIP_WAVES: usize = 3;
 /// The members whom a node greets for having missed a push. If more have, there has been a
 /// partition, and the ring repairs that with far fewer hellos.
 pub const MOST_OWED: usize = 3;
@@ -347,6 +364,8 @@ pub const FIRST_GUESTS: usize = 8;
 pub const OUTSIDERS_GREETED: usize = 8;
 /// How long a push may be on its way: as a rule, and while there is a queue.
 pub const IN_FLIGHT_TRIPS: (u32, u32) = (6, 12);
+/// Without congestion it is never taken to be longer than this.
+pub const LONGEST_FLIGHT: Duration = s(2);
 /// The longest between rounds while this node is waiting for an answer,
 pub const RESTLESS_ROUND: Duration = s(1);
 /// while someone is owed a hello,
@@ -357,17 +376,8 @@ pub const MESSAGE_ROUND: Duration = s(12);
 pub const IDLE_ROUND: Duration = s(20);
 /// For this long after a group's last news, those who lack it are looked for eagerly.
 pub const FRESH_NEWS: Duration = s(600);
-/// Of the silent, those who were heard last are the likeliest to be heard again. This many are sought
-/// eagerly, however far along the ring they are.
-pub const LAST_MET: usize = 3;
-/// Once a successor is silent, those who have not been heard for this long are tried again.
-pub const DOUBT: Duration = s(2);
-/// With more followers than this, a node tells everyone of new keys. A partition gives it two or three.
-pub const FOLLOWERS_OF_A_HUB: usize = 12;
-/// The followers whom a node knocks at. One who has more is a hub, which the others' knocks pass.
-pub const WATCHED_FOLLOWERS: usize = 6;
-/// After a start, a node hails a large group's members for this long: two or three times each.
-pub const HAILS_AFTER_A_START: Duration = s(12);
+/// The bridges that a node knocks at. One that has more is a hub, and can't afford them all.
+pub const WATCHED_BRIDGES: usize = 6;
 /// How often a node renews the list of those whom it knocks at, and leaves unwanted groups.
 pub const SWEEP_INTERVAL: Duration = s(2);
 /// How often one of its groups compares with someone though nothing has changed: 12 bytes a second.
@@ -428,6 +438,8 @@ pub const LISTEN_PEERS: usize = 4;
 pub const LISTEN_TRIPS: u32 = 16;
 /// or this on a fast one; and this long for a ledger that is on its way.
 pub const LISTEN_LIMITS: (Duration, Duration) = (s(4), s(20));
+/// A member who has not answered is asked again after this many round trips.
+pub const ASK_TRIPS: u32 = 6;
 /// A listener wakes this often, so that it can tell time in which it was suspended. A small part of
 /// the limits, since that much of each suspension is counted.
 pub const LISTEN_STEP: Duration = ms(500);

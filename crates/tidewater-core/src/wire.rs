@@ -26,8 +26,8 @@ use crate::{
     ranges::Ranges,
 };
 pub use crate::{
+    overlay::places::{Claim, Label, PlacesDigest},
     positions::Positions,
-    push::places::{Label, Map},
 };
 
 /// The first four bytes of a group's ID. A frame that bears it goes to every group that it fits.
@@ -61,6 +61,10 @@ pub enum Item {
     Message(Sealed),
     /// A new epoch, and its key, sealed to the receiver's leaf if the sender knows that.
     Commit(Box<Commit>, Option<SealedKey>),
+    /// A place, as its gateway has found it, by positions in this epoch's roster.
+    Place(EpochTag, Claim),
+    /// A leaf that no commit carries, for those whom this epoch lists.
+    Leaf(EpochTag, SignedLeaf),
 }
 
 /// What the receiver of an item is to do for others.
@@ -88,7 +92,7 @@ pub enum Talk {
     Receipt(ReceiptKind, Run, Ranges),
     /// "I am out, and have dropped these removals. Tell the group."
     Untold(Vec<SignedUpdate>),
-    /// A ping, from a member who is finding out who is near, so that others need not.
+    /// "Our place is not as we have been told. Find out, for all of us."
     Survey,
 }
 
@@ -113,8 +117,10 @@ pub struct Hello {
     pub ledger: LedgerDigest,
     /// of its members' leaves,
     pub leaves: LeavesDigest,
+    /// how many times those have been replaced, more or less,
+    pub refreshes: u32,
     /// and of their places.
-    pub places: [u8; 2],
+    pub places: PlacesDigest,
     /// The epoch that the sender is in.
     pub head: Option<EpochTag>,
     /// The messages that it holds and the receiver is owed.
@@ -218,7 +224,7 @@ pub enum Answer {
     /// An epoch's proof.
     Epoch(Proof),
     /// Places.
-    Places(Map),
+    Places(Vec<Claim>),
     /// The tally of all shared shelves, and a page of them.
     Shelves(Tally, Vec<(EpochTag, Tally)>),
     /// Messages, or twins.
@@ -281,7 +287,8 @@ impl fmt::Debug for Frame {
             Frame::Relay(_, item, _) => write!(f, "relay {item:?}"),
             Frame::Bulletin(_) => f.write_str("bulletin"),
             Frame::Unknown(_) => f.write_str("unknown"),
-            Frame::Ping | Frame::Talk(_, Talk::Survey) => f.write_str("ping"),
+            Frame::Ping => f.write_str("ping"),
+            Frame::Talk(_, Talk::Survey) => f.write_str("survey"),
             Frame::Talk(_, Talk::Hello(Hello { tone, seat, head, ledger, tally, .. })) => {
                 let (seated, head) = (seat.is_some(), head.map(|it| (it.height, it.hash[0])));
                 write!(
@@ -303,6 +310,8 @@ impl fmt::Debug for Item {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Item::Brief(_) | Item::Message(_) => f.write_str("message"),
+            Item::Leaf(..) => f.write_str("leaf"),
+            Item::Place(..) => f.write_str("place"),
             Item::Commit(commit, _) => write!(f, "commit {}", commit.header.height),
         }
     }

@@ -205,7 +205,8 @@ impl Forger {
             leaves: [0; 16],
             tally: Tally::default(),
             is_following: false,
-            places: [0; 2],
+            refreshes: u32::MAX,
+            places: Default::default(),
         }
     }
 

@@ -9,7 +9,7 @@ use std::{
 use tidewater_core::{
     Instant, codec,
     messages::tally::Tally,
-    wire::{Answer, Hello, Request, Tone},
+    wire::{Answer, Hello, PlacesDigest, Request, Tone},
 };
 
 /// Between two hellos to a node that has yet to ask.
@@ -80,7 +80,9 @@ impl Lure {
                 Answer::Leaves(_) => hello.leaves = codec::hash("bait", &now.0),
                 Answer::Epoch(proof) => hello.head = Some(proof.header.id().into()),
                 Answer::Places(_) => {
-                    (hello.head, hello.places) = (self.hello.head, codec::hash("bait", &now.0))
+                    hello.head = self.hello.head;
+                    hello.places =
+                        PlacesDigest { serials: u64::MAX, hash: codec::hash("bait", &now.0) };
                 }
                 Answer::Shelves(..) | Answer::Messages(_) => hello.tally = plenty(),
                 Answer::Fallen(_) | Answer::Listed(..) => hello.seat = None,

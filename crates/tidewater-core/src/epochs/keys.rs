@@ -41,6 +41,8 @@ pub(crate) struct Situation<'a> {
     pub has_message: bool,
     /// Whether a member is known not to answer.
     pub is_lost: &'a dyn Fn(PersonId) -> bool,
+    /// This node's turn to commit, unless that is by lot.
+    pub rank: &'a dyn Fn() -> Option<usize>,
 }
 
 /// A better head that is claimed, and that this node can't enter yet.
@@ -361,6 +363,11 @@ impl Keys {
         (!is_first || !self.book.updates().any(is_crowd)).then_some(leaf)
     }
 
+    /// Whether it waits its turn to commit.
+    pub fn is_about_to_commit(&self) -> bool {
+        self.commit_at.is_some()
+    }
+
     /// When to poll if nothing else happens.
     pub fn deadline(&self, now: Instant, trip: Duration) -> Option<Instant> {
         let due_at = self.keep_s().map(|keep_s| self.wear.due_at(keep_s)).filter(|&at| now < at);
@@ -464,9 +471,10 @@ impl Keys {
             is_blocked: is_needed && situation.has_message && self.sealing_epoch().is_none(),
         };
         let others = standing.iter().copied().filter(|&member| !(situation.is_lost)(member));
+        let by_lot = || committer::rank(facts.parent, me, others);
         match self
             .committer
-            .poll(now, local.trip, facts, || committer::rank(facts.parent, me, others))
+            .poll(now, local.trip, facts, || (situation.rank)().unwrap_or_else(by_lot))
         {
             Turn::Now => return self.commit(local, parent),
             Turn::At(at) => self.commit_at = Some(at),

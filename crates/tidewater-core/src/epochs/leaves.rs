@@ -204,6 +204,14 @@ impl Leaves {
         digest
     }
 
+    /// It grows as a rule with each leaf that is taken, so it tells which of two members is behind.
+    pub fn refreshes(&self, ledger: &Ledger) -> u32 {
+        let weight =
+            |Held { leaf, .. }: &Held| (leaf.serial >> 12).wrapping_add(leaf.revision) as u32;
+        self.standing(ledger)
+            .fold(0, |sum: u32, held| sum.wrapping_add(weight(held)).wrapping_add(1))
+    }
+
     /// What that would be with these leaves in place of their owners'.
     pub fn digest_with(&self, ledger: &Ledger, leaves: &[SignedLeaf]) -> LeavesDigest {
         let theirs: BTreeMap<_, _> = leaves.iter().map(|leaf| (leaf.person, leaf.hash())).collect();

@@ -96,6 +96,7 @@ impl Member {
             is_fetching: false,
             has_message: false,
             is_lost: &|_| false,
+            rank: &|| None,
         };
         self.with(|keys, local| keys.poll(local, &situation))
     }

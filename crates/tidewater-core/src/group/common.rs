@@ -7,13 +7,14 @@ use rand::{RngExt, seq::IteratorRandom};
 use super::{losses::Losses, quota::Quota};
 use crate::{
     context::Context,
-    epochs::{Keys, roster::Roster},
+    epochs::Keys,
     ids::{GroupId, PersonId},
     ledger::update::SignedUpdate,
     messages::Mail,
-    push::{Push, parking::Parking, places::Map},
+    overlay::Overlay,
+    push::{Push, parking::Parking},
     rations::Source,
-    sync::{Sync, Want, asker::Peers, ledgers::Sighting, pull::Shared},
+    sync::{Sync, Topic, Want, asker::Peers, ledgers::Sighting, pull::Shared},
     time::{Instant, earliest},
     tuning,
 };
@@ -24,6 +25,7 @@ pub struct Common {
     pub id: GroupId,
     pub keys: Keys,
     pub mail: Mail,
+    pub overlay: Overlay,
     pub push: Push,
     pub parking: Parking,
     pub sync: Sync,
@@ -40,6 +42,7 @@ impl Common {
             sync: Sync::load(id, &cx.records, cx.now, cx.rng.random()),
             mail: Mail::load(id, cx.me, cx.fresh_run, &cx.records, cx.now, &keys),
             keys,
+            overlay: Overlay::new(cx.me),
             push: Push::default(),
             parking: Parking::default(),
             quota: Quota::load(id, &cx.records),
@@ -54,6 +57,7 @@ impl Common {
             self.mail.roll_calls.deadline(),
             self.losses.deadline(),
             self.mail.expiry.deadline(),
+            self.overlay.deadline(),
             Some(self.sync.gossip.deadline()),
         ])
     }
@@ -135,23 +139,14 @@ impl Common {
         !self.knows(peer) || self.mail.archive.has_reader(|reader| !self.knows(reader))
     }
 
+    /// Whether this node knows as much of the places as those whom it has heard.
+    pub fn is_placed(&self, cx: &Context) -> bool {
+        !self.sync.is_fetching(&cx.transport, &[Topic::Places])
+    }
+
     /// Whether the group is too large for every member to look after every other.
     pub fn is_large(&self) -> bool {
-        self.sync.partners.ring().len() > tuning::DIRECT_COPIES
-    }
-
-    /// The partner on whom this node depends, if it hears next to nobody in a large group. One who
-    /// follows this node will not do, since it is short of partners itself.
-    pub fn uplink(&self) -> Option<PersonId> {
-        let Sync { partners, gossip, .. } = &self.sync;
-        let mut found = partners.walk.partners.iter().copied();
-        (self.is_large() && partners.walk.is_short).then_some(())?;
-        found.find(|&partner| gossip.followers().all(|follower| follower != partner))
-    }
-
-    /// Whether no thin link is known to lie between this node and a member.
-    pub fn is_at_home(&self, cx: &Context, member: PersonId) -> bool {
-        self.push.places.of(member).label == self.push.places.of(cx.me).label
+        self.overlay.ring().len() > tuning::DIRECT_COPIES
     }
 
     /// Whether this person and this node are not both in the ring.
@@ -193,26 +188,15 @@ impl Common {
 
     /// The ledger has changed. Those who have lost their seats by it have to be told.
     pub fn on_members(&mut self, cx: &Context) {
-        let Common { keys: Keys { book, .. }, push, sync, .. } = self;
+        let Common { keys: Keys { book, .. }, overlay, sync, .. } = self;
         let (members, stands) = (book.seats().standing(), |person| book.seats().stands(person));
-        let unseated = sync.partners.ring().iter().copied().filter(|&person| !stands(person));
-        sync.outsiders.tell(unseated);
+        sync.outsiders.tell(overlay.ring().iter().copied().filter(|&person| !stands(person)));
         let profiles = members.iter().filter_map(|&person| book.profile(person));
-        push.places.on_members(
-            profiles
-                .map(|profile| (profile.person, profile.whereabouts.addresses.first().copied())),
+        overlay.on_members(
+            cx.now,
+            profiles.map(|it| (it.person, it.whereabouts.addresses.first().copied())),
         );
         sync.gossip.on_members(stands);
-        sync.partners.on_members(cx.me, members, |person| push.places.of(person));
-    }
-
-    /// Takes in some labels of the people in a roster.
-    pub fn on_places(&mut self, cx: &Context, roster: &Roster, map: &Map) {
-        if self.push.places.merge(roster, map) {
-            self.push.survey.on_labels(cx.now);
-            self.sync.gossip.has_rumour = true;
-            self.on_members(cx);
-        }
     }
 
     /// The ledger has taken these updates.

@@ -25,6 +25,7 @@ use crate::{
     sync::{
         Want,
         asker::Lead,
+        gossip::Reason,
         pull::{Difference, Pull},
     },
     time::{Allowance, Instant},
@@ -87,6 +88,16 @@ impl Fetch {
             if matches!(lead.want, Want::Names { is_first: false }) && !common.lacks_a_name(peer) {
                 continue;
             }
+            // The map has changed since it spoke, and what it has is now for a bridge to bring.
+            if (lead.failures() > 0
+                || common.overlay.is_missing(peer)
+                || matches!(lead.want, Want::Leaves(_)) && !common.keys.is_about_to_commit())
+                && common.keys.head.tag().is_some()
+                && !rounds::is_mine(cx, common, peer)
+                && common.seats(cx.me)
+            {
+                continue;
+            }
             if let Want::Messages(pull) = &mut lead.want {
                 let difference = pull.difference(common.shared(cx, peer));
                 behind.extend(
@@ -142,10 +153,13 @@ impl Fetch {
             (&mut Want::Leaves(digest), Answer::Leaves(leaves)) => {
                 on_leaves(cx, common, peer, digest, &leaves)
             }
-            (&mut Want::Places(tag, _), Answer::Places(map)) => {
+            (&mut Want::Places(tag, _), Answer::Places(claims)) => {
                 let roster =
                     common.keys.keyring.recent(tag).map(|known| known.epoch.roster.clone());
-                roster.inspect(|roster| common.on_places(cx, roster, &map));
+                let is_new =
+                    roster.is_some_and(|roster| common.overlay.on_claims(cx.now, &roster, &claims));
+                common.sync.gossip.has_rumour |= is_new;
+                common.sync.gossip.plan(peer, cx.now + cx.transport.flight_time(), Reason::Rumour);
                 Yield::Spent
             }
             (Want::Messages(pull), Answer::Shelves(total, page)) => {
@@ -201,7 +215,11 @@ impl Fetch {
             &mut Want::Epoch(which) => {
                 Request::Epoch(which, keys.asker(&mut cx.local(), self.is_explicit))
             }
-            &mut Want::Places(tag, _) => self.maps.take(cx.now).then_some(Request::Places(tag))?,
+            Want::Places(tag, _) => {
+                // The peer has probably held this node's head, if it is not in the same.
+                *tag = keys.keyring.recent(*tag).map(|_| *tag).or(keys.head.tag())?;
+                self.maps.take(cx.now).then_some(Request::Places(*tag))?
+            }
             Want::Messages(pull) => {
                 let (asker, salt) =
                     (keys.asker(&mut cx.local(), self.is_explicit), cx.rng.random());
@@ -263,7 +281,9 @@ impl Fetch {
         }
         if gained > 0 {
             common.on_message(cx);
-            rounds::spread_backlog(cx, common);
+            for sealed in [batch.messages.first(), batch.messages.last()].into_iter().flatten() {
+                rounds::spread_backlog(cx, common, sealed.envelope.epoch);
+            }
             common.sync.on_gained(gained);
         }
         // The same request will do better with full rosters, or with a leaf that the door admits.
@@ -286,7 +306,12 @@ impl Fetch {
 /// Which wants may be asked for now.
 fn is_open(cx: &Context, common: &Common) -> impl Fn(&Want) -> bool + Copy + use<> {
     let takes_messages = common.quota.takes_messages(cx);
-    move |want| takes_messages || !matches!(want, Want::Messages(_))
+    let has_head = common.keys.head.tag().is_some();
+    move |want| match want {
+        Want::Messages(_) => takes_messages,
+        Want::Places(..) => has_head,
+        _ => true,
+    }
 }
 
 /// Makes leads of those who claim the head that this node is to enter next, and returns that.
@@ -313,7 +338,7 @@ fn note_heads(cx: &mut Context, common: &mut Common) -> Vec<epochs::Want> {
 
 /// Drops the leads to what has come by another way.
 fn drop_needless(cx: &Context, common: &mut Common, heads: &[epochs::Want]) {
-    let Common { keys, push, parking, sync, .. } = common;
+    let Common { keys, overlay, parking, sync, .. } = common;
     sync.asker.retain(|lead| match &lead.want {
         Want::Ledger(theirs) => !sync.ledgers.is_exhausted(cx.me, &keys.book, *theirs),
         Want::Updates(updates) => !keys.book.holds_all(updates),
@@ -324,7 +349,10 @@ fn drop_needless(cx: &Context, common: &mut Common, heads: &[epochs::Want]) {
             heads.iter().any(|it| it.epoch == *tag && it.holders.contains(&lead.peer))
         }
         Want::Epoch(which) => parking.needs(&Need::Epoch(*which)),
-        Want::Places(_, digest) => *digest != push.places.digest(),
+        Want::Places(_, theirs) => {
+            let mine = overlay.places.digest();
+            *theirs != mine && theirs.serials >= mine.serials
+        }
         Want::Messages(_) | Want::Names { .. } => true,
     });
 }
@@ -347,6 +375,9 @@ fn on_leaves(
         return Yield::Retry;
     }
     // Others with the peer's digest need not be asked, unless it has lied about what that stands for.
+    if keys.leaves.digest(&keys.book) != digest {
+        common.sync.gossip.remind(peer, cx.now + cx.transport.trips(2));
+    }
     let is_true = keys.leaves.digest_with(&keys.book, leaves) == digest;
     common.sync.spent_leaves.truncate(tuning::REMEMBERED_LEDGERS);
     common.sync.spent_leaves.extend([before].into_iter().chain(is_true.then_some(digest)));

@@ -7,11 +7,12 @@ use super::{
     listening::{Facts, Listening, Voice},
     presence::Presence,
     reports::{Reports, Witness},
+    rounds,
 };
 use crate::{
     codec,
     context::Context,
-    epochs::{header::Epoch, winner},
+    epochs::{Keys, header::Epoch, winner},
     ids::{GroupId, PersonId, Run},
     net::{Class, Reach},
     sync::{
@@ -34,12 +35,21 @@ pub struct Hellos {
     /// The ledgers that the listening has been answered with, and that are not here yet.
     unheld: BTreeMap<PersonId, Sighting>,
     has_yet_to_listen: bool,
+    /// What members have lately said whose keys differed, and the digest of those it was held against.
+    differing: BTreeMap<PersonId, (Instant, Hello)>,
+    compared: [u8; 16],
 }
 
 impl Hellos {
     pub fn load(group: GroupId, cx: &Context) -> Hellos {
-        let presence = Presence::load(group, cx);
-        Hellos { presence, listening: None, unheld: BTreeMap::new(), has_yet_to_listen: false }
+        Hellos {
+            presence: Presence::load(group, cx),
+            listening: None,
+            unheld: BTreeMap::new(),
+            has_yet_to_listen: false,
+            differing: BTreeMap::new(),
+            compared: [0; 16],
+        }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -80,7 +90,9 @@ impl Hellos {
     /// Whether the listening has just ended.
     pub fn end_listening(&mut self, cx: &Context, common: &mut Common) -> bool {
         let is_seated = common.seats(cx.me);
-        let Common { keys, mail, sync, .. } = common;
+        // In a large group listeners take each other's word on who is down, and so a gateway's.
+        let trusts_survey = common.overlay.is_gateway() || common.is_large();
+        let Common { keys, mail, overlay, sync, .. } = common;
         let Some(listening) = &mut self.listening else { return false };
         let is_about_updates = |it: &&Lead<Want>| {
             matches!(it.want.topic(), Topic::Ledger | Topic::Updates)
@@ -104,11 +116,11 @@ impl Hellos {
         let patience = tuning::LISTEN_LIMITS.0.max(cx.transport.trips(tuning::LISTEN_TRIPS));
         // The failure detector gives up too soon on a way that is far longer than the others.
         let is_down = |member| {
-            net.reach(member) == Reach::Down
+            (net.reach(member) == Reach::Down || trusts_survey && overlay.is_missing(member))
                 && net.heard_at(member).is_none_or(|at| cx.now - at > patience)
         };
         let facts = Facts {
-            members: sync.partners.ring(),
+            members: overlay.ring(),
             is_down: &is_down,
             is_alive: &|member| net.heard_at(member).is_some(),
             is_congested: net.is_congested(cx.now),
@@ -138,6 +150,27 @@ impl Hellos {
             || self.presence.doubted().next().is_some()
     }
 
+    /// Whether a member has lately said that its keys are not this node's.
+    pub fn differs(&self, member: PersonId) -> bool {
+        self.differing.contains_key(&member)
+    }
+
+    /// Holds what members have lately said against this node's keys, if those have changed. What can
+    /// be asked for only once a larger difference is settled then needs no second hello.
+    pub fn compare_again(&mut self, cx: &Context, common: &mut Common) {
+        self.differing.retain(|&it, (at, _)| cx.now - *at < tuning::CLAIM_LIFE && common.seats(it));
+        let Some(keys) = (!self.differing.is_empty()).then(|| keys_digest(common)) else { return };
+        if std::mem::replace(&mut self.compared, keys) != keys {
+            for (peer, _) in self.differing.extract_if(.., |_, (_, hello)| digest_of(hello) == keys)
+            {
+                common.sync.gossip.on_level(peer, keys);
+            }
+            self.differing
+                .iter()
+                .for_each(|(&peer, (_, it))| compare_keys(cx, common, peer, it, false));
+        }
+    }
+
     /// Takes in a hello: notes what the peer may have, and answers if the tone asks for that.
     pub fn on_hello(
         &mut self,
@@ -148,10 +181,7 @@ impl Hellos {
         hello: &Hello,
     ) {
         let ledger = Sighting { peer, digest: Some(hello.ledger), seat: hello.seat };
-        let is_heeded = self.is_listening() || is_heeded(cx, common, peer, hello);
-        if is_heeded {
-            common.note_ledger(cx, ledger);
-        }
+        common.note_ledger(cx, ledger);
         if common.is_prospect() {
             return;
         }
@@ -164,10 +194,31 @@ impl Hellos {
             common.sync.asker.note(peer, false, Want::Names { is_first }, cx.now + wait);
         }
         let is_member = common.seats(peer);
-        if is_heeded && is_member && common.seats(cx.me) {
-            compare_keys(cx, common, peer, hello);
+        if is_member && hello.is_following {
+            common.overlay.on_followed(cx.now, peer);
         }
-        if is_heeded && common.knows(peer) {
+        if is_member && common.seats(cx.me) {
+            // Someone who was invited again and has yet to hear of it is still in an epoch of old.
+            let Keys { book, claims, .. } = &mut common.keys;
+            let is_current =
+                |seat| !book.holds(seat) || book.seats().stands_under(peer, Some(seat));
+            claims.on_head(cx.now, peer, hello.head.filter(|_| hello.seat.is_none_or(is_current)));
+            let is_told = |at| {
+                common
+                    .sync
+                    .gossip
+                    .greeted_at(peer)
+                    .is_some_and(|it| at < it && it + cx.transport.trips(2) < cx.now)
+            };
+            let last = self.differing.remove(&peer);
+            let is_repeat =
+                last.is_some_and(|(at, last)| last.leaves == hello.leaves && is_told(at));
+            compare_keys(cx, common, peer, hello, is_repeat);
+            if digest_of(hello) != keys_digest(common) {
+                self.differing.insert(peer, (cx.now, hello.clone()));
+            }
+        }
+        if common.knows(peer) {
             self.listen_to(cx, common, ledger, hello);
             compare_messages(cx, common, peer, hello);
         }
@@ -181,9 +232,10 @@ impl Hellos {
             let untold = Talk::Untold(book.untold().cloned().collect());
             cx.transport.talk(peer, Class::Keys, common.id, untold);
         }
-        let is_due = hello.tone == Tone::Ask
-            || hello.tone == Tone::Tell && has_news(cx, common, peer, hello);
-        if is_due && common.has_room_for(cx, peer) {
+        let is_due = hello.tone == Tone::Tell && has_news(common, peer, hello);
+        if is_due && !common.is_outsider(cx, peer) {
+            plan_reply(cx, common, peer);
+        } else if (is_due || hello.tone == Tone::Ask) && common.has_room_for(cx, peer) {
             self.say(cx, common, peer, Tone::Answer, hello.listening);
         }
     }
@@ -203,7 +255,7 @@ impl Hellos {
         tone: Tone,
         echo: Option<Run>,
     ) {
-        let (keys, summary) = (&common.keys, summary(common, peer));
+        let (keys, summary) = (&common.keys, summary(cx, common, peer));
         let hello = Hello {
             tone,
             seat: self.presence.seat_for(cx, keys, peer),
@@ -214,7 +266,8 @@ impl Hellos {
             is_following: summary.is_following,
             ledger: keys.book.digest(),
             leaves: keys.leaves.digest(&keys.book),
-            places: common.push.places.digest(),
+            refreshes: keys.leaves.refreshes(&keys.book),
+            places: common.overlay.places.digest(),
             head: keys.head.tag(),
             tally: common.mail.archive.total_for(peer),
         };
@@ -265,55 +318,58 @@ impl Hellos {
 }
 
 /// A digest of all of this node's state but its messages.
-pub fn keys_digest(Common { keys, push, .. }: &Common) -> [u8; 16] {
+pub fn keys_digest(Common { keys, overlay, .. }: &Common) -> [u8; 16] {
     let leaves = keys.leaves.digest(&keys.book);
-    codec::hash("state", &(keys.book.digest(), leaves, keys.head.tag(), push.places.digest()))
+    codec::hash("state", &(keys.book.digest(), leaves, keys.head.tag(), overlay.places.digest()))
 }
 
 /// What a hello to this peer would say now.
-pub fn summary(common: &Common, peer: PersonId) -> Summary {
+pub fn summary(cx: &Context, common: &Common, peer: PersonId) -> Summary {
     let tally = common.mail.archive.total_for(peer);
-    let is_following = common.sync.partners.follows(peer);
+    let is_following = common.overlay.contacts(&cx.transport).contains(&peer);
     Summary { keys: keys_digest(common), messages: (tally.count, tally.hint), is_following }
 }
 
-/// Whether to fetch what a hello offers. From another place only the ring's links do, which join all
-/// members by themselves. The rest get it from them, so that it crosses the link once or twice.
-fn is_heeded(cx: &Context, common: &Common, peer: PersonId, hello: &Hello) -> bool {
-    let Sync { partners, gossip, .. } = &common.sync;
-    common.is_at_home(cx, peer)
-        || common.is_outsider(cx, peer)
-        || hello.places != common.push.places.digest()
-        || hello.is_following
-        || partners.successors().chain(gossip.followers()).any(|partner| partner == peer)
+/// Has a member told who lacks something. If it has been told already, it is given time to fetch. If
+/// it may have updates of its own, those are fetched first, and it is then told of all at once.
+fn plan_reply(cx: &Context, common: &mut Common, peer: PersonId) {
+    let (keys, Sync { gossip, asker, .. }) = (keys_digest(common), &mut common.sync);
+    let is_ledger = |lead: &Lead<Want>| lead.peer == peer && lead.want.topic() == Topic::Ledger;
+    match gossip.greeted_at(peer).filter(|_| gossip.told(peer).keys == keys) {
+        Some(at) => {
+            gossip.remind(peer, at + cx.transport.flight_time().max(tuning::RESTLESS_ROUND))
+        }
+        None => {
+            let wait = cx.transport.trips(if asker.leads().any(is_ledger) { 2 } else { 0 });
+            gossip.remind(peer, cx.now + wait);
+        }
+    }
 }
 
-/// Whether the peer may lack something other than messages, and has not just been told of it.
-fn has_news(cx: &Context, common: &Common, peer: PersonId, hello: &Hello) -> bool {
-    let Common { keys, mail, push, sync, .. } = common;
-    let has_crossed = sync.gossip.told(peer).keys == keys_digest(common)
-        && sync.gossip.greeted_at(peer).is_some_and(|at| cx.now - at < cx.transport.trips(1) / 2);
+fn digest_of(hello: &Hello) -> [u8; 16] {
+    codec::hash("state", &(hello.ledger, hello.leaves, hello.head, hello.places))
+}
+
+/// Whether the peer may lack something other than messages.
+fn has_news(common: &Common, peer: PersonId, hello: &Hello) -> bool {
+    let Common { keys, mail, overlay, .. } = common;
     let is_further = keys.head.tag().is_some_and(|head| winner::beats(head, hello.head));
     let differs =
-        hello.leaves != keys.leaves.digest(&keys.book) || hello.places != push.places.digest();
+        hello.leaves != keys.leaves.digest(&keys.book) || hello.places != overlay.places.digest();
     // A reader whose invitation fell may have no way to be named, and so is nobody's partner.
     let is_owed = !common.knows(peer) && mail.archive.total_for(peer) != hello.tally;
     let has_news =
         hello.ledger != keys.book.digest() || common.seats(peer) && (is_further || differs);
-    is_owed || has_news && !has_crossed
+    is_owed || has_news
 }
 
-/// Notes which epoch a member is in, and whether it has other leaves or places.
-fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello) {
-    let Common { keys, push, sync, .. } = common;
-    // Someone who was invited again and has yet to hear of it is still in an epoch of old.
-    let is_current = hello.seat.is_none_or(|seat| {
-        !keys.book.holds(seat) || keys.book.seats().stands_under(peer, Some(seat))
-    });
-    keys.claims.on_head(cx.now, peer, hello.head.filter(|_| is_current));
+/// Notes whether a member has other leaves or places.
+fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello, is_repeat: bool) {
+    let precedence = rounds::precedence(cx, common, peer);
+    let Common { keys, overlay, sync, .. } = common;
     // Someone in no epoch is still fetching leaves, and its own comes with its request for a key.
     let has_leaves = hello.head.is_some() || keys.head.tag().is_none();
-    // Each of these is asked for once the larger difference is settled, which brings another hello.
+    // Each of these is asked for once the larger difference is settled.
     // A member can keep the ledger changing, so it is enough that the two agree on who stands.
     let ledger = Sighting { peer, digest: Some(hello.ledger), seat: hello.seat };
     let lists_all = |head: &Epoch| {
@@ -324,11 +380,38 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
             || keys.head.epoch().is_some_and(|head| lists_all(head))
                 && sync.ledgers.is_exhausted(cx.me, &keys.book, ledger)
     };
-    if has_leaves && hello.leaves != keys.leaves.digest(&keys.book) && has_same_members() {
-        sync.asker.note(peer, true, Want::Leaves(hello.leaves), cx.now);
+    // A peer who is behind fetches first, and speaks again if the two still differ.
+    let is_on_branch = |theirs| {
+        keys.head
+            .tag()
+            .is_some_and(|head| keys.keyring.ancestry(head).any(|it| it.epoch.tag() == theirs))
+    };
+    let is_ahead = || {
+        is_repeat
+            || !overlay.is_at_home(peer)
+            || hello.head.is_some_and(|it| !is_on_branch(it))
+            || hello.refreshes >= keys.leaves.refreshes(&keys.book)
+    };
+    // In one epoch, the difference is probably a leaf that the push or a bridge has yet to bring.
+    let is_pressing = hello.head != keys.head.tag() || keys.is_about_to_commit();
+    if has_leaves
+        && (is_pressing || precedence.is_zero())
+        && hello.leaves != keys.leaves.digest(&keys.book)
+        && has_same_members()
+        && is_ahead()
+    {
+        let wait = if is_pressing {
+            Duration::ZERO
+        } else {
+            cx.transport.trips(tuning::IN_FLIGHT_TRIPS.0)
+        };
+        sync.asker.note(peer, true, Want::Leaves(hello.leaves), cx.now + wait.max(precedence));
+    } else {
+        sync.asker.retain(|lead| lead.peer != peer || lead.want.topic() != Topic::Leaves);
     }
-    if let Some(head) = hello.head.filter(|&head| keys.keyring.recent(head).is_some())
-        && hello.places != push.places.digest()
+    let places = overlay.places.digest();
+    if let Some(head) =
+        hello.head.filter(|_| hello.places != places && hello.places.serials >= places.serials)
     {
         sync.asker.note(peer, true, Want::Places(head, hello.places), cx.now);
     }
@@ -336,8 +419,9 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
 
 /// Notes whether the peer may hold messages that this node lacks, and what need not be told.
 fn compare_messages(cx: &mut Context, common: &mut Common, peer: PersonId, hello: &Hello) {
-    let (is_member, my_summary) = (common.seats(peer), summary(common, peer));
-    let is_outsider = common.is_outsider(cx, peer);
+    let (is_member, my_summary) = (common.seats(peer), summary(cx, common, peer));
+    let (is_outsider, precedence) =
+        (common.is_outsider(cx, peer), rounds::precedence(cx, common, peer));
     let Common { mail, sync, .. } = common;
     let (theirs, mine) = (hello.tally, mail.archive.total_for(peer));
     if theirs == mine {
@@ -348,19 +432,15 @@ fn compare_messages(cx: &mut Context, common: &mut Common, peer: PersonId, hello
         let is_plain = theirs.count.abs_diff(mine.count) > tuning::RECENT_MESSAGES as u64 / 2;
         let since = Instant(cx.now.0.saturating_sub(flight.as_micros() as u64));
         let pull = Box::new(Pull::new(theirs, since, hello.tone == Tone::Tell));
-        sync.asker.note(
-            peer,
-            is_member,
-            Want::Messages(pull),
-            if is_plain { cx.now } else { cx.now + flight },
-        );
+        let wait = if is_plain { Duration::ZERO } else { flight };
+        sync.asker.note(peer, is_member, Want::Messages(pull), cx.now + wait.max(precedence));
     }
     if is_outsider {
         let has_heard = hello.seat.is_none() || !hello.you_stand;
         sync.outsiders.on_hello(&mut cx.records, peer, (theirs, mine), has_heard);
     }
     let summary = Summary {
-        keys: codec::hash("state", &(hello.ledger, hello.leaves, hello.head, hello.places)),
+        keys: digest_of(hello),
         messages: if theirs == mine { my_summary.messages } else { (u64::MAX, [0; 8]) },
         is_following: hello.is_following && is_member,
     };

@@ -64,6 +64,8 @@ const FINDINGS: [Finding; 4] = [Finding::Down, Finding::Alive, Finding::Heard, F
 struct Answer {
     voice: Voice,
     is_ledger_held: bool,
+    /// Whether it has come since the pools were last asked for.
+    is_of_this_turn: bool,
 }
 
 /// One group's listening.
@@ -128,7 +130,7 @@ impl Listening {
         let is_spent = |answer: &Answer| match answer.voice {
             _ if self.overdue.contains(&member) => false,
             Voice::Out => false,
-            Voice::Listening => self.pool.is_empty(),
+            Voice::Listening => answer.is_of_this_turn,
             Voice::Sure => true,
         };
         !self.answers.get(&member).is_some_and(is_spent)
@@ -148,7 +150,11 @@ impl Listening {
         let is_same = |answer: &&Answer| answer.voice == voice;
         let is_ledger_held =
             self.answers.get(&peer).filter(is_same).is_some_and(|it| it.is_ledger_held);
-        if self.answers.insert(peer, Answer { voice, is_ledger_held }).is_none() {
+        if self
+            .answers
+            .insert(peer, Answer { voice, is_ledger_held, is_of_this_turn: true })
+            .is_none()
+        {
             self.slowest = self.waited;
         }
     }
@@ -177,6 +183,7 @@ impl Listening {
         let is_due = !self.pool.is_empty() && self.pool_after <= self.waited;
         if is_due {
             self.pool_after = self.waited + (patience / tuning::POOL_ROUNDS).max(self.waited / 4);
+            self.answers.values_mut().for_each(|answer| answer.is_of_this_turn = false);
         }
         is_due
     }

@@ -35,6 +35,8 @@ mod seen;
 mod surveyor;
 mod view;
 
+use std::time::Duration;
+
 use common::Common;
 use fetch::Fetch;
 use hellos::Hellos;
@@ -86,7 +88,6 @@ impl Group {
         let mut common = Common::load(cx, id);
         common.greet_formers(cx);
         let mut group = Group::around(cx, common);
-        group.rounds.was_on_disk = !group.is_prospect();
         group.hellos.listen(cx.now, false);
         group
     }
@@ -167,29 +168,13 @@ impl Group {
     }
 
     /// Whom to knock at, in case they have lost their disks: the next members in the ring, some
-    /// followers, and a former member.
+    /// bridges, and a former member.
     pub fn watched(&self, cx: &mut Context) -> Vec<PersonId> {
         let people = self.common.keys.book.profiles().map(|profile| profile.person);
         let is_former = |&it: &PersonId| !self.seats(it) && cx.transport.net.heard_at(it).is_some();
         let former = people.filter(is_former).choose(&mut cx.rng);
-        let followers = self.common.sync.gossip.followers().take(tuning::WATCHED_FOLLOWERS);
-        let next = self.common.sync.partners.successors().take(tuning::SUCCESSORS);
-        next.chain(followers).chain(former).collect()
-    }
-
-    /// Whom to hail, in case they know nobody and hear only this node.
-    pub fn hailed(&self, cx: &Context) -> Vec<PersonId> {
-        self.rounds.hailed(cx, &self.common, self.opened_at)
-    }
-
-    /// How many others have a seat.
-    pub fn size(&self) -> usize {
-        self.common.sync.partners.ring().len()
-    }
-
-    /// Nothing has come from anyone for a while.
-    pub fn on_unvisited(&mut self, cx: &mut Context) {
-        self.rounds.on_unvisited(cx);
+        let bridges = rounds::bridges(cx, &self.common).into_iter().take(tuning::WATCHED_BRIDGES);
+        self.common.overlay.successors(&cx.transport).chain(bridges).chain(former).collect()
     }
 
     /// Compares with someone though nothing has changed, in case a peer has dropped what it was told.
@@ -213,14 +198,17 @@ impl Group {
         self.settle_epoch(cx);
         self.settle_messages(cx);
         let Group { common, post, reports, hellos, rounds, fetch, .. } = self;
-        surveyor::poll(cx, common);
+        hellos.compare_again(cx, common);
+        surveyor::poll(cx, common, hellos);
         for peer in fetch.poll(cx, common) {
-            hellos.greet(cx, common, peer, Tone::Answer);
+            match common.is_outsider(cx, peer) {
+                true => hellos.greet(cx, common, peer, Tone::Answer),
+                false => common.sync.gossip.remind(peer, cx.now),
+            }
         }
         rounds.poll(cx, common, hellos, hellos.needs_answers(cx, common, reports));
 
-        let own =
-            [post.deadline(), reports.deadline(), hellos.deadline(), common.push.survey.deadline()];
+        let own = [post.deadline(), reports.deadline(), hellos.deadline()];
         let deadline =
             earliest(own.into_iter().chain([common.deadline(cx), fetch.deadline(cx, common)]));
         deadline.unwrap_or_default().max(cx.now + tuning::LEAST_SETTLE_WAIT)
@@ -255,7 +243,7 @@ impl Group {
 
     /// Enters the best head, commits what it lacks, and tells the client what has come of that.
     fn settle_epoch(&mut self, cx: &mut Context) {
-        let Group { common, reports, hellos, seen, .. } = self;
+        let Group { common, reports, pushes, hellos, seen, .. } = self;
         let has_mended = hellos.is_abreast()
             && (commands::introduce(cx, common)
                 | commands::mend(cx, common, &mut hellos.presence, reports));
@@ -263,10 +251,13 @@ impl Group {
             seen.follow_ledger(cx, common, reports, hellos.is_abreast());
         }
         common.follow_people(cx);
-        let Common { keys, mail, sync, .. } = common;
+        let Common { keys, mail, overlay, sync, .. } = common;
         hellos.presence.poll(cx, keys);
         let Context { now, unix_s, identity, records, rng, transport, .. } = cx;
-        let is_down = |member| transport.net.reach(member) == Reach::Down;
+        let is_down = |member| {
+            (transport.net.reach(member) == Reach::Down || overlay.is_missing(member))
+                && transport.net.heard_at(member).is_none_or(|at| *now - at > tuning::BUSY_ROUND)
+        };
         let is_fetching =
             sync.is_fetching(transport, &[Topic::Ledger, Topic::Updates, Topic::Leaves]);
         let head = keys.head.tag();
@@ -276,6 +267,7 @@ impl Group {
             is_fetching,
             has_message: mail.outbox.is_waiting(),
             is_lost: &is_down,
+            rank: &|| overlay.rank(*now),
         };
         let mut local =
             Local { now: *now, unix_s: *unix_s, trip: transport.trips(1), identity, records, rng };
@@ -285,10 +277,11 @@ impl Group {
         cx.stats.commits_processed += u64::from(has_moved && news.commit.is_none());
         cx.stats.old_states_max = cx.stats.old_states_max.max(keys.keyring.old_keys() as u64);
         // What no commit carries goes round by gossip.
-        sync.gossip.has_rumour |= !news.updates.is_empty() || news.leaf.is_some();
+        sync.gossip.has_rumour |= !news.updates.is_empty();
         if let Some(commit) = news.commit {
             pushes::push_commit(cx, common, commit);
         }
+        pushes.push_leaf(cx, common, news.leaf);
         if seen.follow_head(cx, common, reports) {
             hellos.presence.poll(cx, &common.keys);
             rounds::welcome(cx, common);
@@ -426,7 +419,7 @@ impl Group {
     }
 
     pub fn watch(&mut self, cx: &mut Context) {
-        self.lookout.look(cx, self.common.sync.partners.ring(), &self.pushes);
+        self.lookout.look(cx, self.common.overlay.ring(), &self.pushes);
     }
 
     pub fn epoch_tree(&self) -> Vec<api::TreeEpoch> {
@@ -451,17 +444,34 @@ impl Group {
     pub fn on_up(&mut self, cx: &mut Context, peer: PersonId) {
         self.post.hurry(cx);
         self.common.mail.roll_calls.hurry(cx.now, peer);
-        self.rounds.on_up(cx, &mut self.common, &self.hellos, peer);
+        self.rounds.on_up(cx, &mut self.common, peer);
+    }
+
+    pub fn on_echo(&mut self, cx: &mut Context, peer: PersonId, trip: Duration) {
+        self.common.overlay.on_echo(&cx.transport, peer, trip);
+    }
+
+    pub fn on_silent(&mut self, cx: &mut Context, peer: PersonId) {
+        if self.seats(peer) {
+            self.common.sync.gossip.has_rumour |= self.common.sync.gossip.was_told_rumour(peer);
+            self.common.overlay.on_silence(&cx.transport, peer, false);
+        }
     }
 
     pub fn on_down(&mut self, cx: &mut Context, peer: PersonId) {
         // One who has something for this node believes that it has said so, and must be asked again.
-        let is_owed = self.common.sync.asker.leads().any(|lead| lead.peer == peer);
-        self.rounds.on_silence(cx, &mut self.common, peer, is_owed);
+        if self.common.sync.asker.leads().any(|lead| lead.peer == peer) {
+            self.rounds.on_loss(cx, &mut self.common, peer);
+        }
+        if self.seats(peer) {
+            self.common.overlay.on_silence(&cx.transport, peer, true);
+        }
     }
 
+    /// This peer may have lost its disk, and with it all word of the group.
     pub fn on_restarted(&mut self, cx: &mut Context, peer: PersonId) {
-        self.rounds.on_restarted(cx, &mut self.common, peer);
+        self.common.sync.gossip.forget(peer);
+        self.common.sync.gossip.tell(peer, cx.now);
     }
 
     /// A push is late, or has been given up. So has a hello, if there is no job.
@@ -473,10 +483,9 @@ impl Group {
         is_given_up: bool,
     ) {
         token.job.inspect(|&job| pushes::reassign(cx, &mut self.common, job));
-        if is_given_up && self.knows(peer) {
-            let is_owed =
-                token.is_hello || self.common.sync.gossip.owed().count() < tuning::MOST_OWED;
-            self.rounds.on_silence(cx, &mut self.common, peer, is_owed);
+        let is_owed = token.is_hello || self.common.sync.gossip.owed().count() < tuning::MOST_OWED;
+        if is_given_up && is_owed && self.knows(peer) {
+            self.rounds.on_loss(cx, &mut self.common, peer);
         }
     }
 
@@ -517,8 +526,8 @@ impl Group {
                 post::promise_receipt(cx, common.id, &common.mail, peer, run);
             }
             Talk::Untold(removals) if is_known => offers::on_untold(cx, common, peer, &removals),
-            Talk::Query(_) | Talk::Untold(_) => {}
-            Talk::Survey => surveyor::on_ping(cx, common, peer),
+            Talk::Survey if common.seats(peer) => common.overlay.doubt(cx.now),
+            Talk::Query(_) | Talk::Untold(_) | Talk::Survey => {}
             Talk::Receipt(kind, run, counts) => {
                 let receipt =
                     Receipt { group: common.id, holder: peer, sender: cx.me, run, counts, kind };

@@ -14,7 +14,7 @@ use crate::{
     },
     net::Class,
     rations::Source,
-    sync::ledgers::Sighting,
+    sync::{gossip::Reason, ledgers::Sighting},
     time::Allowance,
     tuning,
     wire::Talk,
@@ -85,7 +85,11 @@ pub fn on_fetched(
         return Yield::More;
     }
     if !new.is_empty() && common.knows(peer) {
-        common.sync.gossip.tell(peer, cx.now);
+        common.sync.gossip.plan(
+            peer,
+            cx.now + cx.transport.trips(u32::from(common.seats(peer))),
+            Reason::Rumour,
+        );
     }
     // What there was no room, ration or time for is asked for again.
     if offer.updates.len() < offered || !is_whole && common.keys.book.puts_off(cx.now, cx.me, peer)

@@ -163,7 +163,7 @@ impl Post {
     /// Sends the acknowledgements that are due, and asks for the receipts that have not come. Those
     /// who are asked are told this node's state too, and so fetch the messages if they lack them.
     pub fn poll(&mut self, cx: &mut Context, common: &mut Common) {
-        let Common { id, keys, mail, push, sync, .. } = common;
+        let Common { id, keys, mail, overlay, sync, .. } = common;
         for acknowledgement in mail.roll_calls.poll(cx.now, |it| keys.book.seats().stands(it)) {
             promise(cx, acknowledgement);
         }
@@ -180,9 +180,9 @@ impl Post {
         for (run, holders) in wanted.sample(&mut cx.rng, tuning::MOST_RUNS_SEEN) {
             let mut holders: Vec<_> = holders.into_iter().collect();
             holders.shuffle(&mut cx.rng);
-            let is_abroad = |holder| push.places.of(holder).label != push.places.of(cx.me).label;
             let reach = |holder| cx.transport.net.reach(holder);
-            holders.sort_by_key(|&it| (reach(it) >= Reach::Suspect, is_abroad(it), reach(it)));
+            let is_gone = |it| reach(it) >= Reach::Suspect || overlay.is_missing(it);
+            holders.sort_by_key(|&it| (is_gone(it), !overlay.is_at_home(it), reach(it)));
             for &holder in holders.iter().take(tuning::RECEIPTS_ASKED) {
                 if cx.transport.net.reach(holder) == Reach::Down {
                     cx.transport.seek(holder, true);

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use super::{common::Common, offers, post};
 use crate::{
+    api::MAX_MEMBERS,
     codec,
     context::Context,
     epochs::{
@@ -11,15 +12,16 @@ use crate::{
         door::SealedKey,
         header::{Epoch, EpochTag},
         keyring::Known,
+        leaf::SignedLeaf,
         proof::{Commit, Missing},
         winner,
     },
     ids::PersonId,
     messages::{Arrival, brief::Brief, sealed::Sealed, tally},
     net::Class,
-    positions::Positions,
+    overlay::places::Claim,
     push::{
-        Copy, Parcel,
+        self, Copy, Parcel,
         parking::{Need, Pushed},
     },
     rations::Source,
@@ -38,16 +40,32 @@ pub struct Pushes {
     /// Copies that are made for people without a seat. They may have messages that are still
     /// owed, but nobody can remove them a second time, so it is done sparingly.
     courtesy: Allowance,
+    /// Any member can make up claims, and each new one is passed on.
+    claims: Allowance,
     /// When each member's last new message came.
     spoke_at: BTreeMap<PersonId, Instant>,
     /// The last commit that was worth passing on. It is new only once.
     commit: Option<EpochTag>,
+    leaf: Option<SignedLeaf>,
 }
 
 impl Pushes {
     pub fn new() -> Pushes {
         let courtesy = Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S);
-        Pushes { courtesy, spoke_at: BTreeMap::new(), commit: None }
+        let claims = Allowance::per_second(tuning::CLAIMS_PER_S);
+        Pushes { courtesy, claims, spoke_at: BTreeMap::new(), commit: None, leaf: None }
+    }
+
+    /// Sets off a new leaf of this node's own. A joiner's waits until it knows the places.
+    pub fn push_leaf(&mut self, cx: &mut Context, common: &mut Common, new: Option<SignedLeaf>) {
+        self.leaf = new.or(self.leaf.take());
+        if let Some(head) = common.keys.head.epoch()
+            && let Some(leaf) = self.leaf.take_if(|_| common.is_placed(cx))
+        {
+            let parcel = Arc::new(leaf_parcel(head, leaf));
+            let copies = common.push.originate(&cx.transport, &common.overlay, &parcel, &[]);
+            send(cx, common, &parcel, copies, &[]);
+        }
     }
 
     pub fn spoke_at(&self, person: PersonId) -> Option<Instant> {
@@ -65,6 +83,8 @@ impl Pushes {
             Item::Commit(commit, key) => {
                 self.on_commit(cx, common, pushed.from, commit, key.clone())
             }
+            Item::Leaf(tag, leaf) => on_leaf(cx, common, *tag, leaf),
+            Item::Place(tag, claim) => self.on_claim(cx, common, pushed.from, *tag, claim),
         };
         match taken {
             Ok(Some((parcel, is_new))) => {
@@ -75,7 +95,9 @@ impl Pushes {
                         && self.courtesy.take_many(cx.now, copies);
                 if is_done {
                     let parcel = Arc::new(parcel);
-                    let copies = relay(cx, common, &parcel, (pushed.from, readers), is_new);
+                    let (Common { push, overlay, .. }, duty) =
+                        (&mut *common, (pushed.from, readers));
+                    let copies = push.relay(&cx.transport, overlay, &parcel, duty, is_new);
                     send(cx, common, &parcel, copies, &[]);
                 }
             }
@@ -107,6 +129,24 @@ impl Pushes {
         for pushed in common.parking.take_ready(cx.now, is_met) {
             self.on_push(cx, common, pushed);
         }
+    }
+
+    fn on_claim(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        from: PersonId,
+        tag: EpochTag,
+        claim: &Claim,
+    ) -> Result<Taken, Need> {
+        let epoch = epoch_of(&common.keys, tag)?;
+        let is_lean = codec::encode(claim).len() <= MAX_MEMBERS / 3;
+        if !is_lean || !common.seats(from) || !self.claims.take(cx.now) {
+            return Ok(None);
+        }
+        let is_new = common.overlay.on_claims(cx.now, &epoch.roster, std::slice::from_ref(claim));
+        let author = common.overlay.places.gateways().get(&claim.label).copied();
+        Ok(Some((claim_parcel(author.unwrap_or(from), &epoch, claim.clone()), is_new)))
     }
 
     fn on_commit(
@@ -156,8 +196,7 @@ impl Pushes {
             let due_at = cx.now + cx.transport.flight_time();
             common.sync.asker.note(pushed.from, is_member, Want::Updates(heads.clone()), due_at);
         }
-        let sender = parcel.roster.get(usize::from(sealed.envelope.sender));
-        let sender = sender.copied().unwrap_or_default();
+        let sender = parcel.author;
         let Common { keys, mail, .. } = common;
         let arrival = mail.receive(&mut cx.records, cx.now, keys, known, sealed, Source::Unvouched);
         if arrival == Arrival::New {
@@ -177,8 +216,8 @@ impl Pushes {
 /// receipts.
 pub fn push_message(cx: &mut Context, common: &mut Common, known: &Known, sealed: &Sealed) {
     let parcel = Arc::new(message_parcel(known, sealed));
-    let witnesses = common.push.nearest(&cx.transport, &parcel.roster, tuning::RECEIPTS_ASKED);
-    let mut copies = originate(cx, common, &parcel, &witnesses);
+    let witnesses = push::nearest(&cx.transport, &common.overlay, &parcel.roster);
+    let mut copies = common.push.originate(&cx.transport, &common.overlay, &parcel, &witnesses);
     // The first relays have the most still to do, so they go first.
     let (at, direct) = (copies.len() / 3, witnesses.iter().map(|&to| Copy::direct(to)));
     copies.splice(at..at, direct);
@@ -193,54 +232,33 @@ pub fn push_commit(cx: &mut Context, common: &mut Common, commit: Commit) {
     let Some(known) = keyring.recent(commit.header.id().into()) else { return };
     let newcomers = newcomers(&common.keys, &known.epoch);
     let parcel = Arc::new(commit_parcel(known, commit));
-    let copies = originate(cx, common, &parcel, &newcomers);
+    let copies = common.push.originate(&cx.transport, &common.overlay, &parcel, &newcomers);
     send(cx, common, &parcel, copies, &[]);
 }
 
-/// The first copies of an item. A node that hears next to nobody leaves the whole tree to its uplink,
-/// who would otherwise have to carry every branch of it, and every ack.
-fn originate(
-    cx: &Context,
+/// Takes in a leaf. It is passed on as long as it is its owner's latest.
+fn on_leaf(
+    cx: &mut Context,
     common: &mut Common,
-    parcel: &Arc<Parcel>,
-    except: &[PersonId],
-) -> Vec<Copy> {
-    let roster = &parcel.roster;
-    if let Some(to) = common.uplink().filter(|&it| roster.position(it).is_some()) {
-        let is_due = |&it: &PersonId| it != cx.me && it != to && !except.contains(&it);
-        let readers = roster.iter().copied().filter(is_due).filter_map(|it| roster.position(it));
-        return vec![Copy { to, readers: Positions::new(&readers.collect::<Vec<_>>()), job: None }];
-    }
-    let spokes: Vec<_> = spokes(common, parcel).filter(|it| !except.contains(it)).collect();
-    let mut except = [except, &spokes].concat();
-    except.sort_unstable();
-    let mut copies = common.push.originate(&cx.transport, parcel, &except);
-    copies.extend(spokes.into_iter().map(Copy::direct));
-    copies
+    tag: EpochTag,
+    leaf: &SignedLeaf,
+) -> Result<Taken, Need> {
+    let (epoch, keys) = (epoch_of(&common.keys, tag)?, &mut common.keys);
+    let is_new = keys.take_leaves(&mut cx.local(), [leaf], Source::Unvouched) > 0;
+    let is_latest =
+        keys.book.seats().stands(leaf.person) && keys.leaves.get(leaf.person) == Some(leaf);
+    Ok(is_latest.then(|| (leaf_parcel(&epoch, leaf.clone()), is_new)))
 }
 
-/// The copies that do a duty. A hub adds its spokes to every duty, since nobody else can reach them.
-fn relay(
-    cx: &Context,
-    common: &mut Common,
-    parcel: &Arc<Parcel>,
-    (from, duty): (PersonId, &Positions),
-    is_new: bool,
-) -> Vec<Copy> {
-    if let Some(to) = common.uplink().filter(|&it| parcel.roster.position(it).is_some()) {
-        let is_due = is_new && to != from && !duty.is_empty();
-        return Vec::from_iter(is_due.then(|| Copy { to, readers: duty.clone(), job: None }));
-    }
-    let spokes = spokes(common, parcel).filter(|&spoke| spoke != from);
-    let alone = spokes.filter_map(|it| parcel.roster.position(it)).map(|it| Positions::new(&[it]));
-    let duties: Vec<_> = alone.chain([duty.clone()]).collect();
-    duties.iter().flat_map(|duty| common.push.relay(&cx.transport, parcel, duty, is_new)).collect()
+fn epoch_of(keys: &Keys, tag: EpochTag) -> Result<Arc<Epoch>, Need> {
+    keys.keyring.recent(tag).map(|known| known.epoch.clone()).ok_or(Need::Epoch(Which::Tag(tag)))
 }
 
-/// The readers of an item who follow this node, if it is a hub.
-fn spokes(common: &Common, parcel: &Parcel) -> impl Iterator<Item = PersonId> {
-    let (gossip, is_hub) = (&common.sync.gossip, common.sync.gossip.is_hub());
-    gossip.followers().filter(move |&it| is_hub && parcel.roster.position(it).is_some())
+/// Sets off a claim of this node's own.
+pub fn push_claim(cx: &mut Context, common: &mut Common, epoch: &Epoch, claim: Claim) {
+    let parcel = Arc::new(claim_parcel(cx.me, epoch, claim));
+    let copies = common.push.originate(&cx.transport, &common.overlay, &parcel, &[]);
+    send(cx, common, &parcel, copies, &[]);
 }
 
 /// Those whom an epoch lets in, and who have never been in the group.
@@ -252,7 +270,7 @@ pub fn newcomers(keys: &Keys, epoch: &Epoch) -> Vec<PersonId> {
 
 /// Gives a duty to another, because its relay is silent or does not know the group.
 pub fn reassign(cx: &mut Context, common: &mut Common, job: u64) {
-    if let Some((parcel, copies)) = common.push.reassign(&cx.transport, job) {
+    if let Some((parcel, copies)) = common.push.reassign(&cx.transport, &common.overlay, job) {
         send(cx, common, &parcel, copies, &[]);
     }
 }
@@ -277,6 +295,12 @@ fn message_parcel(known: &Known, sealed: &Sealed) -> Parcel {
     Parcel {
         item: Brief::of(sealed).map_or_else(|| Item::Message(sealed.clone()), Item::Brief),
         id: codec::prefix(&tally::digest(sealed)),
+        author: known
+            .epoch
+            .roster
+            .get(usize::from(sealed.envelope.sender))
+            .copied()
+            .unwrap_or_default(),
         bytes: sealed.bytes(),
         class: if sealed.envelope.urgent { Class::Urgent } else { Class::Live },
         roster: known.epoch.roster.clone(),
@@ -286,10 +310,33 @@ fn message_parcel(known: &Known, sealed: &Sealed) -> Parcel {
 fn commit_parcel(known: &Known, commit: Commit) -> Parcel {
     Parcel {
         id: codec::prefix(&known.epoch.id.hash.0),
+        author: commit.header.author,
         bytes: codec::encode(&commit).len(),
         item: Item::Commit(Box::new(commit), None),
         class: Class::Keys,
         roster: known.epoch.roster.clone(),
+    }
+}
+
+fn leaf_parcel(epoch: &Epoch, leaf: SignedLeaf) -> Parcel {
+    Parcel {
+        id: codec::prefix(&leaf.hash()),
+        author: leaf.person,
+        bytes: codec::encode(&leaf).len(),
+        item: Item::Leaf(epoch.tag(), leaf),
+        class: Class::Keys,
+        roster: epoch.roster.clone(),
+    }
+}
+
+fn claim_parcel(author: PersonId, epoch: &Epoch, claim: Claim) -> Parcel {
+    Parcel {
+        id: codec::hash("claim", &claim),
+        author,
+        bytes: codec::encode(&claim).len(),
+        item: Item::Place(epoch.tag(), claim),
+        class: Class::Keys,
+        roster: epoch.roster.clone(),
     }
 }
 

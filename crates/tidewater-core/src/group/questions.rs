@@ -38,7 +38,7 @@ pub fn answer(
         _ => request.class(),
     };
     if is_long && is_busy(cx, class) {
-        (answer, class) = (Answer::Busy, Class::Request);
+        (answer, class) = (Answer::Busy, if common.seats(peer) { Class::Keys } else { class });
     }
     cx.transport.talk(peer, class, common.id, Talk::Answer(id, answer));
 }
@@ -51,7 +51,7 @@ fn reply(
     request: &Request,
 ) -> Option<Answer> {
     let is_member = common.seats(peer);
-    let Common { keys, push, .. } = &*common;
+    let Common { keys, overlay, .. } = &*common;
     Some(match request {
         Request::Ledger(bookmark) => Answer::Ledger(keys.book.serve(
             &cx.records,
@@ -64,7 +64,7 @@ fn reply(
             Answer::Leaves(keys.leaves.beyond(&keys.book, summary))
         }
         Request::Places(epoch) if is_member => {
-            Answer::Places(push.places.map(&keys.keyring.recent(*epoch)?.epoch.roster))
+            Answer::Places(overlay.places.claims(cx.me, &keys.keyring.recent(*epoch)?.epoch.roster))
         }
         Request::Epoch(which, asker) => Answer::Epoch(prove(cx, common, peer, *which, asker)?),
         &Request::Shelves { below, count } => {

@@ -96,12 +96,7 @@ impl Detector {
         }
     }
 
-    /// Its last answer is too old to count.
-    pub fn doubt(&mut self) {
-        self.verdict = self.verdict.max(Reach::Unknown);
-    }
-
-    /// It has been sent only probes, and does not answer them.
+    /// There is no way to try it.
     pub fn give_up(&mut self) {
         (self.verdict, self.missed_pings) = (Reach::Down, Some(tuning::LAST_PINGS));
         self.strikes = self.strikes.max(tuning::SUSPECT_STRIKES);

@@ -42,8 +42,6 @@ pub struct Distance {
     /// The least round trip, and when an answer last came near it.
     floor: Option<(f32, Instant)>,
     pub smoothed: Option<f32>,
-    /// The least that was actually measured, where the floor may be a guess.
-    pub least: Option<f32>,
     /// How much later than the rest of its lane it answers, as a slow processor does.
     lag: f32,
 }
@@ -56,6 +54,8 @@ pub struct Governor {
     /// The share of round trips that fail, among peers who do answer in the end.
     loss: f32,
     usual: Option<f32>,
+    /// How much longer than that a pressing frame takes, for waiting here and being repeated.
+    delay: f32,
     /// When anyone last answered, and when that last ended a long silence.
     answered_at: Instant,
     resumed_at: Instant,
@@ -70,6 +70,7 @@ impl Governor {
             doubts: Bucket::new(tuning::DOUBTS),
             loss: tuning::LOSSY.0 * 2.0,
             usual: None,
+            delay: 0.0,
             answered_at: Instant::default(),
             resumed_at: Instant::default(),
         }
@@ -97,7 +98,15 @@ impl Governor {
 
     pub fn usual_round_trip(&self) -> Duration {
         let usual = self.usual.map_or(tuning::FIRST_ROUND_TRIP, Duration::from_secs_f32);
-        usual.max(tuning::LEAST_ROUND_TRIP)
+        let delay = Duration::from_secs_f32(self.delay);
+        (usual + delay).clamp(tuning::LEAST_ROUND_TRIP, tuning::LONGEST_USUAL_TRIP)
+    }
+
+    /// A pressing frame has been acknowledged, this long after it was queued.
+    pub fn on_delivered(&mut self, taken: Duration) {
+        let usual = self.usual.unwrap_or_default();
+        let delay = (taken.as_secs_f32() - usual).clamp(0.0, 2.0 * self.delay + usual + 0.05);
+        self.delay += (delay - self.delay) / 8.0;
     }
 
     /// About how long it takes to send this much.
@@ -150,9 +159,9 @@ impl Governor {
         if is_outage { 1 } else { (2 * self.tries()).saturating_sub(2).max(tuning::LAST_PINGS) }
     }
 
-    /// Pays for a hedge, if there is a surplus and no congestion.
-    pub fn hedge(&mut self, now: Instant, lane: usize, bytes: usize) -> bool {
-        let is_allowed = !self.lanes[lane].is_congested(now) && self.has_surplus(now);
+    /// Pays for a hedge, if there is a surplus and no congestion, or if it is the only hope.
+    pub fn hedge(&mut self, now: Instant, lane: usize, bytes: usize, is_needed: bool) -> bool {
+        let is_allowed = is_needed || !self.lanes[lane].is_congested(now) && self.has_surplus(now);
         if is_allowed {
             self.spend(now, bytes);
         }
@@ -196,7 +205,6 @@ impl Governor {
     ) {
         let (taken, held) = (taken.as_secs_f32(), held.min(taken).as_secs_f32());
         distance.smoothed = Some(distance.smoothed.map_or(taken, |old| old + (taken - old) / 4.0));
-        distance.least = Some(distance.least.map_or(taken - held, |least| least.min(taken - held)));
         let usual = self.usual.unwrap_or(taken);
         // One answer that met a stall must not stretch every wait.
         self.usual = Some(usual + (taken.min(3.0 * usual + 0.1) - usual) / 8.0);

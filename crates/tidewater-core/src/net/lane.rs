@@ -35,6 +35,8 @@ pub struct Lane {
     backoff: f32,
     /// The share of round trips that have failed lately.
     loss: f32,
+    /// The bytes a second that have been acknowledged lately.
+    delivered: f32,
     /// Whether frames are waiting for room.
     pub is_backlogged: bool,
     /// The bytes of the live ones among them.
@@ -57,6 +59,7 @@ impl Lane {
             queued_since: None,
             backoff: 0.0,
             loss: 0.0,
+            delivered: 0.0,
             is_backlogged: false,
             live_bytes: 0,
         }
@@ -146,6 +149,7 @@ impl Lane {
         } else if self.in_flight == 0 && !self.is_backlogged {
             self.window = (self.window / self.growth(now)).max(REST);
         }
+        self.delivered /= (passed / tuning::DELIVERY_MEMORY.as_secs_f32()).exp();
         self.backoff /= (passed / (2.0 * tuning::MOST_BACKOFF.as_secs_f32())).exp2();
         self.delays.age(passed, self.is_backlogged);
         self.aged_at = self.aged_at.max(now);
@@ -199,6 +203,7 @@ impl Lane {
 
     pub fn on_acked(&mut self, sent_at: Instant, bytes: usize) {
         (self.unheard, self.backoff) = (0, 0.0);
+        self.delivered += bytes as f32 / tuning::DELIVERY_MEMORY.as_secs_f32();
         self.answered_up_to = self.answered_up_to.max(sent_at);
         if self.is_clear() && self.is_backlogged && self.window >= REST {
             self.window = (self.window + bytes as f32 / 2.0).min(tuning::MOST_WINDOW_BYTES);
@@ -231,9 +236,14 @@ impl Lane {
         if self.is_overflowing(calm_loss) {
             let window = self.window.min(tuning::CONGESTED_WINDOW_BYTES);
             self.window = window * tuning::LOSS_SHARE.powf(step);
+        } else if !self.delays.has_short_queue() {
+            // A queue takes time to drain, and the window must not go on falling meanwhile. What all
+            // who share a channel have delivered fits it, so each may keep that much, as in Westwood.
+            let carried = self.delivered * self.delays.floor() / (1.0 - calm_loss.min(0.5)).powi(2);
+            self.window = self.window.max((carried * tuning::CARRIED_WINDOWS).min(REST));
         }
-        self.window =
-            self.window.max(tuning::LEAST_BYTES_PER_S * self.delays.round_trip().min(1.0));
+        let least = tuning::LEAST_BYTES_PER_S * self.delays.round_trip().min(1.0);
+        self.window = self.window.max(least);
     }
 
     fn is_overflowing(&self, calm_loss: f32) -> bool {

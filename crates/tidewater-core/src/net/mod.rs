@@ -10,7 +10,7 @@
 //! | an ack, another reply, or someone else's datagram | one for each datagram that came in |
 //! | a first send | a window, which shrinks as a queue builds up |
 //! | a retry, an opening or a ping | the window, and a budget that prompt acks earn |
-//! | a probe for a peer who is down | a small fixed allowance |
+//! | a probe for a peer who is down, or a sounding | a small fixed allowance |
 //!
 //! So when answers stop, a node sends less than when all is well.
 //!
@@ -20,6 +20,7 @@
 //! | `table`, `schedule` | All links, and whose turn it is. |
 //! | `governor`, `lane`, `delays`, `bucket` | Congestion control and the retry budget. |
 //! | `detector`, `search` | Who is down, and finding them again. |
+//! | `soundings` | Who is there, and how far away, without a session. |
 //! | `paths`, `relay` | Reaching a peer through other nodes, and doing the same for them. |
 
 mod bucket;
@@ -32,6 +33,7 @@ mod paths;
 mod relay;
 mod schedule;
 mod search;
+mod soundings;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -46,7 +48,8 @@ use link::{
 };
 use paths::{Forward, Hop, Way};
 use relay::Relay;
-use search::{Interest, Search, Visits, Watch};
+use search::{Interest, Search, Watch};
+use soundings::Soundings;
 use table::Table;
 
 use crate::{
@@ -129,6 +132,10 @@ pub enum Event<T> {
     Up(PersonId),
     /// A peer has started anew since its last session, or may have: it was missed, and knows no session.
     Restarted(PersonId),
+    /// A peer has used up its tries. It is down unless it answers one of a few pings.
+    Silent(PersonId),
+    /// A sounding has been answered, after this long.
+    Echo(PersonId, T, Duration),
     /// A peer has stopped answering.
     Down(PersonId),
     /// A handshake showed a peer at a new address, or at which of several it is.
@@ -143,15 +150,13 @@ pub struct Net<T> {
     handshakes: Handshakes,
     search: Search,
     watch: Watch,
-    hailed: Watch,
+    soundings: Soundings<T>,
     relay: Relay,
     /// Replies and probes, which have been paid for and take no room in a window.
     ready: VecDeque<Parcel>,
     hints: Allowance,
-    hails: Allowance,
     /// Counts the bytes of all frames, and so tells their age.
     ticket: u64,
-    visits: Visits,
     /// The counts that concern datagrams.
     pub stats: Stats,
 }
@@ -162,15 +167,13 @@ impl<T: Clone> Net<T> {
         Net {
             table: Table::new(rng.clone()),
             relay: Relay::new(identity.id()),
+            soundings: Soundings::new(rng.clone()),
             handshakes: Handshakes::new(identity, rng),
             search: Search::new(),
-            watch: Watch::new(tuning::KNOCK_INTERVAL),
-            hailed: Watch::new(tuning::HAIL_GAP),
+            watch: Watch::default(),
             ready: VecDeque::new(),
             hints: Allowance::per_second(tuning::HINTS_PER_S),
-            hails: Allowance::per_second(tuning::HAILS_ANSWERED_PER_S),
             ticket: 0,
-            visits: Visits::default(),
             stats: Stats::default(),
         }
     }
@@ -209,10 +212,13 @@ impl<T: Clone> Net<T> {
         }
     }
 
-    /// This node's links have changed, or a peer is back, so all who are down may be in reach.
+    /// This node's links have changed, so all who are down may be in reach.
     pub fn look_again(&mut self, now: Instant) {
-        if self.search.sweep(now) {
-            self.pardon_the_unsought(now);
+        for person in self.table.iter().map(|(person, _)| person).collect::<Vec<_>>() {
+            match self.search.contains(person) {
+                true => self.search.hurry(now, person),
+                false => self.pardon(now, person),
+            }
         }
     }
 
@@ -243,17 +249,7 @@ impl<T: Clone> Net<T> {
     /// Looks for a person for a while, directly and through relays, until they are up. An `eager`
     /// search is for someone who lacks news.
     pub fn seek(&mut self, now: Instant, person: PersonId, eager: bool) {
-        self.look_for(now, person, if eager { Interest::Eager } else { Interest::Idle });
-    }
-
-    /// Looks for one of many people, and only directly. It is down unless it
-    /// answers soon, which costs two probes where a frame would cost several openings or retries.
-    pub fn scan(&mut self, now: Instant, person: PersonId) {
-        self.table.change(person, |link, _| link.is_idle().then(|| link.detector.doubt()));
-        self.look_for(now, person, Interest::Scanned);
-    }
-
-    fn look_for(&mut self, now: Instant, person: PersonId, interest: Interest) {
+        let interest = if eager { Interest::Eager } else { Interest::Idle };
         let reach = self.table.change(person, |link, _| {
             link.is_wanted = true;
             link.detector.reach()
@@ -268,15 +264,44 @@ impl<T: Clone> Net<T> {
         self.watch.replace(people);
     }
 
-    /// Says whom to hail in turn. Only those answer who have few neighbours and no session with this
-    /// node, so a whole group can be searched for them without a handshake with each member.
-    pub fn hail(&mut self, people: Vec<PersonId>) {
-        self.hailed.replace(people);
+    /// Finds out whether someone is at this address, and how far away that is.
+    pub fn sound(&mut self, person: PersonId, address: SocketAddr, token: T) {
+        self.soundings.push(person, address, token);
     }
 
-    /// When anything last came from a peer directly.
-    pub fn met_at(&self, person: PersonId) -> Option<Instant> {
-        self.table.get(person)?.path.met_at
+    /// Whether a sounding of this person has yet to leave.
+    pub fn is_sounding(&self, person: PersonId) -> bool {
+        self.soundings.is_queued(person)
+    }
+
+    /// Forgets that a peer has been silent, since there is reason to think that it is back.
+    pub fn pardon(&mut self, now: Instant, person: PersonId) {
+        if self.table.get(person).is_some_and(|it| it.detector.is_down() && it.path.way().is_some())
+        {
+            self.table.change(person, |link, governor| link.start_over(now, governor));
+        }
+    }
+
+    /// Gives up on a peer who is suspect, since there is reason to think that it is gone.
+    pub fn condemn(&mut self, person: PersonId) {
+        if self.reach(person) == Reach::Suspect {
+            self.table.change(person, |link, governor| link.give_up(governor));
+        }
+    }
+
+    /// Whether any frame for a peer has yet to be acknowledged.
+    pub fn has_frames_for(&self, person: PersonId) -> bool {
+        self.table.get(person).is_some_and(|link| !link.outbox.is_empty())
+    }
+
+    /// Whether a peer has used up its tries, or is down.
+    pub fn is_silent(&self, person: PersonId) -> bool {
+        self.table.get(person).is_some_and(|link| link.detector.is_silent())
+    }
+
+    /// The datagrams in a row that a peer must miss before that is more than chance.
+    pub fn tries(&self) -> u8 {
+        self.table.governor.tries()
     }
 
     /// Whether anything is known of how to reach this person.
@@ -299,14 +324,9 @@ impl<T: Clone> Net<T> {
         self.table.get(person)?.heard_at
     }
 
-    /// Who last reached this node, if nothing has come since for longer than usual.
-    pub fn last_visitor(&self, now: Instant) -> Option<PersonId> {
-        self.visits.overdue(now)
-    }
-
-    /// Whether nothing has come for a while, even when asked for. It says so once for each silence.
-    pub fn take_unvisited(&mut self, now: Instant) -> bool {
-        self.visits.take_alarm(now)
+    /// When anything last did with no relay between.
+    pub fn met_at(&self, person: PersonId) -> Option<Instant> {
+        self.table.get(person)?.met_at
     }
 
     /// Where a peer is thought to be.
@@ -322,11 +342,6 @@ impl<T: Clone> Net<T> {
     /// The smoothed round trip to a peer, queues and all.
     pub fn round_trip_to(&self, person: PersonId) -> Option<Duration> {
         self.table.get(person)?.distance.smoothed.map(Duration::from_secs_f32)
-    }
-
-    /// The least that has been measured.
-    pub fn least_round_trip_to(&self, person: PersonId) -> Option<Duration> {
-        self.table.get(person)?.distance.least.map(Duration::from_secs_f32)
     }
 
     /// When the answer to a request is overdue. That moves on while a long answer is arriving.
@@ -387,7 +402,7 @@ impl<T: Clone> Net<T> {
             self.handshakes.deadline(),
             self.search.deadline(),
             self.watch.deadline(),
-            self.hailed.deadline(),
+            self.soundings.deadline(),
         ])
     }
 
@@ -401,9 +416,7 @@ impl<T: Clone> Net<T> {
         while let Some((_, person)) = self.table.first_timeout().filter(|&(at, _)| at <= now) {
             self.on_timeout(now, person);
         }
-        while let Some(probe) =
-            self.search.next(now, self.round_trip(), || !relay::has_few_neighbours(&self.table))
-        {
+        while let Some(probe) = self.search.next(now) {
             let bytes = self.probe(now, &probe);
             let weight = if self.is_congested(now) { tuning::CONGESTED_PROBE_WEIGHT } else { 1 };
             self.search.charge(now, &probe, bytes * weight);
@@ -417,12 +430,9 @@ impl<T: Clone> Net<T> {
         {
             self.enqueue(Parcel { way, bytes: link.sessions.knock(), kind: Kind::Probe });
         }
-        if let Some(person) = self.hailed.next(now, |it| self.table.get(it).is_some_and(is_quiet))
-            && let Some(link) = self.table.get(person).filter(|_| !self.is_congested(now))
-            && let Some(way) = link.path.direct()
-        {
-            let bytes = noise::hail(link.sessions.remote_index());
-            self.enqueue(Parcel { way, bytes, kind: Kind::Probe });
+        while let Some((to, index)) = self.soundings.next(now) {
+            let bytes = noise::knock(index);
+            self.enqueue(Parcel { way: Way::Direct(to), bytes, kind: Kind::Probe });
         }
     }
 
@@ -549,15 +559,17 @@ impl<T: Clone> Net<T> {
         }
     }
 
+    /// When a peer falls silent, the fault may be in the direct way alone. Only a node with few peers
+    /// looks into that unasked: if all in a camp did, their paths would fill the link to the next.
     fn on_timeout(&mut self, now: Instant, person: PersonId) {
-        let fallen_silent = self.table.change(person, |link, governor| {
-            let was_silent = link.detector.is_silent() && !link.detector.is_down();
-            link.on_timeout(now, governor);
-            let is_congested = governor.lanes[link.distance.lane].is_congested(now);
-            (was_silent && !is_congested).then(|| link.path.first_hop())
-        });
-        if let Some(first_hop) = fallen_silent.flatten() {
-            first_hop.into_iter().for_each(|relay| self.relay.on_failed(relay));
+        let is_doubted = |link: &Link<T>| link.detector.is_silent() && !link.detector.is_down();
+        let was_doubted = self.table.get(person).is_some_and(is_doubted);
+        self.table.change(person, |link, governor| link.on_timeout(now, governor));
+        let Some(link) = self.table.get(person).filter(|_| was_doubted) else { return };
+        link.path.first_hop().inspect(|&relay| self.relay.on_failed(relay));
+        if !self.table.governor.lanes[link.distance.lane].is_congested(now)
+            && self.table.iter().nth(tuning::FEW_PEERS).is_none()
+        {
             self.search.add(now, person, Interest::Suspected, false);
         }
     }
@@ -573,9 +585,6 @@ impl<T: Clone> Net<T> {
         let is_busy = !link.is_idle() && !link.path.is_relayed() && !link.detector.is_down();
         let direct = link.path.direct().filter(|_| !is_busy);
         let direct: Vec<_> = direct.into_iter().chain(link.path.other_addresses()).collect();
-        if probe.is_overdue && link.is_idle() && !self.is_congested(now) {
-            self.table.change(probe.person, |link, _| link.detector.give_up());
-        }
         let relay = probe
             .is_relayed
             .then(|| self.relay.choose(now, probe, &self.table, &mut self.search))
@@ -608,7 +617,6 @@ impl<T: Clone> Net<T> {
             Datagram::Answer { to, from, noise } => self.on_answer(now, way, (to, from), noise),
             Datagram::Unknown { to } => self.on_hint(now, way, to),
             Datagram::Knock { to } => self.on_knock(now, way, to),
-            Datagram::Hail { to } => self.on_hail(now, way, to),
             Datagram::Sealed { to, number, ciphertext } => {
                 self.on_sealed(now, way, (to, number), ciphertext)
             }
@@ -623,13 +631,12 @@ impl<T: Clone> Net<T> {
         noise: &[u8],
     ) -> Option<()> {
         let person = self.table.owner(indexes.0).filter(|&person| way.may_end_at(person))?;
-        let was_down = self.reach(person) == Reach::Down;
         let finish =
             |link: &mut Link<T>, it: &mut _| link.finish_dial(now, way, indexes, noise, it);
         let mut proven = self.table.change(person, finish)??;
         proven.greeting.person = person;
         self.establish(now, proven, false);
-        self.on_heard(now, person, way, was_down);
+        self.on_heard(now, person, way);
         // The other side may not use the session until something has come through it.
         let ping = self.table.change(person, |link, _| {
             link.path.way().filter(|_| link.outbox.is_empty()).map(|way| link.trial(now, way))
@@ -654,6 +661,11 @@ impl<T: Clone> Net<T> {
     }
 
     fn on_hint(&mut self, now: Instant, way: &Way, remote: Index) -> Option<()> {
+        if let Some((person, token, trip)) = self.soundings.on_echo(now, remote) {
+            self.pardon(now, person);
+            self.table.events.push_back(Event::Echo(person, token, trip));
+            return Some(());
+        }
         self.hints.take(now).then_some(())?;
         let is_meant = |&(person, link): &(PersonId, &Link<T>)| {
             link.sessions.remote_index() == remote && link.path.may_have_been_tried(person, way)
@@ -664,7 +676,7 @@ impl<T: Clone> Net<T> {
             self.search.add(now, person, Interest::Suspected, false);
         }
         // This node may be the only one whom it hears, and a relayed path is slow to come about.
-        let is_found = self.hailed.contains(person) || self.search.is_borrowed(now, person);
+        let is_found = self.search.is_borrowed(now, person);
         self.table.events.extend(is_found.then_some(Event::Restarted(person)));
         self.table.change(person, |link, governor| link.on_hint(now, way, governor))
     }
@@ -676,21 +688,9 @@ impl<T: Clone> Net<T> {
             self.table.get(it).is_some_and(|link| link.path.may_have_come(it, way))
         };
         match self.table.owner(index).filter(is_there) {
-            Some(person) if self.reach(person) == Reach::Up => {
-                self.visits.on_visit(now, person, way)
-            }
+            Some(person) if self.reach(person) == Reach::Up => {}
             Some(person) => self.search.hurry(now, person),
             None => self.hint(now, way, index),
-        }
-        Some(())
-    }
-
-    fn on_hail(&mut self, now: Instant, way: &Way, index: Index) -> Option<()> {
-        if self.table.owner(index).is_none()
-            && relay::has_few_neighbours(&self.table)
-            && self.hails.take(now)
-        {
-            self.hint(now, way, index);
         }
         Some(())
     }
@@ -712,17 +712,16 @@ impl<T: Clone> Net<T> {
         (index, number): (Index, u32),
         sealed: &[u8],
     ) -> Option<()> {
-        let (person, plaintext, was_down) = if let Some(person) = self.table.owner(index) {
+        let (person, plaintext) = if let Some(person) = self.table.owner(index) {
             way.may_end_at(person).then_some(())?;
             let open =
                 |link: &mut Link<T>, _: &mut _| link.sessions.get_mut(index)?.open(number, sealed);
-            (person, self.table.change(person, open)??, self.reach(person) == Reach::Down)
+            (person, self.table.change(person, open)??)
         } else if self.handshakes.has_answered(index) {
             let (proven, plaintext) = self.handshakes.prove(index, number, sealed)?;
             let person = proven.greeting.person;
-            let was_down = self.reach(person) == Reach::Down;
             self.establish(now, proven, true);
-            way.may_end_at(person).then_some((person, plaintext, was_down))?
+            way.may_end_at(person).then_some((person, plaintext))?
         } else {
             self.hint(now, way, index);
             return None;
@@ -737,16 +736,15 @@ impl<T: Clone> Net<T> {
             link.take_in(now, way, (index, number), &packet, governor)
         })?;
         self.table.events.extend(frames.into_iter().map(|frame| Event::Frame(person, frame)));
-        self.on_heard(now, person, way, was_down);
+        self.on_heard(now, person, way);
         if let Some(forward) = packet.forward.filter(|_| way.route().is_none()) {
             self.on_forward(now, person, forward);
         }
         Some(())
     }
 
-    fn on_heard(&mut self, now: Instant, person: PersonId, way: &Way, was_down: bool) {
-        self.search.on_heard();
-        self.visits.on_visit(now, person, way);
+    fn on_heard(&mut self, now: Instant, person: PersonId, way: &Way) {
+        self.soundings.on_heard(now);
         let Some(link) = self.table.get(person).filter(|it| it.detector.reach() == Reach::Up)
         else {
             return;
@@ -754,25 +752,7 @@ impl<T: Clone> Net<T> {
         if let Some(relay) = link.path.first_hop().filter(|_| way.route().is_some()) {
             self.relay.on_worked(now, relay);
         }
-        let is_back = was_down && !self.search.was_hasty(now, person);
-        self.search.remove(person);
-        if is_back {
-            self.look_again(now);
-        }
-    }
-
-    /// One peer is back, so the others may be too. Those whom nobody seeks are not worth a probe,
-    /// but nor should they be shunned for an outage that may be over.
-    fn pardon_the_unsought(&mut self, now: Instant) {
-        let down = self.table.iter().filter(|(_, link)| link.detector.is_down());
-        let down = down.filter(|(_, link)| link.path.way().is_some());
-        let unsought = down.map(|(person, _)| person).filter(|&it| !self.search.contains(it));
-        for person in unsought.collect::<Vec<_>>() {
-            self.table.change(person, |link, governor| {
-                link.start_over(now, governor);
-                link.sessions.is_wanted = link.sessions.is_empty() && !link.outbox.is_empty();
-            });
-        }
+        self.search.on_found(now, person);
     }
 
     fn on_forward(&mut self, now: Instant, from: PersonId, mut forward: Forward) -> Option<()> {

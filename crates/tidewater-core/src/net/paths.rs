@@ -89,8 +89,6 @@ pub struct Path {
     /// Where its datagrams come from, which on a node with two addresses is not where ours go.
     source: Option<SocketAddr>,
     detour: Option<Detour>,
-    /// When anything last came straight from it.
-    pub met_at: Option<Instant>,
 }
 
 #[derive(Clone)]

@@ -160,11 +160,6 @@ impl Relay {
     }
 }
 
-/// Whether so few are this node's neighbours that it may be cut off for want of one more.
-pub fn has_few_neighbours<T: Clone>(table: &Table<T>) -> bool {
-    table.iter().filter(|(_, link)| is_fit(link)).nth(tuning::FEW_NEIGHBOURS).is_none()
-}
-
 fn is_fit<T: Clone>(link: &Link<T>) -> bool {
     link.is_neighbour() && link.detector.reach() == Reach::Up
 }

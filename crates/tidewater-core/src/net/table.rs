@@ -178,13 +178,14 @@ impl<T: Clone> Table<T> {
         change: impl FnOnce(&mut Link<T>, &mut Governor) -> R,
     ) -> Option<R> {
         let (link, booked) = &mut **self.links.get_mut(&person)?;
-        let verdict = link.detector.verdict();
+        let (verdict, was_silent) = (link.detector.verdict(), link.detector.is_silent());
         let result = change(link, &mut self.governor);
         let booking = Booking::of(link, &self.governor);
         self.books.replace(person, booked, &booking);
         *booked = booking;
         match link.detector.verdict() {
-            same if same == verdict => {}
+            same if same == verdict && (was_silent || !link.detector.is_silent()) => {}
+            same if same == verdict => self.events.push_back(Event::Silent(person)),
             Reach::Up => self.events.push_back(Event::Up(person)),
             Reach::Down => self.events.push_back(Event::Down(person)),
             _ => {}

@@ -29,6 +29,8 @@ pub const IP_HEADER_BYTES: usize = 28;
 pub const FIRST_ROUND_TRIP: Duration = ms(250);
 /// On a faster link than this, waiting is for processors and disks. No timeout is shorter.
 pub const LEAST_ROUND_TRIP: Duration = ms(25);
+/// No wait above the network is a multiple of more than this, or a jam would stretch them all.
+pub const LONGEST_USUAL_TRIP: Duration = s(1);
 /// The least that a timeout allows on top of that: a timer's slack at each end.
 pub const LEAST_MARGIN: Duration = ms(20);
 /// The most that total silence adds to timeouts, so that the first datagram after it is still repeated soon.
@@ -62,6 +64,10 @@ pub const WINDOW_PULL: f32 = 0.4;
 pub const LEAST_SHARE: f32 = 0.35;
 /// How soon the window doubles again, unless round trips are long.
 pub const WINDOW_DOUBLING: Duration = ms(900);
+/// A queue leaves the window at least this many times what has been delivered in a round trip,
+pub const CARRIED_WINDOWS: f32 = 1.5;
+/// at the mean rate of about so long.
+pub const DELIVERY_MEMORY: Duration = s(2);
 /// No shorter queue can be told from jitter, however short the way.
 pub const LEAST_QUEUE: Duration = ms(10);
 /// A queue is standing once this many answers in a row have met it. Jitter seldom does that.
@@ -94,8 +100,8 @@ pub const PACING_QUANTUM: Duration = ms(8);
 pub const BUDGET: Rate = Rate { at_once: 24_000, per_s: 250 };
 /// The part of it that is kept for first retries, from peers who may be gone and from luxuries.
 pub const BUDGET_RESERVE_BYTES: usize = 6_000;
-/// What an acknowledged byte earns when no queue stands. At 30% loss each way it needs 1.04.
-pub const PROMPT_EARNINGS: f32 = 1.5;
+/// What an acknowledged byte earns when no queue stands. At 30% loss each way, repeats alone need 1.04.
+pub const PROMPT_EARNINGS: f32 = 3.0;
 /// And when one does. With less, the retries that a short buffer calls for wait until they expire.
 pub const CONGESTED_EARNINGS: f32 = 0.5;
 
@@ -130,55 +136,36 @@ pub const STALLED_BACKLOG_LIFE: Duration = s(4);
 pub const FIRST_PROBES: Rate = Rate { at_once: 640, per_s: 6_400 };
 /// For peers who lack news: all of a group of 36 at once, and then each within five seconds.
 pub const EAGER_PROBES: Rate = Rate { at_once: 4_000, per_s: 400 };
-/// For a scan: a group of 140 a dozen times over, and then each of them every twenty seconds.
-pub const SCAN_PROBES: Rate = Rate { at_once: 54_000, per_s: 220 };
-/// The least between two of a scan's later probes of one peer. At 20% loss, one of three is answered.
-pub const SCAN_INTERVAL: Duration = s(2);
-/// For peers who lack news, and have been silent for long: a ping every second. That is a partition,
-/// at whose end one answer has all the others probed.
-pub const PATIENT_PROBES: Rate = Rate { at_once: 200, per_s: 52 };
-/// The probes after which that is so: those of some twenty seconds.
-pub const EAGER_TRIES: u32 = 12;
-/// For all of those together, once nobody has been heard for [`DEAFNESS`]: a third of what calm
-/// chat costs, since the cause may be a jammer or a full channel. A group of 140 takes six seconds.
-pub const DEAF_PROBES: Rate = Rate { at_once: 2_000, per_s: 750 };
-/// Two rounds of the first probes.
-pub const DEAFNESS: Duration = ms(700);
+/// For soundings. The largest group takes an eighth of a second, and half of a 2 Mbit/s radio.
+pub const SOUNDINGS: Rate = Rate { at_once: 128, per_s: 128_000 };
+/// And while nobody at all is heard: half of that group, and then a sixth of what calm chat costs,
+/// since the cause may be a jammer or a full channel.
+pub const SOUNDINGS_IN_SILENCE: Rate = Rate { at_once: 8_000, per_s: 500 };
 /// For the others: a ping every four seconds.
 pub const IDLE_PROBES: Rate = Rate { at_once: 100, per_s: 12 };
 /// For neighbours who are tried as relays: a small group's at once, and then one every three seconds.
 pub const RELAY_GUESSES: Rate = Rate { at_once: 1_200, per_s: 30 };
-/// The first and the longest time between two probes of one peer. Two fit in the ten seconds.
-pub const PROBE_INTERVALS: (Duration, Duration) = (ms(350), s(4));
+/// The first and the longest time between two probes of one peer. Several fit in the ten seconds.
+pub const PROBE_INTERVALS: (Duration, Duration) = (ms(350), s(3));
 /// A peer's first probes are eager anyway: at 20% loss they find all but one in sixty.
 pub const EARLY_PROBES: u32 = 4;
 /// How long a peer is sought after the last call for it.
 pub const SEARCH_LIFE: Duration = s(30);
-/// And one that has just fallen silent, or that a neighbour seeks: for a few probes.
+/// And one that a neighbour seeks: for a few probes.
 pub const BRIEF_SEARCH_LIFE: Duration = s(2);
 /// Under congestion a probe counts for this many, which slows discovery and does not stop it.
 pub const CONGESTED_PROBE_WEIGHT: usize = 4;
-/// How often all who are sought are probed out of turn because one peer has returned.
-/// Peers who keep coming and going have it double, up to the second.
-pub const SWEEP_INTERVALS: (Duration, Duration) = (s(4), s(32));
 /// Between knocks at watched peers, which then cost 32 bytes a second.
 pub const KNOCK_INTERVAL: Duration = s(1);
-/// A node that has heard nothing for this long pings whoever came last, and after this long it
-/// may be cut off. It looks every two seconds, so that ping has had time.
-pub const UNVISITED: (Duration, Duration) = (ms(1600), ms(3500));
-/// Between hails: a group of a hundred in five seconds, for half of what calm chat costs.
-pub const HAIL_GAP: Duration = ms(50);
-/// The hails that a node answers each second. A whole group may be hailing it, and one is enough.
-pub const HAILS_ANSWERED_PER_S: u32 = 2;
 
 // Paths.
 
-/// With more peers than this silent, only those who are sought eagerly are sought through relays.
-pub const FEW_SOUGHT: usize = 3;
 /// The links of the longest path.
 pub const MOST_HOPS: usize = 7;
 /// A relay with no more neighbours than this passes on a probe for which it has no path.
 pub const FEW_NEIGHBOURS: usize = 4;
+/// A node with no more peers than this looks for a relay to any who falls silent.
+pub const FEW_PEERS: usize = 8;
 /// The relays that have worked lately, and are tried first.
 pub const RELAYS_REMEMBERED: usize = 3;
 /// The first and the longest wait before a relayed peer is tried directly again.

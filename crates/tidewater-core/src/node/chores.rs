@@ -45,9 +45,6 @@ impl Chores {
             }
             let watched = groups.iter().flat_map(|group| group.watched(cx)).collect();
             cx.transport.watch(watched);
-            let hailed = groups.iter().flat_map(|group| group.hailed(cx)).collect();
-            cx.transport.hail(hailed);
-            check_isolation(cx, groups);
             if self.check_in_at <= cx.now {
                 self.check_in_at =
                     cx.now + tuning::CHECK_IN_INTERVAL / 2 + cx.up_to(tuning::CHECK_IN_INTERVAL);
@@ -59,18 +56,6 @@ impl Chores {
             self.refresh_at = cx.now + check / 2 + cx.up_to(check / 2);
             refresh_due_keys(cx, groups, every);
         }
-    }
-}
-
-/// In a large group, those who miss a node can't try every member as a relay, so it has to notice
-/// by itself that it is cut off, and look for the few whom it still hears.
-fn check_isolation(cx: &mut Context, groups: &mut Groups) {
-    let large = groups.iter().filter(|group| group.size() > tuning::DIRECT_COPIES);
-    let Some(id) = large.max_by_key(|group| group.size()).map(Group::id) else { return };
-    if cx.transport.net.take_unvisited(cx.now) {
-        groups.with(cx, id, Group::on_unvisited);
-    } else if let Some(visitor) = cx.transport.net.last_visitor(cx.now) {
-        groups.with(cx, id, |_, cx| cx.transport.ping(visitor));
     }
 }
 

@@ -562,6 +562,10 @@ impl Node {
                     tracing::debug!(?peer, "up");
                     groups.with_those_of(cx, peer, Group::on_up);
                 }
+                net::Event::Echo(peer, token, trip) => {
+                    groups.with(cx, token.group, |group, cx| group.on_echo(cx, peer, trip));
+                }
+                net::Event::Silent(peer) => groups.with_those_of(cx, peer, Group::on_silent),
                 net::Event::Down(peer) => {
                     tracing::debug!(?peer, "down");
                     groups.with_those_of(cx, peer, Group::on_down);

@@ -5,29 +5,26 @@
 //! relay does not acknowledge its copy, the range is given to another. This makes delivery quick,
 //! and no promise rests on it: whatever it misses, [anti-entropy](crate::sync) brings.
 //!
-//! What is for other [places] goes by way of this place's *gateway*, its first member who answers.
-//! So a thin link carries one copy, and has one sender, whose congestion control can keep it clear.
+//! What is for other [places](crate::overlay) goes by way of this place's gateway. So a thin link
+//! carries one copy, and has one sender, whose congestion control can keep it clear.
 //!
 //! This module only says who is sent what duty.
 
 pub mod parking;
-pub mod places;
 mod plan;
-pub mod survey;
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
-
-use places::{Label, Places};
-use survey::Survey;
 
 use crate::{
     MAX_DATAGRAM_BYTES,
     epochs::roster::Roster,
     ids::PersonId,
     net::{Class, Reach},
+    overlay::{Overlay, places::Label},
     positions::Positions,
     time::Instant,
     transport::Transport,
@@ -40,11 +37,18 @@ pub struct Parcel {
     pub item: Item,
     /// Tells it from every other.
     pub id: [u8; 16],
+    pub author: PersonId,
     /// About how long it is.
     pub bytes: usize,
     pub class: Class,
     /// Those whom it is for. Duties are positions in this.
     pub roster: Roster,
+}
+
+impl Parcel {
+    fn reader(&self, position: u16) -> PersonId {
+        self.roster[usize::from(position)]
+    }
 }
 
 /// One copy to send.
@@ -84,8 +88,6 @@ struct Job {
 /// One group's push.
 #[derive(Default)]
 pub struct Push {
-    pub places: Places,
-    pub survey: Survey,
     jobs: VecDeque<Job>,
     next_job: u64,
     /// The latest items, and whom this node has seen to for each. However often it is asked, it
@@ -99,32 +101,23 @@ impl Push {
     pub fn originate(
         &mut self,
         transport: &Transport,
+        overlay: &Overlay,
         parcel: &Arc<Parcel>,
         except: &[PersonId],
     ) -> Vec<Copy> {
-        let (me, roster) = (transport.me, &parcel.roster);
-        let (mut ranges, abroad) = self.cut(me, parcel, 0..roster.len() as u16);
-        let mut gateways =
-            if abroad.is_empty() { Vec::new() } else { self.gateways(transport, roster) };
-        gateways.retain(|&gateway| gateway < me);
-        let is_left = |&position: &u16| {
-            let person = &roster[usize::from(position)];
-            *person != me
-                && Some(person) != gateways.first()
-                && except.binary_search(person).is_err()
+        let mut ranges =
+            ranges(transport, overlay, parcel, (0..parcel.roster.len() as u16).collect());
+        let carriers = ranges.iter().filter_map(|range| range.carriers.as_ref()?.first().copied());
+        let others: Vec<_> = carriers.chain([transport.me]).collect();
+        let is_left = |&at: &u16| {
+            !others.contains(&parcel.reader(at))
+                && except.binary_search(&parcel.reader(at)).is_err()
         };
         ranges.iter_mut().for_each(|range| range.readers.retain(is_left));
-        let mut crossings = if gateways.is_empty() {
-            crossings(transport, roster, abroad)
-        } else {
-            vec![Range {
-                readers: abroad.into_values().flatten().collect(),
-                carriers: Some(gateways.clone()),
-            }]
-        };
-        crossings.iter_mut().for_each(|range| range.readers.retain(is_left));
-        let assign = |range| self.assign(transport, parcel, range, None);
-        crossings.into_iter().chain(ranges).filter_map(assign).collect()
+        ranges
+            .into_iter()
+            .filter_map(|range| self.assign(transport, overlay, parcel, range, None))
+            .collect()
     }
 
     /// Does a duty that came with an item. One that is not new to this node is passed on only if it
@@ -132,28 +125,32 @@ impl Push {
     pub fn relay(
         &mut self,
         transport: &Transport,
+        overlay: &Overlay,
         parcel: &Arc<Parcel>,
-        duty: &Positions,
+        (from, duty): (PersonId, &Positions),
         is_new: bool,
     ) -> Vec<Copy> {
         if is_new && self.served.iter().all(|(id, _)| *id != parcel.id) {
             self.served.truncate(tuning::RECENT_PUSHES - 1);
             self.served.push_front((parcel.id, Vec::new()));
         }
-        let served = self.served.iter_mut().find(|(id, _)| *id == parcel.id && !duty.is_empty());
+        let mut audience: Vec<_> = duty.within(parcel.roster.len()).collect();
+        if is_new {
+            audience.extend(behind_links(transport, overlay, parcel));
+            audience.sort_unstable();
+        }
+        let served =
+            self.served.iter_mut().find(|(id, _)| *id == parcel.id && !audience.is_empty());
         let Some((_, served)) = served else { return Vec::new() };
         served.resize(parcel.roster.len(), false);
-        let is_due = |&position: &u16| {
-            let at = usize::from(position);
-            parcel.roster[at] != transport.me && !std::mem::replace(&mut served[at], true)
-        };
-        let duty: Vec<_> = duty.within(parcel.roster.len()).filter(is_due).collect();
-        let (ranges, abroad) = self.cut(transport.me, parcel, duty.into_iter());
-        let assign = |range| self.assign(transport, parcel, range, None);
-        crossings(transport, &parcel.roster, abroad)
+        audience.retain(|&at| {
+            ![transport.me, from, parcel.author].contains(&parcel.reader(at))
+                && !std::mem::replace(&mut served[usize::from(at)], true)
+        });
+        let ranges = ranges(transport, overlay, parcel, audience);
+        ranges
             .into_iter()
-            .chain(ranges)
-            .filter_map(assign)
+            .filter_map(|range| self.assign(transport, overlay, parcel, range, None))
             .collect()
     }
 
@@ -162,18 +159,21 @@ impl Push {
     pub fn reassign(
         &mut self,
         transport: &Transport,
+        overlay: &Overlay,
         job: u64,
     ) -> Option<(Arc<Parcel>, Vec<Copy>)> {
         let at = self.jobs.iter().position(|open| open.id == job)?;
-        let Job { parcel, range, is_repeat, begun_at, .. } = self.jobs.remove(at)?;
+        let Job { parcel, mut range, is_repeat, begun_at, .. } = self.jobs.remove(at)?;
         (transport.now - begun_at < tuning::PUSH_LIFE).then_some(())?;
-        let ranges = if is_repeat && range.carriers.is_none() {
-            let halves = range.readers.chunks(range.readers.len().div_ceil(2));
+        let is_at_home = range.carriers.is_none();
+        range.readers.retain(|&at| !is_at_home || overlay.is_served_at_home(parcel.reader(at)));
+        let ranges = if is_repeat && is_at_home {
+            let halves = range.readers.chunks(range.readers.len().div_ceil(2).max(1));
             halves.map(|half| Range { readers: half.to_vec(), carriers: None }).collect()
         } else {
             vec![range]
         };
-        let assign = |range| self.assign(transport, &parcel, range, Some(begun_at));
+        let assign = |range| self.assign(transport, overlay, &parcel, range, Some(begun_at));
         let copies = ranges.into_iter().filter_map(assign).collect();
         Some((parcel, copies))
     }
@@ -183,118 +183,9 @@ impl Push {
         self.jobs.iter().filter(|job| job.relay == relay).map(|job| job.id).collect()
     }
 
-    /// A few readers who answer, and are as near as any, in order.
-    pub fn nearest(&self, transport: &Transport, roster: &Roster, count: usize) -> Vec<PersonId> {
-        let (me, home) = (transport.me, self.places.of(transport.me));
-        let rank = |&person: &PersonId| {
-            let (place, (reach, is_relayed)) = (self.places.of(person), way(transport, person));
-            (
-                reach >= Reach::Suspect,
-                place.label != home.label,
-                reach,
-                is_relayed,
-                place != home,
-                me.affinity(person),
-                person,
-            )
-        };
-        let mut others: Vec<_> = roster.iter().filter(|&&it| it != me).map(rank).collect();
-        if others.len() > count {
-            others.select_nth_unstable(count);
-        }
-        let mut nearest: Vec<_> =
-            others.into_iter().take(count).map(|(.., person)| person).collect();
-        nearest.sort_unstable();
-        nearest
-    }
-
-    /// Those to whom this node would send a short item for this roster, as its origin, a relay or
-    /// a gateway. It keeps sessions with them, so that no message waits for a handshake.
-    pub fn neighbours(&self, transport: &Transport, roster: &Roster) -> Vec<PersonId> {
-        let (me, person) = (transport.me, |&position: &u16| roster[usize::from(position)]);
-        let (home, abroad) = self.split(me, roster, 0..roster.len() as u16);
-        let mut neighbours = Vec::new();
-        for range in plan::cut(self.places.of(me).subnet, home.into_iter(), tuning::DIRECT_COPIES) {
-            let people = range.iter().map(person);
-            if people.clone().any(|person| person == me) {
-                neighbours.extend(people);
-            } else {
-                let rank =
-                    |&it: &PersonId| (transport.net.reach(it) == Reach::Down, me.affinity(it));
-                neighbours.extend(people.min_by_key(rank));
-            }
-        }
-        let gateways =
-            if abroad.is_empty() { Vec::new() } else { self.gateways(transport, roster) };
-        if gateways.contains(&me) {
-            let carriers =
-                abroad.values().map(|readers| carriers(transport, readers.iter().map(person)));
-            neighbours.extend(carriers.filter_map(|carriers| carriers.first().copied()));
-        }
-        neighbours.extend(gateways.first());
-        neighbours.retain(|&person| person != me);
-        neighbours
-    }
-
-    /// All members of the ranges in this place in which no relay is known to answer.
-    pub fn without_a_relay(&self, transport: &Transport, roster: &Roster) -> Vec<PersonId> {
-        let (me, person) = (transport.me, |&position: &u16| roster[usize::from(position)]);
-        let (home, _) = self.split(me, roster, 0..roster.len() as u16);
-        let mut ranges =
-            plan::cut(self.places.of(me).subnet, home.into_iter(), tuning::DIRECT_COPIES);
-        // Those who are asked for receipts get copies of their own, and no duty.
-        let witnesses = self.nearest(transport, roster, tuning::RECEIPTS_ASKED);
-        let may_relay = |it| transport.net.reach(it) == Reach::Up && !witnesses.contains(&it);
-        ranges.retain(|range| !range.iter().map(person).any(may_relay));
-        ranges.iter().flatten().map(person).filter(|&it| it != me).collect()
-    }
-
-    /// The first few in this place who may answer. All members pick the same.
-    pub fn gateways(&self, transport: &Transport, roster: &[PersonId]) -> Vec<PersonId> {
-        let label = self.places.of(transport.me).label;
-        let is_fit = |&it: &PersonId| {
-            self.places.of(it).label == label && transport.net.reach(it) < Reach::Suspect
-        };
-        roster.iter().copied().filter(is_fit).take(tuning::CARRIERS).collect()
-    }
-
     /// Forgets the duties that it is too late to give to another.
     pub fn expire(&mut self, now: Instant) {
         self.jobs.retain(|job| now - job.begun_at < tuning::PUSH_LIFE);
-    }
-
-    /// Those of an audience who have this node's label, with their subnets; and the rest by label.
-    fn split(
-        &self,
-        me: PersonId,
-        roster: &Roster,
-        audience: impl Iterator<Item = u16>,
-    ) -> (Vec<(u64, u16)>, Abroad) {
-        let (label, mut home, mut abroad) = (self.places.of(me).label, Vec::new(), Abroad::new());
-        for position in audience {
-            match self.places.of(roster[usize::from(position)]) {
-                place if place.label == label => home.push((place.subnet, position)),
-                place => abroad.entry(place.label).or_default().push(position),
-            }
-        }
-        (home, abroad)
-    }
-
-    fn cut(
-        &self,
-        me: PersonId,
-        parcel: &Parcel,
-        audience: impl Iterator<Item = u16>,
-    ) -> (Vec<Range>, Abroad) {
-        // A long item takes longer to copy than to pass on, so its tree is narrower and deeper.
-        let width = tuning::DIRECT_COPIES / parcel.bytes.div_ceil(MAX_DATAGRAM_BYTES).max(1);
-        let (home, abroad) = self.split(me, &parcel.roster, audience);
-        let ranges = plan::cut(
-            self.places.of(me).subnet,
-            home.into_iter(),
-            width.max(tuning::FEWEST_COPIES),
-        );
-        (ranges.into_iter().map(|readers| Range { readers, carriers: None }).collect(), abroad)
     }
 
     /// Picks a range's relay. Within a place that is the one who answers best, and of those, one
@@ -302,19 +193,28 @@ impl Push {
     fn assign(
         &mut self,
         transport: &Transport,
+        overlay: &Overlay,
         parcel: &Arc<Parcel>,
         mut range: Range,
         begun_at: Option<Instant>,
     ) -> Option<Copy> {
-        let person = |&position: &u16| parcel.roster[usize::from(position)];
         let relay = match &mut range.carriers {
             Some(carriers) => (!carriers.is_empty()).then(|| carriers.remove(0))?,
             None => {
-                let rank = |&it: &PersonId| (way(transport, it), transport.me.affinity(it));
-                range.readers.iter().map(person).min_by_key(rank)?
+                // Where one relay has failed, whoever was heard last is the likeliest to be there.
+                let heard_at = |it| Reverse(begun_at.and(transport.net.heard_at(it)));
+                let rank = |&it: &PersonId| {
+                    (
+                        overlay.is_missing(it),
+                        way(transport, it),
+                        heard_at(it),
+                        transport.me.affinity(it),
+                    )
+                };
+                range.readers.iter().map(|&at| parcel.reader(at)).min_by_key(rank)?
             }
         };
-        range.readers.retain(|position| person(position) != relay);
+        range.readers.retain(|&at| parcel.reader(at) != relay);
         let readers = Positions::new(&range.readers);
         // If all of the range is down, the one copy only serves to notice a heal.
         let job = (!readers.is_empty() && transport.net.reach(relay) != Reach::Down).then(|| {
@@ -334,35 +234,149 @@ impl Push {
     }
 }
 
-/// The readers in other places.
-type Abroad = BTreeMap<Label, Vec<u16>>;
+/// A few readers who answer, and are as near as any, in order.
+pub fn nearest(transport: &Transport, overlay: &Overlay, roster: &Roster) -> Vec<PersonId> {
+    let (me, count) = (transport.me, tuning::RECEIPTS_ASKED);
+    let rank = |&person: &PersonId| {
+        let (reach, is_relayed) = way(transport, person);
+        let is_far = overlay.places.subnet(person) != overlay.places.subnet(me);
+        let is_gone = reach >= Reach::Suspect || overlay.is_missing(person);
+        (
+            is_gone,
+            !overlay.is_at_home(person),
+            reach,
+            is_relayed,
+            is_far,
+            me.affinity(person),
+            person,
+        )
+    };
+    let mut others: Vec<_> = roster.iter().filter(|&&it| it != me).map(rank).collect();
+    if others.len() > count {
+        others.select_nth_unstable(count);
+    }
+    others.truncate(count);
+    // Someone in another place is asked only if two can't be had at home.
+    let is_enough = others.iter().filter(|rank| !rank.0 && !rank.1).count() >= 2;
+    others.retain(|rank| !is_enough || !rank.1);
+    let mut nearest: Vec<_> = others.into_iter().map(|(.., person)| person).collect();
+    nearest.sort_unstable();
+    nearest
+}
+
+/// Those to whom this node would send a short item for this roster, as its origin or as a relay.
+/// It keeps sessions with them, so that no message waits for a handshake.
+pub fn neighbours(transport: &Transport, overlay: &Overlay, roster: &Roster) -> Vec<PersonId> {
+    let (me, person) = (transport.me, |&at: &u16| roster[usize::from(at)]);
+    let home: Vec<_> =
+        (0..roster.len() as u16).filter(|at| overlay.is_served_at_home(person(at))).collect();
+    let gateway = overlay.gateways(transport).into_iter().next();
+    let mut neighbours = Vec::from_iter(gateway.filter(|_| home.len() < roster.len()));
+    neighbours.extend(overlay.carriers());
+    for range in cut(me, overlay, roster, home, tuning::DIRECT_COPIES) {
+        let people = range.iter().map(person);
+        let people = people.filter(|&it| !overlay.is_missing(it));
+        if people.clone().any(|person| person == me) {
+            neighbours.extend(people.filter(|&person| person != me));
+        } else {
+            neighbours.extend(people.min_by_key(|&it| (way(transport, it), me.affinity(it))));
+        }
+    }
+    neighbours
+}
+
+fn cut(
+    me: PersonId,
+    overlay: &Overlay,
+    roster: &Roster,
+    home: Vec<u16>,
+    width: usize,
+) -> Vec<Vec<u16>> {
+    let subnet = |at: u16| (overlay.places.subnet(roster[usize::from(at)]), at);
+    plan::cut(overlay.places.subnet(me), home.into_iter().map(subnet), width)
+}
+
+/// The ranges for an audience, in the order in which they are best sent.
+fn ranges(
+    transport: &Transport,
+    overlay: &Overlay,
+    parcel: &Parcel,
+    audience: Vec<u16>,
+) -> Vec<Range> {
+    let links = overlay.links(transport);
+    let is_at_home = |it| overlay.is_served_at_home(it) && !links.contains(&it);
+    let (home, abroad) = audience.into_iter().partition(|&at| is_at_home(parcel.reader(at)));
+    // A long item takes longer to copy than to pass on, so its tree is narrower and deeper.
+    let width = tuning::DIRECT_COPIES / parcel.bytes.div_ceil(MAX_DATAGRAM_BYTES).max(1);
+    let home = cut(transport.me, overlay, &parcel.roster, home, width.max(tuning::FEWEST_COPIES));
+    let mut ranges = crossings(transport, overlay, parcel, abroad);
+    ranges.extend(home.into_iter().map(|readers| Range { readers, carriers: None }));
+    ranges
+}
+
+/// The ranges for those in other places. What no link takes goes to the gateway, which sends one
+/// copy to each place that it hears. The first of those gets the missing too, since camps often lie
+/// in a row.
+fn crossings(
+    transport: &Transport,
+    overlay: &Overlay,
+    parcel: &Parcel,
+    abroad: Vec<u16>,
+) -> Vec<Range> {
+    if abroad.is_empty() {
+        return Vec::new();
+    }
+    let (mut missing, far): (Vec<_>, Vec<_>) =
+        abroad.into_iter().partition(|&at| overlay.is_missing(parcel.reader(at)));
+    let place = |at: u16| overlay.places.of(parcel.reader(at));
+    let mut gateways = overlay.gateways(transport);
+    gateways.retain(|&gateway| parcel.roster.lists(gateway));
+    let mut places = BTreeMap::<Label, Vec<u16>>::new();
+    far.iter().for_each(|&at| places.entry(place(at)).or_default().push(at));
+    let crossing = |readers: Vec<u16>| {
+        let mut carriers: Vec<_> = readers.iter().map(|&at| parcel.reader(at)).collect();
+        carriers.sort_by_cached_key(|&it| (way(transport, it), !overlay.has_heard(it)));
+        carriers.truncate(tuning::SAMPLE);
+        // Those who answer take turns, since each has a whole place to serve.
+        let fit =
+            carriers.iter().take_while(|&&it| way(transport, it) == (Reach::Up, false)).count();
+        carriers[..fit].rotate_left(usize::from(parcel.id[0]) % fit.max(1));
+        Range { readers, carriers: Some(carriers) }
+    };
+    let mut ranges: Vec<_> = match gateways.is_empty() {
+        true => places.into_values().map(crossing).collect(),
+        false if far.is_empty() => Vec::new(),
+        false => vec![Range { readers: far, carriers: Some(gateways) }],
+    };
+    // A relayed path repairs its losses only end to end, so it is the last resort.
+    let mut links = overlay.links(transport);
+    links.retain(|&link| ranges.is_empty() || !transport.net.is_relayed(link));
+    for link in links {
+        if let Some(at) = parcel.roster.position(link).filter(|at| missing.contains(at)) {
+            let is_claimed = !overlay.is_loose(place(at));
+            let is_its = |&mut it: &mut u16| it == at || is_claimed && place(it) == place(at);
+            let readers = missing.extract_if(.., is_its).collect();
+            ranges.insert(0, Range { readers, carriers: Some(vec![link]) });
+        }
+    }
+    if let Some(first) = ranges.first_mut() {
+        first.readers.extend(missing);
+    }
+    ranges
+}
+
+/// The missing to whom this node passes on whatever is new to it, since nobody else may hear them.
+/// What was written beyond a link has reached those others there already.
+fn behind_links(transport: &Transport, overlay: &Overlay, parcel: &Parcel) -> Vec<u16> {
+    let mut people = overlay.links(transport);
+    people.retain(|&link| !transport.net.is_relayed(link));
+    if !people.is_empty() && !overlay.is_missing(parcel.author) {
+        people.extend(overlay.places.missing.iter().filter(|&&it| !overlay.is_served_at_home(it)));
+    }
+    people.into_iter().filter_map(|person| parcel.roster.position(person)).collect()
+}
 
 /// How well someone answers, best first.
 fn way(transport: &Transport, person: PersonId) -> (Reach, bool) {
     (transport.net.reach(person), transport.net.is_relayed(person))
-}
-
-/// The few of some people who answer best.
-fn carriers(transport: &Transport, people: impl Iterator<Item = PersonId>) -> Vec<PersonId> {
-    let mut carriers: Vec<_> = people.collect();
-    carriers.sort_by_cached_key(|&person| way(transport, person));
-    carriers.truncate(tuning::CARRIERS);
-    carriers
-}
-
-/// One range for each other place. A place to which there is no direct way is left to the first to
-/// which there is, since camps often lie in a row.
-fn crossings(transport: &Transport, roster: &Roster, abroad: Abroad) -> Vec<Range> {
-    let (mut direct, mut beyond) = (Vec::new(), Vec::new());
-    for readers in abroad.into_values() {
-        let carriers = carriers(transport, readers.iter().map(|&at| roster[usize::from(at)]));
-        let is_direct = matches!(way(transport, carriers[0]), (Reach::Up | Reach::Unknown, false));
-        if is_direct { &mut direct } else { &mut beyond }
-            .push(Range { readers, carriers: Some(carriers) });
-    }
-    match direct.first_mut() {
-        Some(first) => first.readers.extend(beyond.into_iter().flat_map(|range| range.readers)),
-        None => direct = beyond,
-    }
-    direct
 }

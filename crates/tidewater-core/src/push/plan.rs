@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 /// Each other subnet is one range, so that one copy crosses the link to it. Those at `home` are
 /// ranges of one if there are at most `width` of them, and otherwise about √n ranges. The ranges
 /// come in the order in which they are best sent.
-pub fn cut(home: u64, audience: impl Iterator<Item = (u64, u16)>, width: usize) -> Vec<Vec<u16>> {
-    let mut places = BTreeMap::<u64, Vec<u16>>::new();
+pub fn cut(home: u32, audience: impl Iterator<Item = (u32, u16)>, width: usize) -> Vec<Vec<u16>> {
+    let mut places = BTreeMap::<u32, Vec<u16>>::new();
     audience.for_each(|(subnet, position)| places.entry(subnet).or_default().push(position));
     let at_home = places.remove(&home).unwrap_or_default();
     let abroad: Vec<_> = places.into_values().collect();
@@ -39,8 +39,8 @@ mod tests {
     use super::*;
     use crate::{api::MAX_MEMBERS, tuning::DIRECT_COPIES};
 
-    fn in_places(members: u16, places: u16) -> impl Iterator<Item = (u64, u16)> {
-        (0..members).map(move |position| (u64::from(position % places), position))
+    fn in_places(members: u16, places: u16) -> impl Iterator<Item = (u32, u16)> {
+        (0..members).map(move |position| (u32::from(position % places), position))
     }
 
     #[test]

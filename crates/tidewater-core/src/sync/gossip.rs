@@ -21,12 +21,25 @@ pub struct Summary {
     pub is_following: bool,
 }
 
+/// Why a peer is to be greeted, weakest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reason {
+    /// It has spoken, and may lack something. That is not answered in turn.
+    Reply,
+    /// It may not know of new keys. Messages alone are no reason.
+    Rumour,
+    /// It may not know of something.
+    Round,
+}
+
 #[derive(Default)]
 struct Contact {
     /// What the peer has been told, or has been seen to have.
     told: Summary,
     greeted_at: Option<Instant>,
-    due_at: Option<Instant>,
+    due: Option<(Instant, Reason)>,
+    /// Whether it has spoken as if it did not know what it was told.
+    is_forgetful: bool,
     /// Whether the peer would like to be told of this node's news.
     is_follower: bool,
     /// Whether a frame for it was lost, and it has not been greeted since.
@@ -46,6 +59,8 @@ pub struct Gossip {
     pub message_at: Option<Instant>,
     /// Whether some news of keys has been fetched, and is yet to be passed on.
     pub has_rumour: bool,
+    /// Those who were told the last one.
+    rumoured: Vec<PersonId>,
     /// When messages that were fetched may next be spoken of, and the wait that led up to that.
     backlog_at: (Instant, Duration),
 }
@@ -60,6 +75,7 @@ impl Gossip {
             news_at: now,
             message_at: None,
             has_rumour: false,
+            rumoured: Vec::new(),
             backlog_at: (now, Duration::ZERO),
         }
     }
@@ -118,11 +134,6 @@ impl Gossip {
         self.contacts.iter().filter(|(_, contact)| contact.is_follower).map(|(&peer, _)| peer)
     }
 
-    /// Whether so many follow this node that it is probably all that they hear.
-    pub fn is_hub(&self) -> bool {
-        self.followers().nth(tuning::FOLLOWERS_OF_A_HUB).is_some()
-    }
-
     /// Those who have missed a frame.
     pub fn owed(&self) -> impl Iterator<Item = PersonId> {
         self.contacts.iter().filter(|(_, contact)| contact.is_owed).map(|(&peer, _)| peer)
@@ -140,59 +151,98 @@ impl Gossip {
 
     /// Has a peer told by then, unless it turns out to know.
     pub fn tell(&mut self, peer: PersonId, at: Instant) {
-        let due_at = &mut self.contacts.entry(peer).or_default().due_at;
-        for deadline in [due_at, &mut self.next_at] {
-            *deadline = Some(deadline.map_or(at, |earlier| earlier.min(at)));
-        }
+        self.plan(peer, at, Reason::Round);
     }
 
-    /// Has these peers told in a few waves, from `first_at` on. Those in the later waves often
-    /// speak first, and then nothing need be said.
-    pub fn tell_all(&mut self, peers: &[PersonId], first_at: Instant, step: Duration) {
-        let wave = peers.len().div_ceil(tuning::GOSSIP_WAVES).max(1);
-        for (at, &peer) in peers.iter().enumerate() {
-            self.tell(peer, first_at + step * (at / wave) as u32);
-        }
+    /// Has a peer told again whatever it has been told, unless it turns out to know by then.
+    pub fn remind(&mut self, peer: PersonId, at: Instant) {
+        self.plan(peer, at, Reason::Reply);
+        self.contacts.entry(peer).or_default().is_forgetful = true;
+    }
+
+    /// Has a rumour passed on.
+    pub fn tell_rumour(&mut self, peers: Vec<PersonId>, now: Instant) {
+        peers.iter().for_each(|&peer| self.plan(peer, now, Reason::Rumour));
+        self.rumoured = peers;
+    }
+
+    pub fn plan(&mut self, peer: PersonId, at: Instant, reason: Reason) {
+        let due = &mut self.contacts.entry(peer).or_default().due;
+        *due = Some(due.map_or((at, reason), |(before, why)| (at.min(before), reason.max(why))));
+        self.next_at = Some(self.next_at.map_or(at, |before| at.min(before)));
+    }
+
+    /// Whether a peer was to pass on the last rumour.
+    pub fn was_told_rumour(&self, peer: PersonId) -> bool {
+        self.rumoured.contains(&peer)
     }
 
     /// Takes out the peers whose turn has come.
-    pub fn due(&mut self, now: Instant) -> Vec<PersonId> {
+    pub fn take_due(&mut self, now: Instant) -> Vec<(PersonId, Reason)> {
         if self.next_at.is_none_or(|at| now < at) {
             return Vec::new();
         }
-        let take = |(&peer, contact): (&PersonId, &mut Contact)| {
-            contact.due_at.take_if(|at| *at <= now).map(|_| peer)
+        let take = |(&peer, contact): (_, &mut Contact)| {
+            contact.due.take_if(|(at, _)| *at <= now).map(|(_, reason)| (peer, reason))
         };
         let due = self.contacts.iter_mut().filter_map(take).collect();
-        self.next_at = self.contacts.values().filter_map(|contact| contact.due_at).min();
+        self.next_at = self.contacts.values().filter_map(|contact| Some(contact.due?.0)).min();
         due
+    }
+
+    /// Whether to greet such a peer now, with a hello that has this `summary` or else is a question.
+    /// In a storm the next change is close behind, so a second hello within one `rest` is put off.
+    pub fn is_worth_it(
+        &mut self,
+        now: Instant,
+        rest: Duration,
+        peer: PersonId,
+        reason: Reason,
+        summary: Option<Summary>,
+    ) -> bool {
+        let Contact { told, is_forgetful, greeted_at, .. } =
+            *self.contacts.entry(peer).or_default();
+        let has_keys = summary.is_some_and(|it| it.keys == told.keys) && !is_forgetful;
+        let rested_at = greeted_at.map_or(now, |at| at + rest * (1 + u32::from(has_keys)));
+        let has_news = !has_keys || reason != Reason::Rumour && summary != Some(told);
+        if has_news && now < rested_at {
+            self.plan(peer, rested_at, reason);
+        }
+        has_news && rested_at <= now
     }
 
     /// A hello with this summary is on its way to a peer.
     pub fn on_told(&mut self, now: Instant, peer: PersonId, summary: Summary) {
         let contact = self.contacts.entry(peer).or_default();
-        (contact.told, contact.greeted_at, contact.is_owed) = (summary, Some(now), false);
+        (contact.told, contact.greeted_at) = (summary, Some(now));
+        (contact.is_owed, contact.is_forgetful) = (false, false);
     }
 
     /// A peer has said hello. Whatever it has in common with this node need not be told.
     pub fn on_heard(&mut self, peer: PersonId, theirs: Summary, mine: Summary) {
+        if theirs.keys == mine.keys {
+            self.on_level(peer, mine.keys);
+        }
         let contact = self.contacts.entry(peer).or_default();
         contact.is_follower = theirs.is_following;
-        if theirs.keys == mine.keys {
-            contact.told.keys = mine.keys;
-        }
         if theirs.messages == mine.messages {
             contact.told.messages = mine.messages;
         }
         contact.is_owed &= contact.told != mine;
     }
 
+    /// This node's keys have become what a peer has said of its own.
+    pub fn on_level(&mut self, peer: PersonId, keys: [u8; 16]) {
+        let contact = self.contacts.entry(peer).or_default();
+        (contact.told.keys, contact.is_forgetful) = (keys, false);
+    }
+
     /// A peer may not know what it was told, or lack what was pushed: a frame was lost, or it has
-    /// restarted. Says whether it was not owed a hello already.
-    pub fn forget(&mut self, peer: PersonId) -> bool {
+    /// restarted.
+    pub fn forget(&mut self, peer: PersonId) {
         let contact = self.contacts.entry(peer).or_default();
         contact.told = Summary { is_following: contact.told.is_following, ..Summary::default() };
-        !std::mem::replace(&mut contact.is_owed, true)
+        contact.is_owed = true;
     }
 
     /// Those who have lost their seats are now for the outsiders' accounts to look after.
@@ -208,6 +258,29 @@ impl Gossip {
     }
 }
 
+/// Those along the ring who share more of this node's messages than anyone before them.
+///
+/// A member passes on only what it may read. So the ring alone would not join two old members
+/// between whom all have joined later, and these do.
+pub fn elders(
+    ring: impl Iterator<Item = PersonId>,
+    held: u64,
+    shared: impl Fn(PersonId) -> u64,
+) -> Vec<PersonId> {
+    let (mut elders, mut most) = (Vec::new(), 0);
+    for person in ring {
+        if most == held {
+            break;
+        }
+        let count = shared(person);
+        if count > most {
+            most = count;
+            elders.push(person);
+        }
+    }
+    elders
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -219,17 +292,32 @@ mod tests {
     }
 
     #[test]
-    fn any_number_of_partners_is_told_in_a_few_waves() {
-        for count in [1, 7, 250] {
-            let mut gossip = Gossip::new(Instant(0));
-            gossip.tell_all(&people(count), Instant(0), SECOND);
-            let wave = |wave| gossip.due(Instant(0) + SECOND * wave).len();
-            assert_eq!(
-                (0..tuning::GOSSIP_WAVES as u32).map(wave).sum::<usize>(),
-                usize::from(count)
-            );
-            assert_eq!(gossip.next_at, None);
-        }
+    fn a_rumour_is_told_at_once_but_not_to_someone_who_knows_or_has_just_been_greeted() {
+        let (mut gossip, peers) = (Gossip::new(Instant(0)), people(3));
+        let mine = Summary { keys: [1; 16], messages: (2, [2; 8]), is_following: false };
+        gossip.on_told(Instant(0), peers[0], Summary::default());
+        gossip.on_heard(peers[2], Summary { keys: mine.keys, ..Summary::default() }, mine);
+        gossip.tell_rumour(peers.clone(), Instant(1));
+        let due = [Instant(1), Instant(0) + SECOND].map(|now| {
+            let mut due = gossip.take_due(now);
+            due.retain(|&(peer, reason)| gossip.is_worth_it(now, SECOND, peer, reason, Some(mine)));
+            due
+        });
+        assert_eq!(due, [[(peers[1], Reason::Rumour)], [(peers[0], Reason::Rumour)]]);
+    }
+
+    #[test]
+    fn an_old_member_is_found_behind_those_who_joined_later() {
+        let shared = |other: PersonId| {
+            [(3, 4), (9, 2), (40, 10), (50, 10)]
+                .iter()
+                .find(|it| it.0 == other.0[0])
+                .map_or(0, |it| it.1)
+        };
+        assert_eq!(
+            elders(people(200).into_iter().skip(1), 10, shared),
+            [PersonId([3; 32]), PersonId([40; 32])]
+        );
     }
 
     #[test]

@@ -6,8 +6,7 @@
 //!
 //! | file | its one idea |
 //! |---|---|
-//! | [`partners`] | The few members with whom a node compares. |
-//! | [`outsiders`] | Those whom that leaves out, and who are still owed something. |
+//! | [`outsiders`] | Those whom the overlay leaves out, and who are still owed something. |
 //! | [`gossip`] | When to say hello. |
 //! | [`asker`] | Whom to ask next, for which [`Want`]. |
 //! | [`ledgers`] | Which ledgers have nothing more to give. |
@@ -19,7 +18,6 @@ pub mod asker;
 pub mod gossip;
 pub mod ledgers;
 pub mod outsiders;
-pub mod partners;
 pub mod pull;
 
 use std::time::Duration;
@@ -28,7 +26,6 @@ use asker::{Asker, Peers, Topical};
 use gossip::Gossip;
 use ledgers::{Ledgers, Sighting};
 use outsiders::Outsiders;
-use partners::Partners;
 use pull::Pull;
 
 use crate::{
@@ -37,7 +34,7 @@ use crate::{
     records::Records,
     time::Instant,
     tuning,
-    wire::Which,
+    wire::{PlacesDigest, Which},
 };
 
 /// What a peer seems to have, and this node lacks.
@@ -53,7 +50,7 @@ pub enum Want {
     /// The epoch of something that was pushed, and its key.
     Epoch(Which),
     /// Places with this digest, which can be told by the positions in this epoch's roster.
-    Places(EpochTag, [u8; 2]),
+    Places(EpochTag, PlacesDigest),
     /// Messages.
     Messages(Box<Pull>),
     /// Word of someone whom the ledger does not name. The first time, none need be known to lack.
@@ -104,7 +101,6 @@ impl Topical for Want {
 
 /// One group's anti-entropy.
 pub struct Sync {
-    pub partners: Partners,
     pub outsiders: Outsiders,
     pub gossip: Gossip,
     pub asker: Asker<Want>,
@@ -117,7 +113,6 @@ impl Sync {
     /// `seed` is random.
     pub fn load(group: GroupId, records: &Records, now: Instant, seed: u32) -> Sync {
         Sync {
-            partners: Partners::default(),
             outsiders: Outsiders::load(group, records),
             gossip: Gossip::new(now),
             asker: Asker::new(seed),

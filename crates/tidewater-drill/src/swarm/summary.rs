@@ -112,6 +112,8 @@ impl fmt::Display for Summary {
         {
             writeln!(f, "settle_ms p50 {p50}, p99 {p99}, p99.9 {p999}, max {most} (seed {seed})")?;
         }
+        let slow = |ms| self.settled.iter().filter(|(it, _)| *it > ms).count();
+        writeln!(f, "{} took over 3 s to agree, and {} over 6 s", slow(3000), slow(6000))?;
         writeln!(f, "{} seeds, of which {} ended in a schism", self.seeds, self.schisms)?;
         writeln!(f, "{} passed only by a waiver, for want of an address", self.waived)?;
         write!(f, "{} passed, {} failed", self.seeds - self.failed, self.failed)

@@ -13,7 +13,7 @@ use tidewater_core::{
     messages::sealed::Body,
     ranges::Ranges,
     read_card,
-    wire::{Answer, Frame, Item, Positions, Request, Talk},
+    wire::{Answer, Claim, Frame, Item, Positions, Request, Talk},
 };
 
 use super::{
@@ -97,7 +97,7 @@ fn use_answer(answer: &Answer) {
         Answer::Ledger(offer) | Answer::Fallen(offer) => use_offer(offer),
         Answer::Epoch(proof) | Answer::Listed(_, proof) => use_proof(proof),
         Answer::Messages(batch) => batch.proofs.iter().for_each(use_proof),
-        Answer::Places(map) => map.iter().for_each(|(_, positions)| use_positions(positions)),
+        Answer::Places(claims) => claims.iter().for_each(use_claim),
         Answer::Busy | Answer::Nothing | Answer::Leaves(_) | Answer::Shelves(..) => {}
     }
 }
@@ -106,8 +106,14 @@ fn use_item(item: &Item) {
     match item {
         Item::Message(sealed) => _ = (sealed.envelope.after_for(0), sealed.bytes()),
         Item::Commit(commit, key) => use_proof(&commit.proof(key.clone())),
+        Item::Place(_, claim) => use_claim(claim),
+        Item::Leaf(_, leaf) => _ = leaf.hash(),
         Item::Brief(_) => {}
     }
+}
+
+fn use_claim(claim: &Claim) {
+    [&claim.members, &claim.missing].into_iter().for_each(use_positions);
 }
 
 fn use_positions(positions: &Positions) {

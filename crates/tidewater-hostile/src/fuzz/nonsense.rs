@@ -32,8 +32,8 @@ use tidewater_core::{
     },
     ranges::Ranges,
     wire::{
-        Answer, Batch, Duty, Frame, Hello, Item, Label, Positions, Request, Stretch, Talk, Tone,
-        Wanted, Which,
+        Answer, Batch, Claim, Duty, Frame, Hello, Item, Label, PlacesDigest, Positions, Request,
+        Stretch, Talk, Tone, Wanted, Which,
     },
 };
 
@@ -202,7 +202,7 @@ impl Nonsense {
             3 => Answer::Leaves(few(u, |u| self.leaf(u))?),
             4 => Answer::Epoch(self.proof(u)?),
             5 => Answer::Epoch(self.new_epoch(u)?.proof(self.people[VICTIM])),
-            6 => Answer::Places(few(u, |u| Ok((Label(edge(u)?), positions(u)?)))?),
+            6 => Answer::Places(few(u, claim)?),
             7 => Answer::Shelves(tally(u)?, few(u, |u| Ok((self.tag(u)?, tally(u)?)))?),
             8 => Answer::Fallen(self.offer(u)?),
             9 => Answer::Listed(self.profile(u)?, self.proof(u)?),
@@ -215,7 +215,7 @@ impl Nonsense {
     }
 
     fn item(&mut self, u: Input) -> Result<Item> {
-        Ok(match u.int_in_range(0..=6)? {
+        Ok(match u.int_in_range(0..=8)? {
             0 | 1 => Item::Message(self.message(u)?),
             2 => {
                 let under = self.epoch(u)?;
@@ -227,6 +227,8 @@ impl Nonsense {
                 let (updates, leaves) = (few(u, |u| self.update(u))?, few(u, |u| self.leaf(u))?);
                 Item::Commit(Box::new(Commit { header, roster, updates, leaves }), key)
             }
+            7 => Item::Place(self.tag(u)?, claim(u)?),
+            8 => Item::Leaf(self.tag(u)?, self.leaf(u)?),
             _ => latest(u, &self.overheard)?,
         })
     }
@@ -246,7 +248,8 @@ impl Nonsense {
             leaves: [u.arbitrary()?; 16],
             tally: tally(u)?,
             is_following: u.arbitrary()?,
-            places: [u.arbitrary()?; 2],
+            refreshes: edge(u)? as u32,
+            places: PlacesDigest { serials: edge(u)?, hash: u.arbitrary()? },
         })
     }
 
@@ -496,6 +499,10 @@ impl Nonsense {
 }
 
 /// Any bitmap, from any position on.
+fn claim(u: Input) -> Result<Claim> {
+    Ok(Claim { label: Label(edge(u)?), members: positions(u)?, missing: positions(u)? })
+}
+
 fn positions(u: Input) -> Result<Positions> {
     let parts: (u16, Vec<u8>) = (edge(u)? as u16, few(u, |u| u.arbitrary())?);
     Ok(codec::decode(&codec::encode(&parts)).expect("positions are those two on the wire"))

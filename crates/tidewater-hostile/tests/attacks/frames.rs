@@ -4,7 +4,7 @@ use tidewater_core::{
     PersonId, codec,
     epochs::proof::People,
     forensics,
-    wire::{Answer, Frame, Hello, Item, Label, Positions, Request, Talk, Tone},
+    wire::{Answer, Claim, Frame, Hello, Item, Label, Positions, Request, Talk, Tone},
 };
 use tidewater_drill::NodeIndex;
 
@@ -16,10 +16,16 @@ use crate::{
 /// Enough for the rules of large groups.
 pub const LARGE: NodeIndex = 40;
 
-/// A map that puts each of a roster in a place of its own, above all earlier rounds'.
-pub fn scattered(round: u64, members: usize) -> Answer {
-    let place = |at: u16| (Label(1000 * round + u64::from(at) + 1), Positions::new(&[at]));
-    Answer::Places((0..members as u16).map(place).collect())
+/// Claims that put each of a roster in a place of its own, from which all others are missing, above
+/// all earlier rounds'.
+pub fn scattered(round: u64, roster: &[PersonId]) -> Answer {
+    let everyone = Positions::new(&Vec::from_iter(0..roster.len() as u16));
+    let place = |(at, &person)| Claim {
+        label: Label::new(1000 * round + 1, Some(person)),
+        members: Positions::new(&[at]),
+        missing: everyone.clone(),
+    };
+    Answer::Places((0..).zip(roster).map(place).collect())
 }
 
 /// Asks to be told of all news.
@@ -34,7 +40,7 @@ fn entangle(people: Vec<PersonId>) -> impl FnMut(&mut Enemy) {
     move |culprit| {
         steps += 1;
         let peer = people[steps % people.len()];
-        culprit.serve(peer, scattered(steps as u64, people.len() + 1));
+        culprit.serve(peer, scattered(steps as u64, &culprit.forger.head.epoch.roster.clone()));
         culprit.talk(peer, Talk::Survey);
         culprit.intruder.say(peer, &Frame::Unknown(codec::prefix(&culprit.forger.group.0)));
         follow(culprit, peer);
@@ -48,7 +54,7 @@ fn floods_of_labels_surveys_and_duties_stop_neither_a_removal_nor_talk() {
         let mut siege = Siege::start(honest + 1, honest + 1);
         let (mut culprit, mut flood) = (siege.turn(honest), entangle(siege.people(0..honest)));
         siege.suffer(SETTLE, &mut culprit, &mut flood);
-        let has_labels = |talk: &Talk| matches!(talk, Talk::Hello(it) if it.places != [0; 2]);
+        let has_labels = |talk: &Talk| matches!(talk, Talk::Hello(it) if it.places.serials > 0);
         assert!(culprit.was_told(has_labels), "it was not heeded");
 
         siege.outlast(0..honest, &mut culprit, flood);
@@ -62,7 +68,7 @@ fn made_up_labels_and_positions_take_no_room() {
     let grown = growth(&mut siege, &mut culprit, 1000, |culprit, count| {
         // The lure keeps what has not been asked for, and is in the measure too.
         if culprit.intruder.is_idle() {
-            culprit.serve(victim, scattered(count.into(), 500));
+            culprit.serve(victim, scattered(count.into(), &[victim; 500]));
         }
         culprit.talk(victim, Talk::Survey);
     });
@@ -105,7 +111,7 @@ fn only_a_member_can_give_out_labels_or_ask_for_them() {
     let (id, victim) = (siege.id, siege.person(0));
     for enemy in [&mut former, &mut stranger] {
         enemy.forger.head = siege.head(0);
-        enemy.serve(victim, scattered(1, 3));
+        enemy.serve(victim, scattered(1, &siege.people(0..3)));
         enemy.ask(victim, Request::Places(enemy.forger.head.tag()));
         follow(enemy, victim);
     }
@@ -190,7 +196,7 @@ pub fn cost_of_talk(enemy: impl Fn(&mut Siege) -> Enemy, is_meddling: bool) -> u
     let mut siege = Siege::start(LARGE + 1, LARGE + 1);
     let (mut enemy, id, people) = (enemy(&mut siege), siege.id, siege.people(0..LARGE));
     for &peer in people.iter().filter(|_| is_meddling) {
-        enemy.serve(peer, scattered(1, people.len() + 1));
+        enemy.serve(peer, scattered(1, &[&people[..], &people[..1]].concat()));
     }
     siege.pass(SETTLE + MOMENT, &mut [&mut enemy]);
     people.iter().filter(|_| is_meddling).for_each(|&peer| follow(&mut enemy, peer));

@@ -367,7 +367,7 @@ fn leaves_claims_and_labels_without_end_take_one_place_for_each_person() {
         let hello = Hello { tone: Tone::Answer, head, leaves, ..culprit.forger.hello() };
         culprit.talk(victim, Talk::Hello(hello));
         if count % 50 == 0 {
-            culprit.serve(victim, scattered(count.into(), 50));
+            culprit.serve(victim, scattered(count.into(), &[victim; 50]));
         }
     });
     assert!(grown < MB / 4, "{grown}");

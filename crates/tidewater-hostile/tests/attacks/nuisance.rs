@@ -72,8 +72,10 @@ fn forged_labels_cost_every_member_some_airtime_and_a_flood_of_them_no_more_than
         let mut relabel = |culprit: &mut Enemy| {
             steps += 1;
             if steps * rate % 100 < rate {
-                culprit
-                    .serve(people[steps % people.len()], scattered(steps as u64, people.len() + 1));
+                culprit.serve(
+                    people[steps % people.len()],
+                    scattered(steps as u64, &culprit.forger.head.epoch.roster.clone()),
+                );
             }
         };
         siege.suffer(span, &mut culprit, &mut relabel);

@@ -105,6 +105,8 @@ pub struct Link<T> {
     pub outbox: Outbox<T>,
     pub reassembly: Reassembly,
     pub heard_at: Option<Instant>,
+    /// The same, with no relay between.
+    pub met_at: Option<Instant>,
     /// Whether this node has ever had something to say to it. Strangers are forgotten first.
     pub is_wanted: bool,
     /// What it may still have forwarded.
@@ -131,6 +133,7 @@ impl<T: Clone> Link<T> {
             outbox: Outbox::new(rng.random()),
             reassembly: Reassembly::default(),
             heard_at: None,
+            met_at: None,
             is_wanted: false,
             forwarding: Bucket::new(tuning::FORWARDING),
             late: Vec::new(),
@@ -343,7 +346,7 @@ impl<T: Clone> Link<T> {
         governor: &mut Governor,
     ) -> Vec<Vec<u8>> {
         self.heard_at = Some(now);
-        self.path.met_at = way.route().map_or(Some(now), |_| self.path.met_at);
+        self.met_at = way.route().map_or(Some(now), |_| self.met_at);
         if let Some(ack) = packet.ack {
             self.on_ack(now, way, ack, governor);
         }
@@ -380,7 +383,8 @@ impl<T: Clone> Link<T> {
     fn on_ack(&mut self, now: Instant, way: &Way, ack: Ack, governor: &mut Governor) {
         let landed = self.flights.land(ack, governor);
         for flight in &landed {
-            flight.pieces.iter().for_each(|piece| self.outbox.on_acked(now, piece));
+            let taken = flight.pieces.iter().filter_map(|piece| self.outbox.on_acked(now, piece));
+            taken.max().inspect(|&taken| governor.on_delivered(taken));
             governor.mtu.on_acked(now, flight.payload_bytes());
             if flight.purpose != Purpose::Trial {
                 governor.on_acked(now, flight.lane, flight.sent_at, flight.bytes);
@@ -550,7 +554,11 @@ impl<T: Clone> Link<T> {
             lane.on_unheard(now, flight.bytes);
             if self.detector.strikes() > strikes {
                 lane.on_strike(flight.sent_at);
-                self.most_flights = 2;
+                self.most_flights = if lane.is_clear() {
+                    (self.most_flights * 3 / 4).max(tuning::FIRST_FLIGHTS / 2)
+                } else {
+                    2
+                };
             }
         }
         if flight.purpose != Purpose::Echo {
@@ -561,13 +569,17 @@ impl<T: Clone> Link<T> {
             self.sessions.is_wanted = false;
             self.go_direct();
         } else if self.detector.reach() == Reach::Suspect {
-            self.late.extend(self.outbox.hedge(|bytes| governor.hedge(now, flight.lane, bytes)));
+            let is_silent = self.detector.is_silent();
+            self.late.extend(
+                self.outbox.hedge(|bytes| governor.hedge(now, flight.lane, bytes, is_silent)),
+            );
         }
     }
 
     /// Backlog is large, and is asked for again. So it does not wait for a peer's fate to be known.
     fn backlog_expires_at(&self) -> Option<Instant> {
         let struck_at = self.detector.struck_at().filter(|_| self.outbox.has_backlog())?;
+        (self.detector.strikes() >= tuning::SUSPECT_STRIKES).then_some(())?;
         Some(struck_at + tuning::STALLED_BACKLOG_LIFE)
     }
 
@@ -586,6 +598,14 @@ impl<T: Clone> Link<T> {
     #[cfg(test)]
     pub fn bytes_in_flight(&self, lane: usize) -> usize {
         self.flights.bytes_in(lane)
+    }
+
+    /// Takes the peer to be down.
+    pub fn give_up(&mut self, governor: &mut Governor) {
+        self.close(governor);
+        self.detector.give_up();
+        self.sessions.is_wanted = false;
+        self.echo.clear();
     }
 
     /// Gives up all that it holds.

@@ -5,7 +5,6 @@
 //! answer    02 to:3 from:3    noise(e, greeting)
 //! unknown   03 to:3           "I have no such session": a hint that anyone can forge
 //! knock     04 to:3           "Have you this session?": anyone can forge that too
-//! hail      05 to:3           a knock that only a node with few neighbours answers
 //! sealed    to:3 number:3     ciphertext            (the first byte of an index is 16 or more)
 //! ```
 
@@ -66,7 +65,6 @@ pub enum Datagram<'a> {
     Answer { to: Index, from: Index, noise: &'a [u8] },
     Unknown { to: Index },
     Knock { to: Index },
-    Hail { to: Index },
     Sealed { to: Index, number: u32, ciphertext: &'a [u8] },
 }
 
@@ -84,7 +82,6 @@ impl<'a> Datagram<'a> {
             }
             [3, a, b, c] => Some(Datagram::Unknown { to: Index([a, b, c]) }),
             [4, a, b, c] => Some(Datagram::Knock { to: Index([a, b, c]) }),
-            [5, a, b, c] => Some(Datagram::Hail { to: Index([a, b, c]) }),
             [a @ 16..=255, b, c, x, y, z, ref ciphertext @ ..] if ciphertext.len() >= TAG_BYTES => {
                 let number = u32::from_be_bytes([0, x, y, z]);
                 Some(Datagram::Sealed { to: Index([a, b, c]), number, ciphertext })
@@ -102,11 +99,6 @@ pub fn unknown(index: Index) -> Vec<u8> {
 /// The datagram that asks for that, if it is so.
 pub fn knock(index: Index) -> Vec<u8> {
     [&[4], &index.0[..]].concat()
-}
-
-/// The same, for a node that has few neighbours.
-pub fn hail(index: Index) -> Vec<u8> {
-    [&[5], &index.0[..]].concat()
 }
 
 fn opening_mac(responder: PersonId, covered: &[u8]) -> [u8; 16] {

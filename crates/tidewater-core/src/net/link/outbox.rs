@@ -1,9 +1,10 @@
 //! The frames for one peer, from when they are queued until they are acknowledged or given up.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use super::packet::Part;
 use crate::{
+    MAX_DATAGRAM_BYTES,
     net::{Class, Outgoing, schedule::Turn, tuning},
     time::Instant,
 };
@@ -33,6 +34,8 @@ struct Frame<T> {
     number: u16,
     progress_at: Instant,
     is_hedged: bool,
+    /// Whether it has begun to go in chunks.
+    is_cut: bool,
     /// What has not been sent yet, what is to be sent again, and what has not been acknowledged.
     unsent: Option<Range<usize>>,
     lost: Vec<Piece>,
@@ -123,10 +126,11 @@ impl<T: Clone> Outbox<T> {
             };
             ticket = self.frames.iter().find(is_in_line).map_or(ticket, |frame| frame.ticket);
             // If each long answer cut short the last, none would ever end.
-            self.frames.retain(|frame| {
-                let is_half_sent = frame.unsent.as_ref().is_some_and(|rest| rest.start > 0);
-                frame.outgoing.subject != outgoing.subject || is_half_sent
-            });
+            let is_same = |frame: &Frame<T>| frame.outgoing.subject == outgoing.subject;
+            if self.frames.iter().any(|frame| is_same(frame) && frame.is_cut) {
+                return;
+            }
+            self.frames.retain(|frame| !is_same(frame));
         }
         // What is less pressing can't crowd it out.
         let at = self
@@ -144,6 +148,7 @@ impl<T: Clone> Outbox<T> {
             number: self.next_number,
             progress_at: now,
             is_hedged: false,
+            is_cut: false,
             unsent: Some(0..length),
             lost: Vec::new(),
             unacked: std::iter::once(0..length).collect(),
@@ -170,6 +175,7 @@ impl<T: Clone> Outbox<T> {
                     piece.range.end = piece.range.start + room - CHUNK_HEADER_BYTES;
                 }
                 piece.is_chunk = is_cut || !is_whole;
+                frame.is_cut |= is_cut && frame.outgoing.bytes.len() > MAX_DATAGRAM_BYTES / 2;
                 room = room.saturating_sub(size);
                 match (is_retry, is_cut) {
                     (true, true) => frame.lost[0].range.start = piece.range.end,
@@ -212,8 +218,10 @@ impl<T: Clone> Outbox<T> {
         self.frames.iter().filter(is_taken).all(|frame| frame.outgoing.is_digest)
     }
 
-    pub fn on_acked(&mut self, now: Instant, piece: &Piece) {
-        let Some(at) = self.frames.iter().position(|it| it.ticket == piece.ticket) else { return };
+    /// Returns how long a short and pressing frame has taken, if this is the end of one.
+    pub fn on_acked(&mut self, now: Instant, piece: &Piece) -> Option<Duration> {
+        let at = self.frames.iter().position(|it| it.ticket == piece.ticket)?;
+        let taken = now - self.frames[at].progress_at;
         let (frame, acked) = (&mut self.frames[at], &piece.range);
         let around = |gap: &Range<usize>| {
             [gap.start..gap.end.min(acked.start), gap.start.max(acked.end)..gap.end]
@@ -223,12 +231,12 @@ impl<T: Clone> Outbox<T> {
         frame.progress_at = now;
         let lost = std::mem::take(&mut frame.lost);
         frame.lost = lost.into_iter().filter(|piece| frame.lacks(&piece.range)).collect();
-        if frame.unacked.is_empty() {
-            self.frames.remove(at);
-        }
+        frame.unacked.is_empty().then_some(())?;
+        let Frame { is_cut, outgoing, .. } = self.frames.remove(at);
         if self.frames.is_empty() {
             self.frames = Vec::new();
         }
+        (!is_cut && outgoing.class == Class::Keys).then_some(taken)
     }
 
     /// Queues a piece again, unless it has been lost too often.

@@ -212,7 +212,10 @@ fn a_vital_frame_is_late_before_it_is_undelivered_and_a_peer_who_is_down_gets_on
     mesh.send_with(0, 1, Outgoing { is_vital: true, ..outgoing(vec![1]) });
     mesh.run(s(10));
     let events: Vec<_> = mesh.events.iter().map(|(_, _, event)| event).collect();
-    assert!(matches!(events[..], [Event::Late(..), Event::Down(_), Event::Undelivered(..)]));
+    assert!(matches!(
+        events[..],
+        [Event::Silent(_), Event::Late(..), Event::Down(_), Event::Undelivered(..)]
+    ));
     let before = mesh.nets[0].stats.datagrams_sent;
     mesh.send(0, 1, Class::Live, vec![2]);
     mesh.run(s(10));

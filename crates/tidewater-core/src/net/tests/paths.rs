@@ -97,6 +97,8 @@ fn assert_a_partition_is_cheap_and_its_end_found_within(time: Duration) {
     mesh.heal();
     mesh.run(time);
     assert!((20..30).all(|to| mesh.reach(0, to) == Reach::Up));
+    // The rest stay shunned until a gateway says that they are back.
+    (30..40).for_each(|to| mesh.nets[0].pardon(mesh.now, mesh.ids[to]));
     assert!((30..40).all(|to| mesh.reach(0, to) == Reach::Unknown));
 }
 
@@ -112,30 +114,15 @@ fn the_end_of_a_partition_is_found_within_half_a_second() {
 }
 
 #[test]
-fn a_hail_is_answered_only_by_someone_with_few_neighbours() {
-    let mut mesh = Mesh::acquainted(12);
-    [0, 1].into_iter().for_each(|node| mesh.wipe(node));
-    mesh.introduce(0);
-    mesh.nets[0].hail(mesh.ids[1..].to_vec());
-    mesh.wake(0, mesh.now);
-    mesh.run(s(3));
-    assert_eq!(mesh.reach(0, 1), Reach::Up);
-    assert!((2..12).all(|to| mesh.reach(0, to) == Reach::Unknown));
-}
-
-#[test]
-fn a_scan_finds_the_one_who_answers_and_gives_the_rest_up_without_an_opening() {
+fn soundings_find_the_one_who_answers_and_its_distance_without_a_handshake() {
     let mut mesh = Mesh::new(100);
     mesh.cut(|from, to| from + to != 77);
-    for to in 1..100 {
-        let (now, person) = (mesh.now, mesh.ids[to]);
-        mesh.nets[0].scan(now, person);
-    }
+    (1..100).for_each(|to| mesh.nets[0].sound(mesh.ids[to], mesh.addresses[to], to as u32));
     mesh.wake(0, mesh.now);
     mesh.run(s(2));
-    let expected = |to| if to == 77 { Reach::Up } else { Reach::Down };
-    assert!((1..100).all(|to| mesh.reach(0, to) == expected(to)));
-    assert_eq!(mesh.nets[0].stats.sent.handshakes.datagrams, 1);
+    let [(_, 0, Event::Echo(person, 77, trip))] = mesh.events[..] else { panic!("one echo") };
+    assert!(person == mesh.ids[77] && (ms(20)..ms(21)).contains(&trip));
+    assert_eq!(mesh.air_bytes, 100 * 32);
 }
 
 fn nowhere(host: u8) -> SocketAddr {

@@ -1,0 +1,538 @@
+//! The overlay: who in a group can be reached, and which few of them this node deals with.
+//!
+//! To find out that a member is gone, or is behind a thin link, costs air. If each member found out
+//! about each other, every partition would fill the channel. So one member [surveys](survey), and
+//! tells the rest who is in their [place](places) and who is *missing*. All else follows from that:
+//!
+//! | | joins | and carries |
+//! |---|---|---|
+//! | a [tree] | the members of a place | rumours |
+//! | *contacts* | a gateway and each other place that it hears | everything, once |
+//! | *links* | any member and those of the missing whom it hears | the same |
+//! | a ring | everyone, whatever a gateway does | digests, at leisure |
+//!
+//! Every member [sweeps](sweep) the missing, which finds both the end of a partition and an outpost
+//! that hears only one of them. This module sends nothing, and only says what to send.
+
+pub mod places;
+mod survey;
+mod sweep;
+mod tree;
+
+use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
+
+use places::{Claim, Label, Places, UNCLAIMED};
+use survey::{Finding, Step, Survey, Trips};
+use sweep::Sweep;
+
+use crate::{
+    codec,
+    epochs::roster::Roster,
+    ids::PersonId,
+    positions::Positions,
+    time::{Instant, earliest},
+    tuning,
+};
+
+/// What the overlay needs to know of the network.
+pub trait Network {
+    fn now(&self) -> Instant;
+    fn round_trip(&self) -> Duration;
+    /// Whether a peer has used up its tries.
+    fn is_silent(&self, peer: PersonId) -> bool;
+    /// Whether a sounding of this peer has yet to leave.
+    fn is_sounding(&self, peer: PersonId) -> bool;
+    /// When anything last came from a peer directly.
+    fn met_at(&self, peer: PersonId) -> Option<Instant>;
+    fn tries(&self) -> u8;
+    fn is_congested(&self) -> bool;
+}
+
+/// What the overlay asks for.
+pub enum Action {
+    /// Sound these people.
+    Sound(Vec<PersonId>),
+    /// Ask this member to survey.
+    Defer(PersonId),
+    /// Push this to all.
+    Claim(Claim),
+}
+
+/// One group's overlay.
+pub struct Overlay {
+    me: PersonId,
+    pub places: Places,
+    /// The other members, one place after another, from this node on.
+    ring: Vec<PersonId>,
+    /// The first few of this node's place, senior first.
+    seniors: Vec<PersonId>,
+    /// Those outside this node's place whom it has heard.
+    heard: BTreeSet<PersonId>,
+    /// Some more, and until when they are left to the gateway.
+    found: Option<(Instant, BTreeSet<PersonId>)>,
+    /// Whether this node's own survey is the last word on its place.
+    is_gateway: bool,
+    /// Whether any of the above has changed since this was last taken.
+    pub has_changed: bool,
+    survey: Option<Survey>,
+    /// The last who was sounded in its latest pass, and whether that was held up.
+    pass: (PersonId, bool),
+    /// When the next survey is to begin, and whether it is left to a senior.
+    wanted: Option<(Instant, bool)>,
+    /// When the rest after the last survey ends, and how long it is.
+    rest: (Instant, Duration),
+    /// The members who have come or moved since then.
+    newcomers: usize,
+    /// The longest round trip of late. Those who are so far away must not be taken for missing.
+    slowest: Duration,
+    /// What the last whole survey measured.
+    trips: Trips,
+    /// When this node, as a gateway, last found the first of the missing.
+    linked_at: Instant,
+    /// Who that was, until the place has been told.
+    news: Option<PersonId>,
+    /// Those who have answered since.
+    returned: BTreeSet<PersonId>,
+    sweep: Sweep,
+}
+
+/// Who is where.
+impl Overlay {
+    pub fn new(me: PersonId) -> Overlay {
+        Overlay {
+            me,
+            places: Places::default(),
+            ring: Vec::new(),
+            seniors: Vec::new(),
+            heard: BTreeSet::new(),
+            found: None,
+            is_gateway: false,
+            has_changed: false,
+            survey: None,
+            pass: (me, false),
+            wanted: None,
+            rest: Default::default(),
+            newcomers: 0,
+            slowest: Duration::ZERO,
+            trips: Trips::new(),
+            linked_at: Instant::default(),
+            news: None,
+            returned: BTreeSet::new(),
+            sweep: Sweep::default(),
+        }
+    }
+
+    /// The other members, from the next one on.
+    pub fn ring(&self) -> &[PersonId] {
+        &self.ring
+    }
+
+    /// Those who come next in the ring, and may answer.
+    pub fn successors(&self, net: &impl Network) -> impl Iterator<Item = PersonId> {
+        let is_there = |&it: &PersonId| !self.is_missing(it) && !net.is_silent(it);
+        self.ring.iter().copied().filter(is_there).take(tuning::SUCCESSORS)
+    }
+
+    pub fn is_gateway(&self) -> bool {
+        self.is_gateway
+    }
+
+    /// A gateway is the first to hold what two places have, so it has the first turn to commit.
+    /// Of two, that is the larger place's.
+    pub fn rank(&self, now: Instant) -> Option<usize> {
+        let size = |place| self.places.in_order(place).count();
+        let own = (size(self.places.of(self.me)), self.me);
+        let larger = self.places.gateways().iter().filter(|&(&place, &it)| (size(place), it) > own);
+        (self.is_gateway && now < self.linked_at + tuning::ABROAD_WAIT).then(|| 3 * larger.count())
+    }
+
+    /// Whether this node has heard someone in another place.
+    pub fn has_heard(&self, person: PersonId) -> bool {
+        self.heard.contains(&person)
+    }
+
+    /// A few of those in each place that is not missing.
+    pub fn carriers(&self) -> Vec<PersonId> {
+        let mut heard: Vec<_> =
+            self.heard.iter().copied().filter(|&it| !self.is_missing(it)).collect();
+        heard.sort_by_key(|&it| self.places.of(it));
+        let places = heard.chunk_by(|&a, &b| self.places.of(a) == self.places.of(b));
+        places
+            .flat_map(|place| {
+                place.iter().copied().take(if self.ring.len() > tuning::DIRECT_COPIES {
+                    tuning::SAMPLE
+                } else {
+                    1
+                })
+            })
+            .collect()
+    }
+
+    pub fn is_missing(&self, person: PersonId) -> bool {
+        self.places.missing.contains(&person)
+    }
+
+    /// Whether someone is believed to be in reach, with no thin link between.
+    pub fn is_at_home(&self, person: PersonId) -> bool {
+        self.places.of(person) == self.places.of(self.me) && !self.is_missing(person)
+    }
+
+    /// The same, or else is one of the few missing who are still sent copies in case they are not.
+    pub fn is_served_at_home(&self, person: PersonId) -> bool {
+        let place = self.places.of(person);
+        place == self.places.of(self.me) && (place != UNCLAIMED || !self.is_missing(person))
+    }
+
+    /// Those through whom to send to other places, best first. It is empty if that is this node.
+    pub fn gateways(&self, net: &impl Network) -> Vec<PersonId> {
+        let seniors = self.seniors.iter().copied().take_while(|&it| it != self.me);
+        seniors.filter(|&it| !net.is_silent(it) && !self.is_gateway).collect()
+    }
+
+    /// Those of this node's place, and in `among`, to whom it passes a rumour.
+    pub fn branches(&self, net: &impl Network, among: &[PersonId]) -> Vec<PersonId> {
+        let root = self.gateways(net).first().copied().unwrap_or(self.me);
+        let key = |person: PersonId| {
+            let id = if person == root { 0 } else { u32::from_be_bytes(codec::prefix(&person.0)) };
+            let subnet = self.places.subnet(person) ^ self.places.subnet(root);
+            (u64::from(subnet) << 32 | u64::from(id), person)
+        };
+        let members = among.iter().copied().filter(|&it| self.is_at_home(it) && !net.is_silent(it));
+        tree::neighbours(self.me, members.map(key).collect())
+    }
+
+    /// The missing whom this node hears: one of each place, and all who are in none.
+    pub fn links(&self, net: &impl Network) -> Vec<PersonId> {
+        self.one_for_each_place(net, usize::MAX, |person| self.is_missing(person))
+    }
+
+    /// Those, and for a gateway someone in each other place.
+    pub fn contacts(&self, net: &impl Network) -> Vec<PersonId> {
+        let is_far = |it| self.is_gateway && !self.is_missing(it) && !self.is_at_home(it);
+        let mut contacts = self.one_for_each_place(net, tuning::SUCCESSORS, is_far);
+        contacts.extend(self.links(net));
+        contacts
+    }
+
+    /// Whether the missing of this place may have no way to each other.
+    pub fn is_loose(&self, place: Label) -> bool {
+        place == UNCLAIMED || place == self.places.of(self.me)
+    }
+
+    fn one_for_each_place(
+        &self,
+        net: &impl Network,
+        most_unclaimed: usize,
+        is_meant: impl Fn(PersonId) -> bool,
+    ) -> Vec<PersonId> {
+        let heard = self.heard.iter().copied();
+        let mut heard: Vec<_> = heard.filter(|&it| is_meant(it) && !net.is_silent(it)).collect();
+        let is_gateway = |it| self.places.gateways().get(&self.places.of(it)) == Some(&it);
+        heard.sort_by_key(|&it| (self.places.of(it), !is_gateway(it)));
+        let places = heard.chunk_by(|&a, &b| self.places.of(a) == self.places.of(b));
+        let count = |it| if self.is_loose(self.places.of(it)) { most_unclaimed } else { 1 };
+        places.flat_map(|place| place.iter().copied().take(count(place[0]))).collect()
+    }
+
+    /// A few of the missing to look for through relays, if that is for this node to do.
+    pub fn sought(&self, net: &impl Network) -> Vec<PersonId> {
+        let linked: Vec<Label> = self.links(net).iter().map(|&it| self.places.of(it)).collect();
+        let is_unfound = |&it: &PersonId| match self.places.of(it) {
+            place if self.is_loose(place) => !self.heard.contains(&it),
+            place => !linked.contains(&place),
+        };
+        let missing = self.places.missing.iter().copied();
+        missing.filter(|_| self.is_gateway).filter(is_unfound).collect()
+    }
+}
+
+/// What it is told.
+impl Overlay {
+    /// These are the members now, at these addresses.
+    pub fn on_members(
+        &mut self,
+        now: Instant,
+        members: impl Iterator<Item = (PersonId, Option<SocketAddr>)>,
+    ) {
+        self.newcomers += self.places.on_members(self.me, members);
+        self.rearrange(now);
+    }
+
+    /// Takes in claims about a roster, and says whether they had anything new.
+    pub fn on_claims(&mut self, now: Instant, roster: &Roster, claims: &[Claim]) -> bool {
+        let home = self.places.of(self.me);
+        if !self.places.merge(self.me, roster, claims) {
+            return false;
+        }
+        let place = self.places.of(self.me);
+        if place != home {
+            self.is_gateway = self.places.gateways().get(&place) == Some(&self.me);
+            // Someone else has measured what this node was about to.
+            if !self.is_gateway && (place != UNCLAIMED || self.places.gateways().is_empty()) {
+                (self.survey, self.wanted) = (None, None);
+            }
+        }
+        self.rearrange(now);
+        let is_own = claims.iter().all(|claim| {
+            claim.members.within(roster.len()).any(|at| roster[usize::from(at)] == self.me)
+        });
+        if self.is_gateway && !is_own {
+            self.doubt(now);
+        }
+        true
+    }
+
+    /// There is reason to think that this node's place is not as it has been told.
+    pub fn doubt(&mut self, now: Instant) {
+        if self.survey.is_none() {
+            let at = self.wanted.map_or(Instant(u64::MAX), |(at, _)| at).min(now.max(self.rest.0));
+            self.wanted =
+                Some((at, self.wanted.is_none_or(|(due_at, defers)| defers || at < due_at)));
+        }
+    }
+
+    /// A sounding has been answered.
+    pub fn on_echo(&mut self, net: &impl Network, person: PersonId, trip: Duration) {
+        self.slowest = self.slowest.max(trip);
+        if let Some(survey) = &mut self.survey {
+            survey.on_echo(person, trip);
+            survey.due_at = if survey.is_answered() { net.now() } else { survey.due_at };
+        }
+        if !self.is_missing(person) || self.heard.contains(&person) {
+            return;
+        }
+        // At the end of a partition every member finds someone, and the gateway's find will do.
+        if !self.is_gateway {
+            let wait = tuning::LINK_WAIT.at(net.round_trip()).mul_f32(1.0 + self.lot() / 2.0);
+            let is_first = self.links(net).is_empty();
+            let (until, found) = self.found.get_or_insert((net.now() + wait, BTreeSet::new()));
+            found.insert(person);
+            return self.sweep.pause_until(if is_first { *until } else { net.now() });
+        }
+        if self.links(net).is_empty() {
+            self.on_heard(net.now(), person);
+        } else if !self.is_served_at_home(person)
+            && self.returned.insert(person)
+            && self.returned.len() == tuning::SAMPLE / 2
+        {
+            self.news = Some(person);
+        }
+        self.doubt(net.now());
+        self.postpone(net.now(), 3 * net.round_trip());
+    }
+
+    /// A member has been heard, and is a link if it is missing.
+    pub fn on_heard(&mut self, now: Instant, person: PersonId) {
+        if self.is_gateway
+            && self.is_missing(person)
+            && !self.heard.iter().any(|&it| self.is_missing(it))
+        {
+            (self.linked_at, self.rest.0) = (now, now);
+            self.sweep.hurry(now);
+        }
+        self.has_changed |= self.is_missing(person) && self.heard.insert(person);
+    }
+
+    /// A member takes this node for someone in another place, which this node may not have noticed.
+    pub fn on_followed(&mut self, now: Instant, person: PersonId) {
+        if self.is_at_home(person) && self.places.gateways().is_empty() {
+            self.doubt(now);
+        }
+        self.on_heard(now, person);
+    }
+
+    /// A member has used up its tries, or `is_down`.
+    pub fn on_silence(&mut self, net: &impl Network, person: PersonId, is_down: bool) {
+        self.has_changed = true;
+        let was_contact = self.heard.contains(&person) && self.is_gateway;
+        self.heard.retain(|&it| it != person || !is_down);
+        // On a lossy link someone uses up its tries every few seconds, but seldom two at once.
+        let is_sign = || is_down || self.silent_at_home(net) > 1;
+        if was_contact || self.is_at_home(person) && is_sign() {
+            self.doubt(net.now());
+        }
+    }
+
+    /// From 0 to 1, so that members don't all act at once.
+    fn lot(&self) -> f32 {
+        f32::from(self.me.0[31]) / 255.0
+    }
+
+    fn silent_at_home(&self, net: &impl Network) -> usize {
+        self.ring.iter().filter(|&&it| net.is_silent(it) && self.is_at_home(it)).count()
+    }
+
+    fn rearrange(&mut self, now: Instant) {
+        let Overlay { me, places, .. } = self;
+        let order = |person| (places.of(person), places.subnet(person), person);
+        self.ring = places.members().map(|(it, _)| it).filter(|it| it != me).collect();
+        self.ring.sort_by_cached_key(|&it| (order(it) < order(*me), order(it)));
+        let home = places.in_order(places.of(*me)).filter(|it| !places.missing.contains(it));
+        self.seniors = home.take(tuning::SAMPLE).collect();
+        let is_abroad =
+            |it| places.missing.contains(&it) || self.is_gateway && places.of(it) != places.of(*me);
+        let members: BTreeSet<_> = self.ring.iter().filter(|_| !self.heard.is_empty()).collect();
+        self.heard.retain(|person| members.contains(person) && is_abroad(*person));
+        self.sweep.replace(now, *me, &places.missing);
+        self.has_changed = true;
+
+        // Where all are in one place, it takes many newcomers to make a second.
+        let is_due =
+            self.newcomers > if places.gateways().is_empty() { self.ring.len() / 4 } else { 0 };
+        let is_orphaned =
+            places.of(*me) == UNCLAIMED && !places.gateways().is_empty() && !self.is_gateway;
+        if self.seniors.first() != Some(me) {
+            return;
+        }
+        if is_orphaned && 8 * places.in_order(UNCLAIMED).count() < self.ring.len() {
+            // A few are probably newcomers, whom a gateway is about to claim.
+            self.wanted.get_or_insert((now + 2 * tuning::SECOND_OPINION, true));
+        } else if is_due || is_orphaned {
+            self.doubt(now);
+        }
+    }
+}
+
+/// What it does.
+impl Overlay {
+    pub fn deadline(&self) -> Option<Instant> {
+        let survey_at = self.survey.as_ref().map(|it| it.due_at).or(self.wanted.map(|(at, _)| at));
+        earliest([
+            self.news.map(|_| Instant::default()),
+            self.found.as_ref().map(|&(at, _)| at),
+            survey_at,
+            self.sweep.deadline(),
+        ])
+    }
+
+    /// Takes the next step. A claim is about this `roster`. The missing are swept seldom unless
+    /// the group `has_news` for them.
+    pub fn poll(&mut self, net: &impl Network, roster: &Roster, has_news: bool) -> Option<Action> {
+        let now = net.now();
+        if let Some((_, found)) = self.found.take_if(|(at, _)| *at <= now) {
+            found.into_iter().for_each(|person| self.on_heard(now, person));
+        }
+        if let Some(person) = self.news.take() {
+            return self.on_return(now, roster, person).map(Action::Claim);
+        }
+        if let Some((_, defers)) = self.wanted.take_if(|(at, _)| *at <= now) {
+            let is_unexplained =
+                3 * self.silent_at_home(net) > self.ring.len().min(tuning::SAMPLE * 2);
+            let is_due = defers || is_unexplained;
+            self.survey = is_due
+                .then(|| Survey::new(now, self.me, defers && !self.is_gateway, self.trips.clone()));
+            self.pass = (self.me, false);
+        }
+        let Some(survey) = &mut self.survey else {
+            let is_due = self.sweep.deadline().is_some_and(|at| at <= now);
+            let leads = self.is_gateway || is_due && !self.links(net).is_empty();
+            let company = if leads { 1 } else { self.ring.len() - self.places.missing.len() };
+            let people = self.sweep.due(
+                now,
+                (company, leads),
+                has_news,
+                |it| self.heard.contains(&it),
+                |it| net.met_at(it),
+            );
+            let is_free = people.first().is_some_and(|&it| !net.is_sounding(it));
+            return is_free.then_some(Action::Sound(people));
+        };
+        self.sweep.pause_until(survey.due_at);
+        (survey.due_at <= now).then_some(())?;
+        let pause = (net.round_trip().max(self.slowest) * 3 / 2).min(tuning::LONGEST_PASS);
+        let is_held_up = net.is_sounding(self.pass.0);
+        if std::mem::replace(&mut self.pass.1, is_held_up) || is_held_up {
+            survey.due_at = now + pause;
+            return None;
+        }
+        survey.take_in(&self.places, &self.heard, |person| net.met_at(person));
+        match survey.poll(&self.places, net.tries(), net.is_congested()) {
+            Step::Sound(people) => {
+                survey.due_at = now + pause + tuning::SOUNDING_TIME * people.len() as u32;
+                Some(Action::Sound(people))
+            }
+            Step::Defer(senior) => {
+                self.end_survey(now);
+                // If the senior hears those whom this node does not, it will find nothing wrong.
+                self.wanted = Some((now + tuning::SECOND_OPINION.mul_f32(1.0 + self.lot()), false));
+                Some(Action::Defer(senior))
+            }
+            Step::Found(finding) => {
+                self.trips = survey.floors(&self.places);
+                let is_unsure = survey.is_unsure(&self.places);
+                self.end_survey(now);
+                is_unsure.then(|| self.doubt(now + tuning::LINK_PATIENCE / 2));
+                self.on_finding(now, roster, finding).map(Action::Claim)
+            }
+        }
+    }
+
+    /// Keeps a gateway's next step for later. If two places became one before their gateways had the
+    /// same keys, every member would fetch each step of that.
+    pub fn postpone(&mut self, now: Instant, by: Duration) {
+        if let Some((at, _)) =
+            self.wanted.as_mut().filter(|_| now < self.linked_at + tuning::ABROAD_WAIT)
+        {
+            *at = (now + by).max(*at);
+        }
+    }
+
+    /// This node has no seat, and so no place.
+    pub fn rest(&mut self) {
+        (self.survey, self.wanted, self.found, self.news, self.sweep) = Default::default();
+        (self.is_gateway, self.heard, self.places.missing) = Default::default();
+    }
+
+    /// The soundings of a pass go in this order, and this one last.
+    pub fn on_sounded(&mut self, last: PersonId) {
+        self.pass.0 = last;
+    }
+
+    /// Surveys that keep coming are spaced ever further apart.
+    fn end_survey(&mut self, now: Instant) {
+        let ((least, most), (ended_at, rest)) = (tuning::SURVEY_RESTS, self.rest);
+        let rest = if now - ended_at < most { (2 * rest).clamp(least, most) } else { least };
+        (self.survey, self.rest, self.newcomers) = (None, (now + rest, rest), 0);
+        self.slowest = self.slowest * 3 / 4;
+    }
+
+    /// Says at once that a place is no longer missing, or else every member would link to it. A
+    /// survey follows.
+    fn on_return(&mut self, now: Instant, roster: &Roster, person: PersonId) -> Option<Claim> {
+        let (places, place) = (&self.places, self.places.of(person));
+        let home = places.in_order(places.of(self.me)).filter(|&it| self.is_served_at_home(it));
+        let missing = places.missing.iter().copied().filter(|&it| places.of(it) != place).collect();
+        let finding = Finding { near: home.collect(), far: &self.heard | &self.returned, missing };
+        let is_named = places.gateways().get(&places.of(self.me)) == Some(&self.me);
+        is_named.then(|| self.on_finding(now, roster, finding))?
+    }
+
+    fn on_finding(&mut self, now: Instant, roster: &Roster, finding: Finding) -> Option<Claim> {
+        let Finding { near, far, missing } = finding;
+        tracing::debug!(near = near.len(), far = far.len(), missing = missing.len(), "surveyed");
+        let listed = |it: &PersonId| roster.position(*it);
+        let home = self.places.of(self.me);
+        let is_same = self.places.in_order(home).filter_map(|it| listed(&it)).count()
+            == near.iter().filter_map(listed).count()
+            && near.iter().all(|it| listed(it).is_none() || self.places.of(*it) == home)
+            && missing == self.places.missing;
+        let is_whole = far.is_empty() && missing.is_empty();
+        let is_named = self.places.gateways().get(&home) == (!is_whole).then_some(&self.me);
+        // One who is alone has nobody to tell.
+        let claim = (near.len() > 1 && !(is_same && is_named)).then(|| {
+            let positions =
+                |set: &BTreeSet<_>| Positions::new(&Vec::from_iter(set.iter().filter_map(listed)));
+            let label = self.places.fresh((!is_whole).then_some(self.me));
+            Claim { label, members: positions(&near), missing: positions(&missing) }
+        });
+        self.returned.clear();
+        self.heard.retain(|person| missing.contains(person));
+        self.heard.extend(far);
+        (self.places.missing, self.is_gateway) = (missing, !is_whole);
+        self.newcomers =
+            near.iter().filter(|it| listed(it).is_none() && !roster.is_empty()).count();
+        self.places.merge(self.me, roster, claim.as_slice());
+        self.rearrange(now);
+        claim
+    }
+}

@@ -1,0 +1,254 @@
+//! Who is in which place, as far as a group can tell.
+//!
+//! A *place* is the members whom one of them, its *gateway*, hears and finds near. The gateway
+//! *claims* them with a label. So a camp behind a thin link is a place, and so is each side of a
+//! partition. Those whom no gateway has claimed count as one place more.
+//!
+//! A wrong label costs air or time, and never an answer. So claims are not signed or kept on disk,
+//! and any member may make them. Of two labels for one person, the higher counts.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, SocketAddr},
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{api::MAX_MEMBERS, codec, epochs::roster::Roster, ids::PersonId, positions::Positions};
+
+/// Names a place: a serial, and then the start of its gateway's ID.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Label(pub u64);
+
+/// The place of those whose label has no gateway, or who have none.
+pub const UNCLAIMED: Label = Label(0);
+
+const MARK_BITS: u32 = 24;
+/// How far above all known labels a new one may be, so that nobody can use them up.
+const LONGEST_LEAP: u64 = 1 << (MARK_BITS + 20);
+
+impl Label {
+    /// The label with this serial that makes someone a gateway. One with none undoes the others.
+    pub fn new(serial: u64, gateway: Option<PersonId>) -> Label {
+        Label(serial << MARK_BITS | gateway.map_or(0, mark))
+    }
+
+    fn is_of(self, person: PersonId) -> bool {
+        self != UNCLAIMED && self.0 % (1 << MARK_BITS) == mark(person)
+    }
+}
+
+fn mark(person: PersonId) -> u64 {
+    u64::from_be_bytes(codec::prefix(&person.0)) >> (64 - MARK_BITS)
+}
+
+/// One label, and whom it is for, as positions in some roster.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Claim {
+    /// The label.
+    pub label: Label,
+    /// Those who have it.
+    pub members: Positions,
+    /// Those whom its gateway does not hear, nor anyone in their place.
+    pub missing: Positions,
+}
+
+/// Stands for all of a group's labels.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacesDigest {
+    /// The sum of their serials. Of two members who differ, the one with the lesser asks first.
+    pub serials: u64,
+    /// Tells most of those apart that have one sum.
+    pub hash: [u8; 1],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Member {
+    label: Label,
+    /// Its label, if that has a gateway.
+    place: Label,
+    subnet: u32,
+}
+
+/// One group's places.
+#[derive(Default)]
+pub struct Places {
+    members: BTreeMap<PersonId, Member>,
+    gateways: BTreeMap<Label, PersonId>,
+    /// Who is missing from this node's place.
+    pub missing: BTreeSet<PersonId>,
+    highest: Label,
+    digest: PlacesDigest,
+}
+
+impl Places {
+    pub fn of(&self, person: PersonId) -> Label {
+        self.members.get(&person).map_or(UNCLAIMED, |member| member.place)
+    }
+
+    /// Stands for the /24 or the /64 in a member's profile, which is the finer level of place.
+    pub fn subnet(&self, person: PersonId) -> u32 {
+        self.members.get(&person).map_or(0, |member| member.subnet)
+    }
+
+    /// Everyone, in order of ID, with their place.
+    pub fn members(&self) -> impl Iterator<Item = (PersonId, Label)> {
+        self.members.iter().map(|(&person, member)| (person, member.place))
+    }
+
+    /// The places that have been claimed, and by whom.
+    pub fn gateways(&self) -> &BTreeMap<Label, PersonId> {
+        &self.gateways
+    }
+
+    /// The members of a place, senior first: its gateway, and then the rest by ID.
+    pub fn in_order(&self, place: Label) -> impl Iterator<Item = PersonId> {
+        let gateway = self.gateways.get(&place).copied();
+        let rest = self.members().filter(move |&(it, at)| at == place && Some(it) != gateway);
+        gateway.into_iter().chain(rest.map(|(person, _)| person))
+    }
+
+    /// Probably differs between two members who know of different labels.
+    pub fn digest(&self) -> PlacesDigest {
+        self.digest
+    }
+
+    /// A label above all that are known.
+    pub fn fresh(&self, gateway: Option<PersonId>) -> Label {
+        Label::new((self.highest.0 >> MARK_BITS) + 1, gateway)
+    }
+
+    /// The labels of those in a roster who have one.
+    pub fn claims(&self, me: PersonId, roster: &Roster) -> Vec<Claim> {
+        let label = |person| self.members.get(&person).map_or(UNCLAIMED, |member| member.label);
+        let mut labels = BTreeMap::<Label, Vec<u16>>::new();
+        (0..)
+            .zip(roster.iter())
+            .for_each(|(at, &it)| labels.entry(label(it)).or_default().push(at));
+        labels.remove(&UNCLAIMED);
+        let claim = |(it, members): (Label, Vec<u16>)| {
+            let missing = self.missing.iter().filter(|_| it == self.of(me));
+            let missing: Vec<_> = missing.filter_map(|&person| roster.position(person)).collect();
+            Claim {
+                label: it,
+                members: Positions::new(&members),
+                missing: Positions::new(&missing),
+            }
+        };
+        labels.into_iter().map(claim).collect()
+    }
+
+    /// Takes in claims about this roster, and says whether they had anything new.
+    pub fn merge(&mut self, me: PersonId, roster: &Roster, claims: &[Claim]) -> bool {
+        let (limit, mut is_new) = (self.highest.0.saturating_add(LONGEST_LEAP), false);
+        let person = |at: u16| roster[usize::from(at)];
+        for claim in claims.iter().take(MAX_MEMBERS).filter(|claim| claim.label.0 <= limit) {
+            for claimed in claim.members.within(roster.len()).map(person) {
+                let Some(member) = self.members.get_mut(&claimed) else { continue };
+                if member.label < claim.label {
+                    (member.label, is_new) = (claim.label, true);
+                    if claimed == me {
+                        self.missing = claim.missing.within(roster.len()).map(person).collect();
+                    }
+                }
+            }
+        }
+        if is_new {
+            self.recount(me);
+        }
+        is_new
+    }
+
+    /// These are the members now, at these addresses. Says how many are new or have moved.
+    pub fn on_members(
+        &mut self,
+        me: PersonId,
+        members: impl Iterator<Item = (PersonId, Option<SocketAddr>)>,
+    ) -> usize {
+        let (before, mut changed) = (std::mem::take(&mut self.members), 0);
+        for (person, address) in members {
+            let (old, subnet) = (before.get(&person), address.map_or(0, subnet));
+            changed += usize::from(old.is_none_or(|old| old.subnet != subnet));
+            self.members.insert(person, Member { subnet, ..old.copied().unwrap_or_default() });
+        }
+        self.recount(me);
+        changed
+    }
+
+    fn recount(&mut self, me: PersonId) {
+        let gateways = self.members.iter().filter(|&(&person, member)| member.label.is_of(person));
+        self.gateways = gateways.map(|(&person, member)| (member.label, person)).collect();
+        for member in self.members.values_mut() {
+            let is_claimed = self.gateways.contains_key(&member.label);
+            member.place = if is_claimed { member.label } else { UNCLAIMED };
+            self.highest = self.highest.max(member.label);
+        }
+        self.missing.retain(|person| *person != me && self.members.contains_key(person));
+        let labels: Vec<Label> = self.members.values().map(|member| member.label).collect();
+        let serials =
+            labels.iter().fold(0, |sum: u64, label| sum.saturating_add(label.0 >> MARK_BITS));
+        self.digest = PlacesDigest {
+            serials,
+            hash: if serials == 0 { [0] } else { codec::hash("places", &labels) },
+        };
+    }
+}
+
+/// Subnets that are numbered alike are no nearer than others, so the number is scrambled.
+fn subnet(address: SocketAddr) -> u32 {
+    let prefix = match address.ip().to_canonical() {
+        IpAddr::V4(ip) => u64::from(ip.to_bits() >> 8),
+        IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
+    };
+    (prefix.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    pub fn person(number: u8) -> PersonId {
+        PersonId([number + 1; 32])
+    }
+
+    pub fn roster(count: u8) -> Roster {
+        Roster::new((0..count).map(person).collect())
+    }
+
+    pub fn places(count: u8) -> Places {
+        let mut places = Places::default();
+        places.on_members(person(0), (0..count).map(|it| (person(it), None)));
+        places
+    }
+
+    pub fn claim(serial: u64, gateway: u8, members: impl IntoIterator<Item = u16>) -> Claim {
+        let members = Positions::new(&Vec::from_iter(members));
+        let label = Label::new(serial, Some(person(gateway)));
+        Claim { label, members, missing: Positions::default() }
+    }
+
+    #[test]
+    fn claims_merge_to_the_same_in_any_order_and_a_place_ends_when_its_gateway_is_taken() {
+        let (older, newer) = (claim(1, 2, 0..4), claim(2, 4, 2..5));
+        let [one, other] = [[&older, &newer], [&newer, &older]].map(|claims| {
+            let mut places = places(6);
+            assert!(claims.iter().all(|&it| places.merge(
+                person(0),
+                &roster(6),
+                std::slice::from_ref(it)
+            )));
+            assert!(!places.merge(person(0), &roster(6), std::slice::from_ref(&older)));
+            (places.digest(), Vec::from_iter(places.in_order(newer.label)), places.of(person(0)))
+        });
+        assert_eq!(one, other);
+        assert_eq!((one.1, one.2), ([4, 2, 3].map(person).to_vec(), UNCLAIMED));
+    }
+
+    #[test]
+    fn nobody_can_take_the_last_label() {
+        let mut places = places(6);
+        let last = Claim { label: Label(u64::MAX), ..claim(0, 0, 0..6) };
+        assert!(!places.merge(person(0), &roster(6), &[last]));
+        assert_eq!(places.fresh(None), Label(1 << MARK_BITS));
+    }
+}
