@@ -295,6 +295,14 @@ impl Records {
         codec::decode(&Zeroizing::new(self.disk.get(&key.0)?))
     }
 
+    /// A row that is one string of bytes, and no secret. It is not copied, however long it is.
+    pub fn get_bytes(&self, key: &Key) -> Option<Vec<u8>> {
+        let mut row = self.disk.get(&key.0)?;
+        let length = postcard::from_bytes::<&[u8]>(&row).ok()?.len();
+        row.drain(..row.len() - length);
+        Some(row)
+    }
+
     /// Whether there is such a row.
     pub fn has(&self, key: &Key) -> bool {
         self.disk.get(&key.0).map(Zeroizing::new).is_some()

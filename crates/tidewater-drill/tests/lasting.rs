@@ -223,6 +223,13 @@ fn after_a_hundred_thousand_updates_among_the_same_people_it_costs_twice_a_new_o
     check_age(Churn::Regulars, 100_000);
 }
 
+/// By now a summary takes more pages than one peer is asked for in a turn.
+#[test]
+#[ignore = "takes five minutes"]
+fn and_so_it_does_after_thirty_thousand() {
+    check_age(Churn::Strangers, 30_000);
+}
+
 #[test]
 fn and_so_it_does_after_two_thousand() {
     check_age(Churn::Strangers, 2000);

@@ -39,6 +39,8 @@ pub enum Yield {
     Spent,
     /// It has given something, and has more.
     More,
+    /// The same, and nobody else could go on from there, so it keeps its turn.
+    Midway,
     /// It has not, and may later.
     Retry,
 }
@@ -138,8 +140,8 @@ impl Fetch {
             }
             (Want::Head(_), Answer::Ledger(offer)) => {
                 match offers::on_fetched(cx, common, presence, peer, &offer) {
-                    Yield::More => Yield::More,
-                    Yield::Spent | Yield::Retry => Yield::Retry,
+                    Yield::Spent => Yield::Retry,
+                    outcome => outcome,
                 }
             }
             (&mut Want::Head(tag), Answer::Epoch(proof)) => {
@@ -185,6 +187,7 @@ impl Fetch {
         match outcome {
             Yield::Spent => {}
             Yield::More => common.sync.asker.resume(cx.now, lead),
+            Yield::Midway => common.sync.asker.keep_turn(cx.now, lead),
             Yield::Retry => common.sync.asker.retry(&cx.transport, lead),
         }
     }

@@ -19,7 +19,6 @@ use crate::{
     api::{
         Authority, FallenRemoval, Happening, MAX_MEMBERS, Report, SeatChange, SeatState, Succession,
     },
-    codec,
     identity::{Card, Profile, Signed},
     ids::{GroupId, Number, PersonId, UpdateId},
     rations::Rations,
@@ -615,7 +614,7 @@ impl Book {
         let mut theirs = Ledger::of(self.group, []);
         if start.root.0 != self.group.0 {
             self.graph.meter.add(start.summary.len() * tuning::STEPS_PER_SUMMARY_BYTE);
-            let summary: Summary = codec::decode(&start.summary)?;
+            let summary = Summary::decode(start.summary.clone())?;
             summary.is_well_formed(self.group).then_some(())?;
             theirs = Ledger::resume(self.group, offer.updates.first()?, summary)?;
         }

@@ -64,7 +64,7 @@ impl History {
         let history = key(group, "marks").read_all(disk).next().unwrap_or(History::new(group));
         let summary = history.summary_key(history.marks[0]).read_all::<ByteBuf>(disk).next();
         let rows: Vec<Row> = Key::of(Table::Update, group).read_all(disk).collect();
-        ledger_of(group, summary, &rows).unwrap_or(Ledger::of(group, []))
+        ledger_of(group, summary.map(ByteBuf::into_vec), &rows).unwrap_or(Ledger::of(group, []))
     }
 
     fn new(group: GroupId) -> History {
@@ -212,7 +212,7 @@ impl History {
         let Some((mark, had, resume)) = resumed.or_else(begun) else {
             return ledger.page(bookmark, seat, bytes);
         };
-        let summary = resume.is_none().then(|| records.get::<ByteBuf>(&self.summary_key(mark)));
+        let summary = resume.is_none().then(|| records.get_bytes(&self.summary_key(mark)));
         let summary = summary.flatten().unwrap_or_default();
         let rest = summary.get(had..).unwrap_or_default();
         let piece = rest[..rest.len().min(bytes)].to_vec();
@@ -288,7 +288,7 @@ impl History {
             (weight <= room).then_some(row)
         };
         let rows: Option<Vec<_>> = self.rows(records, self.row_key(mark)).map(fits).collect();
-        ledger_of(self.group, records.get(&self.summary_key(mark)), &rows?)
+        ledger_of(self.group, records.get_bytes(&self.summary_key(mark)), &rows?)
     }
 
     fn rows<'a>(&'a self, records: &'a Records, first: Key) -> impl Iterator<Item = Row> + 'a {
@@ -318,7 +318,7 @@ impl History {
     }
 
     fn put_summary(&self, records: &mut Records, mark: Mark, summary: &Summary) {
-        records.put(&self.summary_key(mark), &ByteBuf::from(codec::encode(summary)));
+        records.put(&self.summary_key(mark), &ByteBuf::from(summary.encode()));
     }
 
     fn row_key(&self, Mark { depth, id }: Mark) -> Key {
@@ -347,9 +347,9 @@ fn key(group: GroupId, name: &str) -> Key {
 }
 
 /// The ledger of some rows that were checked when they came, of which the first has this summary.
-fn ledger_of(group: GroupId, summary: Option<ByteBuf>, rows: &[Row]) -> Option<Ledger> {
+fn ledger_of(group: GroupId, summary: Option<Vec<u8>>, rows: &[Row]) -> Option<Ledger> {
     let mut ledger = match summary {
-        Some(bytes) => Ledger::resumed(group, &rows.first()?.1, codec::decode(&bytes)?),
+        Some(bytes) => Ledger::resumed(group, &rows.first()?.1, Summary::decode(bytes)?.into()),
         None => Ledger::of(group, []),
     };
     ledger.restore(rows.iter().map(|(_, update)| (update.id(), update)));

@@ -13,6 +13,7 @@
 pub mod admins;
 pub(crate) mod book;
 pub mod deeds;
+pub mod formers;
 mod graph;
 pub(crate) mod history;
 pub mod official;

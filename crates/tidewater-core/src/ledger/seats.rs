@@ -9,12 +9,12 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
 
 use super::{
+    formers::{Former, Formers},
     graph::{Meter, Past},
     update::{Action, Invite, Update},
 };
@@ -61,17 +61,6 @@ pub struct Held {
     pub join: UpdateId,
     /// The author of that join.
     pub inviter: PersonId,
-}
-
-/// All that a summary says of someone's earlier seats.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Former {
-    /// Whose.
-    pub person: PersonId,
-    /// How many have ended.
-    pub ended: u32,
-    /// One more than the highest generation that a join has named.
-    pub named: u32,
 }
 
 /// Orders grants alike at every node: by their joins' depths and IDs, and then as each lists them.
@@ -133,7 +122,7 @@ impl Sight {
 #[derive(Clone, Debug, Default)]
 pub struct Seats {
     /// From the summary that the ledger begins with, in order of ID.
-    formers: Arc<[Former]>,
+    formers: Formers,
     /// Each after the one that it hangs from.
     grants: Vec<Grant>,
     by_join: BTreeMap<(PersonId, UpdateId), usize>,
@@ -174,7 +163,8 @@ impl Seats {
     pub fn get(&self, person: PersonId) -> Option<Seat> {
         self.standing_seat(person).or_else(|| {
             let latest = self.latest.get(&person).map(|&(Reverse(it), (_, _, grant))| (it, grant));
-            let generation = self.former(person).named.checked_sub(1).max(latest.map(|it| it.0))?;
+            let generation =
+                self.formers.get(person).named.checked_sub(1).max(latest.map(|it| it.0))?;
             let has_ended = self.has_ended(person, generation);
             let state = if has_ended { SeatState::Removed } else { SeatState::Overturned };
             let (join, inviter) = Default::default();
@@ -185,7 +175,7 @@ impl Seats {
 
     /// How many people had left before the summary that the ledger begins with.
     pub fn summarised(&self) -> usize {
-        self.formers.len()
+        self.formers.iter().len()
     }
 
     /// A person's seat, if it stands.
@@ -226,13 +216,14 @@ impl Seats {
         generation: u32,
         count: impl FnMut(usize) -> bool,
     ) -> bool {
-        generation < self.former(person).ended || self.removals_of(person, generation).any(count)
+        generation < self.formers.get(person).ended
+            || self.removals_of(person, generation).any(count)
     }
 
     /// The generation that a join of this person has to name.
     pub fn next_generation(&self, person: PersonId) -> u32 {
         // Generations end in order, so the first that has not can be found by halving.
-        let mut low = self.former(person).ended;
+        let mut low = self.formers.get(person).ended;
         let mut high = low.saturating_add(self.tenures.len() as u32);
         while low < high {
             let middle = low.midpoint(high);
@@ -309,11 +300,6 @@ impl Seats {
             .collect()
     }
 
-    fn former(&self, person: PersonId) -> Former {
-        let at = self.formers.binary_search_by_key(&person, |former| former.person);
-        at.map_or(Former { person, ended: 0, named: 0 }, |at| self.formers[at])
-    }
-
     fn seat(&self, grant: usize, state: SeatState) -> Seat {
         let Grant { rank: (_, join, _), tenure, inviter, .. } = self.grants[grant];
         Seat { generation: self.tenures[tenure].generation, state, join, inviter }
@@ -376,7 +362,8 @@ impl Seats {
     pub(super) fn had_named(&self, person: PersonId, past: &Past, meter: &Meter) -> bool {
         let grants = self.by_join.range((person, UpdateId::default())..);
         let mut grants = grants.take_while(|(it, _)| it.0 == person).inspect(|_| meter.add(8));
-        self.former(person).named > 0 || grants.any(|(_, &grant)| past.has(self.grants[grant].at))
+        self.formers.get(person).named > 0
+            || grants.any(|(_, &grant)| past.has(self.grants[grant].at))
     }
 }
 
@@ -393,30 +380,28 @@ impl Seats {
     }
 
     /// Everyone of whom those do not say it all.
-    pub(super) fn formers(&self) -> Arc<[Former]> {
+    pub(super) fn formers(&self) -> Formers {
         let changed: BTreeSet<_> = self.tenures.iter().map(|tenure| tenure.person).collect();
         let update = |&person: &PersonId| {
             let latest = self.latest.get(&person).map_or(0, |it| it.0.0.saturating_add(1));
             let (ended, named) =
-                (self.next_generation(person), self.former(person).named.max(latest));
+                (self.next_generation(person), self.formers.get(person).named.max(latest));
             let first = self.by_generation.get(&(person, 0)).and_then(|&it| self.first_live(it));
             (named > 1 || first.is_none()).then_some(Former { person, ended, named })
         };
-        let kept = self.formers.iter().copied().filter(|it| !changed.contains(&it.person));
-        let mut formers: Vec<_> = kept.chain(changed.iter().filter_map(update)).collect();
-        formers.sort_by_key(|former| former.person);
-        formers.into()
+        let kept = self.formers.iter().filter(|it| !changed.contains(&it.person));
+        kept.chain(changed.iter().filter_map(update)).collect()
     }
 
     /// Begins with those. They hang from nothing, since every later removal has seen their joins.
     pub(super) fn resume(
         &mut self,
-        formers: Arc<[Former]>,
+        formers: Formers,
         seats: impl Iterator<Item = (PersonId, Held)>,
     ) {
         self.formers = formers;
         for (person, held) in seats {
-            let skips = held.generation > self.former(person).ended;
+            let skips = held.generation > self.formers.get(person).ended;
             self.grant((0, person, held), None, skips, !skips);
         }
     }
@@ -545,7 +530,7 @@ impl Seats {
     }
 
     fn tenure(&mut self, person: PersonId, generation: u32) -> usize {
-        let is_over = generation < self.former(person).ended;
+        let is_over = generation < self.formers.get(person).ended;
         *self.by_generation.entry((person, generation)).or_insert_with(|| {
             self.tenures.push(Tenure {
                 person,

@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Ledger,
+    formers::{Former, Formers},
     official::Carried,
-    seats::{Former, Held},
+    seats::Held,
     settings::Settings,
     update::{Action, SignedUpdate},
 };
@@ -42,23 +43,36 @@ pub struct Summary {
     pub official: Carried,
     /// The invites that hold, of seats that have not ended, in the order in which they are seated.
     pub seats: Vec<(Held, Signed<Profile>)>,
-    /// Everyone of whom those do not say it all, in order of ID.
-    pub formers: Arc<[Former]>,
     /// The seats that have not ended, and whose fallen removal the group has been told of.
     pub recalled: Vec<(PersonId, u32)>,
+    /// Everyone of whom `seats` do not say it all. Only [`Summary::encode`] writes them.
+    #[serde(skip)]
+    pub formers: Formers,
 }
 
 impl Summary {
+    /// Its bytes, on the wire and on the disk: all else, and then the formers.
+    pub fn encode(&self) -> Vec<u8> {
+        [&codec::encode(self)[..], &self.formers.0].concat()
+    }
+
+    /// The reverse, which leaves the formers where they are.
+    pub fn decode(mut bytes: Vec<u8>) -> Option<Summary> {
+        let (summary, formers) = postcard::take_from_bytes::<Summary>(&bytes).ok()?;
+        bytes.drain(..bytes.len() - formers.len());
+        Some(Summary { formers: Formers(bytes.into()), ..summary })
+    }
+
     /// Its hash.
     pub fn hash(&self) -> SummaryHash {
-        codec::hash("summary", self)
+        codec::hash("summary", serde_bytes::Bytes::new(&self.encode()))
     }
 
     /// Whether it makes sense by itself, and all its signatures hold.
     pub fn is_well_formed(&self, group: GroupId) -> bool {
         (1..u32::MAX / 2).contains(&self.depth)
             && is_name(&self.name)
-            && self.formers.is_sorted_by(|a, b| a.person < b.person)
+            && self.formers.is_well_formed()
             && self.official.is_well_formed(group)
             && self.seats.iter().all(|(_, profile)| profile.is_sound())
     }
@@ -69,7 +83,7 @@ impl Summary {
         let seats = 2 * tuning::ENTRY_WEIGHT * self.seats.len() as u64;
         updates
             + seats
-            + size_of::<Former>() as u64 * (self.formers.len() + self.recalled.len()) as u64
+            + size_of::<Former>() as u64 * (self.formers.iter().len() + self.recalled.len()) as u64
     }
 }
 
@@ -129,7 +143,7 @@ impl Ledger {
     /// How many updates lie between two summaries: few beside the size of one, so that a joiner
     /// fetches little more than that, and enough to pay for the work of making it.
     pub fn summary_period(&self) -> usize {
-        let formers = self.base.as_ref().map_or(0, |base| base.formers.len());
+        let formers = self.base.as_ref().map_or(0, |base| base.formers.iter().len());
         let (members, leavers) = tuning::PEOPLE_PER_UPDATE;
         (self.seats.standing().len() / members + formers / leavers)
             .max(tuning::LEAST_SUMMARY_PERIOD)

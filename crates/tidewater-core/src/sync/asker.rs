@@ -202,6 +202,11 @@ impl<W: Topical> Asker<W> {
         self.leads.push(Lead { failures: 0, steps, state: State::DueAt(due_at), ..lead });
     }
 
+    /// The same for one that is not to queue, since the next would give it all again.
+    pub fn keep_turn(&mut self, now: Instant, lead: Lead<W>) {
+        self.resume(now, Lead { steps: 0, ..lead });
+    }
+
     /// Puts back a lead that has yielded nothing this time.
     pub fn retry(&mut self, peers: &impl Peers, mut lead: Lead<W>) {
         let wait = (peers.round_trip() * (1 << lead.failures.min(10))).min(tuning::LONGEST_BACKOFF);

@@ -362,8 +362,7 @@ impl Nonsense {
                 let (author, under, after) =
                     (self.forger.id(), offer.seat, few(u, |u| self.update_id(u))?);
                 let root = Update { author, under, after, action: Action::Summary(summary.hash()) };
-                offer.start =
-                    Some(Start { root: root.id(), offset: 0, summary: codec::encode(&summary) });
+                offer.start = Some(Start { root: root.id(), offset: 0, summary: summary.encode() });
                 offer.heads = vec![root.id()];
                 offer.updates = vec![Arc::new(Signed::new(&self.forger.identity, root))];
             }

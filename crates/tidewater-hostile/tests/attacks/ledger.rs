@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use tidewater_core::{
     Identity, PersonId, UpdateId,
     api::{Happening, Standing, UpdateState},
-    codec, forensics,
+    forensics,
     identity::{Card, Signed},
     ledger::{
         Ledger, Offer,
@@ -299,7 +299,7 @@ fn tell_summary(
     let seat = enemy.forger.hello().seat;
     let root =
         signed(&enemy.forger.identity, seat.unwrap(), after, Action::Summary(summary.hash()));
-    let start = Some(Start { root: root.id(), offset: 0, summary: codec::encode(summary) });
+    let start = Some(Start { root: root.id(), offset: 0, summary: summary.encode() });
     let offer = Offer { start, heads: vec![root.id()], updates: vec![root], seat };
     enemy.reaches = (to..to + 1).into();
     let hello = Hello { ledger: offer.digest(), head: None, ..enemy.forger.hello() };
@@ -316,7 +316,7 @@ fn a_members_false_summary_brings_back_nobody_whether_or_not_its_past_can_be_che
     siege.converge(id, 0..4);
     let (mut liar, ledger) = (siege.turn(3), forensics::ledger(siege.disk(0), id));
     for (depth, after) in [(ledger.depth() + 1, ledger.heads()), (5000, vec![UpdateId([7; 20])])] {
-        let summary = Summary { depth, ..codec::decode(&codec::encode(&before)).unwrap() };
+        let summary = Summary { depth, ..Summary::decode(before.encode()).unwrap() };
         tell_summary(&mut siege, &mut liar, 0, &summary, after);
         assert_eq!(forensics::ledger(siege.disk(0), id).digest(), ledger.digest());
     }
@@ -335,9 +335,8 @@ fn a_removed_thiefs_false_summary_puts_out_no_member_through_a_joiner_who_believ
     let mut summary = forensics::ledger(siege.disk(0), id).summary();
     summary.seats.retain(|(_, profile)| profile.person == joiner);
     summary.seats.extend(stolen.seats.into_iter().filter(|it| it.1.person == thief.forger.id()));
-    let mut people = siege.people(0..4);
-    people.sort();
-    let gone = |person| tidewater_core::ledger::seats::Former { person, ended: 1, named: 1 };
+    let people = siege.people(0..4);
+    let gone = |person| tidewater_core::ledger::formers::Former { person, ended: 1, named: 1 };
     (summary.formers, summary.depth) = (people.into_iter().map(gone).collect(), 5000);
     tell_summary(&mut siege, &mut thief, 5, &summary, vec![UpdateId([7; 20])]);
     assert!(siege.is_seated(5, thief.forger.id()));

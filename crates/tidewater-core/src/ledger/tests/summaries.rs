@@ -69,8 +69,11 @@ fn a_false_summary_does_not_count_and_nor_does_what_follows_it() {
     let seats = liar.book.summary().seats;
     honest.sign(cast.remove(2, 0));
     liar.hear(&honest);
-    let mut liar =
-        Holder::with(&cast, 1, &lie(&liar, |it| (it.seats, it.formers) = (seats, [].into())));
+    let mut liar = Holder::with(
+        &cast,
+        1,
+        &lie(&liar, |it| (it.seats, it.formers) = (seats, Default::default())),
+    );
     assert!(liar.book.seats().stands(cast.id(2)));
     liar.sign(cast.remove(0, 0));
 
@@ -165,10 +168,8 @@ fn a_joiner_who_believes_a_false_summary_leads_no_member_astray() {
     // It has the joiner's true join, and says that all the members have left.
     thief.hear(&member);
     let mut forged = lie(&thief, |summary| {
-        let gone = [0, 1].map(|it| seats::Former { person: cast.id(it), ended: 1, named: 1 });
-        let mut gone = gone.to_vec();
-        gone.sort_by_key(|it| it.person);
-        (summary.formers, summary.depth) = (gone.into(), 1000);
+        let gone = [0, 1].map(|it| formers::Former { person: cast.id(it), ended: 1, named: 1 });
+        (summary.formers, summary.depth) = (gone.into_iter().collect(), 1000);
         summary.seats.retain(|(_, profile)| profile.person == cast.id(3));
     });
     joiner.hear(&Holder::with(&cast, 2, &forged));
