@@ -12,22 +12,23 @@ need() {
 
 as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }
 
+apt_get() { as_root env DEBIAN_FRONTEND=noninteractive apt-get -y -qq "$@"; }
+
 install_missing() {
     [ ${#missing[@]} -gt 0 ] || return 0
     if ! command -v apt-get >/dev/null; then
         echo "Install your system's equivalent of: ${missing[*]}. Then run this again." >&2
         exit 2
     fi
-    local apt=(as_root env DEBIAN_FRONTEND=noninteractive apt-get -y -qq)
     echo "Installing ${missing[*]}" >&2
-    "${apt[@]}" update
-    "${apt[@]}" install "${missing[@]}"
+    apt_get update && apt_get install "${missing[@]}" || return
     missing=()
 }
 
 # Rust, and what it takes to build SQLCipher and OpenSSL from source.
 install_build_tools() {
     need build-essential command -v cc
+    need ca-certificates test -s /etc/ssl/certs/ca-certificates.crt -o ! -e /etc/debian_version
     need make command -v make
     need perl perl -MFindBin -MIPC::Cmd -e 1
     install_missing
@@ -35,26 +36,35 @@ install_build_tools() {
     local oldest
     oldest=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
     PATH=$PATH:$HOME/.cargo/bin
+    has_rust "$oldest" || install_rust "$oldest" || true
     has_rust "$oldest" && return
-    if ! command -v rustup >/dev/null; then
-        # Debian 13 and Ubuntu 24.04 are the first to package rustup.
-        missing=(rustup)
-        (install_missing) || true
-        missing=()
-    fi
-    if ! command -v rustup >/dev/null ||
-        ! rustup toolchain install "$oldest" --profile minimal -c clippy -c rustfmt; then
-        echo "Install Rust $oldest or later (see https://rustup.rs), and run this again." >&2
-        exit 2
-    fi
-    export RUSTUP_TOOLCHAIN=$oldest
+    echo "Install Rust $oldest or later (see https://rustup.rs), and run this again." >&2
+    exit 2
 }
 
-has_rust() {
-    local version
-    version=$(rustc --version 2>/dev/null) || return 1
-    printf '%s\n' "$1" "$(cut -d' ' -f2 <<<"$version")" | sort --version-sort --check=quiet
+# install_rust VERSION: gets that version of Rust or a later one.
+install_rust() {
+    if ! command -v rustup >/dev/null; then
+        command -v apt-get >/dev/null && apt_get update || return
+        # Debian 12 keeps a recent compiler for its browsers, under another name, among its security
+        # updates. Debian 13 and Ubuntu 24.04 have rustup.
+        if is_at_least "$1" "$(apt_candidate rustc-web)"; then
+            missing=(rustc-web cargo-web rust-web-clippy rustfmt-web)
+            install_missing
+            return
+        fi
+        missing=(rustup)
+        install_missing || return
+    fi
+    rustup toolchain install "$1" --profile minimal -c clippy -c rustfmt && export RUSTUP_TOOLCHAIN=$1
 }
+
+apt_candidate() { LC_ALL=C apt-cache policy "$1" | sed -n 's/^ *Candidate: \([0-9]\)/\1/p'; }
+
+has_rust() { command -v cargo >/dev/null && is_at_least "$1" "$(rustc --version 2>/dev/null | cut -d' ' -f2)"; }
+
+# is_at_least OLDEST VERSION
+is_at_least() { [ -n "$2" ] && printf '%s\n' "$1" "$2" | sort --version-sort --check=quiet; }
 
 # What the tests need besides. web/test.sh sees to Node.js and Chromium.
 install_test_tools() {
