@@ -31,7 +31,7 @@ const MAX_LIMIT: usize = 1000;
 const HEARTBEAT: Duration = Duration::from_secs(4);
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(list_events)).routes(routes!(stream_events))
+    Routes::new().with(|| routes!(list_events)).with(|| routes!(stream_events))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -90,7 +90,9 @@ async fn stream_events(
             let unix_ms = at.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
             frame = frame.comment(format!("durable_by {unix_ms}"));
         }
-        Some((frame.id(event.cursor.to_string()).json_data(&*event), follower))
+        // In one piece, since each piece that a frame is given is searched for line breaks.
+        let frame = frame.id(event.cursor.to_string());
+        Some((serde_json::to_string(&*event).map(|json| frame.data(json)), follower))
     });
     // Firefox gives a page no response until some of its body has come.
     let opening = stream::iter([Ok(sse::Event::default().comment("open"))]);

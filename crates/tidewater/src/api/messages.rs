@@ -12,10 +12,10 @@ use super::{Api, Json, Path, Reply, Routes, groups::Done};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .routes(routes!(send))
-        .routes(routes!(delivery))
-        .routes(routes!(roll_call, call_roll))
-        .routes(routes!(acknowledge))
+        .with(|| routes!(send))
+        .with(|| routes!(delivery))
+        .with(|| routes!(roll_call, call_roll))
+        .with(|| routes!(acknowledge))
 }
 
 /// A message to send.

@@ -14,7 +14,7 @@ use crate::driver::Health;
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(metrics))
+    Routes::new().with(|| routes!(metrics))
 }
 
 /// Metrics in the OpenMetrics text format. They are served while the disk is failing, too.

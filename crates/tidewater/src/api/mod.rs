@@ -12,6 +12,7 @@ pub mod people;
 pub mod phones;
 mod problem;
 mod retry;
+mod routes;
 mod schema;
 mod strict;
 
@@ -26,8 +27,8 @@ use axum::{
     routing::{MethodRouter, get, post},
 };
 pub use problem::{Json, Path, Problem, Query, Reply};
+pub use routes::Routes;
 use tidewater_core::Identity;
-use utoipa_axum::router::OpenApiRouter;
 
 use crate::{
     discovery::Discovery, driver::NodeHandle, folder::Folder, interfaces::Interfaces,
@@ -56,9 +57,6 @@ pub struct Context {
 /// The extractor that gives a handler its [`Context`].
 pub type Api = axum::extract::State<Arc<Context>>;
 
-/// Routes, with their part of the OpenAPI document.
-pub type Routes = OpenApiRouter<Arc<Context>>;
-
 /// The API's own routes.
 pub fn routes() -> Routes {
     Routes::new()
@@ -74,7 +72,7 @@ pub fn routes() -> Routes {
 
 /// The description of `routes`.
 pub fn openapi(routes: Routes) -> utoipa::openapi::OpenApi {
-    schema::complete(routes.into_openapi())
+    schema::complete(routes.describe())
 }
 
 /// The whole server: `routes` behind the token, and `public` for every other path.
@@ -88,12 +86,13 @@ pub fn router(
         let document = openapi(routes()).to_json().expect("the document is plain data");
         ([(header::CONTENT_TYPE, "application/json")], Bytes::from(document))
     };
-    let grammar = Arc::new(strict::Grammar::of(&openapi(routes())));
+    let mut grammar = strict::Grammar::default();
+    let router = routes().serve(|paths| grammar.learn(paths));
     let tokens = guard::Tokens { local: token.into(), phones: context.phones.clone() };
-    Router::from(routes())
+    router
         .route("/v1/openapi.json", get(describe))
         .method_not_allowed_fallback(wrong_method)
-        .route_layer(middleware::from_fn_with_state(grammar, strict::refuse_extras))
+        .route_layer(middleware::from_fn_with_state(Arc::new(grammar), strict::refuse_extras))
         .route_layer(middleware::from_fn_with_state(tokens, guard::require_token))
         .route("/pair", post(phones::redeem))
         .fallback(public)

@@ -16,11 +16,11 @@ use crate::{addresses, driver::Space};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .routes(routes!(me, set_name))
-        .routes(routes!(whereabouts, set_address))
-        .routes(routes!(stats))
-        .routes(routes!(disk))
-        .routes(routes!(peers))
+        .with(|| routes!(me, set_name))
+        .with(|| routes!(whereabouts, set_address))
+        .with(|| routes!(stats))
+        .with(|| routes!(disk))
+        .with(|| routes!(peers))
 }
 
 /// The person whose node this is.

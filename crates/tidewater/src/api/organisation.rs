@@ -16,14 +16,14 @@ use super::{
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .routes(routes!(membership, enrol))
-        .routes(routes!(colleagues))
-        .routes(routes!(certify))
-        .routes(routes!(revoke))
-        .routes(routes!(deputise))
-        .routes(routes!(take_notice))
-        .routes(routes!(bring_back))
-        .routes(routes!(confirm_replacement, decline_replacement))
+        .with(|| routes!(membership, enrol))
+        .with(|| routes!(colleagues))
+        .with(|| routes!(certify))
+        .with(|| routes!(revoke))
+        .with(|| routes!(deputise))
+        .with(|| routes!(take_notice))
+        .with(|| routes!(bring_back))
+        .with(|| routes!(confirm_replacement, decline_replacement))
 }
 
 /// What this node belongs to.

@@ -22,16 +22,16 @@ use crate::{
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .routes(routes!(read_card))
-        .routes(routes!(meet))
-        .routes(routes!(show_person))
-        .routes(routes!(direct))
-        .routes(routes!(report_lost))
-        .routes(routes!(lookalikes))
-        .routes(routes!(blocked))
-        .routes(routes!(block, unblock))
-        .routes(routes!(nearby))
-        .routes(routes!(discovery, set_discovery))
+        .with(|| routes!(read_card))
+        .with(|| routes!(meet))
+        .with(|| routes!(show_person))
+        .with(|| routes!(direct))
+        .with(|| routes!(report_lost))
+        .with(|| routes!(lookalikes))
+        .with(|| routes!(blocked))
+        .with(|| routes!(block, unblock))
+        .with(|| routes!(nearby))
+        .with(|| routes!(discovery, set_discovery))
 }
 
 /// A contact card.

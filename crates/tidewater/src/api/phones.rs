@@ -27,10 +27,10 @@ const MAX_NAME_BYTES: usize = 80;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .routes(routes!(list_phones, offer_pairing))
-        .routes(routes!(listen_for_phones))
-        .routes(routes!(unpair))
-        .route_layer(middleware::from_fn(refuse_phones))
+        .with(|| routes!(list_phones, offer_pairing))
+        .with(|| routes!(listen_for_phones))
+        .with(|| routes!(unpair))
+        .map(|handlers| handlers.route_layer(middleware::from_fn(refuse_phones)))
 }
 
 /// The paired phones.

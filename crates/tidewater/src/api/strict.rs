@@ -21,6 +21,7 @@ use super::Problem;
 const EMPTY_BODIES: [&[u8]; 3] = [b"", b"{}", b"null"];
 
 /// What each route takes, by method and path.
+#[derive(Default)]
 pub(super) struct Grammar(HashMap<(String, String), Takes>);
 
 struct Takes {
@@ -29,19 +30,17 @@ struct Takes {
 }
 
 impl Grammar {
-    pub(super) fn of(document: &utoipa::openapi::OpenApi) -> Grammar {
-        let paths = serde_json::to_value(&document.paths).expect("the document is plain data");
-        let mut routes = HashMap::new();
+    pub(super) fn learn(&mut self, paths: &utoipa::openapi::Paths) {
+        let paths = serde_json::to_value(paths).expect("the document is plain data");
         for (path, item) in paths.as_object().into_iter().flatten() {
             for (method, operation) in item.as_object().into_iter().flatten() {
                 let parameters = operation["parameters"].as_array().into_iter().flatten();
                 let query = parameters.filter(|it| it["in"] == "query");
                 let query = query.filter_map(|it| it["name"].as_str()).map(str::to_owned).collect();
                 let takes = Takes { query, body: operation["requestBody"] != Value::Null };
-                routes.insert((method.to_uppercase(), path.clone()), takes);
+                self.0.insert((method.to_uppercase(), path.clone()), takes);
             }
         }
-        Grammar(routes)
     }
 
     fn takes(&self, method: &Method, path: &MatchedPath) -> Option<&Takes> {

@@ -9,7 +9,7 @@ use utoipa_axum::routes;
 use crate::api::{Api, Json, Problem, Reply, Routes, organisation::Enrolment};
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(card_code)).routes(routes!(enrolment_code))
+    Routes::new().with(|| routes!(card_code)).with(|| routes!(enrolment_code))
 }
 
 /// A contact card and its QR code.

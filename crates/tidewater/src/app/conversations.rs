@@ -22,14 +22,14 @@ const MOST_TALLIES: usize = 10;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .routes(routes!(cursor))
-        .routes(routes!(list_conversations))
-        .routes(routes!(entries))
-        .routes(routes!(mark_read))
-        .routes(routes!(dismiss))
-        .routes(routes!(keep_draft))
-        .routes(routes!(search))
-        .routes(routes!(watch))
+        .with(|| routes!(cursor))
+        .with(|| routes!(list_conversations))
+        .with(|| routes!(entries))
+        .with(|| routes!(mark_read))
+        .with(|| routes!(dismiss))
+        .with(|| routes!(keep_draft))
+        .with(|| routes!(search))
+        .with(|| routes!(watch))
 }
 
 /// The cursor of the node's last event as a string, since JavaScript would round the number.

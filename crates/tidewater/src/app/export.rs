@@ -24,7 +24,7 @@ use crate::{
 const ENTRIES_PER_CHUNK: usize = 1000;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(export))
+    Routes::new().with(|| routes!(export))
 }
 
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]
