@@ -1,13 +1,13 @@
 //! A disk in memory that loses what a real one would.
 
-use std::{collections::BTreeMap, mem, ops::Bound, sync::Arc};
+use std::{borrow::Borrow, cmp::Ordering, collections::BTreeSet, mem, ops::Bound, sync::Arc};
 
+use internment::ArcIntern;
 use parking_lot::Mutex;
 use tidewater_core::{Disk, Row};
 
-type Bytes = Box<[u8]>;
-/// Keys, each with the value that a write replaced, oldest first.
-type Undo = Vec<(Bytes, Option<Bytes>)>;
+/// For each write, oldest first: a row with its key, and the row that it replaced.
+type Undo = Vec<(Stored, Option<Stored>)>;
 
 /// A handle to a simulated disk. Its clones are the same disk.
 ///
@@ -18,10 +18,63 @@ pub struct SimDisk(Arc<Mutex<Platter>>);
 
 #[derive(Clone, Default)]
 struct Platter {
-    rows: BTreeMap<Bytes, Bytes>,
+    rows: BTreeSet<Stored>,
     open: Undo,
     flushing: Undo,
 }
+
+/// A row, which is compared by its key: the key's length, the key and the value.
+///
+/// A group's members hold mostly the same rows, so all disks share one copy of each.
+#[derive(Clone)]
+struct Stored(ArcIntern<[u8]>);
+
+impl Stored {
+    fn new(key: &[u8], value: &[u8]) -> Stored {
+        let length = u16::try_from(key.len()).expect("keys are short").to_le_bytes();
+        Stored([&length, key, value].concat()[..].into())
+    }
+
+    fn split(&self) -> (&[u8], &[u8]) {
+        let (length, rest) = self.0.split_first_chunk().expect("it begins with a length");
+        rest.split_at(u16::from_le_bytes(*length).into())
+    }
+
+    fn key(&self) -> &[u8] {
+        self.split().0
+    }
+
+    fn to_row(&self) -> Row {
+        let (key, value) = self.split();
+        (key.to_vec(), value.to_vec())
+    }
+}
+
+impl Borrow<[u8]> for Stored {
+    fn borrow(&self) -> &[u8] {
+        self.key()
+    }
+}
+
+impl Ord for Stored {
+    fn cmp(&self, other: &Stored) -> Ordering {
+        self.key().cmp(other.key())
+    }
+}
+
+impl PartialOrd for Stored {
+    fn partial_cmp(&self, other: &Stored) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Stored {
+    fn eq(&self, other: &Stored) -> bool {
+        self.key() == other.key()
+    }
+}
+
+impl Eq for Stored {}
 
 impl SimDisk {
     /// Another disk, with all that is on this one.
@@ -38,12 +91,18 @@ impl SimDisk {
 
     /// Every row, synced or not.
     pub fn rows(&self) -> Vec<Row> {
-        self.0.lock().rows.iter().map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
+        self.0.lock().rows.iter().map(Stored::to_row).collect()
     }
 
     /// The size of all keys and values.
     pub fn bytes(&self) -> usize {
-        self.0.lock().rows.iter().map(|(key, value)| key.len() + value.len()).sum()
+        self.0
+            .lock()
+            .rows
+            .iter()
+            .map(Stored::split)
+            .map(|(key, value)| key.len() + value.len())
+            .sum()
     }
 
     pub(super) fn begin_sync(&self) {
@@ -63,10 +122,10 @@ impl SimDisk {
 
     pub(super) fn lose_power(&self) {
         let Platter { rows, open, flushing } = &mut *self.0.lock();
-        for (key, replaced) in flushing.drain(..).chain(open.drain(..)).rev() {
+        for (written, replaced) in flushing.drain(..).chain(open.drain(..)).rev() {
             match replaced {
-                Some(value) => rows.insert(key, value),
-                None => rows.remove(&key),
+                Some(row) => rows.replace(row),
+                None => rows.take(&written),
             };
         }
     }
@@ -74,26 +133,26 @@ impl SimDisk {
 
 impl Disk for SimDisk {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.0.lock().rows.get(key).map(|value| value.to_vec())
+        self.0.lock().rows.get(key).map(|row| row.split().1.to_vec())
     }
 
     fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<Row> {
         let platter = self.0.lock();
         let rows = platter.rows.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
-        let rows = rows.take_while(|(key, _)| &key[..] < to).take(limit);
-        rows.map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
+        rows.take_while(|row| row.key() < to).take(limit).map(Stored::to_row).collect()
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
         let mut platter = self.0.lock();
-        let replaced = platter.rows.insert(key.into(), value.into());
-        platter.open.push((key.into(), replaced));
+        let row = Stored::new(key, value);
+        let replaced = platter.rows.replace(row.clone());
+        platter.open.push((row, replaced));
     }
 
     fn delete(&mut self, key: &[u8]) {
         let mut platter = self.0.lock();
-        if let Some((key, replaced)) = platter.rows.remove_entry(key) {
-            platter.open.push((key, Some(replaced)));
+        if let Some(row) = platter.rows.take(key) {
+            platter.open.push((row.clone(), Some(row)));
         }
     }
 }
@@ -121,6 +180,15 @@ mod tests {
         let disk = caught_in_mid_sync();
         disk.lose_power();
         assert_eq!(disk.rows(), [(b"a".to_vec(), b"durable".to_vec())]);
+    }
+
+    #[test]
+    fn two_disks_share_an_equal_row_and_yet_change_apart() {
+        let (mut one, other) = (caught_in_mid_sync(), caught_in_mid_sync());
+        let place = |disk: &SimDisk| disk.0.lock().rows.get(&b"c"[..]).unwrap().0.as_ptr();
+        assert_eq!(place(&one), place(&other));
+        one.put(b"c", b"changed");
+        assert_eq!(other.get(b"c").unwrap(), b"open");
     }
 
     #[test]
