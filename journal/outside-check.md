@@ -139,6 +139,11 @@ We made a minimal Debian 12 with debootstrap, gave it a user with `sudo`, and fo
   20, so the README's "run on Debian 12" had never met it. The script now has npm fetch a later one, and all 25 pass there.
 - The tests' other tools installed. The `rust` part of `scripts/test.sh` was not run there, and the other parts used the demo's build.
 
+Later we did it again, in a new Debian 12 that had only `git` and `sudo`, and lent it no toolchain. `scripts/demo.sh` installed the certificates, the C compiler and
+Debian's `rustc-web` 1.96, built, and served the demo. That version is among the security updates, which a usual installation has; the release's own 1.85 is too old.
+`scripts/test.sh` installed all that it needs, and ran every default part. One of the 70 browser tests found an English "at" on a Spanish screen, which two more runs of it did not, and we have not
+found why. Two Rust tests of the protocol failed, as they did with our own compiler. Rust through rustup, as on Debian 13 and Ubuntu, has still not been tried.
+
 ## The protocol, as another implementation would read it
 
 A throwaway peer in Python followed [protocol.md](../docs/protocol.md) with other libraries. It shook hands with a real node, fetched the
