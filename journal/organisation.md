@@ -61,4 +61,16 @@ The scripted stories held on 30 further seeds. So did 600 random thefts, with sp
 A notice goes as a rumour, to six contacts from the kit, to those who have this node as theirs, and to six peers in reach. Digests at each hello bring it to the rest. Going only through groups would have been
 free, but an officer may be in none, and groups need not overlap.
 
-    cargo run --release -p tidewater-drill --example revocation -- scenarios/full.toml
+    cargo run --release -p tidewater-drill --example revocation -- scenarios/full.toml --every 2
+
+The aim was 5 s. These are simulated, at `f8b6dd2`, on seed 1, with 12,000 nodes that are all enrolled, in steps of 50 ms. Each figure is for one loss, and is the *last* node's, in seconds from the officer's command.
+The lost device is in the largest group, and every member sends three messages a minute. There are no other updates and no splits.
+
+| links | groups | every node has heard | every member of its groups is in an epoch without it |
+|---|---|---|---|
+| full.toml: 20 ms, 5% loss | none | 0.55, 0.35, 0.35, 0.35, 0.35 | |
+| the same | 1,500, with 11,165 of the nodes | 0.25, 0.25, 0.25, 0.25, 0.25 | 0.65, 0.6, 0.7, 0.95, 0.65 (499 to 1,054 seats) |
+| city.toml: 150 shared access points | 500, with 6,972 | 1.4 | 1.5 (499 seats) |
+
+No node was missed. All 3,000 groups were not run: half of them take 28 GB. The city's run was stopped after five and a half minutes, when only the first of its three losses had finished.
+The simulator flatters real processes, and none of this was measured on them.
