@@ -50,5 +50,33 @@ for what it has no right to now. Another member's does, or an update that was ri
 
 | a group of a hundred | a joiner receives | heap, running | heap, after a start | allocated by a start |
 |---|--:|--:|--:|--:|
-| new | 26,168 | 583,022 | 315,746 | 564,006 |
-| after 100,000 updates among the same 98 guests | 40,277 | 833,652 | 526,616 | 1,075,718 |
+| new | 26,201 | 583,126 | 316,490 | 564,822 |
+| 100,000 updates among the same 98 guests | 40,277 | 833,652 | 526,616 | 1,075,718 |
+| 100,000 updates and 50,000 who left, at first | **4,957,449** | 3,548,045 | 2,816,008 | **12,256,477** |
+| 30,000 and 15,000, after the two changes below | 651,108 | 1,849,190 | 1,213,898 | 1,688,041 |
+
+With 50,000 who left, 2.5 MB more than twice a new group's is allowed. The short test of 2,000 updates had passed, and hidden two faults:
+
+- The asker lets another peer have a turn after eight pages, and each peer began the summary again. So a joiner fetched it from all three members, and would have from more.
+  It now stays with a peer whose pages of a whole ledger are at least half full. A liar can so hold it up for as long as it takes to send the 64 MB that may wait.
+- A start copied the list of those who left several times in decoding it. They are now records of one size, which are searched as they lie.
+
+A start's time is not asserted. To open a real store and a node took at best 3.0 ms for a new group and 10.9 ms with 15,000 who left, on a busy machine. That is more than twice, though
+[a whole start](../docs/growth.md#history) takes over 20 ms.
+
+Two faults were planted to see the model check fail. With a member that may go by a ledger that is apart, it found a removal undone in 12 steps. With no removals repeated, it found one lost in 6.
+Of 1,200 new small seeds, 44 failed with a summary after every two updates, and 35 without. Of those, 13 and 11 were wrong or stuck, nine of them the same seeds, and all on links with heavy loss.
+
+## The fortnight
+
+**It has not yet been run to its end.** A day takes eight to twenty minutes on a busy machine. [Its scenario](../scenarios/fortnight.toml) has the stated rate of updates, and far less talk than is stated.
+
+| day of the first three | 1 | 2 | 3 |
+|---|--:|--:|--:|
+| heap of a node in the evening | 726,325 | 871,707 | 873,325 |
+| bytes a second on the air | 6,839 | 7,322 | 7,441 |
+
+In those three days four promises held, and the verdict called convergence broken: after 12.8 hours one node entered a new epoch when no update had been asked for. That is
+when nodes begin to refresh their keys by themselves, which the history does not record as an update. So the likely fault is the drill's, but that has not been shown.
+
+With days a twentieth as long and as many updates in each, the heap stayed between 1.30 and 1.36 MB from the second day to the twelfth. What a node sent by day was 1.18 MB on the second, and between 1.17 and 1.32 MB after, so on two days it was over a tenth more.
