@@ -150,7 +150,8 @@ fn had_company(case: &Case, node: Node, since: Micros) -> bool {
     let changes: BTreeSet<_> = changes.filter(|at| (since..case.end).contains(at)).collect();
     let mut began = has_one(since).then_some(since);
     for at in changes.into_iter().chain([case.end]) {
-        if began.is_some_and(|began| at >= began + SETTLE_US) {
+        // A removal that only this node holds is no change to the group's seats.
+        if began.is_some_and(|began| at >= began + SETTLE_US && has_one(began + SETTLE_US - 1)) {
             return true;
         }
         began = has_one(at).then(|| began.unwrap_or(at));

@@ -275,6 +275,20 @@ fn a_message_may_wait_for_as_long_as_no_member_is_in_reach() {
 }
 
 #[test]
+fn someone_whom_the_sender_has_removed_is_no_company_though_the_rest_never_hear_of_it() {
+    for (wait_ms, broken) in [(1_000, &[][..]), (11_000, &[Clause::NeverSent])] {
+        let mut story = Story::new();
+        story.cut(&[0, 1], &[2, 3]);
+        story.accept(0);
+        story.wait(wait_ms);
+        story.remove(0, 1, &[]);
+        story.seat(&[1], (1, 0), SeatState::Removed, 0);
+        story.tell(1, Happening::Standing(Standing::Out));
+        story.breaks(broken);
+    }
+}
+
+#[test]
 fn company_is_whoever_was_a_member_while_in_reach() {
     // Node 4 is in reach for twenty seconds, before it joins or after.
     for (joins_first, broken) in [(false, &[][..]), (true, &[Clause::NeverSent])] {
