@@ -121,6 +121,8 @@ pub struct Link<T> {
     /// What has just been sent, and is to go once more.
     echo: Vec<Piece>,
     owed_ack: Option<OwedAck>,
+    /// Whether the peer has said that it lacks a session, and no opening has left since.
+    is_hinted: bool,
 }
 
 impl<T: Clone> Link<T> {
@@ -142,6 +144,7 @@ impl<T: Clone> Link<T> {
             advanced_at: Instant::default(),
             echo: Vec::new(),
             owed_ack: None,
+            is_hinted: false,
         }
     }
 
@@ -180,7 +183,12 @@ impl<T: Clone> Link<T> {
             if is_suspect && !self.detector.may_be_chance { Cost::Surplus } else { Cost::Budget };
         let chore =
             || self.outbox.first_turn().unwrap_or(Turn { class: Class::Request, ticket: 0 });
-        let opening_cost = if is_suspect { Cost::Surplus } else { Cost::Opening };
+        // Retries in a session that the peer has lost would use up what an opening waits for.
+        let opening_cost = match is_suspect {
+            _ if self.is_hinted => Cost::Budget,
+            true => Cost::Surplus,
+            false => Cost::Opening,
+        };
         if self.sessions.is_wanted && !is_silent && cost == opening_cost {
             return (!self.flights.has_opening()).then(|| (chore(), Job::Open));
         }
@@ -211,6 +219,7 @@ impl<T: Clone> Link<T> {
     pub fn emit(&mut self, now: Instant, job: Job, governor: &mut Governor) -> Option<Parcel> {
         let way = self.path.way()?;
         let (mut number, mut pieces) = (0, Vec::new());
+        self.is_hinted &= job != Job::Open;
         let (bytes, kind, purpose) = match job {
             Job::Open => (self.sessions.send_opening()?, Kind::Handshake, Purpose::Opening),
             Job::Ping if self.sessions.is_empty() => {
@@ -510,7 +519,7 @@ impl<T: Clone> Link<T> {
         if self.detector.is_silent() {
             self.start_over(now, governor);
         }
-        self.sessions.is_wanted = true;
+        (self.sessions.is_wanted, self.is_hinted) = (true, !self.flights.has_opening());
     }
 
     /// Forgets that the peer has been silent, and what was sent to it meanwhile.
