@@ -90,8 +90,9 @@ impl Hellos {
     /// Whether the listening has just ended.
     pub fn end_listening(&mut self, cx: &Context, common: &mut Common) -> bool {
         let is_seated = common.seats(cx.me);
-        // In a large group listeners take each other's word on who is down, and so a gateway's.
-        let trusts_survey = common.overlay.is_gateway() || common.is_large();
+        // In a large group listeners take each other's word on who is down, and so a gateway's. In a
+        // small one not even this node's own survey will do, since a full pipe drops its soundings.
+        let trusts_survey = common.is_large();
         let Common { keys, mail, overlay, sync, .. } = common;
         let Some(listening) = &mut self.listening else { return false };
         let is_about_updates = |it: &&Lead<Want>| {
@@ -116,7 +117,9 @@ impl Hellos {
         let patience = tuning::LISTEN_LIMITS.0.max(cx.transport.trips(tuning::LISTEN_TRIPS));
         // The failure detector gives up too soon on a way that is far longer than the others.
         let is_down = |member| {
-            (net.reach(member) == Reach::Down || trusts_survey && overlay.is_missing(member))
+            let is_found_down = net.reach(member) == Reach::Down && !net.is_condemned(member);
+            (is_found_down
+                || trusts_survey && (overlay.is_missing(member) || net.is_condemned(member)))
                 && net.heard_at(member).is_none_or(|at| cx.now - at > patience)
         };
         let facts = Facts {

@@ -307,6 +307,9 @@ fn ask_around(cx: &mut Context, common: &mut Common, hellos: &Hellos, needs_answ
             || !net.has_frames_for(it) && !gossip.greeted_at(it).is_some_and(is_recent)
     });
     for &peer in &asked {
+        if hellos.awaits(peer) && !common.is_large() {
+            cx.transport.net.insist(cx.now, peer);
+        }
         if cx.transport.net.reach(peer) < Reach::Down {
             hellos.greet(cx, common, peer, Tone::Ask);
         } else if common.knows(peer) {

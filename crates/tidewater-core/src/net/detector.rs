@@ -18,6 +18,9 @@ pub struct Detector {
     /// Once frames are no longer repeated: the pings that it has missed since.
     missed_pings: Option<u8>,
     pub answered_at: Option<Instant>,
+    /// Whether it is down only on another node's word, and whether no such word will do.
+    pub is_condemned: bool,
+    pub is_awaited: bool,
 }
 
 impl Detector {
@@ -30,6 +33,8 @@ impl Detector {
             first_struck_at: None,
             missed_pings: None,
             answered_at: None,
+            is_condemned: false,
+            is_awaited: false,
         }
     }
 
@@ -105,7 +110,7 @@ impl Detector {
     /// There is reason to think that it is back, and no proof.
     pub fn pardon(&mut self, now: Instant) {
         (self.strikes, self.struck_at, self.missed_pings) = (0, now, None);
-        self.first_struck_at = None;
+        (self.first_struck_at, self.is_condemned) = (None, false);
         self.verdict = self.verdict.min(Reach::Unknown);
     }
 }

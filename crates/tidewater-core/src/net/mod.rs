@@ -284,8 +284,35 @@ impl<T: Clone> Net<T> {
 
     /// Gives up on a peer who is suspect, since there is reason to think that it is gone.
     pub fn condemn(&mut self, person: PersonId) {
-        if self.reach(person) == Reach::Suspect {
-            self.table.change(person, |link, governor| link.give_up(governor));
+        let is_due =
+            |it: &Link<T>| it.detector.reach() == Reach::Suspect && !it.detector.is_awaited;
+        if self.table.get(person).is_some_and(is_due) {
+            self.table.change(person, |link, governor| {
+                link.give_up(governor);
+                link.detector.is_condemned = true;
+            });
+        }
+    }
+
+    /// Whether a peer is down for that reason alone.
+    pub fn is_condemned(&self, person: PersonId) -> bool {
+        self.table.get(person).is_some_and(|link| link.detector.is_condemned)
+    }
+
+    /// Leaves a peer to the failure detector until it next answers, whatever anyone says of it.
+    pub fn insist(&mut self, now: Instant, person: PersonId) {
+        if self.is_condemned(person) {
+            self.pardon(now, person);
+            self.table.change(person, |link, _| {
+                (link.detector.is_awaited, link.detector.is_condemned) = (true, false);
+            });
+        }
+    }
+
+    /// Stops counting on a direct way that has not been tried since the peer was reported gone.
+    pub fn doubt(&mut self, person: PersonId) {
+        if self.reach(person) == Reach::Up && !self.is_relayed(person) {
+            self.table.change(person, |link, _| link.detector.doubt());
         }
     }
 

@@ -416,3 +416,28 @@ fn a_leftover_that_people_have_read_is_not_left_called_unsent() {
     assert!(!mesh.events(0, group).iter().any(is_unsent));
     assert_ne!(mesh.delivery(0, group, message).epoch, None);
 }
+
+#[test]
+fn a_restored_node_waits_for_a_witness_whom_the_gateway_calls_missing() {
+    for (restored, witness) in [(1, 2), (3, 4), (5, 6)] {
+        let (mut mesh, group) = settled(8, 8);
+        let but = |some: &[u32]| Vec::from_iter((0..8).filter(|it| !some.contains(it)));
+        let sides = |some: &[u32]| [some.to_vec(), but(some)].map(NodeSet::from_iter);
+        mesh.inflict(restored, NodeFault::Backup);
+        mesh.partition(sides(&[restored, witness]));
+        mesh.remove(restored, group, 7);
+        mesh.run_for(secs(1));
+        mesh.inflict(restored, NodeFault::Restore);
+        mesh.partition(sides(&[witness]));
+        mesh.refresh(0, group);
+        mesh.run_for(secs(10));
+        mesh.inflict(restored, NodeFault::Start);
+        mesh.send(restored, group, "secret");
+        // The failure detector takes longer than this.
+        mesh.run_for(secs(3) / 2);
+        mesh.heal();
+        mesh.wait_for(secs(20), |mesh| mesh.inbox(0, group) == ["secret"]);
+
+        assert_eq!(mesh.inbox(7, group), [""; 0], "node {restored}");
+    }
+}
