@@ -445,7 +445,10 @@ fn compare_messages(cx: &mut Context, common: &mut Common, peer: PersonId, hello
     let summary = Summary {
         keys: digest_of(hello),
         messages: if theirs == mine { my_summary.messages } else { (u64::MAX, [0; 8]) },
-        is_following: hello.is_following && is_member,
+        is_following: hello.is_following,
     };
     sync.gossip.on_heard(peer, summary, my_summary);
+    if !hello.you_stand {
+        sync.gossip.on_unseated_by(peer);
+    }
 }

@@ -222,7 +222,13 @@ pub fn check_in(cx: &mut Context, common: &mut Common, hellos: &Hellos) {
 /// Those with whom this node joins two places, whichever of the two has found the other.
 pub fn bridges(cx: &Context, common: &Common) -> Vec<PersonId> {
     let mut bridges = common.overlay.contacts(&cx.transport);
-    bridges.extend(common.sync.gossip.followers().filter(|&it| !cx.transport.net.is_silent(it)));
+    bridges.extend(
+        common
+            .sync
+            .gossip
+            .followers()
+            .filter(|&it| common.seats(it) && !cx.transport.net.is_silent(it)),
+    );
     bridges
 }
 

@@ -231,6 +231,11 @@ impl Gossip {
         contact.is_owed &= contact.told != mine;
     }
 
+    /// This node has no seat in a peer's ledger, so the peer may have kept nothing that it was asked.
+    pub fn on_unseated_by(&mut self, peer: PersonId) {
+        self.contacts.entry(peer).or_default().told.is_following = false;
+    }
+
     /// This node's keys have become what a peer has said of its own.
     pub fn on_level(&mut self, peer: PersonId, keys: [u8; 16]) {
         let contact = self.contacts.entry(peer).or_default();
@@ -248,7 +253,7 @@ impl Gossip {
     /// Those who have lost their seats are now for the outsiders' accounts to look after.
     pub fn on_members(&mut self, is_member: impl Fn(PersonId) -> bool) {
         for (_, contact) in self.contacts.iter_mut().filter(|(peer, _)| !is_member(**peer)) {
-            (contact.is_follower, contact.is_owed) = (false, false);
+            contact.is_owed = false;
         }
     }
 

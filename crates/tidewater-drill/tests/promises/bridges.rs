@@ -114,3 +114,19 @@ fn a_small_camp_is_joined_to_the_rest_by_one_thread_whoever_holds_it() {
         assert!(trial.failures.is_empty(), "{:#?}\n{file}", trial.failures);
     }
 }
+
+#[test]
+fn an_outpost_is_still_told_by_a_bridge_whose_backup_has_it_removed() {
+    for seed in 1..=8 {
+        let (mut mesh, group) = camps(seed, reference_link(), 0..1, 2..6);
+        mesh.remove(2, group, 0);
+        mesh.run_for(secs(3));
+        mesh.inflict(1, NodeFault::Backup);
+        mesh.add(2, group, 0);
+        mesh.run_for(secs(10));
+        mesh.restart(1, NodeFault::Restore);
+        mesh.run_for(secs(5));
+        mesh.send(4, group, "news");
+        mesh.wait_for(secs(15), |mesh| mesh.inbox(0, group) == ["news"]);
+    }
+}
