@@ -1,6 +1,6 @@
 //! Whom this node greets, and whom it has looked for, as its state and its peers' reach change.
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use rand::{RngExt, seq::IteratorRandom};
 
@@ -27,10 +27,13 @@ use crate::{
 pub struct Rounds {
     /// The digest of the keys that were last told.
     keys: [u8; 16],
-    /// How many messages this node held that its successor is not owed, when elders were last told.
+    /// How many messages this node held that its successor or a bridge is not owed, when elders were
+    /// last told. And those of them who could not be, or are in another place.
     unshared: u64,
+    elders: Vec<PersonId>,
     /// The overlay's labels and contacts, when they were last looked at.
     places: PlacesDigest,
+    missing: BTreeSet<PersonId>,
     contacts: Vec<PersonId>,
     /// Whether there may be neighbours in the push with whom there is no session.
     is_cold: bool,
@@ -50,7 +53,9 @@ impl Rounds {
         if common.overlay.is_missing(peer) && cx.transport.net.is_relayed(peer) {
             common.overlay.on_heard(cx.now, peer);
         }
-        if common.sync.gossip.owed().any(|it| it == peer) && is_mine(cx, common, peer) {
+        if common.sync.gossip.owed().any(|it| it == peer)
+            && (is_mine(cx, common, peer) || self.elders.contains(&peer))
+        {
             common.sync.gossip.tell(peer, cx.now);
         }
     }
@@ -121,6 +126,8 @@ impl Rounds {
             let there = overlay.ring().iter().filter(|&&it| !overlay.is_missing(it));
             there.for_each(|&person| cx.transport.net.pardon(cx.now, person));
         }
+        let missing = std::mem::replace(&mut self.missing, overlay.places.missing.clone());
+        overlay.places.missing.difference(&missing).for_each(|&it| cx.transport.net.doubt(it));
         let before = std::mem::replace(&mut self.contacts, common.overlay.contacts(&cx.transport));
         for &person in self.contacts.iter().filter(|it| !before.contains(it)) {
             common.sync.gossip.forget(person);
@@ -139,18 +146,18 @@ impl Rounds {
         needs_answers: bool,
     ) {
         common.expire(cx.now);
+        self.tell_elders(cx, common);
         let (overlay, gossip) = (&common.overlay, &common.sync.gossip);
         let (owed, silent): (Vec<_>, Vec<_>) = gossip
             .owed()
-            .filter(|&it| is_mine(cx, common, it))
+            .filter(|&it| is_mine(cx, common, it) || self.elders.contains(&it))
             .partition(|&it| cx.transport.net.reach(it) < Reach::Suspect);
         // A successor may take every hello and pass nothing on, so the next has its turns too.
         let count = if cx.rng.random_ratio(1, 4) { tuning::SUCCESSORS } else { 1 };
         let next = overlay.successors(&cx.transport).take(count);
         let told: Vec<_> = next.chain(bridges(cx, common)).chain(owed).collect();
         told.into_iter().for_each(|peer| tell(cx, common, peer));
-        let is_seeking = seek(cx, common, silent);
-        self.tell_elders(cx, common);
+        let is_seeking = seek(cx, common, silent, &self.elders);
         let has_accounts = settle_accounts(cx, common, hellos, is_seeking);
         if common.is_placed(cx) && std::mem::take(&mut self.is_cold) {
             warm_up(cx, common);
@@ -166,20 +173,30 @@ impl Rounds {
         common.sync.gossip.end_round(cx.now, cx.transport.flight_time(), longest, cx.rng.random());
     }
 
-    /// Has those told who share messages with this node that its successor can't pass on.
+    /// Has those told who share messages with this node that its successor or a bridge can't pass on.
     fn tell_elders(&mut self, cx: &Context, common: &mut Common) {
-        let Common { mail, overlay, .. } = common;
+        let Common { mail, overlay, .. } = &*common;
         let shared = |person| mail.archive.total_for(person).count;
         let held = shared(cx.me);
         let next = overlay.successors(&cx.transport).next();
-        let unshared = held.saturating_sub(next.map_or(0, shared));
-        if std::mem::replace(&mut self.unshared, unshared) != unshared {
-            let is_there =
-                |&it: &PersonId| !overlay.is_missing(it) && !cx.transport.net.is_silent(it);
-            let elders =
-                gossip::elders(overlay.ring().iter().copied().filter(is_there), held, shared);
-            elders.into_iter().for_each(|elder| tell(cx, common, elder));
+        let carried =
+            bridges(cx, common).into_iter().map(shared).fold(next.map_or(held, shared), u64::min);
+        let unshared = held.saturating_sub(carried);
+        if std::mem::replace(&mut self.unshared, unshared) == unshared {
+            return;
         }
+        let is_there = |&it: &PersonId| !overlay.is_missing(it) && !cx.transport.net.is_silent(it);
+        let (there, beyond): (Vec<_>, Vec<_>) = overlay.ring().iter().copied().partition(is_there);
+        let elders = gossip::elders(there.into_iter(), held, shared);
+        let beyond = gossip::elders(beyond.into_iter().filter(|_| unshared > 0), held, shared);
+        self.elders = elders
+            .iter()
+            .copied()
+            .filter(|&it| !overlay.is_at_home(it))
+            .chain(beyond.iter().copied())
+            .collect();
+        elders.into_iter().for_each(|elder| tell(cx, common, elder));
+        beyond.into_iter().for_each(|elder| common.sync.gossip.forget(elder));
     }
 }
 
@@ -264,12 +281,24 @@ pub fn is_fresh(cx: &Context, common: &Common) -> bool {
 
 /// Has a few looked for, through relays too, and says whether there are any: those who are `owed` a
 /// hello though the gateway hears them, and for a gateway those whom nobody in its place may hear.
-fn seek(cx: &mut Context, common: &Common, mut owed: Vec<PersonId>) -> bool {
-    owed.retain(|&it| cx.transport.net.reach(it) == Reach::Down && !common.overlay.is_missing(it));
+fn seek(
+    cx: &mut Context,
+    common: &mut Common,
+    mut owed: Vec<PersonId>,
+    elders: &[PersonId],
+) -> bool {
+    owed.retain(|&it| {
+        cx.transport.net.reach(it) == Reach::Down
+            && (!common.overlay.is_missing(it) || elders.contains(&it))
+    });
     owed.truncate(tuning::MOST_SOUGHT);
     // Whoever has a bridge probably reaches the missing by way of it.
     let is_eager = is_fresh(cx, common) && (!owed.is_empty() || bridges(cx, common).is_empty());
     let sought = [owed, common.overlay.sought(&cx.transport)].concat();
+    // A relay may have found one before it was missed.
+    if let Some(&found) = sought.iter().find(|&&it| cx.transport.net.reach(it) == Reach::Up) {
+        common.overlay.on_heard(cx.now, found);
+    }
     let chosen =
         sought.iter().take(tuning::MOST_SOUGHT - 1).chain(sought.iter().choose(&mut cx.rng));
     chosen.for_each(|&person| cx.transport.seek(person, is_eager));

@@ -107,6 +107,11 @@ impl Detector {
         self.strikes = self.strikes.max(tuning::SUSPECT_STRIKES);
     }
 
+    /// There is reason to think that it has gone since it last answered, and no proof.
+    pub fn doubt(&mut self) {
+        self.verdict = self.verdict.max(Reach::Unknown);
+    }
+
     /// There is reason to think that it is back, and no proof.
     pub fn pardon(&mut self, now: Instant) {
         (self.strikes, self.struck_at, self.missed_pings) = (0, now, None);

@@ -164,8 +164,9 @@ fn is_fit<T: Clone>(link: &Link<T>) -> bool {
     link.is_neighbour() && link.detector.reach() == Reach::Up
 }
 
+/// What is forwarded is never acknowledged, so it would not show that an old way has gone.
 fn is_open<T: Clone>(link: &Link<T>) -> bool {
-    !link.sessions.is_empty() && !link.detector.is_silent()
+    !link.sessions.is_empty() && !link.detector.is_silent() && link.detector.verdict() == Reach::Up
 }
 
 fn is_sound(nodes: &[Hop]) -> bool {

@@ -379,8 +379,8 @@ impl Overlay {
         // Where all are in one place, it takes many newcomers to make a second.
         let is_due =
             self.newcomers > if places.gateways().is_empty() { self.ring.len() / 4 } else { 0 };
-        let is_orphaned =
-            places.of(*me) == UNCLAIMED && !places.gateways().is_empty() && !self.is_gateway;
+        let is_divided = !places.gateways().is_empty() || !places.missing.is_empty();
+        let is_orphaned = places.of(*me) == UNCLAIMED && is_divided && !self.is_gateway;
         if self.seniors.first() != Some(me) {
             return;
         }
@@ -534,5 +534,26 @@ impl Overlay {
         self.places.merge(self.me, roster, claim.as_slice());
         self.rearrange(now);
         claim
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{
+        places::tests::{claim, person, roster},
+        *,
+    };
+
+    #[test]
+    fn a_place_whose_gateway_has_left_is_surveyed_if_anyone_is_missing() {
+        let (mut overlay, now) = (Overlay::new(person(0)), Instant(0));
+        let members = |numbers: &[u8]| Vec::from_iter(numbers.iter().map(|&it| (person(it), None)));
+        overlay.on_members(now, members(&[0, 1, 2]).into_iter());
+        let claim = Claim { missing: Positions::new(&[2]), ..claim(1, 1, 0..2) };
+        overlay.on_claims(now, &roster(3), &[claim]);
+        overlay.end_survey(now);
+        assert!(overlay.wanted.is_none());
+        overlay.on_members(now, members(&[0, 2]).into_iter());
+        assert!(overlay.wanted.is_some());
     }
 }

@@ -194,3 +194,30 @@ fn reach_a_peer_whose_address_is_usurped(is_relay_named: bool) {
         mesh.run(ms(150));
     }
 }
+
+#[test]
+fn a_relay_looks_for_another_way_to_someone_who_is_reported_gone() {
+    let mut mesh = Mesh::acquainted(4);
+    mesh.cut(|from, to| from.abs_diff(to) > 1);
+    for (node, gone) in [(0, 2), (0, 3), (1, 3)] {
+        mesh.nets[node].doubt(mesh.ids[gone]);
+    }
+    mesh.seek(0, 3);
+    mesh.run(s(5));
+    assert!(is_relayed(&mesh, 0, 3) && mesh.reach(0, 3) == Reach::Up);
+}
+
+#[test]
+fn peers_who_have_lost_their_sessions_are_dialled_though_retries_have_spent_the_budget() {
+    let mut mesh = Mesh::acquainted(10);
+    mesh.cut(|_, _| true);
+    for to in 1..10 {
+        mesh.wipe(to);
+        (0..8).for_each(|_| mesh.send(0, to, Class::Keys, vec![0; 1000]));
+    }
+    let now = mesh.now;
+    mesh.nets[0].table.governor.spend(now, tuning::BUDGET.at_once);
+    mesh.heal();
+    mesh.run(s(15));
+    assert!((1..10).all(|to| !mesh.frames(to).is_empty()));
+}
