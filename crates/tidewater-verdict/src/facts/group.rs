@@ -202,6 +202,8 @@ impl GroupFacts {
                 update.due = update.due.or(call.map(|call| call.due));
                 if update.life == life {
                     update.words.push(Word { said: now, state, epoch });
+                } else {
+                    update.later_words.push(Word { said: now, state, epoch });
                 }
             }
             Happening::Epoch(ref entry) => {
@@ -263,6 +265,7 @@ impl GroupFacts {
                 due,
                 replied,
                 words,
+                later_words: Vec::new(),
             });
         }
         &mut self.updates[index]

@@ -16,6 +16,8 @@ pub struct UpdateFacts {
     pub replied: Option<Moment>,
     /// All that the life which started it has said of it.
     pub words: Vec<Word>,
+    /// What later lives have said, which found it in their backups.
+    pub later_words: Vec<Word>,
 }
 
 #[derive(Clone, Copy)]

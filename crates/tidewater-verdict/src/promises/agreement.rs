@@ -104,6 +104,10 @@ fn implied_seats(case: &Case, members: &[Node], is_heard: impl Fn(Node) -> bool)
             _ => Effect::Maybe,
         };
         raise(seats.entry(person).or_default().entry(generation).or_default(), update.kind, effect);
+        for generation in signed_again(case, update) {
+            let seat = seats.entry(person).or_default().entry(generation).or_default();
+            raise(seat, update.kind, Effect::Maybe);
+        }
     }
     // A call whose node died before saying anything may be about any seat that its node knew of.
     for call in &case.group.unanswered {
@@ -118,6 +122,20 @@ fn implied_seats(case: &Case, members: &[Node], is_heard: impl Fn(Node) -> bool)
         }
     }
     seats
+}
+
+/// The seats that a later life has ended for a removal that still waited in its backup.
+fn signed_again(case: &Case, update: &UpdateFacts) -> Vec<u32> {
+    let UpdateKind::Remove(person) = update.kind else { return Vec::new() };
+    let (starter, reports) = (update.starter, case.group.reports_on(person).iter());
+    let own = reports.filter(|report| {
+        (report.reporter, report.by, report.state) == (starter, starter, SeatState::Removed)
+            && report.life > update.life
+            && !report.replayed
+            && (update.later_words.iter().rfind(|word| word.said < report.said))
+                .is_some_and(|word| word.state == UpdateState::Pending)
+    });
+    own.map(|report| report.generation).collect()
 }
 
 fn raise(seat: &mut Seat, kind: UpdateKind, effect: Effect) {

@@ -128,3 +128,26 @@ fn overlapping_calls_about_one_person_each_name_their_own_seat() {
     story.enter(&[1, 2, 3, 4], story.epoch(0));
     story.holds();
 }
+
+#[test]
+fn a_removal_that_waits_in_a_backup_may_end_a_later_seat() {
+    for (waits, broken) in [(true, &[][..]), (false, &[Clause::WrongRoster])] {
+        let mut story = Story::new();
+        let (before, removal) = (story.epoch(0), story.remove(0, 3, &[1, 2]));
+        story.join(1, (3, 1), &[0, 2, 3]);
+        story.fault(Fault::Restore(vec![0]));
+        story.fault(Fault::Start(vec![0]));
+        story.enter(&[0], before);
+        if waits {
+            story.say(removal, UpdateState::Pending);
+        }
+        story.wait(100);
+        story.seat(&MEMBERS, (3, 1), SeatState::Removed, 0);
+        story.tell(3, Happening::Standing(Standing::Out));
+        story.enter(&[0], story.epoch(1));
+        let epoch = story.commit(0, &[0, 1, 2]);
+        story.enter(&[1, 2], epoch);
+        story.say(removal, UpdateState::Applied);
+        story.breaks(broken);
+    }
+}
