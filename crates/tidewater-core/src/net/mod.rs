@@ -303,10 +303,10 @@ impl<T: Clone> Net<T> {
     pub fn insist(&mut self, now: Instant, person: PersonId) {
         if self.is_condemned(person) {
             self.pardon(now, person);
-            self.table.change(person, |link, _| {
-                (link.detector.is_awaited, link.detector.is_condemned) = (true, false);
-            });
         }
+        self.table.change(person, |link, _| {
+            (link.detector.is_awaited, link.detector.is_condemned) = (true, false);
+        });
     }
 
     /// Stops counting on a direct way that has not been tried since the peer was reported gone.
