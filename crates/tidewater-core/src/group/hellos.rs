@@ -125,6 +125,9 @@ impl Hellos {
         let facts = Facts {
             members: overlay.ring(),
             is_down: &is_down,
+            is_missing: &|member| {
+                overlay.is_gateway() && overlay.is_missing(member) && net.heard_at(member).is_none()
+            },
             is_alive: &|member| net.heard_at(member).is_some(),
             is_congested: net.is_congested(cx.now),
             is_seated,

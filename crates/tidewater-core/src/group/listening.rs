@@ -23,6 +23,8 @@ pub struct Facts<'a> {
     pub members: &'a [PersonId],
     /// Whether one of them is known not to answer.
     pub is_down: &'a dyn Fn(PersonId) -> bool,
+    /// Whether this node's own survey has missed one. That is quicker, and errs more often.
+    pub is_missing: &'a dyn Fn(PersonId) -> bool,
     /// Whether anything has come from one of them since the start.
     pub is_alive: &'a dyn Fn(PersonId) -> bool,
     /// Whether a queue stands on the way to most peers.
@@ -220,7 +222,10 @@ impl Listening {
             Duration::ZERO
         };
         let left = least.saturating_sub(self.waited);
-        let has_asked_enough = has_all || is_large && heard >= tuning::LISTEN_PEERS;
+        let has_surveyed = owing.is_empty()
+            && self.trusts_detector(facts)
+            && silent.iter().all(|&it| (facts.is_missing)(it));
+        let has_asked_enough = has_all || has_surveyed || is_large && heard >= tuning::LISTEN_PEERS;
         self.is_abreast |= has_asked_enough && !is_fetching || left.is_zero();
         let is_over = left.is_zero() && (has_all || !facts.is_seated);
 
@@ -302,6 +307,7 @@ mod tests {
     const UNREACHABLE: Facts = Facts {
         members: &MEMBERS,
         is_down: &|_| true,
+        is_missing: &|_| false,
         is_alive: &|_| false,
         is_congested: false,
         is_seated: true,
