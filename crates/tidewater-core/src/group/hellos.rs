@@ -202,6 +202,8 @@ impl Hellos {
         let is_member = common.seats(peer);
         if is_member && hello.is_following {
             common.overlay.on_followed(cx.now, peer);
+        } else if is_member && !cx.transport.net.is_relayed(peer) {
+            common.overlay.on_sign(&cx.transport, peer);
         }
         if is_member && common.seats(cx.me) {
             // Someone who was invited again and has yet to hear of it is still in an epoch of old.

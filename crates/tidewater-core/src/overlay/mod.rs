@@ -298,6 +298,11 @@ impl Overlay {
             survey.on_echo(person, trip);
             survey.due_at = if survey.is_answered() { net.now() } else { survey.due_at };
         }
+        self.on_sign(net, person);
+    }
+
+    /// Something has come from a member with no relay between.
+    pub fn on_sign(&mut self, net: &impl Network, person: PersonId) {
         if !self.is_missing(person) || self.heard.contains(&person) {
             return;
         }
