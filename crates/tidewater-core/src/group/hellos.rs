@@ -202,7 +202,7 @@ impl Hellos {
         let is_member = common.seats(peer);
         if is_member && hello.is_following {
             common.overlay.on_followed(cx.now, peer);
-        } else if is_member && !cx.transport.net.is_relayed(peer) {
+        } else if is_member && !common.is_large() && !cx.transport.net.is_relayed(peer) {
             common.overlay.on_sign(&cx.transport, peer);
         }
         if is_member && common.seats(cx.me) {

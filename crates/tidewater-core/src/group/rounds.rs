@@ -127,7 +127,9 @@ impl Rounds {
             there.for_each(|&person| cx.transport.net.pardon(cx.now, person));
         }
         let missing = std::mem::replace(&mut self.missing, overlay.places.missing.clone());
-        overlay.places.missing.difference(&missing).for_each(|&it| cx.transport.net.doubt(it));
+        // In a large group, the searches that follow would fill a hub's radio.
+        let gone = overlay.places.missing.difference(&missing).filter(|_| !common.is_large());
+        gone.for_each(|&person| cx.transport.net.doubt(person));
         let before = std::mem::replace(&mut self.contacts, common.overlay.contacts(&cx.transport));
         for &person in self.contacts.iter().filter(|it| !before.contains(it)) {
             common.sync.gossip.forget(person);
@@ -295,8 +297,10 @@ fn seek(
     // Whoever has a bridge probably reaches the missing by way of it.
     let is_eager = is_fresh(cx, common) && (!owed.is_empty() || bridges(cx, common).is_empty());
     let sought = [owed, common.overlay.sought(&cx.transport)].concat();
-    // A relay may have found one before it was missed.
-    if let Some(&found) = sought.iter().find(|&&it| cx.transport.net.reach(it) == Reach::Up) {
+    // A relay may have found one before it was missed. In a large group, others have too.
+    let net = &cx.transport.net;
+    let is_found = |&&it: &&PersonId| net.reach(it) == Reach::Up && net.is_relayed(it);
+    if let Some(&found) = sought.iter().find(is_found).filter(|_| !common.is_large()) {
         common.overlay.on_heard(cx.now, found);
     }
     let chosen =

@@ -21,6 +21,8 @@ pub struct Detector {
     /// Whether it is down only on another node's word, and whether no such word will do.
     pub is_condemned: bool,
     pub is_awaited: bool,
+    /// Whether it has been reported gone since it last answered.
+    pub is_doubted: bool,
 }
 
 impl Detector {
@@ -35,6 +37,7 @@ impl Detector {
             answered_at: None,
             is_condemned: false,
             is_awaited: false,
+            is_doubted: false,
         }
     }
 
@@ -109,7 +112,7 @@ impl Detector {
 
     /// There is reason to think that it has gone since it last answered, and no proof.
     pub fn doubt(&mut self) {
-        self.verdict = self.verdict.max(Reach::Unknown);
+        (self.verdict, self.is_doubted) = (self.verdict.max(Reach::Unknown), true);
     }
 
     /// There is reason to think that it is back, and no proof.

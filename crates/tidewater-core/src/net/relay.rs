@@ -166,7 +166,7 @@ fn is_fit<T: Clone>(link: &Link<T>) -> bool {
 
 /// What is forwarded is never acknowledged, so it would not show that an old way has gone.
 fn is_open<T: Clone>(link: &Link<T>) -> bool {
-    !link.sessions.is_empty() && !link.detector.is_silent() && link.detector.verdict() == Reach::Up
+    !link.sessions.is_empty() && !link.detector.is_silent() && !link.detector.is_doubted
 }
 
 fn is_sound(nodes: &[Hop]) -> bool {
