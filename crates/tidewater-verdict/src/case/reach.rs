@@ -43,6 +43,12 @@ impl Span<'_> {
         self.period.is_running(a) && self.period.is_running(b) && self.has_path(a, b)
     }
 
+    /// Whether they may be in touch, even if neither need know the other's address.
+    pub fn may_join(&self, a: Node, b: Node) -> bool {
+        let Span { period, paths, .. } = self;
+        period.is_running(a) && period.is_running(b) && paths[period.class(a)][period.class(b)]
+    }
+
     /// Whether the two would be in reach if both were running.
     pub fn has_path(&self, a: Node, b: Node) -> bool {
         let in_touch = || self.islands.as_ref().is_none_or(|islands| !islands.part(a, b));

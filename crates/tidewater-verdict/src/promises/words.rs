@@ -165,7 +165,17 @@ fn ends_listed(
     match (&listing[..], &lacking[..]) {
         ([_, ..], []) => true,
         ([], [_, ..]) => false,
-        ([], []) => case.seats.prevailing.lists(person) && !takers.iter().any(died_without),
+        ([], []) => {
+            // Nodes often find each other sooner than they have to.
+            let is_true_of = |camp: &Camp| {
+                has_taken_it(&camp)
+                    && !camp.roster.lists(person)
+                    && camp.nodes.iter().any(|&node| reach.may_join(node, starter))
+            };
+            case.seats.prevailing.lists(person)
+                && !takers.iter().any(died_without)
+                && !camps.camps.iter().any(is_true_of)
+        }
         _ => case.seats.prevailing.lists(person) && !lacking.iter().any(has_taken_it),
     }
 }

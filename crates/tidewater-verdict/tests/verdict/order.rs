@@ -216,6 +216,24 @@ fn a_starter_that_is_out_and_reaches_nobody_speaks_of_the_side_that_it_last_reac
 }
 
 #[test]
+fn a_starter_that_is_out_may_speak_of_a_side_whose_address_it_need_not_know() {
+    for carried_out in [false, true] {
+        let mut story = Story::new();
+        story.cut(&[0, 1], &[2, 3]);
+        story.fault(Fault::Roam { nodes: vec![2, 3], to: 0, new_address: true });
+        let removal = story.start(3, Command::Remove(0));
+        story.seat(&[2, 3], (0, 0), SeatState::Removed, 3);
+        let ours = story.start(2, Command::Remove(3));
+        story.seat(&[2, 3], (3, 0), SeatState::Removed, 2);
+        story.commit(2, if carried_out { &[1, 2] } else { &[0, 1, 2] });
+        story.say(ours, UpdateState::Applied);
+        story.tell(3, Happening::Standing(Standing::Out));
+        story.say(removal, UpdateState::Applied);
+        story.breaks(if carried_out { &[] } else { &[Clause::WrongRoster, Clause::UntrueWord] });
+    }
+}
+
+#[test]
 fn a_schism_does_not_make_true_a_removal_that_came_to_neither_side() {
     for has_come in [false, true] {
         let mut story = Story::new();
