@@ -47,7 +47,23 @@ library for size does the same to macros and build scripts. OpenSSL's 4 MB take 
 At this size real processes are only 11 ms behind the simulator, and 3 of those are the disk's. So the rest of the gap at full size is probably the wait for a core and the one disk
 when 480 processes wake at once. The first ten seconds of the load had a p99 of 240 ms, and every later five 155 to 182.
 
+## At full size
+
+1,000 processes on 32 cores that did nothing else but share their host, seed 31, one run each. Every promise held. **Only the memory is better, and every target is still missed.**
+
+| scenario | commit | `shown_ms` p50 | p99 | `saved_ms` p99 | `rss_mb` p50 | p99 | `cpu_ms_per_s` p50 | waited for the host, s |
+|---|---|---|---|---|---|---|---|---|
+| main | c207d31, before | 137 | 338 | 310 | 29.1 | 30.8 | 12.4 | 125 |
+| main | 557141f, after | 123 | 328 | 306 | 23.3 | 26.4 | 12.1 | 55 |
+| main-failures | 557141f | 133 | 1,290 | 4,186 | 23.4 | 26.7 | 13.3 | 20 |
+
 ## A simulated node
 
 A sixteenth of `full.toml` (750 nodes, and 572,000 of its 9.4 million pairs who share a group) peaked at 3.8 GB, which makes 62 GB for all of it. Memory follows those pairs, and not the nodes.
 By a heap profile of a smaller run, a quarter was the simulated disks. A group's members hold mostly the same rows, so the disks now share one copy of each.
+We did not measure that change alone.
+
+Most of the rest is the core's. For each pair the seats take 1.1 KB, leaves 0.4, and profiles and addresses 0.6; links come on top. We tried making clones of a signed statement share it,
+boxing groups and addresses, and rebuilding the ledger's half-empty B-trees after a large join. With the shared rows, that brought the peak to 2.5 GB, or about 41 GB for all, which still misses 24.
+It is not in: a new group's node shrank from 590 to 439 KB and an old one's only from 1,179 to 1,067, which breaks the rule in `lasting.rs` that an old group costs twice a new one at most.
+Much of what the old one has more seems to be links to those who have left. Shrinking the queues of events changed neither figure.
