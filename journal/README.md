@@ -63,5 +63,6 @@ These decisions have been overturned. Each file says at its top what replaced it
 | | [idling](idle.md) | What does it cost to stay ready? |
 | | [sites](sites.md) | How does a group share a thin pipe? |
 | | [listening](listening.md) | How long does a restarted node wait before it seals? |
+| | [the swarm on the overlay](swarm-third.md) | What is left when the jams are set aside? |
 | congestion and paths | [links](links.md) | When to send again, and how much at once? |
 | | [thin links](thin-links.md) | Why do small groups still miss the ten seconds at 256 kbit/s? |
