@@ -41,6 +41,8 @@ The builds below ran a quarter of `main.toml` on 8 cores: 250 nodes, groups of u
 | that, with the program's own crate and six libraries built for size | 17.6 | 24.3 | 9.3 | 21.3 | 178 | 138 |
 | **the program's own crate and ten libraries built for size** | 18.7 | 24.0 | 10.9 | 25.4 | 207 | 167 |
 
+The machine's own speed varied by a third. On seed 22, run in turn, the last build took 9.2 and 11.9 ms/s and the first 8.8 and 11.7, so building for size costs 2 to 5%.
+
 We chose the last. Whole-program optimisation saves a tenth of the time at most, which meets no target, and adds 100 s on one core to each program's build. Building every
 library for size does the same to macros and build scripts. OpenSSL's 4 MB take no notice of either.
 
