@@ -376,8 +376,6 @@ pub const MESSAGE_ROUND: Duration = s(12);
 pub const IDLE_ROUND: Duration = s(20);
 /// For this long after a group's last news, those who lack it are looked for eagerly.
 pub const FRESH_NEWS: Duration = s(600);
-/// The bridges that a node knocks at. One that has more is a hub, and can't afford them all.
-pub const WATCHED_BRIDGES: usize = 6;
 /// How often a node renews the list of those whom it knocks at, and leaves unwanted groups.
 pub const SWEEP_INTERVAL: Duration = s(2);
 /// How often one of its groups compares with someone though nothing has changed: 12 bytes a second.

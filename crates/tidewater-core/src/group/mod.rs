@@ -167,13 +167,13 @@ impl Group {
         self.common.knows(person)
     }
 
-    /// Whom to knock at, in case they have lost their disks: the next members in the ring, some
+    /// Whom to knock at, in case they have lost their disks: the next members in the ring, the
     /// bridges, and a former member.
     pub fn watched(&self, cx: &mut Context) -> Vec<PersonId> {
         let people = self.common.keys.book.profiles().map(|profile| profile.person);
         let is_former = |&it: &PersonId| !self.seats(it) && cx.transport.net.heard_at(it).is_some();
         let former = people.filter(is_former).choose(&mut cx.rng);
-        let bridges = rounds::bridges(cx, &self.common).into_iter().take(tuning::WATCHED_BRIDGES);
+        let bridges = rounds::bridges(cx, &self.common);
         self.common.overlay.successors(&cx.transport).chain(bridges).chain(former).collect()
     }
 

@@ -130,3 +130,15 @@ fn an_outpost_is_still_told_by_a_bridge_whose_backup_has_it_removed() {
         mesh.wait_for(secs(15), |mesh| mesh.inbox(0, group) == ["news"]);
     }
 }
+
+#[test]
+fn a_hub_finds_whichever_of_its_spokes_has_been_wiped() {
+    let cut = toml::from_str("a = '1..14'\nb = '1..14'\ncut = true").unwrap();
+    let (mut mesh, group) = settled_on(Script::start_between(1, 14, reference_link(), &[cut]), 14);
+    for spoke in 1..14 {
+        mesh.commit(spoke, group, 1);
+        mesh.run_for(secs(30));
+        mesh.restart(spoke, NodeFault::Wipe);
+        mesh.wait_for(secs(25), |mesh| mesh.agree(group, [0, spoke]));
+    }
+}
