@@ -248,7 +248,9 @@ pub const STILLNESS: Wait = Wait { trips: 2, least: ms(50), most: ms(500) };
 pub const LONGEST_GATHER: Wait = Wait { trips: 16, least: ms(400), most: s(2) };
 /// The further wait each time that a rank doubles: a sync, and a push of two hops. The commit after
 /// a storm names dozens of ledger heads, and takes its author four round trips just to send.
-pub const RANK_STEP: Wait = Wait { trips: 6, least: ms(100), most: ms(480) };
+pub const RANK_STEP: Wait = Wait { trips: 6, least: ms(100), most: s(2) };
+/// The longest that any rank waits, which leaves half of the promised ten seconds.
+pub const LAST_TURN: Duration = ms(4300);
 /// A member who is in no epoch, and hears of none, begins a new root after this and its rank.
 pub const ROOT_WAIT: Duration = s(2);
 
@@ -287,6 +289,10 @@ pub const SAMPLE: usize = 4;
 pub const LEAST_GAP: Duration = Duration::from_micros(2500);
 /// For fewer who are far, a place of their own would save less than its two hops cost.
 pub const FEWEST_FAR: usize = 3;
+/// How long a survey waits for its first echo, before it believes that nobody is there.
+pub const FIRST_ECHO_WAIT: Duration = ms(700);
+/// The soundings of each member that surveys may waste at once. More go at the pace of a sweep.
+pub const FREE_SOUNDINGS: usize = 12;
 /// The round trips of which the least is taken, before anyone is called far.
 pub const DISTANCE_SAMPLES: u8 = 3;
 /// The most soundings of one member in a survey.
@@ -366,6 +372,8 @@ pub const OUTSIDERS_GREETED: usize = 8;
 pub const IN_FLIGHT_TRIPS: (u32, u32) = (6, 12);
 /// Without congestion it is never taken to be longer than this.
 pub const LONGEST_FLIGHT: Duration = s(2);
+/// Under congestion, nobody is greeted twice within this.
+pub const CONGESTED_REST: Duration = s(2);
 /// The longest between rounds while this node is waiting for an answer,
 pub const RESTLESS_ROUND: Duration = s(1);
 /// while someone is owed a hello,
@@ -392,6 +400,8 @@ pub const MOST_LEADS: usize = 48;
 pub const HOLDERS_ASKED: usize = 4;
 /// A lead waits this many of its own round trips for nearer ones that are noted later.
 pub const NEARNESS: u32 = 8;
+/// The longest that a joiner waits for someone nearer to offer the ledger.
+pub const LONGEST_OFFER_WAIT: Duration = ms(250);
 /// How long an answer may be arriving before another lead is asked as well. For keys, two such
 /// waits fit in the promised ten seconds. For messages one does, and a page takes as long at 32 kbit/s.
 pub const SOLE_ANSWER: (Duration, Duration) = (s(4), s(8));

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::header::EpochTag;
-use crate::{codec, ids::PersonId, time::Instant, tuning};
+use crate::{api::MAX_MEMBERS, codec, ids::PersonId, time::Instant, tuning};
 
 /// What a node knows when it asks whether to commit.
 #[derive(Clone, Copy)]
@@ -124,7 +124,10 @@ pub(crate) fn rank(
 /// The number whose waits have ended doubles with each step, which is about the time that a commit
 /// takes to spread. So however few are in reach, the first of them stops all but one or two.
 pub(crate) fn delay(trip: Duration, rank: usize) -> Duration {
-    tuning::RANK_STEP.at(trip).mul_f32((1.0 + rank as f32).log2())
+    let steps = (1.0 + rank as f32).log2();
+    // Where the last could not wait for so many steps, the first few are the ones to keep whole.
+    let most = tuning::LAST_TURN.mul_f32((steps / (MAX_MEMBERS as f32).log2()).sqrt());
+    tuning::RANK_STEP.at(trip).mul_f32(steps).min(most)
 }
 
 #[cfg(test)]

@@ -176,7 +176,8 @@ impl Common {
         if !self.sync.ledgers.is_exhausted(cx.me, &self.keys.book, theirs) {
             let is_member = self.seats(theirs.peer);
             // A whole ledger is long, and someone nearer may be about to offer it too.
-            let wait = cx.transport.distance(theirs.peer) * 2 * self.is_prospect().into();
+            let wait = (cx.transport.distance(theirs.peer) * 2).min(tuning::LONGEST_OFFER_WAIT)
+                * self.is_prospect().into();
             self.sync.asker.note(theirs.peer, is_member, Want::Ledger(theirs), cx.now + wait);
         }
     }

@@ -158,8 +158,8 @@ impl Fetch {
             (&mut Want::Places(tag, _), Answer::Places(claims)) => {
                 let roster =
                     common.keys.keyring.recent(tag).map(|known| known.epoch.roster.clone());
-                let is_new =
-                    roster.is_some_and(|roster| common.overlay.on_claims(cx.now, &roster, &claims));
+                let is_new = roster
+                    .is_some_and(|roster| common.overlay.on_claims(cx.now, peer, &roster, &claims));
                 common.sync.gossip.has_rumour |= is_new;
                 common.sync.gossip.plan(peer, cx.now + cx.transport.flight_time(), Reason::Rumour);
                 Yield::Spent
@@ -310,9 +310,12 @@ impl Fetch {
 fn is_open(cx: &Context, common: &Common) -> impl Fn(&Want) -> bool + Copy + use<> {
     let takes_messages = common.quota.takes_messages(cx);
     let has_head = common.keys.head.tag().is_some();
+    // A joiner's key must not wait behind all the leaves.
+    let is_entering = !has_head && common.keys.best(cx.now, cx.transport.trips(1)).is_some();
     move |want| match want {
         Want::Messages(_) => takes_messages,
         Want::Places(..) => has_head,
+        Want::Leaves(_) => !is_entering,
         _ => true,
     }
 }

@@ -200,9 +200,10 @@ impl Hellos {
             common.sync.asker.note(peer, false, Want::Names { is_first }, cx.now + wait);
         }
         let is_member = common.seats(peer);
-        if is_member && hello.is_following {
-            common.overlay.on_followed(cx.now, peer);
-        } else if is_member && !common.is_large() && !cx.transport.net.is_relayed(peer) {
+        if is_member {
+            common.overlay.on_hello(cx.now, peer, hello.is_following);
+        }
+        if is_member && !common.is_large() && !cx.transport.net.is_relayed(peer) {
             common.overlay.on_sign(&cx.transport, peer);
         }
         if is_member && common.seats(cx.me) {
@@ -410,6 +411,9 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
     {
         let wait = if is_pressing {
             Duration::ZERO
+        } else if keys.book.seats().standing().iter().any(|&it| keys.leaves.get(it).is_none()) {
+            // The first leaves of a crowd are not pushed.
+            cx.transport.trips(1)
         } else {
             cx.transport.trips(tuning::IN_FLIGHT_TRIPS.0)
         };

@@ -258,8 +258,8 @@ impl Group {
             (transport.net.reach(member) == Reach::Down || overlay.is_missing(member))
                 && transport.net.heard_at(member).is_none_or(|at| *now - at > tuning::BUSY_ROUND)
         };
-        let is_fetching =
-            sync.is_fetching(transport, &[Topic::Ledger, Topic::Updates, Topic::Leaves]);
+        let is_fetching = overlay.awaits_word(*now)
+            || sync.is_fetching(transport, &[Topic::Ledger, Topic::Updates, Topic::Leaves]);
         let head = keys.head.tag();
         let situation = Situation {
             // A commit gives nothing away, so it waits only for the ledgers in reach, however old.
@@ -284,7 +284,6 @@ impl Group {
         pushes.push_leaf(cx, common, news.leaf);
         if seen.follow_head(cx, common, reports) {
             hellos.presence.poll(cx, &common.keys);
-            rounds::welcome(cx, common);
         }
         if reports.deadline().is_some_and(|at| at <= cx.now) {
             reports.review(cx, &common.keys, None);

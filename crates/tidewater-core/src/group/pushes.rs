@@ -144,7 +144,8 @@ impl Pushes {
         if !is_lean || !common.seats(from) || !self.claims.take(cx.now) {
             return Ok(None);
         }
-        let is_new = common.overlay.on_claims(cx.now, &epoch.roster, std::slice::from_ref(claim));
+        let is_new =
+            common.overlay.on_claims(cx.now, from, &epoch.roster, std::slice::from_ref(claim));
         let author = common.overlay.places.gateways().get(&claim.label).copied();
         Ok(Some((claim_parcel(author.unwrap_or(from), &epoch, claim.clone()), is_new)))
     }
@@ -262,7 +263,7 @@ pub fn push_claim(cx: &mut Context, common: &mut Common, epoch: &Epoch, claim: C
 }
 
 /// Those whom an epoch lets in, and who have never been in the group.
-pub fn newcomers(keys: &Keys, epoch: &Epoch) -> Vec<PersonId> {
+fn newcomers(keys: &Keys, epoch: &Epoch) -> Vec<PersonId> {
     let parent = epoch.header.parent_tag().and_then(|parent| keys.keyring.recent(parent));
     let added = parent.into_iter().flat_map(|parent| epoch.roster.without(&parent.epoch.roster));
     added.filter(|&person| keys.leaves.get(person).is_none()).collect()

@@ -7,7 +7,6 @@ use rand::{RngExt, seq::IteratorRandom};
 use super::{
     common::Common,
     hellos::{self, Hellos},
-    pushes,
 };
 use crate::{
     context::Context,
@@ -18,6 +17,7 @@ use crate::{
         Topic,
         gossip::{self, Reason},
     },
+    time::Instant,
     tuning,
     wire::{PlacesDigest, Tone},
 };
@@ -37,6 +37,8 @@ pub struct Rounds {
     contacts: Vec<PersonId>,
     /// Whether there may be neighbours in the push with whom there is no session.
     is_cold: bool,
+    /// When the keys will have been the same for a while.
+    calm_at: Instant,
 }
 
 impl Rounds {
@@ -53,9 +55,7 @@ impl Rounds {
         if common.overlay.is_missing(peer) && cx.transport.net.is_relayed(peer) {
             common.overlay.on_heard(cx.now, peer);
         }
-        if common.sync.gossip.owed().any(|it| it == peer)
-            && (is_mine(cx, common, peer) || self.elders.contains(&peer))
-        {
+        if common.sync.gossip.owed().any(|it| it == peer) && self.is_its_duty(cx, common, peer) {
             common.sync.gossip.tell(peer, cx.now);
         }
     }
@@ -70,7 +70,8 @@ impl Rounds {
     ) {
         let (keys, flight) = (hellos::keys_digest(common), cx.transport.flight_time());
         if std::mem::replace(&mut self.keys, keys) != keys {
-            self.is_cold = true;
+            (self.is_cold, self.calm_at) = (true, cx.now + tuning::LINK_PATIENCE);
+            welcome(cx, common);
             common.sync.gossip.news_at = cx.now;
             common.sync.gossip.quicken(cx.now, flight);
         }
@@ -91,10 +92,11 @@ impl Rounds {
         if common.sync.gossip.is_round_due(cx.now) {
             self.round(cx, common, hellos, needs_answers);
         }
+        let is_congested = cx.transport.net.is_congested(cx.now);
+        let rest = if is_congested { tuning::CONGESTED_REST } else { cx.transport.trips(1) };
         for (peer, reason) in common.sync.gossip.take_due(cx.now) {
             let summary = (!hellos.awaits(peer)).then(|| hellos::summary(cx, common, peer));
-            if !common.sync.gossip.is_worth_it(cx.now, cx.transport.trips(1), peer, reason, summary)
-            {
+            if !common.sync.gossip.is_worth_it(cx.now, rest, peer, reason, summary) {
                 continue;
             }
             if cx.transport.net.reach(peer) == Reach::Down {
@@ -110,6 +112,15 @@ impl Rounds {
                 hellos.greet(cx, common, peer, tone);
             }
         }
+    }
+
+    /// Whether to make good a frame that a peer has missed. In a large group every member has an
+    /// account with each former member, and only a few settle it.
+    fn is_its_duty(&self, cx: &Context, common: &Common, peer: PersonId) -> bool {
+        if common.is_large() && !common.seats(peer) && common.has_open_account(cx, peer) {
+            return own_accounts(cx, common, &[peer]).contains(&peer);
+        }
+        is_mine(cx, common, peer) || self.elders.contains(&peer)
     }
 
     /// Has new contacts greeted, and those told who no longer are.
@@ -152,7 +163,7 @@ impl Rounds {
         let (overlay, gossip) = (&common.overlay, &common.sync.gossip);
         let (owed, silent): (Vec<_>, Vec<_>) = gossip
             .owed()
-            .filter(|&it| is_mine(cx, common, it) || self.elders.contains(&it))
+            .filter(|&it| self.is_its_duty(cx, common, it))
             .partition(|&it| cx.transport.net.reach(it) < Reach::Suspect);
         // A successor may take every hello and pass nothing on, so the next has its turns too.
         let count = if cx.rng.random_ratio(1, 4) { tuning::SUCCESSORS } else { 1 };
@@ -160,7 +171,7 @@ impl Rounds {
         let told: Vec<_> = next.chain(bridges(cx, common)).chain(owed).collect();
         told.into_iter().for_each(|peer| tell(cx, common, peer));
         let is_seeking = seek(cx, common, silent, &self.elders);
-        let has_accounts = settle_accounts(cx, common, hellos, is_seeking);
+        let has_accounts = settle_accounts(cx, common, hellos, is_seeking, cx.now >= self.calm_at);
         if common.is_placed(cx) && std::mem::take(&mut self.is_cold) {
             warm_up(cx, common);
         }
@@ -202,13 +213,22 @@ impl Rounds {
     }
 }
 
-/// Has each place's gateway greet a new head's newcomers, who then fetch from the nearest.
-pub fn welcome(cx: &mut Context, common: &mut Common) {
-    let Some(head) = common.keys.head.epoch() else { return };
-    if common.overlay.gateways(&cx.transport).is_empty() {
-        for person in pushes::newcomers(&common.keys, head).into_iter().take(tuning::FIRST_GUESTS) {
-            common.sync.gossip.tell(person, cx.now);
-        }
+/// Has one member of each place greet each who is invited and has yet to join, who then fetches from
+/// the nearest. That is whoever comes before it by ID, since a gateway has the least air to spare.
+fn welcome(cx: &Context, common: &mut Common) {
+    let Common { keys, overlay, sync, .. } = common;
+    let (Some(head), members) = (keys.head.epoch(), keys.book.seats().standing()) else { return };
+    let has_joined = |it: PersonId| keys.leaves.get(it).is_some();
+    let (before, after) = members.split_at(members.partition_point(|&it| it <= cx.me));
+    let next = after.iter().chain(before).copied();
+    let next = next.take_while(|&it| !(has_joined(it) && overlay.is_at_home(it)));
+    let guests = next.filter(|&it| !has_joined(it) && !cx.transport.net.is_silent(it));
+    // One who has just joined with a crowd does not yet know who else has.
+    let is_informed = || 2 * members.iter().filter(|&&it| has_joined(it)).count() >= members.len();
+    for guest in
+        guests.take(tuning::FIRST_GUESTS).filter(|_| head.header.author == cx.me || is_informed())
+    {
+        sync.gossip.plan(guest, cx.now, Reason::Rumour);
     }
 }
 
@@ -261,7 +281,7 @@ pub fn tell(cx: &Context, common: &mut Common, peer: PersonId) {
 /// How long to wait before fetching messages from a peer who may be in another place, since the
 /// bridges will probably bring them. The place of a former member is not known.
 pub fn precedence(cx: &Context, common: &Common, peer: PersonId) -> Duration {
-    let is_one_place = common.overlay.places.gateways().len() < 2;
+    let is_one_place = !common.overlay.is_divided();
     let is_near = if common.seats(peer) { is_mine(cx, common, peer) } else { is_one_place };
     if is_near || !common.seats(cx.me) { Duration::ZERO } else { tuning::ABROAD_WAIT }
 }
@@ -330,8 +350,7 @@ fn ask_around(cx: &mut Context, common: &mut Common, hellos: &Hellos, needs_answ
     near.retain(|&it| is_mine(cx, common, it) || hellos.awaits(it));
     let everyone = if common.is_large() { &near } else { overlay.ring() };
     let mut asked: Vec<_> = everyone.iter().copied().filter(|&it| hellos.awaits(it)).collect();
-    // A question is repeated until it arrives, so one who is slow is not asked in every round.
-    let (gossip, is_waiting) = (&common.sync.gossip, !asked.is_empty());
+    let is_waiting = !asked.is_empty();
     asked.extend(near.iter().filter(|_| needs_answers && !is_waiting).choose(&mut cx.rng));
     asked.extend(hellos.presence.doubted().choose(&mut cx.rng));
     // A claim runs out unless it is repeated.
@@ -339,12 +358,7 @@ fn ask_around(cx: &mut Context, common: &mut Common, hellos: &Hellos, needs_answ
     asked.sort_unstable();
     asked.dedup();
     let is_waiting = !asked.is_empty();
-    let patience = tuning::RESTLESS_ROUND.max(cx.transport.trips(tuning::ASK_TRIPS));
-    let is_recent = |at| cx.now - at < patience;
-    asked.retain(|&it| {
-        net.reach(it) == Reach::Down
-            || !net.has_frames_for(it) && !gossip.greeted_at(it).is_some_and(is_recent)
-    });
+    asked.retain(|&it| net.reach(it) == Reach::Down || is_askable(cx, common, it));
     for &peer in &asked {
         if hellos.awaits(peer) && !common.is_large() {
             cx.transport.net.insist(cx.now, peer);
@@ -360,6 +374,13 @@ fn ask_around(cx: &mut Context, common: &mut Common, hellos: &Hellos, needs_answ
         && (is_fresh(cx, common) || asked.iter().any(|&it| cx.transport.net.reach(it) == Reach::Up))
 }
 
+/// A question is repeated until it arrives, so one who is slow is not asked in every round.
+fn is_askable(cx: &Context, common: &Common, peer: PersonId) -> bool {
+    let patience = tuning::RESTLESS_ROUND.max(cx.transport.trips(tuning::ASK_TRIPS));
+    !cx.transport.net.has_frames_for(peer)
+        && common.sync.gossip.greeted_at(peer).is_none_or(|at| cx.now - at >= patience)
+}
+
 /// Greets a few of the outsiders with whom an account is open, and says whether any of that is pressing.
 ///
 /// In a large group hundreds hold the same for the same few people, and members pass on to each other
@@ -369,24 +390,31 @@ fn settle_accounts(
     common: &mut Common,
     hellos: &Hellos,
     needs_relays: bool,
+    is_calm: bool,
 ) -> bool {
     let people = common.keys.book.profiles().map(|profile| profile.person);
     let (open, closed): (Vec<_>, Vec<_>) = people
         .filter(|&it| common.is_outsider(cx, it))
         .partition(|&it| common.has_open_account(cx, it));
     let mut due = open.clone();
-    if common.is_large() {
+    // Where a thin link may lie between, the keys have it to themselves at first.
+    if common.is_large() || !is_calm && common.overlay.is_divided() {
         let own = own_accounts(cx, common, &open);
         due.retain(|person| own.contains(person));
     }
-    let is_pressing = !due.is_empty();
+    let is_pressing = !if common.is_large() { &due } else { &open }.is_empty();
     let (live, silent): (Vec<_>, Vec<_>) =
         due.into_iter().partition(|&it| cx.transport.net.reach(it) < Reach::Suspect);
     let mut greeted = live.into_iter().sample(&mut cx.rng, tuning::OUTSIDERS_GREETED);
     let members = if common.seats(cx.me) { common.overlay.ring().len() } else { 0 };
-    if common.is_large() && !is_pressing && cx.rng.random_range(0..=members) < tuning::SUCCESSORS {
+    if common.is_large()
+        && is_calm
+        && !is_pressing
+        && cx.rng.random_range(0..=members) < tuning::SUCCESSORS
+    {
         greeted.extend(open.into_iter().choose(&mut cx.rng));
     }
+    greeted.retain(|&person| is_askable(cx, common, person));
     greeted.into_iter().for_each(|person| hellos.greet(cx, common, person, Tone::Ask));
     let is_eager = is_fresh(cx, common);
     for person in silent.into_iter().sample(&mut cx.rng, tuning::DIRECT_COPIES) {

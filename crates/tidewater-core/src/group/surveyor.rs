@@ -36,9 +36,16 @@ pub fn poll(cx: &mut Context, common: &mut Common, hellos: &Hellos) {
         }
         Some(Action::Defer(senior)) => {
             cx.transport.talk(senior, Class::Keys, common.id, Talk::Survey);
+            // It may have a newer map already.
+            common.sync.gossip.tell(senior, cx.now);
         }
         Some(Action::Claim(claim)) => {
             head.inspect(|head| pushes::push_claim(cx, common, head, claim));
+        }
+        Some(Action::Greet(people)) => {
+            for person in people {
+                common.sync.gossip.remind(person, cx.now);
+            }
         }
         None => {}
     }

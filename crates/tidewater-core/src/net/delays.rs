@@ -132,6 +132,9 @@ impl Delays {
                 progress: 0.0,
             });
             (spell.answers, spell.least) = (spell.answers + 1, spell.least.min(excess));
+            // A queue goes on growing, and distance does not.
+            spell.is_leap &= self.latest.into_iter().fold(f32::MAX, f32::min)
+                < spell.least + tuning::DEEP_QUEUE.as_secs_f32();
             if spell.answers > 2 * tuning::STANDING_SAMPLES && spell.progress >= 1.0 {
                 let distance = spell.least;
                 self.move_floors(now, distance);

@@ -35,7 +35,8 @@ pub struct Lane {
     backoff: f32,
     /// The share of round trips that have failed lately.
     loss: f32,
-    /// The bytes a second that have been acknowledged lately.
+    /// The bytes a second that have been sent lately, and acknowledged.
+    sent: f32,
     delivered: f32,
     /// Whether frames are waiting for room.
     pub is_backlogged: bool,
@@ -59,6 +60,7 @@ impl Lane {
             queued_since: None,
             backoff: 0.0,
             loss: 0.0,
+            sent: 0.0,
             delivered: 0.0,
             is_backlogged: false,
             live_bytes: 0,
@@ -122,8 +124,9 @@ impl Lane {
     /// and the pace by one message's copies, and more pressing ones by more. The less pressing then
     /// have to make up for it.
     pub fn room_at(&self, class: Class) -> Option<Instant> {
-        let lead =
-            tuning::LIVE_LEAD_BYTES * (Class::Request as u8).saturating_sub(class as u8) as f32;
+        let lead = tuning::LIVE_LEAD_BYTES
+            .min(self.bytes_per_s() * tuning::LONGEST_LEAD.as_secs_f32())
+            * (Class::Request as u8).saturating_sub(class as u8) as f32;
         let debt = if class.is_live() { self.debt } else { self.bulk_debt };
         let fits = |bytes: usize| (bytes as f32) < self.share() + lead;
         let paced_at =
@@ -149,9 +152,13 @@ impl Lane {
         } else if self.in_flight == 0 && !self.is_backlogged {
             self.window = (self.window / self.growth(now)).max(REST);
         }
-        self.delivered /= (passed / tuning::DELIVERY_MEMORY.as_secs_f32()).exp();
+        let decay = (passed / tuning::DELIVERY_MEMORY.as_secs_f32()).exp();
+        (self.sent, self.delivered) = (self.sent / decay, self.delivered / decay);
         self.backoff /= (passed / (2.0 * tuning::MOST_BACKOFF.as_secs_f32())).exp2();
-        self.delays.age(passed, self.is_backlogged);
+        self.delays.age(
+            passed,
+            self.is_backlogged || self.delays.queue() > tuning::DEEP_QUEUE.as_secs_f32(),
+        );
         self.aged_at = self.aged_at.max(now);
         if self.unheard > 0 && now + tuning::PACING_QUANTUM >= self.unheard_until {
             // Silence alone never counts as congestion, or nobody could be found to be down.
@@ -171,6 +178,7 @@ impl Lane {
     pub fn on_sent(&mut self, now: Instant, bytes: usize, is_live: bool) {
         self.age(now);
         self.in_flight += bytes;
+        self.sent += bytes as f32 / tuning::DELIVERY_MEMORY.as_secs_f32();
         self.debt += bytes as f32;
         let weight = (tuning::CONGESTED_WINDOW_BYTES / self.window)
             .sqrt()
@@ -227,16 +235,27 @@ impl Lane {
         self.queued_since = (depth > 0.0).then(|| self.queued_since.unwrap_or(now));
         let has_stood = |since| now - since > tuning::STANDING_TIME || self.is_congested(now);
         if self.queued_since.is_some_and(has_stood) {
-            let fitting = REST / (1.0 + depth / tuning::QUARTERING_QUEUE.as_secs_f32()).powi(2);
+            let fitting = REST
+                / (1.0
+                    + depth
+                        / tuning::QUARTERING_QUEUE.as_secs_f32().max(self.delays.floor() / 2.0))
+                .powi(2);
+            // Cutting room that is not used would slow nothing (RFC 7661).
+            if depth > tuning::STANDING_TIME.as_secs_f32() {
+                self.window = self.window.min((self.sent * self.delays.round_trip()).max(fitting));
+            }
             self.window *= (fitting / self.window)
                 .powf(tuning::WINDOW_PULL)
                 .clamp(tuning::LEAST_SHARE, 1.0)
                 .powf(step);
         }
         if self.is_overflowing(calm_loss) {
-            let window = self.window.min(tuning::CONGESTED_WINDOW_BYTES);
+            let window = self
+                .window
+                .min(tuning::CONGESTED_WINDOW_BYTES)
+                .min(self.sent.max(tuning::LOSSY_BYTES_PER_S) * self.delays.round_trip());
             self.window = window * tuning::LOSS_SHARE.powf(step);
-        } else if !self.delays.has_short_queue() {
+        } else if !self.delays.has_short_queue() && depth < tuning::DEEP_QUEUE.as_secs_f32() {
             // A queue takes time to drain, and the window must not go on falling meanwhile. What all
             // who share a channel have delivered fits it, so each may keep that much, as in Westwood.
             let carried = self.delivered * self.delays.floor() / (1.0 - calm_loss.min(0.5)).powi(2);

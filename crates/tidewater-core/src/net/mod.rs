@@ -467,7 +467,7 @@ impl<T: Clone> Net<T> {
     pub fn poll_transmit(&mut self, now: Instant) -> Option<Transmit> {
         loop {
             let parcel = if let Some(person) = self.table.ack_due(now) {
-                self.table.change(person, |link, governor| link.emit_ack(now, governor)).flatten()
+                self.acknowledge(now, person)
             } else if let Some(parcel) = self.ready.pop_front() {
                 Some(parcel)
             } else if let Some((person, cost)) =
@@ -504,6 +504,16 @@ impl<T: Clone> Net<T> {
         } else {
             self.stats.datagrams_rejected += 1;
         }
+    }
+
+    /// A lost ack costs a timeout and a repeat, so on a bad link it goes twice.
+    fn acknowledge(&mut self, now: Instant, person: PersonId) -> Option<Parcel> {
+        let ack = self.table.change(person, |link, governor| link.emit_ack(now, governor))??;
+        let is_lossy = self.table.governor.loss() >= tuning::LOSSY.1;
+        if ack.kind == Kind::Ack && is_lossy && !self.is_congested(now) {
+            self.enqueue(ack.clone());
+        }
+        Some(ack)
     }
 
     fn take_turn(&mut self, now: Instant, person: PersonId, job: Job) -> Option<Parcel> {

@@ -30,7 +30,7 @@ pub const FIRST_ROUND_TRIP: Duration = ms(250);
 /// On a faster link than this, waiting is for processors and disks. No timeout is shorter.
 pub const LEAST_ROUND_TRIP: Duration = ms(25);
 /// No wait above the network is a multiple of more than this, or a jam would stretch them all.
-pub const LONGEST_USUAL_TRIP: Duration = s(1);
+pub const LONGEST_USUAL_TRIP: Duration = s(2);
 /// The least that a timeout allows on top of that: a timer's slack at each end.
 pub const LEAST_MARGIN: Duration = ms(20);
 /// The most that total silence adds to timeouts, so that the first datagram after it is still repeated soon.
@@ -50,6 +50,8 @@ pub const RESTING_WINDOW_BYTES: f32 = 16_000.0;
 pub const MOST_WINDOW_BYTES: f32 = 256_000.0;
 /// How far live frames may run ahead: the copies that a relay makes of one message.
 pub const LIVE_LEAD_BYTES: f32 = 6_000.0;
+/// And by no more than this takes to send, or a slow lane would borrow for minutes.
+pub const LONGEST_LEAD: Duration = s(2);
 /// The most shares of a channel that a node takes, at one for each such lead that waits here.
 pub const MOST_WEIGHT: f32 = 8.0;
 /// The most by which bulk counts for more than its size, as the window shrinks.
@@ -68,6 +70,8 @@ pub const WINDOW_DOUBLING: Duration = ms(900);
 pub const CARRIED_WINDOWS: f32 = 1.5;
 /// at the mean rate of about so long.
 pub const DELIVERY_MEMORY: Duration = s(2);
+/// No burst of one node's own explains a queue this deep, and few ways grow longer by so much.
+pub const DEEP_QUEUE: Duration = ms(500);
 /// No shorter queue can be told from jitter, however short the way.
 pub const LEAST_QUEUE: Duration = ms(10);
 /// A queue is standing once this many answers in a row have met it. Jitter seldom does that.
@@ -84,10 +88,10 @@ pub const LEAP: f32 = 16.0;
 pub const NARROW_EXCESS: f32 = 4.0;
 /// The share of round trips lost that shows a short queue to be full: on a good link, and on a bad one.
 pub const UNUSUAL_LOSS: (f32, f32) = (0.25, 0.35);
-/// And the share that counts as congestion whatever the delay. 20% each way is 0.36.
-pub const INTOLERABLE_LOSS: f32 = 0.5;
+/// And the share that counts as congestion whatever the delay. 30% each way is 0.51, and chance adds to that.
+pub const INTOLERABLE_LOSS: f32 = 0.7;
 /// What is left of the window after a round trip of that.
-pub const LOSS_SHARE: f32 = 0.6;
+pub const LOSS_SHARE: f32 = 0.45;
 /// Loss without delay slows a node to no less than this, since the link may only be very bad.
 pub const LOSSY_BYTES_PER_S: f32 = 2_000.0;
 /// However deep the queue, this much is sent, to measure it.
@@ -117,7 +121,7 @@ pub const LAST_PINGS: u8 = 4;
 pub const DOUBTS: Rate = Rate { at_once: 3_000, per_s: 100 };
 /// The wait between them, so that a processor that stalls for a second is not taken for dead.
 pub const PING_WAIT: Duration = ms(300);
-/// From this share of round trips lost, a vital frame goes twice; and from this, a retry does.
+/// From this share of round trips lost, a vital frame goes twice; and from this, an ack does.
 pub const LOSSY: (f32, f32) = (0.04, 0.25);
 /// After this many timeouts in a row the peer is more likely gone than unlucky, and one copy does.
 pub const ECHO_STRIKES: u8 = 4;

@@ -54,6 +54,8 @@ pub enum Action {
     Sound(Vec<PersonId>),
     /// Ask this member to survey.
     Defer(PersonId),
+    /// Say hello to these, who will find that they are missing, and ask for a link.
+    Greet(Vec<PersonId>),
     /// Push this to all.
     Claim(Claim),
 }
@@ -70,6 +72,10 @@ pub struct Overlay {
     heard: BTreeSet<PersonId>,
     /// Some more, and until when they are left to the gateway.
     found: Option<(Instant, BTreeSet<PersonId>)>,
+    /// Those of this node's place who are missing, and whom it has found and greeted.
+    greeted: BTreeSet<PersonId>,
+    /// Whoever has told this node that it is missing itself. That one at least can reach it.
+    finder: Option<PersonId>,
     /// Whether this node's own survey is the last word on its place.
     is_gateway: bool,
     /// Whether any of the above has changed since this was last taken.
@@ -79,8 +85,12 @@ pub struct Overlay {
     pass: (PersonId, bool),
     /// When the next survey is to begin, and whether it is left to a senior.
     wanted: Option<(Instant, bool)>,
+    /// Since when a senior has been asked in vain.
+    deferred_at: Option<Instant>,
     /// When the rest after the last survey ends, and how long it is.
     rest: (Instant, Duration),
+    /// When the soundings that surveys have wasted will have been paid for.
+    paid_at: Instant,
     /// The members who have come or moved since then.
     newcomers: usize,
     /// The longest round trip of late. Those who are so far away must not be taken for missing.
@@ -89,8 +99,12 @@ pub struct Overlay {
     trips: Trips,
     /// When this node, as a gateway, last found the first of the missing.
     linked_at: Instant,
-    /// Who that was, until the place has been told.
-    news: Option<PersonId>,
+    /// When to tell the place of a return, and whose.
+    news: Option<(Instant, PersonId)>,
+    /// Whether one of those whom it has found has said hello since.
+    is_briefed: bool,
+    /// Those who are back, and who are to be taken in again since they were of this place.
+    rejoining: BTreeSet<PersonId>,
     /// Those who have answered since.
     returned: BTreeSet<PersonId>,
     sweep: Sweep,
@@ -106,17 +120,23 @@ impl Overlay {
             seniors: Vec::new(),
             heard: BTreeSet::new(),
             found: None,
+            greeted: BTreeSet::new(),
+            finder: None,
             is_gateway: false,
             has_changed: false,
             survey: None,
             pass: (me, false),
             wanted: None,
+            deferred_at: None,
             rest: Default::default(),
+            paid_at: Instant::default(),
             newcomers: 0,
             slowest: Duration::ZERO,
             trips: Trips::new(),
             linked_at: Instant::default(),
             news: None,
+            is_briefed: false,
+            rejoining: BTreeSet::new(),
             returned: BTreeSet::new(),
             sweep: Sweep::default(),
         }
@@ -133,6 +153,11 @@ impl Overlay {
         self.ring.iter().copied().filter(is_there).take(tuning::SUCCESSORS)
     }
 
+    /// Whether the group is known to be in more than one place.
+    pub fn is_divided(&self) -> bool {
+        self.places.gateways().len() > 1
+    }
+
     pub fn is_gateway(&self) -> bool {
         self.is_gateway
     }
@@ -144,6 +169,11 @@ impl Overlay {
         let own = (size(self.places.of(self.me)), self.me);
         let larger = self.places.gateways().iter().filter(|&(&place, &it)| (size(place), it) > own);
         (self.is_gateway && now < self.linked_at + tuning::ABROAD_WAIT).then(|| 3 * larger.count())
+    }
+
+    /// Whether this node has just found another place, which has yet to say what it holds.
+    pub fn awaits_word(&self, now: Instant) -> bool {
+        self.rank(now).is_some() && !self.is_briefed
     }
 
     /// Whether this node has heard someone in another place.
@@ -211,6 +241,7 @@ impl Overlay {
         let is_far = |it| self.is_gateway && !self.is_missing(it) && !self.is_at_home(it);
         let mut contacts = self.one_for_each_place(net, tuning::SUCCESSORS, is_far);
         contacts.extend(self.links(net));
+        contacts.extend(self.finder.filter(|&it| self.places.is_lost && !net.is_silent(it)));
         contacts
     }
 
@@ -259,13 +290,20 @@ impl Overlay {
     }
 
     /// Takes in claims about a roster, and says whether they had anything new.
-    pub fn on_claims(&mut self, now: Instant, roster: &Roster, claims: &[Claim]) -> bool {
+    pub fn on_claims(
+        &mut self,
+        now: Instant,
+        from: PersonId,
+        roster: &Roster,
+        claims: &[Claim],
+    ) -> bool {
         let home = self.places.of(self.me);
         if !self.places.merge(self.me, roster, claims) {
             return false;
         }
         let place = self.places.of(self.me);
         if place != home {
+            (self.finder, self.deferred_at) = (Some(from), None);
             self.is_gateway = self.places.gateways().get(&place) == Some(&self.me);
             // Someone else has measured what this node was about to.
             if !self.is_gateway && (place != UNCLAIMED || self.places.gateways().is_empty()) {
@@ -303,7 +341,7 @@ impl Overlay {
 
     /// Something has come from a member with no relay between.
     pub fn on_sign(&mut self, net: &impl Network, person: PersonId) {
-        if !self.is_missing(person) || self.heard.contains(&person) {
+        if !self.is_missing(person) || self.is_found(person) {
             return;
         }
         // At the end of a partition every member finds someone, and the gateway's find will do.
@@ -314,13 +352,18 @@ impl Overlay {
             found.insert(person);
             return self.sweep.pause_until(if is_first { *until } else { net.now() });
         }
+        if self.is_served_at_home(person) {
+            self.returned.insert(person);
+            self.news.get_or_insert((net.now() + net.round_trip(), person));
+            return self.on_heard(net.now(), person);
+        }
         if self.links(net).is_empty() {
             self.on_heard(net.now(), person);
-        } else if !self.is_served_at_home(person)
-            && self.returned.insert(person)
-            && self.returned.len() == tuning::SAMPLE / 2
+        } else if self.returned.insert(person)
+            && self.returned.iter().filter(|&&it| !self.is_served_at_home(it)).count()
+                == tuning::SAMPLE / 2
         {
-            self.news = Some(person);
+            self.news = Some((net.now(), person));
         }
         self.doubt(net.now());
         self.postpone(net.now(), 3 * net.round_trip());
@@ -332,18 +375,27 @@ impl Overlay {
             && self.is_missing(person)
             && !self.heard.iter().any(|&it| self.is_missing(it))
         {
-            (self.linked_at, self.rest.0) = (now, now);
+            (self.linked_at, self.is_briefed) = (now, false);
+            if self.rest.0 < now + tuning::SURVEY_RESTS.1 {
+                self.rest.0 = now;
+            }
             self.sweep.hurry(now);
         }
         self.has_changed |= self.is_missing(person) && self.heard.insert(person);
     }
 
-    /// A member takes this node for someone in another place, which this node may not have noticed.
-    pub fn on_followed(&mut self, now: Instant, person: PersonId) {
+    /// A member says hello. If it `is_following`, it takes this node for someone in another place,
+    /// which this node may not have noticed.
+    pub fn on_hello(&mut self, now: Instant, person: PersonId, is_following: bool) {
+        self.is_briefed |= !self.is_at_home(person);
+        if !is_following {
+            return;
+        }
         if self.is_at_home(person) && self.places.gateways().is_empty() {
             self.doubt(now);
         }
         self.on_heard(now, person);
+        self.is_briefed = true;
     }
 
     /// A member has used up its tries, or `is_down`.
@@ -363,6 +415,10 @@ impl Overlay {
         f32::from(self.me.0[31]) / 255.0
     }
 
+    fn is_found(&self, person: PersonId) -> bool {
+        self.heard.contains(&person) || self.greeted.contains(&person)
+    }
+
     fn silent_at_home(&self, net: &impl Network) -> usize {
         self.ring.iter().filter(|&&it| net.is_silent(it) && self.is_at_home(it)).count()
     }
@@ -378,6 +434,7 @@ impl Overlay {
             |it| places.missing.contains(&it) || self.is_gateway && places.of(it) != places.of(*me);
         let members: BTreeSet<_> = self.ring.iter().filter(|_| !self.heard.is_empty()).collect();
         self.heard.retain(|person| members.contains(person) && is_abroad(*person));
+        self.greeted.retain(|person| places.missing.contains(person));
         self.sweep.replace(now, *me, &places.missing);
         self.has_changed = true;
 
@@ -403,7 +460,7 @@ impl Overlay {
     pub fn deadline(&self) -> Option<Instant> {
         let survey_at = self.survey.as_ref().map(|it| it.due_at).or(self.wanted.map(|(at, _)| at));
         earliest([
-            self.news.map(|_| Instant::default()),
+            self.news.map(|(at, _)| at),
             self.found.as_ref().map(|&(at, _)| at),
             survey_at,
             self.sweep.deadline(),
@@ -415,15 +472,28 @@ impl Overlay {
     pub fn poll(&mut self, net: &impl Network, roster: &Roster, has_news: bool) -> Option<Action> {
         let now = net.now();
         if let Some((_, found)) = self.found.take_if(|(at, _)| *at <= now) {
-            found.into_iter().for_each(|person| self.on_heard(now, person));
+            // Hundreds may hear someone whom only the gateway does not, and can't all be its links.
+            let (few, others): (Vec<_>, Vec<_>) = found
+                .into_iter()
+                .filter(|&it| self.places.missing.contains(&it))
+                .partition(|&it| self.is_served_at_home(it));
+            others.into_iter().for_each(|person| self.on_heard(now, person));
+            self.greeted.extend(&few);
+            return Some(Action::Greet(few));
         }
-        if let Some(person) = self.news.take() {
+        if let Some((_, person)) = self.news.take_if(|(at, _)| *at <= now) {
             return self.on_return(now, roster, person).map(Action::Claim);
         }
         if let Some((_, defers)) = self.wanted.take_if(|(at, _)| *at <= now) {
+            if !self.rejoining.is_empty() {
+                return self.on_reunion(now, roster).map(Action::Claim);
+            }
             let is_unexplained =
                 3 * self.silent_at_home(net) > self.ring.len().min(tuning::SAMPLE * 2);
             let is_due = defers || is_unexplained;
+            let is_overdue = |at: &mut Instant| now - *at >= tuning::SECOND_OPINION;
+            let defers =
+                defers && !(self.deferred_at.take_if(is_overdue).is_some() && is_unexplained);
             self.survey = is_due
                 .then(|| Survey::new(now, self.me, defers && !self.is_gateway, self.trips.clone()));
             self.pass = (self.me, false);
@@ -436,7 +506,7 @@ impl Overlay {
                 now,
                 (company, leads),
                 has_news,
-                |it| self.heard.contains(&it),
+                |it| self.heard.contains(&it) || self.greeted.contains(&it),
                 |it| net.met_at(it),
             );
             let is_free = people.first().is_some_and(|&it| !net.is_sounding(it));
@@ -445,21 +515,27 @@ impl Overlay {
         self.sweep.pause_until(survey.due_at);
         (survey.due_at <= now).then_some(())?;
         let pause = (net.round_trip().max(self.slowest) * 3 / 2).min(tuning::LONGEST_PASS);
+        let pause = if net.is_congested() { tuning::LONGEST_PASS } else { pause };
         let is_held_up = net.is_sounding(self.pass.0);
         if std::mem::replace(&mut self.pass.1, is_held_up) || is_held_up {
             survey.due_at = now + pause;
             return None;
         }
         survey.take_in(&self.places, &self.heard, |person| net.met_at(person));
-        match survey.poll(&self.places, net.tries(), net.is_congested()) {
+        match survey.poll(now, &self.places, net.tries(), net.is_congested()) {
             Step::Sound(people) => {
                 survey.due_at = now + pause + tuning::SOUNDING_TIME * people.len() as u32;
                 Some(Action::Sound(people))
+            }
+            Step::Wait(until) => {
+                survey.due_at = until;
+                None
             }
             Step::Defer(senior) => {
                 self.end_survey(now);
                 // If the senior hears those whom this node does not, it will find nothing wrong.
                 self.wanted = Some((now + tuning::SECOND_OPINION.mul_f32(1.0 + self.lot()), false));
+                self.deferred_at.get_or_insert(now);
                 Some(Action::Defer(senior))
             }
             Step::Found(finding) => {
@@ -497,7 +573,13 @@ impl Overlay {
     fn end_survey(&mut self, now: Instant) {
         let ((least, most), (ended_at, rest)) = (tuning::SURVEY_RESTS, self.rest);
         let rest = if now - ended_at < most { (2 * rest).clamp(least, most) } else { least };
-        (self.survey, self.rest, self.newcomers) = (None, (now + rest, rest), 0);
+        let waste = self.survey.take().map_or(0, |survey| survey.waste());
+        // Soundings bypass the window, so those that bring nothing are paid for in time.
+        let price = |count: usize| tuning::SWEEP_GAPS.0 * count as u32;
+        let (free, longest) = (price(tuning::FREE_SOUNDINGS * self.ring.len()), tuning::IDLE_ROUND);
+        self.paid_at = (self.paid_at.max(now) + price(waste)).min(now + free + longest);
+        let owed = (self.paid_at - now).saturating_sub(free);
+        (self.rest, self.newcomers) = ((now + rest.max(owed), rest), 0);
         self.slowest = self.slowest * 3 / 4;
     }
 
@@ -506,10 +588,32 @@ impl Overlay {
     fn on_return(&mut self, now: Instant, roster: &Roster, person: PersonId) -> Option<Claim> {
         let (places, place) = (&self.places, self.places.of(person));
         let home = places.in_order(places.of(self.me)).filter(|&it| self.is_served_at_home(it));
-        let missing = places.missing.iter().copied().filter(|&it| places.of(it) != place).collect();
-        let finding = Finding { near: home.collect(), far: &self.heard | &self.returned, missing };
+        let is_back = |&it: &PersonId| match self.is_served_at_home(it) {
+            true => self.returned.contains(&it),
+            false => places.of(it) == place,
+        };
+        let missing = places.missing.iter().copied().filter(|it| !is_back(it)).collect();
+        let near: BTreeSet<_> = home.collect();
+        let back = places.missing.iter().copied().filter(is_back);
+        let back: Vec<_> =
+            back.filter(|it| places.was_at_home(*it) && !near.contains(it)).collect();
+        if (back.len(), back.iter().max()) < (near.len(), near.last()) {
+            self.rejoining.extend(back);
+        }
+        let finding = Finding { far: &(&self.heard | &self.returned) - &near, near, missing };
         let is_named = places.gateways().get(&places.of(self.me)) == Some(&self.me);
         is_named.then(|| self.on_finding(now, roster, finding))?
+    }
+
+    /// Takes in those who were of this place before a partition, since a survey takes seconds on a
+    /// lossy link, and meanwhile all traffic passes two gateways. The survey comes afterwards.
+    fn on_reunion(&mut self, now: Instant, roster: &Roster) -> Option<Claim> {
+        let mut near = &std::mem::take(&mut self.rejoining) - &self.places.missing;
+        near.extend(self.places.in_order(self.places.of(self.me)));
+        self.wanted = Some((now + tuning::SECOND_OPINION, true));
+        let finding =
+            Finding { far: &self.heard - &near, near, missing: self.places.missing.clone() };
+        self.is_gateway.then(|| self.on_finding(now, roster, finding))?
     }
 
     fn on_finding(&mut self, now: Instant, roster: &Roster, finding: Finding) -> Option<Claim> {

@@ -68,6 +68,8 @@ struct Member {
     /// Its label, if that has a gateway.
     place: Label,
     subnet: u32,
+    /// Whether it was in this node's place when it was last not missing.
+    was_at_home: bool,
 }
 
 /// One group's places.
@@ -77,6 +79,8 @@ pub struct Places {
     gateways: BTreeMap<Label, PersonId>,
     /// Who is missing from this node's place.
     pub missing: BTreeSet<PersonId>,
+    /// Whether this node is.
+    pub is_lost: bool,
     highest: Label,
     digest: PlacesDigest,
 }
@@ -89,6 +93,11 @@ impl Places {
     /// Stands for the /24 or the /64 in a member's profile, which is the finer level of place.
     pub fn subnet(&self, person: PersonId) -> u32 {
         self.members.get(&person).map_or(0, |member| member.subnet)
+    }
+
+    /// Whether someone who is missing went missing from this node's own place.
+    pub fn was_at_home(&self, person: PersonId) -> bool {
+        self.members.get(&person).is_some_and(|member| member.was_at_home)
     }
 
     /// Everyone, in order of ID, with their place.
@@ -149,6 +158,7 @@ impl Places {
                     (member.label, is_new) = (claim.label, true);
                     if claimed == me {
                         self.missing = claim.missing.within(roster.len()).map(person).collect();
+                        self.is_lost = self.missing.contains(&me);
                     }
                 }
             }
@@ -184,6 +194,10 @@ impl Places {
             self.highest = self.highest.max(member.label);
         }
         self.missing.retain(|person| *person != me && self.members.contains_key(person));
+        let home = self.of(me);
+        for (_, member) in self.members.iter_mut().filter(|(it, _)| !self.missing.contains(it)) {
+            member.was_at_home = member.place == home;
+        }
         let labels: Vec<Label> = self.members.values().map(|member| member.label).collect();
         let serials =
             labels.iter().fold(0, |sum: u64, label| sum.saturating_add(label.0 >> MARK_BITS));

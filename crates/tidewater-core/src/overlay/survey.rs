@@ -20,6 +20,8 @@ pub type Trips = BTreeMap<PersonId, Duration>;
 pub enum Step {
     /// Sound these, and poll again when they have had time to answer.
     Sound(Vec<PersonId>),
+    /// Poll again then.
+    Wait(Instant),
     /// Ask this member to survey.
     Defer(PersonId),
     /// It is over.
@@ -104,6 +106,11 @@ impl Survey {
             .any(|&it| places.of(it) != places.of(self.me) && !has_answered(places.of(it)))
     }
 
+    /// The soundings that have brought no echo.
+    pub fn waste(&self) -> usize {
+        self.sounded.values().map(|&it| usize::from(it)).sum::<usize>().saturating_sub(self.echoes)
+    }
+
     /// Whether all of the last pass have answered.
     pub fn is_answered(&self) -> bool {
         self.awaited.is_empty()
@@ -122,7 +129,7 @@ impl Survey {
     }
 
     /// Takes the next step. Someone is silent who has missed more soundings than `tries`.
-    pub fn poll(&mut self, places: &Places, tries: u8, is_congested: bool) -> Step {
+    pub fn poll(&mut self, now: Instant, places: &Places, tries: u8, is_congested: bool) -> Step {
         let home = places.in_order(places.of(self.me)).filter(|_| self.defers);
         let seniors: Vec<_> = home.take_while(|&it| it != self.me).collect();
         if let Some(&senior) =
@@ -131,8 +138,12 @@ impl Survey {
             return Step::Defer(senior);
         }
         self.is_congested |= is_congested;
+        // A queue looks just like a partition at first, and all who met it would sound everyone.
+        let patient_until = self.begun_at + tuning::FIRST_ECHO_WAIT;
         let due = if seniors.iter().any(|it| !self.sounded.contains_key(it)) {
             seniors.into_iter().take(tuning::SAMPLE.max(4 * self.sounded.len())).collect()
+        } else if self.trips.is_empty() && !self.sounded.is_empty() && now < patient_until {
+            return Step::Wait(patient_until);
         } else {
             self.unsettled(places, tries.max(self.tries()))
         };
@@ -160,6 +171,11 @@ impl Survey {
         let (home, limit) = (places.of(self.me), self.limit(places));
         let heard: BTreeSet<_> =
             self.trips.keys().chain(&self.met).map(|&it| places.of(it)).collect();
+        // Losses come in runs, and to be sure of a few costs little.
+        let is_few =
+            8 * (self.sounded.len() - self.trips.len().min(self.sounded.len())) <= self.trips.len();
+        let (batch, last) = (2 + tries / 4, tries + 1);
+        let (batch, last) = if is_few { (2 * batch, 2 * last) } else { (batch, last) };
         let (mut due, mut ranks) = (Vec::new(), BTreeMap::<Label, usize>::new());
         let gateways = places.gateways().values().map(|&it| (it, places.of(it)));
         let rest = places.members().filter(|&(it, at)| places.gateways().get(&at) != Some(&it));
@@ -183,9 +199,10 @@ impl Survey {
                 ),
                 None if count == 0 => 1,
                 None if self.met.contains(&person) && place == home => 0,
+                None if places.missing.contains(&person) && !is_few => 0,
                 // With nobody at all to be heard, this node may be jammed.
                 None if self.trips.is_empty() && self.sounded.len() > tuning::DIRECT_COPIES => 0,
-                None => (tries + 1).saturating_sub(count).min(2 + tries / 4),
+                None => last.saturating_sub(count).min(batch),
             };
             due.extend(std::iter::repeat_n(person, times.into()));
         }
@@ -292,7 +309,7 @@ mod tests {
         let (mut survey, mut sounded) =
             (Survey::new(Instant(0), person(me), true, Trips::new()), Vec::new());
         loop {
-            match survey.poll(places, 3, false) {
+            match survey.poll(Instant(u64::MAX / 2), places, 3, false) {
                 Step::Sound(people) => {
                     for number in people.into_iter().map(|it| it.0[0] - 1) {
                         trip(number).inspect(|&ms| {

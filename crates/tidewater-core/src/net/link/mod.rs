@@ -64,6 +64,7 @@ pub enum Kind {
 }
 
 /// A datagram that is ready to leave.
+#[derive(Clone)]
 pub struct Parcel {
     pub way: Way,
     pub bytes: Vec<u8>,
@@ -271,11 +272,8 @@ impl<T: Clone> Link<T> {
         let capacity =
             governor.mtu.bytes(now, losses).saturating_sub(headers).max(LEAST_CHUNK_BYTES);
         let pieces = self.outbox.take(is_retry, capacity);
-        let is_pressing = |piece| self.outbox.is_vital(piece);
-        let wants_echo = match is_retry {
-            true => governor.loss() >= tuning::LOSSY.1,
-            false => governor.loss() >= tuning::LOSSY.0 && pieces.iter().any(is_pressing),
-        };
+        let wants_echo =
+            governor.loss() >= tuning::LOSSY.0 && pieces.iter().any(|it| self.outbox.is_vital(it));
         if wants_echo && self.detector.strikes() < tuning::ECHO_STRIKES && governor.has_surplus(now)
         {
             self.echo = pieces.clone();

@@ -35,7 +35,6 @@ fn a_rush_drains_at_a_queue_of_50_ms_or_more_and_then_all_is_as_calm_as_before()
 }
 
 #[test]
-#[ignore = "not yet true: 2.4 times the capacity is offered, 99.41% is delivered, and the p99 afterwards is 1.09 s"]
 fn a_rush_drains_at_a_queue_of_20_ms() {
     assert_a_rush_drains(ms(20));
 }

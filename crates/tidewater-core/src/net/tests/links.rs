@@ -120,7 +120,6 @@ fn a_long_answer_ends_however_often_it_is_given_anew() {
 }
 
 #[test]
-#[ignore = "not yet true: 400,000 bytes are queued, which is two answers"]
 fn a_long_answer_that_is_given_anew_is_queued_only_once() {
     assert_a_long_answer_ends(200_000);
 }

@@ -108,7 +108,6 @@ fn a_partition_costs_little_and_its_end_is_found_within_a_second() {
 }
 
 #[test]
-#[ignore = "not yet true: it is found after 721 ms"]
 fn the_end_of_a_partition_is_found_within_half_a_second() {
     assert_a_partition_is_cheap_and_its_end_found_within(ms(500));
 }
