@@ -659,7 +659,7 @@ mod tests {
         let members = |numbers: &[u8]| Vec::from_iter(numbers.iter().map(|&it| (person(it), None)));
         overlay.on_members(now, members(&[0, 1, 2]).into_iter());
         let claim = Claim { missing: Positions::new(&[2]), ..claim(1, 1, 0..2) };
-        overlay.on_claims(now, &roster(3), &[claim]);
+        overlay.on_claims(now, person(1), &roster(3), &[claim]);
         overlay.end_survey(now);
         assert!(overlay.wanted.is_none());
         overlay.on_members(now, members(&[0, 2]).into_iter());
