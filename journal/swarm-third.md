@@ -43,6 +43,10 @@ None was kept. Of 45 stuck seeds that were given 400 s, 39 came right.
 
 ## Open
 
+On about 86,000 new small seeds at `9083825`, 7 were wrong, 465 stuck and 1,568 late. One of the wrong was the last fault in the checks above. Five were rosters on full channels, and the one of those that we
+traced was still being mended when the run ended. A stuck seed showed that a hub knocked only at its first six spokes, and it now knocks at all.
+
+- **The failure detector can still end a listening too soon** (55505958). All who answered had been restored too. Those who knew were behind a full uplink, were found down after 5.8 s, and answered a moment later.
 - **A removed member can hide its removal from a restored node** by removing the witness first (43412636, with 27% loss). Both were restored, and the node took the thief's ledger before the witness's, whose word then no longer counted.
   Taking the word of all who stood on the disk would mend that, and would let any removed member put others out through any restored node.
 - In a group of over 36, listening still takes a gateway's word on who is down.
