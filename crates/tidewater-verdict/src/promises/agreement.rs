@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Clause, Findings, Promise};
 use crate::{
     case::{Camp, Case},
-    facts::{Moment, Roster, UpdateFacts},
+    facts::{Moment, Roster, SeatReport, UpdateFacts},
     history::{EpochId, Id, Node, SeatState, UpdateKind, UpdateState},
 };
 
@@ -104,7 +104,7 @@ fn implied_seats(case: &Case, members: &[Node], is_heard: impl Fn(Node) -> bool)
             _ => Effect::Maybe,
         };
         raise(seats.entry(person).or_default().entry(generation).or_default(), update.kind, effect);
-        for generation in signed_again(case, update) {
+        for generation in signed_again(case, update, generation) {
             let seat = seats.entry(person).or_default().entry(generation).or_default();
             raise(seat, update.kind, Effect::Maybe);
         }
@@ -124,18 +124,25 @@ fn implied_seats(case: &Case, members: &[Node], is_heard: impl Fn(Node) -> bool)
     seats
 }
 
-/// The seats that a later life has ended for a removal that still waited in its backup.
-fn signed_again(case: &Case, update: &UpdateFacts) -> Vec<u32> {
+/// The seats that a later life has ended for a removal that still waited in its backup. A life that
+/// has got back what was signed, for the `named` seat, has no reason to sign again.
+fn signed_again(case: &Case, update: &UpdateFacts, named: u32) -> Vec<u32> {
     let UpdateKind::Remove(person) = update.kind else { return Vec::new() };
     let (starter, reports) = (update.starter, case.group.reports_on(person).iter());
     let own = reports.filter(|report| {
         (report.reporter, report.by, report.state) == (starter, starter, SeatState::Removed)
             && report.life > update.life
+    });
+    let signed = own.clone().filter(|report| {
+        let is_the_first = |it: &SeatReport| {
+            (it.life, it.generation) == (report.life, named) && it.said < report.said
+        };
+        !own.clone().any(is_the_first)
             && !report.replayed
             && (update.later_words.iter().rfind(|word| word.said < report.said))
                 .is_some_and(|word| word.state == UpdateState::Pending)
     });
-    own.map(|report| report.generation).collect()
+    signed.map(|report| report.generation).collect()
 }
 
 fn raise(seat: &mut Seat, kind: UpdateKind, effect: Effect) {

@@ -130,8 +130,8 @@ fn overlapping_calls_about_one_person_each_name_their_own_seat() {
 }
 
 #[test]
-fn a_removal_that_waits_in_a_backup_may_end_a_later_seat() {
-    for (waits, broken) in [(true, &[][..]), (false, &[Clause::WrongRoster])] {
+fn a_removal_that_waits_in_a_backup_may_end_a_later_seat_unless_what_was_signed_has_come_back() {
+    for (waits, is_back) in [(true, false), (false, false), (true, true)] {
         let mut story = Story::new();
         let (before, removal) = (story.epoch(0), story.remove(0, 3, &[1, 2]));
         story.join(1, (3, 1), &[0, 2, 3]);
@@ -141,6 +141,9 @@ fn a_removal_that_waits_in_a_backup_may_end_a_later_seat() {
         if waits {
             story.say(removal, UpdateState::Pending);
         }
+        if is_back {
+            story.seat(&[0], (3, 0), SeatState::Removed, 0);
+        }
         story.wait(100);
         story.seat(&MEMBERS, (3, 1), SeatState::Removed, 0);
         story.tell(3, Happening::Standing(Standing::Out));
@@ -148,6 +151,6 @@ fn a_removal_that_waits_in_a_backup_may_end_a_later_seat() {
         let epoch = story.commit(0, &[0, 1, 2]);
         story.enter(&[1, 2], epoch);
         story.say(removal, UpdateState::Applied);
-        story.breaks(broken);
+        story.breaks(if waits && !is_back { &[] } else { &[Clause::WrongRoster] });
     }
 }
