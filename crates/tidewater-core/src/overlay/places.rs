@@ -259,6 +259,15 @@ pub(super) mod tests {
     }
 
     #[test]
+    fn members_are_in_one_subnet_if_their_addresses_differ_only_in_the_last_byte() {
+        let address = |it: u8| Some(SocketAddr::from(([10, 0, it / 3, it], 1)));
+        let mut places = Places::default();
+        places.on_members(person(0), (0..6).map(|it| (person(it), address(it))));
+        let subnet = |it| places.subnet(person(it));
+        assert!(subnet(0) == subnet(2) && subnet(2) != subnet(3));
+    }
+
+    #[test]
     fn nobody_can_take_the_last_label() {
         let mut places = places(6);
         let last = Claim { label: Label(u64::MAX), ..claim(0, 0, 0..6) };

@@ -306,10 +306,18 @@ mod tests {
 
     /// The end of a survey in which each answers after so many milliseconds, and its soundings.
     fn run(places: &Places, me: u8, trip: impl Fn(u8) -> Option<u64>) -> (Step, Vec<u8>) {
-        let (mut survey, mut sounded) =
-            (Survey::new(Instant(0), person(me), true, Trips::new()), Vec::new());
+        finish(Survey::new(Instant(0), person(me), true, Trips::new()), places, false, trip)
+    }
+
+    fn finish(
+        mut survey: Survey,
+        places: &Places,
+        is_congested: bool,
+        trip: impl Fn(u8) -> Option<u64>,
+    ) -> (Step, Vec<u8>) {
+        let mut sounded = Vec::new();
         loop {
-            match survey.poll(Instant(u64::MAX / 2), places, 3, false) {
+            match survey.poll(Instant(u64::MAX / 2), places, 3, is_congested) {
                 Step::Sound(people) => {
                     for number in people.into_iter().map(|it| it.0[0] - 1) {
                         trip(number).inspect(|&ms| {
@@ -354,6 +362,18 @@ mod tests {
     fn the_near_are_told_from_the_far_and_from_the_silent() {
         let trip = |it: u8| (it >= 10).then_some(u64::from(it % 7) + if it < 50 { 40 } else { 80 });
         assert_eq!(run(&places(90), 10, trip).0, found(10..50, 50..90, 0..10));
+    }
+
+    #[test]
+    fn a_queue_makes_nobody_far_if_it_is_noticed_or_they_were_near_before() {
+        let trip = |it: u8| Some(if it < 10 { 40 } else { 300 });
+        let near: Trips = (0..30).map(|it| (person(it), Duration::from_millis(40))).collect();
+        for (earlier, is_congested) in [(Trips::new(), true), (near, false)] {
+            let survey = Survey::new(Instant(0), person(0), true, earlier);
+            let (end, sounded) = finish(survey, &places(30), is_congested, trip);
+            assert_eq!(end, found(0..30, [], []));
+            assert!(sounded.len() <= 29 * usize::from(tuning::DISTANCE_SAMPLES));
+        }
     }
 
     #[test]

@@ -10,7 +10,7 @@ use tidewater_drill::{
     swarm,
 };
 
-use crate::{numbered, reference_link, secs, settled_on};
+use crate::{numbered, reference_link, secs, settled, settled_on};
 
 type Camp = Range<NodeIndex>;
 
@@ -86,13 +86,13 @@ fn a_hub_sends_as_fast_as_its_radio_can() {
     assert!(time < secs(7), "{time:?}");
 }
 
-/// The camp's members follow each other in the ring, so only the last of them misses a successor.
+/// The camp's members follow each other in the ring, and its gateway need not be the one who holds it.
 #[test]
 fn a_small_camp_is_joined_to_the_rest_by_one_thread_whoever_holds_it() {
     const MEMBERS: NodeIndex = 200;
     let (mesh, mut ring) = (Script::start(MEMBERS), Vec::from_iter(0..MEMBERS));
     ring.sort_by_key(|&node| mesh.person(node));
-    for (size, holder, far_end) in [(3, 0, 77), (5, 2, 100)] {
+    for (size, holder, far_end) in [(1, 0, 150), (3, 0, 77), (5, 2, 100)] {
         let (camp, rest) = ring.split_at(size);
         let [camp, rest] = [camp, rest].map(|nodes| NodeSet::from_iter(nodes.iter().copied()));
         let (holder, far_end) = (ring[holder], ring[far_end]);
@@ -140,5 +140,51 @@ fn a_hub_finds_whichever_of_its_spokes_has_been_wiped() {
         mesh.run_for(secs(30));
         mesh.restart(spoke, NodeFault::Wipe);
         mesh.wait_for(secs(25), |mesh| mesh.agree(group, [0, spoke]));
+    }
+}
+
+/// By ID the first is everyone's gateway, and the others are nobody's.
+#[test]
+fn two_camps_of_a_large_group_are_joined_by_the_one_member_who_hears_both_wherever_it_is() {
+    const MEMBERS: NodeIndex = 200;
+    let (mesh, mut ring) = (Script::start(MEMBERS), Vec::from_iter(0..MEMBERS));
+    ring.sort_by_key(|&node| mesh.person(node));
+    for bridge in [0, 1, 98, 199] {
+        let [west, east] = [true, false].map(|is_west| {
+            let camp = (0..ring.len()).filter(|&at| at != bridge && (at % 7 == 0) == is_west);
+            NodeSet::from_iter(camp.map(|at| ring[at]))
+        });
+        let file = format!(
+            "seed = 1
+            nodes = {MEMBERS}
+            duration_s = 2
+            link = {{ delay_ms = 20 }}
+            between = [{{ a = '{west}', b = '{east}', cut = true }}]
+            groups = [{{ name = 'all', size = {MEMBERS} }}]
+            event = [
+                {{ at_s = 1, do = 'updates', group = 'all', count = 1, by = '{east}', mix = {{ refresh = 1 }} }},
+            ]"
+        );
+        let trial = swarm::trial(&file.parse().unwrap());
+        assert!(trial.failures.is_empty(), "{:#?}\n{file}", trial.failures);
+    }
+}
+
+/// Nobody looks for most of those whom it has found down, so this rests on the gateway's word.
+#[test]
+fn after_a_heal_every_member_reaches_all_by_the_push_again() {
+    for members in [12, 48] {
+        let (mut mesh, group) = settled(members, members);
+        mesh.partition([0..members / 2, members / 2..members]);
+        (0..members).for_each(|node| _ = mesh.send(node, group, "apart"));
+        mesh.run_for(secs(20));
+        mesh.heal();
+        mesh.run_for(secs(10));
+        for node in 0..members {
+            let text = format!("from {node}");
+            mesh.send(node, group, &text);
+            let has_come = |mesh: &Script, to| to == node || mesh.inbox(to, group).contains(&text);
+            mesh.wait_for(secs(1) / 2, |mesh| (0..members).all(|to| has_come(mesh, to)));
+        }
     }
 }

@@ -107,7 +107,7 @@ fn a_member_who_floods_a_small_disk_is_held_back_named_and_removed() {
     let mut siege = Siege::start(4, 4);
     (0..3).for_each(|node| set_spare(&mut siege, node, 400 * MIB));
     let (mut culprit, mut flood) = (siege.turn(3), flood(siege.people(0..3)));
-    // The links take about a minute to bring a whole ration.
+    // A text is on the disk only once, so the links take about a minute to bring a whole ration.
     siege.suffer(4 * SETTLE, &mut culprit, &mut flood);
     assert_rationed(&mut siege, &mut culprit, 32 * MIB, &mut flood);
 

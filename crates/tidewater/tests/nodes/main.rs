@@ -5,8 +5,8 @@ mod chat;
 mod harness;
 mod locks;
 mod orders;
-#[cfg(target_os = "linux")]
 mod organisation;
+#[cfg(target_os = "linux")]
 mod pressure;
 mod strangers;
 mod technician;
