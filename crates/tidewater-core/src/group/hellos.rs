@@ -365,7 +365,7 @@ fn has_news(common: &Common, peer: PersonId, hello: &Hello) -> bool {
     let is_further = keys.head.tag().is_some_and(|head| winner::beats(head, hello.head));
     let differs =
         hello.leaves != keys.leaves.digest(&keys.book) || hello.places != overlay.places.digest();
-    // A reader whose invitation fell may have no way to be named, and so is nobody's partner.
+    // A reader whose invitation fell may have no way to be named, and so nobody greets it.
     let is_owed = !common.knows(peer) && mail.archive.total_for(peer) != hello.tally;
     let has_news =
         hello.ledger != keys.book.digest() || common.seats(peer) && (is_further || differs);

@@ -117,7 +117,7 @@ impl Listening {
         self.is_abreast
     }
 
-    /// Those who must be asked until they answer or are found down, partners or not.
+    /// Those who must be asked until they answer or are found down, neighbours or not.
     pub fn overdue(&self) -> &[PersonId] {
         &self.overdue
     }
@@ -180,7 +180,7 @@ impl Listening {
         }
     }
 
-    /// Whether it is time to ask the partners for their pools again. That grows rarer as it goes on.
+    /// Whether it is time to ask the neighbours for their pools again. That grows rarer as it goes on.
     pub fn take_turn_to_pool(&mut self, patience: Duration) -> bool {
         let is_due = !self.pool.is_empty() && self.pool_after <= self.waited;
         if is_due {

@@ -276,7 +276,7 @@ impl Group {
         cx.stats.commits_made += u64::from(news.commit.is_some());
         cx.stats.commits_processed += u64::from(has_moved && news.commit.is_none());
         cx.stats.old_states_max = cx.stats.old_states_max.max(keys.keyring.old_keys() as u64);
-        // What no commit carries goes round by gossip.
+        // Updates that no commit carries go round by gossip.
         sync.gossip.has_rumour |= !news.updates.is_empty();
         if let Some(commit) = news.commit {
             pushes::push_commit(cx, common, commit);

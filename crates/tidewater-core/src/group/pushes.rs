@@ -1,4 +1,4 @@
-//! Messages and commits that are pushed: each is checked, taken in, and passed on.
+//! Messages, commits, leaves and claims that are pushed: each is checked, taken in, and passed on.
 
 use std::{collections::BTreeMap, sync::Arc};
 

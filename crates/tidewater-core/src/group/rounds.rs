@@ -78,7 +78,7 @@ impl Rounds {
         if std::mem::take(&mut common.overlay.has_changed) {
             self.follow_overlay(cx, common);
         }
-        // A rumour that is told halfway has every partner fetch twice.
+        // A rumour that is told halfway has every neighbour fetch twice.
         let is_halfway = common.sync.is_asking_for_updates()
             || common.sync.asker.is_asking(Topic::Head)
             || common.sync.asker.is_asking(Topic::Leaves)

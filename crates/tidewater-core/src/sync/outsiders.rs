@@ -1,4 +1,4 @@
-//! Settling up with the people whom the ring of partners leaves out.
+//! Settling up with the people whom the ring of members leaves out.
 //!
 //! The ring is of those who have a seat. But someone who is removed has to be told. And a message
 //! is owed to its epoch's roster, of which after a long partition most may have gone: its only
