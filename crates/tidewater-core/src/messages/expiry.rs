@@ -213,6 +213,8 @@ pub(crate) fn poll(
         row.unswept = None;
     }
     mail.expiry.save(records);
+    // A crash must not take back the running time that this look has counted.
+    records.sync_soon();
 }
 
 /// Takes a shelf out of what this node offers and accepts.

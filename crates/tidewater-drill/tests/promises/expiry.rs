@@ -269,6 +269,20 @@ fn erasing_goes_on_after_a_power_cut_in_the_middle() {
     assert_eq!((held(&mesh), forensics::read_keys(mesh.disk(1), group).len()), (0, 1));
 }
 
+#[test]
+fn a_power_cut_just_after_a_look_loses_none_of_the_time_that_it_counted() {
+    let (mut mesh, group) = expiring(3);
+    mesh.send(0, group, "brief");
+    let (cuts, between_s) = (8, 26);
+    for _ in 0..cuts {
+        mesh.run_for(secs(between_s));
+        mesh.inflict(1, NodeFault::PowerLoss);
+        mesh.inflict(1, NodeFault::Start);
+    }
+    mesh.run_for(secs(GONE_S - cuts * between_s + cuts));
+    assert_eq!(expiries(&mesh, 1, group).len(), 1);
+}
+
 /// What the clients of a mesh have sent and been given.
 #[derive(Default)]
 struct Record {

@@ -144,8 +144,9 @@ async fn rename_group(
 
 /// Sets for how long all members keep the messages that are written from now on.
 ///
-/// Each erases them, and their keys, up to a quarter of that time later. Earlier messages keep the
-/// time that they were written with. A member who is away for longer never gets them.
+/// Each erases them, and their keys, about a quarter of that time later, or a minute for the
+/// shortest times. Earlier messages keep the time that they were written with. A member who is away
+/// for longer never gets them.
 #[utoipa::path(put, path = "/v1/groups/{group}/keep", tag = "groups",
     params(("group" = GroupId, Path), Retry), responses((status = OK, body = Group)))]
 async fn keep_messages(
