@@ -76,10 +76,15 @@ def describe(history):
           f"converged within {judge.epochs.seconds_to_converge(history)} s\n")
 
 
-def report(entries, timed):
-    """Prints a result for each promise, and returns whether all held."""
+def judge_run(entries, timed):
+    """Says what happened and how each promise fared, and returns whether all held."""
     history = judge.History(entries)
     describe(history)
+    return report(history, timed)
+
+
+def report(history, timed):
+    """Prints a result for each promise, and returns whether all held."""
     words = []
     for number, result in enumerate(judge.judge(history), 1):
         word = "BROKEN" if result.broken else "held" if result.cases else "no case"
@@ -98,7 +103,7 @@ def main():
     options = parse_options()
     if options.judge:
         entries = [json.loads(line) for line in options.judge.read_text().splitlines()]
-        return 0 if report(entries, not options.ci) else 1
+        return 0 if judge_run(entries, not options.ci) else 1
     keep = options.out is not None
     options.out = options.out or Path(tempfile.mkdtemp(prefix=f"outside-{options.seed}-"))
     try:
@@ -108,7 +113,7 @@ def main():
     except (Unusable, OSError, KeyboardInterrupt) as error:
         print(f"the run in {options.out} is unusable: {error!r}", file=sys.stderr)
         return 2
-    held = report(record.entries(), not options.ci)
+    held = judge_run(record.entries(), not options.ci)
     if held and not keep:
         shutil.rmtree(options.out)
     else:

@@ -113,6 +113,8 @@ class Story:
             **roll, "reached": ["far", "near"], "missing": [], "acknowledged": ["near"], "awaited": ["far"]})
         self.add("requests", "requests", stranger=True, restarted=True, accepted=False, acquaintance=False,
                  written_in=False, declined=True, blocked=True)
+        for name, seen in judge.organisation.STORIES.items():
+            self.add("story", f"story {name}", name=name, seen=dict(seen))
         self.add("wire", "wire", largest=1200, found=[])
         self.add("exchange", "chain", node=1, trouble="chain", agreed=True, seconds=2, read=True)
         self.add("full_disk", "full disk", node=1, status=503, reply={"error": "disk_full"},
@@ -198,6 +200,23 @@ def refresh(story, serial):
 
 def offer(story, name, kind, node, **changes):
     story.event(node, kind, {**story.body(name), **changes})
+
+
+def revoke(story, known=(D,), person=D):
+    story.call("revoke", "revoke", {}, people=[person])
+    story.add("membership", node=1, life=0, organisation={"lost": [{"person": it} for it in known]})
+
+
+def write_to_the_revoked(story):
+    revoke(story)
+    story.event(0, "lost", {"person": D})
+    story.message("m4", 1, [1, 2])
+
+
+def mistold(name):
+    """One tampering for each fact of this story."""
+    return {fact: lambda s, fact=fact: s[f"story {name}"]["seen"].update({fact: "otherwise"})
+            for fact in judge.organisation.STORIES[name]}
 
 
 def overlook_a_late_joiners_member(story):
@@ -444,6 +463,18 @@ TAMPERINGS = {
         "an acquaintance has to ask": lambda s: s["requests"].update(acquaintance=True),
         "a block does nothing": lambda s: s["requests"].update(blocked=False),
     },
+    55: mistold("names"),
+    56: mistold("theft"),
+    57: mistold("replacement"),
+    58: mistold("first strike"),
+    59: mistold("admins"),
+    60: mistold("expiry"),
+    61: {
+        "a node never hears": lambda s: revoke(s, known=()),
+        "the key keeps its seat": lambda s: revoke(s, known=(C,), person=C),
+        "a message is sealed for it": write_to_the_revoked,
+    },
+    62: {"501 members": lambda s: s.epoch(0, 3, added=list(range(498)))},
 }
 
 
@@ -476,6 +507,32 @@ class Checks(unittest.TestCase):
             story = Story()
             drop_the_removal(story, dropped_at, ended_by=D)
             self.assertEqual(complaints(story, judge.removal.new_lives_answer_for_removals), [])
+
+    def test_a_revocation_that_all_have_heard_is_sound(self):
+        story = Story()
+        revoke(story)
+        self.assertEqual(complaints(story, judge.organisation.a_revocation_reaches_and_binds_everyone), [])
+
+    def test_a_full_disk_is_an_answer_only_where_and_when_it_was_full(self):
+        for nodes, ended, is_sound in (([0], 100, True), ([1], 100, False), ([0], -100, False)):
+            story = Story()
+            story["send m3"].update(status=503, reply={"error": "disk_full"})
+            story.add("no_space", began=-200, nodes=nodes).update(t=ended)
+            self.assertEqual(not complaints(story, judge.node.errors_are_as_documented), is_sound)
+
+    def test_a_small_group_is_never_full(self):
+        story = Story()
+        story["join"].update(status=409, reply={"error": "group_full"})
+        self.assertTrue(complaints(story, judge.node.errors_are_as_documented))
+        story = Story()
+        story.body("j1").update(state={"refused": "group_full"})
+        self.assertTrue(complaints(story, judge.updates.updates_are_accounted_for))
+
+    def test_an_heir_is_owed_what_the_lost_device_was(self):
+        story = Story()
+        story.add("started", node=4, life=0, person="heir")
+        story.call("confirm", "confirm", {}, people=["heir"], old=D)
+        self.assertEqual(len(complaints(story, judge.saved.owed_messages_are_shown)), 2)
 
     def test_a_schism_that_both_sides_report_is_no_failure_to_converge(self):
         story = Story()

@@ -5,7 +5,7 @@ A check takes a `History` and yields (held, what to say if not) for each case th
 
 from dataclasses import dataclass
 
-from . import clients, epochs, gate, node, order, removal, saved, trials, updates, views
+from . import clients, epochs, gate, node, order, organisation, removal, saved, trials, updates, views
 from .history import History
 
 # In the order of PROMISES.md: the first is number 1.
@@ -64,6 +64,14 @@ CHECKS = [
     clients.offers_are_true_and_for_the_roster,
     clients.roll_calls_are_true,
     clients.a_strangers_group_is_a_request,
+    organisation.only_signed_names_are_verified,
+    organisation.a_theft_is_undone,
+    organisation.a_replacement_takes_a_members_word,
+    organisation.a_first_strike_is_undone_on_a_warrant,
+    organisation.only_admins_add_and_remove,
+    organisation.messages_expire_in_their_time,
+    organisation.a_revocation_reaches_and_binds_everyone,
+    organisation.no_group_is_too_large,
 ]
 TIMED = [
     epochs.members_converge_in_time,

@@ -47,7 +47,7 @@ def offers_are_true_and_for_the_roster(history):
             roster = history.rosters.get(epoch_key(event.group, event.body["epoch"]), ())
             name = f"node {node}'s {kind} event at {event.t:.1f} s"
             yield bool(message) and message.id in (event.body["id"], None), f"{name} is of nothing that was sent"
-            yield history.person[node] in roster, f"{name} is of an epoch that does not list it"
+            yield history.may_read(node, event.group, roster), f"{name} is of an epoch that does not list it"
     for node, _, event in history.events("unreadable"):
         yield False, f"node {node} could not open a message at {event.t:.1f} s"
 

@@ -2,6 +2,9 @@
 
 from collections import defaultdict
 from dataclasses import dataclass, field
+from functools import cached_property
+
+MAX_MEMBERS = 500
 
 
 def epoch_key(group, epoch):
@@ -56,7 +59,7 @@ class History:
 
     def __init__(self, entries):
         self.entries = entries
-        self._kinds = defaultdict(list)
+        self._kinds, self._events, self._calls = defaultdict(list), defaultdict(list), {}
         for entry in entries:
             self._kinds[entry["kind"]].append(entry)
         self.person = {entry["node"]: entry["person"] for entry in reversed(self.of("started"))}
@@ -69,8 +72,18 @@ class History:
             [(kind, body)] = entry["event"]["what"].items()
             event = Event(entry["t"], entry["event"]["group"], kind, body)
             self.logs[entry["node"], entry["life"]].append(event)
-        self.epoch_reports = list(self._epoch_reports())
+        for (node, life), log in self.logs.items():
+            for event in log:
+                self._events[event.kind].append((node, life, event))
+        # Each replacement that a member confirmed, by the group and the lost key.
+        self.heirs = {(call["group"], call["old"]): call["people"][0]
+                      for call in self.calls("confirm") if call["status"] == 200}
+        # A large group's reports share their rosters, or they would not fit in memory.
+        alike = {}
+        self.epoch_reports = [(node, epoch, alike.setdefault(roster, roster), key)
+                              for node, epoch, roster, key in self._epoch_reports()]
         self.rosters = {epoch: roster for _, epoch, roster, _ in self.epoch_reports}
+        self.filled_groups = {group for (group, *_), roster in self.rosters.items() if len(roster) >= MAX_MEMBERS}
         self.by_text, self.by_id = {}, {}
         self._index_messages()
 
@@ -80,12 +93,19 @@ class History:
 
     def calls(self, *ops):
         """The requests of these kinds, answered or not."""
-        return [call for call in self.of("call") if call["op"] in ops]
+        if ops not in self._calls:
+            self._calls[ops] = [call for call in self.of("call") if call["op"] in ops]
+        return self._calls[ops]
 
     def events(self, kind):
-        """Yields (node, life, event) for every event of one kind."""
-        for (node, life), log in self.logs.items():
-            yield from ((node, life, event) for event in log if event.kind == kind)
+        """(node, life, event) for every event of one kind."""
+        return self._events[kind]
+
+    def may_read(self, node, group, roster):
+        """Whether this roster lists the node, or a lost device whose confirmed replacement it is."""
+        person = self.person[node]
+        return person in roster or any(
+            (at, heir) == (group, person) and old in roster for (at, old), heir in self.heirs.items())
 
     def kept_disk(self, node, life):
         """Whether this life lasted to the end."""
@@ -106,9 +126,12 @@ class History:
 
     def lost_seat(self, node, group):
         """Whether any node ever reported that this one's seat had ended."""
-        return any(
-            event.group == group and event.body["person"] == self.person[node]
-            and event.body["state"] != "standing" for _, _, event in self.events("seat"))
+        return (group, self.person[node]) in self._ended_seats
+
+    @cached_property
+    def _ended_seats(self):
+        return {(event.group, event.body["person"]) for _, _, event in self.events("seat")
+                if event.body["state"] != "standing"}
 
     def _epoch_reports(self):
         for (node, _), log in self.logs.items():

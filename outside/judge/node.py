@@ -3,6 +3,8 @@
 from collections import defaultdict
 
 MAX_DATAGRAM_BYTES = 1200
+# A node whose disk has failed tries it again this often.
+DISK_RETRY_S = 15
 TOKEN_FILES = ("api.json", "api-token")
 ERRORS_UNDER_LOAD = {
     "unknown_group": 404, "unknown_person": 404, "no_question": 404, "not_a_member": 409, "busy": 429,
@@ -50,8 +52,19 @@ def errors_are_as_documented(history):
                f"wanted {probe['want']}, got {probe['status']} {probe['reply']}, {probe['changed']=}")
     for call in history.of("call"):
         if call["status"] not in (200, None):
-            yield (ERRORS_UNDER_LOAD.get(call["reply"].get("error")) == call["status"],
+            yield (_errors_for(history, call).get(call["reply"].get("error")) == call["status"],
                    f"node {call['node']}'s {call['op']} got {call['status']} {call['reply']}")
+
+
+def _errors_for(history, call):
+    """A full group or a full disk is an answer only where the record shows one."""
+    errors = dict(ERRORS_UNDER_LOAD)
+    if call["op"] in ("join", "confirm") and call["group"] in history.filled_groups:
+        errors["group_full"] = 409
+    for full in history.of("no_space"):
+        if call["node"] in full["nodes"] and full["began"] <= call["t"] and call["began"] <= full["t"] + DISK_RETRY_S:
+            errors.update(disk_full=503, disk_failing=503)
+    return errors
 
 
 def nodes_never_crash(history):

@@ -113,7 +113,7 @@ def only_the_roster_reads(history):
     for node, _, event in history.events("shown"):
         roster = history.rosters.get(epoch_key(event.group, event.body["epoch"]))
         if roster is not None:
-            yield history.person[node] in roster, f"node {node} was shown {event.body['id'][:8]}"
+            yield history.may_read(node, event.group, roster), f"node {node} was shown {event.body['id'][:8]}"
 
 
 def only_the_removed_are_marked(history):

@@ -26,7 +26,7 @@ def owed_messages_are_shown(history):
         if message.epoch not in history.rosters:
             yield False, f"{message} is under an epoch that no node entered"
         for person in history.rosters.get(message.epoch, ()):
-            reader = history.node[person]
+            reader = history.node[history.heirs.get((message.group, person), person)]
             if reader != message.node:
                 standing = views[message.group].get(reader, {}).get("standing", "unaware of it")
                 yield ((reader, message.id) in shown,

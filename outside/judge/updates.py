@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from .history import epoch_key
+from .history import MAX_MEMBERS, epoch_key
 from .reach import could_have_reached
 
 
@@ -19,6 +19,8 @@ def updates_are_accounted_for(history):
             yield history.lost_seat(node, group), f"{name} is {state}, but it kept its seat"
         elif state == {"refused": "already_done"}:
             yield _had_rival(history, group, call, report), f"{name} is {state}, but by nobody"
+        elif state == {"refused": "group_full"}:
+            yield group in history.filled_groups, f"{name} is {state}, but no epoch had {MAX_MEMBERS} members"
         else:
             yield False, f"the last word on {name} is {state}"
 
@@ -110,7 +112,7 @@ def _last_words(history):
 
 def _requests(history, group, verb, person):
     """The requests that may have asked for this: those that were not turned down."""
-    calls = history.calls("join") if verb == "join" else history.calls("remove", "leave", "lost")
+    calls = history.calls("join", "confirm") if verb == "join" else history.calls("remove", "leave", "lost", "revoke")
     return [call for call in calls if call["group"] in (group, None) and person in call["people"]
             and call["status"] in (200, 503, None)]
 

@@ -8,7 +8,6 @@ from .relay import NODES_PER_LANE, Relay
 from .responder import MARK, Responder
 from .waiting import in_one_epoch, wait
 
-CAST = 5
 # Long enough for receipts that were lost to be sent again.
 RECEIPTS_S = 2
 
@@ -16,9 +15,11 @@ RECEIPTS_S = 2
 class Asides:
     """Their nodes have a record of their own. The run's gets only how each story ended."""
 
+    CAST = 5
+
     def __init__(self, options, record, rng):
         self._options, self._record, self._rng = options, record, rng
-        self._relay = Relay(NODES_PER_LANE, rng, {})
+        self._relay = Relay(max(self.CAST, NODES_PER_LANE), rng, {})
 
     def play(self, loss, process_group):
         """Plays them all on links with this loss."""
@@ -32,7 +33,7 @@ class Asides:
         folder.mkdir()
         record = Record(folder / "record.jsonl")
         nodes = [Node(index, self._options.binary, folder / str(index), self._relay, record, process_group)
-                 for index in range(CAST)]
+                 for index in range(self.CAST)]
         for node in nodes:
             node.start()
             node.take_name(f"{MARK} {node.index}")

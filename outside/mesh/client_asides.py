@@ -56,10 +56,10 @@ class ClientAsides(Asides):
 
     def _roll_call(self, sender, near, far, joiner):
         """An order misses one member and a later joiner. Another acknowledges it while cut off, and is killed."""
-        group = _accepted(sender, near, far)
+        group = accepted(sender, near, far)
         names = {near.node.person: "near", far.node.person: "far", joiner.node.person: "joiner"}
         self._relay.change(sides=[{far.node.index}])
-        id_ = _write(sender, group, acknowledge="everyone")
+        id_ = write(sender, group, acknowledge="everyone")
         wait(lambda: id_ in near.node.shown)
         sender.add(group, [joiner.node])
 
@@ -85,38 +85,38 @@ class ClientAsides(Asides):
 
         That happens in two groups at once. In one of them the second is urgent.
         """
-        groups = {urgent: _accepted(sender, holder, reader) for urgent in (True, False)}
+        groups = {urgent: accepted(sender, holder, reader) for urgent in (True, False)}
         self._relay.change(sides=[{reader.node.index}])
         ids = {}
         for urgent, group in groups.items():
-            first = _write(sender, group)
+            first = write(sender, group)
             wait(lambda: first in holder.node.shown)
             sender.add(group, [joiner.node])
             wait(lambda: _roster(sender, group) == _roster(joiner, group) and len(_roster(sender, group)) == 4)
-            ids[urgent] = [first, _write(sender, group, urgent=urgent)]
+            ids[urgent] = [first, write(sender, group, urgent=urgent)]
             wait(lambda: ids[urgent][1] in joiner.node.shown)
         self._relay.change(sides=[{reader.node.index, joiner.node.index}])
         began, seconds = self._record.now(), {}
         for urgent in groups:
-            wait(lambda: _offers(reader, ids[urgent]), POLL_S)
+            wait(lambda: offers(reader, ids[urgent]), POLL_S)
             seconds[urgent] = self._record.now() - began
-        apart = {urgent: _offers(reader, ids[urgent]) for urgent in groups}
+        apart = {urgent: offers(reader, ids[urgent]) for urgent in groups}
         self._relay.change(sides=[])
         for urgent in groups:
             wait(lambda: reader.node.shown.issuperset(ids[urgent]))
             self._record.add("gap", urgent=urgent, seconds=seconds[urgent], apart=apart[urgent],
-                             healed=_offers(reader, ids[urgent]))
+                             healed=offers(reader, ids[urgent]))
 
     def _lone_start(self, restored, witness, removed):
         """A node is put back to before a removal of its own, and writes while it hears nobody."""
-        group = _accepted(restored, witness, removed)
+        group = accepted(restored, witness, removed)
         restored.node.back_up()
         remove(restored, group, removed)
         set_scene(group, restored, witness)
         restored.node.lose_disk(restore=True)
         self._relay.change(sides=[{restored.node.index}])
         restored.node.start()
-        id_ = _write(restored, group)
+        id_ = write(restored, group)
         time.sleep(ALONE_S)
         alone = restored.node.client.get(f"/v1/groups/{group}/messages/{id_}")["state"]
         # One who hears only the removed member may seal for them, so the witness comes first.
@@ -124,41 +124,41 @@ class ClientAsides(Asides):
         read = wait(lambda: id_ in witness.node.shown)
         self._relay.change(sides=[])
         time.sleep(ARRIVAL_S)
-        self._record.add("lone_start", alone=alone, read=read, leaked=bool(_offers(removed, [id_])))
+        self._record.add("lone_start", alone=alone, read=read, leaked=bool(offers(removed, [id_])))
 
     def _leftover(self, holder, sender, joiner):
         """A message waits in a backup. Restored, its sender meets only a later joiner, who has read the next."""
-        group = _accepted(sender, holder)
+        group = accepted(sender, holder)
         self._relay.change(sides=[{sender.node.index}])
         sender.node.kill()
         sender.node.start()
-        ids = [_write(sender, group)]
+        ids = [write(sender, group)]
         sender.node.back_up()
         self._relay.change(sides=[])
         wait(lambda: ids[0] in holder.node.shown)
         sender.add(group, [joiner.node])
         set_scene(group, sender, holder, joiner)
         joiner.call("accept", group, "POST", "/accept")
-        ids.append(_write(sender, group))
+        ids.append(write(sender, group))
         wait(lambda: ids[1] in joiner.node.shown and ids[1] in holder.node.shown)
         sender.node.lose_disk(restore=True)
         self._relay.change(sides=[{holder.node.index}])
         sender.node.start()
-        wait(lambda: len(_offers(joiner, ids)) > 1, POLL_S)
+        wait(lambda: len(offers(joiner, ids)) > 1, POLL_S)
         self._relay.change(sides=[])
-        last = _write(sender, group)
+        last = write(sender, group)
         wait(lambda: last in holder.node.shown and last in joiner.node.shown)
-        self._record.add("leftover", joiner=_offers(joiner, ids), holder=_offers(holder, ids))
+        self._record.add("leftover", joiner=offers(joiner, ids), holder=offers(holder, ids))
 
 
-def _accepted(founder, *others):
+def accepted(founder, *others):
     group = found(founder, *others)
     for other in others:
         other.call("accept", group, "POST", "/accept")
     return group
 
 
-def _write(sender, group, **extras):
+def write(sender, group, **extras):
     _, reply = sender.call("send", group, "POST", "/messages", {"text": MARK, **extras})
     return reply["id"]
 
@@ -168,7 +168,7 @@ def _roster(member, group):
     return view["epoch"]["roster"] if view and view["epoch"] else []
 
 
-def _offers(reader, ids):
+def offers(reader, ids):
     """How the reader was given these messages, in its log's order: the kind of event, and the place in `ids`."""
     return [[kind, ids.index(body["id"])] for event in reader.node.client.log()
             for kind, body in event["what"].items() if kind in ("shown", "ahead", "late") and body["id"] in ids]

@@ -38,18 +38,22 @@ class Node:
     a node was away when it may have been there.
     """
 
-    def __init__(self, index, binary, folder, relay, record, process_group):
+    def __init__(self, index, binary, folder, relay, record, process_group, log="debug"):
         self.index, self.folder = index, folder
         self.data = folder / "data"
         self.client = self.person = self.card = None
         self.paused = False
         self.shown = set()
         self._binary, self._relay, self._record = binary, relay, record
-        self._process_group = process_group
+        self._process_group, self._log = process_group, log
         self._process = self._follower = None
         self._life = self._cursor = self._backup_cursor = 0
         self._lost_cursor = None
-        folder.mkdir(parents=True)
+        folder.mkdir(parents=True, exist_ok=True)
+
+    def carry_on(self, life, cursor):
+        """Takes over from a client that died with its machine."""
+        self._life, self._cursor = life, cursor
 
     def note(self, kind, **fields):
         """Records something about this node's present life."""
@@ -58,9 +62,9 @@ class Node:
     def start(self, *flags):
         """Starts a process on whatever disk there is, and waits until it serves."""
         self.note("up", how="start")
-        command = [self._binary, "node", "--data", self.data, "--no-discovery", "--log", "debug"]
+        command = [self._binary, "node", "--data", self.data, "--no-discovery", "--log", self._log]
         command += ["--identity", self.folder / "identity", "--api", "127.0.0.1:0", *flags]
-        command += ["--listen", "127.0.0.1:0", "--advertise", self._relay.address(self.index)]
+        command += ["--listen", self._relay.listen(self.index), "--advertise", self._relay.address(self.index)]
         with open(self.folder / "log", "ab") as log:
             self._process = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log,

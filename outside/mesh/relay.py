@@ -7,6 +7,7 @@ socket, so no node ever learns an address that leads around the relay.
 import multiprocessing
 import random
 import socket
+import threading
 import time
 from collections import Counter
 
@@ -23,7 +24,7 @@ class Relay:
         # Each node has a second socket, for when it moves.
         self._sockets = [(_open(), _open()) for _ in range(count)]
         self.conditions = Conditions(secrets=secrets)
-        self._pipes = []
+        self._pipes, self._changing = [], threading.RLock()
         forking, lanes = multiprocessing.get_context("fork"), count // NODES_PER_LANE
         for first in range(lanes):
             ours, theirs = forking.Pipe()
@@ -35,21 +36,28 @@ class Relay:
 
     def change(self, **conditions):
         """Changes these `Conditions`, and returns once they hold everywhere."""
-        self.conditions = self.conditions._replace(**conditions)
-        self._ask(self.conditions)
+        with self._changing:
+            self.conditions = self.conditions._replace(**conditions)
+            self._ask(self.conditions)
 
     def address(self, node):
         """The address that this node is to advertise."""
         return "%s:%d" % self._sockets[node][node in self.conditions.moved].getsockname()
 
+    def listen(self, _node):
+        """The address that a node is to listen on."""
+        return "127.0.0.1:0"
+
     def attach(self, node, listen):
         """Says where a node really listens."""
         host, port = listen.rsplit(":", 1)
-        self.change(homes={**self.conditions.homes, node: (host, int(port))})
+        with self._changing:
+            self.change(homes={**self.conditions.homes, node: (host, int(port))})
 
     def detach(self, node):
         """Forgets a node's port, which another program may be given next."""
-        self.change(homes={n: home for n, home in self.conditions.homes.items() if n != node})
+        with self._changing:
+            self.change(homes={n: home for n, home in self.conditions.homes.items() if n != node})
 
     def move(self, node):
         """Gives a node a new address, once."""

@@ -86,8 +86,11 @@ class Responder:
             body["position"] = {"lat_e7": rng.randint(-9 * 10**8, 9 * 10**8), "lon_e7": 7}
         if self.accepted and self.accepted[-1][1] == group and len(self._sent) % 3 == 0:
             body["reply_to"] = self.accepted[-1][2]
-        life = client.life
-        self._sent.append((life, group, body))
+        self._sent.append((client.life, group, body))
+        return self._insist(client.life, group, body)
+
+    def _insist(self, life, group, body):
+        client = self.node.client
         while not client or client.life == life:
             if client:
                 status, reply = self.call("send", group, "POST", "/messages", body, client)

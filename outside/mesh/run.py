@@ -7,6 +7,7 @@ from . import answers, faults
 from .asides import Asides
 from .client_asides import ClientAsides
 from .node import Node, Unusable, doomed_process_group
+from .organisation_asides import OrganisationAsides
 from .probes import probe
 from .relay import Relay
 from .responder import MARK, Responder
@@ -30,6 +31,7 @@ class Run:
         self._relay = Relay(options.nodes, self._rng("relay"), {"text or name": MARK.encode()})
         self._asides = Asides(options, record, self._rng("asides"))
         self._client_asides = ClientAsides(options, record, self._rng("client asides"))
+        self._organisation_asides = OrganisationAsides(options, record, self._rng("organisation asides"))
         self._nodes, self._responders = [], []
 
     def play(self):
@@ -53,6 +55,9 @@ class Run:
             self._last_look()
             self._asides.play(self._relay.conditions.loss, process_group)
             self._client_asides.play(self._relay.conditions.loss, process_group)
+            # These wait for over two minutes, and date a theft by the clock.
+            if not options.ci:
+                self._organisation_asides.play(self._relay.conditions.loss, process_group)
 
     def _rng(self, purpose):
         return random.Random(f"{self._options.seed}/{purpose}")
