@@ -202,8 +202,11 @@ def offer(story, name, kind, node, **changes):
     story.event(node, kind, {**story.body(name), **changes})
 
 
-def revoke(story, known=(D,), person=D):
+def revoke(story, known=(D,), person=D, heir="heir"):
     story.call("revoke", "revoke", {}, people=[person])
+    if heir:
+        story.add("started", node=4, life=0, person=heir)
+        story.call("confirm", "confirm", {}, people=[heir], old=person)
     story.add("membership", node=1, life=0, organisation={"lost": [{"person": it} for it in known]})
 
 
@@ -247,6 +250,7 @@ TAMPERINGS = {
         "a view with another roster": lambda s: s.see(1, view("member", 2, [A, B])),
     },
     4: {
+        "a revoked key is still listed": lambda s: revoke(s, person=C),
         "a member is behind": lambda s: s.see(1, view("member", 1, PEOPLE)),
         "a member lacks the group": lambda s: s.see(1),
         "the removed never hears": lambda s: s.see(3, view("member", 1, PEOPLE)),
@@ -327,6 +331,7 @@ TAMPERINGS = {
         "answered, but not on disk": lambda s: s.drop("accepted m1"),
     },
     22: {
+        "a stream ends for no reason": lambda s: s.add("stream_ended", node=1),
         "the stream skips one": lambda s: s.drop("m1 at 1"),
         "the stream repeats one": lambda s: s.repeat("m3 at 1"),
         "the log is reordered": lambda s: s["log"]["events"].reverse(),
@@ -472,6 +477,7 @@ TAMPERINGS = {
     61: {
         "a node never hears": lambda s: revoke(s, known=()),
         "the key keeps its seat": lambda s: revoke(s, known=(C,), person=C),
+        "nobody replaces it": lambda s: revoke(s, heir=None),
         "a message is sealed for it": write_to_the_revoked,
     },
     62: {"501 members": lambda s: s.epoch(0, 3, added=list(range(498)))},
@@ -530,8 +536,7 @@ class Checks(unittest.TestCase):
 
     def test_an_heir_is_owed_what_the_lost_device_was(self):
         story = Story()
-        story.add("started", node=4, life=0, person="heir")
-        story.call("confirm", "confirm", {}, people=["heir"], old=D)
+        revoke(story)
         self.assertEqual(len(complaints(story, judge.saved.owed_messages_are_shown)), 2)
 
     def test_a_schism_that_both_sides_report_is_no_failure_to_converge(self):

@@ -75,6 +75,7 @@ class History:
         for (node, life), log in self.logs.items():
             for event in log:
                 self._events[event.kind].append((node, life, event))
+        self.revoked = {self.node[call["people"][0]] for call in self.calls("revoke") if call["status"] == 200}
         # Each replacement that a member confirmed, by the group and the lost key.
         self.heirs = {(call["group"], call["old"]): call["people"][0]
                       for call in self.calls("confirm") if call["status"] == 200}
@@ -107,15 +108,22 @@ class History:
         return person in roster or any(
             (at, heir) == (group, person) and old in roster for (at, old), heir in self.heirs.items())
 
+    def share_a_clock(self, node, other):
+        """Whether these two ran on one machine."""
+        return not (machines := self.of("machine")) or (node - other) % machines[0]["machines"] == 0
+
     def kept_disk(self, node, life):
         """Whether this life lasted to the end."""
         return self.last_life[node] == life
 
     def views(self, survey=None):
-        """Each group's view at each node that knows it, by default in the last survey."""
+        """Each group's view at each node that knows it, by default in the last survey.
+
+        A revoked key is told nothing more of its groups, so its views say nothing of them.
+        """
         groups = defaultdict(dict)
         for node, views in enumerate((survey or self.of("survey")[-1])["views"]):
-            for view in views:
+            for view in views if node not in self.revoked else ():
                 groups[view["id"]][node] = view
         return groups
 

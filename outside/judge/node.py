@@ -25,6 +25,14 @@ def event_log_never_changes(history):
         # The node may add events while the log is being read, so either can be the longer.
         both = min(len(stream), len(log))
         yield both > 0 and stream[:both] == log[:both], f"{name} streamed what its log lacks"
+    for end in history.of("stream_ended"):
+        yield (_had_no_space(history, end["node"], end["t"], end["t"]),
+               f"node {end['node']} ended its stream at {end['t']:.1f} s, with a sound disk")
+
+
+def _had_no_space(history, node, since, until):
+    return any(node in full["nodes"] and full["began"] <= until and since <= full["t"] + DISK_RETRY_S
+               for full in history.of("no_space"))
 
 
 def lost_cursors_are_refused(history):
@@ -61,9 +69,8 @@ def _errors_for(history, call):
     errors = dict(ERRORS_UNDER_LOAD)
     if call["op"] in ("join", "confirm") and call["group"] in history.filled_groups:
         errors["group_full"] = 409
-    for full in history.of("no_space"):
-        if call["node"] in full["nodes"] and full["began"] <= call["t"] and call["began"] <= full["t"] + DISK_RETRY_S:
-            errors.update(disk_full=503, disk_failing=503)
+    if _had_no_space(history, call["node"], call["began"], call["t"]):
+        errors.update(disk_full=503, disk_failing=503)
     return errors
 
 

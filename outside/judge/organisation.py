@@ -76,14 +76,12 @@ def a_revocation_reaches_and_binds_everyone(history):
     for call in history.calls("revoke"):
         [lost] = call["people"]
         for entry in history.of("membership"):
-            # One that has lost its disk may have lost its enrolment with it.
-            if entry["node"] != history.node[lost] and (entry["organisation"] or not entry["life"]):
-                known = [device["person"] for device in (entry["organisation"] or {}).get("lost", ())]
-                yield lost in known, f"node {entry['node']} never heard of the revocation"
-        for group, members in history.members().items():
-            for node in members - {history.node[lost]}:
-                roster = history.views()[group][node]["epoch"]["roster"]
-                yield lost not in roster, f"node {node} still lists the lost device in group {group[:8]}"
+            known = [device["person"] for device in (entry["organisation"] or {}).get("lost", ())]
+            yield lost in known, f"node {entry['node']} never heard of the revocation"
+        yield any(old == lost for _, old in history.heirs), "no member could confirm a replacement"
+        for group, views in history.views().items():
+            for node in history.members()[group]:
+                yield lost not in views[node]["epoch"]["roster"], f"node {node} lists it in group {group[:8]}"
         told = defaultdict(lambda: float("inf"))
         for node, life, event in reversed(history.events("lost")):
             told[node, life, event.group] = event.t

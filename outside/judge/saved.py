@@ -27,7 +27,7 @@ def owed_messages_are_shown(history):
             yield False, f"{message} is under an epoch that no node entered"
         for person in history.rosters.get(message.epoch, ()):
             reader = history.node[history.heirs.get((message.group, person), person)]
-            if reader != message.node:
+            if reader != message.node and reader not in history.revoked:
                 standing = views[message.group].get(reader, {}).get("standing", "unaware of it")
                 yield ((reader, message.id) in shown,
                        f"node {reader} (life {history.last_life[reader]}, now {standing}) was never "

@@ -4,6 +4,8 @@ from collections import defaultdict
 
 # `durable_by` is in whole milliseconds, and may be rounded either way.
 ROUNDING_MS = 1
+# How far the clocks of two machines may differ.
+CLOCK_ERROR_MS = 50
 
 
 def answers_match_events(history):
@@ -72,7 +74,8 @@ def events_are_dated_truly(history):
             yield durable <= entry["wall_ms"] + ROUNDING_MS, f"{name} is dated in the future"
             if shown := entry["event"]["what"].get("shown"):
                 message = history.by_text.get(shown["content"]["text"])
-                yield (not message or durable + ROUNDING_MS >= message.call["wall_ms"],
+                is_apart = message and not history.share_a_clock(entry["node"], message.node)
+                yield (not message or durable + (CLOCK_ERROR_MS if is_apart else ROUNDING_MS) >= message.call["wall_ms"],
                        f"{name} is dated before {message}")
 
 

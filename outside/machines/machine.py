@@ -6,6 +6,7 @@ import random
 import shutil
 import threading
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 from mesh import answers
@@ -68,7 +69,11 @@ class Machine:
         self._options, self._kit = options, kits.load(options.kit)
         options.out.mkdir(parents=True, exist_ok=True)
         earlier = sorted(options.out.glob("record-*.jsonl"))
-        self._past = [entry for path in earlier for entry in records.read(path)]
+        # What was recorded before the power went, by node. The machine's own entries are under None.
+        self._past = defaultdict(list)
+        for path in earlier:
+            for entry in records.read(path):
+                self._past[entry.get("node")].append(entry)
         self._start = len(earlier)
         path = options.out / f"record-{options.machine}-{self._start}.jsonl"
         self._record = records.MachineRecord(path, options.load_begins)
@@ -115,7 +120,7 @@ class Machine:
         node = Node(person.index, options.binary, folder, kits.Network(self._kit.hosts), self._record,
                     process_group, options.log)
         node.person, node.card = person.person, person.card
-        past = [entry for entry in self._past if entry.get("node") == person.index]
+        past = self._past[person.index]
         life = max((entry.get("life", 0) for entry in past), default=0)
         cursors = [entry["event"]["cursor"] for entry in past if entry["kind"] == "event" and entry["life"] == life]
         node.carry_on(life, max(cursors, default=0))
@@ -148,9 +153,9 @@ class Machine:
         self._record.add("load_ended")
 
     def _timetable(self, talkers, began):
-        """Yields (time, action, arguments...). It is the same at each start."""
+        """Yields (time, action, arguments...). The draws are the same at each start."""
         rng, parts = self._rng("timetable"), self._kit.parts
-        played = {entry["name"] for entry in self._past if entry["kind"] == "played"}
+        played = {entry["name"] for entry in self._past[None] if entry["kind"] == "played"}
         for at in STORMS:
             for responder in rng.sample(talkers, round(len(talkers) * STORM_SHARE)):
                 yield at + rng.uniform(0, STORM_S), responder.hurry

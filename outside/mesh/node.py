@@ -6,10 +6,13 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 
 from .client import Client
 from .record import wall_ms
 from .responder import MARK
+
+RECONNECT_S = 0.5
 
 
 class Unusable(Exception):
@@ -85,8 +88,8 @@ class Node:
             self.note("lost_cursor", status=status, reply=reply)
         self._lost_cursor = None
         self._follower = threading.Thread(target=self._follow, args=(client,), daemon=True)
-        self._follower.start()
         self.client = client
+        self._follower.start()
 
     def take_name(self, name):
         """Names the person, and learns their ID and card."""
@@ -164,8 +167,15 @@ class Node:
         self.note("new_life", how="restore" if restore else "wipe")
 
     def _follow(self, client):
-        for event, durable_by in client.stream(self._cursor):
-            self._cursor = event["cursor"]
-            self.note("event", event=event, durable_by=durable_by, wall_ms=wall_ms())
-            if "shown" in event["what"]:
-                self.shown.add(event["what"]["shown"]["id"])
+        """A stream ends when the node's disk fails, and a client is then to connect again."""
+        while True:
+            for event, durable_by in client.stream(self._cursor):
+                self._cursor = event["cursor"]
+                self.note("event", event=event, durable_by=durable_by, wall_ms=wall_ms())
+                if "shown" in event["what"]:
+                    self.shown.add(event["what"]["shown"]["id"])
+            if self.client is client:
+                time.sleep(RECONNECT_S)
+            if self.client is not client:
+                return
+            self.note("stream_ended")
