@@ -245,8 +245,10 @@ impl Survey {
         let local = places.members().filter(|(_, place)| [home, UNCLAIMED].contains(place));
         finding.near.extend(local.map(|(it, _)| it).filter(|it| *it == self.me || is_near(it)));
 
-        // Of two places that turn out to be one, the larger takes in the smaller.
-        let reach = reach(finding.near.iter().filter_map(|&it| self.distance(it)));
+        // Of two places that turn out to be one, the larger takes in the smaller. A gateway who is
+        // alone goes by the nearest, or places of one would stay apart for good.
+        let reach = reach(finding.near.iter().filter_map(|&it| self.distance(it)))
+            .or_else(|| reach(self.trips.values().min().copied().into_iter()));
         let size = (finding.near.len(), self.me);
         for (&place, &gateway) in places.gateways().iter().filter(|&(&place, _)| place != home) {
             let is_close = self.distance(gateway).zip(reach).is_some_and(|(it, reach)| it <= reach);
@@ -390,6 +392,15 @@ mod tests {
         );
         assert_eq!(run(&places, 0, |_| Some(2)).0, found(0..90, [], []));
         assert_eq!(run(&places, 50, |_| Some(2)).0, found(50..90, 0..4, []));
+    }
+
+    #[test]
+    fn places_of_one_become_one_place_if_they_are_near() {
+        let mut places = places(20);
+        let claims = Vec::from_iter((0..20).map(|it| claim(1, it, [it.into()])));
+        places.merge(person(19), &roster(20), &claims);
+        let trip = |it| Some(if it < 5 { 80 } else { 40 });
+        assert_eq!(run(&places, 19, trip).0, found(5..20, 0..5, []));
     }
 
     #[test]

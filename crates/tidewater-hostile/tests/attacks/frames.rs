@@ -21,7 +21,7 @@ pub const LARGE: NodeIndex = 40;
 pub fn scattered(round: u64, roster: &[PersonId]) -> Answer {
     let everyone = Positions::new(&Vec::from_iter(0..roster.len() as u16));
     let place = |(at, &person)| Claim {
-        label: Label::new(1000 * round + 1, Some(person)),
+        label: Label::new(1000 * round + u64::from(at) + 1, Some(person)),
         members: Positions::new(&[at]),
         missing: everyone.clone(),
     };
@@ -195,8 +195,10 @@ fn what_a_member_stuffs_a_commit_with_is_not_passed_on() {
 pub fn cost_of_talk(enemy: impl Fn(&mut Siege) -> Enemy, is_meddling: bool) -> u64 {
     let mut siege = Siege::start(LARGE + 1, LARGE + 1);
     let (mut enemy, id, people) = (enemy(&mut siege), siege.id, siege.people(0..LARGE));
+    // A label makes a place only if it names the person at that position.
+    let roster = siege.head(0).epoch.roster.clone();
     for &peer in people.iter().filter(|_| is_meddling) {
-        enemy.serve(peer, scattered(1, &[&people[..], &people[..1]].concat()));
+        enemy.serve(peer, scattered(1, &roster));
     }
     siege.pass(SETTLE + MOMENT, &mut [&mut enemy]);
     people.iter().filter(|_| is_meddling).for_each(|&peer| follow(&mut enemy, peer));
