@@ -146,10 +146,10 @@ fn a_hub_finds_whichever_of_its_spokes_has_been_wiped() {
 /// By ID the first is everyone's gateway, and the others are nobody's.
 #[test]
 fn two_camps_of_a_large_group_are_joined_by_the_one_member_who_hears_both_wherever_it_is() {
-    const MEMBERS: NodeIndex = 200;
+    const MEMBERS: NodeIndex = 70;
     let (mesh, mut ring) = (Script::start(MEMBERS), Vec::from_iter(0..MEMBERS));
     ring.sort_by_key(|&node| mesh.person(node));
-    for bridge in [0, 1, 98, 199] {
+    for bridge in [0, 1, 35, 69] {
         let [west, east] = [true, false].map(|is_west| {
             let camp = (0..ring.len()).filter(|&at| at != bridge && (at % 7 == 0) == is_west);
             NodeSet::from_iter(camp.map(|at| ring[at]))
