@@ -42,7 +42,13 @@ testInEachBrowser("a phone is paired over TLS, chats, and is locked out at once"
 
   // Each token is good at its own door, and a phone can't bring in another.
   assert.equal(await statusOf(ana, token, "GET", "/v1/me"), 200);
-  assert.equal(await statusOf(ana, token, "POST", "/v1/phones"), 403);
+  for (const [method, path] of [
+    ["POST", "/v1/phones"],
+    ["GET", "/v1/phones"],
+    ["PUT", "/v1/phone-listener"],
+    ["DELETE", "/v1/phones/Ana"],
+  ])
+    assert.equal(await statusOf(ana, token, method, path), 403, `${method} ${path}`);
   assert.equal(await statusOf(ana, pocket.token, "GET", "/v1/me"), 401);
   const headers = { authorization: `Bearer ${token}` };
   assert.equal((await fetch(`${pocket.url}/v1/me`, { headers })).status, 401);
