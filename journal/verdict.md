@@ -125,6 +125,11 @@ Updates that a node starts by itself do not restart the ten seconds, or a node c
 in 41001803 one member entered a new epoch 9.8 s after the last disturbance, and another had not at 10. That says little, since small seeds are short and seldom calm before their end.
 One simulated run of `harsh.toml`, with MLS, broke the calm rule and nothing else.
 
+That was too strict in one case, which no run was long enough to show until [the fortnight](summaries.md#the-fortnight). A node refreshes its key once a day. The format counts
+any update that is started, and no commit reaches everyone in the instant that it is made, so no node that refreshes could pass. The guess was that the history lacked that update.
+It had it, and the rule above threw it away. Three nodes that do nothing for a day show it. To switch the refresh off in the drill would have hidden it from the one run that has any,
+and to count all of a node's own updates would sell time again. So its own refresh counts, and only after 12 hours without one, which is the soonest that a first one is due.
+
 "Whom no other lists" was first read as no other node. Seed 43000505 showed that wrong: a removed node, cut off, invited someone and listed them, and no protocol
 could have brought that person into the group's epoch. It now means no other member.
 

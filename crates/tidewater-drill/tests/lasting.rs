@@ -64,12 +64,28 @@ fn check_days(scenario: &Scenario, day_s: u64) {
     assert!(memory[days - 1] * 10 <= memory[1] * 11 && air[days - 1] * 10 <= air[1] * 11);
 }
 
+/// `FORTNIGHT` may name another scenario, and `FORTNIGHT_DAY_S` the length of its days.
 #[test]
 #[ignore = "takes two to four hours"]
 fn a_fortnight_keeps_every_promise_and_its_last_day_costs_no_more_than_its_second() {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/fortnight.toml");
     let file = std::env::var("FORTNIGHT").map_or(file, Into::into);
-    check_days(&Scenario::read(&file).unwrap(), 24 * 3600);
+    let day_s = std::env::var("FORTNIGHT_DAY_S").map_or(24 * 3600, |it| it.parse().unwrap());
+    check_days(&Scenario::read(&file).unwrap(), day_s);
+}
+
+/// Nobody asks for anything, so each new epoch comes of a node's own daily refresh.
+#[test]
+fn a_quiet_day_in_which_every_node_refreshes_its_key_keeps_every_promise() {
+    let text = "nodes = 3
+        duration_s = 90000
+        link = { delay_ms = 20 }
+        groups = [{ name = 'all', size = 3 }]
+        load = { messages_per_node_per_min = 0.01, updates_per_group_per_hour = 0 }";
+    let (log, _) = sim::run(&text.parse().unwrap(), Log::in_memory(), |_| ()).unwrap();
+    let report = log.close().unwrap().unwrap().finish().unwrap();
+    println!("{report}");
+    assert!(report.held(), "{:#?}", report.violations);
 }
 
 /// Each day has as many updates as ten real hours, and its night is long enough for several summaries.

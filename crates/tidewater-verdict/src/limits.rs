@@ -8,6 +8,9 @@ pub const SECOND_US: Micros = 1_000_000;
 /// The promises' ten seconds: how long news may take to reach everyone who is in reach.
 pub const SETTLE_US: Micros = 10 * SECOND_US;
 
+/// A node refreshes its key in a group once a day, and for the first time after half a day or more.
+pub const LEAST_KEY_AGE_US: Micros = 12 * 3600 * SECOND_US;
+
 /// How much later than another's a real process's event may reach the drill. Each node's log comes
 /// over a connection of its own, from a process that competes for a core. The simulator gets none.
 pub const EVENT_LAG_US: Micros = 250_000;

@@ -11,7 +11,7 @@ use super::{Case, Span};
 use crate::{
     facts::UpdateFacts,
     history::{Command, Fault, Micros, Node, Phase, UpdateKind, UpdateState},
-    limits::SETTLE_US,
+    limits::{LEAST_KEY_AGE_US, SETTLE_US},
 };
 
 pub struct Calm<'a> {
@@ -52,13 +52,27 @@ impl<'a> Calm<'a> {
         stretches.map(|(at, until)| at + SETTLE_US..until).filter(|it| !it.is_empty()).collect()
     }
 
-    /// When the drill started an update. One that a node starts by itself buys it no time.
+    /// When the drill started an update, or a node its daily refresh.
     fn updates(&self) -> impl Iterator<Item = Micros> {
         let group = self.case.group;
         let taken = group.updates.iter().filter(|update| update.due.is_some());
         let others = group.unanswered.iter().chain(&group.withdrawals);
         let others = others.filter(|call| !call.is_send()).map(|call| call.made.at);
-        taken.map(|update| update.started.at).chain(others)
+        taken.map(|update| update.started.at).chain(others).chain(self.daily_refreshes())
+    }
+
+    /// When a node refreshed its key by itself, having started no refresh for half a day of the run.
+    /// Any other update that it starts by itself buys it no time.
+    fn daily_refreshes(&self) -> Vec<Micros> {
+        let refreshes = self.case.group.updates.iter().filter(|it| it.kind == UpdateKind::Refresh);
+        let mut refreshes: Vec<_> = refreshes.collect();
+        refreshes.sort_by_key(|refresh| refresh.started.at);
+        let mut latest: BTreeMap<Node, Micros> = BTreeMap::new();
+        refreshes.retain(|refresh| {
+            let last = latest.insert(refresh.starter, refresh.started.at).unwrap_or(0);
+            refresh.due.is_none() && refresh.started.at - last >= LEAST_KEY_AGE_US
+        });
+        refreshes.iter().map(|refresh| refresh.started.at).collect()
     }
 
     /// When a fault began or ended at a node that had been in the group or invited.

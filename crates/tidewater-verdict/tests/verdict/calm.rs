@@ -100,6 +100,41 @@ fn a_commit_at_a_calm_moment_breaks_the_agreement() {
     story.breaks(LATE);
 }
 
+/// Node 0 starts a refresh that nobody has asked for, and node 3 follows after `ms`.
+fn refresh_unasked(story: &mut Story, ms: u64) {
+    let id = Id::of(&(!story.epoch(0).0).to_be_bytes());
+    let word = |state, epoch| Happening::Update { id, kind: UpdateKind::Refresh, state, epoch };
+    story.tell(0, word(UpdateState::Pending, Some(story.epoch(0))));
+    commit_without_3(story, 0);
+    story.tell(0, word(UpdateState::Applied, Some(story.epoch(0))));
+    story.wait(ms);
+    story.enter(&[3], story.epoch(0));
+}
+
+#[test]
+fn a_nodes_own_refresh_restarts_the_ten_seconds_but_only_after_half_a_day_without_one() {
+    const HOUR_MS: u64 = 3_600_000;
+    let after = |hours: &[u64], ms| {
+        let mut story = Story::new();
+        for hours in hours {
+            story.wait(hours * HOUR_MS);
+            refresh_unasked(&mut story, ms);
+        }
+        story
+    };
+    after(&[12, 24], 10_000).holds();
+    after(&[12], 10_001).breaks(LATE);
+    after(&[11], 50).breaks(LATE);
+    after(&[12, 11], 50).breaks(LATE);
+
+    let mut story = after(&[12], 50);
+    story.wait(12 * HOUR_MS);
+    let mut story = lags(story, 5000, |_| {});
+    story.wait(HOUR_MS);
+    refresh_unasked(&mut story, 50);
+    story.breaks(LATE);
+}
+
 #[test]
 fn a_joiner_counts_from_when_its_join_is_reported_applied() {
     for (is_reported, broken) in [(false, &[][..]), (true, LATE)] {
