@@ -407,6 +407,8 @@ pub const LONGEST_OFFER_WAIT: Duration = ms(250);
 pub const SOLE_ANSWER: (Duration, Duration) = (s(4), s(8));
 /// The requests in a row that one lead is given: a listing and a few batches.
 pub const STEPS_PER_TURN: u32 = 8;
+/// The same for a summary that a joiner fetches: enough for one with 90,000 people who have left.
+pub const STEPS_PER_LONG_TURN: u32 = 8 * STEPS_PER_TURN;
 /// How often a lead is asked that is down.
 pub const ASKS_OF_THE_SILENT: u32 = 2;
 /// How often a head's ledger is left to the request that is already under way.

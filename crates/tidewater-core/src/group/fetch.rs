@@ -39,7 +39,7 @@ pub enum Yield {
     Spent,
     /// It has given something, and has more.
     More,
-    /// The same, and nobody else could go on from there, so it keeps its turn.
+    /// The same, and nobody else could go on from there, so it has a longer turn.
     Midway,
     /// It has not, and may later.
     Retry,
@@ -186,8 +186,8 @@ impl Fetch {
         };
         match outcome {
             Yield::Spent => {}
-            Yield::More => common.sync.asker.resume(cx.now, lead),
-            Yield::Midway => common.sync.asker.keep_turn(cx.now, lead),
+            Yield::More => common.sync.asker.resume(cx.now, lead, tuning::STEPS_PER_TURN),
+            Yield::Midway => common.sync.asker.resume(cx.now, lead, tuning::STEPS_PER_LONG_TURN),
             Yield::Retry => common.sync.asker.retry(&cx.transport, lead),
         }
     }

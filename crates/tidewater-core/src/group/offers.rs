@@ -43,7 +43,8 @@ pub fn on_fetched(
     let room = common.quota.room_to_gather(cx, &common.keys.book);
     let offer = match common.keys.book.gather(&cx.records, cx.now, cx.me, (peer, offer), room) {
         Gathered::Offer(offer) => offer,
-        Gathered::More if offer.is_worth_waiting_for() => return Yield::Midway,
+        // A member gives no peer longer, since the next may have word of that one's removal.
+        Gathered::More if offer.start.is_some() && !common.seats(cx.me) => return Yield::Midway,
         Gathered::More => return Yield::More,
         Gathered::Astray => return Yield::Retry,
     };

@@ -90,14 +90,6 @@ impl Ledger {
     }
 }
 
-impl Offer {
-    /// Whether this page is of a ledger that is sent whole, which another peer would have to begin
-    /// again, and is so full that its sender can't go on for long before the room runs out.
-    pub fn is_worth_waiting_for(&self) -> bool {
-        self.start.is_some() && codec::encode(self).len() > tuning::LEDGER_PAGE_BYTES / 2
-    }
-}
-
 /// What came of a page.
 #[derive(Debug)]
 pub enum Gathered {

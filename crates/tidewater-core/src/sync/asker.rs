@@ -194,17 +194,12 @@ impl<W: Topical> Asker<W> {
     }
 
     /// Puts back a lead that has yielded something, and has more. It goes on at once, since what it
-    /// gives will make most others needless. But every few steps it queues, or it could do so for ever.
-    pub fn resume(&mut self, now: Instant, lead: Lead<W>) {
+    /// gives will make most others needless. But after a turn it queues, or it could do so for ever.
+    pub fn resume(&mut self, now: Instant, lead: Lead<W>, steps_per_turn: u32) {
         self.leads.retain(|other| other.is_asked() || !other.is_like(&lead));
         let steps = lead.steps + 1;
-        let due_at = if steps.is_multiple_of(tuning::STEPS_PER_TURN) { now } else { Instant(0) };
+        let due_at = if steps.is_multiple_of(steps_per_turn) { now } else { Instant(0) };
         self.leads.push(Lead { failures: 0, steps, state: State::DueAt(due_at), ..lead });
-    }
-
-    /// The same for one that is not to queue, since the next would give it all again.
-    pub fn keep_turn(&mut self, now: Instant, lead: Lead<W>) {
-        self.resume(now, Lead { steps: 0, ..lead });
     }
 
     /// Puts back a lead that has yielded nothing this time.
@@ -314,7 +309,7 @@ mod tests {
             let (number, request) = ask_all(&mut asker, &At(ms + 50))[0];
             let lead = asker.answered(peer(number), request).unwrap();
             asked.push((number, lead.steps));
-            asker.resume(At(ms + 50).now(), lead);
+            asker.resume(At(ms + 50).now(), lead, tuning::STEPS_PER_TURN);
         }
         let first = (0..tuning::STEPS_PER_TURN).map(|steps| (1, steps));
         assert_eq!(asked, first.chain([(2, 0)]).collect::<Vec<_>>());

@@ -1,9 +1,9 @@
 //! Peers who offer what a node lacks, and then lie, drag it out, or never answer.
 
 use tidewater_core::{
-    PersonId, codec, forensics,
+    PersonId, UpdateId, codec, forensics,
     identity::{Profile, Signed},
-    ledger::{Offer, update::Action},
+    ledger::{Offer, pages::Start, update::Action},
     messages::tally::Tally,
     wire::{Answer, Batch, Hello, Item, Request, Talk},
 };
@@ -116,6 +116,34 @@ fn a_member_who_answers_at_once_with_lies_starves_no_honest_lead() {
             }
         });
     }
+}
+
+/// Each page is the first of another summary, so they never fill their room. No commit goes with a
+/// renaming, so the ledger's own lead is the only way to it.
+#[test]
+fn a_member_who_sends_summaries_without_end_hides_no_update() {
+    let mut siege = Siege::start(4, 4);
+    let (mut culprit, id, victim) = (siege.turn(3), siege.id, siege.person(2));
+    siege.partition([0..2, 2..3]);
+    siege.command(0, |node, now| node.rename(now, id, "renamed"));
+    siege.pass(SETTLE, &mut [&mut culprit]);
+    let mut count = 0;
+    let mut mischief = move |culprit: &mut Enemy| {
+        count += 1;
+        boast(culprit, victim, count);
+        for (peer, id, _) in culprit.requests() {
+            let root = UpdateId(codec::hash("root", &count));
+            let start = Some(Start { root, offset: 0, summary: vec![0; 33_000] });
+            let page = Offer { start, ..Offer::default() };
+            culprit.talk(peer, Talk::Answer(id, Answer::Ledger(page)));
+        }
+    };
+    siege.suffer(SETTLE, &mut culprit, &mut mischief);
+    assert!(culprit.was_asked(|it| matches!(it, Request::Ledger(_))), "it was not heeded");
+
+    siege.heal();
+    let is_renamed = |siege: &Siege| siege.group(2, id).unwrap().name == "renamed";
+    siege.endure(SETTLE, &mut culprit, &mut mischief, is_renamed);
 }
 
 fn own_profile(enemy: &Enemy) -> Signed<Profile> {
