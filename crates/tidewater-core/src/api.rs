@@ -522,6 +522,9 @@ pub struct SeatChange {
     pub by: PersonId,
     /// Whether the seat stands again because its removal did not count. Nobody has added them anew.
     pub is_undone: bool,
+    /// Whether the group has admins and `by` is none. It counts because another member took it
+    /// before hearing of them, or says so.
+    pub is_without_admin: bool,
 }
 
 /// An officer's word about someone.
@@ -597,6 +600,12 @@ pub enum Standing {
     Out,
     /// It is a member, and so believe others who have no seat here and give it none: two groups.
     Schism,
+    /// Someone who is no admin invited it, and the group has not taken that. It reads nothing new
+    /// until an admin adds it.
+    Refused,
+    /// The group seems to have gone on, and nobody in reach has the updates that it has missed. It
+    /// reads nothing new until someone who has comes in reach, or it is invited again.
+    Stranded,
 }
 
 /// A group, as this node sees it now.

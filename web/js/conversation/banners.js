@@ -71,7 +71,8 @@ function* losses(group) {
 }
 
 function* decisions(group) {
-  if (group.standing === "schism") yield { icon: "warning", text: t.schism };
+  const trouble = { schism: t.schism, refused: t.joinRefused, stranded: t.stranded };
+  if (trouble[group.standing]) yield { icon: "warning", text: trouble[group.standing] };
   const { claimant } = group.authority;
   if (claimant) {
     const text = isMe(claimant) ? t.admins.myClaim : t.admins.theirClaim(nameOf(group, claimant));

@@ -184,6 +184,8 @@ export default {
   standing: {
     member: "You are a member.",
     out: "You are no longer a member.",
+    refused: "Your invitation was refused.",
+    stranded: "You can't catch up with this group.",
     schism: "This group has split in two.",
   },
   started: (name) => `${name} started the group.`,
@@ -247,6 +249,10 @@ export default {
     ledger:
       "This group has had more changes at once than it can hold, so nobody can be added. Remove whoever is flooding it.",
   },
+  joinRefused:
+    "Only admins add people to this group, and whoever invited you is not one. You will read nothing new until an admin adds you.",
+  stranded:
+    "This group seems to have gone on, and nobody in reach has the changes that you missed. Switch on the device of someone who was a member then. Or ask a member in person to remove you, leave the group, and have them add you again.",
   schism:
     "This group has split in two: each side removed the other, and neither can read the other's new messages. Check in person who is on the other side before adding them again.",
   flooding: (name) =>
@@ -504,6 +510,7 @@ export default {
     hint: "In this group only admins add and remove.",
     are: (names) => `Only admins add and remove now: ${names}.`,
     none: "Any member can add and remove now.",
+    bypassed: "No admin did this. An admin should check that it was meant.",
     claimed: (name) => `${name} said that the admins are gone.`,
     myClaim:
       "You will become an admin unless one is heard from within an hour. Keep this device on.",

@@ -185,6 +185,8 @@ export default {
   standing: {
     member: "Eres miembro.",
     out: "Ya no eres miembro.",
+    refused: "Tu invitación fue rechazada.",
+    stranded: "No puedes ponerte al día con este grupo.",
     schism: "Este grupo se ha dividido en dos.",
   },
   started: (name) => `${name} creó el grupo.`,
@@ -249,6 +251,10 @@ export default {
     ledger:
       "Este grupo ha tenido más cambios seguidos de los que admite, así que no se puede añadir a nadie. Quita a quien lo esté saturando.",
   },
+  joinRefused:
+    "En este grupo solo añaden los administradores, y quien te invitó no lo es. No leerás nada nuevo hasta que un administrador te añada.",
+  stranded:
+    "Parece que este grupo ha seguido adelante, y nadie al alcance tiene los cambios que te perdiste. Enciende el equipo de alguien que fuera miembro entonces. O pide en persona a un miembro que te quite, sal del grupo y que te añada de nuevo.",
   schism:
     "Este grupo se ha dividido en dos: cada parte quitó a la otra, y ninguna lee los mensajes nuevos de la otra. Comprueba en persona quién está al otro lado antes de volver a añadirlos.",
   flooding: (name) =>
@@ -510,6 +516,7 @@ export default {
     hint: "En este grupo solo añaden y quitan quienes administran.",
     are: (names) => `Ahora solo añaden y quitan quienes administran: ${names}.`,
     none: "Ahora cualquier miembro puede añadir y quitar.",
+    bypassed: "No lo hizo un administrador. Uno debería comprobar que fue a propósito.",
     claimed: (name) => `${name} avisó de que ya no está nadie de quienes administran.`,
     myClaim:
       "Pasarás a administrar si en una hora no responde nadie de quienes administran. No apagues este equipo.",

@@ -27,12 +27,13 @@ export function gist({ text, position }) {
   return isolated(line.length > GIST_LENGTH ? `${line.slice(0, GIST_LENGTH)}…` : line);
 }
 
-function seatSentence(group, { person, state, by, is_undone }, also) {
+function seatSentence(group, { person, state, by, is_undone, is_without_admin }, also) {
   if (is_undone) return t.removalUndone(whom(group, person));
   if (state === "overturned") return t.invitationCancelled(whom(group, person));
   if (person === by) return (state === "removed" ? t.left : t.started)(doer(group, by));
   const people = listOf(group, [person, ...also]);
-  return (state === "removed" ? t.removed : t.added)(doer(group, by), people);
+  const sentence = (state === "removed" ? t.removed : t.added)(doer(group, by), people);
+  return is_without_admin ? `${sentence} ${t.admins.bypassed}` : sentence;
 }
 
 function authoritySentence(group, { admins, claimant }) {

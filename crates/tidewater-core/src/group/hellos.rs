@@ -22,7 +22,7 @@ use crate::{
         ledgers::Sighting,
         pull::Pull,
     },
-    time::Instant,
+    time::{Instant, earliest},
     transport::Token,
     tuning,
     wire::{Frame, Hello, Talk, Tone},
@@ -53,7 +53,7 @@ impl Hellos {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.listening.as_ref().and_then(Listening::deadline)
+        earliest([self.listening.as_ref().and_then(Listening::deadline), self.presence.deadline()])
     }
 
     /// Begins to listen. `is_blank` says that the group was not on the disk.

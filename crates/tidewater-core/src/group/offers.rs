@@ -112,6 +112,7 @@ fn on_apart(
     offer: &Offer,
     theirs: &Ledger,
 ) -> Yield {
+    presence.on_apart(cx, &common.keys, theirs);
     // It is fetched again until it has this node's removals.
     let repeats = common.keys.book.repeats(&cx.records, cx.now, cx.me, theirs);
     let is_owed = repeats.as_ref().is_none_or(|repeats| !repeats.is_empty());

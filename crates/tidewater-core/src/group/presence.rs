@@ -10,7 +10,7 @@ use crate::{
     ids::{GroupId, PersonId, UpdateId},
     ledger::{Ledger, LedgerDigest},
     records::{Key, Table},
-    time::Instant,
+    time::{Instant, earliest},
     tuning,
     wire::Hello,
 };
@@ -28,7 +28,33 @@ pub struct Presence {
     parted: BTreeSet<PersonId>,
     /// Members whose ledger differs from this one: their digest, and since when it has been that.
     laggards: BTreeMap<PersonId, (LedgerDigest, Instant)>,
+    /// The first member to say that this node's join does not count, of those who should know.
+    refused_by: Option<Lasting<PersonId>>,
+    /// This node's ledger, if a later one that seats it has turned out to be apart from that.
+    stranded_at: Option<Lasting<LedgerDigest>>,
     told: Option<Standing>,
+}
+
+/// What is often so for a moment, and is told to the user only if it lasts.
+struct Lasting<T> {
+    what: T,
+    /// None once it has.
+    due: Option<Instant>,
+}
+
+impl<T> Lasting<T> {
+    fn new(cx: &Context, what: T) -> Lasting<T> {
+        Lasting { what, due: Some(cx.now + 3 * tuning::REFUSAL_WAIT) }
+    }
+
+    fn has_lasted(&self) -> bool {
+        self.due.is_none()
+    }
+
+    /// What is left of it now.
+    fn poll(self, now: Instant, is_so: impl FnOnce(&T) -> bool) -> Option<Lasting<T>> {
+        is_so(&self.what).then(|| Lasting { due: self.due.filter(|&due| due > now), ..self })
+    }
 }
 
 /// When a member was first seen to go by a ledger that lacks this node's seat, and when that ledger
@@ -48,8 +74,15 @@ impl Presence {
             strays: BTreeMap::new(),
             parted: BTreeSet::new(),
             laggards: BTreeMap::new(),
+            refused_by: None,
+            stranded_at: None,
             told: cx.records.get(&Key::of(Table::Told, group).and("standing")),
         }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let refused = self.refused_by.as_ref().and_then(|it| it.due);
+        earliest([refused, self.stranded_at.as_ref().and_then(|it| it.due)])
     }
 
     pub fn rivals(&self) -> impl ExactSizeIterator<Item = PersonId> + '_ {
@@ -119,6 +152,15 @@ impl Presence {
         {
             self.laggards.insert(peer, earlier.unwrap_or((hello.ledger, cx.now)));
         }
+        if seats.stands_under(peer, hello.seat) && keys.book.is_judge_of_join(cx.me, peer) {
+            if !hello.you_stand {
+                self.refused_by.get_or_insert(Lasting::new(cx, peer));
+            } else if keys.book.authority().admins.contains(&peer) {
+                self.refused_by = None;
+            } else {
+                self.refused_by.take_if(|it| it.what == peer);
+            }
+        }
         // A node that is out has no quarrel with anyone while a member of its own ledger answers.
         if !keys.book.seats().stands(cx.me) && keys.book.seats().stands_under(peer, hello.seat) {
             self.rivals.clear();
@@ -170,6 +212,14 @@ impl Presence {
         [peer].into_iter().chain(rivals).filter(is_news).take(tuning::DIRECT_COPIES).collect()
     }
 
+    /// Notes a ledger that is apart from this node's. Nothing in it can be checked, so all that comes
+    /// of it is a word to the user, which the next update takes back.
+    pub fn on_apart(&mut self, cx: &Context, keys: &Keys, theirs: &Ledger) {
+        if theirs.seats().stands(cx.me) && theirs.depth() > keys.book.depth() {
+            self.stranded_at.get_or_insert(Lasting::new(cx, keys.book.digest()));
+        }
+    }
+
     /// Notes whether the peer is a stray, and gives up on one that has stayed so.
     ///
     /// The wait is for others, whose word may count where these two's does not. It is twice as long
@@ -195,10 +245,14 @@ impl Presence {
     pub fn standing(&self, cx: &Context, keys: &Keys) -> Standing {
         if !keys.book.seats().stands(cx.me) {
             Standing::Out
+        } else if self.refused_by.as_ref().is_some_and(Lasting::has_lasted) {
+            Standing::Refused
         } else if keys.head.epoch().is_none() {
             Standing::Joining
         } else if self.rivals.values().any(|&(_, has_lasted)| has_lasted) {
             Standing::Schism
+        } else if self.stranded_at.as_ref().is_some_and(Lasting::has_lasted) {
+            Standing::Stranded
         } else {
             Standing::Member
         }
@@ -211,6 +265,10 @@ impl Presence {
         self.parted.retain(|person| self.strays.contains_key(person));
         self.rivals.retain(|rival, _| !seats.stands(*rival) || self.strays.contains_key(rival));
         self.laggards.retain(|&person, _| seats.stands(person) && keys.book.doubts_own_word());
+        let is_judge = |&peer: &PersonId| keys.book.is_judge_of_join(cx.me, peer);
+        self.refused_by = self.refused_by.take().and_then(|it| it.poll(cx.now, is_judge));
+        let is_mine = |&digest: &LedgerDigest| digest == keys.book.digest();
+        self.stranded_at = self.stranded_at.take().and_then(|it| it.poll(cx.now, is_mine));
         let standing = self.standing(cx, keys);
         let told = self.told.replace(standing);
         if told != Some(standing) {

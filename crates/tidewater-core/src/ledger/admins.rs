@@ -111,6 +111,25 @@ impl Ledger {
         !has_right && admins.iter().all(|seat| seat.0 != update.author)
     }
 
+    /// Whether an update that has just been taken is for admins to make, and its author is none,
+    /// nor was one of the `earlier` ones.
+    pub(super) fn bypasses(&self, earlier: &[PersonId], update: &Update) -> bool {
+        !earlier.is_empty()
+            && !earlier.contains(&update.author)
+            && self.is_restricted(update)
+            && !self.authority().admins.contains(&update.author)
+    }
+
+    /// Whether `me` has its seat by a join that its inviter could not make now, and `peer` is one
+    /// whose word tells whether the group has taken it: that inviter, or an admin.
+    pub fn is_judge_of_join(&self, me: PersonId, peer: PersonId) -> bool {
+        let seat = self.settings.admins().and_then(|_| self.seats.standing_seat(me));
+        let join = seat.and_then(|seat| self.graph.position(seat.join));
+        join.map(|at| &self.graph.entries[at].update).is_some_and(|join| {
+            !self.permits(join) && (join.author == peer || self.authority().admins.contains(&peer))
+        })
+    }
+
     /// Whether `me` has made an update that nobody has built on, and that may overstep for others:
     /// one beside another's choice of admins, or one that made good a claim.
     pub(super) fn may_have_overstepped(&self, me: PersonId) -> bool {

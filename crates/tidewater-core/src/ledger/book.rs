@@ -872,6 +872,8 @@ impl Book {
                 records.emit(self.group, Happening::RemovalFell(FallenRemoval { person, by }));
             }
         }
+        let admins = before.authority.as_ref().map_or(&[][..], |it| &it.admins);
+        let without_admin: Vec<_> = new.iter().filter(|it| self.bypasses(admins, it)).collect();
         let mut tell = |person, generation, state, by| {
             let had_ended = |was: &Seat| {
                 (generation, SeatState::Removed) == (was.generation, was.state)
@@ -879,7 +881,11 @@ impl Book {
             };
             let is_undone = state == SeatState::Standing
                 && self.people.told.get(&person).is_some_and(had_ended);
-            let change = SeatChange { person, generation, state, by, is_undone };
+            let is_without_admin = state != SeatState::Overturned
+                && without_admin
+                    .iter()
+                    .any(|it| it.author == by && it.concerns().any(|it| it == person));
+            let change = SeatChange { person, generation, state, by, is_undone, is_without_admin };
             records.emit(self.group, Happening::Seat(change));
         };
         if before.len == 0 {

@@ -126,7 +126,10 @@ fn update_state(state: api::UpdateState) -> history::UpdateState {
 pub(super) fn standing(standing: api::Standing) -> history::Standing {
     match standing {
         api::Standing::Joining => history::Standing::Joining,
-        api::Standing::Member => history::Standing::Member,
+        // Neither of the other two excuses a node from anything that a member answers for.
+        api::Standing::Member | api::Standing::Refused | api::Standing::Stranded => {
+            history::Standing::Member
+        }
         api::Standing::Out => history::Standing::Out,
         api::Standing::Schism => history::Standing::Schism,
     }

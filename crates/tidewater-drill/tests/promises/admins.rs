@@ -1,5 +1,7 @@
 //! A group in which only admins add and remove.
 
+use std::collections::BTreeSet;
+
 use tidewater_core::{
     GroupId,
     api::{Error, Happening, Refusal, Standing, UpdateState},
@@ -107,7 +109,7 @@ fn a_claim_comes_to_nothing_while_an_admin_is_in_reach_or_if_its_maker_was_alone
 }
 
 #[test]
-fn a_guest_whose_join_came_too_late_is_a_member_once_an_admin_adds_it() {
+fn a_guest_whose_join_came_too_late_is_told_so_and_is_a_member_once_an_admin_adds_it() {
     let mut mesh = Script::start(4);
     let group = mesh.create_group(0..3);
     mesh.partition([0..2, 2..4]);
@@ -118,7 +120,8 @@ fn a_guest_whose_join_came_too_late_is_a_member_once_an_admin_adds_it() {
     mesh.converge(group, 0..3);
     assert_eq!(mesh.update(2, group, join), UpdateState::Refused(Refusal::NotAnAdmin));
     mesh.run_for(secs(60));
-    assert_eq!(mesh.standing(3, group), Some(Standing::Member), "by its own account");
+    assert_eq!(mesh.standing(3, group), Some(Standing::Refused));
+    assert!(mesh.events(3, group).contains(&Happening::Standing(Standing::Refused)));
     mesh.send(0, group, "not for the guest");
     mesh.send(3, group, "hello?");
     mesh.run_for(secs(30));
@@ -127,4 +130,33 @@ fn a_guest_whose_join_came_too_late_is_a_member_once_an_admin_adds_it() {
 
     mesh.add(0, group, 3);
     mesh.converge(group, 0..4);
+    assert_eq!(mesh.standing(3, group), Some(Standing::Member));
+}
+
+/// To the admin, two who were cut off from its choice are just like two who say that they were.
+#[test]
+fn what_two_members_do_without_an_admin_is_shown_as_that_and_the_admin_can_put_an_end_to_it() {
+    let mut mesh = Script::start(5);
+    let group = mesh.create_group(0..4);
+    mesh.partition([0..2, 2..5]);
+    choose(&mut mesh, 0, group, &[0]);
+    mesh.add(2, group, 4);
+    mesh.remove(3, group, 1);
+    mesh.run_for(secs(10));
+    mesh.heal();
+    mesh.converge(group, [0, 2, 3, 4]);
+    mesh.run_for(secs(60));
+    assert!(!mesh.events(4, group).contains(&Happening::Standing(Standing::Refused)));
+
+    mesh.remove(0, group, 4);
+    mesh.remove(0, group, 3);
+    mesh.add(0, group, 1);
+    mesh.converge(group, 0..3);
+    let events = mesh.events(0, group);
+    let marked = events.iter().filter_map(|what| match what {
+        Happening::Seat(it) if it.is_without_admin => Some((it.by, it.person)),
+        _ => None,
+    });
+    let deeds = [(2, 4), (3, 1)].map(|(by, whom)| (mesh.person(by), mesh.person(whom)));
+    assert_eq!(BTreeSet::from_iter(marked), deeds.into());
 }

@@ -131,6 +131,27 @@ fn a_removal_reaches_a_group_in_which_nobody_is_left_who_has_the_history() {
     mesh.wait_for(secs(30), |mesh| mesh.agree(group, [1, 3]));
 }
 
+#[test]
+fn a_member_is_told_that_nobody_in_reach_has_what_it_missed_until_someone_comes_who_has() {
+    let mut mesh = Script::start_summarising(5, 2);
+    let group = mesh.create_group(0..2);
+    mesh.inflict(1, NodeFault::Kill);
+    churn(&mut mesh, 0, group, 4, 4);
+    mesh.inflict(4, NodeFault::Destroy);
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(10));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.inflict(1, NodeFault::Start);
+    mesh.wait_for(secs(60), |mesh| mesh.standing(1, group) == Some(Standing::Stranded));
+    mesh.run_for(secs(600));
+    assert_eq!(mesh.events(1, group).last(), Some(&Happening::Standing(Standing::Stranded)));
+    assert_eq!(mesh.standing(3, group), Some(Standing::Member));
+
+    mesh.inflict(0, NodeFault::Start);
+    mesh.converge(group, [0, 1, 3]);
+    assert_eq!(mesh.standing(1, group), Some(Standing::Member));
+}
+
 /// No member whom it knew is left, and each who came since began at a summary that it has not seen.
 #[test]
 fn a_member_who_was_away_while_everyone_was_replaced_twice_gets_back_through_those_who_left() {

@@ -324,6 +324,21 @@ fn a_members_false_summary_brings_back_nobody_whether_or_not_its_past_can_be_che
     siege.outlast(0..3, &mut liar, |_| ());
 }
 
+#[test]
+fn a_false_summary_has_a_member_report_that_it_is_stranded_only_until_the_next_update() {
+    let mut siege = Siege::start(4, 4);
+    let (mut liar, id) = (siege.turn(3), siege.id);
+    let summary = Summary { depth: 5000, ..forensics::ledger(siege.disk(0), id).summary() };
+    tell_summary(&mut siege, &mut liar, 0, &summary, vec![UpdateId([7; 20])]);
+    siege.run_for(SETTLE);
+    assert_eq!(siege.standing(0, id), Some(Standing::Stranded));
+    siege.send(0, id, "still heard");
+    siege.command(1, |node, now| node.rename(now, id, "going on"));
+    siege.run_for(3 * SETTLE);
+    assert_eq!(siege.standing(0, id), Some(Standing::Member));
+    assert_eq!(siege.inbox(1, id), ["still heard"]);
+}
+
 /// It has the joiner's true join, so the joiner speaks to the members as one of them.
 #[test]
 fn a_removed_thiefs_false_summary_puts_out_no_member_through_a_joiner_who_believes_it() {

@@ -5,7 +5,9 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Result, bail};
 use tidewater_core::{
     GroupId, MessageId, PersonId,
-    api::{Content, Delivery, DeliveryState, Event, Happening, Message, RollCall, Twins},
+    api::{
+        Content, Delivery, DeliveryState, Event, Happening, Message, RollCall, SeatState, Twins,
+    },
 };
 
 use super::{
@@ -122,6 +124,11 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
                 names.learn(client, event.group, it.by)?;
                 let by = &names.people[&it.by];
                 (it.person, format!("(STILL A MEMBER, THOUGH {by} HAD REMOVED THEM)"))
+            }
+            Happening::Seat(it) if it.is_without_admin => {
+                names.learn(client, event.group, it.by)?;
+                let deed = if it.state == SeatState::Removed { "REMOVED" } else { "ADDED" };
+                (it.person, format!("({deed} BY {}, WHO IS NO ADMIN)", names.people[&it.by]))
             }
             Happening::Keeping(it) => {
                 let line = format!("(NEW MESSAGES ARE {})", KeepTime(it.keep_s)).to_uppercase();

@@ -110,6 +110,8 @@ fn add(path: &str, mut cards: Vec<String>, client: &Client, out: Output) -> Resu
 pub fn summary(group: &Group, me: PersonId) -> String {
     let mut notes = vec![match group.standing {
         Standing::Out => "you are not a member".to_owned(),
+        Standing::Refused => "your invitation was refused; ask an admin to add you".to_owned(),
+        Standing::Stranded => "nobody in reach has the changes that you missed".to_owned(),
         _ => reach::headcount(group.members.iter().filter(|member| member.id != me)),
     }];
     notes.extend(group.is_request.then(|| "A REQUEST: accept or decline it".to_owned()));

@@ -85,6 +85,7 @@ fn seat(db: &Index, conv: i64, cursor: u64, change: &SeatChange) -> Result<()> {
         Some(Entry { what: Happening::Seat(first), mut also, arrival, .. })
             if joined(change).is_some()
                 && joined(change) == joined(&first)
+                && change.is_without_admin == first.is_without_admin
                 && also.len() < MAX_MEMBERS =>
         {
             also.push(change.person);

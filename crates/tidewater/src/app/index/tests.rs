@@ -132,7 +132,14 @@ fn the_notice_of_a_join_does_not_hide_the_first_message_from_the_list() {
 fn joins_in_a_row_by_one_person_share_a_notice_and_removals_do_not() {
     let seat = |(by, state, person)| {
         let (by, person) = (PersonId([by; 32]), PersonId([person; 32]));
-        Happening::Seat(SeatChange { person, generation: 0, state, by, is_undone: false })
+        Happening::Seat(SeatChange {
+            person,
+            generation: 0,
+            state,
+            by,
+            is_undone: false,
+            is_without_admin: false,
+        })
     };
     let (added, removed) = (SeatState::Standing, SeatState::Removed);
     let changes = [(1, added, 2), (1, added, 3), (2, added, 4), (2, removed, 3), (2, removed, 4)];
@@ -369,6 +376,7 @@ fn one_notice_of_joins_names_no_more_people_than_a_group_can_hold() {
         state: SeatState::Standing,
         by: ME,
         is_undone: false,
+        is_without_admin: false,
     };
     let fixture = Fixture::with(vec![Happening::Seat(join); 2 * MAX_MEMBERS]);
     assert_eq!(fixture.end().entries.len(), 2);

@@ -139,10 +139,8 @@ impl Findings {
                 let advice = "has told members different things in one message; remove them";
                 self.add(Level::Problem, "twins", format!("in {name}, {} {advice}", member.name));
             }
-            if *standing == Standing::Schism {
-                let advice = "agree by voice which one goes on, and have it invite the others";
-                let message = format!("{name} has split into two groups; {advice}");
-                self.add(Level::Problem, "schism", message);
+            if let Some((check, trouble)) = trouble_with(*standing) {
+                self.add(Level::Problem, check, format!("{name} {trouble}"));
             }
             if let Some(reason) = *waiting {
                 let needs_user = reason == WaitReason::Question;
@@ -155,4 +153,23 @@ impl Findings {
             }
         }
     }
+}
+
+/// The name of the check that a place in a group fails, and what there is to say of that group.
+fn trouble_with(standing: Standing) -> Option<(&'static str, &'static str)> {
+    Some(match standing {
+        Standing::Joining | Standing::Member | Standing::Out => return None,
+        Standing::Schism => (
+            "schism",
+            "has split into two groups; agree by voice which one goes on, and have it invite the others",
+        ),
+        Standing::Refused => {
+            ("refused", "has not taken your invitation, which was no admin's; ask one to add you")
+        }
+        Standing::Stranded => (
+            "stranded",
+            "seems to have gone on, and nobody in reach has the changes that you missed; switch on \
+             the device of an earlier member, or ask a member in person to remove you, leave, and be added again",
+        ),
+    })
 }
