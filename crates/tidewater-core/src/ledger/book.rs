@@ -757,7 +757,9 @@ impl Book {
         if old.is_some() {
             people.extend(self.people.told.keys().copied().chain(self.seats.all().map(|it| it.0)));
         }
-        self.report(records, me, (old.as_ref().unwrap_or(self), &before), &new, &people);
+        let grown = old.as_ref().unwrap_or(self);
+        self.report_news(records, (grown, &before), &new);
+        self.report_seats(records, me, (grown, &before), &new, &people);
         for person in people {
             let told = &mut self.people.told;
             match self.ledger.seats.get(person) {
@@ -842,15 +844,13 @@ impl Book {
         }
     }
 
-    /// Tells the client what has become of these people's seats. `grown` begins with all the
-    /// entries that there were before.
-    fn report(
+    /// Tells the client what a change has done, but for seats. `grown` begins with all the entries
+    /// that there were before.
+    fn report_news(
         &self,
         records: &mut Records,
-        me: PersonId,
         (grown, before): (&Ledger, &Before),
         new: &[SignedUpdate],
-        people: &BTreeSet<PersonId>,
     ) {
         if self.name() != before.name {
             records.emit(self.group, Happening::Named(self.name().to_owned()));
@@ -872,6 +872,17 @@ impl Book {
                 records.emit(self.group, Happening::RemovalFell(FallenRemoval { person, by }));
             }
         }
+    }
+
+    /// The same for these people's seats.
+    fn report_seats(
+        &self,
+        records: &mut Records,
+        me: PersonId,
+        (grown, before): (&Ledger, &Before),
+        new: &[SignedUpdate],
+        people: &BTreeSet<PersonId>,
+    ) {
         let admins = before.authority.as_ref().map_or(&[][..], |it| &it.admins);
         let without_admin: Vec<_> = new.iter().filter(|it| self.bypasses(admins, it)).collect();
         let mut tell = |person, generation, state, by| {
