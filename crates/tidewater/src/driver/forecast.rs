@@ -22,7 +22,7 @@ const WARNING_HOURS: u64 = 7 * 24;
 pub struct Space {
     /// The free space that messages may take, if the system says.
     pub spare_bytes: Option<u64>,
-    /// How soon none is left, at the rate of the last day. None if it is not getting less.
+    /// How soon none is left, at the rate of the last day. None if it is not getting less, or it is too early to say.
     pub full_in_hours: Option<u64>,
     /// Whether that is within a week, so that the user should be told.
     pub is_filling: bool,
@@ -43,13 +43,15 @@ impl Forecast {
     }
 
     /// The fall is counted from the highest sample, or space that was freed would hide it for a
-    /// day. It is spread over all the samples, and an hour at least, or a file that has just been
-    /// copied would seem to be followed by another every minute.
+    /// day. It is spread over all the samples. Until those span a day, it looks ahead only seven times as
+    /// far as they go back, or a file that has just been copied would seem to be followed by more.
     pub fn space(&self, spare_bytes: u64) -> Space {
         let fall = self.0.iter().max().map_or(0, |most| most.saturating_sub(spare_bytes));
-        let samples = (self.0.len() as u64).saturating_sub(1).max(SAMPLES_AN_HOUR);
-        let hours = spare_bytes.saturating_mul(samples).checked_div(fall);
-        let full_in_hours = hours.map(|it| it / SAMPLES_AN_HOUR);
+        let samples = (self.0.len() as u64).saturating_sub(1);
+        let is_founded =
+            |&left: &u64| self.0.len() == MOST_SAMPLES || left < samples * WARNING_HOURS / 24;
+        let left = spare_bytes.saturating_mul(samples).checked_div(fall).filter(is_founded);
+        let full_in_hours = left.map(|it| it / SAMPLES_AN_HOUR);
         let is_filling = full_in_hours.is_some_and(|hours| hours < WARNING_HOURS);
         Space { spare_bytes: Some(spare_bytes), full_in_hours, is_filling }
     }
@@ -84,6 +86,20 @@ mod tests {
         for hours in [notice_hours(30_000 * MB, |_| 6 * MB), notice_hours(30_000 * MB, by_day)] {
             assert!((6 * 24..8 * 24).contains(&hours), "{hours}");
         }
+    }
+
+    /// As when something else is being installed while the node starts.
+    #[test]
+    fn a_small_fall_in_the_first_seconds_or_hours_is_no_forecast_and_a_steep_one_is() {
+        let mut forecast = Forecast::default();
+        forecast.sample(3000 * MB);
+        for _ in 0..MOST_SAMPLES - 1 {
+            let space = forecast.space(2900 * MB);
+            assert_eq!((space.full_in_hours, space.is_filling), (None, false));
+            forecast.sample(2900 * MB);
+        }
+        let steep = Forecast([3000 * MB, 2500 * MB].into());
+        assert!(steep.space(2500 * MB).is_filling);
     }
 
     #[test]
