@@ -7,6 +7,7 @@ use data_encoding::BASE64;
 use serde::de::DeserializeOwned;
 use tidewater_core::{
     codec,
+    ledger::{settings::Setting, update::Action},
     wire::{Answer, Frame, Item, Request, Talk},
 };
 use tidewater_hostile::fuzz;
@@ -75,6 +76,27 @@ fn the_nonsense_has_every_kind_of_frame_item_talk_request_and_answer() {
         [variants::<Frame>(), variants::<Item>(), variants::<Talk>()]
     );
     assert_eq!([requests, answers], [variants::<Request>(), variants::<Answer>()]);
+}
+
+#[test]
+fn the_nonsense_has_every_kind_of_update_and_setting() {
+    let (mut actions, mut settings) = (BTreeSet::new(), BTreeSet::new());
+    for frame in fuzz::sample_frames() {
+        let updates = match frame {
+            Frame::Push(_, Item::Commit(it, _)) | Frame::Relay(_, Item::Commit(it, _), _) => {
+                it.updates
+            }
+            Frame::Talk(_, Talk::Answer(_, Answer::Ledger(it) | Answer::Fallen(it))) => it.updates,
+            _ => continue,
+        };
+        for update in updates {
+            actions.insert(codec::encode(&update.action)[0]);
+            if let Action::Set(setting) = &update.action {
+                settings.insert(codec::encode(setting)[0]);
+            }
+        }
+    }
+    assert_eq!([actions, settings], [variants::<Action>(), variants::<Setting>()]);
 }
 
 /// A node drops an answer that it has not asked for, so making one is not enough.

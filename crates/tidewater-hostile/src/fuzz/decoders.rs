@@ -8,9 +8,14 @@ use tidewater_core::{
     api::MAX_MEMBERS,
     codec,
     epochs::proof::Proof,
-    identity::Card,
-    ledger::{Ledger, Offer},
+    identity::{Card, Signed},
+    ledger::{
+        Ledger, Offer,
+        summary::Summary,
+        update::{Action, Update},
+    },
     messages::sealed::Body,
+    organisation::notice::{Enrolment, Notice},
     ranges::Ranges,
     read_card,
     wire::{Answer, Claim, Frame, Item, Positions, Request, Talk},
@@ -27,7 +32,7 @@ const SAMPLES: u32 = 1000;
 
 static READER: LazyLock<Forger> = LazyLock::new(|| WORLD.forger(VICTIM));
 
-/// Frames, items, message bodies, cards and IDs. The first byte says which.
+/// Frames, items, message bodies, summaries, cards, notices and IDs. The first byte says which.
 pub fn decoders(input: &[u8]) {
     let Some((kind, bytes)) = input.split_first() else { return };
     match kind % 8 {
@@ -36,8 +41,10 @@ pub fn decoders(input: &[u8]) {
         2 => {
             let text = String::from_utf8_lossy(bytes);
             _ = (read_card(&text), text.parse::<GroupId>(), text.parse::<EpochHash>());
+            _ = (Notice::from_text(&text), Enrolment::from_text(&text));
         }
         3 => codec::decode::<Item>(bytes).iter().for_each(use_item),
+        7 => Summary::decode(bytes.to_vec()).into_iter().for_each(use_summary),
         _ => codec::decode::<Frame>(bytes).iter().for_each(use_frame),
     }
 }
@@ -49,6 +56,7 @@ pub fn samples() -> Vec<(&'static str, Vec<u8>)> {
     let card = Card::of(profile.expect("a founder").clone());
     let mut samples = vec![
         ("decoders", tagged(1, &codec::encode(&card))),
+        ("decoders", tagged(7, &READER.ledger.summary().encode())),
         ("decoders", tagged(2, card.to_text().as_bytes())),
     ];
     samples.extend(sample_frames().map(|frame| ("decoders", tagged(4, &codec::encode(&frame)))));
@@ -86,6 +94,7 @@ fn use_frame(frame: &Frame) {
         Frame::Talk(_, Talk::Ask(_, Request::Messages(wants, _))) => {
             wants.iter().flat_map(|want| &want.held).for_each(|held| use_ranges(&held.counts));
         }
+        Frame::Talk(_, Talk::Hello(hello)) => hello.pool.iter().flatten().for_each(use_positions),
         Frame::Talk(_, Talk::Receipt(_, _, counts)) => use_ranges(counts),
         Frame::Bulletin(bulletin) => bulletin.notices.iter().for_each(|it| _ = it.is_genuine()),
         Frame::Talk(..) | Frame::Unknown(_) | Frame::Ping => {}
@@ -125,6 +134,19 @@ fn use_positions(positions: &Positions) {
 fn use_offer(offer: &Offer) {
     let mut ledger: Ledger = READER.ledger.clone();
     ledger.take((READER.id(), None), identity(MEMBER).id(), offer);
+}
+
+/// A node with no ledger believes any summary that is well formed, and goes on from it.
+fn use_summary(summary: Summary) {
+    if summary.is_well_formed(READER.group) {
+        let (author, action) = (READER.id(), Action::Summary(summary.hash()));
+        let root = Update { author, under: READER.hello().seat, after: Vec::new(), action };
+        let root = Signed::new(&READER.identity, root).into();
+        let mut ledger = Ledger::resume(READER.group, &root, summary).expect("the root names it");
+        let merge = ledger.draft(author, Action::Merge);
+        ledger.insert_all(&merge.map(|it| Signed::new(&READER.identity, it).into()));
+        _ = (ledger.summary(), ledger.authority());
+    }
 }
 
 fn use_proof(Proof { header, roster: code, key, .. }: &Proof) {

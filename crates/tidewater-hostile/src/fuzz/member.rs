@@ -2,7 +2,7 @@
 //!
 //! Whatever they say, it must not panic or spin, give a key to someone outside that key's roster,
 //! show a message in an honest person's name, accuse one, or spoil its disk. And if it still has a seat when
-//! they fall silent, it must be able to remove everyone else and write again.
+//! they fall silent, and they have not revoked it, it must be able to remove everyone else and write again.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -30,6 +30,7 @@ const TRIP: Duration = Duration::from_millis(20);
 /// A node that asks to be woken this soon, every time for this many steps, is spinning. A timer
 /// that is never cleared looks like that, since the node always puts its deadline a little ahead.
 const SPINNING: (Duration, u32) = (Duration::from_millis(1), 100);
+const SOUNDING_BYTES: usize = 4;
 /// Far more than any wait for a winner or a ledger that never comes.
 const RECOVERY: Duration = Duration::from_secs(120);
 
@@ -143,9 +144,11 @@ impl Bout {
     fn pass(&mut self, span: Duration) {
         let until = self.now + span;
         while self.now < until {
-            let was_quiet = self.exchange();
+            let (was_quiet, has_sounded) = self.exchange();
             let is_restless = self.node.deadline().is_some_and(|at| at - self.now < SPINNING.0);
-            self.restless_steps = if is_restless { self.restless_steps + 1 } else { 0 };
+            // A survey's soundings are paced, a quarter of a millisecond apart.
+            let idle_steps = self.restless_steps + u32::from(!has_sounded);
+            self.restless_steps = if is_restless { idle_steps } else { 0 };
             assert!(self.restless_steps < SPINNING.1, "the node never rests");
             // Woken late, a node that paces its handshakes to a crowd would always seem overdue.
             let next = self.node.deadline().filter(|_| was_quiet);
@@ -153,8 +156,8 @@ impl Bout {
         }
     }
 
-    /// Passes datagrams both ways, and says whether the node was sent none.
-    fn exchange(&mut self) -> bool {
+    /// Passes datagrams both ways, and says whether the node was sent none, and whether it sounded anyone.
+    fn exchange(&mut self) -> (bool, bool) {
         let (sent, mut was_quiet) = (drain(&mut self.node, self.now), true);
         for Enemy { person, intruder, nonsense } in &mut self.enemies {
             for datagram in sent.iter().filter(|datagram| datagram.to == address(*person)) {
@@ -170,7 +173,7 @@ impl Bout {
                 was_quiet = false;
             }
         }
-        was_quiet
+        (was_quiet, sent.iter().any(|datagram| datagram.bytes.len() == SOUNDING_BYTES))
     }
 
     fn check_keys(&mut self) {
@@ -213,6 +216,7 @@ impl Bout {
             let sent = message.and_then(|id| self.node.delivery(group, id).ok());
             let is_alone = view.epoch.is_some_and(|epoch| epoch.roster == [self.victim]);
             if view.standing == Standing::Out
+                || self.node.organisation().is_some_and(|it| it.is_lost)
                 || is_alone && sent.is_some_and(|sent| sent.state == DeliveryState::Sent)
             {
                 return;

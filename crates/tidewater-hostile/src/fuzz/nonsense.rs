@@ -19,7 +19,7 @@ use tidewater_core::{
         Offer,
         pages::{Bookmark, Start},
         settings::Setting,
-        update::{Action, Invite, SignedUpdate, Update},
+        update::{Action, Invite, Loss, Reinstatement, SignedUpdate, Update},
     },
     messages::{
         brief::Brief,
@@ -27,7 +27,7 @@ use tidewater_core::{
         tally::{Held, Spot, Tally},
     },
     organisation::{
-        notice::{Order, Signatory},
+        notice::{Notice, Order, Signatory},
         spread::Bulletin,
     },
     ranges::Ranges,
@@ -141,7 +141,9 @@ impl Nonsense {
         let group = codec::prefix(&self.forger.group.0);
         let item = match u.int_in_range(0..=10)? {
             0..=5 => return Ok(Frame::Talk(self.forger.group, self.talk(u)?)),
-            6 if rarely(u)? => return Ok(maybe(u, |u| self.bulletin(u))?.unwrap_or(Frame::Ping)),
+            6 if u.arbitrary()? => {
+                return Ok(maybe(u, |u| self.bulletin(u))?.unwrap_or(Frame::Ping));
+            }
             6 if rarely(u)? => return Ok(Frame::Unknown(group)),
             7 => self.new_epoch(u)?.item_for(self.people[VICTIM]),
             8 if u.arbitrary()? => self.new_epoch(u)?.plain_item_for(self.people[VICTIM]),
@@ -202,7 +204,7 @@ impl Nonsense {
             3 => Answer::Leaves(few(u, |u| self.leaf(u))?),
             4 => Answer::Epoch(self.proof(u)?),
             5 => Answer::Epoch(self.new_epoch(u)?.proof(self.people[VICTIM])),
-            6 => Answer::Places(few(u, claim)?),
+            6 => Answer::Places(few(u, |u| self.claim(u))?),
             7 => Answer::Shelves(tally(u)?, few(u, |u| Ok((self.tag(u)?, tally(u)?)))?),
             8 => Answer::Fallen(self.offer(u)?),
             9 => Answer::Listed(self.profile(u)?, self.proof(u)?),
@@ -227,7 +229,7 @@ impl Nonsense {
                 let (updates, leaves) = (few(u, |u| self.update(u))?, few(u, |u| self.leaf(u))?);
                 Item::Commit(Box::new(Commit { header, roster, updates, leaves }), key)
             }
-            7 => Item::Place(self.tag(u)?, claim(u)?),
+            7 => Item::Place(self.tag(u)?, self.claim(u)?),
             8 => Item::Leaf(self.tag(u)?, self.leaf(u)?),
             _ => latest(u, &self.overheard)?,
         })
@@ -241,7 +243,7 @@ impl Nonsense {
             seat: if rarely(u)? { maybe(u, |u| self.update_id(u))? } else { honest.seat },
             you_stand: !rarely(u)?,
             listening: rarely(u)?.then(Default::default),
-            pool: rarely(u)?.then(Default::default),
+            pool: if rarely(u)? { pool(u)? } else { None },
             echo: self.runs.last().copied(),
             ledger: if rarely(u)? { [u.arbitrary()?; _] } else { honest.ledger },
             head: maybe(u, |u| self.tag(u))?,
@@ -273,7 +275,8 @@ impl Nonsense {
     }
 
     fn lie(&self, u: Input, header: &mut Header) -> Result<()> {
-        match u.int_in_range(0..=6)? {
+        match u.int_in_range(0..=7)? {
+            7 => header.keep_s = keep_s(u)?,
             0 => header.height = edge(u)?,
             1 => header.height = header.height.wrapping_add(edge(u)?),
             2 => header.parent = maybe(u, |u| Ok(self.epoch(u)?.epoch.id.hash))?,
@@ -287,7 +290,7 @@ impl Nonsense {
 
     fn update(&mut self, u: Input) -> Result<SignedUpdate> {
         let generation = |u: Input| Ok(edge(u)? as u32);
-        let action = match u.int_in_range(0..=4)? {
+        let action = match u.int_in_range(0..=5)? {
             0 => Action::Join(few(u, |u| {
                 Ok(Invite { profile: self.profile(u)?, generation: generation(u)? })
             })?),
@@ -297,9 +300,16 @@ impl Nonsense {
                 seen: few(u, |u| self.number(u))?,
                 requests: Vec::new(),
                 loss: None,
-                is_repeat: false,
+                is_repeat: rarely(u)?,
             },
-            2 => match u.int_in_range(0..=4)? {
+            5 => self.official(u)?,
+            2 => match u.int_in_range(0..=7)? {
+                5 => Action::Set(Setting::Keep(keep_s(u)?)),
+                6 => Action::Merge,
+                7 => {
+                    let (person, by) = (self.person(u)?, self.person(u)?);
+                    Action::Recall { person, generation: generation(u)?, by }
+                }
                 0 => Action::Rename(name(u)?),
                 1 => Action::Summary(self.forger.ledger.summary().hash()),
                 2 => Action::Summary(u.arbitrary()?),
@@ -324,24 +334,64 @@ impl Nonsense {
         Ok(update)
     }
 
-    /// Notices of an organisation whose key it has.
+    /// An update that rests on notices.
+    fn official(&self, u: Input) -> Result<Action> {
+        let (lost, seats) = (self.person(u)?, self.forger.ledger.seats());
+        let revocation = notice(u, lost, |u| self.revocation(u))?;
+        let profile = self.profile(u)?;
+        let generation = |u: Input, person| {
+            Ok(if rarely(u)? { edge(u)? as u32 } else { seats.next_generation(person) })
+        };
+        let invite = Invite { generation: generation(u, profile.person)?, profile };
+        Ok(match u.int_in_range(0..=2)? {
+            0 => {
+                let notice = notice(u, lost, |_| Ok(Order::Replace(invite.profile.clone())))?;
+                Action::Replace { invite, notice: Box::new(notice) }
+            }
+            1 => {
+                let warrant = notice(u, lost, |_| Ok(Order::Reinstate(invite.profile.person)))?;
+                Action::Reinstate(Box::new(Reinstatement { invite, revocation, warrant }))
+            }
+            _ => Action::Remove {
+                person: lost,
+                generation: generation(u, lost)?,
+                seen: Vec::new(),
+                requests: Vec::new(),
+                loss: Some(Box::new(Loss { revocation, is_witness: u.arbitrary()? })),
+                is_repeat: false,
+            },
+        })
+    }
+
+    fn revocation(&self, u: Input) -> Result<Order> {
+        let upheld = if rarely(u)? { Some(few(u, |u| self.person(u))?) } else { None };
+        Ok(Order::Revoke { at_unix_s: edge(u)?, age_s: *u.choose(&[0, 5, 1 << 16])?, upheld })
+    }
+
     fn bulletin(&self, u: Input) -> Result<Frame> {
-        let organisation = Signatory::organisation(self.forger.identity.clone(), "nonsense");
         let notices = few(u, |u| {
-            let order = match u.int_in_range(0..=2)? {
-                0 => Order::Revoke { at_unix_s: edge(u)?, age_s: edge(u)? as u32, upheld: None },
-                1 => Order::Replace(self.profile(u)?),
-                _ => Order::Reinstate(self.person(u)?),
-            };
-            Ok(organisation.announce(self.person(u)?, order).ok())
+            let lost = self.person(u)?;
+            notice(u, lost, |u| match u.int_in_range(0..=2)? {
+                0 => self.revocation(u),
+                1 => self.profile(u).map(Order::Replace),
+                _ => self.person(u).map(Order::Reinstate),
+            })
         })?;
+        let organisation = self.forger.ledger.organisation().unwrap_or_default();
         Ok(Frame::Bulletin(Bulletin {
-            is_contact: true,
-            state: maybe(u, |u| Ok((self.forger.id(), u.arbitrary()?)))?,
-            notices: notices.into_iter().flatten().collect(),
+            is_contact: u.arbitrary()?,
+            state: maybe(u, |u| Ok((organisation, u.arbitrary()?)))?,
+            notices,
             held: maybe(u, |u| few(u, |u| u.arbitrary()))?,
             turns: edge(u)? as u8,
         }))
+    }
+
+    /// Mostly with a gateway who exists, or it would make no place.
+    fn claim(&self, u: Input) -> Result<Claim> {
+        let (serial, gateway) = (edge(u)?, maybe(u, |u| self.person(u))?);
+        let label = if rarely(u)? { Label(serial) } else { Label::new(serial, gateway) };
+        Ok(Claim { label, members: positions(u)?, missing: positions(u)? })
     }
 
     fn offer(&mut self, u: Input) -> Result<Offer> {
@@ -497,11 +547,24 @@ impl Nonsense {
     }
 }
 
-/// Any bitmap, from any position on.
-fn claim(u: Input) -> Result<Claim> {
-    Ok(Claim { label: Label(edge(u)?), members: positions(u)?, missing: positions(u)? })
+/// A notice, mostly of the group's own organisation. An order that can't be signed becomes one that can.
+fn notice(u: Input, lost: PersonId, order: impl FnOnce(Input) -> Result<Order>) -> Result<Notice> {
+    let foreign = || Signatory::organisation(world::identity(usize::from(u8::MAX - 1)), "other");
+    let signatory = if rarely(u)? { foreign() } else { world::organisation() };
+    let plain = Order::Revoke { at_unix_s: 0, age_s: 0, upheld: None };
+    let notice = signatory.announce(lost, order(u)?).or_else(|_| signatory.announce(lost, plain));
+    notice.map_err(|_| arbitrary::Error::IncorrectFormat)
 }
 
+fn keep_s(u: Input) -> Result<Option<u32>> {
+    maybe(u, |u| u.choose(&[60, 0, 1, 3600, u32::MAX]).copied())
+}
+
+fn pool(u: Input) -> Result<Option<[Positions; 4]>> {
+    maybe(u, |u| Ok([positions(u)?, positions(u)?, positions(u)?, positions(u)?]))
+}
+
+/// Any bitmap, from any position on.
 fn positions(u: Input) -> Result<Positions> {
     let parts: (u16, Vec<u8>) = (edge(u)? as u16, few(u, |u| u.arbitrary())?);
     Ok(codec::decode(&codec::encode(&parts)).expect("positions are those two on the wire"))

@@ -2,7 +2,11 @@
 
 use std::{net::SocketAddr, sync::LazyLock};
 
-use tidewater_core::{Config, GroupId, Identity, Instant, Node, Transmit, api::Content};
+use tidewater_core::{
+    Config, GroupId, Identity, Instant, Node, Transmit,
+    api::Content,
+    organisation::notice::{Enrolment, Signatory},
+};
 
 use crate::{
     Forger,
@@ -26,6 +30,11 @@ pub fn identity(person: usize) -> Identity {
     Identity::from_secret(&[person as u8 + 1; 32])
 }
 
+/// The organisation of the victim, and so of its group. The hostile have its key.
+pub fn organisation() -> Signatory {
+    Signatory::organisation(Identity::from_secret(&[0xf0; 32]), "fuzz")
+}
+
 pub fn address(person: usize) -> SocketAddr {
     ([127, 0, 0, person as u8 + 1], 7400).into()
 }
@@ -47,7 +56,7 @@ pub struct World {
 
 /// One of four.
 pub static WORLD: LazyLock<World> = LazyLock::new(|| World::new(0));
-/// One with enough others, all away, for the rules of large groups .
+/// One with enough others, all away, for the rules of large groups.
 pub static CROWD: LazyLock<World> = LazyLock::new(|| World::new(64));
 
 impl World {
@@ -55,6 +64,10 @@ impl World {
         let mut now = Instant::default();
         let mut disks: Vec<_> = (0..PEOPLE).map(|_| Memory::default()).collect();
         let mut nodes: Vec<_> = (0..PEOPLE).map(|n| open(n, &disks[n], 0, now)).collect();
+        let certificate = organisation().certify(identity(VICTIM).id(), ("victim", ""), false);
+        let enrolment =
+            Enrolment { certificate: certificate.expect("a good name"), colleagues: Vec::new() };
+        nodes[VICTIM].enrol(at(now), &enrolment.to_text()).expect("its own certificate");
         let cards: Vec<_> = nodes.iter().map(Node::card).collect();
         let text = || Content { text: "hello".into(), ..Content::default() };
 
