@@ -141,6 +141,11 @@ impl Keys {
         gate::is_open(&self.book, &known.epoch, latest, self.head.awaited()).then_some(known)
     }
 
+    /// The head is older than it seemed: its author has had it written under before pushing it.
+    pub fn wear_out(&mut self) {
+        (self.wear.was_new, self.is_worn) = (false, true);
+    }
+
     /// The best head that this node knows of.
     pub fn best(&self, now: Instant, trip: Duration) -> Option<EpochTag> {
         self.claims.target(now, trip).or(self.head.tag())

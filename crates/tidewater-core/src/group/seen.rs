@@ -6,6 +6,7 @@ use crate::{
     epochs::{Keys, header::EpochTag},
     ids::{PersonId, UpdateId},
     ledger::official::Heirs,
+    messages::Mail,
 };
 
 /// The ledger, seat and head that were last acted on.
@@ -73,6 +74,13 @@ impl Seen {
         let head = common.keys.head.tag();
         let is_new = std::mem::replace(&mut self.head, head) != head;
         if is_new {
+            let (Mail { archive, expiry, .. }, records) = (&common.mail, &cx.records);
+            let is_old = |it| {
+                archive.is_expired(records, it) || expiry.is_old(records, it, cx.now, cx.unix_s)
+            };
+            if head.is_some_and(is_old) {
+                common.keys.wear_out();
+            }
             reports.review(cx, &common.keys, None);
         }
         is_new

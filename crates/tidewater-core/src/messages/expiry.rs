@@ -99,6 +99,15 @@ impl Expiry {
         self.arrivals.extend(epoch.header.keep_s.map(|keep_s| (epoch.tag(), keep_s, their_unix_s)));
     }
 
+    /// Whether an epoch's first message came so long ago that nothing more may be sealed under it.
+    pub fn is_old(&self, records: &Records, epoch: EpochTag, now: Instant, unix_s: u64) -> bool {
+        let ran_s = self.row.ran_s + (now - self.counted_to).as_secs();
+        records.get::<Term>(&term_key(self.group, epoch)).is_some_and(|term| {
+            let by_clock = term.unix_s.map_or(0, |then| unix_s.saturating_sub(then));
+            by_clock.max(ran_s - term.ran_s) >= wear::span_s(term.keep_s)
+        })
+    }
+
     /// Tells the client of a new setting.
     fn follow(&mut self, records: &mut Records, book: &Book) {
         if self.ledger.replace(book.digest()) == Some(book.digest()) {

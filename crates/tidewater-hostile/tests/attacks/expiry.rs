@@ -79,3 +79,28 @@ fn an_expired_message_and_its_key_cannot_be_put_back_on_a_disk() {
         (0, 1)
     );
 }
+
+/// It has a message kept under an epoch that nobody is in, and pushes the commit once that has aged.
+#[test]
+fn a_member_cannot_have_others_write_under_an_epoch_whose_time_is_up_or_nearly() {
+    for age_s in [560, 900] {
+        let mut siege = Siege::start(4, 4);
+        let (id, reader) = (siege.id, siege.person(0));
+        siege.command(0, |node, now| node.set(now, id, Setting::Keep(Some(600))));
+        siege.run_for(SETTLE);
+        let mut culprit = siege.turn(3);
+        culprit.forger.commit();
+        let aged = culprit.forger.falsify(|it| (it.height, it.keep_s) = (1000, Some(600)));
+        culprit.serve(reader, aged.backlog(reader, vec![culprit.forger.message(&aged, 1, "bait")]));
+        siege.pass(SETTLE, &mut [&mut culprit]);
+        assert!(siege.inbox(1, id) == ["bait"] && siege.head(1).tag() != aged.tag());
+        siege.run_for(Duration::from_secs(age_s));
+
+        siege.people(0..3).into_iter().for_each(|peer| culprit.announce(peer, &aged));
+        siege.pass(4 * MOMENT, &mut [&mut culprit]);
+        assert!(siege.head(1).tag().height >= 1000, "it was not heeded");
+        siege.send(1, id, "for ten minutes");
+        siege.run_for(Duration::from_secs(590));
+        assert_eq!(siege.inbox(2, id), ["for ten minutes"], "{age_s}");
+    }
+}
