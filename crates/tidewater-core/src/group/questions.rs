@@ -60,6 +60,12 @@ fn reply(
             tuning::LEDGER_PAGE_BYTES,
         )),
         _ if keys.book.is_revoked(peer) => return None,
+        // A thief and its puppet can make an heir, who is removed with them in a moment.
+        _ if common.losses.is_exposed(&keys.book)
+            && !keys.keyring.heirs.forebears(peer).is_empty() =>
+        {
+            Answer::Busy
+        }
         Request::Leaves(summary) if is_member => {
             Answer::Leaves(keys.leaves.beyond(&keys.book, summary))
         }

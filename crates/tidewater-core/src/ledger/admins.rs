@@ -96,7 +96,10 @@ impl Ledger {
     /// Whether a new update takes a right that its author lacks now. Someone else has to vouch for
     /// such a one, and an honest member will only if it came before the right was gone.
     pub(super) fn oversteps(&self, update: &Update) -> bool {
-        if self.settings.admins().is_none() || self.is_usurped || !self.is_restricted(update) {
+        if self.settings.admins().is_none()
+            || self.is_usurped
+            || !(self.is_restricted(update) || self.disowns_guests(update))
+        {
             return false;
         }
         let Rule { senior, admins, claimant } = self.rule();
@@ -128,6 +131,19 @@ impl Ledger {
         join.map(|at| &self.graph.entries[at].update).is_some_and(|join| {
             !self.permits(join) && (join.author == peer || self.authority().admins.contains(&peer))
         })
+    }
+
+    /// Whether someone leaves in a past that may lack a join which they made. That would overturn the
+    /// join, and so remove others.
+    fn disowns_guests(&self, update: &Update) -> bool {
+        let Action::Remove { person, generation, .. } = update.action else { return false };
+        let has_seen_all = |parents: Vec<usize>| {
+            let past = self.graph.past(&parents);
+            self.seats.joins_of(person, generation).all(|at| past.has(at))
+        };
+        person == update.author
+            && self.seats.joins_of(person, generation).next().is_some()
+            && !self.graph.parents(update).is_some_and(has_seen_all)
     }
 
     /// Whether `me` has made an update that nobody has built on, and that may overstep for others:
@@ -165,12 +181,13 @@ impl Ledger {
     }
 
     /// Whether not every member may always make it. Anyone may leave, and may carry out what the
-    /// organisation has ordered.
+    /// organisation has ordered. A replacement's notice is no secret, so it is good for one seat only.
     fn is_restricted(&self, update: &Update) -> bool {
         let has_admins = self.settings.admins().is_some();
         match update.action {
             Action::Set(Setting::Admins(_) | Setting::Claim(Some(_))) => true,
             Action::Join(_) | Action::Set(_) => has_admins,
+            Action::Replace { ref invite, .. } => has_admins && invite.generation > 0,
             Action::Remove { person, .. } => {
                 has_admins && person != update.author && !self.is_by_organisation(update)
             }

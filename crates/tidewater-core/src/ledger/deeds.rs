@@ -237,8 +237,12 @@ impl Replay<'_> {
             Deed::Invited { by, guests } => {
                 let thief = self.thief_behind(*by, at);
                 for &guest in guests {
-                    let stays =
-                        |key| self.settled.contains(&key) && self.ledger.seats.stands(guest.0);
+                    // A record says nothing of a join that comes after it, on a branch that lacks it.
+                    let stays = |key| {
+                        self.settled.contains(&key)
+                            && !self.witnessed.contains(&key)
+                            && self.ledger.seats.stands(guest.0)
+                    };
                     let thief = thief.filter(|&key| is_recent && !stays(key));
                     let status = self.status(guest);
                     *status = match (thief, *status) {

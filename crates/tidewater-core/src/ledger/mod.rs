@@ -383,7 +383,8 @@ impl Ledger {
             }
             Action::Remove { person, generation, .. } => {
                 (!skips(person, generation)).then_some(())?;
-                let unseen = seats.has_invited(person, generation).then(|| graph.past(&parents));
+                let unseen =
+                    seats.joins_of(person, generation).next().map(|_| graph.past(&parents));
                 let unseen = unseen.into_iter().flat_map(|past| past.rest());
                 seats.on_removal(at, (person, generation), unseen, meter);
             }

@@ -122,7 +122,8 @@ impl Ledger {
 pub struct Heirs(Arc<BTreeMap<PersonId, Vec<PersonId>>>);
 
 impl Heirs {
-    /// The heirs of a ledger.
+    /// The heirs of a ledger. One who is out is heir only to keys that are revoked. Any other
+    /// may be a member's, on the word of a thief and its puppet, and be listed in epochs yet to come.
     pub fn of(ledger: &Ledger) -> Heirs {
         let mut replaced = BTreeMap::<_, Vec<_>>::new();
         ledger.replacements().for_each(|(new, old)| replaced.entry(new).or_default().push(old));
@@ -133,9 +134,11 @@ impl Heirs {
                 line.extend(earlier.filter(|&old| met.insert(old)));
                 next += 1;
             }
-            (heir, line.split_off(1))
+            let line = line.split_off(1);
+            let is_over = || line.iter().all(|&old| ledger.is_revoked(old));
+            (ledger.seats.stands(heir) || is_over()).then_some((heir, line))
         };
-        Heirs(Arc::new(replaced.keys().copied().map(forebears).collect()))
+        Heirs(Arc::new(replaced.keys().copied().filter_map(forebears).collect()))
     }
 
     /// The keys that this person had before, the latest first.

@@ -467,10 +467,14 @@ impl Seats {
         }
     }
 
-    /// Whether the holder of this seat has invited anyone, so that a removal's past matters.
-    pub(super) fn has_invited(&self, person: PersonId, generation: u32) -> bool {
+    /// The positions of the joins that were made from a seat. If there are any, a removal's past matters.
+    pub(super) fn joins_of(
+        &self,
+        person: PersonId,
+        generation: u32,
+    ) -> impl Iterator<Item = usize> + '_ {
         let tenure = self.by_generation.get(&(person, generation));
-        tenure.is_some_and(|&at| !self.tenures[at].joins.is_empty())
+        tenure.into_iter().flat_map(|&at| &self.tenures[at].joins).map(|&(at, _)| at)
     }
 
     /// A removal at this position, whose past lacks the entries at the `unseen` ones.

@@ -389,3 +389,24 @@ fn a_member_who_is_no_admin_gains_nothing_by_signing_as_if_there_were_none_or_th
     culprit.reaches = (0..3).into();
     siege.outlast(0..3, &mut culprit, |_| ());
 }
+
+/// A removal overturns the joins that it has not seen, and anyone may remove themselves.
+#[test]
+fn a_member_who_is_no_admin_cannot_take_its_guests_with_it_by_leaving_in_an_old_past() {
+    for detour in [false, true] {
+        let mut siege = Siege::start(2, 4);
+        let id = siege.id;
+        let old = forensics::ledger(siege.disk(1), id);
+        (2..4).for_each(|guest| _ = siege.add(1, id, guest));
+        siege.converge(id, 0..4);
+        let admin = siege.person(2);
+        siege.command(0, |node, now| node.choose_admins(now, id, &[admin]));
+        siege.run_for(SETTLE);
+        let mut culprit = siege.turn(1);
+        culprit.forger.ledger = old;
+        detour.then(|| culprit.forger.update(Action::Merge));
+        culprit.forger.remove(siege.person(1));
+        hand_over(&mut siege, &mut culprit, 0, &[]);
+        assert!(siege.is_seated(0, admin) && siege.is_seated(0, siege.person(3)));
+    }
+}

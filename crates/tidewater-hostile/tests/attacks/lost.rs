@@ -13,7 +13,7 @@ use tidewater_core::{
         update::{Action, Invite, Loss, Reinstatement, is_well_formed},
     },
     organisation::{
-        notice::{Notice, Order, Signatory},
+        notice::{Enrolment, Notice, Order, Signatory},
         spread::Bulletin,
     },
     wire::{Answer, Frame, Hello, Request, Wanted, Which},
@@ -309,4 +309,165 @@ fn the_thief_of_an_officer_fills_only_its_own_share_and_does_not_keep_the_mesh_b
     siege.revoke(4, 2, 0);
     let id = siege.id;
     siege.converge(id, 0..2);
+}
+
+/// The update by which a member confirms that the owner of a profile replaces a lost key.
+fn confirm(by: &mut Enemy, officer: &Signatory, lost: PersonId, invite: Invite) {
+    let notice = officer.announce(lost, Order::Replace(invite.profile.clone())).unwrap().into();
+    by.forger.update(Action::Replace { invite, notice });
+}
+
+/// Notices are no secret, so the member needs no officer's help.
+#[test]
+fn a_member_who_is_no_admin_cannot_bring_a_removed_replacement_back_with_its_old_notice() {
+    let mut siege = organised(4, 6);
+    let (id, admin, lost, heir) = (siege.id, siege.person(0), siege.person(2), siege.person(4));
+    siege.command(0, |node, now| node.choose_admins(now, id, &[admin]));
+    siege.revoke(5, 2, 0);
+    siege.run_for(SETTLE);
+    let (mut member, signatory) = (siege.turn(3), officer(&siege, 5));
+    let profile = Card::from_text(&siege.card(4)).unwrap().profile;
+    for generation in 0..2 {
+        member.forger.ledger = forensics::ledger(siege.disk(0), id);
+        confirm(&mut member, &signatory, lost, Invite { profile: profile.clone(), generation });
+        offer(&mut siege, &mut member, 0..2);
+        assert_eq!(siege.is_seated(0, heir), generation == 0);
+        if generation == 0 {
+            siege.remove(0, id, 4);
+            siege.pass(SETTLE, &mut [&mut member]);
+        }
+    }
+}
+
+/// The thief of an officer puts a member out, and has one puppet confirm another as their replacement.
+#[test]
+fn a_puppet_who_was_made_a_members_heir_is_given_nothing_that_is_written_after_its_removal() {
+    let mut siege = organised(4, 5);
+    let (id, victim, signatory) = (siege.id, siege.person(2), officer(&siege, 3));
+    let (mut puppet, mut heir) = (siege.stranger(77, 3), siege.stranger(78, 3));
+    let mut thief = siege.turn(3);
+    let invite = siege.stranger(79, 3).forger.invite(&heir.forger.identity, 0).invites()[0].clone();
+    thief.forger.remove(victim);
+    thief.forger.invite(&puppet.forger.identity, 0);
+    puppet.forger.ledger = thief.forger.ledger.clone();
+    confirm(&mut puppet, &signatory, victim, invite);
+    thief.forger.ledger = puppet.forger.ledger.clone();
+    offer(&mut siege, &mut thief, 0..3);
+    assert!(siege.is_seated(0, heir.forger.id()));
+
+    siege.revoke(4, 3, 10);
+    siege.run_for(SETTLE);
+    bring_all_back(&mut siege, 0);
+    siege.converge(id, 0..3);
+    siege.send(0, id, "long after");
+    siege.run_for(SETTLE);
+    let (head, asker) = (siege.head(0), heir.forger.asker());
+    let wanted = vec![Wanted { epoch: head.tag(), held: Vec::new() }];
+    heir.ask(siege.person(0), Request::Messages(wanted, asker));
+    siege.pass(SETTLE, &mut [&mut heir]);
+    assert!(heir.was_answered(|_| true) && !heir.intruder.has_heard_key(head.key()));
+    assert!(!heir.was_answered(|it| matches!(it, Answer::Messages(it) if !it.messages.is_empty())));
+}
+
+/// A node that is out goes by whoever invites it, and so takes the heirs of a private branch.
+#[test]
+fn a_revoked_officers_made_up_heir_gets_a_former_members_history_only_if_that_one_has_not_heard() {
+    assert_eq!([true, false].map(is_robbed_by_an_heir), [false, true]);
+}
+
+fn is_robbed_by_an_heir(is_enrolled: bool) -> bool {
+    let enrolled = Vec::from_iter((0..5).filter(|&node| node != 2 || is_enrolled));
+    let enrolled = NodeSet::from_iter(enrolled);
+    let mut siege = Siege::start_after(3, 5, |mesh| mesh.enrol(enrolled.clone(), 3..5));
+    let (id, signatory, former) = (siege.id, officer(&siege, 3), siege.person(2));
+    siege.send(0, id, "before the officer's time");
+    siege.run_for(SETTLE);
+    let (old, victim) = (siege.head(0), siege.person(1));
+    siege.add(0, id, 3);
+    siege.remove(0, id, 2);
+    siege.converge(id, [0, 1, 3]);
+    let (mut puppet, mut heir) = (siege.stranger(77, 3), siege.stranger(78, 3));
+    let mut thief = siege.turn(3);
+    siege.revoke(4, 3, 0);
+    siege.run_for(SETTLE);
+    siege.partition([0..2, 2..5]);
+
+    let invite = siege.stranger(79, 3).forger.invite(&heir.forger.identity, 0).invites()[0].clone();
+    thief.forger.invite(&puppet.forger.identity, 0);
+    puppet.forger.ledger = thief.forger.ledger.clone();
+    puppet.forger.remove(victim);
+    confirm(&mut puppet, &signatory, victim, invite);
+    let profile = Card::from_text(&siege.card(2)).unwrap().profile;
+    puppet.forger.update(Action::Join(vec![Invite { profile, generation: 1 }]));
+    offer(&mut siege, &mut puppet, [2]);
+    heir.ask(former, Request::Epoch(Which::Tag(old.tag()), heir.forger.asker()));
+    siege.pass(SETTLE, &mut [&mut heir]);
+    heir.intruder.has_heard_key(old.key())
+}
+
+/// A ledger knows nothing of rulings. The admin is offered back, as any thief's victim is.
+#[test]
+fn a_member_who_is_no_admin_can_remove_an_admin_with_a_revocation_that_was_taken_back() {
+    let mut siege = organised(3, 5);
+    let (id, admin) = (siege.id, siege.person(0));
+    siege.command(0, |node, now| node.choose_admins(now, id, &[admin]));
+    let order = Order::Revoke { at_unix_s: 0, age_s: 0, upheld: Some(Vec::new()) };
+    let ruling = Script::organisation().announce(siege.person(3), order).unwrap().to_text();
+    siege.command(4, |node, now| node.take_notice(now, &ruling));
+    siege.run_for(SETTLE);
+    let (mut member, revocation) = (siege.turn(2), revocation(&officer(&siege, 3), admin));
+    member.forger.update(Action::Remove {
+        person: admin,
+        generation: 0,
+        seen: Vec::new(),
+        requests: Vec::new(),
+        loss: Some(Box::new(Loss { revocation, is_witness: true })),
+        is_repeat: false,
+    });
+    offer(&mut siege, &mut member, 0..2);
+    assert!(!siege.is_seated(1, admin));
+    assert_eq!(siege.group(1, id).unwrap().wronged, [admin]);
+}
+
+/// A member who hears of a loss before an officer does removes the device, and that looks the same.
+#[test]
+fn someone_who_was_removed_and_dates_a_loss_before_that_has_a_replacement_offered() {
+    let mut siege = organised(3, 5);
+    let (id, expelled) = (siege.id, siege.person(2));
+    siege.run_for(6 * SETTLE);
+    siege.remove(0, id, 2);
+    siege.run_for(SETTLE);
+    siege.revoke(4, 2, 30);
+    let card = siege.card(3);
+    siege.command(4, |node, now| node.certify(now, &card, ("Ana", ""), Some(expelled)));
+    siege.run_for(SETTLE);
+    let group = siege.group(1, id).unwrap();
+    assert!(group.replacements.len() == 1 && group.members.len() == 2);
+}
+
+/// Node 1 is in no group and in nobody's kit, so only its one contact can tell it.
+#[test]
+fn strangers_who_pose_as_contacts_delay_a_revocation_for_someone_who_was_enrolled_later() {
+    for strangers in [0, 40] {
+        let mut siege = Siege::start_after(1, 3, |mesh| mesh.enrol([0], [0]));
+        let contact = siege.person(0);
+        let enrolment = Script::organisation().certify(siege.person(1), ("Late", ""), false);
+        let colleagues = vec![Card::from_text(&siege.card(0)).unwrap()];
+        siege.enrol_with(1, &Enrolment { certificate: enrolment.unwrap(), colleagues }.to_text());
+        siege.run_for(3 * SETTLE);
+        let state = Card::from_text(&siege.card(0)).unwrap().profile.organisation();
+        for number in 0..strangers {
+            let (mut stranger, state) =
+                (siege.stranger(100 + number, 0), state.map(|it| (it, [0; 8])));
+            let call =
+                Bulletin { state, notices: Vec::new(), held: None, turns: 0, is_contact: true };
+            stranger.intruder.say(contact, &Frame::Bulletin(call));
+            siege.pass(MOMENT / 5, &mut [&mut stranger]);
+        }
+        siege.revoke(0, 2, 0);
+        siege.run_for(6 * SETTLE);
+        assert_eq!(lost_count(&siege, 1), usize::from(strangers == 0));
+        siege.run_for(Duration::from_secs(1800));
+        assert_eq!(lost_count(&siege, 1), 1);
+    }
 }
