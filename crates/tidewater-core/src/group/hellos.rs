@@ -117,7 +117,8 @@ impl Hellos {
         let patience = tuning::LISTEN_LIMITS.0.max(cx.transport.trips(tuning::LISTEN_TRIPS));
         // The failure detector gives up too soon on a way that is far longer than the others.
         let is_down = |member| {
-            let is_found_down = net.reach(member) == Reach::Down && !net.is_condemned(member);
+            let is_found_down = net.reach(member) == Reach::Down && !net.is_condemned(member)
+                || net.is_usurped(member);
             (is_found_down
                 || trusts_survey && (overlay.is_missing(member) || net.is_condemned(member)))
                 && net.heard_at(member).is_none_or(|at| cx.now - at > patience)
@@ -298,7 +299,7 @@ impl Hellos {
             self.unheld.insert(ledger.peer, ledger);
         }
         let book = &common.keys.book;
-        if let Some(pool) = &hello.pool
+        if let Some(pool) = hello.pool.as_ref().filter(|_| common.is_large())
             && hello.ledger == book.digest()
             && common.seats(ledger.peer)
         {

@@ -206,13 +206,15 @@ impl Listening {
         let (owing, silent) = self.unaccounted(facts);
         let has_all = owing.is_empty() && (silent.is_empty() || is_sample_enough);
         let has_sure = sure > 0 || self.pool.values().any(|&it| it == Finding::Sure);
+        // Pools and surveys may all be the word of one member, whom this disk does not know to be out.
+        let is_hearsay = is_large && heard < tuning::LISTEN_PEERS;
 
         // These waits only add to the rule. They are for a witness whom the disk does not name.
         let is_fetching =
             facts.awaits_leftovers || facts.sources.iter().any(|it| self.is_source(facts, it));
         let least = if is_fetching {
             tuning::LISTEN_LIMITS.1
-        } else if !has_all || !has_sure && !facts.members.is_empty() {
+        } else if !has_all || is_hearsay || !has_sure && !facts.members.is_empty() {
             facts.patience
         } else if self.is_blank && heard >= 2 * sure.max(1) {
             // Where as many have lost their disks, the few who are sure may be the ones who were

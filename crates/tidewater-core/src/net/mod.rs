@@ -294,7 +294,12 @@ impl<T: Clone> Net<T> {
         }
     }
 
-    /// Whether a peer is down for that reason alone.
+    /// Whether some other node answers at a peer's address, which keeps it from being found down.
+    pub fn is_usurped(&self, person: PersonId) -> bool {
+        self.table.get(person).is_some_and(|link| link.path.is_usurped())
+    }
+
+    /// Whether a peer is down only because it was condemned.
     pub fn is_condemned(&self, person: PersonId) -> bool {
         self.table.get(person).is_some_and(|link| link.detector.is_condemned)
     }

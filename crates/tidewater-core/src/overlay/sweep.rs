@@ -23,7 +23,9 @@ impl Sweep {
     /// These are missing now. It begins anew if any of them was not.
     pub fn replace(&mut self, now: Instant, me: PersonId, missing: &BTreeSet<PersonId>) {
         if self.people.iter().filter(|it| missing.contains(it)).count() < missing.len() {
-            (self.turns, self.due_at) = (0, now + tuning::SWEEP_GAPS.0);
+            // A sounding that is nearly due is not put off, or new claims could do that for ever.
+            let (soon, due_at) = (now + tuning::SWEEP_GAPS.0, self.deadline());
+            (self.turns, self.due_at) = (0, due_at.map_or(soon, |at| at.min(soon)));
         }
         self.people = missing.iter().copied().collect();
         self.people.sort_by_cached_key(|&person| me.affinity(person));

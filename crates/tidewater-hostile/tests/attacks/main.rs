@@ -16,6 +16,7 @@ mod lost;
 mod member;
 mod nuisance;
 mod outsider;
+mod overlay;
 mod recording;
 mod relays;
 mod removed;
