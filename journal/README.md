@@ -35,6 +35,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [phone](phone.md) | How does the app get onto a phone, safely and with no internet? |
 | | [orders](orders.md) | How does a sender learn that an order has arrived, and been read? |
 | attacks | [hostile peers](hostile-peers.md) | What does a lying peer get away with? |
+| | [attacks on the second design](attacks-on-the-second-design.md) | What did admins, heirs, expiry and the overlay let through? |
 | | [requests](requests.md) | What may a stranger's group do, and how are false names told from true? |
 | | [twins](twins.md) | How is a sender caught who tells two people different things? |
 | | [short names](short-names.md) | Which IDs and hashes are worth grinding? |
