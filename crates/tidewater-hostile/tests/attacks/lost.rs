@@ -395,11 +395,12 @@ fn is_robbed_by_an_heir(is_enrolled: bool) -> bool {
     let invite = siege.stranger(79, 3).forger.invite(&heir.forger.identity, 0).invites()[0].clone();
     thief.forger.invite(&puppet.forger.identity, 0);
     puppet.forger.ledger = thief.forger.ledger.clone();
-    puppet.forger.remove(victim);
+    siege.people(0..2).into_iter().for_each(|member| _ = puppet.forger.remove(member));
     confirm(&mut puppet, &signatory, victim, invite);
     let profile = Card::from_text(&siege.card(2)).unwrap().profile;
     puppet.forger.update(Action::Join(vec![Invite { profile, generation: 1 }]));
-    offer(&mut siege, &mut puppet, [2]);
+    puppet.serve(former, Answer::Ledger(puppet.forger.offer()));
+    siege.endure(SETTLE, &mut puppet, |_| (), |it| it.is_seated(2, heir.forger.id()));
     heir.ask(former, Request::Epoch(Which::Tag(old.tag()), heir.forger.asker()));
     siege.pass(SETTLE, &mut [&mut heir]);
     heir.intruder.has_heard_key(old.key())
