@@ -91,11 +91,13 @@ impl Fetch {
                 continue;
             }
             // The map has changed since it spoke, and what it has is now for a bridge to bring.
+            // No bridge leads to someone of this place, whatever its gateway says of them.
             if (lead.failures() > 0
                 || common.overlay.is_missing(peer)
                 || matches!(lead.want, Want::Leaves(_)) && !common.keys.is_about_to_commit())
                 && common.keys.head.tag().is_some()
                 && !rounds::is_mine(cx, common, peer)
+                && !common.overlay.is_served_at_home(peer)
                 && common.seats(cx.me)
             {
                 continue;
