@@ -68,3 +68,11 @@ None of the old numbers was shown to be wrong. Where the system falls short of o
 - The calm rule is new, and reads "whom no other lists" as no other *running member*. So it says nothing of two members who are alone, if one of them has no epoch. The quiet phase's rule still does.
 - `promises/gate.rs` takes whichever node is gated first, not node 11, which may hear of the removal and its commit at once. The limits are the same.
 - Two breakages moved to `twin-removals`, and must break the same clauses there. Outside check 6 now also counts what is offered ahead or late.
+
+## A second reading: long summaries, and the pace of ageing
+
+| the change | what was found | what was done |
+|---|---|---|
+| `keep_turn`: a peer whose pages of a whole ledger were half full was never sent to the back of the queue. | **Unsound.** It was said to end when the 64 MB of room ran out. But a page with another root begins a new fetch, which weighs nothing, so a member could send first pages for ever. Its victim then did not learn of a renaming that two honest members held. The older attacks passed, since what they hide comes with a commit, which is a second lead. | A member again gives eight pages a turn. A node with no seat gives 64, and then the peer queues. `leads::a_member_who_sends_summaries_without_end_hides_no_update` fails with the old rule. The price is that a returning member may again begin a summary of over 12,000 leavers at several peers. |
+| `lasting.rs`: a turn of churn takes 5 s, not 3. | **Right.** With 3 s put back, both tests of 2,000 updates pass, and so does the one of 100,000 among the same people. The one with 50,000 leavers ends when `add` answers `Busy`. That is `UPDATE_RATION` at work: three members were making 2,400 updates an hour, sixty times the stated rate. | Kept. The counts and the limits are the same, and the test is about age, not pace. It does leave fewer epochs in a quarter of an hour, but the old group is weighed only after those have gone. |
+| `admins::a_guest_whose_join_came_too_late…` | It asserted that the guest believes itself a member. | It asserts `Refused`, and `Member` once an admin has added it. |

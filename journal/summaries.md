@@ -44,6 +44,15 @@ for what it has no right to now. Another member's does, or an update that was ri
 | the group opens by itself after a silence | Every long split opens it, and nobody has asked for that. |
 | **a member claims it, and any admin's node answers by itself** | Chosen. It takes an hour of silence and a person's tap, and everyone is shown. |
 
+Two who work together are not that way out, but the price of splits. To refuse at least their removal of an admin was weighed. A senior thief, removed by one side of a split, could then make itself
+the admin on the other and stay. So what they do counts, and is shown as done without an admin.
+
+## Saying why
+
+A guest whose join was refused, and a member whose ledger is apart, both called themselves members and heard nothing. Each now has a standing of its own, `refused` or `stranded`, as a schism has.
+Both are words to the user, and change nothing in the ledger: a guest that dropped its join could not take it back if another member turned out to have it, and an apart ledger can be made up by anyone.
+Each is said only after nine seconds, since both are often true for a moment on the way back in.
+
 ## Figures
 
 `cargo test --release -p tidewater-drill --test lasting -- --ignored --nocapture` gives these. The group has a hundred members, of whom three are running. Bytes of heap are the core's alone.
@@ -58,7 +67,7 @@ for what it has no right to now. Another member's does, or an update that was ri
 With 50,000 who left, 2.5 MB more than twice a new group's is allowed. The short test of 2,000 updates had passed, and hidden two faults:
 
 - The asker lets another peer have a turn after eight pages, and each peer began the summary again. So a joiner fetched it from all three members, and would have from more.
-  It now stays with a peer whose pages of a whole ledger are at least half full. A liar can so hold it up for as long as it takes to send the 64 MB that may wait.
+  A node with no seat now gives such a peer 64 pages. The first rule had no bound, and [a liar could use that](changed-tests.md#a-second-reading-long-summaries-and-the-pace-of-ageing).
 - A start copied the list of those who left several times in decoding it. They are now records of one size, which are searched as they lie.
 
 A start's time is not asserted. To open a real store and a node took at best 3.0 ms for a new group and 10.9 ms with 15,000 who left, on a busy machine. That is more than twice, though
