@@ -170,21 +170,20 @@ fn two_camps_of_a_large_group_are_joined_by_the_one_member_who_hears_both_wherev
     }
 }
 
-/// Nobody looks for most of those whom it has found down, so this rests on the gateway's word.
+/// A copy for someone who is down gets one try, and only the gateway's word brings most of them back.
 #[test]
-fn after_a_heal_every_member_reaches_all_by_the_push_again() {
-    for members in [12, 48] {
-        let (mut mesh, group) = settled(members, members);
-        mesh.partition([0..members / 2, members / 2..members]);
-        (0..members).for_each(|node| _ = mesh.send(node, group, "apart"));
-        mesh.run_for(secs(20));
-        mesh.heal();
-        mesh.run_for(secs(10));
-        for node in 0..members {
-            let text = format!("from {node}");
-            mesh.send(node, group, &text);
-            let has_come = |mesh: &Script, to| to == node || mesh.inbox(to, group).contains(&text);
-            mesh.wait_for(secs(1) / 2, |mesh| (0..members).all(|to| has_come(mesh, to)));
-        }
+fn after_a_heal_lost_copies_are_repeated_for_everyone_again() {
+    let (mut mesh, group) = settled(30, 30);
+    mesh.partition([0..15, 15..30]);
+    (0..30).for_each(|node| _ = mesh.send(node, group, "apart"));
+    mesh.run_for(secs(20));
+    mesh.heal();
+    mesh.run_for(secs(10));
+    mesh.set_link(LinkKeys { loss: Some(0.1), ..reference_link() });
+    for node in 0..30 {
+        let text = format!("from {node}");
+        mesh.send(node, group, &text);
+        let has_come = |mesh: &Script, to| to == node || mesh.inbox(to, group).contains(&text);
+        mesh.wait_for(secs(1), |mesh| (0..30).all(|to| has_come(mesh, to)));
     }
 }
