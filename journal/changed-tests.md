@@ -76,3 +76,52 @@ None of the old numbers was shown to be wrong. Where the system falls short of o
 | `keep_turn`: a peer whose pages of a whole ledger were half full was never sent to the back of the queue. | **Unsound.** It was said to end when the 64 MB of room ran out. But a page with another root begins a new fetch, which weighs nothing, so a member could send first pages for ever. Its victim then did not learn of a renaming that two honest members held. The older attacks passed, since what they hide comes with a commit, which is a second lead. | A member again gives eight pages a turn. A node with no seat gives 64, and then the peer queues. `leads::a_member_who_sends_summaries_without_end_hides_no_update` fails with the old rule. The price is that a returning member may again begin a summary of over 12,000 leavers at several peers. |
 | `lasting.rs`: a turn of churn takes 5 s, not 3. | **Right.** With 3 s put back, both tests of 2,000 updates pass, and so does the one of 100,000 among the same people. The one with 50,000 leavers ends when `add` answers `Busy`. That is `UPDATE_RATION` at work: three members were making 2,400 updates an hour, sixty times the stated rate. | Kept. The counts and the limits are the same, and the test is about age, not pace. It does leave fewer epochs in a quarter of an hour, but the old group is weighed only after those have gone. |
 | `admins::a_guest_whose_join_came_too_late…` | It asserted that the guest believes itself a member. | It asserts `Refused`, and `Member` once an admin has added it. |
+
+## Since 39ab208: the overlay, summaries, expiry and addresses
+
+Every altered or deleted line of a test was read again, up to 4f382f2, by someone who had not changed it. Those that only follow a new field or signature are left out here.
+
+### Weaker, and made strict again
+
+| test | the change | what was found | what was done |
+|---|---|---|---|
+| `frames::cost_of_talk`, which two attacks use | Its forged labels named people in the order of the nodes, and not of the roster. | Hardly any label made a place, so the group was not scattered. With true labels, talk cost **3.7 times** as much, and the limit is 2. A gateway who was alone had no round trips to compare others with, so places of one never merged. | Restored, and such a gateway now goes by the nearest. Talk costs 1.16 times as much. |
+| `frames::scattered` | Given one person 500 times, it made one label where it had made 500. | It passes with 500. | Restored. |
+| The fuzzer's claims | Their labels named nobody, so they made no place. | | Mended in b343bd1. |
+| `partners::two_camps…` and `…one_thread…` | Deleted with the ring of partners. | Nothing else joined two camps of a large group by one member, or had a camp of one. Whole nodes pass both, at 200 members. | Both are in `bridges`. The first tries four places of the bridge among 70 members, where the unit test tried all 200 without a network. |
+| `paths::a_partition_costs_little…` | The test itself now tells the node that the unsought are back, so its last line says little. | Without that it fails: the job has moved to the overlay, where nothing tested it. | `bridges::after_a_heal…`. At 10% loss the slowest of 30 messages takes 0.33 s, and 2.1 s if the gateway's word is ignored. The limit is 1 s. |
+| `survey::a_queue_that_makes_some_seem_far…`, `places::members_of_one_subnet…` | Deleted, though both rules remain. | They hold. | Written again for the overlay. That surveys come ever more seldom has no unit test now. |
+| The verdict's `signed_again` (2707f79) | It excused any removal by a later life while the first still waited. | It would also have excused a node that signs again although it has the first one back, which `requests` exists to prevent. | That is a wrong roster again, and has its story. |
+| `nodes/main.rs` | A new line took over the mark that keeps `pressure` to Linux. | | Restored. |
+
+### Weaker, with a reason
+
+| test | the change | the reason |
+|---|---|---|
+| `hoarding::…floods_a_small_disk…` | 80 s of flood, not 40. With 40 it fails, having taken 28 MB and then 32. | A text is now on the disk once, so the same ration takes twice the traffic. Its limits are the same. |
+| `survey::jitter_is_no_reason…`, `…left_to_a_near_member…` | A survey may now cost three soundings of each member, and is left to a senior who is far. | It has to find the missing too. Jitter must still make nobody far, and those who are far survey in turn. |
+| The tests of hails, scans, walks, waves and mDNS | Deleted with their mechanisms. | Soundings, the sweep, the tree and beacons have their own, and `bridges` has hubs. The test of soundings counts every byte. |
+| The fuzzer's "never rests" (b343bd1) | A step that sends a sounding is not counted. | Soundings are paced a quarter of a millisecond apart. So this check would miss a node that sounds without end, and only their allowance bounds that. |
+| `outside/judge` | A replacement may read for its lost device, and a revoked key is owed nothing. `group_full` and a disk's errors are allowed answers, and two machines' clocks may differ by 50 ms. | Its runs now have those cases. The errors are allowed only where the record shows a full group or disk. |
+| The model's check of authors | The author of a `Reinstate` must be out, where any other must stand. | That is what the update is for. |
+
+The verdict's changes were held against [the format](../scenarios/FORMAT.md#the-verdict). Each has a story on both sides of its line.
+
+| commit | it now | against the format |
+|---|---|---|
+| b54a8bb | Counts as a sender's company whoever was a member while in reach. | It follows "a member was in reach" more closely, and is stricter for someone who is removed later. |
+| 7e84307 | Does not count someone whose removal was reported applied, and is in the sender's ledger. | The format's members are those whom the applied updates imply. |
+| 2331733 | Compares a seal with the removal that was asked for, and not with an earlier one that was dropped. | As strict. The earlier one is judged by itself. |
+| e74ac89 | Holds a later life only to the copy that it reported. | The format judges each life apart. A later life that sealed a second copy and never reported it would now be missed. |
+| da73805 | Takes a card that was made between a stopped node's roam and its start for no word of its address. | **Looser than the letter**, by which any card will do. That card has the old address, so no node could do better. Such pairs are counted in `waived`. |
+| 40a12b8 | Lets the "applied" of a starter that is out be true of a side that only the rule on addresses puts out of its reach. | That side must have taken and carried out the removal, so the word is true of it. The rule is there to excuse a node, and had accused one. |
+| 24ef291 | Lets a node's daily refresh restart the ten seconds. | The format says "no update was started". It takes 12 hours, so no short run is affected. |
+| 94d94e4, in `outside/` | Counts a witness only while it holds a removal that stands at the end. | Those are the format's words. |
+
+### Not weaker
+
+- `links::a_vital_frame…` expects one more event, in the same exact order. Three tests in `net/tests/` are no longer ignored.
+- `hoarding::…sync_that_hangs` doubles the bytes on the disk, since a text also waits in its event. The bound on memory is the same.
+- The listening's tests now demand that no time ends it. The lure and the forger fill the hello's new fields so that they are still heeded.
+- The tests of the doctor and of the card's first address have moved.
+- `api/routes.rs` keeps the guard against phones on the same four calls. Only one of them was tested, and `pairing.test.js` now tries all four.
