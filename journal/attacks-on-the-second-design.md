@@ -10,6 +10,7 @@ rule: who chooses its inputs? Each guess became a test before anything was chang
 | Another node has a dead member's address, as after a new lease | Every member who restarted listened for over 60 s, and sent nothing: each hint began the failure detector's count anew | The listening counts an address as down once the path has found it usurped. 4.0 s |
 | A member says ten times a second that someone new is missing, to 40 who each have a place | A message had not come after 60 s, since each claim put the sweep off by 250 ms | A claim never puts a sounding off. 30 ms |
 | It makes itself gateway, and says that all the others of its place are missing | One node had not learned of its removal after 10 s, since it fetched nothing from the missing | A node fetches from anyone of its own place |
+| The same in a group of 42, on 18 further seeds | On four, another's removal had not reached everyone after 10 s, since the ring left out the missing | Whoever of its place has answered a node is in its ring. 5.8 s at worst on 30 seeds |
 | A member has a message kept under an epoch that nobody is in, and pushes the commit 560 s later | Others wrote under it, and a message that was to be kept 600 s was erased early | A head whose term has run for a span is worn |
 | A member who is no admin leaves, in a past without its joins | Its guests lost their seats, the admin among them | Its own word does not count for that |
 | It confirms a replacement again, after an admin has removed the heir | The heir was back | A notice is good for the heir's first seat only |

@@ -291,6 +291,7 @@ pub fn precedence(cx: &Context, common: &Common, peer: PersonId) -> Duration {
 pub fn is_mine(cx: &Context, common: &Common, peer: PersonId) -> bool {
     let Common { overlay, sync, .. } = common;
     overlay.is_at_home(peer)
+        || overlay.has_greeted(peer)
         || !common.seats(peer)
         || sync.gossip.followers().any(|follower| follower == peer)
         || overlay.contacts(&cx.transport).contains(&peer)

@@ -149,8 +149,14 @@ impl Overlay {
 
     /// Those who come next in the ring, and may answer.
     pub fn successors(&self, net: &impl Network) -> impl Iterator<Item = PersonId> {
-        let is_there = |&it: &PersonId| !self.is_missing(it) && !net.is_silent(it);
+        let is_there =
+            |&it: &PersonId| (!self.is_missing(it) || self.has_greeted(it)) && !net.is_silent(it);
         self.ring.iter().copied().filter(is_there).take(tuning::SUCCESSORS)
+    }
+
+    /// Whether someone of this place has answered this node, though its gateway has them missing.
+    pub fn has_greeted(&self, person: PersonId) -> bool {
+        self.greeted.contains(&person)
     }
 
     /// Whether the group is known to be in more than one place.

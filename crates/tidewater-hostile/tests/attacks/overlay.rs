@@ -77,8 +77,8 @@ fn redraw(lie: Lie, people: Vec<PersonId>) -> impl FnMut(&mut Enemy) {
 /// A message that is dropped waits for the next round of anti-entropy, and then for a bridge that never comes.
 const DROPPED_MESSAGE_WAIT: Duration = Duration::from_secs(20);
 
-fn outlast_maps(honest: NodeIndex, lie: Lie) {
-    let mut siege = Siege::start(honest + 2, honest + 2);
+fn outlast_maps(seed: u64, honest: NodeIndex, lie: Lie) {
+    let mut siege = Siege::start_seeded(seed, honest + 2, honest + 2, |_| ());
     let (mut culprit, id, other) = (siege.turn(honest), siege.id, siege.person(honest + 1));
     let mut mischief = redraw(lie, siege.people(0..honest));
     siege.suffer(4 * MOMENT, &mut culprit, &mut mischief);
@@ -99,13 +99,19 @@ fn outlast_maps(honest: NodeIndex, lie: Lie) {
 #[test]
 fn a_member_who_keeps_redrawing_the_map_and_drops_everything_costs_no_message_and_no_removal() {
     for lie in [Lie::Gateway, Lie::Bridge, Lie::Desert, Lie::Flicker, Lie::Hermits] {
-        outlast_maps(6, lie);
+        outlast_maps(1, 6, lie);
     }
 }
 
 #[test]
 fn nor_does_one_who_is_the_only_bridge_of_a_large_group_or_has_each_of_it_alone() {
-    [Lie::Bridge, Lie::Hermits].into_iter().for_each(|lie| outlast_maps(LARGE, lie));
+    [Lie::Bridge, Lie::Hermits].into_iter().for_each(|lie| outlast_maps(1, LARGE, lie));
+}
+
+/// With these keys it is also given the commit to pass on.
+#[test]
+fn members_whom_their_gateway_has_missing_still_tell_each_other_of_a_removal() {
+    [2, 8].into_iter().for_each(|seed| outlast_maps(seed, LARGE, Lie::Gateway));
 }
 
 /// It begins with no labels, and takes none that is so far ahead.

@@ -162,8 +162,18 @@ impl Siege {
         nodes: NodeIndex,
         prepare: impl Fn(&mut Script),
     ) -> Siege {
+        Siege::start_seeded(1, members, nodes, prepare)
+    }
+
+    /// The same with other keys, and so with other relays and another ring.
+    pub fn start_seeded(
+        seed: u64,
+        members: NodeIndex,
+        nodes: NodeIndex,
+        prepare: impl Fn(&mut Script),
+    ) -> Siege {
         let link = LinkKeys { delay_ms: Some(10.0), ..LinkKeys::default() };
-        let mut script = Script::start_with(1, nodes, link);
+        let mut script = Script::start_with(seed, nodes, link);
         prepare(&mut script);
         let id = script.create_group(0..members);
         script.run_for(SETTLE);
