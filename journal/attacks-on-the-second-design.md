@@ -39,3 +39,20 @@ What was not closed is in [the threat model](../docs/threat-model.md).
 The app announced a filling disk on nodes that were seconds old. The forecast spread any fall over an hour at least and looked a week ahead,
 so a fall of 0.6% of the free space was enough, which any download on a small disk gives. It now looks ahead seven times as far as its samples go back,
 as it always did with a full day of them. The price is that nothing is announced in the first ten minutes of a new data folder.
+
+## Fuzzing
+
+The nonsense had every kind of frame, but its group had no organisation, so every notice was turned away at once. Nor did it make a replacement,
+a reinstatement, a record of a loss, a time to keep messages, a pool that said anything, or a claim whose gateway exists. It does now, and the decoders take summaries and notices.
+
+| target | at wire version 5 | at version 6 |
+|---|--:|--:|
+| `decoders` | 31,176,553 | 24,062,848 |
+| `links` | 268,072 | 164,589 |
+| `member` | 63,011 | 69,789 |
+| `crowd` | 4,712 | 5,710 |
+
+That is 55.8 million inputs in about 140 minutes of busy cores, and only 143,222 of them went into whole nodes, at some 30 a second. Both runs came before the last fixes.
+The aim was 200 million, most of them into whole nodes, which would take over a month of one core.
+
+No input made the core panic. Two stopped a fuzzer, and both were faults of its checks: a node that has been revoked is right to seal nothing, and a survey's paced soundings are no spinning.
