@@ -271,6 +271,8 @@ pub const MOST_OPEN_DUTIES: usize = 256;
 pub const MOST_PARKED_BYTES: usize = 128_000;
 /// A commit that is pushed: one in which every serial of the largest group has changed fits.
 pub const MOST_COMMIT_BYTES: usize = 32_000;
+/// The commits that wait for one peer. If it has died unnoticed, it replays them when it is back.
+pub const MOST_QUEUED_HEIGHTS: u64 = 8;
 /// The epochs with one prefix that a brief is tried against. Honestly there is one.
 pub const MOST_NAMESAKES: usize = 4;
 /// A sender is told to wait if its message would be this long in the node's own queue,

@@ -24,6 +24,7 @@ use crate::{
     net::{Class, Reach},
     organisation::spread::Bulletin,
     ranges::Ranges,
+    tuning,
 };
 pub use crate::{
     overlay::places::{Claim, Label, PlacesDigest},
@@ -257,12 +258,13 @@ impl Frame {
     }
 
     /// What it is about, if it makes needless all that its sender has said on that before.
-    /// A peer who answers is best off with every commit, and one who comes back with only the last.
+    /// A peer who answers is best off with the last few commits, and a silent one with the last.
     pub(crate) fn subject(&self, reach: Reach) -> Option<(&'static str, Option<GroupId>, u32)> {
         Some(match *self {
             Frame::Ping => ("ping", None, 0),
-            Frame::Push(short, Item::Commit(..)) if reach != Reach::Up => {
-                ("commit", None, u32::from_le_bytes(short))
+            Frame::Push(short, Item::Commit(ref commit, _)) => {
+                let kept = if reach == Reach::Up { tuning::MOST_QUEUED_HEIGHTS } else { 1 };
+                ("commit", None, u32::from_le_bytes(short) ^ (commit.header.height % kept) as u32)
             }
             Frame::Unknown(short) => ("unknown", None, u32::from_le_bytes(short)),
             Frame::Talk(group, Talk::Hello(Hello { echo: Some(_), .. })) => {

@@ -136,3 +136,20 @@ fn commits_that_were_pushed_while_a_node_was_briefly_dead_are_not_replayed() {
         assert!(processed <= 16, "{processed} commits after {dead_ms} ms");
     }
 }
+
+#[test]
+fn a_flurry_of_commits_before_a_dead_node_is_missed_is_not_replayed() {
+    for seed in 1..=8 {
+        let link = LinkKeys { delay_ms: Some(30.0), ..LinkKeys::default() };
+        let (mut mesh, group) = settled_on(Script::start_with(seed, 4, link), 4);
+        mesh.inflict(AWAY, NodeFault::Kill);
+        for _ in 0..200 {
+            mesh.refresh(0, group);
+            mesh.run_for(Duration::from_millis(3));
+        }
+        mesh.inflict(AWAY, NodeFault::Start);
+        mesh.converge(group, 0..4);
+        let processed = mesh.node(AWAY).unwrap().0.stats().commits_processed;
+        assert!(processed <= 16, "{processed} commits with seed {seed}");
+    }
+}
