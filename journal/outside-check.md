@@ -292,3 +292,53 @@ Nobody on the sender's side knew of that, and the two messages were sealed at 73
 [the verdict](../docs/verdict.md#readings) does not. Now a witness counts if it held, when the wait began, a removal by an author whose removal some member still holds at the end.
 
 **Check 32 came close to its limit in large groups** on a2f6256. The four runs on 694a60a were quicker, but nothing shows that its cause is gone.
+
+## An organisation, and 500 members on real machines
+
+Checks 55 to 62 are for what is newly promised: an organisation, lost devices, replacements, admins and expiry. The rows that are not checked are now 63 to 73.
+They were written from the documents. The code was read only afterwards, to find the causes of the two failures below.
+
+**The problem with the earlier real cuts** was that the drill recorded them and its own verdict judged them, and that its first machine can't lose its power.
+So [on_machines.py](../outside/PROMISES.md#on-real-machines) has no coordinator: the machines share a kit and a clock, and each writes down a request before it makes it.
+Every run has 520 nodes on five machines of 8 cores, with 20 to 30 ms of delay between machines. It has two partitions of about 20 s, a disk that is full to the last block for 14 s under
+104 nodes, a power cut of one machine, and **a blackout of all five**. That makes 624 power losses of a node, beside 33 kills, 30 pauses, a restore, a wipe, a revocation and a replacement.
+A run ends either with the heal of a three-way split or with the blackout, each in a storm of 130 updates. Where it ends with the heal, the blackout is in the storm before.
+
+### The first pass
+
+On real machines:
+
+| commit | seed | loss | ends with | messages | showings | epochs | converged within | checks |
+|---|---|---|---|---|---|---|---|---|
+| 56a638e | 1 | 5% | the heal | 1,798 | 486,756 | 676 | 7.2 s | 41 held; 22 and 61 failed by our own fault |
+| 56a638e | 2 | 5% | the blackout | 2,087 | 557,155 | 741 | 1.6 s | 43 held |
+| 83a58eb and the first fix | 3 | 5% | the heal | 1,831 | 529,233 | 644 | 8.2 s | 42 held |
+| e0e3ef6 | 4 | 10% | the blackout | 2,086 | 520,710 | 720 | 2.2 s | 43 held |
+
+The other checks have no case there. The times are to the end of the first survey in which all agreed, and a survey of 520 nodes takes 2 to 4 s. After a blackout they count from the last
+node's start, and the recorder took up to 19 s to start them all, so most nodes had longer. In seed 1 the faults came 10 s later than meant, so its blackout missed the storm. Seed 4 also froze one whole machine for 12 s.
+
+On one machine, behind the relay:
+
+| commit | seeds | nodes | converged within | with one link | failed, of 62 checks |
+|---|---|---|---|---|---|
+| 56a638e | 2018 to 2022 | 80 | 6.0 s | 0.3 to 7.0 s | **60** in all five |
+| 83a58eb and the first fix | 2101, 2102, 2218 to 2222 | 14 | 2.2 s | 0.2 to 3.6 s | **11** in 2220 |
+| 83a58eb and the first fix | 2118 to 2122 | 80 | 2.5 s | 2.5 to 6.0 s | none |
+
+**Check 60: a kill made a message outlive its time.** A node writes down its running time at each look for what is due, but that write waited up to 3 s for a sync.
+A kill in those seconds took back the whole wait between two looks, which is 7 s here and up to ten minutes for longer times. The message went after 135 s, and at the others after 126 s.
+The look now asks for its sync (a01f321). The story's kill happens to fall 2 s after a look, and its allowance of 15 s is ours and not the documents'. OpenAPI also said that a message goes
+"up to a quarter" of its time late, where the shortest times take a minute more. It now says so.
+
+**Check 11: a replay again.** The group made its 400 epochs in 1.3 s. Only a peer who is known to be silent had its queued commits replaced, so all from the first tenth of a second stayed in the queue.
+The node followed 16 of them, up to height 33, and then jumped to 401. Now at most eight heights wait for any peer (a745e98). The new test counted 25 commits without that.
+
+**Our own faults.** No limit of the first 54 checks changed, but these readings were added for cases that could not arise before, and want a second reader.
+
+- Seed 1 at first failed 2, 4, 5 and 35 for the revoked device alone, which still called itself a member. The documents owe it nothing, and it does learn that it is lost.
+  Its own view of a group is now left out. A roster that lists it still fails.
+- It failed 38 for 569 events, by at most 11 ms and always between two machines. Their clocks may now differ by 50 ms.
+- Its replacement was never enrolled, because the machine was off at that moment. That is its failure of 22 and 61. Such a step is now made late.
+- The recorder did not connect again when a full disk ended a stream, as the API says that it must. So in seeds 1 and 2 one machine's events were read only after the blackout.
+- Checks 9 and 25 now accept `group_full` in a group that had 500 members, and 25 a 503 from a disk that was really full.
