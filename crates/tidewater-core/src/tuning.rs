@@ -174,8 +174,8 @@ pub const MOST_PREDECESSORS: usize = 4;
 // Summaries and admins. See journal/summaries.md.
 
 /// The updates between two summaries: one for this many members, and for this many who have left.
-/// That adds a sixth to what a joiner fetches of the first, and five bytes of memory to the second.
-pub const PEOPLE_PER_UPDATE: (usize, usize) = (8, 512);
+/// That adds a sixth to what a joiner fetches of the first, and a few bytes of memory to the second.
+pub const PEOPLE_PER_UPDATE: (usize, usize) = (8, 1024);
 /// But at least this many, which are 5 KB. Each summary is an update too.
 pub const LEAST_SUMMARY_PERIOD: usize = 24;
 /// The most history that a node without any is sent, as after a wipe: most of a day's, and 120 KB.

@@ -66,7 +66,7 @@ fn check_days(scenario: &Scenario, day_s: u64) {
 
 /// `FORTNIGHT` may name another scenario, and `FORTNIGHT_DAY_S` the length of its days.
 #[test]
-#[ignore = "takes two to four hours"]
+#[ignore = "takes three to four hours"]
 fn a_fortnight_keeps_every_promise_and_its_last_day_costs_no_more_than_its_second() {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/fortnight.toml");
     let file = std::env::var("FORTNIGHT").map_or(file, Into::into);
