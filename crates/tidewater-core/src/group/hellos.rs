@@ -13,6 +13,7 @@ use crate::{
     codec,
     context::Context,
     epochs::{Keys, header::Epoch, winner},
+    identity::{Profile, Signed},
     ids::{GroupId, PersonId, Run},
     net::{Class, Reach},
     sync::{
@@ -61,6 +62,14 @@ impl Hellos {
         self.listening = Some(Listening::new(now, is_blank));
     }
 
+    /// Begins to listen to a group that has just been fetched.
+    pub fn listen_anew(&mut self, cx: &Context, common: &Common) {
+        let is_own = |profile: &Signed<Profile>| profile.card == cx.own.profile().card;
+        let mut listening = Listening::new(cx.now, true);
+        listening.is_newcomer = common.keys.book.profile(cx.me).is_some_and(is_own);
+        self.listening = Some(listening);
+    }
+
     pub fn is_listening(&self) -> bool {
         self.listening.is_some()
     }
@@ -95,6 +104,8 @@ impl Hellos {
         let trusts_survey = common.is_large();
         let Common { keys, mail, overlay, sync, .. } = common;
         let Some(listening) = &mut self.listening else { return false };
+        listening.is_newcomer &=
+            keys.leaves.get(cx.me).is_none_or(|leaf| (leaf.serial, leaf.revision) == (0, 0));
         let is_about_updates = |it: &&Lead<Want>| {
             matches!(it.want.topic(), Topic::Ledger | Topic::Updates)
                 && cx.transport.net.reach(it.peer) != Reach::Down
@@ -426,7 +437,10 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
     if let Some(head) =
         hello.head.filter(|_| hello.places != places && hello.places.serials >= places.serials)
     {
-        sync.asker.note(peer, true, Want::Places(head, hello.places), cx.now);
+        // One who has a map is pushed each change to it.
+        let is_pushed = places.serials > 0 && overlay.is_at_home(peer);
+        let due_at = cx.now + cx.transport.trips(2 * u32::from(is_pushed));
+        sync.asker.note(peer, true, Want::Places(head, hello.places), due_at);
     }
 }
 

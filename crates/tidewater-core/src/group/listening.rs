@@ -10,6 +10,9 @@
 //! which is to say not listening themselves. When all have started together there are none, so
 //! listeners with the same ledger pool what they have found.
 //!
+//! A *newcomer* has had no earlier life in the group, and so has forgotten nothing. For it a few who
+//! are listening too are enough, or a crowd that is invited together would wait for its slowest.
+//!
 //! No limit of time ends it, since a jam would outlast any. A member who keeps its link up and
 //! withholds its ledger looks just like one in a jam, so it is named, and the user can remove it.
 
@@ -74,6 +77,8 @@ struct Answer {
 pub struct Listening {
     /// Whether the group was not on the disk, so that this node knew none of its members.
     is_blank: bool,
+    /// Whether it was invited by this disk's card, and has met no sign of an earlier life.
+    pub is_newcomer: bool,
     answers: BTreeMap<PersonId, Answer>,
     /// In a large group, what this listener and others have found.
     pool: BTreeMap<PersonId, Finding>,
@@ -95,6 +100,7 @@ impl Listening {
     pub fn new(now: Instant, is_blank: bool) -> Listening {
         Listening {
             is_blank,
+            is_newcomer: false,
             answers: BTreeMap::new(),
             pool: BTreeMap::new(),
             pool_after: Duration::ZERO,
@@ -198,6 +204,7 @@ impl Listening {
         let count = |least| facts.members.iter().filter(|it| self.voice(it) >= Some(least)).count();
         let (heard, sure) = (count(Voice::Listening), count(Voice::Sure));
         let is_large = facts.members.len() > tuning::DIRECT_COPIES;
+        let sure = if is_large && self.is_newcomer { heard } else { sure };
         let is_sample_enough = is_large && sure >= tuning::LISTEN_PEERS;
         // One who has started by itself, as a joiner has, meets no listener to pool with.
         if is_large && !is_sample_enough && heard > sure {
@@ -414,6 +421,17 @@ mod tests {
         assert!(listening.poll(Instant(0), &facts));
         let facts = Facts { sources: &members[9..10], ..facts };
         assert_eq!(run(&mut listening, Instant(0), &facts), None);
+    }
+
+    #[test]
+    fn four_listeners_are_enough_for_a_newcomer_and_not_for_one_who_has_lost_its_disk() {
+        let members = crowd();
+        for is_newcomer in [true, false] {
+            let mut listening = Listening { is_newcomer, ..Listening::new(Instant(0), true) };
+            members[..4].iter().for_each(|&it| hear(&mut listening, it, Voice::Listening));
+            let taken = run(&mut listening, Instant(0), &Facts { members: &members, ..SLOW });
+            assert_eq!(taken, is_newcomer.then_some(Duration::ZERO));
+        }
     }
 
     #[test]

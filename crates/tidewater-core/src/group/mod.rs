@@ -535,7 +535,7 @@ impl Group {
         }
         if was_prospect && !common.is_prospect() {
             cx.records.put(&Key::own(Table::Group).and(common.id.0), &common.id);
-            hellos.listen(cx.now, true);
+            hellos.listen_anew(cx, common);
             common.greet_formers(cx);
         }
     }
