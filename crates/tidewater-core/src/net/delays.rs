@@ -71,7 +71,9 @@ impl Delays {
 
     /// Whether the delay looks like a short buffer that is full: steady, and no more than a few floors.
     pub fn has_short_queue(&self) -> bool {
-        ((self.noise() / 2.0).max(2.0 * self.jitter)..2.5 * self.floor()).contains(&self.standing())
+        // The jitter takes dozens of answers to learn, and how they scatter shows it sooner.
+        let least = (self.noise() / 2.0).max(2.0 * self.jitter).max(3.0 * self.scatter);
+        (least..2.5 * self.floor()).contains(&self.standing())
     }
 
     fn leap(&self) -> f32 {
