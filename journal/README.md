@@ -9,11 +9,13 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | members | [ledger](ledger.md) | Who is in the group, whatever the order of arrival? |
 | | [vouching](vouching.md) | Whose word counts for an update, and what may checking it cost? |
 | | [summaries](summaries.md) | How does a group last without its ledger growing, and how may it have admins? |
+| | [listening](listening.md) | How long does a restarted node wait before it seals? |
 | | [long splits](long-splits.md) | What if nobody is left who knew both sides? |
 | | [organisation](organisation.md) | How is a thief undone, when no clock can be trusted and the officer has never seen the group? |
 | epochs | [winner rule](winner-rule.md) | Which branch wins? |
 | | [flat commits](flat-commits.md) | What should a commit be? |
 | messages | [gossip](gossip.md) | How does news reach 500, and how does a member find what it has missed? |
+| | [overlay](overlay.md) | How does a group find out who is there, without every pair asking? |
 | | [place](place.md) | How does a group learn where its thin links are, and spare them? |
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
 | | [ahead](ahead.md) | What is a reader shown while an earlier message is missing? |
@@ -44,6 +46,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [verdict](verdict.md) | How is a run judged? |
 | | [swarm](swarm.md) | What did random disasters find? |
 | | [the swarm, second design](swarm-second.md) | Why does one small seed in thirty-five still fail? |
+| | [the swarm on the overlay](swarm-third.md) | What is left when the jams are set aside? |
 | | [testing the promises](testing-the-promises.md) | Can the tests fail? |
 | | [changed tests](changed-tests.md) | Which tests became weaker in the second design, and was that right? |
 | | [model](model.md) | What stands in for the proofs that went with MLS? |
@@ -63,7 +66,5 @@ These decisions have been overturned. Each file says at its top what replaced it
 | | [repair](repair.md) | How do two members find what one lacks, for a few bytes? |
 | | [idling](idle.md) | What does it cost to stay ready? |
 | | [sites](sites.md) | How does a group share a thin pipe? |
-| | [listening](listening.md) | How long does a restarted node wait before it seals? |
-| | [the swarm on the overlay](swarm-third.md) | What is left when the jams are set aside? |
 | congestion and paths | [links](links.md) | When to send again, and how much at once? |
 | | [thin links](thin-links.md) | Why do small groups still miss the ten seconds at 256 kbit/s? |

@@ -62,3 +62,18 @@ D's row is of later code, with the first five changes of the next section. In A,
   failed, 6 of them for good. There hellos and ledgers alone overflow a buffer of one or two datagrams. Longer waits under congestion, a larger
   budget and a smaller lead each mended some seeds and broke others.
 - A link that loses over 30% each way is held to 2 KB/s a node, since it can't be told from a full one.
+
+## Deep queues, and loss that is only loss
+
+Each of these came from printing one lane's state through a failing seed. All are simulated.
+
+| what we saw | the change | what it did |
+|---|---|---|
+| A queue of 2 s stood for 8 s before the window fell below what the node was using. Keys could then borrow 18 KB at a pace of 200 bytes a second. | A cut starts from what is being sent (RFC 7661), and nothing borrows more than two seconds' worth. | Retries in seed 7004043 fell from 11,366 to 2,134. It still agreed late. A rush now drains through a queue of 20 ms. |
+| At 28% loss each way, half of all round trips fail, which was our mark of congestion. | The mark is 70%. | One lossy scenario failed on 22 of 150 seeds, and then on none of 300. |
+| Jitter passed for a short, full queue until it had been learned. | Such a queue has to stand above three times the scatter. | A sender of 50 messages a second was told to wait on 21 of 40 seeds, and then on none. |
+| After a node's own burst, its window kept falling while the queue drained. | It stays above what has lately been delivered, as in Westwood. | The median p99 on harsh went from 8.9 to 6.3 s. |
+| Nearly half of all repeats were for lost acks. | On a bad link an ack goes twice, and a repeat once. | Air on harsh fell from 5.2 to 4.8 times the floor. |
+
+**None of this moved the swarm much:** about one small seed in forty still fails. In those that we traced, the node's own overhead is more than a channel of 128 to 1,000 kbit/s carries.
+A queue of 20 ms on a thin uplink still looks exactly like a lossy link.

@@ -1,5 +1,7 @@
 # Gossip: how a member finds what it has missed
 
+**Partly overturned.** [The overlay](overlay.md) has replaced partners, the first survey, hails and scans. The figures and mistakes here are kept.
+
 ## The problem
 
 The first design had every member of a group keep in touch with every other, by calls, ties, musters and repair, each with its own retries. A node held

@@ -1,5 +1,7 @@
 # Place: sparing the thin links
 
+**Partly overturned.** [The overlay](overlay.md) has replaced partners, the first survey, hails and scans. The figures and mistakes here are kept.
+
 ## The problem
 
 Relays were picked by ID, so a message to 40 people in two camps crossed the link between them 23 times. The first design had a mode for sites, which

@@ -1,5 +1,7 @@
 # Large groups on sparse meshes
 
+**Partly overturned.** [The overlay](overlay.md) has replaced partners, the first survey, hails and scans. The figures and mistakes here are kept.
+
 Figures are simulated, one run for each seed. Seeds are those of `swarm --min-members 61 --max-members 140` whose mesh has a cut.
 
 **The problem.** With the ring of [gossip](gossip.md) and the relays of [paths](paths.md) alone, large groups failed where members hear only a hub, or
