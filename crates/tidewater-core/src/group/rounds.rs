@@ -348,7 +348,10 @@ fn ask_around(cx: &mut Context, common: &mut Common, hellos: &Hellos, needs_answ
     near.truncate(tuning::LISTEN_PEERS);
     near.extend(overlay.successors(&cx.transport).chain(bridges(cx, common)));
     near.extend(hellos.listening().into_iter().flat_map(|it| it.overdue()));
-    near.retain(|&it| is_mine(cx, common, it) || hellos.awaits(it));
+    // One who is out keeps an old map, on which no member may be in its place.
+    if common.seats(cx.me) || near.iter().any(|&it| is_mine(cx, common, it)) {
+        near.retain(|&it| is_mine(cx, common, it) || hellos.awaits(it));
+    }
     let everyone = if common.is_large() { &near } else { overlay.ring() };
     let mut asked: Vec<_> = everyone.iter().copied().filter(|&it| hellos.awaits(it)).collect();
     let is_waiting = !asked.is_empty();
