@@ -291,6 +291,10 @@ pub const SAMPLE: usize = 4;
 pub const LEAST_GAP: Duration = Duration::from_micros(2500);
 /// For fewer who are far, a place of their own would save less than its two hops cost.
 pub const FEWEST_FAR: usize = 3;
+/// Those whose every echo is this much later than the others' are behind a full pipe,
+pub const PIPE_QUEUE: Duration = ms(120);
+/// and count as far for this long.
+pub const PIPE_MEMORY: Duration = s(1800);
 /// How long a survey waits for its first echo, before it believes that nobody is there.
 pub const FIRST_ECHO_WAIT: Duration = ms(700);
 /// The soundings of each member that surveys may waste at once. More go at the pace of a sweep.

@@ -19,7 +19,11 @@ mod survey;
 mod sweep;
 mod tree;
 
-use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    time::Duration,
+};
 
 use places::{Claim, Label, Places, UNCLAIMED};
 use survey::{Finding, Step, Survey, Trips};
@@ -95,6 +99,8 @@ pub struct Overlay {
     newcomers: usize,
     /// The longest round trip of late. Those who are so far away must not be taken for missing.
     slowest: Duration,
+    /// Those who have been seen behind a queue, and when. It drains once they are another place.
+    queued: BTreeMap<PersonId, Instant>,
     /// What the last whole survey measured.
     trips: Trips,
     /// When this node, as a gateway, last found the first of the missing.
@@ -132,6 +138,7 @@ impl Overlay {
             paid_at: Instant::default(),
             newcomers: 0,
             slowest: Duration::ZERO,
+            queued: BTreeMap::new(),
             trips: Trips::new(),
             linked_at: Instant::default(),
             news: None,
@@ -494,15 +501,7 @@ impl Overlay {
             if !self.rejoining.is_empty() {
                 return self.on_reunion(now, roster).map(Action::Claim);
             }
-            let is_unexplained =
-                3 * self.silent_at_home(net) > self.ring.len().min(tuning::SAMPLE * 2);
-            let is_due = defers || is_unexplained;
-            let is_overdue = |at: &mut Instant| now - *at >= tuning::SECOND_OPINION;
-            let defers =
-                defers && !(self.deferred_at.take_if(is_overdue).is_some() && is_unexplained);
-            self.survey = is_due
-                .then(|| Survey::new(now, self.me, defers && !self.is_gateway, self.trips.clone()));
-            self.pass = (self.me, false);
+            self.begin_survey(net, defers);
         }
         let Some(survey) = &mut self.survey else {
             let is_due = self.sweep.deadline().is_some_and(|at| at <= now);
@@ -546,11 +545,27 @@ impl Overlay {
             }
             Step::Found(finding) => {
                 self.trips = survey.floors(&self.places);
+                self.queued.extend(survey.queued().into_iter().map(|person| (person, now)));
                 let is_unsure = survey.is_unsure(&self.places);
                 self.end_survey(now);
                 is_unsure.then(|| self.doubt(now + tuning::LINK_PATIENCE / 2));
                 self.on_finding(now, roster, finding).map(Action::Claim)
             }
+        }
+    }
+
+    /// One that `defers` is left to a senior. Any other needs a silence that the map does not explain.
+    fn begin_survey(&mut self, net: &impl Network, defers: bool) {
+        let now = net.now();
+        let is_unexplained = 3 * self.silent_at_home(net) > self.ring.len().min(tuning::SAMPLE * 2);
+        let is_overdue =
+            self.deferred_at.take_if(|at| now - *at >= tuning::SECOND_OPINION).is_some();
+        if defers || is_unexplained {
+            let defers = defers && !(is_overdue && is_unexplained) && !self.is_gateway;
+            let mut survey = Survey::new(now, self.me, defers, self.trips.clone());
+            self.queued.retain(|_, at| now - *at < tuning::PIPE_MEMORY);
+            survey.once_queued.extend(self.queued.keys());
+            (self.survey, self.pass) = (Some(survey), (self.me, false));
         }
     }
 

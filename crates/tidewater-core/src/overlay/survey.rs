@@ -47,6 +47,9 @@ pub struct Survey {
     trips: Trips,
     /// Those of earlier surveys, so that one queue makes nobody far.
     earlier: Trips,
+    /// Those who are behind a queue that the others don't meet, and those who have been lately.
+    queued: BTreeSet<PersonId>,
+    pub once_queued: BTreeSet<PersonId>,
     /// How often each has been sounded.
     sounded: BTreeMap<PersonId, u8>,
     awaited: BTreeSet<PersonId>,
@@ -66,6 +69,8 @@ impl Survey {
             defers,
             trips: Trips::new(),
             earlier,
+            queued: BTreeSet::new(),
+            once_queued: BTreeSet::new(),
             sounded: BTreeMap::new(),
             awaited: BTreeSet::new(),
             echoes: 0,
@@ -125,7 +130,29 @@ impl Survey {
 
     fn distance(&self, person: PersonId) -> Option<Duration> {
         let trip = *self.trips.get(&person)?;
-        Some(self.earlier.get(&person).map_or(trip, |&earlier| trip.min(earlier)))
+        let least = self.earlier.get(&person).map_or(trip, |&earlier| trip.min(earlier));
+        Some(least + tuning::PIPE_QUEUE * u32::from(self.is_behind_pipe(person)))
+    }
+
+    fn is_behind_pipe(&self, person: PersonId) -> bool {
+        self.queued.contains(&person) || self.once_queued.contains(&person)
+    }
+
+    /// Those whom this survey has found behind a queue. A thin link that adds no delay shows in no
+    /// other way, and only while it is full.
+    pub fn queued(&self) -> BTreeSet<PersonId> {
+        let mut trips: Vec<_> = self.trips.values().copied().collect();
+        trips.sort_unstable();
+        let Some(&prompt) = trips.get(trips.len() / 16) else { return BTreeSet::new() };
+        let is_late = |trip| trip > 2 * prompt + tuning::PIPE_QUEUE;
+        let late = self.trips.iter().filter(|&(_, &trip)| is_late(trip)).map(|(&it, _)| it);
+        let late: BTreeSet<_> = late.collect();
+        // The queue of a shared channel comes and goes, and catches some at every depth.
+        let between =
+            trips.iter().filter(|&&it| it > 2 * prompt + tuning::PIPE_QUEUE / 4 && !is_late(it));
+        let is_pipe = late.len() >= tuning::FEWEST_FAR.max(trips.len() / 16)
+            && 4 * between.count() < late.len();
+        if is_pipe { late } else { BTreeSet::new() }
     }
 
     /// Takes the next step. Someone is silent who has missed more soundings than `tries`.
@@ -138,6 +165,7 @@ impl Survey {
             return Step::Defer(senior);
         }
         self.is_congested |= is_congested;
+        self.queued = self.queued();
         // A queue looks just like a partition at first, and all who met it would sound everyone.
         let patient_until = self.begun_at + tuning::FIRST_ECHO_WAIT;
         let due = if seniors.iter().any(|it| !self.sounded.contains_key(it)) {
@@ -234,8 +262,9 @@ impl Survey {
     fn finding(&self, places: &Places) -> Finding {
         let (home, limit) = (places.of(self.me), self.limit(places));
         let is_near = |&it: &PersonId| {
-            let is_kept =
-                self.is_congested && (places.of(it) == home || places.gateways().len() < 2);
+            let is_kept = !self.is_behind_pipe(it)
+                && self.is_congested
+                && (places.of(it) == home || places.gateways().len() < 2);
             self.met.contains(&it) && places.of(it) == home && !self.trips.contains_key(&it)
                 || self
                     .distance(it)
