@@ -101,7 +101,9 @@ impl Reports {
     pub fn on_folded(&mut self, records: &mut Records, book: &Book) {
         let entry =
             |row: &Row| if let Carrier::Ledger { id, .. } = row.carrier { Some(id) } else { None };
-        let is_still = |row: &&Row| row.is_done() && entry(row).is_none_or(|id| !book.holds(id));
+        let is_still = |row: &&Row| {
+            !self.is_in_doubt && row.is_done() && entry(row).is_none_or(|id| !book.holds(id))
+        };
         let still = self.rows.iter().take_while(is_still);
         let last = still.filter(|row| entry(row).is_some_and(|id| book.has_counted(id))).last();
         if let Some(next) = last.map(|row| row.order + 1) {
