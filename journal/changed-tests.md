@@ -125,3 +125,8 @@ The verdict's changes were held against [the format](../scenarios/FORMAT.md#the-
 - The listening's tests now demand that no time ends it. The lure and the forger fill the hello's new fields so that they are still heeded.
 - The tests of the doctor and of the card's first address have moved.
 - `api/routes.rs` keeps the guard against phones on the same four calls. Only one of them was tested, and `pairing.test.js` now tries all four.
+
+## A queue that makes members far
+
+`a_queue_makes_nobody_far_if_it_is_noticed_or_they_were_near_before` held that twenty of thirty members stay near though their echoes take 300 ms against 40. That is just what a full pipe looks like, and the rule
+[made such pipes jam](overlay.md#wrong-guesses). The test now holds the same for a shallower queue and for one that grows, and a new one holds the opposite for the old figures. Nobody else has read this change.

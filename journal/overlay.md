@@ -42,6 +42,8 @@ After these, two of eleven seeds broke the ten seconds. Those that we traced wer
   That bounds the cost, but the swarm failed as often with it as without (109 and 98 of 4,400).
 - **That the slowest 1% were the heals.** On channel, blackout and sites they were the first seconds of the run, while those who had just joined were still [listening](listening.md).
   A newcomer has forgotten nothing, so four answers now do for it. The median p99 went from 1.56 to 0.71 s on channel, from 0.75 to 0.20 on blackout, and from 1.21 to 0.44 on sites.
+- **That a thin link shows in the round trip.** With every delay drawn anew between a tenth and 1.2 times, it often did not. sites then had a median p99 of 42 s, and near-pipe broke the ten seconds on five of eight seeds.
+  Such a link shows only while it is full, so a deep queue that only some members meet now makes them far for half an hour. That gave 2.9 s, and four of twelve. It is better, and not yet good.
 
 ## What is left
 

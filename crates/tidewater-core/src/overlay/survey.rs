@@ -396,14 +396,28 @@ mod tests {
     }
 
     #[test]
-    fn a_queue_makes_nobody_far_if_it_is_noticed_or_they_were_near_before() {
-        let trip = |it: u8| Some(if it < 10 { 40 } else { 300 });
+    fn a_shallow_or_shared_queue_makes_nobody_far_if_it_is_noticed_or_they_were_near_before() {
+        let shallow = |it: u8| Some(if it < 10 { 40 } else { 190 });
+        let growing = |it: u8| Some(if it < 10 { 40 } else { 12 * u64::from(it) });
         let near: Trips = (0..30).map(|it| (person(it), Duration::from_millis(40))).collect();
         for (earlier, is_congested) in [(Trips::new(), true), (near, false)] {
-            let survey = Survey::new(Instant(0), person(0), true, earlier);
-            let (end, sounded) = finish(survey, &places(30), is_congested, trip);
-            assert_eq!(end, found(0..30, [], []));
-            assert!(sounded.len() <= 29 * usize::from(tuning::DISTANCE_SAMPLES));
+            for trip in [shallow, growing] {
+                let survey = Survey::new(Instant(0), person(0), true, earlier.clone());
+                let (end, sounded) = finish(survey, &places(30), is_congested, trip);
+                assert_eq!(end, found(0..30, [], []));
+                assert!(sounded.len() <= 29 * usize::from(tuning::DISTANCE_SAMPLES));
+            }
+        }
+    }
+
+    #[test]
+    fn a_deep_queue_that_only_some_meet_is_a_pipe_even_after_it_has_drained() {
+        let near: Trips = (0..30).map(|it| (person(it), Duration::from_millis(40))).collect();
+        for is_full in [true, false] {
+            let mut survey = Survey::new(Instant(0), person(0), true, near.clone());
+            survey.once_queued.extend((10..30).map(person).filter(|_| !is_full));
+            let trip = |it: u8| Some(if it >= 10 && is_full { 300 } else { 40 });
+            assert_eq!(finish(survey, &places(30), is_full, trip).0, found(0..10, 10..30, []));
         }
     }
 
