@@ -178,6 +178,10 @@ pub const MOST_PREDECESSORS: usize = 4;
 pub const PEOPLE_PER_UPDATE: (usize, usize) = (8, 1024);
 /// But at least this many, which are 5 KB. Each summary is an update too.
 pub const LEAST_SUMMARY_PERIOD: usize = 24;
+/// The same in a partition. Nothing is then folded for twice as many: ten hours of a busy group's.
+pub const SPLIT_SUMMARY_PERIOD: usize = 200;
+/// A partition is believed in for this long, since the missing are soon removed and missed no more.
+pub const SPLIT_MEMORY: Duration = s(6 * 3600);
 /// The most history that a node without any is sent, as after a wipe: most of a day's, and 120 KB.
 /// With it that node can bring back a member who has been away so long.
 pub const HISTORY_HANDED_ON: u32 = 512;

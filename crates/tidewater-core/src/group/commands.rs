@@ -290,7 +290,9 @@ pub fn mend(
 }
 
 fn summary_period(cx: &Context, common: &Common) -> usize {
-    cx.summary_period.unwrap_or_else(|| common.keys.book.summary_period())
+    // Two sides that have each folded away what they shared can't tell each other who is who.
+    let least = tuning::SPLIT_SUMMARY_PERIOD * usize::from(common.overlay.was_split(cx.now));
+    cx.summary_period.unwrap_or_else(|| common.keys.book.summary_period().max(least))
 }
 
 /// Starts an update that follows all that this node holds, however many heads that has.

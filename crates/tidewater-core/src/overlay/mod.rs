@@ -101,6 +101,8 @@ pub struct Overlay {
     slowest: Duration,
     /// Those who have been seen behind a queue, and when. It drains once they are another place.
     queued: BTreeMap<PersonId, Instant>,
+    /// When much of the group was last missing.
+    split_at: Option<Instant>,
     /// What the last whole survey measured.
     trips: Trips,
     /// When this node, as a gateway, last found the first of the missing.
@@ -139,6 +141,7 @@ impl Overlay {
             newcomers: 0,
             slowest: Duration::ZERO,
             queued: BTreeMap::new(),
+            split_at: None,
             trips: Trips::new(),
             linked_at: Instant::default(),
             news: None,
@@ -169,6 +172,11 @@ impl Overlay {
     /// Whether the group is known to be in more than one place.
     pub fn is_divided(&self) -> bool {
         self.places.gateways().len() > 1
+    }
+
+    /// Whether much of the group has lately been missing, and may be going on by itself.
+    pub fn was_split(&self, now: Instant) -> bool {
+        self.split_at.is_some_and(|at| now - at < tuning::SPLIT_MEMORY)
     }
 
     pub fn is_gateway(&self) -> bool {
@@ -448,6 +456,9 @@ impl Overlay {
         let members: BTreeSet<_> = self.ring.iter().filter(|_| !self.heard.is_empty()).collect();
         self.heard.retain(|person| members.contains(person) && is_abroad(*person));
         self.greeted.retain(|person| places.missing.contains(person));
+        if 4 * places.missing.len() > self.ring.len() {
+            self.split_at = Some(now);
+        }
         self.sweep.replace(now, *me, &places.missing);
         self.has_changed = true;
 
