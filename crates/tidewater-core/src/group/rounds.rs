@@ -125,6 +125,7 @@ impl Rounds {
 
     /// Has new contacts greeted, and those told who no longer are.
     fn follow_overlay(&mut self, cx: &mut Context, common: &mut Common) {
+        common.overlay.note_split(cx.now, |person| common.keys.leaves.get(person).is_some());
         // The gateway's word spares this node finding out for itself who has gone, or is back.
         let (overlay, places) = (&common.overlay, common.overlay.places.digest());
         let gone = overlay

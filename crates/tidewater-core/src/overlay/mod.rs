@@ -174,6 +174,14 @@ impl Overlay {
         self.places.gateways().len() > 1
     }
 
+    /// Notes whether much of the group is missing. Those who never joined can't go on by themselves.
+    pub fn note_split(&mut self, now: Instant, has_joined: impl Fn(PersonId) -> bool) {
+        let missing = self.places.missing.iter().filter(|&&it| has_joined(it)).count();
+        if missing > 0 && 4 * missing > self.ring.iter().filter(|&&it| has_joined(it)).count() {
+            self.split_at = Some(now);
+        }
+    }
+
     /// Whether much of the group has lately been missing, and may be going on by itself.
     pub fn was_split(&self, now: Instant) -> bool {
         self.split_at.is_some_and(|at| now - at < tuning::SPLIT_MEMORY)
@@ -456,9 +464,6 @@ impl Overlay {
         let members: BTreeSet<_> = self.ring.iter().filter(|_| !self.heard.is_empty()).collect();
         self.heard.retain(|person| members.contains(person) && is_abroad(*person));
         self.greeted.retain(|person| places.missing.contains(person));
-        if 4 * places.missing.len() > self.ring.len() {
-            self.split_at = Some(now);
-        }
         self.sweep.replace(now, *me, &places.missing);
         self.has_changed = true;
 
