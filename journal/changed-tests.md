@@ -129,4 +129,23 @@ The verdict's changes were held against [the format](../scenarios/FORMAT.md#the-
 ## A queue that makes members far
 
 `a_queue_makes_nobody_far_if_it_is_noticed_or_they_were_near_before` held that twenty of thirty members stay near though their echoes take 300 ms against 40. That is just what a full pipe looks like, and the rule
-[made such pipes jam](overlay.md#wrong-guesses). The test now holds the same for a shallower queue and for one that grows, and a new one holds the opposite for the old figures. Nobody else has read this change.
+[made such pipes jam](overlay.md#wrong-guesses). The test now holds the same for a shallower queue and for one that grows, and a new one holds the opposite for the old figures.
+
+## A second reading: pipes, the fuzzer, the verdict and the listening
+
+Someone who had written none of these read them against the code. Nothing was run. None was wrongly loosened, but three leave a gap.
+
+| the change | the finding | what is left open |
+|---|---|---|
+| The queue's test, above (503d573) | **Weaker, with a reason.** 4352a7f reverses the rule on purpose, and the journal has its figures. The test's 190 ms is just under the new line of 200, and its other bounds are the same. | One deep queue that is no pipe now splits a place for half an hour. The new test fills `once_queued` by hand, so no unit test shows that the overlay remembers a pipe, or forgets it. |
+| The fuzzer lets a revoked victim stay stuck (b343bd1) | **Weaker, with a reason.** Its enemies now sign with the organisation's own key, and a revoked device is meant to be cut off. It sent no notices before. | It takes the victim's word that it is revoked. One that believed the foreign signatory would pass, and only `lost::forged_and_foreign_revocations…` would notice. It should ask whether a genuine revocation was sent. |
+| The fuzzer does not count a step that sounds (b343bd1) | **Weaker, with a reason,** but wider than that needs. A sounding does not reset the count, so a stuck timer is still caught. | It goes by length, so every knock is excused, and without a bound. A node that knocks without end was caught, and now is not. It should excuse only a survey's allowance. |
+| The calm rule and the daily refresh (24ef291) | **Weaker, with a reason,** and still stricter than the format, by which any update that is started restarts the ten seconds. Twelve hours is the soonest that a first refresh is due, and both limits have a story on each side. | |
+| `signed_again` (827b935) | **Stricter** than 2707f79, and the story has the new case. It excuses only a later life in which the removal still waited, and the first had not come back. | |
+
+Two rules of the listening were held against [the threat model](../docs/threat-model.md), which now has a sentence on each.
+
+- **The newcomer (4afe7dc) went beyond it.** A newcomer need not have forgotten nothing. A backup from before the join has the same card, and a wiped node that is invited again is invited by its new one.
+  Only a leaf of the earlier life shows the mistake, and the listening does not wait for leaves. Four listeners who lack the removal are then enough, with neither the 4 s nor the 1.5 s. No test has that case.
+- **A usurped address (0e8062e) is one more way to be wrongly found down.** It gives an attacker little, since it must still keep the handshake from ending, and the detector would then say the same.
+  But a live member's own hints count too, if its handshakes are lost.
