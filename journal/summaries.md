@@ -63,6 +63,9 @@ Each is said only after nine seconds, since both are often true for a moment on 
 | 100,000 updates among the same 98 guests | 40,277 | 833,652 | 526,616 | 1,075,718 |
 | 100,000 updates and 50,000 who left, at first | **4,957,449** | 3,548,045 | 2,816,008 | **12,256,477** |
 | 30,000 and 15,000, after the two changes below | 651,108 | 1,849,190 | 1,213,898 | 1,688,041 |
+| 100,000 and 50,000, after those | 2,098,176 | 3,576,196 | 2,836,679 | **3,677,793** |
+| the same, with half as many updates in memory for those who left | 2,093,267 | 3,469,955 | 2,717,714 | 3,332,446 |
+| allowed in that run | 2,543,700 | 3,710,134 | 3,162,852 | 3,629,188 |
 
 With 50,000 who left, 2.5 MB more than twice a new group's is allowed. The short test of 2,000 updates had passed, and hidden two faults:
 
@@ -70,7 +73,10 @@ With 50,000 who left, 2.5 MB more than twice a new group's is allowed. The short
   A node with no seat now gives such a peer 64 pages. The first rule had no bound, and [a liar could use that](changed-tests.md#a-second-reading-long-summaries-and-the-pace-of-ageing).
 - A start copied the list of those who left several times in decoding it. They are now records of one size, which are searched as they lie.
 
-A start's time is not asserted. To open a real store and a node took at best 3.0 ms for a new group and 10.9 ms with 15,000 who left, on a busy machine. That is more than twice, though
+After that a start still allocated 51 KB too much. Summaries were one update further apart for every 512 who had left, and a start reads up to two such stretches. With 768 it passed by 58 KB, and with 1,024,
+which was chosen, by 297 KB. The price is that such a group makes its summary nearly twice as often. Each of these is one run.
+
+A start's time is not asserted. To open a real store and a node took at best 3.0 ms for a new group and 10.9 ms with 15,000 who left (2.5 and 17.5 ms with 50,000), on a busy machine. That is more than twice, though
 [a whole start](../docs/growth.md#history) takes over 20 ms.
 
 Two faults were planted to see the model check fail. With a member that may go by a ledger that is apart, it found a removal undone in 12 steps. With no removals repeated, it found one lost in 6.
@@ -78,14 +84,27 @@ Of 1,200 new small seeds, 44 failed with a summary after every two updates, and 
 
 ## The fortnight
 
-**It has not yet been run to its end.** A day takes eight to twenty minutes on a busy machine. [Its scenario](../scenarios/fortnight.toml) has the stated rate of updates, and far less talk than is stated.
+**It has not been run to its end at full length.** [Its scenario](../scenarios/fortnight.toml) has the stated rate of updates, and far less talk than is stated. Two shorter runs have ended, and in each
+all five promises held. Both were made before the last tuning of the overlay.
 
-| day of the first three | 1 | 2 | 3 |
-|---|--:|--:|--:|
-| heap of a node in the evening | 726,325 | 871,707 | 873,325 |
-| bytes a second on the air | 6,839 | 7,322 | 7,441 |
+| | days | updates | time to run | heap of a node, second and last evening | bytes a second on the air, second and last day |
+|---|--:|--:|--:|--:|--:|
+| its first days | 3 | 2,818 | 42 minutes | 888,060 and 894,180 | 7,403 and 7,664 |
+| days a twentieth as long, with as many updates in each | 14 | 13,214 | 58 minutes | 1,338,829 and 1,213,495 | 38,383 and 39,138 |
 
-In those three days four promises held, and the verdict called convergence broken: after 12.8 hours one node entered a new epoch when no update had been asked for. That is
-when nodes begin to refresh their keys by themselves, which the history does not record as an update. So the likely fault is the drill's, but that has not been shown.
+In the second, the tenth and twelfth days took 12 and 14% more air than the second, so it could have missed had it ended on another day. One update there took 2,492 s to reach everyone, where 99 in 100 took
+under 541 ms, and the verdict waived 81 pairs of members. Neither was traced. Another run at full length was stopped after its fourth evening, when a node had 897,302 bytes of heap, against 876,623 on the second.
 
-With days a twentieth as long and as many updates in each, the heap stayed between 1.30 and 1.36 MB from the second day to the twelfth. What a node sent by day was 1.18 MB on the second, and between 1.17 and 1.32 MB after, so on two days it was over a tenth more.
+The first run of three days broke convergence after 12.8 hours. That was [the verdict's fault](verdict.md): it did not count a node's daily refresh as an update.
+
+**Why it is slow.** A day takes about a quarter of an hour on a busy machine, and the aim was 25 minutes for all of them. The guesses were idle ticks, the size of the history, and one thread. A profile of
+the first hours is flat, and the drill's own code is a few hundredths of it:
+
+| | of the time |
+|---|--:|
+| arithmetic on the curve, half of it for handshakes | about 40% |
+| adding up the open shelves for a peer's tally | 20% |
+| choosing a former member to knock at | 11% |
+
+So the cryptography alone would take over an hour. Threads do not help, since hosts can run side by side only within the least delay of a link, and 20 ms hold about two datagrams. The first 3,000 s took 17.1 s on one
+thread, 17.2 on four that shared any window of eight hosts, and 19.8 with any of three. The two other items would save under a third, and were left alone.
