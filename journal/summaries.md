@@ -108,3 +108,13 @@ the first hours is flat, and the drill's own code is a few hundredths of it:
 
 So the cryptography alone would take over an hour. Threads do not help, since hosts can run side by side only within the least delay of a link, and 20 ms hold about two datagrams. The first 3,000 s took 17.1 s on one
 thread, 17.2 on four that shared any window of eight hosts, and 19.8 with any of three. The two other items would save under a third, and were left alone.
+With days a twentieth as long and as many updates in each, the heap stayed between 1.30 and 1.36 MB from the second day to the twelfth. What a node sent by day was 1.18 MB on the second, and between 1.17 and 1.32 MB after, so on two days it was over a tenth more.
+
+## Summaries in a long split
+
+Summaries broke two things that long splits had kept. We saw the first when `long-split.toml` lost messages on two of three seeds, and the second in a regression file that failed on a tenth of its seeds.
+
+- **Someone who was out never fetched messages from the other side.** Both sides had folded away what they shared, so it could not learn that the holder was ever a member, and it fetches from nobody else.
+  A split with 80 updates on each side lost messages so on 5 of 46 seeds, and on none of 14 without summaries. A node that has lately seen a quarter of the group missing now summarises only every 200 updates, which gave 1 of 45.
+  **That only puts it off.** A split of more than about ten busy hours still has the fault, and the two then greet each other for good. We did not let a node fetch from someone unknown, since a stranger could then write in the group.
+- **The word on an update stayed "refused" after the update had come back.** Its row left memory at a fold while it still waited for a witness. It now stays, and 8 of 80 seeds became 1. That one is not traced.
