@@ -66,7 +66,8 @@ impl Hellos {
     pub fn listen_anew(&mut self, cx: &Context, common: &Common) {
         let is_own = |profile: &Signed<Profile>| profile.card == cx.own.profile().card;
         let mut listening = Listening::new(cx.now, true);
-        listening.is_newcomer = common.keys.book.profile(cx.me).is_some_and(is_own);
+        listening.is_newcomer = common.keys.book.profile(cx.me).is_some_and(is_own)
+            && common.keys.book.seats().get(cx.me).is_some_and(|seat| seat.generation == 0);
         self.listening = Some(listening);
     }
 

@@ -174,10 +174,10 @@ impl Overlay {
         self.places.gateways().len() > 1
     }
 
-    /// Notes whether much of the group is missing. Those who never joined can't go on by themselves.
+    /// Notes whether much of the group is missing. Where hardly anyone has joined, that is no split.
     pub fn note_split(&mut self, now: Instant, has_joined: impl Fn(PersonId) -> bool) {
-        let missing = self.places.missing.iter().filter(|&&it| has_joined(it)).count();
-        if missing > 0 && 4 * missing > self.ring.iter().filter(|&&it| has_joined(it)).count() {
+        let joined = || 1 + self.ring.iter().filter(|&&it| has_joined(it)).count();
+        if 4 * self.places.missing.len() > self.ring.len() && 8 * joined() > self.ring.len() {
             self.split_at = Some(now);
         }
     }
