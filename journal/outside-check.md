@@ -325,6 +325,8 @@ On one machine, behind the relay:
 | 56a638e | 2018 to 2022 | 80 | 6.0 s | 0.3 to 7.0 s | **60** in all five |
 | 83a58eb and the first fix | 2101, 2102, 2218 to 2222 | 14 | 2.2 s | 0.2 to 3.6 s | **11** in 2220 |
 | 83a58eb and the first fix | 2118 to 2122 | 80 | 2.5 s | 2.5 to 6.0 s | none |
+| a745e98 | 2218 to 2222 again, 2418 to 2422 | 14 | 1.3 s | 0.3 to 3.4 s | none |
+| a745e98 | 2318 to 2322 | 80 | 1.9 s | 4.5 to 9.3 s | none |
 
 **Check 60: a kill made a message outlive its time.** A node writes down its running time at each look for what is due, but that write waited up to 3 s for a sync.
 A kill in those seconds took back the whole wait between two looks, which is 7 s here and up to ten minutes for longer times. The message went after 135 s, and at the others after 126 s.
