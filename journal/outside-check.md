@@ -344,3 +344,40 @@ The node followed 16 of them, up to height 33, and then jumped to 401. Now at mo
 - Its replacement was never enrolled, because the machine was off at that moment. That is its failure of 22 and 61. Such a step is now made late.
 - The recorder did not connect again when a full disk ended a stream, as the API says that it must. So in seeds 1 and 2 one machine's events were read only after the blackout.
 - Checks 9 and 25 now accept `group_full` in a group that had 500 members, and 25 a 503 from a disk that was really full.
+
+### The second pass, after the last fixes
+
+The check was not changed for it, and each seed is new and ran once. The core had two more small commits while it ran, so it is spread over three. No run on real machines covers db09013.
+
+| commit | seed | loss | ends with | messages | showings | epochs | converged within | checks |
+|---|---|---|---|---|---|---|---|---|
+| 01833b5 | 11 | 5% | the heal | 1,851 | 500,277 | 681 | 5.5 s | 41 held; **22** and **38** failed |
+| 969b933 | 12 | 10% | the blackout | 2,088 | 616,998 | 717 | 2.5 s | 42 held; **38** failed |
+
+| commit | seeds | nodes | converged within | with one link | failed, of 62 checks |
+|---|---|---|---|---|---|
+| 01833b5 | 2511 to 2516 | 14 | 0.8 s | 0.4 to 2.5 s | none |
+| 01833b5 | 2501, 2502 | 80 | 1.2 s | 6.3 and **23.6 s** | **32** in 2502 |
+| 969b933 | 2521, 2522 | 14 | 1.4 s | 1.6 and 2.8 s | none |
+| 969b933 | 2523 | 80 | 0.9 s | 2.4 s | none |
+
+| promise | checks | in the second pass |
+|---|---|---|
+| Saved | 1, 2, 8, 18, 21, 29, 41 | Held. On real machines that is 3,937 saved messages and 1,114,381 owed showings |
+| Agreement | 3, 10 | Held, in 229,484 reports of an epoch on real machines |
+| Convergence | 4, 5, 28, 31, 32 | Held after every last heal and blackout. **Broken once** for a member with one link |
+| Removal | 6, 13 to 17, 42 | Held |
+| Order, and nothing dropped | 7, 9, 19, 49 to 52 | Held |
+| Catch-up, and old keys | 11, 12 | Held. 400 epochs took at most 0.2 s |
+| An organisation, lost devices and replacements | 55 to 58, 61 | Held |
+| Admins; expiry; 500 members | 59; 60; 62 | Held |
+| The API's other promises | the rest | Held, but for 22 and 38 as below |
+
+**Check 32 is a real failure, and is open.** In a group of 72 at 10% loss, a member lost all links but one, and it and another refreshed at once. Its commit was the higher, and the first other member that we saw
+enter it did so after 15.7 s. Both sides then committed again, and its commit won again. All agreed after 23.6 s, and nothing was lost. It seems that the member took that long to find its one neighbour among 71,
+as in seed 1012, but we did not trace that. The other seventeen large runs of both passes took up to 9.3 s.
+
+**Check 22 raised a false alarm.** Node 46 was never in a group, since its one invitation was answered with `group_full`. Its stream and its log were both empty, and the check demands at least one event.
+
+**Check 38 most likely measured the machines' clocks.** It failed for 18,804 and 28,599 events, by up to 101 ms where 50 are allowed. All were between two machines, and between each pair in one direction only,
+with nearly the same offsets in both runs. We did not measure the clocks apart from that. Neither check has been changed, so both can fail like this again.
