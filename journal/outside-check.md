@@ -360,6 +360,7 @@ The check was not changed for it, and each seed is new and ran once. The core ha
 | 01833b5 | 2501, 2502 | 80 | 1.2 s | 6.3 and **23.6 s** | **32** in 2502 |
 | 969b933 | 2521, 2522 | 14 | 1.4 s | 1.6 and 2.8 s | none |
 | 969b933 | 2523 | 80 | 0.9 s | 2.4 s | none |
+| db09013 | 2531 to 2533 | 14 | 1.5 s | 0.2 to 0.8 s | none |
 
 | promise | checks | in the second pass |
 |---|---|---|
