@@ -115,6 +115,6 @@ With days a twentieth as long and as many updates in each, the heap stayed betwe
 Summaries broke two things that long splits had kept. We saw the first when `long-split.toml` lost messages on two of three seeds, and the second in a regression file that failed on a tenth of its seeds.
 
 - **Someone who was out never fetched messages from the other side.** Both sides had folded away what they shared, so it could not learn that the holder was ever a member, and it fetches from nobody else.
-  A split with 80 updates on each side lost messages so on 5 of 46 seeds, and on none of 14 without summaries. A node that has lately seen a quarter of the group missing now summarises only every 200 updates, which gave 1 of 48, and a wrong roster in another.
+  A split with 80 updates on each side lost messages so on 5 of 46 seeds, and on none of 14 without summaries. A node that has lately seen a quarter of the group missing now summarises only every 200 updates, which gave 1 of 48, and 2 of 42 a few commits later. One more ended with a wrong roster both times.
   **That only puts it off.** A split of more than about ten busy hours still has the fault, and the two then greet each other for good. We did not let a node fetch from someone unknown, since a stranger could then write in the group.
 - **The word on an update stayed "refused" after the update had come back.** Its row left memory at a fold while it still waited for a witness. It now stays, and 8 of 80 seeds became 1. That one is not traced.

@@ -12,6 +12,7 @@ use super::{
     pages::{Bookmark, Gathered, Gathering, Holdings, Start},
     people::People,
     seats::{Outcome, Seat},
+    settings::Setting,
     summary::Summary,
     update::{self, Action, SignedUpdate, Update},
 };
@@ -855,13 +856,7 @@ impl Book {
         if self.name() != before.name {
             records.emit(self.group, Happening::Named(self.name().to_owned()));
         }
-        if let Some(authority) = self.settings.admins().map(|_| self.authority())
-            && before.authority.as_ref().map_or(!authority.admins.is_empty(), |it| {
-                (&it.admins, it.claimant) != (&authority.admins, authority.claimant)
-            })
-        {
-            records.emit_latest(self.group, "authority", Happening::Authority(authority));
-        }
+        self.report_authority(records, before.authority.as_ref(), new);
         for update in new.iter().filter(|_| before.len > 0) {
             self.official_news(update).into_iter().for_each(|it| records.emit(self.group, it));
             if let Action::Recall { person, generation, by } = update.action
@@ -871,6 +866,29 @@ impl Book {
             {
                 records.emit(self.group, Happening::RemovalFell(FallenRemoval { person, by }));
             }
+        }
+    }
+
+    /// The same for the admins. A claim is told even if its answer came with it.
+    fn report_authority(
+        &self,
+        records: &mut Records,
+        before: Option<&Authority>,
+        new: &[SignedUpdate],
+    ) {
+        let Some(now) = self.settings.admins().map(|_| self.authority()) else { return };
+        let claimant = new.iter().rev().find_map(|update| match update.action {
+            Action::Set(Setting::Claim(claimant)) => claimant,
+            _ => None,
+        });
+        let answered = before
+            .filter(|it| claimant.is_some() && !it.admins.is_empty() && now.claimant.is_none())
+            .map(|it| Authority { claimant, ..it.clone() });
+        let is_news = answered.as_ref().or(before).map_or(!now.admins.is_empty(), |it| {
+            (&it.admins, it.claimant) != (&now.admins, now.claimant)
+        });
+        for authority in answered.into_iter().chain(is_news.then_some(now)) {
+            records.emit_latest(self.group, "authority", Happening::Authority(authority));
         }
     }
 

@@ -109,6 +109,24 @@ fn a_claim_comes_to_nothing_while_an_admin_is_in_reach_or_if_its_maker_was_alone
 }
 
 #[test]
+fn a_claim_is_shown_also_to_those_who_get_it_together_with_its_answer() {
+    let (mut mesh, group) = ruled();
+    mesh.partition([[0, 3], [1, 2]]);
+    mesh.command(3, |node, now| node.claim_admin(now, group));
+    mesh.run_for(secs(10));
+    mesh.heal();
+    mesh.run_for(secs(10));
+    for node in 0..4 {
+        let is_claimed = |what| match what {
+            Happening::Authority(authority) => Some(authority.claimant.is_some()),
+            _ => None,
+        };
+        let shown: Vec<_> = mesh.events(node, group).into_iter().filter_map(is_claimed).collect();
+        assert_eq!(shown, [false, true, false], "node {node}");
+    }
+}
+
+#[test]
 fn a_guest_whose_join_came_too_late_is_told_so_and_is_a_member_once_an_admin_adds_it() {
     let mut mesh = Script::start(4);
     let group = mesh.create_group(0..3);
