@@ -118,3 +118,8 @@ Summaries broke two things that long splits had kept. We saw the first when `lon
   A split with 80 updates on each side lost messages so on 5 of 46 seeds, and on none of 14 without summaries. A node that has lately seen a quarter of the group missing now summarises only every 200 updates, which gave 1 of 48, and 2 of 42 a few commits later. One more ended with a wrong roster both times.
   **That only puts it off.** A split of more than about ten busy hours still has the fault, and the two then greet each other for good. We did not let a node fetch from someone unknown, since a stranger could then write in the group.
 - **The word on an update stayed "refused" after the update had come back.** Its row left memory at a fold while it still waited for a witness. It now stays, and 8 of 80 seeds became 1. That one is not traced.
+
+## A claim that nobody saw
+
+The client was told of the admins by comparing them before and after each change. With two admins, one could answer a claim before the other had it. The other then took both at once, saw no difference, and showed nothing.
+The browser's test of admins failed so in about half its runs. A claim is now told even if its answer came with it, and that test, unchanged, passed 9 runs of 9. Of several claims in one change only the last is told.
