@@ -68,3 +68,7 @@ These decisions have been overturned. Each file says at its top what replaced it
 | | [sites](sites.md) | How does a group share a thin pipe? |
 | congestion and paths | [links](links.md) | When to send again, and how much at once? |
 | | [thin links](thin-links.md) | Why do small groups still miss the ten seconds at 256 kbit/s? |
+
+## Bugs
+
+One file for each: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
