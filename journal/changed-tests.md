@@ -149,3 +149,10 @@ Two rules of the listening were held against [the threat model](../docs/threat-m
   Only a leaf of the earlier life shows the mistake, and the listening does not wait for leaves. Four listeners who lack the removal are then enough, with neither the 4 s nor the 1.5 s. No test has that case.
 - **A usurped address (0e8062e) is one more way to be wrongly found down.** It gives an attacker little, since it must still keep the handshake from ending, and the detector would then say the same.
   But a live member's own hints count too, if its handshakes are lost.
+
+## Attacks that were shown to work, and no longer do
+
+| test | the change | why it is as strict |
+|---|---|---|
+| `lost::a_revoked_officers_made_up_heir_…` | It asserted that a former member who is not enrolled gives the heir a key. It now asserts that none does. | The same attack, which must still get the heir seated in that member's ledger. |
+| `lost::a_member_who_is_no_admin_…_taken_back` | It asserted that the admin is put out. It now asserts that the admin keeps its seat at both honest members. | The same attack, watched for 10 s more, and the offer must have been fetched. |
