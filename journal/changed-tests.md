@@ -156,3 +156,9 @@ Two rules of the listening were held against [the threat model](../docs/threat-m
 |---|---|---|
 | `lost::a_revoked_officers_made_up_heir_…` | It asserted that a former member who is not enrolled gives the heir a key. It now asserts that none does. | The same attack, which must still get the heir seated in that member's ledger. |
 | `lost::a_member_who_is_no_admin_…_taken_back` | It asserted that the admin is put out. It now asserts that the admin keeps its seat at both honest members. | The same attack, watched for 10 s more, and the offer must have been fetched. |
+## Expiry by running time
+
+| test | the change | why it is as strict |
+|---|---|---|
+| `time_switched_off_counts_once_another_members_clock_agrees`, now `expiry::time_switched_off_does_not_count_and_running_time_does` | It asserted that a device that was off erases as soon as another member's clock agrees with its own. That rule [lost saved messages](bug-setting-the-clocks-erased-saved-messages.md). | The set-up is the same. It now bounds the erasing on both sides: the message is still there when the device has run for its whole time, and is gone a quarter of that later. |
+| `outbox::a_receipt_for_another_sealing…`, `order::a_message_follows_the_last_of_its_own_run…` (two) | The restored sender's user passes over the members who are out of reach. | A node that knows of a lost disk now seals nothing without that. The assertions are the same, and `pass_over` also checks who is named. |

@@ -13,11 +13,13 @@ use tidewater_core::{
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
 
-use crate::{reference_link, secs, settled, settled_on};
+use crate::{has, ms, reference_link, save, secs, settled, settled_on};
 
 const KEEP_S: u64 = 800;
-/// A quarter more, and the wait between two looks.
-const GONE_S: u64 = KEEP_S * 5 / 4 + 30;
+/// When a shelf is erased, counted from its first message.
+const LIFE_S: u64 = KEEP_S * 5 / 4;
+/// That, and the wait between two looks.
+const GONE_S: u64 = LIFE_S + 30;
 const YEAR_S: f64 = 365.0 * 24.0 * 3600.0;
 
 fn keep(mesh: &mut Script, by: NodeIndex, group: GroupId, keep_s: Option<u64>) {
@@ -205,7 +207,7 @@ fn one_wrong_clock_erases_nothing_early_anywhere_and_keeps_nothing_late() {
 }
 
 #[test]
-fn time_switched_off_counts_once_another_members_clock_agrees() {
+fn time_switched_off_does_not_count_and_running_time_does() {
     let (mut mesh, group) = expiring(3);
     mesh.send(0, group, "old");
     mesh.run_for(secs(5));
@@ -216,6 +218,11 @@ fn time_switched_off_counts_once_another_members_clock_agrees() {
     assert_eq!(texts(&mesh, 2, group), ["old"]);
     mesh.send(1, group, "new");
     mesh.run_for(secs(30));
+    assert_eq!(texts(&mesh, 1, group), ["new"]);
+    assert_eq!(texts(&mesh, 2, group), ["new", "old"], "whatever the others' clocks say");
+    mesh.run_for(secs(KEEP_S - 95));
+    assert_eq!(texts(&mesh, 2, group), ["new", "old"]);
+    mesh.run_for(secs(GONE_S - KEEP_S));
     assert_eq!(texts(&mesh, 2, group), ["new"]);
 }
 
@@ -281,6 +288,109 @@ fn a_power_cut_just_after_a_look_loses_none_of_the_time_that_it_counted() {
     }
     mesh.run_for(secs(GONE_S - cuts * between_s + cuts));
     assert_eq!(expiries(&mesh, 1, group).len(), 1);
+}
+
+/// Node 3 is paused just before a commit reaches it, and writes as soon as it wakes.
+fn write_after_a_pause(pause_s: u64) -> (Script, GroupId, MessageId) {
+    let (mut mesh, group) = expiring(4);
+    mesh.inflict(3, NodeFault::Pause);
+    mesh.refresh(0, group);
+    mesh.run_for(secs(1));
+    mesh.partition([0..3, 3..4]);
+    mesh.send(0, group, "old");
+    mesh.run_for(secs(pause_s));
+    mesh.heal();
+    mesh.inflict(3, NodeFault::Resume);
+    mesh.run_for(ms(5));
+    let id = mesh.send(3, group, "fresh");
+    mesh.run_for(secs(20));
+    (mesh, group, id)
+}
+
+#[test]
+fn a_saved_message_from_a_node_that_was_paused_is_kept_for_its_time() {
+    let (mut mesh, group, id) = write_after_a_pause(LIFE_S - 40);
+    assert_eq!(mesh.delivery(3, group, id).state, DeliveryState::Saved);
+    mesh.run_for(secs(60));
+    let holders = Vec::from_iter((0..3).filter(|&node| has(&mesh, node, group, "fresh")));
+    assert_eq!(holders, [0, 1, 2], "80 s into its {KEEP_S}");
+}
+
+#[test]
+fn a_message_from_a_node_that_was_paused_for_longer_is_shown() {
+    let (mut mesh, group, _) = write_after_a_pause(LIFE_S + 100);
+    mesh.run_for(secs(KEEP_S / 2));
+    let holders = Vec::from_iter((0..3).filter(|&node| has(&mesh, node, group, "fresh")));
+    assert_eq!(holders, [0, 1, 2]);
+}
+
+#[test]
+fn a_message_after_a_short_pause_is_kept_for_its_time() {
+    let (mut mesh, group, _) = write_after_a_pause(50);
+    mesh.run_for(secs(KEEP_S - 30));
+    assert!((0..3).all(|node| has(&mesh, node, group, "fresh")));
+}
+
+/// Devices start with a clock that is a year slow, and then `corrected` of them find the right time.
+fn correct_clocks(corrected: NodeIndex) {
+    let mut mesh = Script::start(4);
+    (0..3).for_each(|node| mesh.inflict(node, NodeFault::Clock(-YEAR_S)));
+    let (mut mesh, group) = settled_on(mesh, 4);
+    keep(&mut mesh, 0, group, Some(KEEP_S));
+    mesh.inflict(3, NodeFault::Kill);
+    save(&mut mesh, 1, group, "chatter");
+    save(&mut mesh, 0, group, "saved");
+    (0..corrected).for_each(|node| mesh.inflict(node, NodeFault::Clock(0.0)));
+    mesh.run_for(secs(5));
+    (0..3).for_each(|node| _ = mesh.send(node, group, "chatter"));
+    mesh.run_for(secs(60));
+    let holders = Vec::from_iter((0..3).filter(|&node| has(&mesh, node, group, "saved")));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.run_for(secs(60));
+    assert_eq!((holders, has(&mesh, 3, group, "saved")), (vec![0, 1, 2], true));
+}
+
+#[test]
+fn clocks_that_are_put_right_together_erase_nothing_early() {
+    correct_clocks(3);
+}
+
+#[test]
+fn one_clock_that_is_put_right_erases_nothing_early() {
+    correct_clocks(1);
+}
+
+#[test]
+fn one_slow_clock_and_a_message_that_has_waited_erase_nothing_early() {
+    let (mut mesh, group) = expiring(3);
+    mesh.inflict(2, NodeFault::Clock(-YEAR_S));
+    mesh.partition([0..1, 1..3]);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.send(0, group, "has waited");
+    mesh.run_for(secs(LIFE_S + 100));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| has(mesh, 2, group, "has waited"));
+    save(&mut mesh, 1, group, "fresh");
+    mesh.inflict(2, NodeFault::Clock(0.0));
+    mesh.run_for(secs(60));
+    assert!(has(&mesh, 2, group, "fresh"), "erased 60 s into its {KEEP_S}");
+}
+
+#[test]
+fn a_reader_who_missed_an_expired_message_is_shown_those_that_are_kept_for_good() {
+    let (mut mesh, group) = expiring(4);
+    mesh.inflict(3, NodeFault::Kill);
+    save(&mut mesh, 0, group, "expires");
+    keep(&mut mesh, 0, group, None);
+    mesh.run_for(secs(LIFE_S + 100));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.run_for(secs(60));
+    save(&mut mesh, 0, group, "for good");
+    mesh.run_for(secs(24 * 3600));
+    save(&mut mesh, 0, group, "a day later");
+    mesh.run_for(secs(60));
+    let ahead = mesh.ahead(3, group);
+    assert_eq!(mesh.inbox(3, group), ["for good", "a day later"], "ahead: {ahead:?}");
 }
 
 /// What the clients of a mesh have sent and been given.

@@ -1,0 +1,160 @@
+//! The order of a sender's messages, when it has lost a disk.
+
+use tidewater_core::api::{Content, Standing};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{LinkKeys, NodeFault, NodeSet},
+    sim::Script,
+};
+
+use crate::{held, ms, pass_over, quick_link, save, secs, settled, settled_on};
+
+/// Node 3 is off. Nothing is split or lost, and nodes 1 and 2 hold "first" and answer all the time.
+fn write_after(fault: NodeFault) {
+    let is_wrong = |&seed: &u64| {
+        let (mut mesh, group) = settled_on(Script::start_with(seed, 4, quick_link()), 4);
+        mesh.inflict(3, NodeFault::Kill);
+        mesh.inflict(0, NodeFault::Backup);
+        // Enough that it takes a moment to fetch.
+        for _ in 0..100 {
+            (1..3).for_each(|node| _ = mesh.send(node, group, &"x".repeat(4000)));
+            mesh.run_for(ms(100));
+        }
+        save(&mut mesh, 0, group, "first");
+        mesh.run_for(secs(30));
+        mesh.restart(0, fault);
+        mesh.wait_for(secs(60), |mesh| mesh.standing(0, group) == Some(Standing::Member));
+        mesh.inflict(3, NodeFault::Start);
+        save(&mut mesh, 0, group, "second");
+        mesh.run_for(secs(60));
+        let mut inbox = mesh.inbox(3, group);
+        inbox.retain(|text| text.len() < 100);
+        assert_eq!(inbox.len(), 2);
+        inbox != ["first", "second"]
+    };
+    assert_eq!(Vec::from_iter((0..10).filter(is_wrong)), [0; 0], "seeds shown out of order");
+}
+
+#[test]
+fn a_restored_sender_in_reach_of_its_old_messages_is_shown_in_order() {
+    write_after(NodeFault::Restore);
+}
+
+#[test]
+fn a_wiped_sender_in_reach_of_its_old_messages_is_shown_in_order() {
+    write_after(NodeFault::Wipe);
+}
+
+#[test]
+fn a_restarted_sender_is_shown_in_order() {
+    write_after(NodeFault::PowerLoss);
+}
+
+/// Node 0 is restored `lives` times, and each time only one member hears what it writes. Its last life
+/// writes "first", then gets all those back, and then writes "second".
+fn write_after_many_restores(lives: NodeIndex) {
+    let (mut mesh, group) = settled(8, 8);
+    let apart = |mesh: &mut Script, together: Vec<NodeIndex>| {
+        let alone = (0..8).filter(|node| !together.contains(node)).map(|node| [node].into());
+        mesh.partition(alone.chain([NodeSet::from_iter(together.clone())]));
+    };
+    mesh.inflict(0, NodeFault::Backup);
+    for holder in (1..=lives).chain([6]) {
+        apart(&mut mesh, vec![0, holder]);
+        mesh.restart(0, NodeFault::Restore);
+        mesh.send(0, group, if holder == 6 { "first" } else { "old" });
+        pass_over(&mut mesh, 0, group, &Vec::from_iter((1..8).filter(|&it| it != holder)));
+        mesh.wait_for(secs(60), |mesh| held(mesh, holder, group) == 1);
+    }
+    apart(&mut mesh, (1..=lives).chain([7]).collect());
+    mesh.wait_for(secs(300), |mesh| mesh.inbox(7, group).len() == lives as usize);
+    apart(&mut mesh, (0..=lives).collect());
+    mesh.wait_for(secs(300), |mesh| held(mesh, 0, group) == lives as usize + 1);
+    // Node 7 is pushed the second before it has fetched the first.
+    mesh.heal();
+    mesh.wait_for(secs(300), |mesh| {
+        let peers = mesh.node(0).map(|(node, now)| node.peers(now)).unwrap();
+        peers.iter().any(|it| it.id == mesh.person(7) && it.last_heard_ms_ago.is_some())
+    });
+    mesh.send(0, group, "second");
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.inbox(7, group)[lives as usize..], ["first", "second"]);
+}
+
+#[test]
+fn a_message_follows_the_last_of_its_own_run_however_many_old_ones_have_come_back() {
+    write_after_many_restores(4);
+}
+
+#[test]
+fn a_message_follows_the_last_of_its_own_run_after_three_restores() {
+    write_after_many_restores(3);
+}
+
+/// Two messages wait in a backup. The second gets out, and the first does not.
+fn seal_two_leftovers(fault: NodeFault) {
+    let slow = LinkKeys { node_kbit_s: Some(128.0), ..quick_link() };
+    let (mut mesh, group) = settled_on(Script::start_with(1, 3, slow), 3);
+    mesh.restart(0, NodeFault::Kill);
+    let long = "x".repeat(tidewater_core::api::MAX_TEXT_BYTES);
+    mesh.send(0, group, &long);
+    let urgent = Content { text: "second".to_owned(), urgent: true, ..Content::default() };
+    mesh.command(0, |node, now| node.send(now, group, urgent, None));
+    mesh.run_for(ms(10));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.wait_for(secs(10), |mesh| (1..3).all(|node| held(mesh, node, group) == 1));
+    mesh.inflict(0, fault);
+    mesh.run_for(secs(5));
+    assert!((1..3).all(|node| held(&mesh, node, group) == 1), "the first should not have got out");
+    mesh.inflict(0, NodeFault::Start);
+    mesh.run_for(secs(60));
+    save(&mut mesh, 0, group, "third");
+    mesh.run_for(secs(3600));
+
+    assert_eq!(held(&mesh, 1, group), 3, "the reader has every message");
+    let short = |texts: Vec<String>| texts.iter().map(|it| it[..5].to_owned()).collect::<Vec<_>>();
+    let ahead = short(mesh.ahead(1, group));
+    assert_eq!(short(mesh.inbox(1, group)), ["xxxxx", "secon", "third"], "ahead: {ahead:?}");
+}
+
+#[test]
+fn a_leftover_is_not_sealed_to_follow_its_own_successor() {
+    seal_two_leftovers(NodeFault::Restore);
+}
+
+#[test]
+fn two_leftovers_are_shown_after_a_power_cut() {
+    seal_two_leftovers(NodeFault::PowerLoss);
+}
+
+/// A leftover is sealed a second time, for a joiner who has been shown a message of a later run.
+fn seal_again_after(runs_between: u32) {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.send(0, group, "in the backup");
+    mesh.run_for(ms(10));
+    (0..3).for_each(|node| mesh.inflict(node, NodeFault::Backup));
+    for _ in 0..runs_between {
+        mesh.run_for(secs(5));
+        mesh.restart(0, NodeFault::Kill);
+        mesh.send(0, group, "lost with every disk");
+    }
+    mesh.run_for(secs(5));
+    mesh.add(0, group, 3);
+    mesh.converge(group, 0..4);
+    save(&mut mesh, 0, group, "later");
+    mesh.run_for(secs(5));
+    (0..3).for_each(|node| mesh.restart(node, NodeFault::Restore));
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.inbox(3, group), ["later"]);
+}
+
+#[test]
+fn a_leftover_is_not_shown_after_its_successor_however_many_runs_lie_between() {
+    seal_again_after(17);
+}
+
+#[test]
+fn a_leftover_is_not_shown_after_its_successor_with_ten_runs_between() {
+    seal_again_after(10);
+}
