@@ -1,0 +1,253 @@
+"""Shows that every clause can fail: an honest record passes, and each forgery of it breaks the clause that it is named for."""
+
+from collections import Counter
+
+from judge import CLAUSES, Judge
+from world import checksum
+
+G, E1, E2, E3 = "g", "1:aa", "2:bb", "3:cc"
+ALL, REST = [0, 1, 2, 3, 4], [0, 1, 2, 3]
+
+
+class Record:
+    """Five members write, node 0 removes node 4, they write again, and node 1 is killed and starts. Node 5 is never invited."""
+
+    def __init__(self):
+        self.entries, self.serial, self.life = [], 0, Counter()
+        self.add(0, "run", profile="self-test", seed=0, nodes=6)
+        self.net(0)
+        for n in range(6):
+            self.add(0.1, "up", n=n, how="start")
+        self.add(1, "group", g=G, founder=0)
+        self.call(1, 0, "join", ["j1", "j2", "j3", "j4"], people=[1, 2, 3, 4], key="joins")
+        for n in ALL:
+            self.enter(1.5, n)
+        for n in ALL[1:]:
+            self.word(2, 0, f"j{n}", "join", n)
+        self.message(5, 0, "a", E1, ALL)
+        self.message(6, 0, "b", E1, ALL)
+        self.call(20, 0, "remove", ["r"], people=[4], gen=0, key="removal")
+        for n in ALL:
+            self.event(20.1, n, "seat", p=4, gen=0, st="removed", by=0, undone=False)
+        for n in REST:
+            self.epoch(20.2, n, E2, rem=[4])
+        self.event(20.3, 4, "standing", "out")
+        self.word(20.4, 0, "r", "remove", 4)
+        self.message(25, 0, "c", E2, REST)
+        self.add(40, "down", n=1, how="kill")
+        self.add(41, "up", n=1, how="start")
+        self.views = {n: self.view(300, n, E2, REST, "end") for n in REST}
+        self.views[4] = self.view(300, 4, None, [], "end", "out")
+        self.add(300.5, "end")
+        self.relay = self.add(301, "relay", late={"0": 1000}, seen=1000, clear_text=0)
+        self.add(302, "done", overflows=0)
+
+    def add(self, t, kind, **fields):
+        self.entries.append({"t": t, "k": kind, **({"l": self.life[fields["n"]]} if "n" in fields else {}), **fields})
+        return self.entries[-1]
+
+    def net(self, t, **rules):
+        self.add(t, "net", changed=list(rules) or ["link"], touched=ALL, rules=rules)
+
+    def event(self, t, n, kind, data=None, **fields):
+        return self.add(t, "ev", n=n, c=round(t * 1000) * 1000 + len(self.entries), d=t, g=G, w=kind, x=data or fields)
+
+    def call(self, t, n, op, ids=(), status=200, error=None, group=G, **facts):
+        self.serial += 1
+        self.add(t, "call", i=self.serial, n=n, g=group, op=op, **facts)
+        self.add(t + 0.01, "reply", i=self.serial, n=n, status=status, ids=list(ids), error=error)
+
+    def epoch(self, t, n, name, add=(), rem=(), serial=0):
+        self.event(t, n, "epoch", ep=name, add=list(add), rem=list(rem), key="key of " + name, serial=serial)
+
+    def enter(self, t, n):
+        self.event(t, n, "standing", "member")
+        self.epoch(t, n, E1, ALL)
+
+    def word(self, t, n, name, op, person, state="applied"):
+        self.event(t, n, "update", id=name, op=op, p=person, st=state, settled=True)
+
+    def offer(self, t, n, name, by, epoch, kind="shown"):
+        self.event(t, n, kind, id=name, by=by, ep=epoch, tx=name)
+
+    def message(self, t, n, name, epoch, readers, states=("sent", "saved")):
+        self.call(t, n, "send", [name], key=name, tx=name)
+        self.event(t + 0.01, n, "accepted", id=name, by=n, ep=None, tx=name)
+        for step, state in enumerate(states):
+            self.event(t + 0.02 + step / 5, n, "delivery", id=name, st=state, ep=epoch, holders=[r for r in readers if r != n][:2 * step])
+        for reader in set(readers) - {n}:
+            self.offer(t + 0.1, reader, name, n, epoch)
+
+    def view(self, t, n, epoch, roster, why, standing="member"):
+        view = {"g": G, "standing": standing, "ep": epoch, "roster": roster, "key": epoch and "key of " + epoch,
+                "members": [[m, 0] for m in roster], "old_states": 1}
+        self.add(t, "views", n=n, asked=t, why=why, views=[view])
+        return view
+
+    def find(self, n, kind, **fields):
+        return next(e for e in self.entries if e["k"] == "ev" and e["n"] == n and e["w"] == kind and all(e["x"][k] == v for k, v in fields.items()))
+
+    def drop(self, n, kind, **fields):
+        self.entries.remove(self.find(n, kind, **fields))
+
+    def delay(self, t, n, kind, **fields):
+        self.find(n, kind, **fields).update(t=t, d=t, c=round(t * 1000) * 1000)
+
+    def wipe(self, t, n, gets_back=("a", "b", "c"), back_at=None):
+        """The node comes back into the old epoch, and catches up a little later."""
+        self.entries = [e for e in self.entries if not (e["k"] == "views" and e["n"] == n)]
+        self.add(t, "down", n=n, how="kill")
+        self.life[n] += 1
+        self.add(t + 0.1, "life", n=n, how="wipe", parent=None)
+        self.add(t + 0.2, "up", n=n, how="start")
+        self.enter(t + 0.3, n)
+        self.epoch(t + 5, n, E2, rem=[4])
+        for step, name in enumerate(gets_back):
+            self.offer((back_at or t + 6) + step, n, name, 0, E2 if name == "c" else E1, "shown" if n else "accepted")
+        self.views[n] = self.view(300, n, E2, REST, "end")
+
+    def verdict(self):
+        return Judge(sorted(self.entries, key=lambda entry: entry["t"])).report()
+
+
+def away(r):
+    r.net(49, cut={"a": [0], "b": [1, 2, 3], "cut": True})
+    r.net(53)
+
+
+def forgets_removal(r):
+    r.wipe(50, 0)
+    r.message(51, 0, "d", E1, ALL)
+
+
+def forgets_message(r):
+    r.wipe(50, 0)
+    r.message(51, 0, "d", E1, ALL)
+    r.delay(60, 2, "shown", id="c")
+
+
+def passes_over(r, forgets, people=(1, 2, 3), quiet=8, cut=(1, 2, 3), at=50.5, by=0, status=200):
+    """Node 0 has lost its disk and is cut off. Its user goes on without some members."""
+    forgets(r)
+    r.net(7.9, cut={"a": list(cut), "b": [n for n in range(6) if n not in cut], "cut": True})
+    r.net(53)
+    r.add(quiet, "quiet")
+    for person in people:
+        r.call(at, by, "pass_over", people=[person], status=status)
+
+
+def keeps(r):
+    r.call(10, 0, "keep", keep_s=60)
+
+
+def revokes(r, puppets=()):
+    r.call(10, 0, "revoke", group=None, people=[3], puppets=list(puppets))
+
+
+def returns(r, height=2):
+    r.add(41, "return", n=1, g=G, began=41, height=height, behind=400)
+
+
+def lost_settled(r):
+    r.call(45, 0, "remove", ["s"], people=[3], gen=0, key="s")
+    r.word(45.1, 0, "s", "remove", 3)
+    r.event(45.1, 2, "seat", p=3, gen=0, st="removed", by=0, undone=False)
+    r.wipe(50, 0)
+
+
+FORGERIES = {
+    "saved_too_early": lambda r: [r.delay(7 + n, n, "shown", id="b") for n in (1, 2, 3)],
+    "never_shown": lambda r: r.drop(4, "shown", id="b"),
+    "only_ahead": lambda r: r.find(3, "shown", id="c").update(w="ahead"),
+    "own_message_not_back": lambda r: r.wipe(50, 0, gets_back=("a", "b")),
+    "other_text": lambda r: r.find(3, "shown", id="a")["x"].update(tx="b"),
+    "never_saved": lambda r: r.drop(0, "delivery", id="c", st="saved"),
+    "two_rosters": lambda r: r.find(3, "epoch", ep=E2)["x"].update(rem=[2, 4]),
+    "two_keys": lambda r: r.views[2].update(key="another"),
+    "wrong_roster": lambda r: [view.update(members=[[0, 0], [1, 0], [2, 0]]) for view in r.views.values()],
+    "view_differs_from_log": lambda r: r.epoch(100, 2, E3),
+    "removed_unasked": lambda r: r.word(50, 2, "unasked", "remove", 3),
+    "agreed_late": lambda r: r.delay(30.5, 3, "epoch", ep=E2),
+    "never_agreed": lambda r: (r.drop(3, "epoch", ep=E2), r.views[3].update(ep=E1, roster=ALL, key="key of " + E1)),
+    "schism": lambda r: r.views[4].update(standing="schism", ep=E3, roster=[4], key="key of " + E3),
+    "out_and_not_told": lambda r: r.views[4].update(standing="member", ep=E1, roster=ALL, key="key of " + E1),
+    "sealed_for_removed": lambda r: r.message(30, 2, "d", E1, REST),
+    "sealed_for_removed_after_lost_disk": forgets_removal,
+    "sealed_for_removed_witness_away": lambda r: (forgets_removal(r), away(r)),
+    "shown_to_outsider": lambda r: r.offer(26, 4, "c", 0, E2),
+    "out_of_order": lambda r: r.delay(7, 3, "shown", id="a"),
+    "shown_twice": lambda r: r.offer(50, 1, "c", 0, E2),
+    "out_of_order_after_lost_disk": forgets_message,
+    "out_of_order_holder_away": lambda r: (forgets_message(r), away(r)),
+    "never_sent": lambda r: r.message(50, 2, "d", None, [], ["waiting:listening"]),
+    "untrue_unsent": lambda r: r.message(50, 2, "d", None, [], ["unsent"]),
+    "turned_away": lambda r: r.call(50, 2, "send", status=409, error="not_a_member", key="d", tx="d"),
+    "update_unaccounted": lambda r: r.word(50, 0, "r", "remove", 4, "pending"),
+    "untrue_word": lambda r: (r.call(50, 2, "refresh", ["f"], people=[], key="f"), r.word(51, 2, "f", "refresh", None)),
+    "settled_removal_lost": lost_settled,
+    "storm_of_commits": lambda r: [r.epoch(50 + i, n, f"{3 + i}:dd") for i in range(70) for n in REST],
+    "never_settled": lambda r: r.event(298, 2, "seat", p=4, gen=0, st="standing", by=0, undone=True),
+    "old_keys_pile_up": lambda r: r.views[2].update(old_states=9),
+    "slow_catch_up": lambda r: (returns(r), r.epoch(52, 1, E2)),
+    "replayed": lambda r: (returns(r, 400), [r.epoch(42 + i / 100, 1, f"{3 + i}:dd") for i in range(398)]),
+    "group_stalled": lambda r: (returns(r), r.message(42, 2, "d", E2, REST), r.delay(50, 2, "delivery", id="d", st="saved")),
+    "answered_and_lost": lambda r: r.call(39.9, 1, "send", ["d"], key="d", tx="d"),
+    "step_back": lambda r: r.view(41.1, 1, E1, ALL, "start"),
+    "retry_key": lambda r: r.call(50, 0, "send", ["another"], key="a", tx="a", again=True),
+    "refused_but_done": lambda r: next(e for e in r.entries if e["k"] == "reply" and e["ids"] == ["c"]).update(status=429),
+    "log_changed": lambda r: r.add(301, "log", n=2, status=200, upto=10 ** 12,
+                                   sums=[[e["c"], checksum(G, e["w"], e["x"])] for e in r.entries if e["k"] == "ev" and e["n"] == 2][:-1]),
+    "stale_cursor_taken": lambda r: (r.wipe(50, 2), r.add(70, "stale_cursor", n=2, of=0, c=r.find(2, "shown", id="c")["c"], status=200)),
+    "crash": lambda r: r.add(50, "crash", n=2, status=101, log="panicked"),
+    "hang": lambda r: r.add(50, "hang", n=2, request="GET /v1/groups"),
+    "server_error": lambda r: r.call(50, 2, "send", status=500, key="d", tx="d"),
+    "false_accusation": lambda r: r.event(50, 2, "twins", sender=0),
+    "clear_text": lambda r: r.relay.update(clear_text=1),
+    "no_recovery_from_full_disk": lambda r: (r.add(50, "room", n=2, is_short=True), r.add(60, "room", n=2, is_short=False),
+                                             r.call(90, 2, "send", status=503, error="disk_failing", key="d", tx="d")),
+    "expired_early": lambda r: (keeps(r), r.event(60, 2, "expired", epoch=E2)),
+    "kept_too_long": keeps,
+    "revocation_late": lambda r: (revokes(r), r.view(21, 2, E2, REST, "after revocation")),
+    "revoked_key_served": revokes,
+    "puppet_stays": lambda r: revokes(r, [2]),
+    "heir_lacks_history": lambda r: r.call(50, 0, "confirm", people=[5], old=4),
+}
+
+# What the user's step must not excuse, and whether the step itself is against the rule.
+BAD_PASSES = {
+    "a holder is not passed over": ({"people": (1, 2)}, False),
+    "the node refuses the step": ({"status": 404}, False),
+    "the step follows the sealing": ({"at": 52}, False),
+    "the quiet is short": ({"quiet": 11}, True),
+    "a holder is in reach": ({"cut": (1, 2)}, True),
+    "the node kept its disk": ({"by": 4}, True),
+}
+
+
+def faults_with_passes():
+    for forgets, clause in ((forgets_removal, "sealed_for_removed_"), (forgets_message, "out_of_order_")):
+        for name, (changes, is_unlawful) in {"": ({}, False), **BAD_PASSES}.items():
+            passes_over(record := Record(), forgets, **changes)
+            report = record.verdict()
+            is_caught = any(found.startswith(clause) for found in report["broken"])
+            is_counted = any("passed over" in excuse for excuse in report["excused"])
+            if (is_caught, is_counted, bool(report["unusable"])) != (bool(name), not name, is_unlawful):
+                yield f"{forgets.__name__} is misjudged when {name or 'the user passes over every holder'}"
+
+
+def main():
+    failures = [f"no forgery for {clause}" for clause in CLAUSES if clause not in FORGERIES]
+    honest, wiped, late = Record(), Record(), Record()
+    wiped.wipe(50, 0)
+    FORGERIES["agreed_late"](late)
+    late.relay.update(late={"0": 900, "40": 100})
+    for name, record, status in (("an honest record", honest, 0), ("an honest wipe", wiped, 0), ("slow agreement behind a late relay", late, 2)):
+        if (report := record.verdict())["status"] != status:
+            failures.append(f"{name} gives {report['status']}: {report['broken']}")
+    for clause, forge in FORGERIES.items():
+        forge(record := Record())
+        if clause not in record.verdict()["broken"]:
+            failures.append(f"{clause} was not caught")
+    failures += faults_with_passes()
+    print(*failures or [f"The five controls pass, and all {len(FORGERIES) + 2 * len(BAD_PASSES)} forgeries are caught."], sep="\n")
+    return 1 if failures else 0
