@@ -162,3 +162,14 @@ Two rules of the listening were held against [the threat model](../docs/threat-m
 |---|---|---|
 | `time_switched_off_counts_once_another_members_clock_agrees`, now `expiry::time_switched_off_does_not_count_and_running_time_does` | It asserted that a device that was off erases as soon as another member's clock agrees with its own. That rule [lost saved messages](bug-setting-the-clocks-erased-saved-messages.md). | The set-up is the same. It now bounds the erasing on both sides: the message is still there when the device has run for its whole time, and is gone a quarter of that later. |
 | `outbox::a_receipt_for_another_sealing…`, `order::a_message_follows_the_last_of_its_own_run…` (two) | The restored sender's user passes over the members who are out of reach. | A node that knows of a lost disk now seals nothing without that. The assertions are the same, and `pass_over` also checks who is named. |
+## The outside checks
+
+Every forged record that these checks caught before is still caught. The new forgeries are in `outside/test_judge.py` and `outside/promises/selftest.py`.
+
+| check | the change | why it is as strict |
+|---|---|---|
+| `outside/promises`: the user's step | From 40 s into the quiet, the client of a node that has lost its disk passes over unheard members who are out of reach. A sealing for someone removed, or out of order, is excused and counted if all who knew better had been passed over by then. | [The format](../scenarios/FORMAT.md) allows just that. The judge checks each step itself: a lost disk, the 40 s, and no way to that member through any running node since the quiet began. Twelve forgeries show that nothing else is excused. No older profile changed, and none keeps anyone out of reach that long, so the new profile `pass-over` does. |
+| 51, a message from a backup | Its restored sender now waits for the member who is cut off, so the story stalled. After 40 s its user passes that member over. | What the readers must get is the same. It now also demands that the message waited, and that `unheard` named that member alone. A run takes 40 s longer. |
+| 15, a settled removal stands | It failed on the fall that [the promises](../docs/promises.md) describe. That one case now passes. | It allows that case, so it is not as strict there, and nowhere else is it changed. The nodes' own logs must show that someone who lacked the removal ended its starter's seat, or that the seat was overturned; that others put out each holder before it dropped the removal, unless it lost its disk; and that each lasting member was told, unless someone else asked for the same removal. [An earlier excuse](outside-check.md#repeated-on-9b971c4) went by requests, and was too wide. This one reads none for the seats, and eight forgeries fail it. Three falls that were staged on real nodes pass, and two of them fail without their `removal_fell` events; the third had a rival. |
+| 22, the event log | It demanded an event of every node. Now a node may have none if no roster ever listed it, it founded nothing and it shows no group. | Stream and log must then both be empty. A member with no events, a lost log, and a stream without a log all still fail. |
+| 38, `durable_by` | Between two machines it allowed 50 ms. It now adds what their clients saw: by how much one got a message "before" the other sent it. | That is a lower bound on the clocks' difference, for one pair in one direction, and no node's word goes into it. Where the clients saw none, and on one machine, nothing has changed. It has been tried only on forged records. |

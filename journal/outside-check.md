@@ -381,4 +381,4 @@ as in seed 1012, but we did not trace that. The other seventeen large runs of bo
 **Check 22 raised a false alarm.** Node 46 was never in a group, since its one invitation was answered with `group_full`. Its stream and its log were both empty, and the check demands at least one event.
 
 **Check 38 most likely measured the machines' clocks.** It failed for 18,804 and 28,599 events, by up to 101 ms where 50 are allowed. All were between two machines, and between each pair in one direction only,
-with nearly the same offsets in both runs. We did not measure the clocks apart from that. Neither check has been changed, so both can fail like this again.
+with nearly the same offsets in both runs. We did not measure the clocks apart from that. Both have [since been replaced](changed-tests.md#the-outside-checks), with check 15.

@@ -38,7 +38,7 @@ class Story:
         self.message("m2", 1, [1, 2, 3])
         self.call("remove", "remove", {"update": "r"}, people=[D])
         for node in range(3):
-            self.event(node, "seat", {"person": D, "generation": 0, "state": "removed", "by": A})
+            self.seat(node, D, "removed", A, f"removal at {node}")
         for node in range(3):
             self.epoch(node, 2, removed=[D])
         self.update("r", {"remove": D}, 2)
@@ -68,6 +68,9 @@ class Story:
         body = {"id": epoch(height), "added": added, "removed": removed, "key_fingerprint": height,
                 "leaf_serial": 0}
         self.event(node, "epoch", body, f"epoch {height} at {node}")
+
+    def seat(self, node, person, state, by, label=None):
+        self.event(node, "seat", {"person": person, "generation": 0, "state": state, "by": by}, label)
 
     def update(self, id_, kind, height):
         report = {"id": id_, "kind": kind, "state": "applied", "settled": True, "epoch": epoch(height)}
@@ -106,7 +109,8 @@ class Story:
         self.add("lone_start", "lone start", alone={"waiting": "listening"}, read=True, leaked=False)
         self.add("gap", "gap", urgent=False, seconds=16, apart=[["ahead", 1]],
                  healed=[["ahead", 1], ["shown", 0], ["shown", 1]])
-        self.add("leftover", "leftover", joiner=[["shown", 1], ["late", 0]], holder=[["shown", 0], ["shown", 1]])
+        self.add("leftover", "leftover", joiner=[["shown", 1], ["late", 0]], holder=[["shown", 0], ["shown", 1]],
+                 state={"waiting": "listening"}, names_only_the_holder=True)
         roll = {"reached": ["near"], "missing": ["far"], "left_out": ["joiner"], "acknowledged": [],
                 "awaited": ["far", "near"]}
         self.add("roll_call", "roll call", apart=roll, events=["near"], healed={
@@ -174,6 +178,58 @@ def drop_the_removal(story, t, ended_by):
         for node in range(1, 3):
             story.event(node, "seat", {"person": D, "generation": 0, "state": state, "by": by})
             story.entries[-1]["t"] = at
+
+
+def let_the_removal_fall(story):
+    """Only Bo holds it. Cy, who lacks it, removes Ann and Bo, and is told with Di. This is the documented case."""
+    story.drop("removal at 2")
+    for node in (2, 0, 1):
+        story.seat(node, A, "removed", C, f"Ann is out at {node}")
+        story.seat(node, B, "removed", C, f"Bo is out at {node}")
+    for node in (0, 1):
+        story.seat(node, D, "standing", A, f"dropped at {node}")
+        story.event(node, "standing", "out")
+        story.see(node, view("out", 2, [A, B, C]))
+    story.event(0, "update", {**story.body("r"), "state": {"refused": "starter_lost_seat"}})
+    for node in (2, 3):
+        story.event(node, "removal_fell", {"person": D, "by": A}, f"told {node}")
+        story.see(node, view("member", 3, [C, D]))
+    return story
+
+
+def fall_with(name, **changes):
+    """The documented fall, but with this changed in every account of Ann's or Bo's seat."""
+    def tamper(story):
+        let_the_removal_fall(story)
+        for node in range(3):
+            story.body(f"{name} is out at {node}").update(changes)
+    return tamper
+
+
+def fall_before_the_holder_is_out(story):
+    let_the_removal_fall(story).drop("Bo is out at 1")
+    story.repeat("Bo is out at 1")
+
+
+def fall_though_the_remover_held_it(story):
+    let_the_removal_fall(story).entries.insert(story.entries.index(story["Ann is out at 2"]), story["removal at 2"])
+    story.seat(2, C, "removed", D)
+
+
+def log_nothing(story, node):
+    story.add("started", node=4, life=0, person="eve")
+    for survey in ("survey", "last survey"):
+        story[survey]["views"].append([])
+    story.entries = [entry for entry in story.entries if (entry["kind"], entry.get("node")) != ("event", node)]
+    story["log"].update(node=node, events=[])
+    return story
+
+
+def set_a_clock_back(story, got_ms, durable_ms):
+    """The odd nodes are on another machine. Every request is dated 1000."""
+    story.add("machine", machines=2)
+    story["m1 at 1"].update(wall_ms=got_ms, durable_by=durable_ms)
+    return story
 
 
 def report_lost_in_another_group_only(story):
@@ -304,6 +360,14 @@ TAMPERINGS = {
         "settled while cut off": lambda s: s["partition"].update(sides=[[0]]),
         "settled, then refused": lambda s: s.event(
             0, "update", {**s.body("r"), "state": {"refused": "starter_lost_seat"}}),
+        "it falls, and a holder keeps its seat": fall_with("Bo", state="standing"),
+        "it falls, and the holder only left": fall_with("Bo", by=B),
+        "it falls, and its starter keeps its seat": fall_with("Ann", state="standing"),
+        "it falls, and its starter only left": fall_with("Ann", by=A),
+        "it falls before the holder is out": fall_before_the_holder_is_out,
+        "it falls, though its starter's remover held it": fall_though_the_remover_held_it,
+        "it falls, and a member is not told": lambda s: let_the_removal_fall(s).drop("told 2"),
+        "it falls, and its target is not told": lambda s: let_the_removal_fall(s).drop("told 3"),
     },
     16: {
         "a restored node writes to the removed": restore_and_write_to_the_removed,
@@ -334,6 +398,9 @@ TAMPERINGS = {
         "a stream ends for no reason": lambda s: s.add("stream_ended", node=1),
         "the stream skips one": lambda s: s.drop("m1 at 1"),
         "the stream repeats one": lambda s: s.repeat("m3 at 1"),
+        "a member has no events": lambda s: log_nothing(s, 1),
+        "the log is lost": lambda s: s["log"].update(events=[]),
+        "someone without a group streams what its log lacks": lambda s: log_nothing(s, 4).repeat("m1 at 1", node=4),
         "the log is reordered": lambda s: s["log"]["events"].reverse(),
     },
     23: {"taken as good": lambda s: s["cursor"].update(status=200, reply=[])},
@@ -395,6 +462,10 @@ TAMPERINGS = {
     38: {
         "in the future": lambda s: s["m1 at 1"].update(durable_by=2002),
         "before the send": lambda s: s["m1 at 1"].update(durable_by=998),
+        "before the send, on another machine": lambda s: set_a_clock_back(s, 1030, 949),
+        "by more than the clients saw the clocks differ": lambda s: set_a_clock_back(s, 920, 869),
+        "another machine's clock differs": lambda s: set_a_clock_back(s, 920, 900)["m1 at 2"].update(durable_by=900),
+        "one machine has one clock": lambda s: s["m1 at 1"].update(wall_ms=920, durable_by=920),
     },
     39: {
         "in an event": lambda s: s.event(1, "twins", {"sender": A, "contents": []}),
@@ -446,6 +517,8 @@ TAMPERINGS = {
         "an urgent one waits like any other": lambda s: s["gap"].update(urgent=True),
     },
     51: {
+        "sealed before the user's word": lambda s: s["leftover"].update(state="sent"),
+        "the user is not told whom it waits for": lambda s: s["leftover"].update(names_only_the_holder=False),
         "dropped in silence": lambda s: s["leftover"]["joiner"].pop(),
         "shown out of order": lambda s: s["leftover"].update(joiner=[["shown", 1], ["shown", 0]]),
         "shown twice": lambda s: s["leftover"]["holder"].append(["shown", 0]),
@@ -513,6 +586,15 @@ class Checks(unittest.TestCase):
             story = Story()
             drop_the_removal(story, dropped_at, ended_by=D)
             self.assertEqual(complaints(story, judge.removal.new_lives_answer_for_removals), [])
+
+    def test_a_settled_removal_may_fall_as_documented(self):
+        self.assertEqual(complaints(let_the_removal_fall(Story()), judge.updates.settled_removals_stand), [])
+
+    def test_a_node_that_was_never_in_a_group_may_have_no_events(self):
+        self.assertEqual(complaints(log_nothing(Story(), 4), judge.node.event_log_never_changes), [])
+
+    def test_a_clock_that_the_clients_saw_to_be_behind_is_allowed_for(self):
+        self.assertEqual(complaints(set_a_clock_back(Story(), 920, 899), judge.views.events_are_dated_truly), [])
 
     def test_a_revocation_that_all_have_heard_is_sound(self):
         story = Story()

@@ -86,6 +86,7 @@ EVENTUAL = [
     saved.accepted_messages_end_well,
     epochs.members_converge,
     updates.updates_are_accounted_for,
+    updates.settled_removals_stand,
     saved.own_messages_come_back,
     views.nothing_is_left_waiting,
 ]

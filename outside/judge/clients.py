@@ -35,6 +35,8 @@ def offers_come_in_time(history):
 def a_message_from_a_backup_comes_late(history):
     """A message that is sealed again is `late` for a reader of later ones, and is shown to nobody twice"""
     for story in history.of("leftover"):
+        yield isinstance(story["state"], dict), f"before anyone was passed over the message was {story['state']}"
+        yield story["names_only_the_holder"], "`unheard` was not just the member who was cut off"
         yield story["joiner"] == [["shown", 1], ["late", 0]], f"the joiner got {story['joiner']}"
         yield story["holder"] == [["shown", 0], ["shown", 1]], f"the first reader got {story['holder']}"
 

@@ -108,9 +108,9 @@ class History:
         return person in roster or any(
             (at, heir) == (group, person) and old in roster for (at, old), heir in self.heirs.items())
 
-    def share_a_clock(self, node, other):
-        """Whether these two ran on one machine."""
-        return not (machines := self.of("machine")) or (node - other) % machines[0]["machines"] == 0
+    def machine(self, node):
+        """The machine that it ran on, and so whose clock it read."""
+        return node % machines[0]["machines"] if (machines := self.of("machine")) else 0
 
     def kept_disk(self, node, life):
         """Whether this life lasted to the end."""

@@ -24,10 +24,20 @@ def event_log_never_changes(history):
         yield cursors == sorted(set(cursors)), f"{name} streamed cursors that do not rise"
         # The node may add events while the log is being read, so either can be the longer.
         both = min(len(stream), len(log))
-        yield both > 0 and stream[:both] == log[:both], f"{name} streamed what its log lacks"
+        yield stream[:both] == log[:both], f"{name} streamed what its log lacks"
+        yield (both > 0 or not (stream or log or _was_ever_in_a_group(history, reading["node"])),
+               f"{name} streamed {len(stream)} events, and its log has {len(log)}")
     for end in history.of("stream_ended"):
         yield (_had_no_space(history, end["node"], end["t"], end["t"]),
                f"node {end['node']} ended its stream at {end['t']:.1f} s, with a sound disk")
+
+
+def _was_ever_in_a_group(history, node):
+    """By anyone's account. A node that never was has nothing to log."""
+    person = history.person[node]
+    return (person in history.founder.values()
+            or any(person in roster for roster in history.rosters.values())
+            or any(survey["views"][node] for survey in history.of("survey")))
 
 
 def _had_no_space(history, node, since, until):

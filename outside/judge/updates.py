@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from . import fallen
 from .history import MAX_MEMBERS, epoch_key
 from .reach import could_have_reached
 
@@ -50,7 +51,7 @@ def rosters_follow_from_updates(history):
 
 
 def settled_removals_stand(history):
-    """A removal is settled only once another node can hold it, and then it stands"""
+    """A removal is settled only once another node can hold it, and then it stands, or falls only as documented"""
     settled, words = {}, _last_words(history)
     for _, _, event in history.events("update"):
         if event.body["settled"] and event.body["state"] == "applied":
@@ -65,8 +66,13 @@ def settled_removals_stand(history):
             [person] = call["people"]
             seated = history.node[person] in history.members()[group]
             left = call["op"] == "leave" and (not seated or _invitations(history, group, person) > 1)
-            yield (left or state in ("applied", {"refused": "already_done"}),
-                   f"{name} was settled, then {state}; its target ends {seated=}")
+            if state == {"refused": "starter_lost_seat"} and call["op"] != "leave":
+                has_rival = any(other["node"] != call["node"] for other in _requests(history, group, "remove", person))
+                faults = list(fallen.Removal(history, call, group).faults(has_rival))
+                yield not faults, f"{name} was settled, and fell, though {'; '.join(faults)}"
+            else:
+                yield (left or state in ("applied", {"refused": "already_done"}),
+                       f"{name} was settled, then {state}; its target ends {seated=}")
 
 
 def lost_devices_leave_every_shared_group(history):

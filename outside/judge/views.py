@@ -4,7 +4,7 @@ from collections import defaultdict
 
 # `durable_by` is in whole milliseconds, and may be rounded either way.
 ROUNDING_MS = 1
-# How far the clocks of two machines may differ.
+# How far the clocks of two machines may differ, beyond what their clients have seen them differ.
 CLOCK_ERROR_MS = 50
 
 
@@ -68,15 +68,33 @@ def safety_numbers_match(history):
 
 def events_are_dated_truly(history):
     """`durable_by` is not after the client got the event, nor before the request that caused it"""
+    lags = _clock_lags(history)
     for entry in history.of("event"):
         if (durable := entry.get("durable_by")) is not None:
             name = f"node {entry['node']}'s event {entry['event']['cursor']}"
             yield durable <= entry["wall_ms"] + ROUNDING_MS, f"{name} is dated in the future"
-            if shown := entry["event"]["what"].get("shown"):
-                message = history.by_text.get(shown["content"]["text"])
-                is_apart = message and not history.share_a_clock(entry["node"], message.node)
-                yield (not message or durable + (CLOCK_ERROR_MS if is_apart else ROUNDING_MS) >= message.call["wall_ms"],
-                       f"{name} is dated before {message}")
+            if message := _shown_in(history, entry):
+                here, there = history.machine(entry["node"]), history.machine(message.node)
+                allowed = ROUNDING_MS if here == there else CLOCK_ERROR_MS + lags[here, there]
+                yield durable + allowed >= message.call["wall_ms"], f"{name} is dated before {message}"
+
+
+def _clock_lags(history):
+    """How far one machine's clock is certainly behind another's: its client got a message "before" it was sent.
+
+    Both of those times are the clients' own, so no word of a node's widens what it is allowed.
+    """
+    lags = defaultdict(int)
+    for entry in history.of("event"):
+        if message := _shown_in(history, entry):
+            pair = history.machine(entry["node"]), history.machine(message.node)
+            lags[pair] = max(lags[pair], message.call["wall_ms"] - entry["wall_ms"])
+    return lags
+
+
+def _shown_in(history, entry):
+    shown = entry["event"]["what"].get("shown")
+    return shown and history.by_text.get(shown["content"]["text"])
 
 
 def nobody_honest_is_accused(history):

@@ -10,6 +10,8 @@ from .waiting import wait
 ALONE_S = 6
 # Long enough for what must not arrive to have done so.
 ARRIVAL_S = 3
+# After a lost disk, how long a user waits before going on without a member who is out of reach.
+PASS_OVER_S = 40
 ROLL_CALL_EVERY_S = 1
 POLL_S = 0.05
 
@@ -127,7 +129,10 @@ class ClientAsides(Asides):
         self._record.add("lone_start", alone=alone, read=read, leaked=bool(offers(removed, [id_])))
 
     def _leftover(self, holder, sender, joiner):
-        """A message waits in a backup. Restored, its sender meets only a later joiner, who has read the next."""
+        """A message waits in a backup. Restored, its sender meets only a later joiner, who has read the next.
+
+        It has to wait for the first reader, who is cut off, until its user passes them over.
+        """
         group = accepted(sender, holder)
         self._relay.change(sides=[{sender.node.index}])
         sender.node.kill()
@@ -144,11 +149,17 @@ class ClientAsides(Asides):
         sender.node.lose_disk(restore=True)
         self._relay.change(sides=[{holder.node.index}])
         sender.node.start()
+        time.sleep(PASS_OVER_S)
+        get = sender.node.client.get
+        is_named = wait(lambda: get(f"/v1/groups/{group}")["unheard"] == [holder.node.person], POLL_S)
+        state = get(f"/v1/groups/{group}/messages/{ids[0]}")["state"]
+        sender.call("pass_over", group, "DELETE", f"/unheard/{holder.node.person}")
         wait(lambda: len(offers(joiner, ids)) > 1, POLL_S)
         self._relay.change(sides=[])
         last = write(sender, group)
         wait(lambda: last in holder.node.shown and last in joiner.node.shown)
-        self._record.add("leftover", joiner=offers(joiner, ids), holder=offers(holder, ids))
+        self._record.add("leftover", joiner=offers(joiner, ids), holder=offers(holder, ids), state=state,
+                         names_only_the_holder=is_named)
 
 
 def accepted(founder, *others):
