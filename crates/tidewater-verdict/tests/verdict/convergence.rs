@@ -115,3 +115,24 @@ fn a_node_may_not_answer_with_an_epoch_that_its_log_lacks() {
     }));
     story.breaks(&[Clause::DifferentEpochs]);
 }
+
+/// Whether the verdict finds a lie in a node's answer that it is in no epoch, when its log says so.
+fn doubts_no_epoch(logged: Standing) -> bool {
+    let mut story = Story::new();
+    story.tell(3, Happening::Standing(logged));
+    story.quiet();
+    story.wait(10_001);
+    let (standing, roster) = (Standing::Joining, Vec::new());
+    let snapshot = Snapshot { node: 3, group: 0, standing, epoch: None, roster, old_states: 0 };
+    story.write(Entry::Snapshot(snapshot));
+    story.wait(1);
+    story.tell(3, Happening::Standing(Standing::Member));
+    let report = story.breaks(&[Clause::DifferentEpochs]);
+    report.violations.iter().any(|it| it.to_string().contains("it answered"))
+}
+
+#[test]
+fn a_node_that_is_joining_again_is_late_but_right_to_answer_with_no_epoch() {
+    assert!(!doubts_no_epoch(Standing::Joining));
+    assert!(doubts_no_epoch(Standing::Member));
+}
