@@ -109,7 +109,7 @@ pub fn run_drawn(
 
 fn judge(scenario: &Scenario) -> Result<Trial> {
     let report = simulate(scenario)?;
-    let run_on = || simulate(&Outlook::prolong(scenario)).map(|report| Outlook::of(&report));
+    let run_on = || Outlook::find(scenario, simulate);
     Ok(Trial {
         traits: Traits::of(scenario),
         failures: broken_promises(&report),

@@ -5,12 +5,15 @@
 
 use std::{collections::BTreeSet, fmt};
 
+use anyhow::Result;
 use tidewater_verdict::{Report, report::Clause};
 
 use crate::scenario::Scenario;
 
 /// With the quiet phase, a minute: several times the longest wait that a node gives up after.
 const LONG_DRAIN_S: f64 = 50.0;
+/// A run that is stuck even then drains for this long at least, and at most. Few jams last longer.
+const LAST_DRAIN_S: (f64, f64) = (300.0, 900.0);
 
 /// How a failed run stands after a minute of quiet.
 #[derive(Clone, Debug, PartialEq)]
@@ -27,13 +30,25 @@ pub enum Outlook {
 }
 
 impl Outlook {
-    /// The same run, which goes on for longer.
-    pub(super) fn prolong(scenario: &Scenario) -> Scenario {
-        Scenario { min_drain_s: scenario.min_drain_s.max(LONG_DRAIN_S), ..scenario.clone() }
+    /// Runs a failed scenario on. While it is stuck, a wrong answer may look like one that has yet
+    /// to come, so such a run is taken to its end.
+    pub(super) fn find(
+        scenario: &Scenario,
+        simulate: impl Fn(&Scenario) -> Result<Report>,
+    ) -> Result<Outlook> {
+        let after = |(least, most): (f64, f64)| {
+            let (min_drain_s, drain_s) =
+                (scenario.min_drain_s.max(least), scenario.drain_s.max(most));
+            simulate(&Scenario { min_drain_s, drain_s, ..scenario.clone() })
+                .map(|it| Outlook::of(&it))
+        };
+        let outlook = after((LONG_DRAIN_S, LONG_DRAIN_S))?;
+        let end = matches!(outlook, Outlook::Stuck(_)).then(|| after(LAST_DRAIN_S)).transpose()?;
+        Ok(end.filter(|end| matches!(end, Outlook::Wrong(_))).unwrap_or(outlook))
     }
 
     /// Reads the report of a prolonged run.
-    pub(super) fn of(report: &Report) -> Outlook {
+    fn of(report: &Report) -> Outlook {
         use Clause::*;
         let agreed = report.diagnostics.agreed_for_good_ms;
         let only_late = |clause: &Clause| {
@@ -67,5 +82,31 @@ impl fmt::Display for Outlook {
             Outlook::Stuck(clauses) => write!(f, "stuck: {clauses:?}"),
             Outlook::Wrong(clauses) => write!(f, "wrong: {clauses:?}"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The outlook of a run whose members agree after 142 s, and which breaks this clause until `until_s`.
+    fn outlook(clause: Clause, until_s: f64) -> Outlook {
+        let text = "nodes = 3\nduration_s = 1\ngroups = [{ name = 'ops', size = 3 }]";
+        let scenario: Scenario = text.parse().unwrap();
+        let sound = super::super::simulate(&scenario).unwrap();
+        let simulate = |Scenario { min_drain_s, .. }: &Scenario| {
+            let mut report = sound.clone();
+            report.diagnostics.agreed_for_good_ms = (*min_drain_s > 142.0).then_some(142_000.0);
+            report.diagnostics.broken.extend((*min_drain_s < until_s).then_some((clause, 1)));
+            Ok(report)
+        };
+        Outlook::find(&scenario, simulate).unwrap()
+    }
+
+    #[test]
+    fn a_run_that_is_stuck_after_a_minute_is_wrong_if_it_ends_so() {
+        let untrue = BTreeSet::from([Clause::UntrueWord]);
+        assert_eq!(outlook(Clause::UntrueWord, f64::MAX), Outlook::Wrong(untrue.clone()));
+        assert_eq!(outlook(Clause::UntrueWord, 142.0), Outlook::Stuck(untrue));
     }
 }

@@ -1,0 +1,27 @@
+# The swarm called a seed stuck that ended with a wrong answer
+
+**Fixed.** Wrong answer, of the checker.
+
+## How it showed
+
+A seed that was stuck after a minute agreed after 142 s, and a node's last word on a removal was then untrue.
+
+## Cause
+
+While members disagree, a wrong roster or an untrue word may only be an update that has yet to arrive, so the swarm excuses them. It never looked again.
+
+## Fix
+
+A stuck seed is run once more, with a drain of 300 to 900 s, and is called wrong if it ends so.
+
+## Cost
+
+A third, longer run of each stuck seed. One that is stuck even after 900 s can still hide such a word.
+
+## Tests
+
+`outlook::tests::a_run_that_is_stuck_after_a_minute_is_wrong_if_it_ends_so`, on made-up reports, since any change to the network gives the seed another run.
+
+## Attempts to break it
+
+None yet.
