@@ -82,6 +82,8 @@ pub struct Path {
     candidates: Vec<SocketAddr>,
     /// Those through whom it has said that it can be reached.
     pub relays: Vec<PersonId>,
+    /// Someone who has said that it hears this peer, and until when that is believed.
+    pub guide: Option<(PersonId, Instant)>,
     /// Since the last handshake: whether there has been a sign that a direct way works, and how
     /// often a direct hint has ended a silence.
     is_hinted: bool,
