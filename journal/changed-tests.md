@@ -173,3 +173,14 @@ Every forged record that these checks caught before is still caught. The new for
 | 15, a settled removal stands | It failed on the fall that [the promises](../docs/promises.md) describe. That one case now passes. | It allows that case, so it is not as strict there, and nowhere else is it changed. The nodes' own logs must show that someone who lacked the removal ended its starter's seat, or that the seat was overturned; that others put out each holder before it dropped the removal, unless it lost its disk; and that each lasting member was told, unless someone else asked for the same removal. [An earlier excuse](outside-check.md#repeated-on-9b971c4) went by requests, and was too wide. This one reads none for the seats, and eight forgeries fail it. Three falls that were staged on real nodes pass, and two of them fail without their `removal_fell` events; the third had a rival. |
 | 22, the event log | It demanded an event of every node. Now a node may have none if no roster ever listed it, it founded nothing and it shows no group. | Stream and log must then both be empty. A member with no events, a lost log, and a stream without a log all still fail. |
 | 38, `durable_by` | Between two machines it allowed 50 ms. It now adds what their clients saw: by how much one got a message "before" the other sent it. | That is a lower bound on the clocks' difference, for one pair in one direction, and no node's word goes into it. Where the clients saw none, and on one machine, nothing has changed. It has been tried only on forged records. |
+
+## Agreeing late, and staying stuck
+
+| test | the change | why it is as strict |
+|---|---|---|
+| `links::watching_is_cheap_…` | Replaced by `watching_costs_a_knock_for_each_peer_in_three_seconds_…`. Eight watched peers may cost 88 bytes a second, not 35, and a wiped one must be found in 4 s, not 9. | **Weaker on air, stricter on time.** The old limit allowed one knock a second for any number of peers, and that was [the bug](bug-wiped-member-waits-for-a-knock.md). The 35 bytes still hold for one peer and for three, and the new limits are within 4% of what is sent. |
+| `links::…repeated_twice_within_200_ms`, `…within_40_ms` | They were ignored, and are now known issues. | The same numbers. |
+| `links::…the_keys_that_waited…` | It was ignored, and now passes. | Unchanged. |
+| The swarm's 312 seeds | They were ignored, and are now a known issue. | The same seeds. Only late and stuck ones are expected: a wrong one fails the test. |
+| The verdict's `check_snapshots` | A node may answer that it is in no epoch if its log has had it joining or out since the deadline. | [That answer is true](bug-verdict-holds-a-joiner-to-its-old-epoch.md), and the main check still counts the node as late. A story has both sides of the line. |
+| The swarm's `Outlook` | A stuck seed is run on, and is called wrong if it ends so. | Stricter. |

@@ -44,12 +44,16 @@ fn the_promises_hold_through_every_kind_of_event() {
 }
 
 #[test]
-#[ignore = "not yet true: about a dozen of these seeds fail, as journal/swarm-second.md tells"]
-fn the_promises_hold_for_three_hundred_small_seeds_of_the_swarm_and_twelve_larger_ones() {
+#[should_panic(expected = "some are late or stuck")]
+fn known_issue_the_promises_hold_for_three_hundred_small_seeds_of_the_swarm_and_twelve_larger_ones()
+{
     let some = |count, sizes| swarm::seeds(0, sizes).take(count);
     let seeds = some(1, 141..=200).chain(some(3, 61..=140)).chain(some(8, 25..=60));
-    let summary = swarm::run(seeds.chain(some(300, 3..=24)), |_, _, _| ());
-    assert!(summary.seeds == 312 && summary.failed == 0, "{summary}");
+    let summary = swarm::run(seeds.chain(some(300, 3..=24)), |seed, trial, _| {
+        assert!(!matches!(trial.outlook, Some(Outlook::Wrong(_))), "seed {seed}: {trial:#?}");
+    });
+    assert_eq!(summary.seeds, 312);
+    assert!(summary.failed == 0, "some are late or stuck: {summary}");
 }
 
 fn the_promises_hold_in_the_first_swarm(table: &str, count: usize) {

@@ -1,12 +1,13 @@
-//! Meshes that do not come right although every fault has ended.
+//! Meshes that once stayed stuck although every fault had ended. Some still miss the ten seconds.
 
+use tidewater_core::api::DeliveryState;
 use tidewater_drill::{
     director::Log,
     scenario::{LinkKeys, Scenario},
-    sim,
+    sim::{self, Script},
 };
 
-use crate::{secs, settled};
+use crate::{secs, settled, ten_seconds::with_tail};
 
 /// Gives a scenario this long to drain. Only the ten seconds may be broken then.
 #[track_caller]
@@ -20,23 +21,20 @@ fn ends_within(text: &str, drain_s: f64) {
 
 #[test]
 fn a_message_that_no_bridge_may_read_is_fetched_from_a_member_who_is_missing() {
-    let text = include_str!(
-        "../../../../scenarios/open/message-left-to-a-bridge-that-may-not-read-it.toml"
-    );
+    let text = include_str!("../stuck/message-left-to-a-bridge-that-may-not-read-it.toml");
     ends_within(text, 3600.0);
 }
 
 #[test]
 fn probes_do_not_keep_a_deep_queue_full() {
-    let text = include_str!("../../../../scenarios/open/probes-keep-a-deep-queue-full.toml");
+    let text = include_str!("../stuck/probes-keep-a-deep-queue-full.toml");
     ends_within(text, 900.0);
 }
 
 /// No link has a cap. Without the 20 ms more, it takes under ten seconds.
 #[test]
 fn a_way_that_grows_a_little_longer_is_not_taken_for_a_full_buffer() {
-    let text =
-        include_str!("../../../../scenarios/open/a-longer-way-is-taken-for-a-full-buffer.toml");
+    let text = include_str!("../stuck/a-longer-way-is-taken-for-a-full-buffer.toml");
     ends_within(&text.replace("delay_ms = 80", "delay_ms = 60"), 10.0);
     ends_within(text, 50.0);
 }
@@ -53,4 +51,16 @@ fn two_nodes_do_not_acknowledge_each_others_acks_for_ever() {
     let all: u64 = stats.iter().map(|it| it.datagrams_sent).sum();
     let acks: u64 = stats.iter().map(|it| it.sent.acks.datagrams).sum();
     assert!(acks <= 2 * (all - acks), "{acks} of {all} datagrams were acks");
+}
+
+/// Of all who could give the second receipt, its neighbour is a relay to just one.
+#[test]
+fn a_message_from_the_end_of_a_chain_into_a_large_group_is_saved() {
+    for (seed, length) in [(1, 2), (2, 2), (3, 3), (4, 6)] {
+        let (mut mesh, group) = with_tail(seed, 80, length, 0.15);
+        let id = mesh.send(0, group, "from the edge");
+        mesh.wait_for(secs(60), |mesh| mesh.inbox(2, group) == ["from the edge"]);
+        let is_saved = |mesh: &Script| mesh.delivery(0, group, id).state == DeliveryState::Saved;
+        println!("saved after {:?}", mesh.wait_for(secs(30), is_saved));
+    }
 }
