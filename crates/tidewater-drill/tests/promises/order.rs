@@ -1,13 +1,16 @@
 //! The order of a sender's messages, when it has lost a disk.
 
-use tidewater_core::api::{Content, Standing};
+use tidewater_core::{
+    GroupId,
+    api::{Content, Standing},
+};
 use tidewater_drill::{
     NodeIndex,
     scenario::{LinkKeys, NodeFault, NodeSet},
     sim::Script,
 };
 
-use crate::{held, ms, pass_over, quick_link, save, secs, settled, settled_on};
+use crate::{has, held, is_frame, ms, pass_over, quick_link, save, secs, settled, settled_on, tap};
 
 /// Node 3 is off. Nothing is split or lost, and nodes 1 and 2 hold "first" and answer all the time.
 fn write_after(fault: NodeFault) {
@@ -48,6 +51,70 @@ fn a_wiped_sender_in_reach_of_its_old_messages_is_shown_in_order() {
 #[test]
 fn a_restarted_sender_is_shown_in_order() {
     write_after(NodeFault::PowerLoss);
+}
+
+/// The one holder of "first" answers its restored sender, and is paused before it has given that back.
+fn pause_the_holder_after_its_answer() -> (Script, GroupId) {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.partition([0..2, 2..3]);
+    mesh.send(0, group, "first");
+    mesh.wait_for(secs(5), |mesh| mesh.inbox(1, group) == ["first"]);
+    mesh.restart(0, NodeFault::Restore);
+    let frames = tap(&mut mesh, 1);
+    mesh.wait_for(secs(30), |_| frames.try_iter().any(|it| is_frame(&it, "ask shelves")));
+    mesh.inflict(1, NodeFault::Pause);
+    mesh.heal();
+    mesh.send(0, group, "second");
+    mesh.run_for(secs(120));
+    assert_eq!(mesh.inbox(2, group), [""; 0]);
+    (mesh, group)
+}
+
+#[test]
+fn a_restored_sender_waits_for_a_holder_who_answers_and_then_falls_silent() {
+    let (mut mesh, group) = pause_the_holder_after_its_answer();
+    mesh.inflict(1, NodeFault::Resume);
+    mesh.wait_for(secs(60), |mesh| mesh.inbox(2, group) == ["first", "second"]);
+}
+
+#[test]
+fn a_holder_who_keeps_a_restored_sender_waiting_is_named_and_can_be_passed_over() {
+    let (mut mesh, group) = pause_the_holder_after_its_answer();
+    pass_over(&mut mesh, 0, group, &[1]);
+    mesh.wait_for(secs(10), |mesh| mesh.inbox(2, group) == ["second"]);
+}
+
+/// The sender can't tell this from a run in which the holder is dead, and it has never written.
+#[test]
+#[should_panic(expected = "the order of sending")]
+fn known_issue_a_restored_sender_who_passes_over_every_holder_is_shown_out_of_order() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.partition([0..2, 2..3]);
+    mesh.send(0, group, "first");
+    mesh.wait_for(secs(5), |mesh| mesh.inbox(1, group) == ["first"]);
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.heal();
+    mesh.restart(0, NodeFault::Restore);
+    mesh.send(0, group, "second");
+    pass_over(&mut mesh, 0, group, &[1]);
+    mesh.wait_for(secs(30), |mesh| mesh.inbox(2, group) == ["second"]);
+    mesh.inflict(1, NodeFault::Start);
+    mesh.wait_for(secs(60), |mesh| has(mesh, 2, group, "first"));
+    assert_eq!(mesh.inbox(2, group), ["first", "second"], "the order of sending");
+}
+
+/// Its disk was the only record of what it had shown.
+#[test]
+#[should_panic(expected = "it was shown that before")]
+fn known_issue_a_wiped_reader_is_shown_its_messages_again() {
+    let (mut mesh, group) = settled(3, 3);
+    save(&mut mesh, 0, group, "once");
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.wait_for(secs(60), |mesh| held(mesh, 1, group) == 1);
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.inbox(1, group), [""; 0], "it was shown that before");
 }
 
 /// Node 0 is restored `lives` times, and each time only one member hears what it writes. Its last life

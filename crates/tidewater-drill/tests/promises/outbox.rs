@@ -2,11 +2,13 @@
 
 use tidewater_core::{
     GroupId, MessageId,
-    api::{Content, DeliveryState, Error},
+    api::{Content, DeliveryState, Error, Happening},
+    forensics::unsaved_messages,
+    ledger::settings::Setting,
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
 
-use crate::{ms, pass_over, secs, settled};
+use crate::{held, ms, pass_over, secs, settled};
 
 fn try_send(
     mesh: &mut Script,
@@ -46,6 +48,77 @@ fn a_group_of_three_that_loses_a_member_does_not_silence_the_others_for_good() {
 #[test]
 fn a_group_of_four_that_loses_a_member_goes_on() {
     write_for_a_day_beside_a_dead_member(4);
+}
+
+/// Node 2 is off while node 0 writes this many messages, and starts again twice.
+fn write_with_one_holder(mesh: &mut Script, group: GroupId, count: usize) -> Vec<MessageId> {
+    mesh.inflict(2, NodeFault::Kill);
+    let write = |number: usize| {
+        if number % (count / 2) == 1 {
+            mesh.restart(0, NodeFault::PowerLoss);
+        }
+        let id = mesh.send(0, group, "status");
+        mesh.run_for(ms(50));
+        id
+    };
+    (0..count).map(write).collect()
+}
+
+#[test]
+fn messages_that_wait_for_a_second_holder_leave_memory_and_are_all_saved_when_it_is_back() {
+    let (mut mesh, group) = settled(3, 3);
+    let ids = write_with_one_holder(&mut mesh, group, 5000);
+    let [in_memory, parked] = unsaved_messages(mesh.disk(0), group);
+    assert!(in_memory < 1100 && in_memory + parked == 5000, "{in_memory} {parked}");
+
+    mesh.inflict(2, NodeFault::Start);
+    mesh.run_for(secs(120));
+    assert!(ids.iter().all(|&id| mesh.delivery(0, group, id).state == DeliveryState::Saved));
+    assert_eq!(unsaved_messages(mesh.disk(0), group), [0, 0]);
+}
+
+#[test]
+fn parked_messages_that_expire_are_counted_as_unsaved() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.command(0, |node, now| node.set(now, group, Setting::Keep(Some(800))));
+    mesh.run_for(secs(5));
+    write_with_one_holder(&mut mesh, group, 2000);
+    assert!(unsaved_messages(mesh.disk(0), group)[1] > 0);
+    mesh.run_for(secs(1100));
+    let count = |what| if let Happening::Expired(it) = what { it.unsaved } else { 0 };
+    assert_eq!(mesh.events(0, group).into_iter().map(count).sum::<u32>(), 2000);
+    assert_eq!(unsaved_messages(mesh.disk(0), group), [0, 0]);
+}
+
+#[test]
+fn a_holder_who_is_removed_after_the_sealing_counts_and_hands_the_message_on() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(3, NodeFault::Kill);
+    mesh.partition([0..2, 2..4]);
+    let id = mesh.send(0, group, "for all four");
+    mesh.run_for(secs(1));
+    mesh.remove(0, group, 2);
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| mesh.delivery(0, group, id).state == DeliveryState::Saved);
+    (0..2).for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.wait_for(secs(60), |mesh| mesh.inbox(3, group) == ["for all four"]);
+}
+
+/// The sender can't tell this from a run in which the holder lives.
+#[test]
+#[should_panic(expected = "disks have it when it is called saved")]
+fn known_issue_a_holder_can_lose_its_disk_just_after_its_receipt() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.partition([0..2, 2..3]);
+    let id = mesh.send(0, group, "evacuate");
+    mesh.wait_for(secs(5), |mesh| mesh.delivery(0, group, id).holders.len() == 1);
+    mesh.inflict(1, NodeFault::Wipe);
+    mesh.heal();
+    mesh.wait_for(secs(15), |mesh| mesh.delivery(0, group, id).state == DeliveryState::Saved);
+    let copies = (0..3).filter(|&node| held(&mesh, node, group) == 1).count();
+    assert!(copies == 3, "{copies} disks have it when it is called saved");
 }
 
 /// A leftover is sealed a second time, for an epoch with a joiner. Those who hold only the first

@@ -6,7 +6,7 @@ use tidewater_core::{
 };
 use tidewater_drill::scenario::{NodeFault, NodeSet};
 
-use crate::{secs, settled};
+use crate::{held, is_frame, secs, settled, tap};
 
 #[test]
 fn a_message_is_not_saved_until_two_others_hold_it() {
@@ -258,4 +258,27 @@ fn readers_do_not_keep_a_message_from_being_saved_by_waiting_for_updates_that_th
         (0..3).filter(|&n| !forensics::sealed_messages(mesh.disk(n), group).is_empty()).count() > 1
     });
     mesh.wait_for(secs(9), |mesh| mesh.delivery(4, group, message).state == DeliveryState::Saved);
+}
+
+#[test]
+fn what_a_holder_loses_while_it_lists_its_shelves_is_fetched_once_it_has_that_back() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.inflict(1, NodeFault::Backup);
+    for _ in 0..10 {
+        mesh.commit(0, group, 1);
+        mesh.send(0, group, "a shelf of its own");
+    }
+    mesh.wait_for(secs(5), |mesh| held(mesh, 1, group) == 10);
+    mesh.partition([0..1, 1..3]);
+    mesh.inflict(2, NodeFault::Start);
+    let frames = tap(&mut mesh, 2);
+    mesh.wait_for(secs(60), |_| frames.try_iter().any(|it| is_frame(&it, "answer shelves")));
+    mesh.restart(1, NodeFault::Restore);
+    mesh.run_for(secs(60));
+
+    mesh.partition([0..2, 2..3]);
+    mesh.wait_for(secs(60), |mesh| held(mesh, 1, group) == 10);
+    mesh.partition([0..1, 1..3]);
+    mesh.wait_for(secs(120), |mesh| held(mesh, 2, group) == 10);
 }
