@@ -382,3 +382,8 @@ as in seed 1012, but we did not trace that. The other seventeen large runs of bo
 
 **Check 38 most likely measured the machines' clocks.** It failed for 18,804 and 28,599 events, by up to 101 ms where 50 are allowed. All were between two machines, and between each pair in one direction only,
 with nearly the same offsets in both runs. We did not measure the clocks apart from that. Both have [since been replaced](changed-tests.md#the-outside-checks), with check 15.
+
+## With a wait after a lost disk
+
+On 2b7566e, `--ci` failed check 51: its restored sender now waits for the member who is cut off. With [the user's step](changed-tests.md#the-outside-checks) added,
+sixteen runs of sixteen passed. Thirteen were of seed 1, which is the one in the tests, and fourteen used a debug build, with up to two runs to a core.

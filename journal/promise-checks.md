@@ -1,7 +1,7 @@
 # Checking the 41 promises: what held, and what broke?
 
 [outside/promises](../outside/promises/README.md) judges real processes against [a frozen list](../outside/promises/PROMISES.md). Each pass is made by someone who wrote none of the fixes,
-on new seeds, and every run counts. *Unusable* is no pass. A seed does not fix a run's timing, so one run of a profile says little about a rare bug. Add each pass at the end.
+on new seeds, and every run counts. *Unusable* is no pass. A seed does not fix a run's timing, so one run of a profile says little about a rare bug. Each pass has a row here, and a section below.
 
 ```sh
 cargo build --release -p tidewater && python3 outside/promises/check.py --profile all --seed SEED
@@ -10,6 +10,7 @@ cargo build --release -p tidewater && python3 outside/promises/check.py --profil
 | commit | seeds | runs | held | broke | unusable |
 |---|---|---|---|---|---|
 | [cd740aa](#cd740aa) | various | 111 | 61 | 45 | 5 |
+| [2b7566e](#2b7566e) | 101 | 24 | 20 | 4 | 0 |
 
 ## cd740aa
 
@@ -26,3 +27,25 @@ The profiles grew while these runs were made, and every record was judged again 
 | 7 | Agreement took over ten seconds, and up to 26.7 | `single`, 4 of 4; `thread`, 2 of 3; `thin`, 4 of 7; `restore-large`, 1 of 4 |
 
 `storm`, `late`, `catch-up`, `crash`, `small`, `split`, `absence`, `stale`, `leave`, `disk`, `expiry` and `revocation` held in every usable run.
+
+## 2b7566e
+
+The first version of the fixes. Every profile ran once, on seed 101, in 14 minutes on ten cores. They had 22,294 messages, 10,074 updates, 879 kills, 248 restores and 187 wipes.
+`pass-over` is new. On cd740aa its one run broke promises 9 and 12.
+
+| profile | result | what broke |
+|---|---|---|
+| `split` | **broke** 6 | At the heal, nodes signed four removals that no client had asked for. In the three that we traced, the node had removed that person's first seat during the split, and now ended a later one that the other side had given. **This is new:** it held in 6 of 6 on cd740aa |
+| `dense` | **broke** 6 | One such removal, in a pool of seven with no schism. **This is new** too |
+| `schism` | **broke** 6, 7 and 14 | A group ended as two, of 16 and 12. Six removals were unasked. Three updates were called applied by starters who are out, and had no effect. The commits did end |
+| `thin` | **broke** 7 | One member of 27 agreed after 10.8 s, at 512 kbit/s and 10% loss, after a burst of talk |
+| `single` | held | Only just: its slowest agreement took 10.0 s |
+| `small`, `large`, `storm`, `late`, `catch-up`, `restore`, `restore-large`, `pass-over`, `order`, `thread`, `harsh`, `absence`, `turnover`, `stale`, `leave`, `crash`, `disk`, `expiry`, `revocation` | held | The slowest agreement took 6.9 s, and the slowest catch-up 4.1 s, where cd740aa's had taken 1.0 s |
+
+| excused | times |
+|---|---|
+| offered ahead, and then shown in turn | 5,023 |
+| the reader's key was revoked | 591 |
+| every disk that held a message was taken; stayed ahead behind such a one. In `turnover`, five saved messages whose holders were all wiped | 60; 5 |
+| sealed for someone removed; out of order: after the user had passed over all who knew. That took 8 steps, all in `pass-over` | 4; 8 |
+| everyone in the group was out | 1 |
