@@ -184,3 +184,11 @@ Every forged record that these checks caught before is still caught. The new for
 | The swarm's 312 seeds | They were ignored, and are now a known issue. | The same seeds. Only late and stuck ones are expected: a wrong one fails the test. |
 | The verdict's `check_snapshots` | A node may answer that it is in no epoch if its log has had it joining or out since the deadline. | [That answer is true](bug-verdict-holds-a-joiner-to-its-old-epoch.md), and the main check still counts the node as late. A story has both sides of the line. |
 | The swarm's `Outlook` | A stuck seed is run on, and is called wrong if it ends so. | Stricter. |
+
+## A joiner fetches the ledger's past
+
+| test | the change | why it is as strict |
+|---|---|---|
+| `summaries::a_member_is_told_that_nobody_in_reach_has_what_it_missed_…` | The only holder goes off as soon as the joiner knows of the group, and not 10 s later. | It asserted that a joiner never gets the past, which was [the bug](bug-the-ledgers-past-died-out.md). Every assertion is the same, in the one case where it still has none. |
+| `summaries::a_removal_reaches_a_group_in_which_nobody_is_left_who_has_the_history` | The same. | It still passed, but no longer with ledgers that are apart. |
+| `lasting::check_age` | It bounded all that a joiner receives until a minute after it agrees. That bound now holds for what comes before it agrees, and for that together with a minute once it has the past. | The past is the one thing left out. It must have come whole within the minute, at no more than 600 bytes an update. |

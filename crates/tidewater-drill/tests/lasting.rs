@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, net::SocketAddr, path::Path, time::Duration};
 
 use tidewater_core::{
-    Config, Disk, Identity, Node, PersonId, codec,
+    Config, Disk, Identity, Node, PersonId, UpdateId, codec, forensics,
     identity::{Card, Profile, Signed},
 };
 use tidewater_drill::{
@@ -112,8 +112,12 @@ fn so_do_a_few_short_and_busy_days() {
 /// What a group of a hundred costs, of whom three are running.
 #[derive(Debug)]
 struct Costs {
-    /// All that a joiner receives until it is in the epoch, and in the minute after.
+    /// All that a joiner receives until it is in the epoch.
     fetched: u64,
+    /// What it receives from then on, until it has the ledger's past.
+    backfilled: u64,
+    /// And in the minute after that.
+    idle: u64,
     /// The heap of a member that has been there throughout: as it is, and just after a start.
     running: u64,
     started: u64,
@@ -188,8 +192,21 @@ fn costs_after(churn: Churn, turns: u32) -> Costs {
     mesh.run_for(Duration::from_secs(900));
     mesh.add(0, group, 3);
     mesh.wait_for(Duration::from_secs(60), |mesh| mesh.agree(group, 0..4));
+    let received = |mesh: &Script| mesh.node(3).unwrap().0.stats().bytes_received;
+    let fetched = received(&mesh);
     mesh.run_for(Duration::from_secs(60));
-    let fetched = mesh.node(3).unwrap().0.stats().bytes_received;
+    let has_founding =
+        |mesh: &Script| forensics::ledger(mesh.disk(3), group).holds(UpdateId(group.0));
+    // It has one more minute for each ten thousand updates.
+    for _ in 0..turns / 5000 {
+        if !has_founding(&mesh) {
+            mesh.run_for(Duration::from_secs(60));
+        }
+    }
+    assert!(has_founding(&mesh));
+    let backfilled = received(&mesh) - fetched;
+    mesh.run_for(Duration::from_secs(60));
+    let idle = received(&mesh) - backfilled - fetched;
 
     let running = stop_and_weigh(&mut mesh, 1);
     let (identity, now) = (mesh.identity(1), mesh.node(0).unwrap().1);
@@ -199,7 +216,7 @@ fn costs_after(churn: Churn, turns: u32) -> Costs {
     let (disk, mut node) = (Box::new(mesh.disk(1).clone()), None);
     let start_work = allocation_counter::measure(|| node = Some(open(disk))).bytes_total;
     println!("{churn:?}, {turns} turns: starts take {:?}", time_starts(mesh.disk(1), open));
-    Costs { fetched, running, started: weigh(node.unwrap()), start_work }
+    Costs { fetched, backfilled, idle, running, started: weigh(node.unwrap()), start_work }
 }
 
 /// How long it takes, five times over, to open a real store with these rows and a node on that.
@@ -224,6 +241,9 @@ fn check_age(churn: Churn, updates: u32) {
     let allowed = |new: u64| 2 * new + 50 * u64::from(turns.min(churn.guests()));
     assert!(old.start_work <= allowed(new.start_work));
     assert!(old.fetched <= allowed(new.fetched));
+    assert!(old.fetched + old.idle <= allowed(new.fetched + new.idle));
+    // The past comes once: an update has 200 to 400 bytes, and each stretch comes with a summary.
+    assert!(old.backfilled <= allowed(new.backfilled) + 600 * u64::from(2 * turns));
     assert!(old.running <= allowed(new.running) && old.started <= allowed(new.started));
 }
 

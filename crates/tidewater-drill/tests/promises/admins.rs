@@ -6,9 +6,13 @@ use tidewater_core::{
     GroupId,
     api::{Error, Happening, Refusal, Standing, UpdateState},
 };
-use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
 
-use crate::secs;
+use crate::{secs, settled};
 
 fn choose(mesh: &mut Script, by: NodeIndex, group: GroupId, admins: &[NodeIndex]) {
     let admins: Vec<_> = admins.iter().map(|&node| mesh.person(node)).collect();
@@ -177,4 +181,33 @@ fn what_two_members_do_without_an_admin_is_shown_as_that_and_the_admin_can_put_a
     });
     let deeds = [(2, 4), (3, 1)].map(|(by, whom)| (mesh.person(by), mesh.person(whom)));
     assert_eq!(BTreeSet::from_iter(marked), deeds.into());
+}
+
+/// Node 1 invites node 3 before it hears of the admins. If `guest_acts`, node 3 renames the group.
+fn invites_beside_admins(guest_acts: bool) {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
+    let admin = mesh.person(0);
+    mesh.command(0, |node, now| node.choose_admins(now, group, &[admin]));
+    mesh.add(1, group, 3);
+    mesh.run_for(secs(10));
+    if guest_acts {
+        mesh.command(3, |node, now| node.rename(now, group, "north camp"));
+    }
+    mesh.run_for(secs(5));
+
+    mesh.heal();
+    mesh.run_for(secs(300));
+    let heads = [0, 1, 2].map(|node| mesh.epoch(node, group).map(|epoch| epoch.id));
+    assert!(mesh.agree(group, 0..3), "{heads:?}, and node 1 is {:?}", mesh.standing(1, group));
+}
+
+#[test]
+fn members_agree_after_a_join_beside_the_choice_of_admins() {
+    invites_beside_admins(false);
+}
+
+#[test]
+fn members_agree_after_a_join_beside_the_choice_of_admins_whose_guest_has_made_an_update() {
+    invites_beside_admins(true);
 }

@@ -1,7 +1,11 @@
 //! Nodes that are out: whose ledger they go by, and what they say of their updates.
 
 use tidewater_core::api::{FallenRemoval, Happening, Refusal, Standing, UpdateState};
-use tidewater_drill::scenario::{NodeFault, NodeSet};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
 
 use crate::{secs, settled};
 
@@ -195,4 +199,40 @@ fn a_later_joiner_gives_up_what_nobody_will_take_from_it_and_is_asked_about_the_
     });
     assert_eq!(mesh.group(5, group).unwrap().questions, [mesh.person(4)]);
     assert_eq!(mesh.update(5, group, removal), UpdateState::Applied);
+}
+
+/// Six people meet in pairs. Node 4 is left holding updates that a later joiner can't pass on, with
+/// its signature or without.
+#[test]
+fn a_member_does_not_sign_merges_without_end() {
+    enum Step {
+        Add,
+        Remove,
+        Meet,
+    }
+    use Step::*;
+    let (mut mesh, group) = settled(6, 5);
+    #[rustfmt::skip]
+    let steps = [
+        (4, Remove, 1), (2, Remove, 4), (3, Meet, 4), (3, Remove, 4), (0, Meet, 2), (2, Add, 5),
+        (0, Remove, 3), (0, Add, 4), (4, Meet, 3), (5, Meet, 2), (0, Meet, 3), (5, Meet, 4),
+        (3, Meet, 5), (4, Meet, 3),
+    ];
+    let apart = |mesh: &mut Script, pair: [NodeIndex; 2]| {
+        let others = (0..6).filter(|it| !pair.contains(it)).map(|it| NodeSet::from([it]));
+        mesh.partition(others.chain([NodeSet::from_iter(pair)]));
+    };
+    for (node, step, other) in steps {
+        apart(&mut mesh, [node, if matches!(step, Meet) { other } else { node }]);
+        match step {
+            Add => _ = mesh.add(node, group, other),
+            Remove => _ = mesh.remove(node, group, other),
+            Meet => mesh.run_for(secs(10)),
+        }
+        mesh.run_for(secs(1) / 10);
+    }
+    let rows = |mesh: &Script| (0..6).map(|node| mesh.disk(node).rows().len()).sum::<usize>();
+    let before = rows(&mesh);
+    mesh.run_for(secs(30));
+    assert_eq!(rows(&mesh), before, "rows on all disks, after 30 s in which nobody did anything");
 }

@@ -118,8 +118,10 @@ fn a_removal_reaches_a_group_in_which_nobody_is_left_who_has_the_history() {
     churn(&mut mesh, 0, group, 4, 4);
     mesh.inflict(4, NodeFault::Destroy);
     mesh.add(0, group, 3);
-    mesh.run_for(secs(10));
+    // It is lost before the joiner has fetched the past.
+    mesh.wait_for(secs(10), |mesh| mesh.group(3, group).is_some());
     mesh.inflict(0, NodeFault::Destroy);
+    mesh.run_for(secs(10));
     mesh.heal();
     mesh.wait_for(secs(30), |mesh| mesh.roster(3, group) == [0, 1, 3].into());
 
@@ -139,8 +141,10 @@ fn a_member_is_told_that_nobody_in_reach_has_what_it_missed_until_someone_comes_
     churn(&mut mesh, 0, group, 4, 4);
     mesh.inflict(4, NodeFault::Destroy);
     mesh.add(0, group, 3);
-    mesh.run_for(secs(10));
+    // It is off before the joiner has fetched the past.
+    mesh.wait_for(secs(10), |mesh| mesh.group(3, group).is_some());
     mesh.inflict(0, NodeFault::Kill);
+    mesh.run_for(secs(10));
     mesh.inflict(1, NodeFault::Start);
     mesh.wait_for(secs(60), |mesh| mesh.standing(1, group) == Some(Standing::Stranded));
     mesh.run_for(secs(600));

@@ -160,10 +160,23 @@ impl Holder {
                     book.start_over(records, *now, me, (peer.id(), false), (&offer, &theirs));
                 }
             }
+            Linked::Refused(_, theirs) => _ = book.meet(records, &theirs),
             Linked::PutOff => panic!("an offer was put off"),
         }
         self.rest();
         heard
+    }
+
+    /// Fetches all that a peer has of the past, with this much `room` for each stretch.
+    pub fn fetch_past(&mut self, peer: &Holder, room: u64) {
+        let (me, Holder { book, records, now, .. }) = (self.id(), self);
+        while book.may_get_past_of(peer.id())
+            && let Some(page) = peer.book.serve_past(&peer.records, &book.past_bookmark(peer.id()))
+        {
+            *now = *now + Duration::from_secs(1);
+            let gathered = book.gather_past(records, *now, (me, peer.id()), &page, room);
+            assert!(!matches!(gathered, Gathered::Astray), "a page was refused");
+        }
     }
 
     /// Is given some updates, by someone whose word counts for nothing.

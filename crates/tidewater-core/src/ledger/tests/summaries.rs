@@ -246,3 +246,41 @@ fn a_removed_member_cannot_have_a_long_history_read_back_into_memory() {
     member.hear(&away);
     assert!(member.book.len() > 5 * held);
 }
+
+/// The two sides have removed each other, and this one has since made over three days' updates.
+#[test]
+fn a_member_learns_who_has_joined_the_other_side_of_a_schism_however_old_that_is() {
+    let cast = Cast::new(3);
+    let [mut member, mut rival, _] = Holder::all(&cast, 2);
+    member.sign(cast.remove(1, 0));
+    for name in names((tuning::UNFOLDED_FOR_OUTSIDERS / tuning::ENTRY_WEIGHT) as usize) {
+        (member.book.len() > 200).then(|| member.summarise());
+        member.sign(name);
+    }
+    rival.sign(cast.remove(0, 0));
+    rival.sign(cast.join(&[2]));
+    member.hear(&rival);
+    assert!(member.book.knows(cast.id(2)) && !member.book.seats().stands(cast.id(2)));
+}
+
+#[test]
+fn a_long_past_is_fetched_whole_in_stretches_that_stay_short() {
+    let cast = Cast::new(3);
+    let [mut member, _, mut joiner] = Holder::all(&cast, 2);
+    let stretch = tuning::PERIODS_IN_A_STRETCH * tuning::LEAST_SUMMARY_PERIOD;
+    for name in names(5 * stretch) {
+        (member.book.len() > 200).then(|| member.summarise());
+        member.sign(name);
+    }
+    member.sign(cast.join(&[2]));
+    joiner.hear(&member);
+    assert!(!joiner.has(cast.founding.id()));
+    joiner.fetch_past(&member, 1000 * stretch as u64);
+    assert!(joiner.has(cast.founding.id()));
+    let updates = |holder: &Holder| {
+        Vec::from_iter(
+            holder.rows().into_iter().filter(|row| row.0[0] == crate::records::Table::Update as u8),
+        )
+    };
+    assert!(updates(&joiner) == updates(&member));
+}

@@ -1,4 +1,4 @@
-//! Promises that the ledger does not yet keep. Every node runs with its default tuning.
+//! A ledger's past outlives those who were there. Every node runs with its default tuning.
 
 use tidewater_core::{
     GroupId,
@@ -112,89 +112,53 @@ fn a_member_who_was_away_gets_back_after_the_others_have_been_wiped_one_by_one()
     assert!(mesh.agree(group, 0..3), "node 0 is {:?}", mesh.standing(0, group));
 }
 
-/// Node 0 removes node 4 a minute after the other side has removed it and let it in again.
+/// The only other holder is lost a second after the join.
 #[test]
-fn a_removal_that_is_called_applied_is_not_undone_by_an_earlier_invitation() {
-    let (mut mesh, group) = settled(5, 5);
-    mesh.partition([0..2, 2..5]);
-    mesh.remove(2, group, 4);
-    mesh.run_for(secs(5));
-    mesh.add(2, group, 4);
-    mesh.run_for(secs(60));
-    let removal = mesh.remove(0, group, 4);
-    mesh.run_for(secs(5));
-    assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
-
-    mesh.heal();
-    mesh.run_for(secs(10));
-    mesh.send(0, group, "not for node 4");
-    mesh.run_for(secs(10));
-    assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
-    assert_eq!(mesh.inbox(1, group), ["not for node 4"]);
-    assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
+fn a_joiner_fetches_the_past_at_once() {
+    let (mut mesh, group) = settled(3, 2);
+    mesh.inflict(0, NodeFault::Kill);
+    age(&mut mesh, 1, group, 100);
+    mesh.add(1, group, 2);
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, 1..3));
+    mesh.run_for(secs(1));
+    mesh.inflict(1, NodeFault::Destroy);
+    mesh.inflict(0, NodeFault::Start);
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, [0, 2]));
 }
 
-/// Node 1 invites node 3 before it hears of the admins. If `guest_acts`, node 3 renames the group.
-fn invites_beside_admins(guest_acts: bool) {
-    let (mut mesh, group) = settled(4, 3);
-    mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
-    let admin = mesh.person(0);
-    mesh.command(0, |node, now| node.choose_admins(now, group, &[admin]));
-    mesh.add(1, group, 3);
-    mesh.run_for(secs(10));
-    if guest_acts {
-        mesh.command(3, |node, now| node.rename(now, group, "north camp"));
-    }
-    mesh.run_for(secs(5));
-
-    mesh.heal();
-    mesh.run_for(secs(300));
-    let heads = [0, 1, 2].map(|node| mesh.epoch(node, group).map(|epoch| epoch.id));
-    assert!(mesh.agree(group, 0..3), "{heads:?}, and node 1 is {:?}", mesh.standing(1, group));
-}
-
+/// Node 3 asks node 2 for the past before that one has it, and hears nobody else.
 #[test]
-fn members_agree_after_a_join_beside_the_choice_of_admins() {
-    invites_beside_admins(false);
-}
-
-#[test]
-fn members_agree_after_a_join_beside_the_choice_of_admins_whose_guest_has_made_an_update() {
-    invites_beside_admins(true);
-}
-
-/// Six people meet in pairs. Node 4 is left holding updates that a later joiner can't pass on, with
-/// its signature or without.
-#[test]
-fn a_member_does_not_sign_merges_without_end() {
-    enum Step {
-        Add,
-        Remove,
-        Meet,
-    }
-    use Step::*;
-    let (mut mesh, group) = settled(6, 5);
-    #[rustfmt::skip]
-    let steps = [
-        (4, Remove, 1), (2, Remove, 4), (3, Meet, 4), (3, Remove, 4), (0, Meet, 2), (2, Add, 5),
-        (0, Remove, 3), (0, Add, 4), (4, Meet, 3), (5, Meet, 2), (0, Meet, 3), (5, Meet, 4),
-        (3, Meet, 5), (4, Meet, 3),
-    ];
-    let apart = |mesh: &mut Script, pair: [NodeIndex; 2]| {
-        let others = (0..6).filter(|it| !pair.contains(it)).map(|it| NodeSet::from([it]));
-        mesh.partition(others.chain([NodeSet::from_iter(pair)]));
-    };
-    for (node, step, other) in steps {
-        apart(&mut mesh, [node, if matches!(step, Meet) { other } else { node }]);
-        match step {
-            Add => _ = mesh.add(node, group, other),
-            Remove => _ = mesh.remove(node, group, other),
-            Meet => mesh.run_for(secs(10)),
-        }
-        mesh.run_for(secs(1) / 10);
-    }
-    let rows = |mesh: &Script| (0..6).map(|node| mesh.disk(node).rows().len()).sum::<usize>();
-    let before = rows(&mesh);
+fn someone_who_had_none_of_the_past_is_asked_again() {
+    let (mut mesh, group) = settled(4, 2);
+    mesh.inflict(0, NodeFault::Kill);
+    age(&mut mesh, 1, group, 100);
+    mesh.partition([0..3, 3..4]);
+    (2..4).for_each(|joiner| _ = mesh.add(1, group, joiner));
+    mesh.wait_for(secs(10), |mesh| mesh.group(2, group).is_some());
+    mesh.partition([0..2, 2..4]);
     mesh.run_for(secs(30));
-    assert_eq!(rows(&mesh), before, "rows on all disks, after 30 s in which nobody did anything");
+    assert!(mesh.agree(group, 2..4));
+    mesh.partition([0..3, 3..4]);
+    mesh.run_for(secs(60));
+    mesh.inflict(1, NodeFault::Destroy);
+    mesh.heal();
+    mesh.run_for(secs(120));
+    mesh.inflict(2, NodeFault::Destroy);
+    mesh.inflict(0, NodeFault::Start);
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, [0, 3]));
+}
+
+/// The only disk that has what node 0 missed is lost while the joiner is still joining.
+#[test]
+#[should_panic(expected = "node 0 is Some(Stranded)")]
+fn known_issue_a_member_gets_back_although_every_disk_with_what_it_missed_is_lost() {
+    let (mut mesh, group) = settled(3, 2);
+    mesh.inflict(0, NodeFault::Kill);
+    age(&mut mesh, 1, group, 100);
+    mesh.add(1, group, 2);
+    mesh.wait_for(secs(10), |mesh| mesh.group(2, group).is_some());
+    mesh.inflict(1, NodeFault::Destroy);
+    mesh.inflict(0, NodeFault::Start);
+    mesh.run_for(secs(60));
+    assert!(mesh.agree(group, [0, 2]), "node 0 is {:?}", mesh.standing(0, group));
 }
