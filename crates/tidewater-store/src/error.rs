@@ -17,7 +17,8 @@ pub enum Error {
     /// The files were written by another version of the program. They were left as they are.
     #[error(
         "the data is in disk format {found}, and this program reads format {expected}: \
-         run the version of Tidewater that wrote it, or use a new data folder"
+         run the version of Tidewater that wrote it; or move the folder `store` out of the data \
+         folder, and the node starts empty and gets its groups back from the other members"
     )]
     Version {
         /// The format of the files.
@@ -37,7 +38,7 @@ pub enum Error {
     /// Writing is not allowed.
     #[error("{0} is read-only: check its owner, its permissions and how its disk is mounted")]
     ReadOnly(PathBuf),
-    /// A file doesn't hold what was written to it. The next open sets the store aside.
+    /// A file doesn't hold what was written to it. The next open checks all, and sets the store aside.
     #[error("{path} is damaged ({detail})")]
     Damaged {
         /// The damaged file.
@@ -58,6 +59,14 @@ pub enum Error {
 impl Error {
     pub(crate) fn damaged(path: &Path, detail: impl ToString) -> Error {
         Error::Damaged { path: path.to_owned(), detail: detail.to_string() }
+    }
+
+    /// For what SQLite calls corruption, which may be only a read that failed.
+    pub(crate) fn corrupt(path: &Path, detail: impl ToString) -> Error {
+        match take_failed_read() {
+            Some(cause) => Error::of_kind(cause.kind(), path, cause),
+            None => Error::damaged(path, detail),
+        }
     }
 
     fn of_kind(kind: ErrorKind, path: &Path, detail: impl ToString) -> Error {
@@ -86,7 +95,7 @@ impl<T> At<T> for rusqlite::Result<T> {
         use rusqlite::ErrorCode::*;
         self.map_err(|error| {
             let kind = match error.sqlite_error_code() {
-                Some(DatabaseCorrupt | NotADatabase) => return Error::damaged(path, error),
+                Some(DatabaseCorrupt | NotADatabase) => return Error::corrupt(path, error),
                 Some(DiskFull) => ErrorKind::StorageFull,
                 Some(ReadOnly | PermissionDenied) => ErrorKind::PermissionDenied,
                 // SQLite doesn't say why a system call failed, but it was this thread's latest to.
@@ -97,6 +106,18 @@ impl<T> At<T> for rusqlite::Result<T> {
             Error::of_kind(kind, path, error)
         })
     }
+}
+
+/// Why a read failed, if one was this thread's latest system call to fail. It is told only once.
+///
+/// SQLite reports some failed reads as corruption, and SQLCipher others, since it goes on to check
+/// the page that it did not get. Ask this before believing either.
+pub fn take_failed_read() -> Option<io::Error> {
+    use rustix::io::Errno as E;
+    let last = io::Error::last_os_error();
+    errno::set_errno(errno::Errno(0));
+    let of_reads = [E::IO, E::NXIO, E::NODEV, E::TIMEDOUT, E::STALE, E::NOMEM, E::BADMSG];
+    of_reads.contains(&E::from_io_error(&last)?).then_some(last)
 }
 
 /// When SQLite can't create a log it tries to read one, and that failure hides the first.

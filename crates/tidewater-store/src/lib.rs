@@ -18,7 +18,8 @@
 //!   database. It never waits for a sync or a fold.
 //!
 //! Opening folds whatever journals are left. A copy of the folder of a node that is stopped, killed
-//! or frozen is therefore a good backup.
+//! or frozen is therefore a good backup. One of a running node may mix two states, so any copy is
+//! read in full when it is first opened.
 //!
 //! ```
 //! # let dir = tempfile::tempdir()?;
@@ -42,13 +43,14 @@ mod header;
 mod journal;
 mod keys;
 mod layers;
+mod origin;
 mod recovery;
 mod store;
 mod tables;
 mod tuning;
 
 pub use cipher::open_encrypted;
-pub use error::Error;
+pub use error::{Error, take_failed_read};
 pub use header::FORMAT_VERSION;
 pub use rusqlite;
 pub use store::{Flush, SetAside, Store};

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 /// A journal of this size is worth folding. Larger batches share more pages, but they are held in
-/// memory and replayed after a crash.
-const FOLD_SOON_BYTES: u64 = 512 << 10;
+/// memory and replayed after a crash. Half of a journal is second copies.
+const FOLD_SOON_BYTES: u64 = 1 << 20;
 
 /// A journal of this size is being filled by a burst, and its fold is not put off.
 const FOLD_NOW_BYTES: u64 = 2 << 20;
@@ -40,6 +40,9 @@ pub(crate) const PAGE_CACHE_KIB: i64 = 512;
 /// How long the end of a fold waits for a read to finish, which takes microseconds unless the
 /// machine is badly overloaded.
 pub(crate) const READER_PATIENCE: Duration = Duration::from_secs(60);
+
+/// How far apart two times may be that the system gave a file in one call.
+pub(crate) const TIME_STAMP_SLACK: Duration = Duration::from_millis(50);
 
 /// How soon a journal must be folded, if at all. `luck` is from 0 to 1.
 pub(crate) fn fold_delay(journal_bytes: u64, has_erased: bool, luck: f64) -> Option<Duration> {

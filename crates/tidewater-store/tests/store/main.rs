@@ -1,5 +1,6 @@
 //! The real store on real files.
 
+mod copies;
 mod damage;
 mod erasure;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
