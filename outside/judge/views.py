@@ -35,14 +35,13 @@ def nothing_is_left_waiting(history):
 def conversations_have_one_order(history):
     """A conversation has the log's messages in their one order, also after its index is lost"""
     for entry in history.of("answers"):
-        node, logged = entry["node"], defaultdict(set)
+        node, logged = entry["node"], defaultdict(dict)
         for event in history.logs[node, entry["life"]]:
-            if event.kind in ("shown", "ahead", "late", "accepted"):
-                keys = ("sender", "steady_unix_s", "clock", "id")
-                logged[event.group].add(tuple(event.body[key] for key in keys))
+            if event.kind in ("shown", "ahead", "late", "accepted", "dated"):
+                logged[event.group].setdefault(event.body["id"], {}).update(event.body)
         for group, messages in logged.items():
             listed = entry["conversations"].get(group, [])
-            yield (listed == _in_order(messages),
+            yield (listed == _in_order(messages.values()),
                    f"node {node} lists {len(listed)} messages of group {group[:8]}, which are not "
                    f"the {len(messages)} of its log in their order")
 
@@ -50,7 +49,8 @@ def conversations_have_one_order(history):
 def _in_order(messages):
     """Their IDs. Each counts at the highest clock of all that its sender wrote up to it."""
     highest, places = defaultdict(int), []
-    for sender, steady, clock, id_ in sorted(messages):
+    keys = ("sender", "steady_unix_s", "clock", "id")
+    for sender, steady, clock, id_ in sorted([it[key] for key in keys] for it in messages):
         highest[sender] = max(highest[sender], clock)
         places.append((highest[sender], sender, steady, clock, id_))
     return [id_ for *_, id_ in sorted(places)]

@@ -55,6 +55,7 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
         | api::Happening::Replaced(_)
         | api::Happening::Reinstated(_)
         | api::Happening::Acknowledged(_)
+        | api::Happening::Dated(_)
         | api::Happening::Keeping(_)
         | api::Happening::Expired(_)
         | api::Happening::Deleted => {

@@ -24,7 +24,8 @@ pub(super) fn keep(db: &Index, conv: i64, content: &Content) -> Result<()> {
     if *content == Content::default() {
         return db.sql("DELETE FROM draft WHERE conv = ?")?.execute([conv]).map(drop);
     }
-    db.sql("REPLACE INTO draft VALUES (?, ?)")?.execute(params![conv, stored(content)]).map(drop)
+    let mut replace = db.sql("REPLACE INTO draft VALUES (?, zeroblob(4096), ?)")?;
+    replace.execute(params![conv, stored(content)]).map(drop)
 }
 
 pub(super) fn get(db: &Index, conv: i64) -> Result<Option<Unfinished>> {

@@ -57,6 +57,12 @@ impl Place {
         Place { clock: last_clock, turn: turn.try_into().expect("the parts add up to a turn") }
     }
 
+    /// The clock of the message that is here, which may have been moved down. A turn has only the end of it.
+    pub(super) fn own_clock(self) -> i64 {
+        let end = self.turn[SENDER_BYTES + 4..].first_chunk().expect("an ID follows it");
+        self.clock - i64::from((self.clock as u32).wrapping_sub(u32::from_be_bytes(*end)))
+    }
+
     /// From a row that starts with a clock and a turn.
     pub(super) fn read(row: &Row<'_>) -> Result<Place> {
         Ok(Place { clock: row.get(0)?, turn: row.get(1)? })

@@ -1,8 +1,8 @@
 //! What each kind of event does to the index.
 
 use tidewater_core::api::{
-    Event, Expired, Happening, MAX_MEMBERS, Message, SeatChange, SeatState, Standing, UpdateReport,
-    UpdateState,
+    Dated, Event, Expired, Happening, MAX_MEMBERS, Message, SeatChange, SeatState, Standing,
+    UpdateReport, UpdateState,
 };
 use tidewater_store::rusqlite::{OptionalExtension, Result, params};
 
@@ -22,6 +22,7 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
                 message(db, conv, cursor, shown, true)?
             }
             Happening::Accepted(mine) => message(db, conv, cursor, mine, false)?,
+            Happening::Dated(it) => dated(db, conv, it)?,
             Happening::Delivery(delivery) => {
                 db.sql("UPDATE entry INDEXED BY by_id SET delivery = ? WHERE id = ? AND conv = ?")?
                     .execute(params![cursor.cast_signed(), short(&delivery.id.0), conv])?;
@@ -50,21 +51,27 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
 
 fn message(db: &Index, conv: i64, cursor: u64, message: &Message, unread: bool) -> Result<()> {
     let what = cursor.cast_signed();
-    if let Some(Entry { arrival, .. }) = entry::of_message(db, conv, message.id)? {
-        return db
-            .sql("UPDATE entry SET what = ? WHERE arrival = ?")?
-            .execute([what, arrival])
-            .map(drop);
+    if let Some(entry) = entry::of_message(db, conv, message.id)? {
+        db.sql("UPDATE entry SET what = ? WHERE arrival = ?")?.execute([what, entry.arrival])?;
+        if entry.what.message().is_some_and(|it| it.after_removal != message.after_removal) {
+            pins::note(db, entry.arrival, message)?;
+        }
+        return send_order::move_to(db, conv, &entry, Place::of_message(message));
     }
-    let place = send_order::make_room(db, conv, message)?;
+    let place = send_order::make_room(db, conv, Place::of_message(message))?;
     let late = unread && read_marks::is_late(db, conv, place)?;
-    // A thief with a removed member's device does not get to raise the alarm.
-    let urgent = message.content.urgent && !message.after_removal;
     let arrival = db
-        .sql("INSERT INTO entry (conv, clock, turn, what, unread, late, urgent) VALUES (?, ?, ?, ?, ?, ?, ?)")?
-        .insert(params![conv, place.clock, place.turn, what, unread, late, urgent])?;
-    pins::add(db, arrival, message)?;
+        .sql("INSERT INTO entry (conv, clock, turn, what, unread, late) VALUES (?, ?, ?, ?, ?, ?)")?
+        .insert(params![conv, place.clock, place.turn, what, unread, late])?;
+    pins::note(db, arrival, message)?;
     read_marks::count_unread(db, conv, unread.into())
+}
+
+fn dated(db: &Index, conv: i64, &Dated { id, clock, steady_unix_s }: &Dated) -> Result<()> {
+    let Some(entry) = entry::of_message(db, conv, id)? else { return Ok(()) };
+    let Some(accepted) = entry.what.message() else { return Ok(()) };
+    let place = Place::of_message(&Message { clock, steady_unix_s, ..accepted.clone() });
+    send_order::move_to(db, conv, &entry, place)
 }
 
 /// Adding three hundred people makes one notice. Each removal keeps its own. A notice is written
@@ -154,7 +161,7 @@ fn expire(db: &Index, conv: i64, cursor: u64, expired: &Expired) -> Result<()> {
 }
 
 fn forget(db: &Index, conv: i64) -> Result<()> {
-    for table in ["entry", "latest", "applied", "draft"] {
+    for table in ["entry", "applied", "draft"] {
         db.db.execute(&format!("DELETE FROM {table} WHERE conv = ?"), [conv])?;
     }
     db.db.execute("DELETE FROM conversation WHERE number = ?", [conv]).map(drop)

@@ -28,6 +28,7 @@ CREATE TABLE entry (
 );
 -- Few entries share a clock, so those are sorted as they are read.
 CREATE INDEX in_order ON entry (conv, clock);
+CREATE INDEX by_turn ON entry (conv, turn);
 CREATE INDEX by_id ON entry (id);
 CREATE INDEX unread_on_time ON entry (conv, clock) WHERE unread AND NOT late;
 CREATE INDEX unread_late ON entry (conv, clock) WHERE unread AND late;
@@ -35,12 +36,9 @@ CREATE INDEX unread_urgent ON entry (conv) WHERE unread AND urgent;
 CREATE INDEX unread_for_me ON entry (conv, clock) WHERE unread AND for_me;
 CREATE INDEX pinned ON entry (conv, pin, urgent) WHERE pin IS NOT NULL;
 
--- The place of each sender's last message in send order.
-CREATE TABLE latest (
-    conv INTEGER, sender BLOB, clock INTEGER NOT NULL, turn BLOB NOT NULL, PRIMARY KEY (conv, sender)
-) WITHOUT ROWID;
-
-CREATE TABLE draft (conv INTEGER PRIMARY KEY, content TEXT NOT NULL);
+-- SQLite leaves old bytes behind when it moves rows. The padding pushes a text into pages of its
+-- own, which stay put, and are zeroed when it is deleted.
+CREATE TABLE draft (conv INTEGER PRIMARY KEY, padding BLOB NOT NULL, content TEXT NOT NULL);
 
 -- This node's updates that have been applied at some time, and whether they are pending again.
 CREATE TABLE applied (conv INTEGER, id BLOB, pending INTEGER NOT NULL, PRIMARY KEY (conv, id)) WITHOUT ROWID;

@@ -49,7 +49,7 @@ impl Fixture {
         fixture
     }
 
-    fn add(&mut self, happenings: impl IntoIterator<Item = Happening>) {
+    pub fn add(&mut self, happenings: impl IntoIterator<Item = Happening>) {
         self.add_in(GROUP, happenings);
     }
 
@@ -61,7 +61,7 @@ impl Fixture {
         self.index.record(&events).unwrap();
     }
 
-    fn end(&self) -> Page {
+    pub fn end(&self) -> Page {
         self.index.page(GROUP, Place::END).unwrap()
     }
 
@@ -93,7 +93,7 @@ fn saying(clock: u64, text: &str, content: Content) -> Message {
     Message { content: Content { text: text.to_owned(), ..content }, ..message(1, clock, text) }
 }
 
-fn texts(entries: &[Entry]) -> Vec<String> {
+pub fn texts(entries: &[Entry]) -> Vec<String> {
     let text = |entry: &Entry| match &entry.what {
         Happening::Named(name) => name.clone(),
         other => other.message().expect("it has a text").content.text.clone(),
@@ -418,4 +418,48 @@ fn expired_messages_leave_the_count_the_pins_and_the_quotes() {
         fixture.index.db.query_one("SELECT count(*) FROM entry", [], |it| it.get(0)).unwrap();
     assert_eq!((rows, fixture.unread_and_late(), fixture.pinned().len()), (1, (1, 0), 0));
     assert_eq!(fixture.end().entries[0].quoted, None);
+}
+
+#[test]
+fn an_order_that_came_ahead_as_a_thiefs_is_pinned_once_it_is_shown_as_a_members() {
+    let asking = Content { acknowledge: Some(Addressees::Everyone), ..Content::default() };
+    let order = saying(2, "order", asking);
+    let suspect = Message { after_removal: true, ..order.clone() };
+    let fixture =
+        Fixture::with([Happening::Ahead(suspect.clone()), Happening::Shown(order.clone())]);
+    assert_eq!(fixture.pinned(), ["order"]);
+    // The page offers no way to acknowledge a thief's order, so its pin would stay for good.
+    let fixture = Fixture::with([Happening::Ahead(order), Happening::Shown(suspect)]);
+    assert_eq!(fixture.pinned(), [""; 0]);
+}
+
+#[test]
+fn no_scrap_of_a_draft_is_left_in_the_files_once_it_is_empty_or_its_group_deleted() {
+    let folder = tempfile::tempdir().unwrap();
+    let db = Connection::open(folder.path().join("index")).unwrap();
+    db.pragma_update(None, "secure_delete", true).unwrap();
+    let log = Arc::<Mutex<_>>::default();
+    let index = Index::open(db, ME, lookup_in(log.clone())).unwrap().unwrap();
+    let mut fixture = Fixture { index, log };
+    let has_scrap = |n: u8| {
+        let files = folder.path().read_dir().unwrap().map(|it| std::fs::read(it.unwrap().path()));
+        let text = format!("secret {n:02}");
+        files.flatten().any(|file| file.windows(text.len()).any(|it| it == text.as_bytes()))
+    };
+    let keep = |fixture: &Fixture, n: u8, length: usize| {
+        let text = format!("secret {n:02}").repeat(length);
+        fixture.index.keep_draft(GroupId([n; _]), &Content { text, ..Content::default() }).unwrap();
+    };
+    // They grow and shrink, so that pages split and merge.
+    for step in 0..120 {
+        keep(&fixture, (step * 7 % 20) as u8, 1 + step * 37 % 90);
+    }
+    for n in (0..20).map(|n| n * 3 % 20) {
+        assert!(has_scrap(n));
+        match n % 2 {
+            0 => keep(&fixture, n, 0),
+            _ => fixture.add_in(GroupId([n; _]), [Happening::Deleted]),
+        }
+        assert!(!has_scrap(n), "draft {n}");
+    }
 }
