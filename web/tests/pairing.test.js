@@ -3,6 +3,7 @@ import { once } from "node:events";
 import { connect } from "node:net";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
+import { connect as connectTls } from "node:tls";
 import decodeQR from "qr/decode.js";
 import { until } from "./harness/mesh.js";
 import { ANY_PORT, offerPairing, phone, wifi } from "./harness/pocket.js";
@@ -119,6 +120,25 @@ test("a stranger who opens connections and says nothing keeps no phone out", asy
     const socket = connect({ host, port, localAddress: "127.0.0.2" }).on("error", () => {});
     t.after(() => socket.destroy());
     await once(socket, "connect");
+  }
+  const ana = await open(offer.link);
+  await ana.press("Pair this phone");
+  await ana.sees("No groups yet");
+});
+
+test("nor does one with addresses enough to take every connection", async (t) => {
+  const [pocket] = (await beside(t, 1)).nodes;
+  const offer = await offerPairing(pocket, "Ana", ...ANY_PORT);
+  const { hostname: host, port } = new URL(offer.link);
+  const open = await phone(t, offer.certificate);
+  // It asks for something that needs no token often enough that no time limit is reached.
+  const ask = (socket) => socket.write("GET /icon.svg HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n");
+  for (let count = 0; count < 256; count++) {
+    const localAddress = `127.0.0.${2 + (count % 8)}`;
+    const socket = connectTls({ host, port, localAddress, rejectUnauthorized: false });
+    const asking = setInterval(ask, 5000, socket.on("error", () => {}).resume());
+    t.after(() => (clearInterval(asking), socket.destroy()));
+    await once(socket, "secureConnect");
   }
   const ana = await open(offer.link);
   await ana.press("Pair this phone");

@@ -28,7 +28,8 @@ async function strays({ page }, code, written) {
     ),
   ]);
   const [english, allowed] = [vocabulary("en"), [...vocabulary(code), ...wordsOf(written.join())]];
-  const plain = shown.join(" ").replace(/\b[0-9a-f]*\d[0-9a-f]*\b/g, "");
+  // IDs and the tags of names are random, and may spell a word.
+  const plain = shown.join(" ").replace(/\b[0-9a-f]*\d[0-9a-f]*\b|\u00a0#[0-9A-Z]{4}/g, "");
   return wordsOf(plain).filter((word) => english.includes(word) && !allowed.includes(word));
 }
 
@@ -189,6 +190,18 @@ for (const [viewport, code] of ROUNDS) {
     await visit("delete", [s.deleteGroup], s.deleteNote);
   });
 }
+
+test("a name's tag is not taken for English, and a word beside it is", async (t) => {
+  const { nodes, open } = await beside(t, 2);
+  const group = await nodes[0].found("River at", [nodes[1]]);
+  const medic = await open(nodes[1], { locale: "es" });
+  const json = { people: {}, groups: { [group]: "7THE" } };
+  await medic.page.route("**/v1/lookalikes", (route) => route.fulfill({ json }));
+  await nodes[0].api("PUT", `/groups/${group}/name`, { name: "Ferry at" });
+  await medic.sees("#7THE");
+  const found = await strays(medic, "es", ["Boat", "Ferry"]);
+  assert.deepEqual([...new Set(found)], ["at"]);
+});
 
 test("the pages that come before the app fit a phone, in its language", async (t) => {
   const { nodes, open } = await beside(t, 1);

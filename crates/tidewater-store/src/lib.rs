@@ -51,6 +51,7 @@ mod tuning;
 
 pub use cipher::open_encrypted;
 pub use error::{Error, take_failed_read};
+pub use folder::SET_ASIDE_PREFIX;
 pub use header::FORMAT_VERSION;
 pub use rusqlite;
 pub use store::{Flush, SetAside, Store};

@@ -68,7 +68,7 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
     let phones = Arc::new(Phones::load(folder.phones()));
     let context =
         api::Context { node, identity, folder, interfaces, discovery, phones: phones.clone() };
-    let router = app::router(context, &endpoint.token);
+    let router = app::router(context, &endpoint.token, listener.local_addr()?.port());
     tokio::spawn(phones.server(router.clone()));
     // Without this, an event could sit for 40 ms behind the unacknowledged one before it.
     let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));

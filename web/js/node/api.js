@@ -2,6 +2,7 @@
 
 import { change } from "../state.js";
 import { t } from "../strings/index.js";
+import { forgetPort, passFor } from "./pass.js";
 
 /** The node said no (`status` is HTTP's), or did not answer (`status` is 0). */
 export class ApiError extends Error {
@@ -29,14 +30,18 @@ function findToken() {
   if (top !== self) return given;
   if (given) {
     localStorage.setItem("token", given);
+    forgetPort();
     history.replaceState(history.state, "", location.pathname);
   }
   return localStorage.getItem("token");
 }
 
 let token = findToken();
+/** The promise of what is sent in place of the token. See `pass.js`. */
+let pass = null;
 addEventListener("hashchange", () => {
   token = findToken();
+  pass = null;
   change({});
 });
 
@@ -52,8 +57,12 @@ const noAnswer = () => new ApiError(0, onPhone ? t.errors.out_of_reach : t.error
 
 let line = new AbortController();
 
-/** Fails every call that is under way. Left alone, one into silence would hang for minutes. */
+/**
+ * Fails every call that is under way: left alone, one into silence would hang for minutes. Whoever
+ * answers next has to prove again that it is the node.
+ */
 export function hangUp() {
+  pass = null;
   line.abort();
   line = new AbortController();
 }
@@ -61,9 +70,19 @@ export function hangUp() {
 /** The response to a call that succeeded. Throws an `ApiError` otherwise. */
 export const request = (method, path, body) => send(method, `/v1${path}`, body);
 
+/** A phone knows its node by its certificate. */
+async function credential() {
+  if (onPhone) return token;
+  const asked = (pass ??= passFor(token, line.signal));
+  const proven = await asked.catch(() => undefined);
+  if (proven) return proven;
+  if (pass === asked) pass = null;
+  throw proven === null ? new ApiError(401, t.errors.no_answer) : noAnswer();
+}
+
 async function send(method, path, body) {
-  const sentWith = token;
-  const headers = { authorization: `Bearer ${token}` };
+  const sentWith = await credential();
+  const headers = { authorization: `Bearer ${sentWith}` };
   if (body) headers["content-type"] = "application/json";
   let response;
   try {
@@ -74,11 +93,15 @@ async function send(method, path, body) {
       body: body && JSON.stringify(body),
     });
   } catch {
+    pass = null;
     throw noAnswer();
   }
   if (response.ok) return response;
-  // The phone has been paired meanwhile, and must not take this for being unpaired again.
-  if (response.status === 401 && token !== sentWith) return send(method, path, body);
+  if (response.status === 401) {
+    pass = null;
+    // The phone has been paired meanwhile, or the node has started again.
+    if ((await credential()) !== sentWith) return send(method, path, body);
+  }
   const { error, message = response.statusText } = await response.json().catch(() => ({}));
   const sentence = `${message.replace(/^./, (first) => first.toUpperCase())}.`;
   throw new ApiError(response.status, t.errors[error] ?? sentence);

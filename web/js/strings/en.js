@@ -215,6 +215,13 @@ export default {
     left: "Delete the groups that you have left.",
     keep: "In a busy group, open “Members and settings” and choose how long messages are kept. The group stops growing once that time has passed.",
   },
+  damaged: "This device's data was damaged, and it has started again empty.",
+  damageAdvice: {
+    back: "Your groups and their messages come back once other members are in reach.",
+    repeat: "Messages and removals of yours that had reached nobody are gone. Repeat them.",
+    check: "Have your technician check this device's storage.",
+  },
+  understood: "Understood",
   directNote: "Only the two of you can read this.",
   twins: (name, one, other) =>
     `${name} told members different things: some were shown “${one}”, and others ${other ? `“${other}”` : "nothing"}.`,
@@ -579,6 +586,8 @@ export default {
     bad_name: "That name is empty or too long. Choose another.",
     bad_mentions: "A message can mention at most 100 people.",
     busy: "Too much of what you sent is still on its way. Wait a moment.",
+    disk_failing:
+      "This device's storage is failing, so new messages may not be shown. Free some space, or ask your technician.",
     disk_full: "This device's storage is nearly full. Free some space.",
     group_full: "A group holds at most 500 members. Remove someone, or start a second group.",
     not_an_admin: "Only this group's admins may do that. Ask one.",

@@ -217,6 +217,13 @@ export default {
     left: "Elimina los grupos de los que ya saliste.",
     keep: "En un grupo con mucha actividad, abre «Miembros y ajustes» y elige cuánto se guardan los mensajes. El grupo deja de crecer cuando pasa ese tiempo.",
   },
+  damaged: "Los datos de este dispositivo se dañaron, y ha vuelto a empezar vacío.",
+  damageAdvice: {
+    back: "Tus grupos y sus mensajes volverán cuando haya otros miembros al alcance.",
+    repeat: "Tus mensajes y las bajas que diste se han perdido si no llegaron a nadie. Repítelos.",
+    check: "Pide a tu técnico que revise el almacenamiento de este dispositivo.",
+  },
+  understood: "Entendido",
   directNote: "Solo lo pueden leer las dos personas que están aquí.",
   twins: (name, one, other) =>
     `${name} dijo cosas distintas a los miembros: unos vieron «${one}», y otros ${other ? `«${other}»` : "nada"}.`,
@@ -587,6 +594,8 @@ export default {
     bad_name: "Ese nombre está vacío o es demasiado largo. Elige otro.",
     bad_mentions: "Un mensaje puede mencionar a 100 personas como máximo.",
     busy: "Aún hay demasiados envíos tuyos en camino. Espera un momento.",
+    disk_failing:
+      "El almacenamiento de este equipo falla, y puede que no veas los mensajes nuevos. Libera espacio, o avisa a tu técnico.",
     disk_full: "Este equipo casi no tiene espacio. Libera un poco.",
     group_full: "Un grupo admite 500 miembros como máximo. Quita a alguien, o crea otro grupo.",
     not_an_admin: "Solo pueden hacerlo quienes administran este grupo. Pídeselo.",

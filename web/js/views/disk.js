@@ -1,6 +1,7 @@
-// The warning that this device's storage is filling. It is on every screen, days before it is full.
+// Warnings about this device's storage, which are on every screen: that it is filling, days before
+// it is full, and that it was damaged.
 
-import { openDialog, state } from "../state.js";
+import { closeDialog, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Dialog } from "../widgets/dialog.js";
@@ -18,5 +19,25 @@ export function DiskWarning() {
   `;
   return html`<button class="strip" onClick=${() => openDialog(advice)}>
     ${warning} <u>${t.whatToDo}</u>
+  </button>`;
+}
+
+/** It stays until the user has read what to do. */
+export function DamageWarning() {
+  const latest = JSON.stringify(state.disk?.set_aside.at(-1));
+  if (!latest || latest === localStorage.getItem("damage-seen")) return null;
+  function dismiss() {
+    localStorage.setItem("damage-seen", latest);
+    closeDialog();
+  }
+  const advice = () => html`
+    <${Dialog} title=${t.whatToDo}>
+      <p>${t.damaged}</p>
+      ${Object.values(t.damageAdvice).map((step) => html`<p>${step}</p>`)}
+      <div class="buttons"><button class="primary" onClick=${dismiss}>${t.understood}</button></div>
+    <//>
+  `;
+  return html`<button class="strip" onClick=${() => openDialog(advice)}>
+    ${t.damaged} <u>${t.whatToDo}</u>
   </button>`;
 }

@@ -62,10 +62,14 @@ export async function beside(t, count) {
   const nodes = [];
   for (let index = 0; index < count; index++) {
     const data = join(folder, String(index));
-    const ports = ["--listen", "127.0.0.1:0", "--api", "127.0.0.1:0"];
-    run("tidewater", "node", "--data", data, ...ports, "--no-discovery", "--log", "error");
-    await until("a node has started", () => existsSync(join(data, "api.json")));
-    const node = new Node(JSON.parse(readFileSync(join(data, "api.json"))), index);
+    /** Starts its node, and gives what that publishes. */
+    async function launch(api = "127.0.0.1:0") {
+      const ports = ["--listen", "127.0.0.1:0", "--api", api];
+      run("tidewater", "node", "--data", data, ...ports, "--no-discovery", "--log", "error");
+      await until("a node has started", () => existsSync(join(data, "api.json")));
+      return JSON.parse(readFileSync(join(data, "api.json")));
+    }
+    const node = Object.assign(new Node(await launch(), index), { data, launch });
     node.cli = (...args) => String(spawnSync(path("tidewater"), [...args, "--data", data]).stdout);
     node.spawn = (...args) => start("tidewater", [...args, "--data", data], "pipe");
     await node.api("PUT", "/me", { name: `Boat ${index + 1}` });

@@ -100,7 +100,11 @@ fn a_backup_that_is_written_over_the_files_in_place_changes_the_mark_once() {
             store = open(&dir);
         }
         write(&store, 1, 10);
-        if since == "a fold" { drop(store) } else { kill(store) }
+        if since == "a fold" {
+            drop(store)
+        } else {
+            kill(store)
+        }
 
         backup.write_over(dir.path(), keeps_times);
         let store = open(&dir);

@@ -3,7 +3,7 @@
 //! The token is the lock. It travels in a header, never a cookie, so a browser does not send it
 //! for anyone else. The host and origin checks stand behind it.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{
     extract::{Request, State},
@@ -11,9 +11,8 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use subtle::ConstantTimeEq;
 
-use super::Problem;
+use super::{Problem, pass::LocalKeys};
 use crate::phones::{OverTheAir, Phones};
 
 /// Set on every response that has not chosen its own, as the app's page does for its policy.
@@ -25,10 +24,13 @@ const HEADERS: [(HeaderName, &str); 5] = [
     (HeaderName::from_static("cross-origin-resource-policy"), "same-origin"),
 ];
 
+/// A pairing code goes in one packet, right behind the head of its request.
+const BODY_PATIENCE: Duration = Duration::from_secs(10);
+
 /// The node's own token counts only on this machine, and a phone's only over TLS.
 #[derive(Clone)]
 pub(super) struct Tokens {
-    pub local: Arc<str>,
+    pub local: Arc<LocalKeys>,
     pub phones: Arc<Phones>,
 }
 
@@ -41,19 +43,27 @@ pub(super) async fn require_token(
     let offered = text(request.headers(), header::AUTHORIZATION).and_then(|v| v.split_once(' '));
     let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
     let is_right = offered.is_some_and(|(_, offered)| match request.extensions().get() {
-        Some(OverTheAir) => tokens.phones.admits(offered),
-        None => offered.as_bytes().ct_eq(tokens.local.as_bytes()).into(),
+        Some(OverTheAir { .. }) => tokens.phones.admits(offered),
+        None => tokens.local.admit(offered),
     });
     if !is_right {
         let advice = "send `Authorization: Bearer TOKEN`; `tidewater link` shows the token";
         return Err(Problem::new(StatusCode::UNAUTHORIZED, "bad_token", advice));
     }
+    request.extensions().get().inspect(|air: &&OverTheAir| air.admit());
     Ok(next.run(request).await)
+}
+
+/// For the one route that reads a body from someone without a token.
+pub(super) async fn hurry(request: Request, next: Next) -> Result<Response, Problem> {
+    tokio::time::timeout(BODY_PATIENCE, next.run(request)).await.map_err(|_| {
+        Problem::new(StatusCode::REQUEST_TIMEOUT, "bad_body", "the body did not come; try again")
+    })
 }
 
 /// Turns away what another web page made the browser send, and hardens every response.
 pub(super) async fn refuse_other_pages(request: Request, next: Next) -> Response {
-    let scheme = request.extensions().get().map_or("http://", |OverTheAir| "https://");
+    let scheme = request.extensions().get().map_or("http://", |OverTheAir { .. }| "https://");
     let mut response = match check_source(request.headers(), scheme) {
         Ok(()) => next.run(request).await,
         Err(problem) => problem.into_response(),

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::{Api, Json, Problem, Reply, Routes};
-use crate::{addresses, driver::Space};
+use crate::{addresses, driver::Space, folder::SetAside};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -41,6 +41,17 @@ impl Me {
         let name = node.name().map(str::to_owned);
         Me { id: node.id(), name, card: node.card(), cursor: node.cursor() }
     }
+}
+
+/// The disk that holds this node's data.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Disk {
+    /// Its room.
+    #[serde(flatten)]
+    pub space: Space,
+    /// The stores that were damaged, each until its folder is deleted. The node started empty in
+    /// their place, so whatever no other member held is gone.
+    pub set_aside: Vec<SetAside>,
 }
 
 /// A name for a person or a group.
@@ -98,10 +109,10 @@ async fn stats(api: Api) -> Reply<Stats> {
     Ok(Json(api.node.read(|node, _| Ok(node.stats())).await?))
 }
 
-/// How much room the disk has, and when it will be full.
-#[utoipa::path(get, path = "/v1/disk", tag = "node", responses((status = OK, body = Space)))]
-async fn disk(api: Api) -> Json<Space> {
-    Json(api.node.space())
+/// How much room the disk has, when it will be full, and whether data on it was damaged.
+#[utoipa::path(get, path = "/v1/disk", tag = "node", responses((status = OK, body = Disk)))]
+async fn disk(api: Api) -> Json<Disk> {
+    Json(Disk { space: api.node.space(), set_aside: api.folder.stores_set_aside() })
 }
 
 /// Those whom this node has tried to talk to, and whether they answer.

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     api::{Api, Path, Problem, Query, Routes, groups},
-    names::Lookalikes,
+    names::{Lookalikes, breaks_layout, one_line},
 };
 
 const ENTRIES_PER_CHUNK: usize = 1000;
@@ -57,7 +57,7 @@ struct Names {
 impl Names {
     fn of(&self, person: &PersonId) -> String {
         let name = self.people.get(person).map_or("", String::as_str);
-        name.replace(breaks_layout, " ")
+        one_line(&name)
     }
 }
 
@@ -169,10 +169,6 @@ fn notes(entry: &Entry, message: &Message) -> impl Iterator<Item = &'static str>
         (matches!(state, Some(DeliveryState::Waiting(_) | DeliveryState::Unsent)), "not sent"),
     ];
     notes.into_iter().filter_map(|(applies, note)| applies.then_some(note))
-}
-
-fn breaks_layout(c: char) -> bool {
-    c.is_control() || matches!(c, '\u{2028}' | '\u{2029}')
 }
 
 #[cfg(test)]

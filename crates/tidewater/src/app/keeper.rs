@@ -8,7 +8,7 @@ use tidewater_core::{
     Identity, PersonId,
     api::{self, Event},
 };
-use tidewater_store::{open_encrypted, rusqlite};
+use tidewater_store::{open_encrypted, rusqlite, take_failed_read};
 use tokio::{runtime::Handle, sync::Mutex, task::spawn_blocking};
 use zeroize::Zeroizing;
 
@@ -77,7 +77,12 @@ impl IndexFile {
         lookup: impl Fn() -> Lookup,
         work: impl Fn(&mut Index) -> rusqlite::Result<T>,
     ) -> Result<T, Failure> {
-        let attempt = |file: &mut IndexFile| Ok(work(file.up_to_date(&log, &lookup)?)?);
+        let attempt = |file: &mut IndexFile| {
+            let answer = file.up_to_date(&log, &lookup).and_then(|index| Ok(work(index)?));
+            // SQLCipher refuses all further work on a connection that has met a bad page.
+            file.index.take_if(|_| matches!(answer, Err(Failure::Disk(_))));
+            answer
+        };
         match attempt(self) {
             Err(Failure::Unusable(reason)) => {
                 tracing::warn!(reason, "building the conversation index again");
@@ -162,6 +167,8 @@ impl From<rusqlite::Error> for Failure {
     fn from(error: rusqlite::Error) -> Failure {
         if let Some(failure) = index::node_failure(&error) {
             Failure::Node(failure)
+        } else if let Some(cause) = take_failed_read() {
+            Failure::Disk(cause.to_string())
         } else if index::is_damage(&error) {
             Failure::Unusable(error.to_string())
         } else {

@@ -26,7 +26,7 @@ pub fn routes() -> Routes {
 }
 
 /// The API with the app on top of it.
-pub fn router(context: Context, token: &str) -> Router {
+pub fn router(context: Context, token: &str, port: u16) -> Router {
     let keeper = IndexKeeper::new(context.node.clone(), &context.folder, &context.identity);
-    api::router(routes, any(page::serve), context, token).layer(Extension(Arc::new(keeper)))
+    api::router(routes, any(page::serve), context, (token, port)).layer(Extension(Arc::new(keeper)))
 }

@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use crate::driver::Space;
+use crate::{driver::Space, folder::SetAside};
 
 const UNITS: [(char, &str, u32); 4] =
     [('d', "day", 24 * 3600), ('h', "hour", 3600), ('m', "minute", 60), ('s', "second", 1)];
@@ -50,6 +50,15 @@ pub fn warning(space: &Space) -> Option<String> {
          data folder to a larger disk, or delete groups that you have left. `tidewater group keep` \
          stops a busy group from growing"
     ))
+}
+
+/// What to tell the user of a store that was damaged.
+pub fn damage(SetAside { folder, .. }: &SetAside) -> String {
+    format!(
+        "a damaged store was set aside in {folder}, and the node started empty. Groups come back \
+         from their other members, but messages and removals that had reached nobody are gone: \
+         repeat them. Check the disk, and delete that folder once the groups are back"
+    )
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use tidewater_core::{
 
 use crate::{
     client::Client,
-    names::{Lookalikes, likeness},
+    names::{Lookalikes, likeness, one_line},
 };
 
 /// A shorter start of an ID could too easily be meant as a name.
@@ -75,7 +75,7 @@ pub fn the_one<'a, Id: Copy + Ord + Display>(
     if candidates.is_empty() {
         bail!("this node knows no {kind} {typed:?}; `{listing}` shows those it does");
     }
-    let ids = super::output::lines(&candidates, |id| format!("  {id}  {}", known[id]));
+    let ids = super::output::lines(&candidates, |id| format!("  {id}  {}", one_line(known[id])));
     bail!("it is not clear which {kind} {typed:?} is; use one of these IDs:\n{ids}")
 }
 

@@ -17,6 +17,7 @@ use crate::{
         people::Removals,
     },
     client::Client,
+    names::one_line,
 };
 
 const ROOT: &str = "/v1/organisation";
@@ -32,7 +33,8 @@ pub fn run(command: OrgCommand, client: &Client, out: Output) -> Result<()> {
             show(client.put(ROOT, Enrolment { enrolment })?)
         }
         OrgCommand::People => {
-            let line = |it: &Colleague| format!("{}  {}  {}", short(it.id), it.name, it.role);
+            let line =
+                |it: &Colleague| one_line(&format!("{}  {}  {}", short(it.id), it.name, it.role));
             out.list(client.get(&format!("{ROOT}/colleagues"))?, "The kit lists nobody.", line)
         }
         OrgCommand::Certify { card, name, role, replaces } => {
@@ -95,7 +97,7 @@ pub fn lost(
 pub fn standing(verified: &Verified) -> String {
     let role = Some(verified.role.as_str()).filter(|role| !role.is_empty());
     let parts = [Some("verified"), role, verified.is_officer.then_some("officer")];
-    Vec::from_iter(parts.into_iter().flatten()).join(", ")
+    one_line(&Vec::from_iter(parts.into_iter().flatten()).join(", "))
 }
 
 fn describe(Membership { organisation }: &Membership) -> String {
@@ -109,13 +111,10 @@ fn describe(Membership { organisation }: &Membership) -> String {
     };
     let lost = lost.iter().map(|LostDevice { person, name, reported_by, .. }| {
         let by = if reported_by.is_empty() { "the organisation's key" } else { reported_by };
-        format!(
-            "\nlost     {}  {}, says {by}",
-            short(person),
-            name.as_deref().unwrap_or("(unknown)")
-        )
+        let (name, by) = (one_line(name.as_deref().unwrap_or("(unknown)")), one_line(by));
+        format!("\nlost     {}  {name}, says {by}", short(person))
     });
-    format!("{name}\nID       {id}\nyou      {you}{}", lost.collect::<String>())
+    format!("{}\nID       {id}\nyou      {you}{}", one_line(name), lost.collect::<String>())
 }
 
 /// Whom `group bring-back` means: those who are named, or else all who were put out.

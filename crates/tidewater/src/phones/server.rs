@@ -1,10 +1,14 @@
 //! The TLS server for phones. Anyone on their Wi-Fi can connect to it, so everything is bounded.
 
 use std::{
+    cmp::Reverse,
     collections::HashMap,
     future::pending,
     net::{IpAddr, SocketAddr},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -19,10 +23,11 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::watch,
-    task::{self, JoinSet},
+    task::{AbortHandle, JoinSet},
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
+use tower_layer::Layer;
 
 /// Far fewer than a process has file descriptors, so that the store never lacks one.
 const MAX_CONNECTIONS: usize = 256;
@@ -34,8 +39,23 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// Marks a request that came through this server, and so from a phone or a stranger.
-#[derive(Clone, Copy)]
-pub struct OverTheAir;
+#[derive(Clone, Default)]
+pub struct OverTheAir {
+    is_admitted: Arc<AtomicBool>,
+}
+
+impl OverTheAir {
+    /// Its connection has shown a phone's token, and so never has to make room for another.
+    pub fn admit(&self) {
+        self.is_admitted.store(true, Relaxed);
+    }
+}
+
+struct Caller {
+    address: IpAddr,
+    air: OverTheAir,
+    task: AbortHandle,
+}
 
 /// Where to listen, and with which certificate.
 #[derive(Clone)]
@@ -47,7 +67,6 @@ pub(super) struct Site {
 /// Serves the latest site. Each change ends every connection, an unpaired phone's event stream
 /// among them; the other phones connect again by themselves.
 pub(super) async fn run(mut sites: watch::Receiver<Option<Site>>, router: Router) {
-    let router = router.layer(Extension(OverTheAir));
     loop {
         let site = sites.borrow_and_update().clone();
         tokio::select! {
@@ -62,21 +81,38 @@ async fn serve(site: Option<Site>, router: &Router) {
     let Some(Site { address, tls }) = site else { return pending().await };
     let listener = bind(address).await;
     let mut connections = JoinSet::new();
-    let mut sources: HashMap<task::Id, IpAddr> = HashMap::new();
+    let mut callers: Vec<Caller> = Vec::new();
     loop {
         let Ok((stream, from)) = listener.accept().await else {
             sleep(RETRY_PAUSE).await;
             continue;
         };
-        while let Some(ended) = connections.try_join_next_with_id() {
-            sources.remove(&ended.map_or_else(|panic| panic.id(), |(id, _)| id));
-        }
-        let from_there = sources.values().filter(|&&ip| ip == from.ip()).count();
-        if sources.len() < MAX_CONNECTIONS && from_there < MAX_CONNECTIONS_EACH {
-            let connection = connections.spawn(converse(stream, tls.clone(), router.clone()));
-            sources.insert(connection.id(), from.ip());
+        while connections.try_join_next().is_some() {}
+        callers.retain(|caller| !caller.task.is_finished());
+        let address = from.ip();
+        let from_there = callers.iter().filter(|caller| caller.address == address).count();
+        if from_there < MAX_CONNECTIONS_EACH && make_room(&mut callers) {
+            let air = OverTheAir::default();
+            let task =
+                connections.spawn(converse(stream, tls.clone(), router.clone(), air.clone()));
+            callers.push(Caller { address, air, task });
         }
     }
+}
+
+/// If there is none, ends the oldest connection of whoever has the most that have shown no token.
+fn make_room(callers: &mut Vec<Caller>) -> bool {
+    if callers.len() < MAX_CONNECTIONS {
+        return true;
+    }
+    let mut strangers = HashMap::<IpAddr, Vec<usize>>::new();
+    for (at, caller) in callers.iter().enumerate() {
+        if !caller.air.is_admitted.load(Relaxed) {
+            strangers.entry(caller.address).or_default().push(at);
+        }
+    }
+    let greediest = strangers.values().max_by_key(|held| (held.len(), Reverse(held[0])));
+    greediest.map(|held| callers.remove(held[0]).task.abort()).is_some()
 }
 
 async fn bind(address: SocketAddr) -> TcpListener {
@@ -92,14 +128,22 @@ async fn bind(address: SocketAddr) -> TcpListener {
     }
 }
 
-async fn converse(stream: TcpStream, tls: Arc<ServerConfig>, router: Router) -> Option<()> {
+async fn converse(
+    stream: TcpStream,
+    tls: Arc<ServerConfig>,
+    router: Router,
+    air: OverTheAir,
+) -> Option<()> {
     stream.set_nodelay(true).ok()?;
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(PATIENCE)).ok()?;
     let stream = timeout(PATIENCE, TlsAcceptor::from(tls).accept(stream)).await.ok()?.ok()?;
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(PATIENCE)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .serve_connection(
+            TokioIo::new(stream),
+            TowerToHyperService::new(Extension(air).layer(router)),
+        )
         .await
         .ok()
 }

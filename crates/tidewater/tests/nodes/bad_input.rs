@@ -13,7 +13,7 @@ use tidewater::{
 };
 use tidewater_core::{Config, GroupId, api::MAX_MEMBERS};
 
-use crate::harness::{Node, PRIVATE, fails_saying, refusal, tidewater};
+use crate::harness::{Node, PRIVATE, eventually, fails_saying, refusal, tidewater};
 
 #[test]
 fn a_folder_in_use_is_refused_and_its_node_goes_on() {
@@ -147,4 +147,21 @@ fn a_misspelt_or_misplaced_part_of_a_request_is_refused_and_not_ignored() {
         assert_eq!(refusal(answer), expected, "{route}");
     }
     assert_eq!(node.events(), events);
+}
+
+#[test]
+fn a_card_that_is_refused_moves_nobody() {
+    let [admin, member, mover] = [(); 3].map(|()| Node::start());
+    let group = admin.found(&[&member, &mover]);
+    let admins = json!({ "admins": [admin.me().id] });
+    admin.api.put::<Value>(&format!("/v1/groups/{group}/admins"), admins).unwrap();
+    eventually("it is known", || !member.group(group).unwrap().authority.admins.is_empty());
+    // The same person on another device, which tells nobody of itself.
+    let (home, guest) = (TempDir::new().unwrap(), Node::start());
+    std::fs::copy(mover.data.join("identity"), home.path().join("identity")).unwrap();
+    drop(mover);
+    let moved = Node::start_in(home.path(), &PRIVATE).me();
+    let add = |cards| member.api.post::<Value>(&format!("/v1/groups/{group}/members"), cards);
+    assert_eq!(refusal(add(json!({ "cards": [moved.card, guest.me().card] }))), "403 not_an_admin");
+    assert_eq!(add(json!({ "cards": [moved.card] })).unwrap()["moved"], json!([moved.id]));
 }

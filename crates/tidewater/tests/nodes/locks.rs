@@ -8,7 +8,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use crate::harness::{Node, PRIVATE, eventually, fails_saying, tidewater};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewater_store::open_encrypted;
+
+use crate::harness::{Node, PATIENCE, PRIVATE, eventually, fails_saying, key_of, tidewater};
 
 /// The whole response to a request with these header lines.
 fn ask(node: &Node, request: &str, headers: &[&str]) -> String {
@@ -16,6 +20,7 @@ fn ask(node: &Node, request: &str, headers: &[&str]) -> String {
     let headers = headers.join("\r\n");
     let request = format!("{request} HTTP/1.1\r\n{headers}\r\nConnection: close\r\n\r\n");
     stream.write_all(request.as_bytes()).unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
     response
@@ -132,4 +137,45 @@ fn what_a_node_has_let_go_of_is_gone_from_its_memory() {
     let secret = "under the third pier ".repeat(2_000);
     ask(&node, "GET /v1/me", &["Host: localhost", &format!("Cookie: {secret}")]);
     eventually("it is wiped", || !is_in_memory(&node, &secret[..84]));
+}
+
+/// Or the text would outlive the message, once that has expired.
+#[test]
+fn a_message_that_was_typed_in_the_app_leaves_no_text_in_its_index() {
+    let mut a = Node::start();
+    let group = a.found(&[]);
+    // As the page does it.
+    let (draft, text) = (format!("/v1/app/conversations/{group}/draft"), "The safe house is at 12");
+    a.api.put::<Value>(&draft, json!({ "text": text })).unwrap();
+    a.send(group, text);
+    a.api.put::<Value>(&draft, json!({ "text": "" })).unwrap();
+    a.kill();
+
+    // Its thief opens the index as it was after each page of its log.
+    let (key, log) = (key_of(&a.data, "conversation index"), a.data.join("conversations.db-wal"));
+    let log = fs::read(log).unwrap_or_default();
+    for end in [0].into_iter().chain((32..=log.len()).step_by(24 + 4096)) {
+        let copy = TempDir::new().unwrap();
+        fs::copy(a.data.join("conversations.db"), copy.path().join("c")).unwrap();
+        fs::write(copy.path().join("c-wal"), &log[..end]).unwrap();
+        let index = open_encrypted(&copy.path().join("c"), &key).unwrap();
+        let found = index.query_row("SELECT content FROM draft", [], |row| row.get::<_, String>(0));
+        assert!(!found.as_ref().is_ok_and(|it| it.contains(text)), "{found:?}");
+    }
+}
+
+#[test]
+fn a_pairing_code_that_never_comes_is_not_waited_for() {
+    let node = Node::start();
+    let headers = ["Host: localhost", "Content-Type: application/json", "Content-Length: 20"];
+    assert!(ask(&node, "POST /pair", &headers).starts_with("HTTP/1.1 408"));
+}
+
+#[test]
+fn a_stream_is_not_resumed_from_a_place_that_is_no_cursor() {
+    let node = Node::start();
+    let token = format!("Authorization: Bearer {}", node.api.endpoint().token);
+    let response =
+        ask(&node, "HEAD /v1/events/stream", &["Host: localhost", &token, "Last-Event-ID: 7x"]);
+    assert!(response.starts_with("HTTP/1.1 400"), "{response}");
 }

@@ -5,7 +5,7 @@ use std::{fs, net::UdpSocket, process::Command};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::harness::{Node, PRIVATE, eventually, fails_saying, succeeds, tidewater};
+use crate::harness::{Node, PRIVATE, eventually, fails_saying, refusal, succeeds, tidewater};
 
 /// The technician's laptop.
 struct Office(TempDir);
@@ -119,4 +119,36 @@ fn another_organisations_kit_a_wrong_passphrase_and_a_second_key_are_refused() {
     fails_saying(&mut ours.run(&["charter", "relief", "create", "Again"]), "is left as it is");
     fs::write(ours.0.path().join("words"), "wet socks").unwrap();
     fails_saying(&mut ours.run(&certify), "wrong passphrase");
+}
+
+#[test]
+fn no_name_or_role_that_an_officer_signs_can_begin_a_line() {
+    let rows =
+        ["\"Base\nFORGED\",\"Chief\nFORGED\",yes,", "\"Boat\nFORGED\",,,River", "Medic,,,River"];
+    let office = Office::open();
+    let (_, [officer, boat, medic]) = office.kit("kit", rows);
+    let (lost, spare) = (boat.me().id.to_string(), Node::start());
+    officer.cli(&["lost", &lost]);
+    let certify =
+        ["org", "certify", &spare.me().card, "--name", "New\nFORGED", "--replaces", &lost];
+    spare.cli(&["org", "enrol", &officer.cli(&certify)]);
+    says(&medic, &["group", "show", "River"], "has the new device");
+    let commands = [&["org", "show"][..], &["org", "people"], &["group", "show", "River"]];
+    for (node, args) in commands.map(|it| (&medic, it)).into_iter().chain([(&officer, commands[0])])
+    {
+        let printed = node.cli(args);
+        assert!(printed.contains(" FORGED") && !printed.contains("\nFORGED"), "{printed}");
+    }
+}
+
+#[test]
+fn a_refused_direct_conversation_leaves_no_group_behind() {
+    let (office, lost) = (Office::open(), Node::start());
+    let (_, [officer]) = office.kit("kit", ["Base,,yes,"]);
+    officer.found(&[&lost]);
+    let id = lost.me().id.to_string();
+    officer.cli(&["lost", &id, "--since", "1h"]);
+    let direct = officer.api.post::<Value>(&format!("/v1/people/{id}/direct"), ());
+    assert_eq!(refusal(direct), "409 revoked");
+    assert_eq!(officer.api.get::<Vec<Value>>("/v1/groups").unwrap().len(), 1, "groups after a 4xx");
 }

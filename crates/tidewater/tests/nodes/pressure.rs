@@ -9,7 +9,7 @@ use std::{
 
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use serde_json::{Value, json};
-use tidewater::{driver::Space, random::random_bytes};
+use tidewater::{api::node::Disk, driver::Space, random::random_bytes};
 use tidewater_core::{
     Entropy, Identity, MAX_DATAGRAM_BYTES, PersonId,
     api::{DeliveryState, Group, Stats},
@@ -121,7 +121,18 @@ fn a_damaged_store_is_set_aside_and_refilled_by_peers() {
     c.start_again();
     a.send(group, "are you there");
     c.await_inbox(&["kept elsewhere", "are you there"]);
-    assert!(c.cli(&["doctor"]).contains("set aside"));
+    // Also after a restart, and until the old files are deleted.
+    c.stop();
+    c.start_again();
+    let is_told = |node: &Node| {
+        let Disk { set_aside, .. } = node.api.get("/v1/disk").unwrap();
+        let says = |command| tidewater(&node.data).arg(command).output().unwrap().stdout;
+        let says = |command| String::from_utf8(says(command)).unwrap().contains("set aside");
+        [!set_aside.is_empty(), says("status"), says("doctor")]
+    };
+    assert_eq!((is_told(&c), is_told(&a)), ([true; 3], [false; 3]));
+    fs::remove_dir_all(c.data.join("damaged-1")).unwrap();
+    assert_eq!(is_told(&c), [false; 3]);
 }
 
 /// Sends numbered datagrams from many ports, at an even rate.
@@ -212,4 +223,25 @@ fn chat_under_flood<J: FnMut(u32) -> Vec<u8> + Send + 'static>(junk_for: impl Fn
     assert!(rejected > 0 && waits.len() > 1, "no message got through while the flood lasted");
     // Keeping even 32 bytes of each datagram would take more than this.
     assert!(growth_kib < 7_500);
+}
+
+/// The same route is open to everyone on the phones' Wi-Fi, for 256 connections.
+#[test]
+fn callers_without_a_token_cannot_fill_the_memory() {
+    let node = Node::start();
+    let (before, host) = (peak_memory_kib(&node), &node.api.endpoint().url["http://".len()..]);
+    let head = format!(
+        "POST /pair HTTP/1.1\r\nHost: {host}\r\nContent-Type: application/json\r\n\
+         Content-Length: 1048576\r\n\r\n"
+    );
+    let stall = |_| {
+        let mut stream = std::net::TcpStream::connect(host).unwrap();
+        std::io::Write::write_all(&mut stream, &[head.as_bytes(), &[b' '; 1_048_000]].concat())
+            .ok();
+        stream
+    };
+    let _open = Vec::from_iter((0..256).map(stall));
+    thread::sleep(Duration::from_secs(2));
+    let growth_kib = peak_memory_kib(&node) - before;
+    assert!(growth_kib < 50_000, "it has grown by {growth_kib} KiB");
 }

@@ -1,8 +1,9 @@
 // Loaded into a node with LD_PRELOAD, and steered by files in the folder $SHIM:
 //
-//   fail   "ERRNO SKIP": after so many reads of store/rows.db, one fails. The file is then removed.
-//   clock  Seconds to add to the wall clock.
-//   syncs  Gets the path of each file or folder that is synced.
+//   fail-NAME   "ERRNO SKIP": after so many reads of the file NAME, one fails. This is then removed.
+//   flaky-NAME  The same, but it stays, and so it happens again and again.
+//   clock       Seconds to add to the wall clock.
+//   syncs       Gets the path of each file or folder that is synced.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -41,15 +42,19 @@ static char *path_of(int fd, char *path) {
 
 ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
     static long seen;
-    char path[PATH_MAX];
+    char path[PATH_MAX], once[NAME_MAX], again[NAME_MAX];
     long code, skip;
-    const char *name = strstr(path_of(fd, path), "/store/rows.db");
-    if (name && !strcmp(name, "/store/rows.db") && read_control("fail", &code, &skip) && seen++ >= skip) {
+    int saved = errno;
+    const char *name = basename(path_of(fd, path));
+    snprintf(once, sizeof once, "fail-%s", name);
+    snprintf(again, sizeof again, "flaky-%s", name);
+    if ((read_control(once, &code, &skip) || read_control(again, &code, &skip)) && seen++ >= skip) {
         seen = 0;
-        unlink(control(path, "fail"));
+        unlink(control(path, once));
         errno = code;
         return -1;
     }
+    errno = saved;
     return REAL(pread64)(fd, bytes, length, offset);
 }
 

@@ -74,6 +74,9 @@ impl Findings {
             }
         }
         self.examine_disk(folder.path(), settings.reserve_bytes() / 1_000_000);
+        for store in folder.stores_set_aside() {
+            self.add(Level::Warning, "damage", super::disk::damage(&store));
+        }
     }
 
     fn examine_disk(&mut self, path: &Path, reserve_mb: u64) {
@@ -84,16 +87,6 @@ impl Findings {
                 self.add(Level::Warning, "space", advice);
             } else {
                 self.add(Level::Ok, "space", format!("{free_mb} MB are free"));
-            }
-        }
-        for entry in path.read_dir().into_iter().flatten().flatten() {
-            if entry.file_name().to_string_lossy().starts_with("damaged-") {
-                let advice = format!(
-                    "a damaged store was set aside in {}; check the disk, and delete that folder \
-                     once the groups are back",
-                    entry.path().display()
-                );
-                self.add(Level::Warning, "damage", advice);
             }
         }
     }
