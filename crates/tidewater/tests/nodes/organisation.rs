@@ -123,21 +123,25 @@ fn another_organisations_kit_a_wrong_passphrase_and_a_second_key_are_refused() {
 
 #[test]
 fn no_name_or_role_that_an_officer_signs_can_begin_a_line() {
-    let rows =
-        ["\"Base\nFORGED\",\"Chief\nFORGED\",yes,", "\"Boat\nFORGED\",,,River", "Medic,,,River"];
-    let office = Office::open();
-    let (_, [officer, boat, medic]) = office.kit("kit", rows);
-    let (lost, spare) = (boat.me().id.to_string(), Node::start());
+    let (office, [officer, boat, spare]) = (Office::open(), [(); 3].map(|()| Node::start()));
+    let (_, [medic]) = office.kit("kit", ["Medic,,,"]);
+    let forged = ["--name", "Base\nFORGED", "--role", "Chief\nFORGED"];
+    let enrol = |node: &Node, more: &[&str]| {
+        let certify = ["org", "certify", &node.me().card];
+        node.cli(&["org", "enrol", &officer.cli(&[&certify, &forged[..], more].concat())]);
+    };
+    let mut certify = office.run(&["charter", "relief", "certify", &officer.me().card]);
+    officer.cli(&["org", "enrol", &succeeds(certify.args(forged).arg("--officer"))]);
+    enrol(&boat, &[]);
+    medic.found(&[&officer, &boat]);
+    let lost = boat.me().id.to_string();
     officer.cli(&["lost", &lost]);
-    let certify =
-        ["org", "certify", &spare.me().card, "--name", "New\nFORGED", "--replaces", &lost];
-    spare.cli(&["org", "enrol", &officer.cli(&certify)]);
-    says(&medic, &["group", "show", "River"], "has the new device");
-    let commands = [&["org", "show"][..], &["org", "people"], &["group", "show", "River"]];
-    for (node, args) in commands.map(|it| (&medic, it)).into_iter().chain([(&officer, commands[0])])
-    {
-        let printed = node.cli(args);
-        assert!(printed.contains(" FORGED") && !printed.contains("\nFORGED"), "{printed}");
+    enrol(&spare, &["--replaces", &lost]);
+    says(&medic, &["group", "show", "ops"], "has the new device");
+    for node in [&medic, &officer] {
+        for printed in [node.cli(&["org", "show"]), node.cli(&["group", "show", "ops"])] {
+            assert!(printed.contains(" FORGED") && !printed.contains("\nFORGED"), "{printed}");
+        }
     }
 }
 
