@@ -17,6 +17,13 @@ export class ApiError extends Error {
   }
 }
 
+/** Whoever answers does not have the page's token. They were sent nothing, so nothing is refused. */
+class Unproven extends ApiError {
+  get passing() {
+    return true;
+  }
+}
+
 /** Whether the node is another device than the one that shows this page. */
 export const onPhone = location.protocol === "https:";
 
@@ -77,7 +84,7 @@ async function credential() {
   const proven = await asked.catch(() => undefined);
   if (proven) return proven;
   if (pass === asked) pass = null;
-  throw proven === null ? new ApiError(401, t.errors.no_answer) : noAnswer();
+  throw proven === null ? new Unproven(401, t.errors.no_answer) : noAnswer();
 }
 
 async function send(method, path, body) {

@@ -24,7 +24,7 @@ export function DiskWarning() {
 
 /** It stays until the user has read what to do. */
 export function DamageWarning() {
-  const latest = JSON.stringify(state.disk?.set_aside.at(-1));
+  const latest = JSON.stringify(state.disk?.set_aside?.at(-1));
   if (!latest || latest === localStorage.getItem("damage-seen")) return null;
   function dismiss() {
     localStorage.setItem("damage-seen", latest);

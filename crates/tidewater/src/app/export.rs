@@ -57,7 +57,7 @@ struct Names {
 impl Names {
     fn of(&self, person: &PersonId) -> String {
         let name = self.people.get(person).map_or("", String::as_str);
-        one_line(&name)
+        one_line(name)
     }
 }
 
