@@ -210,6 +210,22 @@ impl Keyring {
         recent.map(|known| known.epoch.roster.clone()).or_else(on_disk)
     }
 
+    /// About how many bytes the epochs in memory take.
+    pub fn weight(&self) -> u64 {
+        let lists = |it: &Epoch| 40 * it.roster.len() + 20 * it.header.ledger.len();
+        self.known.values().map(|it| tuning::ENTRY_WEIGHT + lists(&it.epoch) as u64).sum()
+    }
+
+    /// Forgets all but the head and the few epochs that were last used.
+    pub fn shed(&mut self) {
+        let others = self.known.iter().filter(|(tag, _)| Some(**tag) != self.head);
+        let mut others: Vec<_> = others.map(|(&tag, known)| (known.used_at, tag)).collect();
+        others.sort_unstable();
+        for (_, tag) in others.into_iter().rev().skip(tuning::EPOCHS_WHEN_TIGHT) {
+            self.known.remove(&tag);
+        }
+    }
+
     /// How many keys it holds that the head has beaten, and that no message on disk needs.
     pub fn old_keys(&self) -> usize {
         self.known.values().filter(|known| self.is_old(known)).count()

@@ -4,7 +4,7 @@
 //! removals, so a group can always be rid of whoever is filling it.
 //!
 //! Anyone with a node's card can put it in a group. So a group is *untouched* until the node's user
-//! has accepted it, and the untouched ones together get only a part. To accept a colleague's
+//! has accepted it, and the untouched ones share a [room](crate::room). To accept a colleague's
 //! invitation, it is enough to look at the group.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,9 +21,12 @@ use crate::{
     },
     rations::{Rations, Source},
     records::{Key, Records, Table},
+    room::{Footing, Load},
     time::Instant,
     tuning,
 };
+
+const MOST_WEIGHT: u64 = tuning::MOST_LEDGER_WEIGHT + tuning::ROOM_FOR_REMOVALS;
 
 /// Marks a group as touched before this node has heard of it.
 pub fn touch_in_advance(records: &mut Records, group: GroupId) {
@@ -37,32 +40,66 @@ fn touched_key(group: GroupId) -> Key {
 /// One group's quota.
 pub struct Quota {
     key: Key,
-    is_touched: bool,
+    footing: Footing,
     /// By author.
     pub updates: Rations,
+    /// Whether what the group signs just now is nobody's command.
+    pub is_unasked: bool,
+    /// How many updates it has lately signed so.
+    chores: Rations,
 }
 
 impl Quota {
     pub fn load(group: GroupId, records: &Records) -> Quota {
         let key = touched_key(group);
-        let is_touched = records.get(&key).unwrap_or(false);
-        Quota { key, is_touched, updates: Rations::new(tuning::UPDATE_RATION.per_s) }
+        let footing = if records.has(&key) { Footing::Touched } else { Footing::Request };
+        let [updates, chores] =
+            [tuning::UPDATE_RATION, tuning::CHORE_RATION].map(|it| Rations::new(it.per_s));
+        Quota { key, footing, updates, is_unasked: false, chores }
     }
 
-    pub fn is_touched(&self) -> bool {
-        self.is_touched
+    pub fn footing(&self) -> Footing {
+        self.footing
     }
 
     /// The user has done something in the group.
     pub fn touch(&mut self, records: &mut Records) {
-        if !std::mem::replace(&mut self.is_touched, true) {
+        if std::mem::replace(&mut self.footing, Footing::Touched) != Footing::Touched {
             records.put(&self.key, &true);
         }
     }
 
+    /// Says whether a colleague is behind the group.
+    pub fn set_invited(&mut self, is_invited: bool) {
+        if self.footing != Footing::Touched {
+            self.footing = if is_invited { Footing::Invited } else { Footing::Request };
+        }
+    }
+
+    /// Whether this node may start an update now.
+    ///
+    /// A ledger that others have made can call for updates, and so could call for them without end.
+    /// Whatever is signed unasked is therefore rationed, and no chore can loop.
+    pub fn may_start(&self, cx: &Context) -> bool {
+        !self.is_unasked || self.chores.owed(cx.now, cx.me) < tuning::CHORE_RATION.at_once
+    }
+
+    /// It is about to.
+    pub fn on_start(&mut self, cx: &Context) {
+        if self.is_unasked {
+            self.chores.charge(cx.now, cx.me, 1);
+        }
+    }
+
+    /// Whether its room has space for the updates that only the ledger calls for.
+    pub fn has_room_for_chores(&self, cx: &Context) -> bool {
+        !self.is_crowded_out(cx, 0, tuning::ROOM_FOR_REMOVALS)
+    }
+
     /// What the group is short of.
     pub fn shortage(&self, cx: &Context, book: &Book) -> Option<Shortage> {
-        let is_full = book.weight() >= tuning::FULL_LEDGER || self.is_crowded_out(cx, 0, 0);
+        let is_full = book.weight() >= tuning::FULL_LEDGER
+            || cx.rooms.of(self.footing).is_some_and(|room| room.is_full());
         self.is_short_of_disk(cx).then_some(Shortage::Disk).or(is_full.then_some(Shortage::Ledger))
     }
 
@@ -85,12 +122,23 @@ impl Quota {
 
     /// What the pages of others' ledgers may weigh while they wait for the last.
     pub fn room_to_gather(&self, cx: &Context, book: &Book) -> u64 {
-        let others = if self.is_touched {
-            0
-        } else {
-            cx.gathered_weight.saturating_sub(book.gathering().weight())
-        };
-        (tuning::MOST_LEDGER_WEIGHT + tuning::ROOM_FOR_REMOVALS).saturating_sub(others)
+        let own = book.gathering().weight();
+        self.load_of_room(cx).map_or(MOST_WEIGHT, |load| {
+            (tuning::MOST_UNTOUCHED_GATHERED + own).saturating_sub(load.gathered)
+        })
+    }
+
+    /// What the ledger may weigh once it has been unfolded.
+    pub fn room_to_unfold(&self, cx: &Context, book: &Book) -> u64 {
+        let most = tuning::MOST_UNTOUCHED_WEIGHT + tuning::ROOM_FOR_REMOVALS + book.weight();
+        let left = self.load_of_room(cx).map(|load| most.saturating_sub(load.ledgers));
+        left.unwrap_or(MOST_WEIGHT).min(MOST_WEIGHT)
+    }
+
+    /// Whether a page is of a ledger whose summary is too long to look at.
+    pub fn refuses(&self, page: &Offer) -> bool {
+        let bytes = page.start.as_ref().map_or(0, |it| it.offset as usize + it.summary.len());
+        self.footing != Footing::Touched && bytes > tuning::MOST_UNTOUCHED_SUMMARY_BYTES
     }
 
     /// Whether there is room for a whole other ledger in place of this one.
@@ -148,10 +196,16 @@ impl Quota {
     }
 
     fn is_short_of_disk(&self, cx: &Context) -> bool {
-        cx.records.spare_bytes() <= if self.is_touched { 0 } else { tuning::KEPT_FROM_UNTOUCHED }
+        let is_touched = self.footing == Footing::Touched;
+        cx.records.spare_bytes() <= if is_touched { 0 } else { tuning::KEPT_FROM_UNTOUCHED }
     }
 
     fn is_crowded_out(&self, cx: &Context, added: u64, spare: u64) -> bool {
-        !self.is_touched && cx.untouched_weight + added >= tuning::MOST_UNTOUCHED_WEIGHT + spare
+        let load = self.load_of_room(cx);
+        load.is_some_and(|load| load.ledgers + added >= tuning::MOST_UNTOUCHED_WEIGHT + spare)
+    }
+
+    fn load_of_room(&self, cx: &Context) -> Option<Load> {
+        cx.rooms.of(self.footing).map(|room| room.load)
     }
 }

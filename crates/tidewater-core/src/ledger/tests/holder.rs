@@ -145,7 +145,7 @@ impl Holder {
                 Gathered::Astray => panic!("a page was refused"),
             }
         };
-        match book.link(records, *now, (me, peer.id()), offer) {
+        match book.link(records, *now, (me, peer.id()), offer, u64::MAX) {
             Linked::Offer(offer) => {
                 book.take(records, *now, me, peer.id(), &offer);
                 give_way.then(|| book.give_way(records, *now, me, peer.id(), &offer));
@@ -184,7 +184,7 @@ impl Holder {
         let me = self.id();
         for update in updates {
             let offer = Offer { updates: vec![update.clone()], ..Offer::default() };
-            self.book.link(&mut self.records, self.now, (me, me), offer.clone());
+            self.book.link(&mut self.records, self.now, (me, me), offer.clone(), u64::MAX);
             self.book.take(&mut self.records, self.now, me, PersonId::default(), &offer);
         }
         self.rest();

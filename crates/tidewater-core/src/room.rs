@@ -1,0 +1,111 @@
+//! What the groups that the user has not touched may take of a node, all together.
+//!
+//! Anyone with a node's card can put it in groups, and give any number of keys a seat there. So no
+//! bound for each group or each member holds a stranger. Strangers' groups share one room instead,
+//! and those that colleagues have invited the user to share another, which no stranger can fill.
+
+use crate::{time::Instant, tuning};
+
+/// Why a node is in a group.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Footing {
+    /// On a stranger's word.
+    Request,
+    /// On a colleague's.
+    Invited,
+    /// The user has done something in it.
+    Touched,
+}
+
+/// About how many bytes of memory some groups take.
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    /// Their ledgers.
+    pub ledgers: u64,
+    /// The pages that wait for the rest of a ledger.
+    pub gathered: u64,
+    /// All else that a peer can make grow: people, epochs, leads, and pushes that wait.
+    pub held: u64,
+}
+
+/// One room.
+#[derive(Default)]
+pub struct Room {
+    pub load: Load,
+    /// When the work on its ledgers will have been paid off.
+    paid_at: Instant,
+    /// What its groups have written since the disk became short.
+    written_bytes: u64,
+}
+
+impl Room {
+    /// Whether its groups hear nothing, until they hold less, time has passed or the user touches them.
+    pub fn is_spent(&self, now: Instant) -> bool {
+        self.load.held >= tuning::MOST_UNTOUCHED_HELD
+            || self.paid_at - now >= time_for(tuning::UNTOUCHED_WORK.at_once)
+            || self.written_bytes >= tuning::UNTOUCHED_WRITES_WHEN_SHORT
+    }
+
+    /// Whether a new group might not fit.
+    pub fn is_tight(&self, now: Instant) -> bool {
+        self.is_spent(now)
+            || self.paid_at - now >= time_for(tuning::UNTOUCHED_WORK.at_once / 2)
+            || self.load.ledgers >= tuning::MOST_UNTOUCHED_WEIGHT / 2
+            || self.load.gathered >= tuning::MOST_UNTOUCHED_GATHERED / 2
+    }
+
+    /// Whether its groups take all the memory that they may.
+    pub fn is_full(&self) -> bool {
+        self.load.ledgers >= tuning::MOST_UNTOUCHED_WEIGHT
+            || self.load.held >= tuning::MOST_UNTOUCHED_HELD
+    }
+
+    /// One of its groups has worked for so many steps, and written so much to a disk that is short.
+    pub fn charge(&mut self, now: Instant, steps: u64, written_bytes: u64) {
+        self.paid_at = self.paid_at.max(now) + time_for(steps);
+        self.written_bytes += written_bytes;
+    }
+}
+
+fn time_for(steps: u64) -> std::time::Duration {
+    std::time::Duration::from_micros(steps / (tuning::UNTOUCHED_WORK.per_s / 1_000_000))
+}
+
+/// Both rooms.
+#[derive(Default)]
+pub struct Rooms([Room; 2]);
+
+impl Rooms {
+    /// The room of the groups on this footing. Those that are touched need none.
+    pub fn of(&self, footing: Footing) -> Option<&Room> {
+        self.0.get(footing as usize)
+    }
+
+    /// The same, to change.
+    pub fn of_mut(&mut self, footing: Footing) -> Option<&mut Room> {
+        self.0.get_mut(footing as usize)
+    }
+
+    /// A group takes up this much.
+    pub fn enter(&mut self, (footing, own): (Footing, Load)) {
+        if let Some(Room { load, .. }) = self.of_mut(footing) {
+            load.ledgers += own.ledgers;
+            load.gathered += own.gathered;
+            load.held += own.held;
+        }
+    }
+
+    /// It no longer does.
+    pub fn leave(&mut self, (footing, own): (Footing, Load)) {
+        if let Some(Room { load, .. }) = self.of_mut(footing) {
+            load.ledgers -= own.ledgers;
+            load.gathered -= own.gathered;
+            load.held -= own.held;
+        }
+    }
+
+    /// The disk is no longer short.
+    pub fn on_disk_freed(&mut self) {
+        self.0.iter_mut().for_each(|room| room.written_bytes = 0);
+    }
+}
