@@ -2,9 +2,11 @@
 //!
 //! It is no honest node with a switch thrown. An [`Intruder`] has real links under some identity,
 //! says whatever it is told to, and keeps all that it hears. A [`Forger`] has that identity's key
-//! and stolen disk, and signs whatever it is told to. A [`Meddler`] is a relay that tampers. The
-//! attacks are in `tests/attacks/`, and [`fuzz`] lets a fuzzer tell them what to do.
+//! and stolen disk, and signs whatever it is told to. A [`Meddler`] is a relay that tampers, and a
+//! [`stranger`] makes up groups. The attacks are in `tests/attacks/`, and [`fuzz`] lets a fuzzer
+//! tell them what to do.
 
+mod alone;
 pub mod bare;
 mod forger;
 pub mod fuzz;
@@ -12,7 +14,9 @@ mod intruder;
 mod lure;
 mod meddler;
 mod raw;
+pub mod stranger;
 
+pub use alone::Alone;
 pub use forger::{Forged, Forger};
 pub use intruder::{Intruder, plain};
 pub use meddler::Meddler;

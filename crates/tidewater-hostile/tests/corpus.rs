@@ -38,6 +38,11 @@ fn no_signed_nonsense_breaks_a_node_in_a_large_group() {
     replay("crowd", fuzz::crowd);
 }
 
+#[test]
+fn no_made_up_summary_breaks_a_node() {
+    replay("summaries", fuzz::summaries);
+}
+
 /// The numbers of an enum's variants. Any other is refused before more bytes are asked for.
 fn variants<T: DeserializeOwned>() -> BTreeSet<u8> {
     let is_known = |&number: &u8| {

@@ -31,6 +31,8 @@ const TRIP: Duration = Duration::from_millis(20);
 /// that is never cleared looks like that, since the node always puts its deadline a little ahead.
 const SPINNING: (Duration, u32) = (Duration::from_millis(1), 100);
 const SOUNDING_BYTES: usize = 4;
+/// The most that one survey sounds a member.
+const SURVEY_SOUNDINGS: usize = 24;
 /// Far more than any wait for a winner or a ledger that never comes.
 const RECOVERY: Duration = Duration::from_secs(120);
 
@@ -49,6 +51,10 @@ struct Bout {
     enemies: Vec<Enemy>,
     /// For how many steps in a row the node has wanted to be woken at once.
     restless_steps: u32,
+    /// Those of them that were not counted, since it sounded someone.
+    sounding_steps: usize,
+    /// Whether the enemies have had its own organisation revoke it.
+    is_revoked: bool,
 }
 
 /// Plays one input to a fresh copy of the victim.
@@ -70,8 +76,17 @@ pub fn answers_served(input: &[u8]) -> BTreeSet<u8> {
 fn play(world: &'static World, input: &[u8]) -> BTreeSet<u8> {
     let (now, disk) = (Instant::default(), world.disks[VICTIM].copy());
     let node = world::open(VICTIM, &disk, 1, now);
-    let mut bout =
-        Bout { world, now, victim: node.id(), node, disk, enemies: Vec::new(), restless_steps: 0 };
+    let mut bout = Bout {
+        world,
+        now,
+        victim: node.id(),
+        node,
+        disk,
+        enemies: Vec::new(),
+        restless_steps: 0,
+        sounding_steps: 0,
+        is_revoked: false,
+    };
     let mut input = Unstructured::new(input);
     for turn in 0..MOST_TURNS {
         if input.is_empty() || bout.turn(turn, &mut input).is_err() {
@@ -79,6 +94,7 @@ fn play(world: &'static World, input: &[u8]) -> BTreeSet<u8> {
         }
     }
     bout.check_keys();
+    bout.is_revoked = bout.enemies.iter().any(|enemy| enemy.nonsense.has_revoked.get());
     let served = bout.enemies.drain(..).flat_map(|enemy| enemy.intruder.served).collect();
     bout.recover();
     bout.check_events();
@@ -104,7 +120,7 @@ impl Bout {
             5 => {
                 self.node = world::open(VICTIM, &self.disk, 2 + turn, self.now);
                 // Each start has its own neighbours to dial.
-                self.restless_steps = 0;
+                (self.restless_steps, self.sounding_steps) = (0, 0);
             }
             23 => self.node.set_spare_bytes(*input.choose(&[0, 1 << 20, u64::MAX])?),
             kind => {
@@ -147,8 +163,13 @@ impl Bout {
             let (was_quiet, has_sounded) = self.exchange();
             let is_restless = self.node.deadline().is_some_and(|at| at - self.now < SPINNING.0);
             // A survey's soundings are paced, a quarter of a millisecond apart.
-            let idle_steps = self.restless_steps + u32::from(!has_sounded);
-            self.restless_steps = if is_restless { idle_steps } else { 0 };
+            let is_survey =
+                has_sounded && self.sounding_steps < SURVEY_SOUNDINGS * self.world.members;
+            (self.restless_steps, self.sounding_steps) = match is_restless {
+                true if is_survey => (self.restless_steps, self.sounding_steps + 1),
+                true => (self.restless_steps + 1, self.sounding_steps),
+                false => (0, 0),
+            };
             assert!(self.restless_steps < SPINNING.1, "the node never rests");
             // Woken late, a node that paces its handshakes to a crowd would always seem overdue.
             let next = self.node.deadline().filter(|_| was_quiet);
@@ -215,8 +236,10 @@ impl Bout {
             let view = self.node.group(at(self.now), group).expect("a group is never forgotten");
             let sent = message.and_then(|id| self.node.delivery(group, id).ok());
             let is_alone = view.epoch.is_some_and(|epoch| epoch.roster == [self.victim]);
+            let is_lost = self.node.organisation().is_some_and(|it| it.is_lost);
+            assert!(self.is_revoked || !is_lost, "the node believes a revocation that nobody made");
             if view.standing == Standing::Out
-                || self.node.organisation().is_some_and(|it| it.is_lost)
+                || is_lost
                 || is_alone && sent.is_some_and(|sent| sent.state == DeliveryState::Sent)
             {
                 return;

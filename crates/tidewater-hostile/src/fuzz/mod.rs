@@ -7,6 +7,7 @@ mod decoders;
 mod links;
 mod member;
 mod nonsense;
+mod summaries;
 mod world;
 
 use std::{fs, path::Path};
@@ -15,6 +16,7 @@ use data_encoding::BASE64;
 pub use decoders::{decoders, sample_frames};
 pub use links::links;
 pub use member::{answers_served, crowd, member};
+pub use summaries::summaries;
 
 /// A target's corpus: `fuzz/corpus/NAME.txt`, which has one input a line in Base64, and samples
 /// that are made afresh, since the file ages when the wire format changes.

@@ -50,6 +50,8 @@ pub fn open(person: usize, disk: &Memory, run: u8, now: Instant) -> Node {
 /// A group that has talked, removed one, and talked again.
 pub struct World {
     pub group: GroupId,
+    /// How many it has.
+    pub members: usize,
     /// Everyone's disk. The removed member's is from before its removal.
     pub disks: Vec<Memory>,
 }
@@ -86,7 +88,7 @@ impl World {
         let epoch = |n: usize| nodes[n].group(at(now), group).ok()?.epoch;
         assert!(epoch(MEMBER) == epoch(VICTIM));
         assert_eq!(epoch(VICTIM).map(|epoch| epoch.roster.len()), Some(guests.len()));
-        World { group, disks }
+        World { group, members: guests.len(), disks }
     }
 
     /// The stranger has been shown the removed member's disk.
