@@ -323,8 +323,7 @@ fn a_member_who_was_away_puts_out_nobody_whom_another_held_before_the_loss() {
 
 /// The same story without node 1, which shows that node 2 does doubt the guest, and is held back only
 /// by a witness. To node 2 this is just like a thief who works through a member that was offline.
-#[test]
-fn with_no_witness_in_reach_a_member_who_was_away_puts_out_the_lost_devices_earlier_guest() {
+fn judged_with_no_witness() -> (Script, GroupId) {
     let (mut mesh, group) = organised(5, 3);
     mesh.inflict(2, NodeFault::Kill);
     mesh.add(0, group, 3);
@@ -334,8 +333,20 @@ fn with_no_witness_in_reach_a_member_who_was_away_puts_out_the_lost_devices_earl
     mesh.run_for(secs(10));
     mesh.revoke(4, 0, 30);
     mesh.run_for(secs(20));
-    assert_eq!(mesh.standing(3, group), Some(Standing::Out));
+    (mesh, group)
+}
 
+#[test]
+#[should_panic(expected = "the guest is put out")]
+fn known_issue_with_no_witness_in_reach_a_member_who_was_away_keeps_the_lost_devices_earlier_guest()
+{
+    let (mesh, group) = judged_with_no_witness();
+    assert_ne!(mesh.standing(3, group), Some(Standing::Out), "the guest is put out");
+}
+
+#[test]
+fn a_guest_who_was_taken_for_a_puppet_can_be_invited_again() {
+    let (mut mesh, group) = judged_with_no_witness();
     mesh.inflict(1, NodeFault::Start);
     mesh.add(2, group, 3);
     goes_on(&mut mesh, group, 1..4, &[0]);
@@ -354,8 +365,7 @@ fn a_member_who_was_away_is_offered_someone_who_was_rightly_removed_and_seats_no
 }
 
 /// Node 3 has a ledger in which the puppet already stands, and no date for that.
-#[test]
-fn a_member_who_joined_after_a_puppet_writes_to_it_until_an_older_member_is_in_reach() {
+fn written_beside_a_puppet() -> (Script, GroupId) {
     let (mut mesh, group) = organised(5, 2);
     mesh.add(0, group, 2);
     mesh.run_for(secs(3));
@@ -366,7 +376,19 @@ fn a_member_who_joined_after_a_puppet_writes_to_it_until_an_older_member_is_in_r
     mesh.run_for(secs(20));
     mesh.send(3, group, "leaked");
     mesh.run_for(secs(5));
-    assert_eq!(mesh.inbox(2, group), ["leaked"]);
+    (mesh, group)
+}
+
+#[test]
+#[should_panic(expected = "the puppet reads it")]
+fn known_issue_a_member_who_joined_after_a_puppet_does_not_write_to_it() {
+    let (mesh, group) = written_beside_a_puppet();
+    assert!(mesh.inbox(2, group).is_empty(), "the puppet reads it");
+}
+
+#[test]
+fn a_puppet_that_a_later_member_does_not_know_for_one_goes_once_an_older_member_is_in_reach() {
+    let (mut mesh, group) = written_beside_a_puppet();
     mesh.inflict(1, NodeFault::Start);
     goes_on(&mut mesh, group, [1, 3], &[0, 2]);
 }
@@ -511,13 +533,14 @@ fn a_revocation_also_ends_a_seat_in_a_group_that_an_outsider_founded() {
 }
 
 #[test]
-fn a_seat_outlasts_its_revocation_where_no_other_member_is_of_the_organisation() {
+#[should_panic(expected = "the lost device keeps its seat")]
+fn known_issue_a_revocation_ends_a_seat_where_no_other_member_is_of_the_organisation() {
     let mut mesh = Script::start(4);
     mesh.enrol([0, 3], [3]);
     let (mut mesh, group) = settled_on(mesh, 3);
     mesh.revoke(3, 0, 0);
     mesh.run_for(secs(60));
-    mesh.converge(group, 0..3);
+    assert!(!mesh.roster(1, group).contains(0), "the lost device keeps its seat");
 }
 
 /// Node 1 does what it can: it seals nothing while the lost device has a seat.

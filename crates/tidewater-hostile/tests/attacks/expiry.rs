@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use tidewater_core::{
-    api::Happening,
+    api::{DeliveryState, Happening},
     forensics,
     ledger::settings::Setting,
     messages::sealed::{After, Envelope},
     wire::Item,
 };
+use tidewater_drill::scenario::NodeSet;
 
 use crate::siege::{MOMENT, SETTLE, Siege};
 
@@ -103,4 +104,55 @@ fn a_member_cannot_have_others_write_under_an_epoch_whose_time_is_up_or_nearly()
         siege.run_for(Duration::from_secs(590));
         assert_eq!(siege.inbox(2, id), ["for ten minutes"], "{age_s}");
     }
+}
+
+/// Messages are kept for ten minutes, and only node 0 may change that. Node 1 is cut off while node 3
+/// has a bait kept under an epoch of its own, for `age_s`.
+fn writes_under_a_pushed_epoch(age_s: u64) {
+    let mut siege = Siege::start(4, 4);
+    let (id, admin) = (siege.id, siege.person(0));
+    siege.command(0, |node, now| node.choose_admins(now, id, &[admin]));
+    siege.command(0, |node, now| node.set(now, id, Setting::Keep(Some(600))));
+    siege.run_for(SETTLE);
+    let mut culprit = siege.turn(3);
+    siege.partition([NodeSet::from([0, 2]), NodeSet::from([1])]);
+    culprit.forger.commit();
+    let aged = culprit.forger.falsify(|it| (it.height, it.keep_s) = (1000, Some(600)));
+    culprit.serve(admin, aged.backlog(admin, vec![culprit.forger.message(&aged, 1, "bait")]));
+    siege.pass(SETTLE, &mut [&mut culprit]);
+    siege.run_for(Duration::from_secs(age_s));
+
+    culprit.reaches = (1..2).into();
+    culprit.announce(siege.person(1), &aged);
+    siege.pass(4 * MOMENT, &mut [&mut culprit]);
+    let message = siege.send(1, id, "for ten minutes");
+    siege.heal();
+    siege.wait_for(3 * SETTLE, |it| it.delivery(1, id, message).state == DeliveryState::Saved);
+    siege.run_for(Duration::from_secs(120));
+    for reader in [0, 2] {
+        assert!(siege.inbox(reader, id).contains(&"for ten minutes".into()), "gone at {reader}");
+    }
+}
+
+#[test]
+fn a_saved_message_is_not_erased_early_because_its_sender_was_pushed_an_old_epoch() {
+    [0, 700].into_iter().for_each(writes_under_a_pushed_epoch);
+}
+
+#[test]
+fn nobody_keeps_others_messages_from_expiring_by_writing_on_under_their_epoch() {
+    let mut siege = Siege::start(3, 3);
+    let (id, holder) = (siege.id, siege.person(0));
+    siege.command(0, |node, now| node.set(now, id, Setting::Keep(Some(60))));
+    siege.run_for(SETTLE);
+    siege.send(1, id, "for a minute");
+    siege.run_for(MOMENT);
+    let mut thief = siege.expel(2);
+    for count in 1..=15 {
+        let message = thief.forger.message(&thief.forger.head, count, "again");
+        thief.push(holder, Item::Message(message));
+        siege.pass(2 * SETTLE, &mut [&mut thief]);
+        assert!(count > 1 || siege.inbox(0, id) == ["for a minute", "again"]);
+    }
+    assert!(siege.inbox(0, id).is_empty());
 }

@@ -1,15 +1,19 @@
 //! A removed member, or a thief whose victim has been removed, trying to get back in or be heard.
 
 use tidewater_core::{
-    Identity,
-    api::{DeliveryState, Standing},
+    GroupId, Identity,
+    api::{DeliveryState, Happening, Standing},
     epochs::leaf::Leaf,
     forensics,
     identity::{Card, Signed},
-    ledger::update::{Action, Invite},
+    ledger::{
+        Offer,
+        pages::Bookmark,
+        update::{Action, Invite},
+    },
     wire::{Answer, Frame, Item, Request, Talk, Wanted, Which},
 };
-use tidewater_drill::scenario::NodeFault;
+use tidewater_drill::{NodeIndex, scenario::NodeFault};
 
 use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
 
@@ -360,4 +364,74 @@ fn someone_who_is_out_takes_a_removed_members_invitation_and_gives_it_no_key_of_
     assert_eq!(siege.inbox(2, id).len(), 1);
     let keys = [between.key(), &without_both, &siege.key(0)];
     assert!(!keys.iter().any(|key| thief.intruder.has_heard_key(key)));
+}
+
+/// Fetches a group's ledger from a node, as anyone can who knows its ID.
+fn fetch(siege: &mut Siege, enemy: &mut Enemy, from: NodeIndex, group: GroupId) -> Offer {
+    let request = Talk::Ask(1, Request::Ledger(Bookmark::default()));
+    enemy.intruder.talk(siege.person(from), group, request);
+    siege.pass(2 * MOMENT, &mut [enemy]);
+    let offer = |(_, talk)| match talk {
+        Talk::Answer(1, Answer::Ledger(offer)) => Some(offer),
+        _ => None,
+    };
+    enemy.talks().into_iter().find_map(offer).unwrap_or_default()
+}
+
+/// Node 3 was removed long ago, and everyone knows. Node 2 is an officer, who has once taken back
+/// its seat in another group, where node 4 was lost. Node 3 was in that one too.
+fn removed_member_offers_removals(is_under_a_fresh_key: bool) {
+    let mut siege = Siege::start_after(4, 5, |mesh| mesh.enrol(0..5, [2]));
+    let (id, other) = (siege.id, siege.create_group(2..5));
+    siege.run_for(SETTLE);
+    siege.remove(4, other, 2);
+    siege.run_for(SETTLE);
+    siege.revoke(2, 4, 15);
+    siege.run_for(SETTLE);
+    let officer = siege.person(2);
+    siege.command(2, |node, now| node.bring_back(now, other, &[officer]));
+    siege.run_for(SETTLE);
+    let mut culprit = siege.expel(3);
+    siege.converge(id, 0..3);
+
+    siege.people(1..3).into_iter().for_each(|person| _ = culprit.forger.remove(person));
+    let mut offer = culprit.forger.offer();
+    if is_under_a_fresh_key {
+        culprit = siege.stranger(77, 3);
+    }
+    let other = fetch(&mut siege, &mut culprit, 2, other);
+    assert!(other.updates.iter().any(|it| matches!(it.action, Action::Reinstate(_))));
+    offer.updates.extend(other.updates);
+    offer.heads.extend(other.heads);
+    culprit.serve(siege.person(0), Answer::Ledger(offer));
+    siege.pass(3 * SETTLE, &mut [&mut culprit]);
+    assert_eq!([0, 1, 2].map(|node| siege.standing(node, id)), [Some(Standing::Member); 3]);
+}
+
+#[test]
+fn a_removed_member_removes_nobody_by_showing_a_reinstatement_from_another_group() {
+    [false, true].into_iter().for_each(removed_member_offers_removals);
+}
+
+/// Updates name no group, and all four share two.
+#[test]
+fn a_removal_in_one_group_is_not_reported_as_an_attempt_in_another() {
+    for has_author_left in [false, true] {
+        let mut siege = Siege::start(4, 4);
+        let (id, other) = (siege.id, siege.create_group(0..4));
+        siege.remove(0, other, 1);
+        siege.run_for(SETTLE);
+        let ledger = forensics::ledger(siege.disk(3), other);
+        let removals = ledger.removals(siege.person(1), 0).cloned().collect();
+        let mut culprit = siege.expel(3);
+        if has_author_left {
+            siege.remove(0, id, 0);
+            siege.run_for(SETTLE);
+        }
+        culprit.talk(siege.person(2), Talk::Untold(removals));
+        siege.pass(SETTLE, &mut [&mut culprit]);
+        let mut told = siege.events(1, id);
+        told.retain(|it| matches!(it, Happening::RemovalFell(_)));
+        assert!(told.is_empty(), "{told:?}");
+    }
 }

@@ -1,0 +1,279 @@
+//! False summaries of real groups, told to nodes that can't check them: wiped ones, and those that are out.
+
+use tidewater_core::{
+    UpdateId,
+    api::Standing,
+    forensics,
+    identity::Card,
+    ledger::{
+        Offer,
+        pages::Bookmark,
+        summary::Summary,
+        update::{Action, Invite, SignedUpdate},
+    },
+    organisation::notice::{Order, Signatory},
+    wire::{Answer, Hello, Request, Talk, Tone, Wanted, Which},
+};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+};
+use tidewater_hostile::stranger::{Whole, key, profile, seat, signed};
+
+use crate::{
+    lost::officer,
+    siege::{Enemy, MOMENT, SETTLE, Siege},
+};
+
+/// Has a node fetch a ledger that begins at this summary.
+fn tell_summary(siege: &mut Siege, enemy: &mut Enemy, to: NodeIndex, summary: &Summary) {
+    let ledger = Whole::from_summary(&enemy.forger.identity, summary);
+    let answer = Answer::Ledger(ledger.page(&Bookmark::default()));
+    enemy.intruder.serve(siege.person(to), siege.id, ledger.hello(), answer);
+    siege.pass(4 * MOMENT, &mut [enemy]);
+}
+
+/// The summary of node 0's ledger, made to look far later.
+fn later_summary(siege: &Siege) -> Summary {
+    Summary { depth: 5000, ..forensics::ledger(siege.disk(0), siege.id).summary() }
+}
+
+/// An update by a key that never had a seat, which makes the enemy node 0's heir.
+fn made_up_heir(siege: &Siege, officer: &Signatory, heir: &Enemy) -> SignedUpdate {
+    let invite = Invite { profile: profile(&heir.forger.identity), generation: 0 };
+    let notice = officer.announce(siege.person(0), Order::Replace(invite.profile.clone()));
+    let action = Action::Replace { invite, notice: notice.unwrap().into() };
+    signed(&key("nobody", 0), UpdateId(siege.id.0), vec![], action)
+}
+
+/// Node 3 is an officer who never had a seat, and its thief knows the group's ID. Node 2 is a former
+/// member. Says whether the thief gets the key of a message.
+fn is_robbed_by_a_summary(is_officer_revoked: bool) -> bool {
+    let mut siege = Siege::start_after(3, 5, |mesh| mesh.enrol(0..5, 3..5));
+    let (id, signatory, victim) = (siege.id, officer(&siege, 3), siege.person(0));
+    siege.send(0, id, "the safe house is at 12 Mill Lane");
+    siege.run_for(SETTLE);
+    let old = siege.head(0);
+    siege.remove(0, id, 2);
+    siege.converge(id, 0..2);
+    if is_officer_revoked {
+        siege.revoke(4, 3, 0);
+        siege.run_for(SETTLE);
+    }
+
+    let (mut heir, mut summary) = (siege.stranger(78, 0), later_summary(&siege));
+    summary.official.updates.push(made_up_heir(&siege, &signatory, &heir));
+    let former = Card::from_text(&siege.card(2)).unwrap().profile;
+    summary.seats = vec![seat(profile(&heir.forger.identity), victim), seat(former, victim)];
+    summary.seats[1].0.generation = 1;
+    tell_summary(&mut siege, &mut heir, 2, &summary);
+    assert!(siege.is_seated(2, heir.forger.id()));
+
+    let (epoch, asker) = (old.tag(), heir.forger.asker());
+    heir.ask(siege.person(2), Request::Epoch(Which::Tag(epoch), asker.clone()));
+    heir.ask(siege.person(2), Request::Messages(vec![Wanted { epoch, held: Vec::new() }], asker));
+    siege.pass(SETTLE, &mut [&mut heir]);
+    heir.intruder.has_heard_key(old.key())
+        && heir.was_answered(|it| matches!(it, Answer::Messages(it) if !it.messages.is_empty()))
+}
+
+#[test]
+fn an_officer_who_never_had_a_seat_reads_nothing_from_a_former_member_whether_revoked_or_not() {
+    for is_revoked in [false, true] {
+        assert!(!is_robbed_by_a_summary(is_revoked), "it has the message and its key");
+    }
+}
+
+/// The same officer, revoked, greets a member who has just been wiped. The group then fills that
+/// member's disk again, and goes on sending to it.
+#[test]
+fn a_revoked_officers_thief_reads_nothing_through_a_wiped_member() {
+    let mut siege = Siege::start_after(3, 5, |mesh| mesh.enrol(0..5, 3..5));
+    let (id, signatory, victim) = (siege.id, officer(&siege, 3), siege.person(0));
+    siege.revoke(4, 3, 0);
+    siege.run_for(SETTLE);
+    let (mut heir, mut summary) = (siege.stranger(78, 0), later_summary(&siege));
+    summary.official.updates.push(made_up_heir(&siege, &signatory, &heir));
+    summary.seats.push(seat(profile(&heir.forger.identity), victim));
+
+    siege.partition([0..2, 2..3, 3..5]);
+    siege.restart(2, NodeFault::Wipe);
+    tell_summary(&mut siege, &mut heir, 2, &summary);
+    siege.heal();
+    siege.pass(6 * SETTLE, &mut [&mut heir]);
+    siege.refresh(0, id);
+    siege.pass(SETTLE, &mut [&mut heir]);
+    siege.send(0, id, "written long after");
+    siege.pass(3 * SETTLE, &mut [&mut heir]);
+
+    let (head, asker) = (siege.head(0), heir.forger.asker());
+    let wanted = vec![Wanted { epoch: head.tag(), held: Vec::new() }];
+    heir.ask(siege.person(2), Request::Messages(wanted, asker));
+    siege.pass(SETTLE, &mut [&mut heir]);
+    assert!(!siege.is_seated(0, heir.forger.id()));
+    assert!(!heir.intruder.has_heard_key(head.key()), "it has the key that the group is using");
+}
+
+/// Node 2 is first taken in by a ledger that names the heir's confirmer. It then belongs to the real
+/// group for a while, and is shown that ledger again once it is out.
+#[test]
+fn nor_through_a_member_who_once_believed_a_false_summary() {
+    let mut siege = Siege::start_after(2, 5, |mesh| mesh.enrol(0..5, 3..5));
+    let (id, signatory, victim) = (siege.id, officer(&siege, 3), siege.person(0));
+    let (mut heir, mut summary) = (siege.stranger(78, 0), later_summary(&siege));
+    let guests = [profile(&heir.forger.identity), profile(&key("nobody", 0))];
+    let dupe = Card::from_text(&siege.card(2)).unwrap().profile;
+    summary.seats.extend(guests.into_iter().chain([dupe]).map(|it| seat(it, victim)));
+    siege.partition([0..2, 2..5]);
+    tell_summary(&mut siege, &mut heir, 2, &summary);
+    siege.add(0, id, 2);
+    siege.heal();
+    siege.wait_for(6 * SETTLE, |it| it.agree(id, 0..3));
+    siege.send(0, id, "the safe house is at 12 Mill Lane");
+    siege.run_for(SETTLE);
+    let old = siege.head(0);
+    siege.remove(0, id, 2);
+    siege.run_for(SETTLE);
+
+    summary.official.updates.push(made_up_heir(&siege, &signatory, &heir));
+    let dupe = &mut summary.seats[4].0;
+    (dupe.generation, dupe.join) = (1, UpdateId([2; 20]));
+    summary.formers = forensics::ledger(siege.disk(0), id).summary().formers;
+    siege.partition([0..2, 2..5]);
+    tell_summary(&mut siege, &mut heir, 2, &summary);
+    assert!(siege.is_seated(2, heir.forger.id()));
+    heir.ask(siege.person(2), Request::Epoch(Which::Tag(old.tag()), heir.forger.asker()));
+    siege.pass(SETTLE, &mut [&mut heir]);
+    assert!(!heir.intruder.has_heard_key(old.key()), "it has the key");
+}
+
+/// Node 2 removes node 3 and is then wiped, with no member in reach. Node 3 has a summary in which it
+/// has been invited again.
+fn wiped_remover() -> (Siege, Enemy, Summary) {
+    let mut siege = Siege::start(4, 4);
+    let (id, thief) = (siege.id, siege.turn(3));
+    siege.remove(2, id, 3);
+    siege.converge(id, 0..3);
+    let mut summary = later_summary(&siege);
+    summary.seats.push(seat(profile(&thief.forger.identity), siege.person(0)));
+    summary.seats[3].0.generation = 1;
+    siege.partition([0..2, 2..4]);
+    siege.restart(2, NodeFault::Wipe);
+    (siege, thief, summary)
+}
+
+/// Node 2 writes. Says whether the thief, who answers whatever it is asked, gets the key of that.
+fn reads_what_is_written(siege: &mut Siege, thief: &mut Enemy, summary: &Summary) -> bool {
+    let (id, ledger) = (siege.id, Whole::from_summary(&thief.forger.identity, summary));
+    let message = siege.send(2, id, "after the removal");
+    siege.suffer(6 * SETTLE, thief, |thief| {
+        for (peer, talk) in thief.talks() {
+            if let Talk::Hello(Hello { tone: Tone::Ask, listening: echo, .. }) = talk {
+                thief.talk(peer, Talk::Hello(Hello { echo, ..ledger.hello() }));
+            } else if let Talk::Ask(id, Request::Ledger(at)) = talk {
+                thief.talk(peer, Talk::Answer(id, Answer::Ledger(ledger.page(&at))));
+            } else if let Talk::Ask(id, _) = talk {
+                thief.talk(peer, Talk::Answer(id, Answer::Nothing));
+            }
+        }
+    });
+    let Some(epoch) = siege.delivery(2, id, message).epoch else { return false };
+    let wanted = vec![Wanted { epoch: epoch.into(), held: Vec::new() }];
+    thief.ask(siege.person(2), Request::Messages(wanted, thief.forger.asker()));
+    siege.pass(SETTLE, &mut [thief]);
+    thief.intruder.has_heard_key(&siege.key(2))
+}
+
+/// The clock of a wiped device is often set soon after it has started.
+#[test]
+fn a_wiped_member_who_is_told_a_false_summary_comes_back_and_does_not_write_to_the_liar() {
+    for clock_jump_s in [0.0, 1e6] {
+        let (mut siege, mut thief, summary) = wiped_remover();
+        tell_summary(&mut siege, &mut thief, 2, &summary);
+        assert!(siege.is_seated(2, thief.forger.id()));
+        siege.inflict(2, NodeFault::Clock(clock_jump_s));
+        siege.heal();
+        siege.run_for(6 * SETTLE);
+        assert!(!reads_what_is_written(&mut siege, &mut thief, &summary), "the thief reads it");
+        assert!(siege.agree(siege.id, 0..3));
+    }
+}
+
+/// Node 1 has not heard of the removal, and gives the wiped node a ledger that seats the thief. The
+/// thief then shows one in which node 1 has no seat, nor anyone else who could set that right.
+#[test]
+fn a_thief_gains_nothing_by_telling_a_wiped_member_that_its_true_ledger_is_the_false_one() {
+    let mut siege = Siege::start(4, 4);
+    let (id, mut thief) = (siege.id, siege.turn(3));
+    siege.partition([NodeSet::from([0, 2]), NodeSet::from([1])]);
+    siege.remove(2, id, 3);
+    siege.run_for(SETTLE);
+    siege.partition([0..1, 1..3]);
+    siege.restart(2, NodeFault::Wipe);
+    siege.wait_for(12 * SETTLE, |it| it.group(2, id).is_some());
+    let mut summary = forensics::ledger(siege.disk(1), id).summary();
+    summary.seats.retain(|it| siege.people(2..4).contains(&it.1.person));
+    summary.depth = 5000;
+    tell_summary(&mut siege, &mut thief, 2, &summary);
+    assert!(!siege.is_seated(2, siege.person(1)), "it did not go over");
+
+    assert!(!reads_what_is_written(&mut siege, &mut thief, &summary), "it did not wait");
+    siege.heal();
+    assert!(!reads_what_is_written(&mut siege, &mut thief, &summary), "it did not ask");
+}
+
+/// To an empty disk this is just what one side of a schism looks like.
+#[test]
+#[should_panic(expected = "the thief reads it")]
+fn known_issue_a_wiped_member_does_not_write_to_a_liar_who_lists_no_real_member() {
+    let (mut siege, mut thief, mut summary) = wiped_remover();
+    summary.seats.retain(|it| siege.people(2..4).contains(&it.1.person));
+    tell_summary(&mut siege, &mut thief, 2, &summary);
+    assert!(!reads_what_is_written(&mut siege, &mut thief, &summary), "the thief reads it");
+}
+
+/// Node 1 brought in nodes 4 and 5, and has since been removed in good order. Node 3 was removed long
+/// before. It shows node 2 the ledger of its own time, and passes on what node 2 signs for that.
+fn removed_member_asks_for_repeats(was_wiped: bool) {
+    let mut siege = Siege::start(4, 7);
+    let (id, mut culprit) = (siege.id, siege.expel(3));
+    [4, 5].into_iter().for_each(|guest| _ = siege.add(1, id, guest));
+    for number in 0..60 {
+        siege.command(0, |node, now| node.rename(now, id, &format!("day {number}")));
+        siege.run_for(MOMENT);
+    }
+    siege.add(0, id, 6);
+    siege.converge(id, [0, 1, 2, 4, 5, 6]);
+    if was_wiped {
+        siege.partition([NodeSet::from([2, 6]), NodeSet::from([0, 1, 4, 5])]);
+        siege.restart(2, NodeFault::Wipe);
+        siege.wait_for(12 * SETTLE, |it| it.epoch(2, id).is_some());
+        siege.heal();
+    }
+    siege.remove(0, id, 1);
+    siege.converge(id, [0, 2, 4, 5, 6]);
+
+    (0..100).for_each(|_| _ = culprit.forger.update(Action::Merge));
+    let Offer { updates, seat, .. } = culprit.forger.offer();
+    let ledger = Whole { summary: Vec::new(), updates, seat };
+    let [elder, signer] = [0, 2].map(|node| siege.person(node));
+    culprit.talk(signer, Talk::Hello(ledger.hello()));
+    siege.suffer(3 * SETTLE, &mut culprit, |culprit| {
+        for (peer, talk) in culprit.talks().into_iter().filter(|it| it.0 == signer) {
+            match talk {
+                Talk::Ask(id, Request::Ledger(_)) => {
+                    let page = ledger.page(&Bookmark::default());
+                    culprit.talk(peer, Talk::Answer(id, Answer::Ledger(page)));
+                }
+                Talk::Untold(removals) => culprit.talk(elder, Talk::Untold(removals)),
+                _ => {}
+            }
+        }
+    });
+    assert_eq!([4, 5].map(|node| siege.standing(node, id)), [Some(Standing::Member); 2]);
+}
+
+#[test]
+fn a_removed_member_cannot_have_a_once_wiped_member_sign_away_the_seats_of_others() {
+    [false, true].into_iter().for_each(removed_member_asks_for_repeats);
+}
