@@ -1,0 +1,27 @@
+# A liar who lists no real member can pose as the group to a node with no ledger
+
+**No fix is possible.** Security.
+
+## How it showed
+
+A wiped node is greeted first by someone who knows the group's ID, with a summary of the two of them. It writes, and the liar reads. Someone who is out likewise takes a private branch for the group's word on their update.
+
+## Cause
+
+To an empty disk that is exactly one side of a real schism, in which all others have been removed.
+
+## What was tried
+
+The node could ask for the whole past, back to the founding. Whoever once had a seat can give a true one, on a private branch. It could stop whenever a second ledger turns up. But then anyone with the ID could stop any joiner, and it is of no use while no member is in reach.
+
+## Cost
+
+None.
+
+## Tests
+
+`summaries::known_issue_a_wiped_member_does_not_write_to_a_liar_who_lists_no_real_member`, `limits::known_issue_someone_who_is_out_does_not_take_a_removed_members_word_on_their_update`.
+
+## Attempts to break it
+
+A second reader went through the argument, as above, and could not break it.

@@ -1,0 +1,28 @@
+# A revocation misses, or hits a rightful guest, where no member in reach can know better
+
+**No fix is possible.** Security.
+
+## How it showed
+
+A group with no other enrolled member keeps the lost device. With no earlier member in reach, one who joined after a thief's guest writes to it, and one who was away puts out a guest from before the loss.
+
+## Cause
+
+Those who are not enrolled can't tell their group's officers from anyone's. And a thief chooses the past and the date of what it signs, so only a member who was there knows whether a join came before the loss.
+
+## What was tried
+
+Removing every guest of a lost device would empty a group whose founder is lost. Removing none leaves the thief's in. Between the two, the member who was away removes, since that keeps the secret and costs one invitation.
+
+## Cost
+
+None.
+
+## Tests
+
+`lost_devices::known_issue_a_revocation_ends_a_seat_where_no_other_member_is_of_the_organisation`, `lost_devices::known_issue_a_member_who_joined_after_a_puppet_does_not_write_to_it`,
+`lost_devices::known_issue_with_no_witness_in_reach_a_member_who_was_away_keeps_the_lost_devices_earlier_guest`.
+
+## Attempts to break it
+
+None yet.

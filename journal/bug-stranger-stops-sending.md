@@ -1,0 +1,27 @@
+# A stranger stopped a node from sending in all its groups, with 2 KB a second
+
+**Fixed.** Hang.
+
+## How it showed
+
+Four keys in the stranger's own group asked for its ledger, and collected the answers slowly. 51 of 60 urgent messages were refused as busy.
+
+## Cause
+
+Anyone with a seat in any group was answered, and all frames count towards one send queue.
+
+## Fix
+
+The frames of a request are dropped if they would take the queue beyond 1 MB, which is half of what stops a send. While live frames wait they go as backlog, but for its own requests and hellos.
+
+## Cost
+
+Under load a group that has yet to be accepted is served last.
+
+## Tests
+
+`strangers::a_stranger_who_asks_and_listens_slowly_does_not_stop_a_node_from_sending` is the case that first showed it. None of the 60 is refused.
+
+## Attempts to break it
+
+None yet.
