@@ -1,6 +1,9 @@
 //! Messages that are owed to people who have left, or are held by them.
 
-use tidewater_core::api::DeliveryState;
+use tidewater_core::{
+    GroupId,
+    api::{DeliveryState, Happening},
+};
 use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
 
 use crate::{held, save, secs, settled, settled_on};
@@ -47,6 +50,50 @@ fn holders_who_leave_and_delete_do_not_destroy_what_a_member_is_still_owed() {
 #[test]
 fn holders_who_only_leave_hand_it_on() {
     leave_while_a_reader_is_away(false);
+}
+
+fn is_erased(mesh: &Script, node: NodeIndex, group: GroupId) -> bool {
+    mesh.events(node, group) == [Happening::Deleted]
+}
+
+#[test]
+fn a_deleted_group_is_kept_for_a_removed_reader_too_and_erased_once_all_have_their_messages() {
+    let (mut mesh, group) = settled(5, 4);
+    mesh.inflict(3, NodeFault::Kill);
+    save(&mut mesh, 0, group, "handover notes");
+    mesh.remove(0, group, 3);
+    mesh.add(0, group, 4);
+    mesh.run_for(secs(10));
+    (0..3).for_each(|node| _ = mesh.remove(node, group, node));
+    mesh.run_for(secs(10));
+    (0..3).for_each(|node| mesh.command(node, |node, now| node.delete(now, group)));
+    mesh.run_for(secs(1200));
+    mesh.restart(0, NodeFault::PowerLoss);
+    assert!((0..3).all(|node| mesh.group(node, group).is_none()));
+
+    mesh.inflict(3, NodeFault::Start);
+    mesh.run_for(secs(1200));
+    assert_eq!(mesh.inbox(3, group), ["handover notes"]);
+    assert!((0..3).all(|node| is_erased(&mesh, node, group)));
+}
+
+/// Each of the stranger's groups has a message for a member who never comes.
+#[test]
+fn declined_requests_that_are_kept_for_someone_give_way_to_a_new_one() {
+    let mut mesh = Script::start(4);
+    mesh.inflict(2, NodeFault::Kill);
+    for _ in 0..200 {
+        let group = mesh.command(0, |node, now| node.create_group(now, "Sandbags"));
+        [2, 1].into_iter().for_each(|guest| _ = mesh.add(0, group, guest));
+        mesh.send(0, group, "buy them here");
+        mesh.wait_for(secs(60), |mesh| held(mesh, 1, group) == 1);
+        mesh.command(1, |node, now| node.delete(now, group));
+    }
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.run_for(secs(10));
+    let wanted = mesh.command(3, |node, now| node.create_group(now, "Clinic"));
+    mesh.add(3, wanted, 1);
+    mesh.wait_for(secs(120), |mesh| mesh.group(1, wanted).is_some());
 }
 
 /// Node 3 is off from before its invitation until after its removal, and after that of `leavers` more.
