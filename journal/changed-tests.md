@@ -197,3 +197,9 @@ Every forged record that these checks caught before is still caught. The new for
 | `limits::a_removed_member_can_remove_people_through_…`, `lost_devices::a_member_who_joined_after_a_puppet_…`, `…with_no_witness_in_reach_…` | Each is split in two: a `known_issue_…` for the harm, and a test that the group goes on. | Both halves share the old set-up, and keep the old limits. |
 | The fuzzer's "never rests" | A step that sounds is excused only 24 times for each member in a row, which is one survey. | It excused every one, and so every knock. |
 | The fuzzer's recovery | A victim that says that it is revoked must have been, by its own organisation's key. | It took the victim's word. |
+
+## A sender's own messages behind a gap
+
+| test | the change | why it is as strict |
+|---|---|---|
+| `lost_disks::a_message_that_is_sealed_again_is_not_shown_after_its_successor_nor_called_saved` | Where an earlier message is lost with every disk, node 1 was to be offered "later" ahead, and *shown* "last". It is now offered both ahead, in that order. | The old line held the rule that a restored sender does not follow a message of its own that is behind a gap, which [showed messages out of order](bug-a-sender-did-not-follow-its-own-messages-behind-a-gap.md). The list is still exact, and the other five assertions are the same. |

@@ -22,8 +22,8 @@ use crate::{
 pub struct Early {
     pub sender: PersonId,
     pub missing: Number,
-    /// Its logical clock, which puts the messages on either side of a gap in order.
-    pub clock: u64,
+    /// Its steady wall clock and its logical one, which put those on either side of a gap in order.
+    pub clocks: (u64, u64),
     pub place: Place,
 }
 
@@ -76,14 +76,16 @@ impl Waiting {
         }
     }
 
-    /// Takes out the messages that lack this one, to be looked at again.
+    /// Takes out the `most` first messages that lack this one, to be looked at again.
     pub fn take_followers(
         &mut self,
         records: &mut Records,
         sender: PersonId,
         number: Number,
+        most: usize,
     ) -> Vec<Place> {
-        let followers = self.followers(records, sender, number);
+        let mut followers = self.followers(records, sender, number);
+        followers.truncate(most);
         for early in &followers {
             records.delete(&self.early_key(early));
             self.release(records, early);
@@ -149,6 +151,9 @@ impl Waiting {
 
     fn withheld_key(&self, early: &Early) -> Key {
         let senders = Key::of(Table::Withheld, self.group).and(early.sender.0);
-        senders.and(early.clock.to_be_bytes()).and(codec::encode(&early.place))
+        senders
+            .and(early.clocks.0.to_be_bytes())
+            .and(early.clocks.1.to_be_bytes())
+            .and(codec::encode(&early.place))
     }
 }

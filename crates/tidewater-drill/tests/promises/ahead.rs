@@ -112,3 +112,16 @@ fn a_message_that_is_only_overtaken_in_the_air_is_never_offered_ahead() {
         assert_eq!((mesh.inbox(node, group).len(), mesh.ahead(node, group).len()), (200, 0));
     }
 }
+
+/// The reader can't tell this from a split behind which the first message is still held.
+#[test]
+#[should_panic(expected = "nothing before it is left on any disk")]
+fn known_issue_the_mark_stays_on_a_message_whose_predecessor_is_lost_for_good() {
+    let (mut mesh, group) = reader_behind_a_gap();
+    mesh.send(0, group, "second");
+    meet_the_joiners(&mut mesh, group);
+    (0..3).for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+    mesh.run_for(secs(600));
+    assert_eq!(mesh.ahead(READER, group), ["second"]);
+    assert_eq!(mesh.inbox(READER, group), ["second"], "nothing before it is left on any disk");
+}

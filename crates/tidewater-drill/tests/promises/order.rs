@@ -2,7 +2,7 @@
 
 use tidewater_core::{
     GroupId,
-    api::{Content, Standing},
+    api::{Content, DeliveryState, Standing},
 };
 use tidewater_drill::{
     NodeIndex,
@@ -10,7 +10,9 @@ use tidewater_drill::{
     sim::Script,
 };
 
-use crate::{has, held, is_frame, ms, pass_over, quick_link, save, secs, settled, settled_on, tap};
+use crate::{
+    has, held, is_frame, late, ms, pass_over, quick_link, save, secs, settled, settled_on, tap,
+};
 
 /// Node 3 is off. Nothing is split or lost, and nodes 1 and 2 hold "first" and answer all the time.
 fn write_after(fault: NodeFault) {
@@ -105,6 +107,30 @@ fn known_issue_a_restored_sender_who_passes_over_every_holder_is_shown_out_of_or
     assert_eq!(mesh.inbox(2, group), ["first", "second"], "the order of sending");
 }
 
+/// Nodes 1 and 2 have "first", and are passed over. Node 3, a joiner, has only "second".
+#[test]
+fn a_restored_sender_follows_a_message_that_it_has_back_although_it_lacks_the_one_before() {
+    let (mut mesh, group) = settled(5, 3);
+    mesh.inflict(0, NodeFault::Backup);
+    save(&mut mesh, 0, group, "first");
+    (1..3).for_each(|node| mesh.inflict(node, NodeFault::Kill));
+    mesh.add(0, group, 3);
+    mesh.send(0, group, "second");
+    mesh.wait_for(secs(60), |mesh| has(mesh, 3, group, "second"));
+    mesh.restart(0, NodeFault::Restore);
+    pass_over(&mut mesh, 0, group, &[1, 2]);
+    // Another joiner brings node 1 the third alone.
+    mesh.add(0, group, 4);
+    mesh.run_for(secs(10));
+    save(&mut mesh, 0, group, "third");
+    mesh.partition([vec![0, 3], vec![1, 4]].map(NodeSet::from_iter));
+    mesh.inflict(1, NodeFault::Start);
+    mesh.wait_for(secs(120), |mesh| has(mesh, 1, group, "third"));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| has(mesh, 1, group, "second"));
+    assert_eq!(mesh.inbox(1, group), ["first", "second", "third"]);
+}
+
 /// Its disk was the only record of what it had shown.
 #[test]
 #[should_panic(expected = "it was shown that before")]
@@ -192,6 +218,52 @@ fn a_leftover_is_not_sealed_to_follow_its_own_successor() {
 #[test]
 fn two_leftovers_are_shown_after_a_power_cut() {
     seal_two_leftovers(NodeFault::PowerLoss);
+}
+
+/// Only node 1 has the message, and the sender's backup has it as a draft of a seat that has ended.
+#[test]
+fn a_draft_that_is_called_unsent_and_then_comes_from_an_earlier_life_is_late() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([0..2, 2..4]);
+    mesh.restart(0, NodeFault::Kill);
+    let draft = mesh.send(0, group, "first");
+    mesh.run_for(ms(10));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.wait_for(secs(30), |mesh| has(mesh, 1, group, "first"));
+    (0..2).for_each(|node| mesh.inflict(node, NodeFault::Kill));
+    mesh.heal();
+    mesh.remove(2, group, 0);
+    mesh.run_for(secs(5));
+    mesh.add(2, group, 0);
+    mesh.restart(0, NodeFault::Restore);
+    pass_over(&mut mesh, 0, group, &[1]);
+    mesh.wait_for(secs(30), |mesh| mesh.delivery(0, group, draft).state == DeliveryState::Unsent);
+    save(&mut mesh, 0, group, "second");
+
+    mesh.inflict(1, NodeFault::Start);
+    mesh.wait_for(secs(60), |mesh| has(mesh, 2, group, "first"));
+    assert_eq!(mesh.inbox(2, group), ["second"]);
+    assert_eq!(late(&mesh, 2, group), ["first"]);
+}
+
+#[test]
+fn a_leftover_that_is_newer_than_a_message_of_many_runs_is_shown_although_its_clock_is_lower() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.inflict(0, NodeFault::Backup);
+    for _ in 0..17 {
+        mesh.restart(0, NodeFault::Kill);
+        save(&mut mesh, 0, group, "before the join");
+    }
+    mesh.add(0, group, 3);
+    mesh.converge(group, 0..4);
+    save(&mut mesh, 0, group, "first");
+    mesh.run_for(secs(5));
+    mesh.restart(0, NodeFault::Restore);
+    mesh.send(0, group, "second");
+    mesh.run_for(ms(10));
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.inbox(3, group), ["first", "second"]);
 }
 
 /// A leftover is sealed a second time, for a joiner who has been shown a message of a later run.

@@ -304,6 +304,22 @@ fn a_hoard_of_early_messages_is_let_out_no_faster_than_the_disk_takes_it() {
 }
 
 #[test]
+fn all_that_wait_for_one_message_are_shown_when_it_comes() {
+    let mut siege = Siege::start(2, 2);
+    let (mut culprit, victim) = (siege.turn(1), siege.person(0));
+    let epoch = culprit.forger.head.clone();
+    let first = culprit.forger.envelope(&epoch, 1).number;
+    for count in (1..=50).rev() {
+        let after = if count == 1 { After::Nothing } else { After::Messages(vec![first]) };
+        let envelope = Envelope { after, ..culprit.forger.envelope(&epoch, count) };
+        let message = culprit.forger.seal(&epoch, envelope, "one of many");
+        culprit.push(victim, Item::Message(message));
+        siege.pass(MOMENT, &mut [&mut culprit]);
+    }
+    assert_eq!(siege.shown(0).len(), 50);
+}
+
+#[test]
 fn a_member_with_countless_runs_hides_nobody_elses_message_from_repair() {
     let mut siege = Siege::start(4, 4);
     let id = siege.id;

@@ -1,0 +1,79 @@
+//! Telling that a message was sent before one which has been shown, where no chain leads there.
+//!
+//! Mostly the numbers tell. But a message names only so many of its sender's runs, and one that has
+//! expired names nothing any more. What lies beyond those can be known only by its date.
+
+use serde::{Deserialize, Serialize};
+
+use super::inbox::Letter;
+use crate::{
+    ids::GroupId,
+    records::{Key, Records, Table},
+};
+
+/// One sender's horizons. What is dated before them is *late*.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Horizons {
+    /// The last message that could not name all of its sender's runs. It bears on leftovers alone.
+    runs: Date,
+    /// The last message whose predecessor was given up for expired.
+    expiry: Date,
+}
+
+/// A lost disk sets back the first of these, and a wrong clock the second. So a message is taken
+/// for an earlier one only if all of them say so.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Date {
+    clock: u64,
+    steady_unix_s: u64,
+    height: u64,
+}
+
+impl Horizons {
+    /// This message has been shown, and its list of runs is full.
+    pub fn pass_runs(group: GroupId, records: &mut Records, letter: &Letter) {
+        // A leftover is sealed under any later epoch.
+        let date = Date::of(letter).map(|date| Date { height: u64::MAX, ..date });
+        Horizons::change(group, records, letter, |it| it.runs.raise(date));
+    }
+
+    /// This message waits no longer for one that has expired.
+    pub fn pass_expired(group: GroupId, records: &mut Records, letter: &Letter) {
+        Horizons::change(group, records, letter, |it| it.expiry.raise(Date::of(letter)));
+    }
+
+    /// Whether a message lies before one of those.
+    pub fn have_passed(group: GroupId, records: &Records, letter: &Letter) -> bool {
+        let horizons: Option<Horizons> = records.get(&key(group, letter));
+        horizons.zip(Date::of(letter)).is_some_and(|(Horizons { runs, expiry }, date)| {
+            date.is_before(expiry) || letter.sealed.envelope.is_leftover && date.is_before(runs)
+        })
+    }
+
+    fn change(group: GroupId, records: &mut Records, letter: &Letter, act: impl Fn(&mut Horizons)) {
+        let mut horizons = records.get(&key(group, letter)).unwrap_or_default();
+        act(&mut horizons);
+        records.put(&key(group, letter), &horizons);
+    }
+}
+
+impl Date {
+    fn of(letter: &Letter) -> Option<Date> {
+        let ((steady_unix_s, clock), height) = (letter.clocks(), letter.known.epoch.id.height);
+        letter.body.is_some().then_some(Date { clock, steady_unix_s, height })
+    }
+
+    fn is_before(self, other: Date) -> bool {
+        self.clock < other.clock
+            && self.steady_unix_s <= other.steady_unix_s
+            && self.height <= other.height
+    }
+
+    fn raise(&mut self, to: Option<Date>) {
+        *self = to.filter(|date| !date.is_before(*self)).unwrap_or(*self);
+    }
+}
+
+fn key(group: GroupId, letter: &Letter) -> Key {
+    Key::of(Table::Inbox, group).and("horizons").and(letter.sender().0)
+}

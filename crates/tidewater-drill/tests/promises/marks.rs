@@ -1,0 +1,71 @@
+//! The mark on a message that may have been written after its sender's removal, which is for good.
+
+use tidewater_core::{GroupId, api::Happening};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{LinkKeys, NodeFault},
+    sim::Script,
+};
+
+use crate::{has, held, ms, numbered, quick_link, secs, settled_on};
+
+fn marked(mesh: &Script, node: NodeIndex, group: GroupId) -> Vec<String> {
+    let events = mesh.events(node, group);
+    let marked = events.iter().filter_map(Happening::message).filter(|it| it.after_removal);
+    marked.map(|it| it.content.text.clone()).collect()
+}
+
+/// Node 0 knows node 3 from a ledger that it has refused. Node 3 is then invited again while node 0
+/// is cut off, and writes as that ends. Returns once node 0 has a message of it, unless the join
+/// has come first.
+fn race_a_join(seed: u64) -> Option<(Script, GroupId)> {
+    let link = LinkKeys { node_kbit_s: Some(1000.0), ..quick_link() };
+    let (mut mesh, group) = settled_on(Script::start_with(seed, 4, link), 3);
+    mesh.partition([[0, 2], [1, 3]]);
+    mesh.remove(0, group, 1);
+    mesh.add(1, group, 3);
+    mesh.run_for(secs(2));
+    mesh.heal();
+    mesh.run_for(secs(30));
+
+    mesh.partition([0..1, 1..4]);
+    // Enough that the ledger takes longer to fetch than an epoch's key.
+    for count in 0..1000 {
+        mesh.command(2, |node, now| node.rename(now, group, &numbered(count, 60)));
+    }
+    mesh.add(2, group, 3);
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, 2..4));
+    mesh.heal();
+    for _ in 0..1000 {
+        mesh.send(3, group, "honest");
+        mesh.run_for(ms(50));
+        if held(&mesh, 0, group) > 0 {
+            break;
+        }
+    }
+    let members = mesh.group(0, group).unwrap().members;
+    members.iter().all(|it| it.id != mesh.person(3)).then_some((mesh, group))
+}
+
+fn hear_a_joiner_first() -> (Script, GroupId) {
+    (0..20).find_map(race_a_join).expect("in some seed the message should come first")
+}
+
+#[test]
+fn a_joiner_who_was_once_in_a_refused_ledger_is_not_marked_while_its_join_is_on_its_way() {
+    let (mut mesh, group) = hear_a_joiner_first();
+    mesh.wait_for(secs(30), |mesh| has(mesh, 0, group, "honest"));
+    assert_eq!(marked(&mesh, 0, group), [""; 0]);
+}
+
+/// The reader can't tell this joiner from someone whom a removed member has let in.
+#[test]
+#[should_panic(expected = "it has never lost its seat")]
+fn known_issue_a_joiner_is_marked_if_its_message_comes_and_then_nobody_can_be_asked_for_its_join() {
+    let (mut mesh, group) = hear_a_joiner_first();
+    (1..4).for_each(|node| mesh.inflict(node, NodeFault::Pause));
+    mesh.run_for(secs(120));
+    (1..4).for_each(|node| mesh.inflict(node, NodeFault::Resume));
+    mesh.converge(group, [0, 2, 3]);
+    assert_eq!(marked(&mesh, 0, group), [""; 0], "it has never lost its seat");
+}
