@@ -211,3 +211,19 @@ fn members_agree_after_a_join_beside_the_choice_of_admins() {
 fn members_agree_after_a_join_beside_the_choice_of_admins_whose_guest_has_made_an_update() {
     invites_beside_admins(true);
 }
+
+/// Node 1 invites node 3 and removes node 0, who has meanwhile become the only admin. So by node 3's
+/// own ledger there are no admins, and nothing is wrong with its join.
+#[test]
+fn a_guest_is_told_that_its_join_was_refused_although_what_was_refused_unmakes_the_admins() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
+    choose(&mut mesh, 0, group, &[0]);
+    mesh.add(1, group, 3);
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(10));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    assert!(mesh.agree(group, 0..3));
+    assert_eq!(mesh.standing(3, group), Some(Standing::Refused));
+}

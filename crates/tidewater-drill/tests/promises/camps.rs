@@ -1,6 +1,6 @@
 //! Two camps work apart for so long that few who knew both are left.
 
-use tidewater_core::api::Standing;
+use tidewater_core::api::{Standing, UpdateKind, UpdateState};
 use tidewater_drill::{
     scenario::{Between, LinkKeys, NodeFault, NodeSet},
     sim::Script,
@@ -114,4 +114,43 @@ fn a_third_persons_stale_ledger_does_not_keep_two_rivals_from_hearing_each_other
         mesh.partition([1..2, 2..3]);
         mesh.wait_for(secs(10), |mesh| mesh.standing(1, group) == Some(Standing::Out));
     }
+}
+
+/// Node 1 has a seat on each side. Node 3 takes an update on its word, which node 4 will not take
+/// from node 3, and removes it as a member of the other side. It then has to give all of that up.
+#[test]
+fn a_member_of_the_other_side_stays_removed_when_its_remover_gives_way() {
+    let (mut mesh, group) = settled(5, 3);
+    mesh.partition([NodeSet::from([0, 3, 4]), NodeSet::from(1..3)]);
+    (1..3).for_each(|whom| _ = mesh.remove(0, group, whom));
+    [1, 3, 4].into_iter().for_each(|guest| _ = mesh.add(0, group, guest));
+    mesh.command(1, |node, now| node.rename(now, group, "under its old seat"));
+    mesh.run_for(secs(10));
+    mesh.remove(2, group, 0);
+    mesh.run_for(secs(10));
+    mesh.inflict(0, NodeFault::Destroy);
+
+    mesh.partition([NodeSet::from([1, 3]), NodeSet::from([2]), NodeSet::from([4])]);
+    mesh.wait_for(secs(60), |mesh| !mesh.roster(3, group).contains(1));
+    mesh.partition([1..3, 3..5]);
+    mesh.run_for(secs(10));
+    assert!(mesh.agree(group, 3..5) && !mesh.roster(4, group).contains(1));
+    let words = mesh.node(3).unwrap().0.updates(group).unwrap();
+    let words = Vec::from_iter(words.into_iter().map(|it| (it.kind, it.state)));
+    assert_eq!(words, [(UpdateKind::Remove(mesh.person(1)), UpdateState::Applied)]);
+}
+
+#[test]
+#[should_panic(expected = "they are two groups")]
+fn known_issue_two_sides_that_have_removed_each_other_become_one_group_again() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([0..2, 2..4]);
+    for (by, whom) in [(0, 2), (0, 3), (2, 0), (2, 1)] {
+        mesh.remove(by, group, whom);
+    }
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    let seated = (0..4).filter(|&node| mesh.standing(node, group) != Some(Standing::Out));
+    assert!(mesh.agree(group, NodeSet::from_iter(seated)), "they are two groups");
 }

@@ -1,12 +1,15 @@
-//! A removal is of one seat, and its person may have been given the next on the other side of a split.
+//! A removal is of one seat, and its person may have been given the next where it was not heard of.
 
-use tidewater_core::api::UpdateState;
+use tidewater_core::{
+    GroupId,
+    api::{Standing, UpdateState},
+};
+use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
 
 use crate::{secs, settled};
 
 /// Node 0 removes node 4 a minute after the other side has removed it and let it in again.
-#[test]
-fn a_removal_that_is_called_applied_is_not_undone_by_an_earlier_invitation() {
+fn missed() -> (Script, GroupId) {
     let (mut mesh, group) = settled(5, 5);
     mesh.partition([0..2, 2..5]);
     mesh.remove(2, group, 4);
@@ -16,12 +19,84 @@ fn a_removal_that_is_called_applied_is_not_undone_by_an_earlier_invitation() {
     let removal = mesh.remove(0, group, 4);
     mesh.run_for(secs(5));
     assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
+    (mesh, group)
+}
 
+/// This node is asked about node 4, and what it writes waits until node 4 has been removed again.
+fn check_asked(mesh: &mut Script, node: NodeIndex, group: GroupId) {
+    mesh.send(node, group, "not for node 4");
+    mesh.run_for(secs(10));
+    assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
+    assert_eq!(mesh.group(node, group).unwrap().questions, [mesh.person(4)]);
+    mesh.remove(node, group, 4);
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.inbox(2, group), ["not for node 4"]);
+    assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
+}
+
+#[test]
+fn a_remover_writes_nothing_to_someone_whom_an_earlier_invitation_has_brought_back() {
+    let (mut mesh, group) = missed();
     mesh.heal();
     mesh.run_for(secs(10));
-    mesh.send(0, group, "not for node 4");
+    mesh.restart(0, NodeFault::PowerLoss);
+    mesh.run_for(secs(1));
+    check_asked(&mut mesh, 0, group);
+}
+
+#[test]
+fn nor_does_one_who_has_been_out_meanwhile() {
+    let (mut mesh, group) = missed();
+    mesh.remove(0, group, 0);
+    mesh.run_for(secs(5));
+    mesh.heal();
     mesh.run_for(secs(10));
+    mesh.add(2, group, 0);
+    mesh.wait_for(secs(10), |mesh| mesh.standing(0, group) == Some(Standing::Member));
+    check_asked(&mut mesh, 0, group);
+}
+
+#[test]
+fn nor_does_a_member_who_had_applied_the_removal_when_its_starter_is_gone() {
+    let (mut mesh, group) = missed();
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.heal();
+    mesh.run_for(secs(10));
+    check_asked(&mut mesh, 1, group);
+}
+
+#[test]
+fn a_removal_that_is_withdrawn_leaves_the_later_seat_and_is_not_asked_about_again() {
+    let (mut mesh, group) = missed();
+    mesh.heal();
+    mesh.converge(group, 0..5);
+    assert_eq!(mesh.group(2, group).unwrap().questions, []);
+    let person = mesh.person(4);
+    mesh.command(0, |node, now| node.withdraw(now, group, person));
+    mesh.remove(2, group, 3);
+    mesh.add(2, group, 3);
+    mesh.converge(group, 0..5);
+    mesh.send(0, group, "welcome back");
+    mesh.wait_for(secs(10), |mesh| mesh.inbox(4, group) == ["welcome back"]);
+}
+
+/// Node 0 starts, and hears of node 3's removal from node 1 long before node 2 can say that node 3
+/// is back.
+#[test]
+fn a_removal_is_not_called_already_done_before_every_member_has_been_heard() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.run_for(secs(1));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.remove(2, group, 3);
+    mesh.run_for(secs(5));
+    mesh.partition([0..2, 2..4]);
+    mesh.add(2, group, 3);
+    mesh.restart(0, NodeFault::Restore);
+    let removal = mesh.remove(0, group, 3);
+    mesh.run_for(secs(30));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| mesh.update(0, group, removal) != UpdateState::Pending);
     assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
-    assert_eq!(mesh.inbox(1, group), ["not for node 4"]);
-    assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
+    mesh.converge(group, 0..3);
 }

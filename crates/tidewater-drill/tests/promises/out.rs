@@ -236,3 +236,52 @@ fn a_member_does_not_sign_merges_without_end() {
     mesh.run_for(secs(30));
     assert_eq!(rows(&mesh), before, "rows on all disks, after 30 s in which nobody did anything");
 }
+
+#[test]
+fn a_leave_that_no_member_takes_ends_refused_and_is_applied_once_one_does() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.partition([0..1, 1..3]);
+    let leave = mesh.remove(0, group, 0);
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.update(0, group, leave), LOST_SEAT);
+    assert_eq!(mesh.standing(0, group), Some(Standing::Out));
+    mesh.heal();
+    mesh.converge(group, 1..3);
+    assert_eq!(mesh.update(0, group, leave), UpdateState::Applied);
+}
+
+/// Nodes 3 and 4 are out of a side that has died, whose ledger knows node 0 by an older join.
+#[test]
+fn everyone_who_is_out_by_one_ledger_hears_what_was_refused_and_not_only_the_first() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.partition([0..2, 2..5]);
+    [2, 3, 4, 0].into_iter().for_each(|whom| _ = mesh.remove(1, group, whom));
+    mesh.add(1, group, 0);
+    let removals = [3, 4].map(|by| (by, mesh.remove(by, group, 1)));
+    mesh.run_for(secs(10));
+    mesh.remove(0, group, 1);
+    (3..5).for_each(|whom| _ = mesh.remove(2, group, whom));
+    mesh.run_for(secs(60));
+    (1..3).for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+
+    mesh.partition([NodeSet::from([0, 3]), NodeSet::from([4])]);
+    mesh.run_for(secs(60));
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert_eq!(removals.map(|(by, id)| mesh.update(by, group, id)), [LOST_SEAT; 2]);
+}
+
+/// Nodes 0 and 1 never hold the removal, and those who do are put out before they can pass it on.
+#[test]
+#[should_panic(expected = "the settled removal has fallen")]
+fn known_issue_a_settled_removal_outlasts_the_removal_of_all_who_hold_it() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.partition([0..2, 2..4, 4..5]);
+    mesh.remove(2, group, 4);
+    (2..4).for_each(|whom| _ = mesh.remove(0, group, whom));
+    mesh.run_for(secs(5));
+    assert!(mesh.node(2).unwrap().0.updates(group).unwrap()[0].settled);
+    mesh.heal();
+    mesh.run_for(secs(30));
+    assert!(!mesh.roster(0, group).contains(4), "the settled removal has fallen");
+}

@@ -1,0 +1,32 @@
+# A removal was called applied, and its person stayed in and read on
+
+**Fixed.** Security.
+
+## How it showed
+
+One side of a split removed someone and invited them again. A minute later a member on the other side removed them, say because the phone was stolen. After the heal that removal was *applied*, the person was a member,
+and they read what the remover wrote. Nobody had invited them since. It was in 0.3 to 0.9% of the seeds of `churn`.
+
+## Cause
+
+A removal ends one seat. Nothing asked whether the join that gave the next seat had seen it.
+
+## Fix
+
+When a node takes a new seat that was given in ignorance of a removal which it had applied, or had made itself, that person becomes a *question*. The node seals nothing until someone has removed them again, or its user lets them stay.
+That holds for the starter, also if it has been out meanwhile, and for everyone else who had applied the removal, so also if the starter is gone.
+
+The word stays *applied*, since the seat that the removal named has ended. Members who took the invitation first write to that person until the removal is repeated, as anyone does who has yet to hear of one.
+
+## Cost
+
+A tap, by each member who had applied the removal, unless one of them repeats it first. Their messages wait until then.
+
+## Tests
+
+`missed_removals::*`. The first is the case that showed it. `churn 118 1 --admins` and `churn 30163 1 --period 2 --disks` were both of a starter who had been out.
+
+## Attempts to break it
+
+The first fix had the starter remove the person again by itself. A check on real processes broke that: a removal from the start of a split ended a seat that had been given thirteen invitations later, and that no client had named.
+No node can tell which of two concurrent wishes is the later, so now a person decides. Nobody has yet tried this version.

@@ -1,0 +1,30 @@
+# A settled removal falls if all who hold it are removed first
+
+**No fix is possible.** Security.
+
+## How it showed
+
+A member removes someone, and another holds that, so it is *settled*. The other side of a split removes both. After the heal the removal is refused, and its person is a member. A check from outside saw that twice in 258.
+
+## Cause
+
+Nobody with a seat is left to vouch for the removal.
+
+## What was tried
+
+To keep it, the group would have to take a removal on the word of two people whom it has removed. A thief with two keys, or with one and a guest of its own making, looks just the same, and could then remove anyone for ever after.
+Asking for more holders only moves the number, since all of a side may be removed.
+
+So it is told instead. The starter's word changes, every member is told who had removed whom, and a holder who has a seat again seals nothing until its user has repeated or withdrawn the removal.
+
+## Cost
+
+None.
+
+## Tests
+
+`out::known_issue_a_settled_removal_outlasts_the_removal_of_all_who_hold_it`.
+
+## Attempts to break it
+
+A second reader tried the argument, and found no way round it.

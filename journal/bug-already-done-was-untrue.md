@@ -1,0 +1,27 @@
+# A removal was refused as already done, though its person had a seat
+
+**Fixed.** Wrong answer.
+
+## How it showed
+
+In a jam, a node that had just started was asked to remove someone. They had been removed and invited again while it was off. After 14 s it called the removal already done, and they stayed.
+
+## Cause
+
+Such a removal waits for the members' ledgers, but only for so long. By then the node had heard of the old removal from one member, and not yet of the invitation from the rest.
+
+## Fix
+
+The limit of time still lets a removal be signed. But one whose person has no seat stays pending until the listening has ended, so that every member has been heard or accounted for.
+
+## Cost
+
+Such a word comes later.
+
+## Tests
+
+`missed_removals::a_removal_is_not_called_already_done_before_every_member_has_been_heard`.
+
+## Attempts to break it
+
+None yet.

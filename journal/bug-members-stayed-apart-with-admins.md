@@ -1,0 +1,31 @@
+# With admins, members stayed in different epochs for good, and all said "member"
+
+**Fixed.** Wrong answer.
+
+## How it showed
+
+A member invited a guest just before it heard that admins had been chosen, and the guest made any update. The others refused the join, and the inviter never gave it up. It was in 10 of 1,000 seeds of `churn --admins`.
+
+In 8 of 2,000 more, such a guest said `member` or `schism` for good, and listed people who were elsewhere.
+
+## Cause
+
+A member gave way only if it guessed that it had overstepped, and took an update for safe once anyone had built on it, even the guest whom the group refuses. A guest with two joins went on speaking under the refused one.
+
+And a guest learned of its refusal only if its own ledger had admins who could say so. The refused updates can unmake those.
+
+## Fix
+
+In a group that has ever chosen admins, a member always compares ledgers with one who lags, and looks there for another join to speak under. If that ledger has admins and would not seat it, its standing becomes `refused`.
+
+## Cost
+
+In such a group, a member who has kept to another ledger for 3 s is asked for it once more.
+
+## Tests
+
+`admins::members_agree_after_a_join_beside_the_choice_of_admins_whose_guest_has_made_an_update` and `admins::a_guest_is_told_that_its_join_was_refused_although_what_was_refused_unmakes_the_admins`.
+
+## Attempts to break it
+
+A second reader ran the seeds that were left by the first half of the fix, which led to the second half.
