@@ -1,12 +1,153 @@
-//! Data folders that an earlier program wrote.
+//! Data folders that an earlier program wrote. Two are kept in `tests/folders`.
 
-use std::fs;
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tidewater_core::{DISK_VERSION, api::Group, layout};
 use tidewater_store::Store;
 
-use crate::harness::{Node, eventually, key_of, succeeds, tidewater};
+use crate::{
+    harness::{Node, PRIVATE, eventually, fails_saying, key_of, succeeds, tidewater},
+    organisation::Office,
+};
+
+const RENEW: &str = "\
+    What is stored has changed. If this disk format has been released, raise DISK_VERSION first. \
+    Then make the kept folder anew: RENEW_FOLDER=1 cargo test -p tidewater --test nodes formats::a_folder_that_is_written";
+
+fn kept(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/folders").join(name)
+}
+
+fn copy_of(folder: &Path) -> TempDir {
+    let copy = TempDir::new().unwrap();
+    succeeds(Command::new("cp").arg("-R").arg(folder.join(".")).arg(copy.path()));
+    copy
+}
+
+/// The tables of the rows that don't decode.
+fn undecodable(data: &Path) -> Vec<String> {
+    let store = Store::open(data, &key_of(data, "database")).expect(RENEW);
+    assert!(store.set_aside().is_none(), "{:?}\n{RENEW}", store.set_aside());
+    let rows = store.disk().scan(&[], &[0xff], usize::MAX);
+    assert!(rows.len() > 100);
+    rows.iter().filter_map(|(key, value)| layout::check(key, value).err()).collect()
+}
+
+/// A node that has done some of everything, and was killed with a message waiting. And its events.
+fn busy_node(office: &Office) -> (Node, Value) {
+    let rows = ["Base,Chief,yes,River", "Boat,,,River", "Medic,,,River", "Radio,,,River"];
+    let (_, [mut base, boat, medic, radio]) = office.kit("kit", rows);
+    let (stranger, spare) = (Node::start(), Node::start());
+    let river = base.api.get::<Vec<Group>>("/v1/groups").unwrap()[0].id;
+    [&base, &boat, &medic, &radio].iter().for_each(|node| node.await_membership(river));
+    let order =
+        json!({ "text": "Report", "acknowledge": "everyone", "urgent": true, "retry_key": "1" });
+    let [mine, theirs] = [&base, &boat].map(|node| node.send_patiently(river, &order));
+    base.await_inbox(&["Report"]);
+    eventually("it is shown", || !boat.inbox().is_empty());
+    base.cli(&["acknowledge", "River", &theirs.to_string()]);
+    boat.cli(&["acknowledge", "River", &mine.to_string()]);
+    let position = json!({ "lat_e7": 1, "lon_e7": 2 });
+    let reply = json!({ "text": "Here", "reply_to": theirs, "position": position, "mentions": [boat.me().id] });
+    base.await_saved(river, base.send_patiently(river, &reply));
+
+    let ops = base.found(&[&boat, &medic, &radio]);
+    base.cli(&["group", "rename", "ops", "Ferry"]);
+    base.cli(&["group", "keep", "Ferry", "30d"]);
+    base.cli(&["group", "admins", "Ferry", "Base"]);
+    base.cli(&["group", "remove", "Ferry", "Medic"]);
+    base.cli(&["group", "refresh", "Ferry"]);
+    base.await_saved(ops, base.send(ops, "For a month"));
+    base.cli(&["lost", "Radio"]);
+    let certify = ["org", "certify", &spare.me().card, "--name", "Radio", "--replaces", "Radio"];
+    spare.cli(&["org", "enrol", &base.cli(&certify)]);
+    stranger.found(&[&base]);
+    base.cli(&["block", &stranger.me().id.to_string()]);
+    base.cli(&["meet", &boat.me().card]);
+
+    drop((boat, medic, radio, stranger, spare));
+    base.send(river, "Not yet saved");
+    base.stop();
+    base.start_again();
+    base.send(river, "Waiting");
+    let events = json!(base.events());
+    base.kill();
+    (base, events)
+}
+
+/// So `layout` is in step with the code, and the next test goes by the types that are in use.
+#[test]
+fn a_folder_that_is_written_now_has_only_rows_that_the_layout_lists() {
+    let office = Office::open();
+    let (node, events) = busy_node(&office);
+    let unlisted = undecodable(copy_of(&node.data).path());
+    assert!(unlisted.is_empty(), "layout.rs lacks the types of {unlisted:?}. {RENEW}");
+    if std::env::var_os("RENEW_FOLDER").is_some() {
+        let folder = kept("present");
+        fs::remove_dir_all(&folder).ok();
+        for (name, bytes) in lasting_files(&node.data) {
+            fs::create_dir_all(folder.join("store")).unwrap();
+            fs::write(folder.join(name), bytes).unwrap();
+        }
+        fs::write(folder.join("events.json"), format!("{events}\n")).unwrap();
+    }
+}
+
+/// The identity and the store, but for what SQLite makes anew at each opening.
+fn lasting_files(data: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let store = data.join("store").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let files = store.filter(|it| !it.ends_with("rows.db-shm")).chain([data.join("identity")]);
+    files.map(|it| (it.strip_prefix(data).unwrap().into(), fs::read(it).unwrap())).collect()
+}
+
+/// Whether `now` says all that `then` did. The API may have gained fields.
+fn covers(now: &Value, then: &Value) -> bool {
+    match (now, then) {
+        (Value::Object(_), Value::Object(then)) => {
+            then.iter().all(|(key, it)| covers(&now[key], it))
+        }
+        _ => now == then,
+    }
+}
+
+#[test]
+fn every_row_of_the_kept_folder_decodes_and_its_events_mean_what_they_did() {
+    let copy = copy_of(&kept("present"));
+    let undecodable = undecodable(copy.path());
+    assert!(undecodable.is_empty(), "rows of {undecodable:?} don't decode. {RENEW}");
+
+    let node = Node::start_in(copy.path(), &PRIVATE);
+    let then = fs::read(copy.path().join("events.json")).unwrap();
+    let (then, now): (Vec<Value>, _) =
+        (serde_json::from_slice(&then).unwrap(), json!(node.events()));
+    for (at, event) in then.iter().enumerate() {
+        assert!(covers(&now[at], event), "{event} has become {}. {RENEW}", now[at]);
+    }
+}
+
+#[test]
+fn a_folder_of_an_earlier_format_is_refused_untouched_and_the_advice_works() {
+    let copy = copy_of(&kept("format-6"));
+    let (data, before) = (copy.path(), lasting_files(copy.path()));
+    let advice = format!(
+        "disk format 6, and this program reads format {DISK_VERSION}: run the version of Tidewater \
+         that wrote it; or move the folder `store` out"
+    );
+    fails_saying(tidewater(data).arg("node").args(PRIVATE), &advice);
+    assert!(lasting_files(data) == before && !data.join("damaged-1").exists());
+
+    let elsewhere = TempDir::new().unwrap();
+    fs::rename(data.join("store"), elsewhere.path().join("store")).unwrap();
+    let _node = Node::start_in(data, &PRIVATE);
+    assert!(fs::read(data.join("identity")).unwrap() == before[Path::new("identity")]);
+}
 
 /// Disk format 6 once had `seat` events that were one byte shorter.
 #[test]

@@ -8,10 +8,10 @@ use tempfile::TempDir;
 use crate::harness::{Node, PRIVATE, eventually, fails_saying, refusal, succeeds, tidewater};
 
 /// The technician's laptop.
-struct Office(TempDir);
+pub struct Office(TempDir);
 
 impl Office {
-    fn open() -> Office {
+    pub fn open() -> Office {
         let office = Office(TempDir::new().unwrap());
         fs::write(office.0.path().join("words"), "dry socks").unwrap();
         succeeds(&mut office.run(&["charter", "relief", "create", "Tidewater Relief"]));
@@ -25,7 +25,7 @@ impl Office {
     }
 
     /// Makes a kit of these rows of name, role, officer and groups, and starts its nodes.
-    fn kit<const N: usize>(&self, name: &str, rows: [&str; N]) -> (Value, [Node; N]) {
+    pub fn kit<const N: usize>(&self, name: &str, rows: [&str; N]) -> (Value, [Node; N]) {
         let sockets = rows.map(|_| UdpSocket::bind("127.0.0.1:0").unwrap());
         let addresses = sockets.each_ref().map(|it| it.local_addr().unwrap().to_string());
         let rows: String =
