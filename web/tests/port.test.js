@@ -26,7 +26,7 @@ async function squat(t, node, answer) {
     heard.push({ url, authorization: headers.authorization, body: await text(request) });
     await answer(url, response);
   }).listen(new URL(node.url).port, "127.0.0.1");
-  await once(server, "listening");
+  await once(server.unref(), "listening");
   const leave = () => server.close().closeAllConnections();
   t.after(leave);
   return { heard, leave };

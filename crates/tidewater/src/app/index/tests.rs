@@ -451,7 +451,7 @@ fn no_scrap_of_a_draft_is_left_in_the_files_once_it_is_empty_or_its_group_delete
         fixture.index.keep_draft(GroupId([n; _]), &Content { text, ..Content::default() }).unwrap();
     };
     // They grow and shrink, so that pages split and merge.
-    for step in 0..120 {
+    for step in 0..400 {
         keep(&fixture, (step * 7 % 20) as u8, 1 + step * 37 % 90);
     }
     for n in (0..20).map(|n| n * 3 % 20) {
