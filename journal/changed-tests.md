@@ -203,3 +203,20 @@ Every forged record that these checks caught before is still caught. The new for
 | test | the change | why it is as strict |
 |---|---|---|
 | `lost_disks::a_message_that_is_sealed_again_is_not_shown_after_its_successor_nor_called_saved` | Where an earlier message is lost with every disk, node 1 was to be offered "later" ahead, and *shown* "last". It is now offered both ahead, in that order. | The old line held the rule that a restored sender does not follow a message of its own that is behind a gap, which [showed messages out of order](bug-a-sender-did-not-follow-its-own-messages-behind-a-gap.md). The list is still exact, and the other five assertions are the same. |
+
+## The store, the index and the page
+
+| test | the change | why it is as strict |
+|---|---|---|
+| `damage::a_flipped_bit_near_the_start_of_any_file_…` | It no longer expects one flipped bit in a journal to set the store aside. Two new tests have the journal. | One bit must now lose nothing, and the same bit in both copies must still set it aside. |
+| `damage::a_journal_that_ends_in_a_torn_record_…` | It tears the last record from 20 bytes before the end of its first copy. | Tearing only the second copy loses nothing. The assertion is the same. |
+| `damage::damage_to_any_page_…` | It opens its copy once before it damages it. | A copy is verified at once, so no damage would have been left to meet while running. |
+| All of `damage.rs` | The journal is `journal-2`. | Each start moves on to a new one. |
+| `pressure::a_damaged_store_is_set_aside_…` | It also asks the API and `status`, and after a restart. | Stricter. |
+| `a_strangers_messages_cannot_hold_up_the_app` | It timed 13,000 messages on real nodes. `send_order::messages_that_are_dated_back_…` counts SQLite's steps instead. | The same factor of two, without its extra second, and a bound on both. No load can move it. |
+| `a_message_that_was_typed_in_the_app_…` | It looks at once, and no longer 145 s later. | Stricter: no later checkpoint can help. |
+| `a_flipped_bit_in_the_last_record_…` | The message must be kept. A warning used to be enough. | Stricter. |
+| `a_draft_and_the_switch_…` | It has read marks and dismissals too, and no longer a name. | A name is in the store, whose syncs the power cuts test. |
+| `trouble.test.js` | It waits for the ring and the warning, and no longer sleeps for them. | They must still come, and the pin must now follow. |
+| `screens.test.js` | A name's tag is not searched for English. | [It is random](bug-english-on-a-spanish-screen.md). A new test shows that a word beside it is still found. |
+| `outside/judge/views.py` | A message counts once, by the clocks of its last event, `dated` included. | The app must have the same messages in the same one order. |

@@ -1,0 +1,33 @@
+# A copy of a running node's folder passed for sound, and lacked saved messages
+
+**Fixed.** Loss and wrong answer.
+
+## How it showed
+
+Of 20 copies made with `rsync` under load, 3 never started. Of 17 that were spliced at a random page, 2 ran and lacked 45 and 31 messages for good, with `doctor` content.
+
+## Cause
+
+A copy that is made across a fold has pages of two states. Each passes its own check, and nothing checked that they belong together.
+
+## Fix
+
+Each fold keeps a sum of all rows' hashes. A store whose files are a copy is read in full once, and set aside if it does not fit.
+
+A copy is told by inodes and their times. Each start and each fold moves on to a new journal and notes its birth, so a backup that is written over the files in place is noticed too.
+The same test tells the node that it has been restored.
+
+## Cost
+
+The first start on a copy reads all of it: 0.5 s for 41 MB in a test build. A `chown` or a hard link counts as a copy. The disk format is 7.
+Not noticed: an image of the whole disk, and a backup from since the last start and fold that is put back in place with neither its times nor its header (`rsync -rc --inplace`). Neither is mixed.
+
+## Tests
+
+`copies::a_copy_that_was_made_across_a_fold_is_right_or_is_set_aside` is the case that showed it: 53 of 59 splices lacked rows, and now none does.
+`copies::a_backup_that_is_written_over_the_files_in_place_changes_the_mark_once` has the ways to put one back.
+Of 20 new `rsync` copies under load, 18 were whole and 2 were set aside. Real `rsync --inplace` was noticed with `-a` and `-rc`, with and without `--delete`.
+
+## Attempts to break it
+
+A second reader broke the first fix, which looked only at the header and at a journal's times, by writing a mixed copy over the files in place: 53 of 59 opened with wrong rows. Nobody has yet tried the journal's birth.

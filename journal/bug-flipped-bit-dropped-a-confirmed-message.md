@@ -1,0 +1,28 @@
+# A flipped bit in the journal's last record dropped a confirmed message
+
+**Fixed.** Loss.
+
+## How it showed
+
+A node was killed after it had answered a send with 200, and one bit of its journal was flipped. It started without the message, and said nothing.
+
+## Cause
+
+A last record that can't be read looks like a write that a power cut tore.
+
+## Fix
+
+Each record is written twice, in the same write and the same sync, and either copy will do. So a flipped bit anywhere in a journal now costs nothing, where it used to set the store aside.
+A disk that loses both copies of the last record has not kept what it said it had synced, and still looks like a tear.
+
+## Cost
+
+A sync writes twice the bytes, and a burst is folded twice as often, since a journal's bound is the same. The disk format is 7.
+
+## Tests
+
+`disks::a_flipped_bit_in_the_journals_last_record_costs_no_confirmed_message` is the case that showed it, and passes now. `damage::a_flipped_bit_in_any_record_loses_nothing_not_even_in_the_last` tries each part of each copy.
+
+## Attempts to break it
+
+None yet.
