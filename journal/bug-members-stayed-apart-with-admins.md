@@ -16,7 +16,9 @@ And a guest learned of its refusal only if its own ledger had admins who could s
 
 ## Fix
 
-In a group that has ever chosen admins, a member always compares ledgers with one who lags, and looks there for another join to speak under. If that ledger has admins and would not seat it, its standing becomes `refused`.
+In a group that has ever chosen admins, a member always compares ledgers with one who lags, and looks there for another join to speak under. If that ledger would not seat it, its standing becomes `refused`.
+
+A schism in a group with admins has [a file of its own](bug-a-side-without-its-admins-lists-the-other.md).
 
 ## Cost
 

@@ -48,6 +48,8 @@ function subject(group, kind) {
 /** One of my updates. `again` says that it had been applied on a branch that then lost. */
 export function updateSentence(group, { kind, state, settled }, again) {
   const what = subject(group, kind);
+  // A leave loses its own starter's seat, so that reason only means that nobody has heard of it.
+  if (state.refused === "starter_lost_seat" && isMe(kind.remove)) return t.changeUnsettled(what);
   if (state.refused) return t.changeRefused(what, t.refusal[state.refused]);
   if (state === "pending") return t.changePending(what, again);
   return kind.remove && !settled ? t.changeUnsettled(what) : t.changeApplied(what, again);

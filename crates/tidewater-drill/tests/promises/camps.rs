@@ -154,3 +154,25 @@ fn known_issue_two_sides_that_have_removed_each_other_become_one_group_again() {
     let seated = (0..4).filter(|&node| mesh.standing(node, group) != Some(Standing::Out));
     assert!(mesh.agree(group, NodeSet::from_iter(seated)), "they are two groups");
 }
+
+/// Node 3 has a seat on each side, and stays with node 1. The only admin on node 2's side is gone.
+#[test]
+#[should_panic(expected = "node 2 still lists node 3")]
+fn known_issue_a_side_whose_admins_are_gone_stops_listing_the_members_of_the_other() {
+    let (mut mesh, group) = settled(4, 2);
+    mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
+    for (founder, other) in [(0, 1), (1, 0)] {
+        mesh.remove(founder, group, other);
+        mesh.add(founder, group, 3);
+    }
+    mesh.add(0, group, 2);
+    let admin = mesh.person(0);
+    mesh.command(0, |node, now| node.choose_admins(now, group, &[admin]));
+    mesh.run_for(secs(20));
+    mesh.inflict(0, NodeFault::Destroy);
+
+    mesh.heal();
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.standing(2, group), Some(Standing::Schism));
+    assert!(!mesh.roster(2, group).contains(3), "node 2 still lists node 3");
+}

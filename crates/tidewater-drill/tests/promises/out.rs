@@ -285,3 +285,25 @@ fn known_issue_a_settled_removal_outlasts_the_removal_of_all_who_hold_it() {
     mesh.run_for(secs(30));
     assert!(!mesh.roster(0, group).contains(4), "the settled removal has fallen");
 }
+
+/// Node 3 has left, and has then taken a removal that overturns its join. Nobody else ever holds both.
+#[test]
+fn a_message_comes_from_someone_whose_join_is_overturned_in_the_only_ledger_that_names_them() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.partition([NodeSet::from([0, 3]), NodeSet::from(1..3)]);
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(10));
+    mesh.send(3, group, "from a guest");
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.remove(3, group, 3);
+    [0, 2, 1].into_iter().for_each(|whom| _ = mesh.remove(1, group, whom));
+    mesh.run_for(secs(10));
+    mesh.partition([NodeSet::from([1, 3]), NodeSet::from([2])]);
+    mesh.run_for(secs(60));
+    mesh.inflict(1, NodeFault::Destroy);
+
+    mesh.heal();
+    mesh.run_for(secs(120));
+    assert_eq!(mesh.inbox(2, group), ["from a guest"]);
+}
