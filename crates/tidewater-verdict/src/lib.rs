@@ -24,7 +24,7 @@ use std::path::Path;
 use case::Case;
 pub use error::Error;
 use facts::Facts;
-use history::{Phase, Record};
+use history::{Group, Node, Phase, Record};
 pub use report::Report;
 
 /// Judges `history`, and writes `report.json` and `report.html` into the folder `out`.
@@ -60,6 +60,16 @@ impl Checker {
     /// heard so. It may look at every message, so ask about once a second.
     pub fn drained(&self) -> bool {
         self.flaw.is_some() || Case::all(&self.facts).all(|case| promises::is_drained(&case))
+    }
+
+    /// Those of these `others` whom a node can't reach in a group just now.
+    pub fn out_of_reach(&self, group: Group, node: Node, others: &[Node]) -> Vec<Node> {
+        if self.flaw.is_some() {
+            return Vec::new();
+        }
+        let case = Case::of(&self.facts, group);
+        let reach = case.reach.at(case.end);
+        others.iter().copied().filter(|&other| !reach.joins(node, other)).collect()
     }
 
     /// Gives the verdict.

@@ -24,6 +24,7 @@ pub(super) enum State {
 pub(super) struct Cast {
     states: Vec<State>,
     backed_up: FxHashSet<NodeIndex>,
+    lost_disks: FxHashSet<NodeIndex>,
     sizes_at_set_up: Vec<usize>,
     /// For each group, the nodes that believe that they have a seat.
     members: Vec<BTreeSet<NodeIndex>>,
@@ -38,6 +39,7 @@ impl Cast {
         let mut cast = Cast {
             states: vec![State::Running; nodes as usize],
             backed_up: FxHashSet::default(),
+            lost_disks: FxHashSet::default(),
             sizes_at_set_up: groups.iter().map(|group| group.members.len()).collect(),
             members: vec![BTreeSet::new(); groups.len()],
             groups: vec![BTreeSet::new(); nodes as usize],
@@ -57,10 +59,20 @@ impl Cast {
     pub fn suffer(&mut self, node: NodeIndex, fault: NodeFault) -> bool {
         let Some(state) = self.state_after(node, fault) else { return false };
         self.states[node as usize] = state;
-        if fault == NodeFault::Backup {
-            self.backed_up.insert(node);
+        match fault {
+            NodeFault::Backup => _ = self.backed_up.insert(node),
+            NodeFault::Wipe | NodeFault::Restore => _ = self.lost_disks.insert(node),
+            _ => {}
         }
         true
+    }
+
+    pub fn has_lost_disk(&self, node: NodeIndex) -> bool {
+        self.lost_disks.contains(&node)
+    }
+
+    pub fn is_anyone_destroyed(&self) -> bool {
+        self.states.contains(&State::Destroyed)
     }
 
     /// None if the fault would do nothing to the node.

@@ -203,7 +203,11 @@ impl Clients {
                 Entry::Usage { node, rss_mb, cpu_ms_per_s, disk_mb }
             }
             Seen::Failed(reason) => bail!("node {node}: {reason}"),
-            Seen::Up { .. } | Seen::Founded(..) | Seen::Questions(..) | Seen::Audited => {
+            Seen::Up { .. }
+            | Seen::Founded(..)
+            | Seen::Questions(..)
+            | Seen::Unheard(..)
+            | Seen::Audited => {
                 return Ok(());
             }
         };

@@ -8,7 +8,7 @@ use tidewater_verdict::{
     history::{Call, Entry, Event, Record, Writer},
 };
 
-use crate::time::Micros;
+use crate::{GroupIndex, NodeIndex, time::Micros};
 
 /// The name of the history in a run's folder.
 pub const HISTORY_FILE: &str = "history.jsonl";
@@ -66,6 +66,16 @@ impl Log {
 
     pub(super) fn drained(&self) -> bool {
         self.checker.as_ref().is_some_and(Checker::drained)
+    }
+
+    /// Those of these `others` whom a node can't reach. A part of a history can't tell, and has none.
+    pub(super) fn out_of_reach(
+        &self,
+        group: GroupIndex,
+        node: NodeIndex,
+        others: &[NodeIndex],
+    ) -> Vec<NodeIndex> {
+        self.checker.as_ref().map_or_else(Vec::new, |it| it.out_of_reach(group, node, others))
     }
 
     /// Completes the file, and gives the checker that has seen every record.

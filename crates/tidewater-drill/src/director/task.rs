@@ -40,6 +40,7 @@ pub(super) enum Intent {
     Probe,
     Update { kind: UpdateChoice, target: Option<NodeSet> },
     Withdraw(NodeIndex),
+    PassOver(NodeIndex),
 }
 
 /// A call in the API's terms.
@@ -55,6 +56,8 @@ pub enum Request {
     Refresh,
     /// Withdraw the removal of this person.
     Withdraw(PersonId),
+    /// Stop waiting to hear this person.
+    PassOver(PersonId),
 }
 
 impl Task {
@@ -87,6 +90,9 @@ impl Task {
             Intent::Probe => message(rng, Task::PROBE_BYTES, Command::Probe),
             Intent::Withdraw(other) => {
                 (Command::Withdraw(*other), Request::Withdraw(self.directory.person(*other)))
+            }
+            Intent::PassOver(other) => {
+                (Command::PassOver(*other), Request::PassOver(self.directory.person(*other)))
             }
             Intent::Update { kind, target } => {
                 let members =

@@ -5,6 +5,7 @@ mod addresses;
 mod calm;
 mod camps;
 mod debts;
+mod lives;
 mod reach;
 mod seats;
 
@@ -12,6 +13,7 @@ use addresses::{Addresses, Islands};
 pub use calm::Calm;
 pub use camps::{Camp, Camps};
 pub use debts::{Debt, Repaid};
+pub use lives::NewLife;
 pub use reach::{Reach, Span};
 pub use seats::{Seats, most_common};
 
@@ -37,13 +39,16 @@ pub struct Case<'a> {
 impl<'a> Case<'a> {
     /// Every group of a run, one at a time.
     pub fn all(run: &'a Facts) -> impl Iterator<Item = Case<'a>> {
-        let end = run.began(Phase::End);
-        run.groups.iter().map(move |(&number, group)| {
-            let seats = Seats::new(group, end);
-            let people = group.people();
-            let reach = Reach::new(run, number, &people, &seats);
-            Case { run, number, group, people, seats, reach, end }
-        })
+        run.groups.keys().map(move |&number| Case::of(run, number))
+    }
+
+    /// One of them.
+    pub fn of(run: &'a Facts, number: Group) -> Case<'a> {
+        let (group, end) = (&run.groups[&number], run.began(Phase::End));
+        let seats = Seats::new(group, end);
+        let people = group.people();
+        let reach = Reach::new(run, number, &people, &seats);
+        Case { run, number, group, people, seats, reach, end }
     }
 
     pub fn is_running(&self, node: Node, at: Micros) -> bool {

@@ -220,7 +220,9 @@ fn highest_node(entry: &Entry) -> Option<Node> {
         }
         Entry::Fault(fault) => fault.nodes().max(),
         Entry::Call(call) => Some(call.node).max(match call.command {
-            Command::Join(person) | Command::Remove(person) => Some(person),
+            Command::Join(person) | Command::Remove(person) | Command::PassOver(person) => {
+                Some(person)
+            }
             _ => None,
         }),
         Entry::Event(event) => Some(event.node).max(match &event.what {

@@ -10,7 +10,7 @@ pub type Life = u16;
 pub struct NodeFacts {
     /// When each life after the first began.
     rebirths: Vec<Rebirth>,
-    destroyed: bool,
+    destroyed_at: Option<Micros>,
     /// The cards that it was handed.
     pub cards: Vec<Card>,
     backup: Option<Backup>,
@@ -61,12 +61,21 @@ impl NodeFacts {
     }
 
     pub fn is_destroyed(&self) -> bool {
-        self.destroyed
+        self.destroyed_at.is_some()
+    }
+
+    /// Whether what a life had written by `written` is on the node's disk at a later time. A restored
+    /// disk has that before it is started, and repeats its log.
+    pub fn still_has(&self, (life, written): (Life, Micros), at: Micros) -> bool {
+        let is_in_backup = |made| written < made && self.life_at(made) == life;
+        self.destroyed_at.is_none_or(|destroyed| at < destroyed)
+            && (self.life_at(at) == life && written <= at
+                || self.restored_from(self.life_at(at)).is_some_and(is_in_backup))
     }
 
     /// Whether the node still has the disk that it had in this life.
     pub fn kept_disk(&self, life: Life) -> bool {
-        !self.destroyed && life == self.life()
+        !self.is_destroyed() && life == self.life()
     }
 
     /// Whether an event was already in the backup. Good enough for figures, and not for promises:
@@ -93,7 +102,7 @@ impl NodeFacts {
         }
         match fault {
             Fault::Backup(_) => self.backup = Some(Backup { at, cursor: self.cursor }),
-            Fault::Destroy(_) => self.destroyed = true,
+            Fault::Destroy(_) => self.destroyed_at = Some(at),
             Fault::Wipe(_) => self.be_reborn(at, None),
             Fault::Restore(_) => self.be_reborn(at, self.backup),
             _ => {}

@@ -41,6 +41,8 @@ pub enum Command {
     Refresh,
     /// Withdraw an earlier removal of this person, which the group lacks.
     Withdraw(Node),
+    /// Stop waiting to hear this person, after a lost disk.
+    PassOver(Node),
 }
 
 /// The end of a [`Call`].

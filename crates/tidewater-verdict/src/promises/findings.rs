@@ -147,6 +147,8 @@ pub struct Findings {
     /// The group that is being checked.
     pub group: Option<Group>,
     pub schisms: u64,
+    /// Messages that a new life left open to someone whose removal it had no way to hear of.
+    pub excused: u64,
 }
 
 impl Findings {

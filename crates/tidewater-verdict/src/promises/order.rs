@@ -1,13 +1,14 @@
 //! `order`, for messages: each sender's are shown in send order, and once.
 //!
-//! A sender's new life answers only for the earlier messages that it had got back before it sent.
+//! A sender's new life answers only for the earlier messages that it had got back before it sent, or
+//! that a member in its reach held then.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Clause, Findings, Promise};
 use crate::{
     case::Case,
-    facts::{Facts, Life, MessageFacts},
+    facts::{Facts, Life, MessageFacts, Moment, Showing},
     history::Node,
 };
 
@@ -54,7 +55,12 @@ fn check_one_life(case: &Case, reader: Node, inbox: &[(Life, u32)], findings: &m
         let sent_once_back = message.got_back.iter().find_map(|&(back, life)| {
             latest.get(&(sender, life)).filter(|later| later.call.is_some_and(|c| back < c.made))
         });
-        if let Some(later) = of_own_life.or(sent_once_back) {
+        let sent_beside_a_holder = || {
+            let lives = call.life + 1..=case.run.node(sender).life();
+            let mut later = lives.filter_map(|life| latest.get(&(sender, life)));
+            later.find(|later| was_at_hand(case, message, later))
+        };
+        if let Some(later) = of_own_life.or(sent_once_back).or_else(sent_beside_a_holder) {
             let (at, later, later_at) = (when(message), later.id, when(later));
             let detail = format_args!(
                 "node {reader} was shown node {sender}'s message {id} at {at}, after its later \
@@ -65,4 +71,21 @@ fn check_one_life(case: &Case, reader: Node, inbox: &[(Life, u32)], findings: &m
             latest.insert((sender, call.life), message);
         }
     }
+}
+
+/// Whether a member held an earlier life's message, and was in reach, when a later one was sealed.
+fn was_at_hand(case: &Case, earlier: &MessageFacts, later: &MessageFacts) -> bool {
+    let Some(call) = later.call else { return false };
+    let mut seals = later.seals.iter().filter_map(|seal| seal.reported);
+    let Some((Moment { at: by, .. }, _)) = seals.find(|&(_, life)| life == call.life) else {
+        return false;
+    };
+    let life = case.new_life(call.node, call.life);
+    earlier.readings().any(|&Showing { at, reader: holder, life: held_in, .. }| {
+        case.run.node(holder).still_has((held_in, at), by)
+            && case.seats.is_member(holder, by)
+            && case.reach.at(by).joins(call.node, holder)
+            && (at <= life.first_ran && life.must_hear(holder, by)
+                || life.had_time_with(holder, (at, by), by))
+    })
 }

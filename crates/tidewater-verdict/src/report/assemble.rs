@@ -17,6 +17,7 @@ struct Judgement {
     findings: Findings,
     figures: Figures,
     waived: usize,
+    passed_over: usize,
     turned_away: usize,
     held_only_by_waiver: bool,
 }
@@ -26,11 +27,13 @@ impl Judgement {
         let (mut findings, mut figures) = (Findings::default(), Figures::new(run));
         promises::check_inboxes(run, &mut findings);
         let (mut waived, mut turned_away, mut unwaived) = (0, 0, Findings::default());
+        let mut passed_over = 0;
         for mut case in Case::all(run) {
             findings.group = Some(case.number);
             promises::check(&case, &mut findings);
             figures.measure(&case);
             turned_away += promises::turned_away(&case);
+            passed_over += case.passed_over();
             waived += case.reach.waived(&case.seats, case.end);
             if case.reach.forget_islands() {
                 promises::check(&case, &mut unwaived);
@@ -38,13 +41,13 @@ impl Judgement {
         }
         findings.violations.sort_by_key(|violation| violation.clause);
         let held_only_by_waiver = findings.broken.is_empty() && !unwaived.broken.is_empty();
-        Judgement { findings, figures, waived, turned_away, held_only_by_waiver }
+        Judgement { findings, figures, waived, passed_over, turned_away, held_only_by_waiver }
     }
 }
 
 impl Report {
     pub(crate) fn of(header: &Header, run: &Facts) -> Report {
-        let Judgement { findings, figures, waived, turned_away, held_only_by_waiver } =
+        let Judgement { findings, figures, waived, passed_over, turned_away, held_only_by_waiver } =
             Judgement::of(run);
         let Figures { mut waits, mut updates, mut rejoins, forks, .. } = figures;
         let air = air(run, waits.floor_bytes);
@@ -59,7 +62,8 @@ impl Report {
             groups: run.groups.len(),
             setup_s: -run.seconds(0),
             skipped: run.skipped,
-            excused: waits.excused,
+            excused: waits.excused + findings.excused,
+            passed_over,
             waived,
             turned_away,
             schisms: findings.schisms,

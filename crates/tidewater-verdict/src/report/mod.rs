@@ -39,8 +39,11 @@ pub struct Report {
     pub setup_s: f64,
     /// Actions for which no node was eligible.
     pub skipped: u64,
-    /// Pairs that stopped being owed, because of what the scenario did.
+    /// Pairs that stopped being owed, because of what the scenario did; and messages that a new life
+    /// left open to a removed member, since all who held the removal were passed over or unheard of.
     pub excused: u64,
+    /// Members whom the drill passed over, once for each group and life of a node that waited for them.
+    pub passed_over: usize,
     /// Pairs of a group's members that were kept apart, for a time, only for want of an address.
     pub waived: usize,
     /// Sends that were turned away at least once.

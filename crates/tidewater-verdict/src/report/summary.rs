@@ -53,10 +53,10 @@ impl Report {
         let (sent, saved) = (messages.sent, messages.saved);
         let (started, applied, refused) = (updates.started, updates.applied, updates.refused);
         let (unaccounted, skipped) = (updates.unaccounted, self.skipped);
-        let Report { turned_away, waived, .. } = self;
+        let Report { turned_away, waived, passed_over, .. } = self;
         let messages = format!(
             "{sent} sent, {saved} saved, {turned_away} turned away; {never_shown} never shown, \
-             {excused} excused, {waived} pairs of members waived"
+             {excused} excused, {waived} pairs of members waived, {passed_over} passed over"
         );
         let updates = format!(
             "{started} started, {applied} applied, {refused} refused, {unaccounted} unaccounted; \

@@ -28,13 +28,16 @@ fn calls_that_overlap_are_in_the_order_of_the_senders_log() {
 }
 
 #[test]
-fn two_lives_of_a_sender_have_no_order() {
+fn two_lives_of_a_sender_have_no_order_if_no_holder_is_in_reach() {
     let mut story = Story::new();
     let first = story.send(0);
     story.deliver(first, &[1, 2]);
+    story.split(&[0, 3], &[1, 2]);
     story.wipe(0);
     story.enter(&[0], story.epoch(1));
     let second = story.send(0);
+    story.wait(1);
+    story.fault(Fault::Heal);
     story.deliver(second, &[1, 2, 3]);
     story.show(first, &[3]);
     story.holds();
@@ -291,20 +294,25 @@ fn a_destroyed_side_does_not_make_a_word_true_once_its_starter_has_reached_the_o
 }
 
 #[test]
-fn a_new_life_keeps_order_with_the_messages_that_it_had_got_back() {
-    for got_back_first in [false, true] {
+fn a_new_life_keeps_order_with_the_messages_that_it_had_got_back_or_that_a_member_in_reach_held() {
+    for (got_back_first, is_in_reach) in [(false, false), (true, false), (false, true)] {
         let mut story = Story::new();
         let first = story.send(0);
         story.deliver(first, &[1, 2]);
+        if !is_in_reach {
+            story.split(&[0, 3], &[1, 2]);
+        }
         story.wipe(0);
         story.enter(&[0], story.epoch(1));
         if got_back_first {
             story.tell(0, Happening::Accepted(first.message()));
         }
         let second = story.send(0);
+        story.wait(1);
+        story.fault(Fault::Heal);
         story.tell(0, Happening::Accepted(first.message()));
         story.deliver(second, &[1, 2, 3]);
         story.show(first, &[3]);
-        story.breaks(if got_back_first { &[Clause::OutOfOrder] } else { &[] });
+        story.breaks(if got_back_first || is_in_reach { &[Clause::OutOfOrder] } else { &[] });
     }
 }

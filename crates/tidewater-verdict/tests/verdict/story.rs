@@ -164,6 +164,11 @@ impl Story {
         started
     }
 
+    pub fn pass_over(&mut self, node: Node, unheard: Node) {
+        let call = self.call(node, Command::PassOver(unheard));
+        self.reply(call, Outcome::Done);
+    }
+
     pub fn text(&mut self) -> Text {
         Text::of(&format!("{:72}", self.next()))
     }

@@ -1,0 +1,28 @@
+# The verdict blamed a draft that was rightly sealed for someone who had joined again
+
+**Fixed.** Wrong answer, of the checker.
+
+## How it showed
+
+`scenarios/regressions/drafts-open-for-the-removed.toml` broke `removal/opened_by_removed`.
+
+## Cause
+
+Node 3 was removed and invited again. Node 1 then sealed a draft under an epoch that listed it, rightly, and was restored before the sync that would have reported that. Its next life removed
+node 3 once more, and sealed the draft anew without it. The attack opened the first copy on the lost disk. The verdict knew only the second, and held the opening against the *first* removal.
+
+## Fix
+
+A copy that no life reported may open for someone who had joined again before the call, if its epoch lists them.
+
+## Cost
+
+None.
+
+## Tests
+
+The verdict's `removal::a_copy_that_was_never_reported_is_rightly_open_to_someone_who_had_joined_again`. The history that first showed it now passes.
+
+## Attempts to break it
+
+None yet.
