@@ -228,3 +228,11 @@ Every forged record that these checks caught before is still caught. The new for
 | `order::two_lives_of_a_sender_have_no_order`, `order::a_new_life_keeps_order_with…` | The stories that hold now cut the holders off. The old story, with holders in reach, must now break the promise. | Stricter. |
 | The verdict's `answers_for` | A withdrawal counts for a removal that the log tells of before the withdrawal is answered. | It was [a false alarm](bug-verdict-missed-a-withdrawal.md). A removal that is told 1 ms later still binds. |
 | The verdict's `leaks` | A copy that no life reported may open for someone who had joined again, if its epoch lists them. | It was [a false alarm](bug-verdict-blamed-a-draft.md). The same story without the second join still breaks the promise. |
+
+## Nodes that have lost their disks
+
+| test | the change | why it is as strict |
+|---|---|---|
+| `seats::a_restored_member_who_hears_only…`, `overlay::in_a_large_group_it_can_only…` | They asserted the leak. The first now puts back an image, and the second expects no leak. | Stricter. `witnesses::` has the first one's restore, and expects no leak. |
+| Three in `lost_disks`, one in `twins`, and `Siege::outlast` | A wiped or restored node writes beside a silent member, so its user now passes that one over. | The format has that step. What they assert is the same. |
+| `stalling::a_member_who_keeps_a_restarted_node_listening…` | It restores the node, and the user passes the member over. | A plain restart can no longer be held up so, as `restarts::` shows. |

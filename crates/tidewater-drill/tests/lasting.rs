@@ -134,7 +134,7 @@ fn card(number: u32) -> (PersonId, String) {
         name,
         whereabouts: address.into(),
         version: 1,
-        card: [0; 2],
+        card: [0; 8],
         certificate: None,
     };
     (identity.id(), Card::of(Signed::new(&identity, profile)).to_text())

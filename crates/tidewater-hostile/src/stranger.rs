@@ -32,7 +32,7 @@ pub fn profile(of: &Identity) -> Signed<Profile> {
     let (person, name) = (of.id(), "someone".into());
     Signed::new(
         of,
-        Profile { person, name, whereabouts, version: 1, card: [0; 2], certificate: None },
+        Profile { person, name, whereabouts, version: 1, card: [0; 8], certificate: None },
     )
 }
 
@@ -86,6 +86,7 @@ impl Whole {
     pub fn hello(&self) -> Hello {
         Hello {
             yours: Vec::new(),
+            reminder: None,
             tone: Tone::Answer,
             seat: self.seat,
             listening: None,

@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    identity::{Profile, Whereabouts},
+    identity::{CardTag, Profile, Whereabouts},
     ids::PersonId,
     time::Instant,
     tuning,
@@ -34,7 +34,7 @@ pub enum Source {
 pub struct Entry {
     signed: Whereabouts,
     /// The disk and version of the profile that says so.
-    edition: Option<([u8; 2], u64)>,
+    edition: Option<(CardTag, u64)>,
     /// The highest version from any disk.
     highest: u64,
     /// What the card that was last handed in says besides, until they sign other addresses.
@@ -76,6 +76,12 @@ impl Book {
     /// The entry of someone who is no stranger. No other is worth a place on the disk.
     pub fn acquaintance(&self, person: PersonId) -> Option<&Entry> {
         self.entries.get(&person).filter(|entry| !entry.is_stranger)
+    }
+
+    /// The first person from this ID on, unless no ledger and no card has named them.
+    pub fn acquaintance_from(&self, least: PersonId) -> Option<PersonId> {
+        let (&person, entry) = self.entries.range(least..).next()?;
+        (!entry.is_stranger).then_some(person)
     }
 
     /// The addresses to try, likeliest first, if anything is known of this person.
@@ -227,7 +233,7 @@ mod tests {
             name: "Ana".into(),
             whereabouts,
             version,
-            card: [0; 2],
+            card: [0; 8],
             certificate: None,
         }
     }
@@ -263,7 +269,7 @@ mod tests {
     #[test]
     fn a_new_disk_with_a_slow_clock_is_believed_only_by_its_card_and_then_can_move() {
         let mut book = Book::default();
-        let new_disk = |version, host| Profile { card: [7; 2], ..profile(version, &[host]) };
+        let new_disk = |version, host| Profile { card: [7; 8], ..profile(version, &[host]) };
         book.learn(&profile(100, &[1]), Source::Ledger);
         assert!(!book.learn(&new_disk(5, 2), Source::Nearby));
         assert!(book.learn(&new_disk(5, 2), Source::Card));

@@ -38,7 +38,7 @@ fn invite(number: u8) -> Invite {
         name: "x".into(),
         whereabouts: Whereabouts::from(address),
         version: 0,
-        card: [0; 2],
+        card: [0; 8],
         certificate: None,
     };
     Invite { profile: Signed::new(&identity(number), profile), generation: 0 }

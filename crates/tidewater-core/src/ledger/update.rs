@@ -159,6 +159,12 @@ impl Update {
         self.after.iter().copied().chain(self.under.filter(|_| needs_join))
     }
 
+    /// The seat that it ends, if it is a removal.
+    pub fn ends(&self) -> Option<(PersonId, u32)> {
+        let Action::Remove { person, generation, .. } = self.action else { return None };
+        Some((person, generation))
+    }
+
     /// Whether it is a removal of this person.
     pub fn removes(&self, whom: PersonId) -> bool {
         matches!(self.action, Action::Remove { person, .. } if person == whom)

@@ -16,6 +16,7 @@ use crate::{codec, ids::PersonId, time::Instant};
 pub struct Hop([u8; 8]);
 
 impl Hop {
+    /// The hop that stands for a person.
     pub fn of(person: PersonId) -> Hop {
         Hop(codec::prefix(&person.0))
     }

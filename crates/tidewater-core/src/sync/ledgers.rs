@@ -47,6 +47,11 @@ impl Ledgers {
         self.fetched.push_front((theirs, mine.digest()));
     }
 
+    /// What was refused has to be looked at again.
+    pub fn forget_fetched(&mut self) {
+        self.fetched.clear();
+    }
+
     /// Whether all that may be taken of this peer's ledger has been, and nothing has come since.
     pub fn has_just_fetched(&self, mine: &Ledger, peer: PersonId) -> bool {
         self.fetched.iter().any(|(theirs, then)| (theirs.peer, *then) == (peer, mine.digest()))

@@ -241,7 +241,7 @@ pub fn invite(guest: &Identity, generation: u32) -> Invite {
         name: "someone".to_owned(),
         whereabouts: Whereabouts::from(address),
         version: 1,
-        card: [0; 2],
+        card: [0; 8],
         certificate: None,
     };
     Invite { profile: Signed::new(guest, profile), generation }

@@ -239,7 +239,7 @@ fn invite(guest: &Identity) -> Invite {
         name,
         whereabouts: Whereabouts::from(address),
         version: 0,
-        card: [0; 2],
+        card: [0; 8],
         certificate: None,
     };
     Invite { profile: Signed::new(guest, profile), generation: 0 }

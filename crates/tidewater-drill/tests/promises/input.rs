@@ -20,7 +20,7 @@ fn strangers(numbers: std::ops::Range<usize>) -> Vec<String> {
             name,
             whereabouts: Whereabouts::from(address),
             version: 1,
-            card: [0; 2],
+            card: [0; 8],
             certificate: None,
         };
         Card::of(Signed::new(&identity, profile)).to_text()

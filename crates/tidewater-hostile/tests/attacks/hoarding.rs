@@ -452,7 +452,7 @@ pub fn press_groups(siege: &mut Siege, stranger: &mut Enemy, count: u32, pages: 
             name: "x".into(),
             whereabouts: Whereabouts::from(address),
             version: 0,
-            card: [0; 2],
+            card: [0; 8],
             certificate: None,
         },
     );

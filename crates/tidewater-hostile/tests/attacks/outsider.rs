@@ -190,7 +190,7 @@ fn a_stranger_is_heard_only_if_someone_known_has_listed_it_in_an_epoch() {
             name: "new".into(),
             whereabouts: Whereabouts::from(address),
             version: 1,
-            card: [0; 2],
+            card: [0; 8],
             certificate: None,
         };
         let author = if is_by_a_former_member { &mut former } else { &mut stranger };
@@ -222,7 +222,7 @@ fn a_stranger_cannot_pass_for_a_joiner_whose_join_fell() {
             name: "new".into(),
             whereabouts: Whereabouts::from(address),
             version: 1,
-            card: [0; 2],
+            card: [0; 8],
             certificate: None,
         };
         let invite = Invite { profile: Signed::new(&identity, profile), generation: 0 };

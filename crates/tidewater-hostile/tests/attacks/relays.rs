@@ -33,7 +33,7 @@ impl Gap {
                 name: "x".into(),
                 whereabouts: Whereabouts::from(address),
                 version: 0,
-                card: [0; 2],
+                card: [0; 8],
                 certificate: None,
             };
             let card = Card::of(Signed::new(&identity, profile));

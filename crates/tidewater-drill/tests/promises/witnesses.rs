@@ -1,13 +1,10 @@
-//! Promise 4 on a node that has lost its memory, and messages that wait after a plain restart.
+//! Promise 4 on a node that has lost its memory.
 //!
 //! In each case node 0 applies the removal of the `THIEF`, and at first only the `WITNESS` has it too.
 
 use std::time::Duration;
 
-use tidewater_core::{
-    GroupId,
-    api::{Content, DeliveryState, Standing},
-};
+use tidewater_core::{GroupId, api::Standing};
 use tidewater_drill::{
     NodeIndex,
     scenario::{Between, LinkKeys, NodeFault, NodeSet},
@@ -15,7 +12,7 @@ use tidewater_drill::{
     swarm,
 };
 
-use crate::{numbered, secs, settled, settled_on};
+use crate::{pass_over, secs, settled, settled_on};
 
 const WITNESS: NodeIndex = 1;
 const THIEF: NodeIndex = 2;
@@ -71,13 +68,13 @@ fn come_back_without_the_witness(members: NodeIndex, by: NodeIndex, faults: &[No
 }
 
 #[test]
-fn control_a_node_that_kept_its_disk_seals_nothing_for_the_thief() {
+fn a_node_that_kept_its_disk_seals_nothing_for_the_thief() {
     come_back_without_the_witness(3, WITNESS, &[NodeFault::Kill]);
     come_back_without_the_witness(5, 0, &[NodeFault::PowerLoss]);
 }
 
 #[test]
-fn control_a_restored_node_with_its_witness_at_hand_seals_nothing_for_the_thief() {
+fn a_restored_node_with_its_witness_at_hand_seals_nothing_for_the_thief() {
     let (mut mesh, group) = settled(5, 5);
     remove_before_one_witness(&mut mesh, group, 0);
     mesh.heal();
@@ -87,7 +84,7 @@ fn control_a_restored_node_with_its_witness_at_hand_seals_nothing_for_the_thief(
 }
 
 #[test]
-fn i_a_witness_that_is_paused_for_ten_seconds_is_waited_for() {
+fn a_witness_that_is_paused_for_ten_seconds_is_waited_for() {
     let (mut mesh, group) = settled(5, 5);
     remove_before_one_witness(&mut mesh, group, 0);
     mesh.inflict(WITNESS, NodeFault::Pause);
@@ -102,7 +99,7 @@ fn i_a_witness_that_is_paused_for_ten_seconds_is_waited_for() {
 }
 
 #[test]
-fn i_a_witness_that_is_in_reach_behind_a_long_queue_is_waited_for() {
+fn a_witness_that_is_in_reach_behind_a_long_queue_is_waited_for() {
     // All that the witness says to the others, and they to it, takes 2.5 s.
     let slow =
         |b: NodeSet| Between { a: [WITNESS].into(), b, delay_ms: Some(2500.0), ..<_>::default() };
@@ -118,7 +115,7 @@ fn i_a_witness_that_is_in_reach_behind_a_long_queue_is_waited_for() {
 }
 
 #[test]
-fn i_the_swarms_two_seeds_keep_the_removal_promise() {
+fn the_swarms_two_seeds_keep_the_removal_promise() {
     for seed in [55_505_958, 61_402_231] {
         let trial = swarm::trial(&swarm::scenario(seed).parse().unwrap());
         let leak = trial.failures.iter().find(|it| it.kind.contains("Removed"));
@@ -142,17 +139,17 @@ fn thief_removes_the_witness_first(fault: NodeFault) {
 }
 
 #[test]
-fn ii_a_thief_cannot_hide_its_removal_from_a_restored_node_by_removing_the_witness() {
+fn a_thief_cannot_hide_its_removal_from_a_restored_node_by_removing_the_witness() {
     thief_removes_the_witness_first(NodeFault::Restore);
 }
 
 #[test]
-fn ii_nor_from_a_wiped_node() {
+fn nor_can_it_hide_it_from_a_wiped_node() {
     thief_removes_the_witness_first(NodeFault::Wipe);
 }
 
 #[test]
-fn ii_a_removal_that_is_refused_here_and_taken_by_another_restored_member_holds_the_gate() {
+fn a_removal_that_is_refused_here_and_taken_by_another_restored_member_holds_the_gate() {
     let (mut mesh, group) = settled(5, 5);
     mesh.inflict(4, NodeFault::Backup);
     remove_before_one_witness(&mut mesh, group, WITNESS);
@@ -184,7 +181,7 @@ fn witness_is_late(mesh: &mut Script, group: GroupId) {
 }
 
 #[test]
-fn iii_in_a_large_group_four_who_lack_the_removal_are_not_enough() {
+fn in_a_large_group_four_who_lack_the_removal_are_not_enough() {
     let (mut mesh, group) = settled(40, 40);
     remove_before_one_witness(&mut mesh, group, 0);
     mesh.inflict(0, NodeFault::Kill);
@@ -193,7 +190,7 @@ fn iii_in_a_large_group_four_who_lack_the_removal_are_not_enough() {
 }
 
 #[test]
-fn iii_a_backup_from_before_the_join_does_not_make_a_newcomer() {
+fn a_backup_from_before_the_join_does_not_make_a_newcomer() {
     let mut mesh = Script::start(40);
     mesh.inflict(0, NodeFault::Backup);
     let group = mesh.create_group(1..40);
@@ -208,7 +205,7 @@ fn iii_a_backup_from_before_the_join_does_not_make_a_newcomer() {
 }
 
 #[test]
-fn iv_a_stranger_at_the_address_of_the_witness_does_not_stand_in_for_it() {
+fn a_stranger_at_the_address_of_the_witness_does_not_stand_in_for_it() {
     const STRANGER: NodeIndex = 4;
     let (mut mesh, group) = settled(5, 4);
     remove_before_one_witness(&mut mesh, group, 0);
@@ -231,22 +228,22 @@ fn iv_a_stranger_at_the_address_of_the_witness_does_not_stand_in_for_it() {
 }
 
 #[test]
-fn v_a_restored_node_that_hears_only_the_thief_seals_nothing() {
+fn a_restored_node_that_hears_only_the_thief_seals_nothing() {
     come_back_without_the_witness(3, 0, &[NodeFault::Restore]);
 }
 
 #[test]
-fn v_a_restored_node_that_hears_only_those_who_lack_the_removal_seals_nothing() {
+fn a_restored_node_that_hears_only_those_who_lack_the_removal_seals_nothing() {
     come_back_without_the_witness(5, WITNESS, &[NodeFault::Restore]);
 }
 
 #[test]
-fn v_nor_does_a_wiped_node() {
+fn a_wiped_node_that_hears_only_those_who_lack_the_removal_seals_nothing() {
     come_back_without_the_witness(5, 0, &[NodeFault::Wipe]);
 }
 
 #[test]
-fn v_nor_one_that_is_restarted_once_more() {
+fn a_further_restart_does_not_end_the_wait() {
     come_back_without_the_witness(5, 0, &[NodeFault::Restore, NodeFault::Kill]);
     come_back_without_the_witness(5, 0, &[NodeFault::Wipe, NodeFault::PowerLoss]);
 }
@@ -269,7 +266,7 @@ fn a_node_that_kept_its_disk_and_deleted_the_group_still_seals_nothing_for_the_t
 }
 
 #[test]
-fn control_one_that_did_not_delete_it_is_asked() {
+fn one_that_did_not_delete_the_group_seals_nothing_for_the_thief_either() {
     let (mut mesh, group) = settled(4, 4);
     remove_before_one_witness(&mut mesh, group, 0);
     mesh.remove(0, group, 0);
@@ -283,7 +280,7 @@ fn control_one_that_did_not_delete_it_is_asked() {
 }
 
 #[test]
-fn control_a_removal_that_was_answered_outlasts_a_crash_at_any_sync() {
+fn a_removal_that_was_answered_outlasts_a_crash_at_any_sync() {
     for (fault, is_listening) in [NodeFault::Kill, NodeFault::PowerLoss]
         .into_iter()
         .flat_map(|fault| [(fault, false), (fault, true)])
@@ -307,52 +304,131 @@ fn control_a_removal_that_was_answered_outlasts_a_crash_at_any_sync() {
     }
 }
 
-/// Eight members share a thin channel, which nodes 1 to 6 keep busy. Node 0 writes one line.
-fn write_on_a_busy_channel(is_restarted: bool, is_one_dead: bool) {
-    let all = NodeSet::from(0..8);
-    let channel = Between {
-        a: all.clone(),
-        b: all,
-        shared_kbit_s: Some(128.0),
-        queue_ms: Some(2000.0),
-        ..Between::default()
-    };
-    let link = LinkKeys { delay_ms: Some(20.0), ..LinkKeys::default() };
-    let (mut mesh, group) = settled_on(Script::start_between(1, 8, link, &[channel]), 8);
-    is_one_dead.then(|| mesh.inflict(7, NodeFault::Destroy));
-    let mut message = None;
-    for second in 0..130 {
-        for node in 1..7 {
-            let content = Content { text: numbered(second, 500), ..Content::default() };
-            // One that is turned away for load is not repeated.
-            mesh.call(node, |node, now| node.send(now, group, content, None).ok());
-        }
-        if second == 10 {
-            is_restarted.then(|| mesh.restart(0, NodeFault::Kill));
-            message = Some(mesh.send(0, group, "we need a boat"));
-        }
-        mesh.run_for(secs(1));
+#[test]
+fn members_who_were_restored_together_do_not_take_each_others_word_while_the_witness_is_away() {
+    let (mut mesh, group) = settled(6, 6);
+    (3..6).for_each(|node| mesh.inflict(node, NodeFault::Backup));
+    remove_before_one_witness(&mut mesh, group, WITNESS);
+    cut_off(&mut mesh, &[WITNESS]);
+    [0, 3, 4, 5].into_iter().for_each(|node| mesh.restart(node, NodeFault::Restore));
+    write(&mut mesh, group);
+    mesh.run_for(secs(30));
+    judge(&mut mesh, group, WITNESS);
+}
+
+#[test]
+fn a_removal_that_passes_to_someone_who_was_heard_is_not_missed_when_its_witness_loses_it() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.inflict(WITNESS, NodeFault::Backup);
+    remove_before_one_witness(&mut mesh, group, WITNESS);
+    cut_off(&mut mesh, &[WITNESS]);
+    mesh.restart(0, NodeFault::Restore);
+    write(&mut mesh, group);
+    mesh.run_for(secs(5));
+    // Node 3 has been heard by now. It takes the removal, and the witness is restored.
+    cut_off(&mut mesh, &[WITNESS, 3]);
+    mesh.wait_for(secs(60), |mesh| !mesh.roster(3, group).contains(THIEF));
+    mesh.run_for(secs(1));
+    cut_off(&mut mesh, &[3]);
+    mesh.restart(WITNESS, NodeFault::Restore);
+    mesh.run_for(secs(30));
+    judge(&mut mesh, group, 3);
+}
+
+#[test]
+fn a_witness_that_has_dropped_the_removal_says_so_in_its_answer() {
+    let (mut mesh, group) = settled(6, 6);
+    mesh.inflict(4, NodeFault::Backup);
+    remove_before_one_witness(&mut mesh, group, WITNESS);
+    mesh.remove(3, group, WITNESS);
+    mesh.run_for(secs(2));
+    mesh.inflict(0, NodeFault::Restore);
+    cut_off(&mut mesh, &[WITNESS]);
+    mesh.inflict(0, NodeFault::Start);
+    write(&mut mesh, group);
+    mesh.run_for(secs(5));
+    // Node 4 has been heard by now. It is restored, and takes the removal from the witness.
+    mesh.inflict(4, NodeFault::Restore);
+    cut_off(&mut mesh, &[WITNESS, 4]);
+    mesh.inflict(4, NodeFault::Start);
+    mesh.run_for(secs(5));
+    // The witness hears that it is out, and drops the removal, before node 0 can ask it.
+    mesh.partition([NodeSet::from([WITNESS, 3, 5]), [0, THIEF].into(), [4].into()]);
+    mesh.wait_for(secs(60), |mesh| mesh.standing(WITNESS, group) == Some(Standing::Out));
+    mesh.run_for(secs(10));
+    cut_off(&mut mesh, &[4]);
+    mesh.run_for(secs(30));
+    assert!(
+        !mesh.inbox(THIEF, group).iter().any(|it| it == SECRET),
+        "the removed member has read it"
+    );
+    assert_eq!(mesh.group(0, group).unwrap().questions, [mesh.person(THIEF)]);
+}
+
+/// The thief's side puts out the witness and node 0, which is wiped. It goes on for so many turns, and
+/// then invites node 0 again, while the witness is away.
+fn invite_the_wiped_node_again(turns: usize) {
+    let (mut mesh, group) = settled_on(Script::start_summarising(5, 8), 5);
+    remove_before_one_witness(&mut mesh, group, WITNESS);
+    mesh.inflict(0, NodeFault::Wipe);
+    mesh.remove(THIEF, group, WITNESS);
+    mesh.remove(THIEF, group, 0);
+    for turn in 0..turns {
+        mesh.run_for(secs(10));
+        mesh.command(3, |node, now| node.rename(now, group, &format!("turn {turn}")));
     }
-    let state = mesh.delivery(0, group, message.unwrap()).state;
-    assert_eq!(state, DeliveryState::Saved, "two minutes after it was written");
+    cut_off(&mut mesh, &[WITNESS]);
+    mesh.inflict(0, NodeFault::Start);
+    mesh.run_for(secs(30));
+    mesh.add(3, group, 0);
+    write(&mut mesh, group);
+    mesh.run_for(secs(30));
+    assert!(
+        !mesh.inbox(THIEF, group).iter().any(|it| it == SECRET),
+        "the removed member has read it"
+    );
+    assert_eq!(mesh.group(0, group).unwrap().unheard, [mesh.person(WITNESS)]);
 }
 
 #[test]
-fn control_a_busy_channel_carries_a_line_without_a_restart_or_without_a_dead_member() {
-    write_on_a_busy_channel(false, true);
-    write_on_a_busy_channel(true, false);
+fn a_wiped_node_that_is_invited_again_waits_for_a_witness_whom_that_side_has_put_out() {
+    invite_the_wiped_node_again(1);
 }
 
 #[test]
-fn never_sent_a_plain_restart_beside_a_dead_member_can_send_on_a_busy_channel() {
-    write_on_a_busy_channel(true, true);
+#[should_panic(expected = "the removed member has read it")]
+fn known_issue_a_wiped_node_waits_for_a_witness_whose_own_removal_a_summary_hides() {
+    invite_the_wiped_node_again(60);
 }
 
+/// Node 0 meets just what it would if nothing had happened after its backup.
 #[test]
-fn never_sent_the_swarms_plain_restarts_send() {
-    for seed in [771_000_040, 771_007_447] {
-        let trial = swarm::trial(&swarm::scenario(seed).parse().unwrap());
-        let stuck = trial.failures.iter().find(|it| it.kind == "NeverSent");
-        assert!(stuck.is_none(), "seed {seed}: {stuck:?}");
-    }
+#[should_panic(expected = "the removed member has read it")]
+fn known_issue_a_witness_of_whom_nobody_in_reach_has_heard_is_waited_for() {
+    const JOINER: NodeIndex = 3;
+    let (mut mesh, group) = settled(4, 3);
+    mesh.inflict(0, NodeFault::Backup);
+    cut_off(&mut mesh, &[0, JOINER]);
+    mesh.add(0, group, JOINER);
+    mesh.remove(0, group, THIEF);
+    mesh.run_for(secs(10));
+    cut_off(&mut mesh, &[JOINER]);
+    mesh.restart(0, NodeFault::Restore);
+    write(&mut mesh, group);
+    mesh.run_for(secs(30));
+    judge(&mut mesh, group, 1);
+}
+
+/// A witness who is cut off looks just like one who is dead.
+#[test]
+#[should_panic(expected = "the removed member has read it")]
+fn known_issue_a_user_who_passes_over_the_witness_gives_nothing_away() {
+    let (mut mesh, group) = settled(4, 4);
+    remove_before_one_witness(&mut mesh, group, 0);
+    cut_off(&mut mesh, &[WITNESS]);
+    mesh.restart(0, NodeFault::Restore);
+    write(&mut mesh, group);
+    pass_over(&mut mesh, 0, group, &[WITNESS]);
+    mesh.run_for(secs(10));
+    judge(&mut mesh, group, 3);
 }

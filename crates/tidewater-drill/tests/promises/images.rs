@@ -1,0 +1,112 @@
+//! An image of a whole disk, put back so that its files show no sign.
+//!
+//! Node 0 applies the removal of node 2 after the image is taken, and only node 1 has it too.
+
+use tidewater_core::{GroupId, api::DeliveryState};
+use tidewater_drill::{
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
+
+use crate::{pass_over, secs, settled};
+
+const SECRET: &str = "not for 2";
+
+fn remove_and_put_back_the_image(mesh: &mut Script, group: GroupId) {
+    mesh.partition([0..2, 2..5]);
+    mesh.remove(0, group, 2);
+    mesh.run_for(secs(5));
+    mesh.restore_image(0);
+}
+
+/// Node 0 starts and writes, and its witness is away for a minute.
+#[track_caller]
+fn write_without_the_witness(mesh: &mut Script, group: GroupId) {
+    mesh.partition([NodeSet::from([0, 2, 3, 4]), [1].into()]);
+    mesh.inflict(0, NodeFault::Start);
+    mesh.send(0, group, SECRET);
+    mesh.run_for(secs(60));
+    mesh.heal();
+    let has_read = |mesh: &Script, node| mesh.inbox(node, group).iter().any(|it| it == SECRET);
+    mesh.wait_for(secs(30), |mesh| has_read(mesh, 3));
+    mesh.run_for(secs(10));
+    assert!(!has_read(mesh, 2), "the removed member has read it");
+}
+
+#[test]
+fn an_image_is_found_out_by_a_message_that_was_written_after_it() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.send(0, group, "after the image");
+    mesh.run_for(secs(2));
+    remove_and_put_back_the_image(&mut mesh, group);
+    write_without_the_witness(&mut mesh, group);
+    assert_eq!(mesh.inbox(3, group), ["after the image", SECRET]);
+}
+
+#[test]
+fn an_image_is_found_out_by_any_member_who_has_seen_a_later_run() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.partition([NodeSet::from([0, 1, 4]), [2, 3].into()]);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(10));
+    mesh.restart(4, NodeFault::Kill);
+    remove_and_put_back_the_image(&mut mesh, group);
+    write_without_the_witness(&mut mesh, group);
+}
+
+#[test]
+fn an_image_that_one_group_gives_away_is_doubted_in_all() {
+    let (mut mesh, group) = settled(5, 5);
+    let other = mesh.create_group([0, 4]);
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.send(0, other, "after the image");
+    mesh.run_for(secs(2));
+    remove_and_put_back_the_image(&mut mesh, group);
+    write_without_the_witness(&mut mesh, group);
+}
+
+#[test]
+fn an_image_that_is_put_back_unnoticed_still_hears_a_witness_who_is_at_hand() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.inflict(0, NodeFault::Backup);
+    remove_and_put_back_the_image(&mut mesh, group);
+    mesh.heal();
+    mesh.inflict(0, NodeFault::Start);
+    mesh.send(0, group, SECRET);
+    mesh.wait_for(secs(30), |mesh| mesh.inbox(3, group) == [SECRET]);
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.inbox(2, group), [""; 0]);
+}
+
+#[test]
+fn what_comes_back_of_a_loss_that_is_settled_is_not_taken_for_an_image() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.partition([0..2, 2..5]);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.send(0, group, "only 1 has this, and has seen this run");
+    mesh.run_for(secs(30));
+    mesh.inflict(4, NodeFault::Destroy);
+    mesh.partition([NodeSet::from([0, 2, 3]), [1].into()]);
+    mesh.restart(0, NodeFault::Restore);
+    pass_over(&mut mesh, 0, group, &[1, 4]);
+    mesh.run_for(secs(5));
+    mesh.restart(0, NodeFault::Kill);
+    mesh.heal();
+    mesh.run_for(secs(30));
+    let message = mesh.send(0, group, "no second question");
+    mesh.wait_for(secs(10), |m| m.delivery(0, group, message).state == DeliveryState::Saved);
+}
+
+/// Node 0 meets just what it would after a plain restart beside a dead member, where it has to send.
+#[test]
+#[should_panic(expected = "the removed member has read it")]
+fn known_issue_an_image_that_nothing_gives_away_seals_nothing_for_the_removed() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.inflict(0, NodeFault::Backup);
+    remove_and_put_back_the_image(&mut mesh, group);
+    write_without_the_witness(&mut mesh, group);
+}

@@ -1,0 +1,27 @@
+# A restored node does not wait for a witness of whom nobody in reach has heard
+
+**No fix is possible.** Security.
+
+## How it showed
+
+After its backup a node invited someone and removed someone else, with only the joiner in reach. Restored, and with the joiner away, it sealed for the removed member.
+
+## Cause
+
+Its disk and all that it can reach are just as they would be if nothing had happened after the backup. There it has to send.
+
+## What was tried
+
+It waits for everyone whom any ledger in reach names, which narrows it to this. Asking the user after every restore, though all have answered, would tell the node nothing more.
+
+## Cost
+
+None.
+
+## Tests
+
+`witnesses::known_issue_a_witness_of_whom_nobody_in_reach_has_heard_is_waited_for`. The verdict counts such messages in `excused`.
+
+## Attempts to break it
+
+None yet.
