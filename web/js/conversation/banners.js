@@ -83,9 +83,7 @@ function* decisions(group) {
     const text = t.flooding(nameOf(group, id));
     yield { icon: "warning", text };
   }
-  if (group.unheard.length > 0) {
-    yield { icon: "warning", text: t.unheard(listOf(group, group.unheard)) };
-  }
+  if (group.unheard.length > 0) yield unheard(group);
   for (const person of group.two_faced) {
     yield {
       icon: "warning",
@@ -139,10 +137,26 @@ function* decisions(group) {
   }
 }
 
+function unheard(group) {
+  const names = listOf(group, group.unheard);
+  if (!group.is_in_doubt) return { icon: "warning", text: t.unheard(names) };
+  const choices = [[t.passOver, () => api.delete(`/groups/${group.id}/unheard`)]];
+  if (state.groups.filter(isHeldUp).length > 1) {
+    choices.push([t.passOverEverywhere, () => api.delete("/unheard")]);
+  }
+  return { icon: "warning", text: t.unheardInDoubt(names), choices };
+}
+
+const isHeldUp = (group) => group.is_in_doubt && group.unheard.length > 0;
+
 const leftOut = (group, person) => `left-out/${group.id}/${person}`;
 
 function* progress(group) {
-  if (group.waiting && group.waiting !== "question") yield { text: t.waiting[group.waiting].long };
+  if (group.is_in_doubt) {
+    if (!isHeldUp(group)) yield { text: t.inDoubt };
+  } else if (group.waiting && group.waiting !== "question") {
+    yield { text: t.waiting[group.waiting].long };
+  }
   if (group.to_go > 0) yield { icon: "download", text: t.catchingUp(group.to_go) };
 }
 

@@ -264,8 +264,13 @@ export default {
     "This group has split in two: each side removed the other, and neither can read the other's new messages. Check in person who is on the other side before adding them again.",
   flooding: (name) =>
     `${name} is sending far more than a person could, and is being slowed down. Ask them to stop, or remove them.`,
-  unheard: (names) =>
-    `Your messages wait for an answer from ${names}. The network may be busy. If this lasts while others answer, remove them.`,
+  unheard: (names) => `Your messages wait for an answer from ${names}. The network may be busy.`,
+  inDoubt:
+    "This device has lost data, or was put back from a backup. It asks every member what it has missed before it sends.",
+  unheardInDoubt: (names) =>
+    `This device has lost data, so your messages wait for an answer from ${names}. They may know of a removal that it has forgotten. If you go on without them, someone who was removed could read what you send. Look over the members first.`,
+  passOver: "Go on without them",
+  passOverEverywhere: "Go on in all groups",
   twoFaced: (name) =>
     `${name} has told members different things in one message, which takes a tampered device. Trust nothing from it.`,
   question: (name) =>

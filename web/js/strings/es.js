@@ -267,7 +267,13 @@ export default {
   flooding: (name) =>
     `${name} envía mucho más de lo que podría una persona, y se le está frenando. Pídele que pare, o quítalo.`,
   unheard: (names) =>
-    `Tus mensajes esperan una respuesta de ${names}. Puede que la red esté saturada. Si sigue así mientras los demás responden, quítalos.`,
+    `Tus mensajes esperan una respuesta de ${names}. Puede que la red esté saturada.`,
+  inDoubt:
+    "Este equipo ha perdido datos, o se ha restaurado de una copia. Antes de enviar, pregunta a cada miembro qué se ha perdido.",
+  unheardInDoubt: (names) =>
+    `Este equipo ha perdido datos, así que tus mensajes esperan una respuesta de ${names}. Quizá sepan que se quitó a alguien y este equipo lo haya olvidado. Si sigues sin esperar, esa persona podría leer lo que envíes. Revisa antes los miembros.`,
+  passOver: "Seguir sin esperar",
+  passOverEverywhere: "Seguir en todos los grupos",
   twoFaced: (name) =>
     `${name} ha dicho cosas distintas a los miembros en un mismo mensaje, y eso exige un equipo manipulado. No te fíes de nada que envíe.`,
   question: (name) =>

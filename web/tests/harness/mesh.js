@@ -57,6 +57,8 @@ export class Mesh {
   heal = () => this.control("POST", "heal");
   kill = (node) => this.control("POST", `nodes/${node.index}/kill`);
   restart = (node) => this.control("POST", `nodes/${node.index}/start`);
+  backUp = (node) => this.control("POST", `nodes/${node.index}/backup`);
+  restore = (node) => this.control("POST", `nodes/${node.index}/restore`);
 
   async stop() {
     this.drill.kill("SIGINT");

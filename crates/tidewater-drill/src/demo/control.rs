@@ -47,6 +47,8 @@ pub fn router(stage: Arc<Stage>, group: Option<GroupId>, token: blake3::Hash) ->
         .route("/heal", post(async |demo: Shared| demo.stage.heal()))
         .route("/nodes/{node}/kill", inflict(NodeFault::Kill))
         .route("/nodes/{node}/start", inflict(NodeFault::Start))
+        .route("/nodes/{node}/backup", inflict(NodeFault::Backup))
+        .route("/nodes/{node}/restore", inflict(NodeFault::Restore))
         .route_layer(middleware::from_fn_with_state(token, require_token));
     Router::new().nest("/control", controls).fallback(get(file)).with_state(Demo { stage, group })
 }

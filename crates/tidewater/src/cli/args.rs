@@ -203,6 +203,17 @@ pub enum GroupCommand {
     Refresh { group: String },
     /// Withdraw an earlier removal of yours that the group lacks
     Withdraw { group: String, person: String },
+    /// After a lost disk, send without waiting for those who have not answered. If one of them is the
+    /// only one who knows of a removal, the removed person can read what you send
+    PassOver {
+        #[arg(required_unless_present = "all")]
+        group: Option<String>,
+        /// Only these [default: all that `group show` lists]
+        people: Vec<String>,
+        /// In all of your groups
+        #[arg(long, conflicts_with = "group")]
+        all: bool,
+    },
     /// Bring back those whom a lost device put out
     BringBack {
         group: String,

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     api::{
-        groups::{Admins, Cards, Created, Done, Joins, Keep, Started},
+        groups::{Admins, Cards, Created, Done, Joins, Keep, PassedOver, Started},
         node::{Me, Name},
         organisation::Returns,
     },
@@ -73,6 +73,10 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
             let question = format!("/questions/{}", lookup::person(client, &person)?);
             out.show(client.delete(&path(&group, &question)?)?, summary)
         }
+        GroupCommand::PassOver { group, people, all: _ } => {
+            let path = group.map_or(Ok("/v1/unheard".to_owned()), |it| path(&it, "/unheard"))?;
+            pass_over(&path, &people, client, out)
+        }
         GroupCommand::BringBack { group, people } => {
             let people = organisation::returning(client, &path(&group, "")?, &people)?;
             let joins: Joins = client.post(&update(&group, "/returns")?, Returns { people })?;
@@ -106,6 +110,31 @@ fn add(path: &str, mut cards: Vec<String>, client: &Client, out: Output) -> Resu
     })
 }
 
+/// With no people, it passes over all who are unheard.
+fn pass_over(path: &str, people: &[String], client: &Client, out: Output) -> Result<()> {
+    let people = people.iter().map(|person| lookup::person(client, person));
+    let mut passed = PassedOver { people: people.collect::<Result<_>>()? };
+    for person in &passed.people {
+        client.delete::<Group>(&format!("{path}/{person}"))?;
+    }
+    if passed.people.is_empty() {
+        passed = client.delete(path)?;
+    }
+    out.show(passed, |it| format!("People passed over: {}.", it.people.len()))
+}
+
+/// Whom a group's messages wait for, and what the user can do about it, if that is anyone.
+pub fn describe_unheard(group: &Group) -> Option<String> {
+    let names = Vec::from_iter(group.unheard.iter().map(|&it| name(group, it))).join(", ");
+    let advice = if group.is_in_doubt {
+        "This device has lost data, and they may know of a removal that it has forgotten. \
+         `tidewater group pass-over` sends without them, and whoever was removed may then read along."
+    } else {
+        "The network may be busy."
+    };
+    (!names.is_empty()).then(|| format!("Messages wait for an answer from {names}. {advice}"))
+}
+
 /// A group in one line.
 pub fn summary(group: &Group, me: PersonId) -> String {
     let mut notes = vec![match group.standing {
@@ -127,13 +156,15 @@ pub fn summary(group: &Group, me: PersonId) -> String {
     notes.extend(is_asked.then(|| "SOMEONE WAITS TO BE LET IN: see `group show`".to_owned()));
     notes.extend((group.to_go > 0).then(|| format!("catching up, {} to go", group.to_go)));
     notes.extend(group.waiting.map(|reason| format!("messages wait {}", why_waiting(reason))));
+    let is_held_up = group.is_in_doubt && !group.unheard.is_empty();
+    notes.extend(is_held_up.then(|| "NOT EVERYONE HAS ANSWERED: see `group show`".to_owned()));
     format!("{}  {}: {}", short(group.id), group.name, notes.join("; "))
 }
 
 /// Follows "messages wait".
 pub fn why_waiting(reason: WaitReason) -> &'static str {
     match reason {
-        WaitReason::Listening => "until this device has heard another member",
+        WaitReason::Listening => "until this device has heard the other members",
         WaitReason::Joining => "until this device has the group's keys",
         WaitReason::Rekeying => "until the keys have changed, as after a removal",
         WaitReason::Question => "until you repeat or withdraw an earlier removal",
@@ -153,6 +184,7 @@ fn details(group: &Group, me: PersonId) -> String {
     text.extend(
         group.members.iter().chain(&group.former).map(|member| describe_member(group, member, me)),
     );
+    text.extend(describe_unheard(group));
     text.extend(group.questions.iter().map(|&person| {
         let person = name(group, person);
         format!("You once removed {person}, who is still in. `group remove` or `group withdraw`?")

@@ -113,9 +113,8 @@ impl Findings {
         for group in groups {
             let Group { name, standing, waiting, shortage, flooding, two_faced, members, .. } =
                 group;
-            for member in members.iter().filter(|member| group.unheard.contains(&member.id)) {
-                let advice = "has yet to answer, so messages wait; if that lasts, remove them";
-                self.add(Level::Problem, "unheard", format!("in {name}, {} {advice}", member.name));
+            if let Some(unheard) = super::groups::describe_unheard(group) {
+                self.add(Level::Problem, "unheard", format!("in {name}: {unheard}"));
             }
             if let Some(shortage) = shortage {
                 let message = match shortage {

@@ -1,0 +1,47 @@
+//! A data folder that is put back from a copy, and the user who decides whom it need not wait for.
+
+use std::{fs, process::Command};
+
+use crate::harness::{Node, eventually, succeeds, tidewater};
+
+/// Stops a node, puts a copy of its store in the store's place, and starts it again.
+fn restore(node: &mut Node) {
+    node.kill();
+    let (store, copy) = (node.data.join("store"), node.data.join("copy"));
+    succeeds(Command::new("cp").arg("-a").arg(&store).arg(&copy));
+    fs::remove_dir_all(&store).unwrap();
+    fs::rename(copy, store).unwrap();
+    node.start_again();
+}
+
+#[test]
+fn a_restored_node_says_whom_it_waits_for_and_one_command_goes_on_without_them() {
+    let [mut base, medic, mut boat] = [(); 3].map(|()| Node::start());
+    boat.cli(&["name", "Boat 1"]);
+    let group = base.found(&[&medic, &boat]);
+    let (id, gone) = (group.to_string(), boat.me().id);
+    boat.kill();
+
+    let mut sent = Vec::new();
+    for whom in [&[&*id, "Boat 1"][..], &[&id], &["--all"]] {
+        restore(&mut base);
+        sent.push(["for one", "for a group", "for all"][sent.len()]);
+        base.send(group, sent[sent.len() - 1]);
+        eventually("it names the boat", || {
+            base.group(group).is_some_and(|it| it.unheard == [gone])
+        });
+        let shown = base.cli(&["group", "show", &id]);
+        assert!(shown.contains("wait for an answer from Boat 1") && shown.contains("read along"));
+        let advice = tidewater(&base.data).arg("doctor").output().unwrap().stdout;
+        assert!(String::from_utf8_lossy(&advice).contains("tidewater group pass-over"));
+        assert_eq!(medic.inbox(), sent[..sent.len() - 1]);
+        assert_eq!(base.cli(&[&["group", "pass-over"], whom].concat()), "People passed over: 1.");
+        medic.await_inbox(&sent);
+    }
+
+    base.kill();
+    base.start_again();
+    sent.push("a plain restart asks nothing");
+    base.send(group, sent[3]);
+    medic.await_inbox(&sent);
+}
