@@ -21,6 +21,7 @@ If every holder of an epoch has been wiped, and the epoch does not list the conf
 ## Tests
 
 `summaries::an_officer_who_never_had_a_seat_reads_nothing_from_a_former_member_whether_revoked_or_not` and `summaries::a_revoked_officers_thief_reads_nothing_through_a_wiped_member` are the first cases, and no key is given.
+The second is now also stopped by [leaving the false ledger](bug-false-summary-captures-a-wiped-node.md), so no test fails if the door forgets only that a node was wiped.
 `lost::a_revoked_officers_made_up_heir_gets_no_history_even_from_a_former_member_who_has_not_heard`, `summaries::nor_through_a_member_who_once_believed_a_false_summary`.
 
 ## Attempts to break it

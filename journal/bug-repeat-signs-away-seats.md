@@ -20,7 +20,7 @@ A node that lacks the past leaves such repeats to others.
 
 ## Tests
 
-`summaries::a_removed_member_cannot_have_a_once_wiped_member_sign_away_the_seats_of_others` is the first case. Both guests keep their seats.
+`summaries::a_removed_member_cannot_have_a_once_wiped_member_sign_away_the_seats_of_others` is the first case, with a longer history, since a wiped node now fetches the past. Both guests keep their seats.
 
 ## Attempts to break it
 

@@ -195,6 +195,7 @@ Every forged record that these checks caught before is still caught. The new for
 | `limits::a_real_group_that_was_never_accepted_waits_…` | Its group now comes from someone who is no colleague. | A colleague's group no longer waits, which `strangers::strangers_whose_ledgers_fill_their_room_…` asserts. The flood and the assertions are the same. |
 | `limits::two_members_who_keep_nothing_…`, `…countless_groups…`, `someone_who_is_out_goes_by_…`, `lost_devices::a_seat_outlasts_its_revocation_…` | Each asserted that an attack works. Each is now a `known_issue_…`, which asserts the opposite and is expected to fail there. | The set-ups are the same. The last no longer checks that the three agree, and the third no longer that the word is exactly *applied*, but fails only if it is. |
 | `limits::a_removed_member_can_remove_people_through_…`, `lost_devices::a_member_who_joined_after_a_puppet_…`, `…with_no_witness_in_reach_…` | Each is split in two: a `known_issue_…` for the harm, and a test that the group goes on. | Both halves share the old set-up, and keep the old limits. |
+| `summaries::a_removed_member_cannot_have_a_once_wiped_…` | 1,500 updates, not 60, and the wiped node is cut off before it has the past. | With 60 it had come to pass without its fix. Now it fails without it. |
 | The fuzzer's "never rests" | A step that sounds is excused only 24 times for each member in a row, which is one survey. | It excused every one, and so every knock. |
 | The fuzzer's recovery | A victim that says that it is revoked must have been, by its own organisation's key. | It took the victim's word. |
 

@@ -21,6 +21,9 @@ use tidewater_core::{
 
 use crate::Intruder;
 
+/// Of a summary, and of updates. Both fit in a frame.
+const PAGE_BYTES: usize = 500_000;
+
 /// One of any number of keys.
 pub fn key(name: &str, number: u32) -> Identity {
     Identity::from_secret(&codec::hash(name, &number))
@@ -106,12 +109,17 @@ impl Whole {
     /// The page that follows a bookmark.
     pub fn page(&self, bookmark: &Bookmark) -> Offer {
         let had = bookmark.start.map_or(0, |(_, had)| had as usize).min(self.summary.len());
-        let piece = self.summary[had..].iter().copied().take(500_000).collect::<Vec<_>>();
+        let piece = self.summary[had..].iter().copied().take(PAGE_BYTES).collect::<Vec<_>>();
         let is_all = had + piece.len() == self.summary.len();
         let start = Start { root: self.updates[0].id(), offset: had as u32, summary: piece };
         let sent = self.updates.iter().position(|it| Some(it.id()) == bookmark.resume);
         let rest = &self.updates[sent.map_or(0, |at| at + 1)..];
-        let updates: Vec<_> = rest.iter().take(if is_all { 400 } else { 0 }).cloned().collect();
+        let mut bytes = 0;
+        let fits = |update: &&SignedUpdate| {
+            bytes += codec::encode(update).len();
+            is_all && bytes <= PAGE_BYTES
+        };
+        let updates: Vec<_> = rest.iter().take_while(fits).cloned().collect();
         let heads = if is_all && updates.len() == rest.len() { self.heads() } else { Vec::new() };
         Offer { start: Some(start), updates, heads, seat: self.seat }
     }

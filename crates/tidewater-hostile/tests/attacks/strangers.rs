@@ -276,6 +276,41 @@ fn all_strangers_groups_together_take_less_than_200_mb() {
     assert!((90 * MB..200_000_000).contains(&held), "{} MB", held / MB);
 }
 
+/// Each ledger grows to 13 MB and is folded as it does. Then an update comes that was made at its start.
+#[test]
+fn folded_ledgers_are_not_unfolded_beyond_the_room_of_strangers_groups() {
+    let (mut alone, author, join) = (Alone::start(), key("puppet", 0), UpdateId([1; 20]));
+    let offer = |alone: &mut Alone, group, updates| {
+        alone.stranger.offer(group, Whole { summary: Vec::new(), updates, seat: Some(join) });
+        alone.pass(4 * MOMENT);
+    };
+    let mut starts = Vec::new();
+    for number in 0..9 {
+        let mut summary = alone.stranger.summary(number);
+        summary.seats.push(seat(profile(&author), author.id()));
+        let group = alone.stranger.offer_summary(&summary);
+        alone.pass(SETTLE);
+        let mut ledger = forensics::ledger(&alone.disk, group);
+        starts.push((group, ledger.heads()));
+        for _ in 0..2 {
+            let next = |count| {
+                let summary = (count % 60 == 0).then(|| Action::Summary(ledger.summary().hash()));
+                let after = ledger.heads().repeat(1024);
+                let update = signed(&author, join, after, summary.unwrap_or(Action::Merge));
+                ledger.insert_all([&update]);
+                update
+            };
+            offer(&mut alone, group, (0..300).map(next).collect());
+        }
+        assert_eq!(forensics::ledger(&alone.disk, group).digest(), ledger.digest());
+    }
+    for (group, start) in starts {
+        offer(&mut alone, group, vec![signed(&author, join, start, Action::Merge)]);
+    }
+    let held = memory_after_a_start(&mut alone);
+    assert!((50 * MB..90 * MB).contains(&held), "{} MB at every start", held / MB);
+}
+
 /// Each group has a ration of its own, and none of these uses that up.
 #[test]
 fn strangers_groups_share_one_ration_of_work() {

@@ -235,25 +235,23 @@ fn known_issue_a_wiped_member_does_not_write_to_a_liar_who_lists_no_real_member(
 /// Node 1 brought in nodes 4 and 5, and has since been removed in good order. Node 3 was removed long
 /// before. It shows node 2 the ledger of its own time, and passes on what node 2 signs for that.
 fn removed_member_asks_for_repeats(was_wiped: bool) {
-    let mut siege = Siege::start(4, 7);
+    let mut siege = Siege::start(4, 6);
     let (id, mut culprit) = (siege.id, siege.expel(3));
     [4, 5].into_iter().for_each(|guest| _ = siege.add(1, id, guest));
-    for number in 0..60 {
+    // A wiped node is handed the latest of the history, and is cut off before it has fetched the rest.
+    for number in 0..1500 {
         siege.command(0, |node, now| node.rename(now, id, &format!("day {number}")));
-        siege.run_for(MOMENT);
-    }
-    siege.add(0, id, 6);
-    siege.converge(id, [0, 1, 2, 4, 5, 6]);
-    if was_wiped {
-        siege.partition([NodeSet::from([2, 6]), NodeSet::from([0, 1, 4, 5])]);
-        siege.restart(2, NodeFault::Wipe);
-        siege.wait_for(12 * SETTLE, |it| it.epoch(2, id).is_some());
-        siege.heal();
+        siege.run_for(MOMENT / 10);
     }
     siege.remove(0, id, 1);
-    siege.converge(id, [0, 2, 4, 5, 6]);
+    siege.converge(id, [0, 2, 4, 5]);
+    if was_wiped {
+        siege.restart(2, NodeFault::Wipe);
+        siege.wait_for(12 * SETTLE, |it| it.group(2, id).is_some());
+    }
+    siege.partition([NodeSet::from([2]), NodeSet::from([0, 1, 4, 5])]);
 
-    (0..100).for_each(|_| _ = culprit.forger.update(Action::Merge));
+    (0..1600).for_each(|_| _ = culprit.forger.update(Action::Merge));
     let Offer { updates, seat, .. } = culprit.forger.offer();
     let ledger = Whole { summary: Vec::new(), updates, seat };
     let [elder, signer] = [0, 2].map(|node| siege.person(node));
@@ -261,9 +259,8 @@ fn removed_member_asks_for_repeats(was_wiped: bool) {
     siege.suffer(3 * SETTLE, &mut culprit, |culprit| {
         for (peer, talk) in culprit.talks().into_iter().filter(|it| it.0 == signer) {
             match talk {
-                Talk::Ask(id, Request::Ledger(_)) => {
-                    let page = ledger.page(&Bookmark::default());
-                    culprit.talk(peer, Talk::Answer(id, Answer::Ledger(page)));
+                Talk::Ask(id, Request::Ledger(at)) => {
+                    culprit.talk(peer, Talk::Answer(id, Answer::Ledger(ledger.page(&at))));
                 }
                 Talk::Untold(removals) => culprit.talk(elder, Talk::Untold(removals)),
                 _ => {}
