@@ -24,7 +24,7 @@ After 2,048 unasked updates in one group, a node signs one a second. A group who
 ## Tests
 
 `strangers::a_strangers_summary_does_not_have_a_node_sign_updates_for_ever`, `strangers::a_ledger_that_calls_for_updates_without_end_gets_a_ration_of_them_and_stops_nothing`,
-`strangers::a_ledger_that_will_not_load_costs_no_other_group_and_is_fetched_again`, `no_made_up_summary_breaks_a_node`. With the check of settings taken out, the fuzz target stops with "the node goes on writing" within its 300 samples.
+`strangers::a_ledger_that_will_not_load_costs_no_other_group_and_is_fetched_again`, `no_made_up_summary_breaks_a_node`. With the check of settings taken out, the fuzz target stops with "the node goes on writing" within its 300 samples, and that input is in its corpus. With the check, 30,000 random inputs broke nothing. It has not been run under libFuzzer.
 
 Against a real process, the node now answers after the attack and at both later starts, in 22 MB.
 

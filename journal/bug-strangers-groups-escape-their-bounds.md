@@ -28,7 +28,7 @@ The bound is on what a node holds. What it takes for a moment, to judge one offe
 `strangers::all_strangers_groups_together_take_less_than_200_mb`, `strangers::the_summaries_of_strangers_groups_share_the_bound_of_their_ledgers`, `strangers::long_proofs_do_not_wait_for_ledgers_that_never_come`,
 `strangers::strangers_groups_share_one_ration_of_work`, `strangers::strangers_ledgers_do_not_fill_the_last_of_the_disk`, `strangers::strangers_whose_ledgers_fill_their_room_keep_out_no_colleagues_invitation`,
 `strangers::a_stranger_gets_no_more_room_by_putting_a_colleague_in_its_groups`, `strangers::folded_ledgers_are_not_unfolded_beyond_the_room_of_strangers_groups`.
-The second and third are the cases that first showed it. The first leaves a node with 109 MB, and with 343 before there were rooms.
+The second and third are the cases that first showed it. The first leaves a node with 109 MB, and with 343 before there were rooms. The last passes without the bound on unfolding too, since a ledger that takes nothing is folded again.
 
 ## Attempts to break it
 
