@@ -24,8 +24,8 @@ the difference that erasing makes. The options below were weighed on paper, and 
 | the sender's wall clock | One wrong clock erases its messages everywhere at once. |
 | a peer's word that a shelf is old | The same, and a liar can stop the repair of fresh messages. |
 | this node's wall clock | A device that starts in 1970 and then finds a GPS fix erases all that it holds. |
-| running time alone | A device that is off at night keeps everything twice as long. |
-| **running time, or two members' wall clocks where both agree** | Chosen. It takes two wrong clocks to erase early, and then only at that node. |
+| running time, or two members' wall clocks where both agree | Chosen at first. But clocks that are set together [erased saved messages on every node](bug-setting-the-clocks-erased-saved-messages.md). |
+| **running time alone** | Chosen. A device that is off at night keeps everything twice as long, but late is no loss. |
 
 Counting from the first message, and not the last, keeps a removed member from holding a shelf open with a trickle.
 
@@ -49,7 +49,7 @@ a lie hides only the liar's own shelves. That costs one whole listing for each p
 
 ## Where it stops
 
-- A reader who missed expired messages can't tell that from a gap that will be filled. It is given that sender's next ones *ahead*, under the mark, until the first of those expires.
+- A reader who missed expired messages can't tell that from a gap that will be filled. It is given that sender's next ones *ahead*, under the mark, until it has run for the time that they were kept.
 - The disk does not quite stop growing. Each epoch leaves two events and a tombstone, and each join or removal a roster: by arithmetic about 10 MB a day in a group of 500.
 - The database's file does not shrink. Its free pages are used again.
 - [The threat model](../docs/threat-model.md) lists what erasing does not reach.

@@ -561,7 +561,8 @@ export default {
   leave: "Leave",
   deleteGroup: "Delete group",
   deleteTitle: (name) => `Delete ${name}?`,
-  deleteNote: "All its messages are erased from this device. This can't be undone.",
+  deleteNote:
+    "All its messages are erased from this device. If someone who is away may still need this copy, it is kept, hidden, until they have them. This can't be undone.",
   delete: "Delete",
   exportTitle: "Export conversation",
   exportNote: "The file is not encrypted. Anyone who gets it can read every message.",

@@ -569,7 +569,8 @@ export default {
   leave: "Salir",
   deleteGroup: "Borrar el grupo",
   deleteTitle: (name) => `¿Borrar ${name}?`,
-  deleteNote: "Todos sus mensajes se borran de este equipo. No se puede deshacer.",
+  deleteNote:
+    "Todos sus mensajes se borran de este equipo. Si alguien ausente aún puede necesitar esta copia, se conserva oculta hasta que los reciba. No se puede deshacer.",
   delete: "Borrar",
   exportTitle: "Exportar la conversación",
   exportNote: "El archivo no está cifrado. Quien lo consiga podrá leer todos los mensajes.",

@@ -96,6 +96,22 @@ fn declined_requests_that_are_kept_for_someone_give_way_to_a_new_one() {
     mesh.wait_for(secs(120), |mesh| mesh.group(1, wanted).is_some());
 }
 
+#[test]
+#[should_panic(expected = "no disk has failed")]
+fn known_issue_a_declined_request_is_erased_when_the_disk_is_short_although_it_is_needed() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(3, NodeFault::Kill);
+    save(&mut mesh, 0, group, "evacuate");
+    mesh.inflict(0, NodeFault::Kill);
+    for node in 1..3 {
+        mesh.call(node, |node, _| node.set_spare_bytes(1 << 20));
+        mesh.command(node, |node, now| node.delete(now, group));
+    }
+    mesh.run_for(secs(700));
+    let copies = (1..3).filter(|&node| held(&mesh, node, group) == 1).count();
+    assert!(copies == 2, "{copies} holders are left, and no disk has failed");
+}
+
 /// Node 3 is off from before its invitation until after its removal, and after that of `leavers` more.
 fn be_away_while_others_leave(leavers: NodeIndex) {
     let (mut mesh, group) = settled_on(Script::start_summarising(4 + leavers, 8), 3);

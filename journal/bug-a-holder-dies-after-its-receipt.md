@@ -1,0 +1,30 @@
+# A holder can lose its disk between its receipt and the word *saved*
+
+**No fix is possible.** Loss.
+
+## How it showed
+
+One holder gave a receipt and was wiped. The second receipt came within 20 s, and the message was called saved on two disks.
+
+## Cause
+
+A receipt tells of the past.
+
+## What was tried
+
+To ask again only moves the gap: a run in which the holder dies just after its last answer, and one in which it lives, are the same to the sender. A wiped holder fetches the message again, like any other.
+
+A holder who has been *removed* since the sealing counts, and that is no fault. It is a reader of that epoch, and hands the message on
+(`outbox::a_holder_who_is_removed_after_the_sealing_counts_and_hands_the_message_on`).
+
+## Cost
+
+None.
+
+## Tests
+
+`outbox::known_issue_a_holder_can_lose_its_disk_just_after_its_receipt`.
+
+## Attempts to break it
+
+None yet.

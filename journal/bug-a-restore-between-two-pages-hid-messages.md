@@ -1,0 +1,27 @@
+# A peer that was restored while it listed its shelves had them written off
+
+**Fixed.** Loss.
+
+## How it showed
+
+A reader got the first page of a list of shelves, and the peer was restored before the second. When the peer had those messages back, the reader never fetched the older ones from it.
+
+## Cause
+
+What a list lacks of the peer's total was taken to have expired, and the total was that of the first page.
+
+## Fix
+
+A total never falls. If one does, the list is begun again.
+
+## Cost
+
+None.
+
+## Tests
+
+`saved::what_a_holder_loses_while_it_lists_its_shelves_is_fetched_once_it_has_that_back` fails without it.
+
+## Attempts to break it
+
+None yet.

@@ -1,0 +1,27 @@
+# A wiped or restored reader is shown its messages again
+
+**No fix is possible.** Wrong answer.
+
+## How it showed
+
+A reader was shown a message, was wiped, fetched it again, and was shown it a second time.
+
+## Cause
+
+Its disk was the only record of what it had shown.
+
+## What was tried
+
+Its receipts are no such record: few readers give one, and it may die between showing and sending. And its client has lost the text too, so to leave it out would break the first promise. A message has the same ID each time.
+
+## Cost
+
+None.
+
+## Tests
+
+`order::known_issue_a_wiped_reader_is_shown_its_messages_again`.
+
+## Attempts to break it
+
+None yet.

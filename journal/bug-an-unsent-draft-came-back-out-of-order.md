@@ -1,0 +1,27 @@
+# A draft that was called unsent came from an earlier life, and was shown after its successor
+
+**Fixed.** Wrong answer.
+
+## How it showed
+
+In a random scenario with a fault a second. With every holder out of reach, a restored sender whose seat had ended called a draft *unsent*, and wrote again under a new seat. The draft's first sealing then turned up.
+
+## Cause
+
+Nothing told a reader that the draft lay before the next message. It could not be named as a predecessor, since it might never have been sealed.
+
+## Fix
+
+The next message names it among the ends of its sender's runs. A reader gives whatever lies before those as *late*, leftover or not.
+
+## Cost
+
+That one message is up to 150 bytes longer. The draft is read outside the inbox.
+
+## Tests
+
+`order::a_draft_that_is_called_unsent_and_then_comes_from_an_earlier_life_is_late` fails without it. `scenarios/regressions/unsent-draft-comes-back.toml` is the case that showed it, and passes.
+
+## Attempts to break it
+
+None yet.

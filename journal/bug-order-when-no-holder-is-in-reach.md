@@ -1,0 +1,28 @@
+# After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach
+
+**No fix is possible.** Wrong answer.
+
+## How it showed
+
+A restored sender passed over the one member who held its last message, and wrote. When that member came back, a reader was shown the old message after the new.
+
+## Cause
+
+The sender has no trace of the old message, and the reader none of its order.
+
+## What was tried
+
+A node that knows of its lost disk now waits for every member, so this takes the user's word, or an image that nothing gives away.
+It can't wait for ever: a run in which the silent member is dead looks the same. Wall clocks can't decide it, since a restored device's is often wrong.
+
+## Cost
+
+None.
+
+## Tests
+
+`order::known_issue_a_restored_sender_who_passes_over_every_holder_is_shown_out_of_order`.
+
+## Attempts to break it
+
+None yet.
