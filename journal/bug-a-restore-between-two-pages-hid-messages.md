@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A reader got the first page of a list of shelves, and the peer was restored before the second. When the peer had those messages back, the reader never fetched the older ones from it.
+A reader got the first page of a list of shelves, and the peer was restored before the second. The two met again when the peer had its messages back, and the reader never fetched 4 of the 10.
 
 ## Cause
 

@@ -20,7 +20,7 @@ That one message is up to 150 bytes longer. The draft is read outside the inbox.
 
 ## Tests
 
-`order::a_draft_that_is_called_unsent_and_then_comes_from_an_earlier_life_is_late` fails without it. `scenarios/regressions/unsent-draft-comes-back.toml` is the case that showed it, and passes.
+`order::a_draft_that_is_called_unsent_and_then_comes_from_an_earlier_life_is_late` fails without it. The random scenario that showed it passes too, but proves nothing: other changes have given it another run, in which it passes without the fix.
 
 ## Attempts to break it
 

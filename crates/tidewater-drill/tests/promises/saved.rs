@@ -6,7 +6,7 @@ use tidewater_core::{
 };
 use tidewater_drill::scenario::{NodeFault, NodeSet};
 
-use crate::{held, is_frame, secs, settled, tap};
+use crate::{held, is_frame, ms, secs, settled, tap};
 
 #[test]
 fn a_message_is_not_saved_until_two_others_hold_it() {
@@ -260,8 +260,9 @@ fn readers_do_not_keep_a_message_from_being_saved_by_waiting_for_updates_that_th
     mesh.wait_for(secs(9), |mesh| mesh.delivery(4, group, message).state == DeliveryState::Saved);
 }
 
-#[test]
-fn what_a_holder_loses_while_it_lists_its_shelves_is_fetched_once_it_has_that_back() {
+/// Node 1 is restored between two pages of its shelves, and is off for a while. Says how many of its
+/// ten messages node 2 has in the end.
+fn restore_between_two_pages(off_ms: u64) -> usize {
     let (mut mesh, group) = settled(3, 3);
     mesh.inflict(2, NodeFault::Kill);
     mesh.inflict(1, NodeFault::Backup);
@@ -274,11 +275,25 @@ fn what_a_holder_loses_while_it_lists_its_shelves_is_fetched_once_it_has_that_ba
     mesh.inflict(2, NodeFault::Start);
     let frames = tap(&mut mesh, 2);
     mesh.wait_for(secs(60), |_| frames.try_iter().any(|it| is_frame(&it, "answer shelves")));
-    mesh.restart(1, NodeFault::Restore);
-    mesh.run_for(secs(60));
+    mesh.inflict(1, NodeFault::Restore);
+    mesh.run_for(ms(off_ms));
+    mesh.inflict(1, NodeFault::Start);
+    // The two are parted before another list can put it right.
+    let is_answered = |_: &u32| {
+        mesh.run_for(ms(1));
+        frames.try_iter().any(|it| is_frame(&it, "answer shelves"))
+    };
+    _ = (0..10_000).find(is_answered);
 
     mesh.partition([0..2, 2..3]);
     mesh.wait_for(secs(60), |mesh| held(mesh, 1, group) == 10);
     mesh.partition([0..1, 1..3]);
-    mesh.wait_for(secs(120), |mesh| held(mesh, 2, group) == 10);
+    mesh.run_for(secs(120));
+    held(&mesh, 2, group)
+}
+
+#[test]
+fn what_a_holder_loses_while_it_lists_its_shelves_is_fetched_once_it_has_that_back() {
+    let counts = [0, 30, 100, 300, 600, 1000, 2000, 4000].map(restore_between_two_pages);
+    assert_eq!(counts, [10; 8]);
 }
