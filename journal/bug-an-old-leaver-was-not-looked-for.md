@@ -16,7 +16,7 @@ An unsettled account is noted on the disk, and each of the group's check-ins bri
 
 ## Cost
 
-The dead are looked for now and then, for good. The more there are, the longer it takes to find one who is alive.
+The dead are looked for now and then, for good. The more there are, the longer it takes to find one who is alive. The note is on each holder's disk, and a holder who is wiped may not make it again.
 
 ## Tests
 

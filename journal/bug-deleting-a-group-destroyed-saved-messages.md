@@ -21,7 +21,7 @@ to give no receipts for a request would leave a new group with nothing saved.
 
 ## Cost
 
-A deleted group can stay on the disk, hidden, for as long as one of its readers is away. If that reader is dead and fewer than two other members hold its messages, that is for good, or until they expire. Nothing but wiping the data folder overrides it.
+A deleted group can stay on the disk, hidden, for as long as one of its readers is away. If that reader is dead and fewer than two other members hold its messages, that is for good, or until they expire. Nothing but wiping the data folder overrides it. A new invitation meanwhile brings the group back with its old messages.
 
 ## Tests
 
