@@ -228,6 +228,7 @@ Every forged record that these checks caught before is still caught. The new for
 | `removal::a_new_life_answers_for_a_removal_once_a_member_that_knows_has_been_in_reach` | It is now `…as_long_as_any_member_holds_it`. Its two stories that held now break the promise. | Stricter, as the format now is. Each exception has stories on both sides of its line. |
 | `order::two_lives_of_a_sender_have_no_order`, `order::a_new_life_keeps_order_with…` | The stories that hold now cut the holders off. The old story, with holders in reach, must now break the promise. | Stricter. |
 | The verdict's `answers_for` | A withdrawal counts for a removal that the log tells of before the withdrawal is answered. | It was [a false alarm](bug-verdict-missed-a-withdrawal.md). A removal that is told 1 ms later still binds. |
+| The verdict's `has_come_back` | A removal that its starter asks for anew is not taken for the dropped one. | It was [a false alarm](bug-verdict-took-a-new-removal-for-the-old.md). If the dropped one is back before that call, the story still breaks the promise. |
 | The verdict's `leaks` | A copy that no life reported may open for someone who had joined again, if its epoch lists them. | It was [a false alarm](bug-verdict-blamed-a-draft.md). The same story without the second join still breaks the promise. |
 
 ## Nodes that have lost their disks
