@@ -24,4 +24,4 @@ A third, longer run of each stuck seed. One that is stuck even after 900 s can s
 
 ## Attempts to break it
 
-None yet.
+A second reader checked, by reading only, that the third run can only make the outlook worse, and that a panic counts as wrong.

@@ -24,4 +24,4 @@ The verdict's `a_node_that_is_joining_again_is_late_but_right_to_answer_with_no_
 
 ## Attempts to break it
 
-None yet.
+A second reader looked for a false "no epoch" that now passes, by reading only. A listed member in reach with such a log is still counted as late, so none was found.

@@ -174,6 +174,10 @@ Every forged record that these checks caught before is still caught. The new for
 | 22, the event log | It demanded an event of every node. Now a node may have none if no roster ever listed it, it founded nothing and it shows no group. | Stream and log must then both be empty. A member with no events, a lost log, and a stream without a log all still fail. |
 | 38, `durable_by` | Between two machines it allowed 50 ms. It now adds what their clients saw: by how much one got a message "before" the other sent it. | That is a lower bound on the clocks' difference, for one pair in one direction, and no node's word goes into it. Where the clients saw none, and on one machine, nothing has changed. It has been tried only on forged records. |
 
+Someone who had written none of these read them, and forged more records. The user's step, 22, 38 and 51 are as strict as they say. **Check 15 was not:** it passed four falls that the documents don't allow.
+In them nobody but the starter had ever held the removal; only the starter said that its seat was overturned; only the holder said that it was out; or nobody was told, beside a rival's request that had failed.
+It now wants a holder, another node's log for each end of a seat, and a rival's removal in the log of whoever is not told. All four fail it. The three falls on real nodes were not staged again.
+
 ## Agreeing late, and staying stuck
 
 | test | the change | why it is as strict |
@@ -184,6 +188,9 @@ Every forged record that these checks caught before is still caught. The new for
 | The swarm's 312 seeds | They were ignored, and are now a known issue. | The same seeds. Only late and stuck ones are expected: a wrong one fails the test. |
 | The verdict's `check_snapshots` | A node may answer that it is in no epoch if its log has had it joining or out since the deadline. | [That answer is true](bug-verdict-holds-a-joiner-to-its-old-epoch.md), and the main check still counts the node as late. A story has both sides of the line. |
 | The swarm's `Outlook` | A stuck seed is run on, and is called wrong if it ends so. | Stricter. |
+
+Someone who had written none of these read them, and agrees. The knocks' air is a fix's cost, and is bounded as tightly as before.
+The swarm's known issue would also have been content with a seed that could not be run at all. Such a seed now fails it.
 
 ## A joiner fetches the ledger's past
 
@@ -220,6 +227,9 @@ Every forged record that these checks caught before is still caught. The new for
 | `a_draft_and_the_switch_…` | It has read marks and dismissals too, and no longer a name. | A name is in the store, whose syncs the power cuts test. |
 | `trouble.test.js` | It waits for the ring and the warning, and no longer sleeps for them. | They must still come, and the pin must now follow. |
 | `screens.test.js` | A name's tag is not searched for English. | [It is random](bug-english-on-a-spanish-screen.md). A new test shows that a word beside it is still found. |
+
+Someone else read the changes to `damage.rs`, and found them as strict. They made `damage_to_any_page_…` and `a_disk_whose_reads_keep_failing_…` stricter, each by one more error.
+Outside check 36 also changed: it places a message by its latest clocks, which a `dated` event may give. The order is still exact.
 | `outside/judge/views.py` | A message counts once, by the clocks of its last event, `dated` included. | The app must have the same messages in the same one order. |
 ## The verdict's rules on lost disks
 

@@ -216,6 +216,25 @@ def fall_though_the_remover_held_it(story):
     story.seat(2, C, "removed", D)
 
 
+def fall_though_nobody_else_held_it(story):
+    let_the_removal_fall(story).drop("removal at 1")
+    story.drop("dropped at 1")
+
+
+def fall_on_one_nodes_word(name, node, **changes):
+    """The documented fall, but only Ann or Bo says that their own seat has ended."""
+    def tamper(story):
+        fall_with(name, **changes)(story)
+        for other in {0, 1, 2} - {node}:
+            story.drop(f"{name} is out at {other}")
+    return tamper
+
+
+def fall_untold_beside_a_rival_that_failed(story):
+    let_the_removal_fall(story).drop("told 2")
+    story.repeat("remove", node=1, status=503, reply={"error": "disk_full"})
+
+
 def log_nothing(story, node):
     story.add("started", node=4, life=0, person="eve")
     for survey in ("survey", "last survey"):
@@ -366,6 +385,10 @@ TAMPERINGS = {
         "it falls, and its starter only left": fall_with("Ann", by=A),
         "it falls before the holder is out": fall_before_the_holder_is_out,
         "it falls, though its starter's remover held it": fall_though_the_remover_held_it,
+        "it falls, and nobody but its starter ever held it": fall_though_nobody_else_held_it,
+        "it falls, and only its starter says that it is overturned": fall_on_one_nodes_word("Ann", 0, state="overturned"),
+        "it falls, and only the holder says that it is out": fall_on_one_nodes_word("Bo", 1),
+        "it falls untold, and a rival removed nobody": fall_untold_beside_a_rival_that_failed,
         "it falls, and a member is not told": lambda s: let_the_removal_fall(s).drop("told 2"),
         "it falls, and its target is not told": lambda s: let_the_removal_fall(s).drop("told 3"),
     },
@@ -589,6 +612,13 @@ class Checks(unittest.TestCase):
 
     def test_a_settled_removal_may_fall_as_documented(self):
         self.assertEqual(complaints(let_the_removal_fall(Story()), judge.updates.settled_removals_stand), [])
+
+    def test_nobody_is_told_of_a_fall_who_has_a_rivals_removal_even_an_earlier_one(self):
+        story = let_the_removal_fall(Story())
+        story.drop("told 2")
+        story.seat(2, D, "removed", C)
+        story.entries[-1]["t"] = story["remove"]["began"] - 1
+        self.assertEqual(complaints(story, judge.updates.settled_removals_stand), [])
 
     def test_a_node_that_was_never_in_a_group_may_have_no_events(self):
         self.assertEqual(complaints(log_nothing(Story(), 4), judge.node.event_log_never_changes), [])

@@ -14,30 +14,41 @@ class Removal:
         self._held_at = {life: places[0] for life, log in self._logs.items()
                          if (places := [place for place, event in enumerate(log) if self._is_this(event)])}
 
-    def faults(self, has_rival):
-        """Yields each way in which its fall is not the documented one. A rival is another's removal of the same person."""
+    def faults(self):
+        """Yields each way in which its fall is not the documented one."""
         history, own = self._history, (self._call["node"], self._call["life"])
         if own not in self._held_at or not self._was_outrun(own):
             yield "nobody who lacked it ended its starter's seat"
-        for node, life in sorted(self._held_at):
-            if (node, life) != own and not self._could_not_pass_it_on(node, life):
+        holders = sorted(self._held_at.keys() - {own})
+        # Whoever has a rival's removal logs nothing for this one, and is not told that its target is still a member.
+        with_rival = {node for (node, _), log in self._logs.items() if any(map(self._is_rival, log))}
+        if not holders and not with_rival:
+            yield "nobody else ever held it"
+        for node, life in holders:
+            if not self._could_not_pass_it_on(node, life):
                 yield f"node {node} held it, and was not put out"
-        # Nobody is told that someone is still a member, if a rival has removed them.
-        for node in () if has_rival else sorted(history.members()[self._group]):
+        for node in sorted(history.members()[self._group] - with_rival):
             if self._was_a_member_throughout(node) and not self._was_told(node):
                 yield f"node {node} was not told"
+
+    def _is_rival(self, event):
+        """Whether this is another end of the same seat. Across a split, it may be the earlier one."""
+        return _ends_seat_of(event, self._target) and not self._is_this(event) and any(
+            event.body["generation"] == self._logs[life][place].body["generation"] for life, place in self._held_at.items())
 
     def _is_this(self, event):
         return (_is_seat_of(event, self._target) and event.t >= self._call["began"]
                 and (event.body["state"], event.body["by"]) == ("removed", self._starter))
 
     def _was_outrun(self, own):
-        """Whether its starter's seat was overturned, or ended by someone who had not heard of it."""
-        ends = [event.body for event in self._logs[own][self._held_at[own]:] if _ends_seat_of(event, self._starter)]
-        return any(end["state"] == "overturned" for end in ends) or any(
-            _ends_seat_of(event, self._starter) and event.body["by"] == self._history.person[node] != self._starter
-            and event.body["generation"] in {end["generation"] for end in ends}
-            for (node, life), log in self._logs.items() for event in log[:self._held_at.get((node, life))])
+        """Whether someone who had not heard of it ended its starter's seat, or saw that overturned."""
+        ended = {event.body["generation"] for event in self._logs[own][self._held_at[own]:]
+                 if _ends_seat_of(event, self._starter)}
+        return any(
+            _ends_seat_of(event, self._starter) and event.body["generation"] in ended
+            and (event.body["state"] == "overturned" or event.body["by"] == self._history.person[node])
+            for (node, life), log in self._logs.items() if node != own[0]
+            for event in log[:self._held_at.get((node, life))])
 
     def _could_not_pass_it_on(self, node, life):
         """Whether others put this holder out before it dropped the removal, or it lost its disk first."""
@@ -51,7 +62,7 @@ class Removal:
         ended = {event.body["generation"] for event in before[-1:] + log[held:until] if _ends_seat_of(event, person)}
         return any(_ends_seat_of(event, person) and event.body["generation"] in ended
                    and (event.body["by"] != person or event.body["state"] == "overturned")
-                   for other in self._logs.values() for event in other)
+                   for (witness, _), other in self._logs.items() if witness != node for event in other)
 
     def _was_a_member_throughout(self, node):
         is_target = self._history.person[node] == self._target

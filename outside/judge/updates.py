@@ -67,8 +67,7 @@ def settled_removals_stand(history):
             seated = history.node[person] in history.members()[group]
             left = call["op"] == "leave" and (not seated or _invitations(history, group, person) > 1)
             if state == {"refused": "starter_lost_seat"} and call["op"] != "leave":
-                has_rival = any(other["node"] != call["node"] for other in _requests(history, group, "remove", person))
-                faults = list(fallen.Removal(history, call, group).faults(has_rival))
+                faults = list(fallen.Removal(history, call, group).faults())
                 yield not faults, f"{name} was settled, and fell, though {'; '.join(faults)}"
             else:
                 yield (left or state in ("applied", {"refused": "already_done"}),

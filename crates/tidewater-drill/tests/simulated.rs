@@ -50,7 +50,9 @@ fn known_issue_the_promises_hold_for_three_hundred_small_seeds_of_the_swarm_and_
     let some = |count, sizes| swarm::seeds(0, sizes).take(count);
     let seeds = some(1, 141..=200).chain(some(3, 61..=140)).chain(some(8, 25..=60));
     let summary = swarm::run(seeds.chain(some(300, 3..=24)), |seed, trial, _| {
-        assert!(!matches!(trial.outlook, Some(Outlook::Wrong(_))), "seed {seed}: {trial:#?}");
+        let is_unusable = trial.failures.iter().any(|it| it.kind.starts_with("unusable"));
+        let is_wrong = matches!(trial.outlook, Some(Outlook::Wrong(_)));
+        assert!(!is_unusable && !is_wrong, "seed {seed}: {trial:#?}");
     });
     assert_eq!(summary.seeds, 312);
     assert!(summary.failed == 0, "some are late or stuck: {summary}");
