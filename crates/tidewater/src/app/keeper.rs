@@ -101,8 +101,14 @@ impl IndexFile {
         let index = match &mut self.index {
             Some(index) => index,
             closed => {
+                let was_left_open = self.path.with_extension("db-wal").exists();
                 let index = Index::open(open_encrypted(&self.path, &self.key)?, self.me, lookup())?;
-                closed.insert(index.ok_or_else(|| Failure::Unusable("another layout".into()))?)
+                let index = index.ok_or_else(|| Failure::Unusable("another layout".into()))?;
+                // It may be a copy of a running node's, which has pages of two states.
+                if was_left_open {
+                    index.verify()?;
+                }
+                closed.insert(index)
             }
         };
         let mut cursor = index.cursor()?;
@@ -218,14 +224,23 @@ mod tests {
         }
     }
 
+    fn file_in(folder: &tempfile::TempDir) -> IndexFile {
+        let path = folder.path().join("conversations.db");
+        IndexFile { path, key: Zeroizing::new([7; 32]), me: ME, index: None }
+    }
+
+    fn ask<T>(
+        file: &mut IndexFile,
+        log: &Log,
+        work: impl Fn(&mut Index) -> rusqlite::Result<T>,
+    ) -> T {
+        let lookup = || lookup_in(Arc::new(log.events.clone().into()));
+        file.ask(|cursor| log.after(cursor), lookup, work).unwrap()
+    }
+
     /// Opens the file afresh, as a node that has just started does.
     fn unread(folder: &tempfile::TempDir, log: &Log) -> u64 {
-        let path = folder.path().join("conversations.db");
-        let mut file = IndexFile { path, key: Zeroizing::new([7; 32]), me: ME, index: None };
-        let lookup = || lookup_in(Arc::new(log.events.clone().into()));
-        file.ask(|cursor| log.after(cursor), lookup, |index| index.conversation(GROUP))
-            .unwrap()
-            .unread
+        ask(&mut file_in(folder), log, |index| index.conversation(GROUP)).unread
     }
 
     #[test]
@@ -242,6 +257,39 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         assert_eq!(unread(&folder, &Log::new(1, 10)), 10);
         assert_eq!(unread(&folder, &Log::new(1000, 4)), 4);
+    }
+
+    /// A copy of a running node's folder takes the file, and then its log as that is by then.
+    #[test]
+    fn a_copy_whose_file_is_older_than_its_log_lacks_nothing() {
+        for (copied, missed, logged) in [(9, 3, 0), (300, 3, 0), (9, 3, 1), (300, 300, 1)] {
+            let [folder, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let take = |name| fs::copy(folder.path().join(name), copy.path().join(name)).unwrap();
+            let (mut file, all) = (file_in(&folder), copied + missed + logged);
+            for length in [copied, copied + missed] {
+                ask(&mut file, &Log::new(1, length), |it| it.mark_read(GROUP, &[], 0));
+                if length == copied {
+                    take("conversations.db");
+                }
+            }
+            // This last event makes no entry, and so changes only the page that has the cursor.
+            let mut log = Log::new(1, all);
+            let what = api::Happening::Standing(api::Standing::Joining);
+            log.events.push(Event { cursor: all + 1, group: GROUP, what });
+            ask(&mut file, &log, |_| Ok(()));
+            take("conversations.db-wal");
+            assert_eq!(unread(&copy, &log), all, "{copied}, {missed} and {logged}");
+        }
+    }
+
+    #[test]
+    fn a_sound_index_that_was_not_closed_keeps_its_drafts() {
+        let (folder, log) = (tempfile::tempdir().unwrap(), Log::new(1, 300));
+        let (mut open, mut again) = (file_in(&folder), file_in(&folder));
+        let draft = api::Content { text: "A report".into(), ..Default::default() };
+        ask(&mut open, &Log::new(1, 200), |it| it.keep_draft(GROUP, &draft));
+        ask(&mut open, &log, |_| Ok(()));
+        assert!(ask(&mut again, &log, |it| it.conversation(GROUP)).draft.is_some());
     }
 
     #[test]

@@ -1,6 +1,7 @@
 -- How far the log has been read. A cursor has 64 bits, and is kept as the signed number with the same.
-CREATE TABLE progress (cursor INTEGER NOT NULL);
-INSERT INTO progress VALUES (0);
+-- The last arrival by then tells whether a copy has the entries that go with its cursor.
+CREATE TABLE progress (cursor INTEGER NOT NULL, arrival INTEGER);
+INSERT INTO progress VALUES (0, NULL);
 
 CREATE TABLE conversation (
     number    INTEGER PRIMARY KEY,
