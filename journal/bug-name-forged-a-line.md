@@ -25,3 +25,4 @@ None.
 ## Attempts to break it
 
 A second reader got past the first fix with names and roles that an officer signs, and closed that.
+Another tried eight kinds of break and escape in a name, a group's name and a text, on real nodes. The names held. U+2028 in a text was printed as it came, which an editor takes for a new line, and it no longer is.

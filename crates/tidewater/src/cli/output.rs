@@ -86,7 +86,7 @@ pub fn ago(ms: u64) -> String {
 
 /// Names and messages come from other people, and must not be able to command the terminal.
 fn harmless(text: &str) -> String {
-    text.replace(|c: char| c.is_control() && c != '\n' && c != '\t', "\u{fffd}")
+    text.replace(|c| crate::names::breaks_layout(c) && c != '\n' && c != '\t', "\u{fffd}")
 }
 
 #[cfg(test)]
@@ -96,5 +96,6 @@ mod tests {
     #[test]
     fn a_message_cannot_command_the_terminal() {
         assert_eq!(harmless("a\x1b[2J\r\u{9b}b\nc"), "a\u{fffd}[2J\u{fffd}\u{fffd}b\nc");
+        assert_eq!(harmless("a\u{2028}b"), "a\u{fffd}b");
     }
 }
