@@ -24,4 +24,4 @@ None. Someone with hundreds of addresses can still end a new connection before i
 
 ## Attempts to break it
 
-None yet.
+A second reader went through the limits and the making of room, by reading only, and found nothing beyond the cost above.

@@ -27,4 +27,7 @@ A sector that stays unreadable is no longer healed by starting empty. The node s
 
 ## Attempts to break it
 
-The first fix only asked for damage to be met twice, in files that could be read through. A second reader broke that with a disk that fails every third read, and found the index. Nobody has yet tried the look at `errno`.
+The first fix only asked for damage to be met twice, in files that could be read through. A second reader broke that with a disk that fails every third read, and found the index.
+Another broke the look at `errno`, which knew seven errors. With any other, such as the `ENOTCONN` of a mount that has gone, 6 of 9 starts on a sound copy set it aside.
+Now every error counts but eight harmless ones, and `errno` is cleared before each read, so that a socket's error hides no damage (`damage::damage_to_any_page_…` fails without that).
+A file system that failed reads again and again with one of those eight, such as `ENOENT`, would still have a copy set aside.

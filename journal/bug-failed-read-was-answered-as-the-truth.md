@@ -25,3 +25,4 @@ None.
 ## Attempts to break it
 
 A second reader followed each way out of the driver: answers, refusals, events, datagrams and the last sync. That found none open. It was reading only.
+Another armed 34 failed reads, with five errors and in four files, and killed the node 12 times, in 70 s of load on real nodes. It held: all 3,392 messages were in each app once and in order, and a resumed stream equalled the log.

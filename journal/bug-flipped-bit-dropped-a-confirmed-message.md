@@ -1,6 +1,6 @@
 # A flipped bit in the journal's last record dropped a confirmed message
 
-**Fixed.** Loss.
+**Partly fixed.** Loss.
 
 ## How it showed
 
@@ -25,4 +25,6 @@ A sync writes twice the bytes, and a burst is folded twice as often, since a jou
 
 ## Attempts to break it
 
-None yet.
+A second reader damaged the journal of a real node that had been killed, mostly near its end. None of 60 flipped bits cost anything.
+But 11 of 40 wiped sectors and 10 of 15 wiped pages dropped confirmed messages in silence, since a short record's copies lie side by side. **That is still open:** `damage::known_issue_a_journal_whose_last_pages_are_wiped_…`.
+Copies in different pages would outlast one wiped page. To tell any such loss from a tear takes a second sync. Neither has been tried.

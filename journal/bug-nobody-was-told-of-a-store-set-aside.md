@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader had five real stores set aside by wiping parts of their journals, and the API listed each. The page was not tried.

@@ -27,4 +27,4 @@ The folder has one node's rows after a few seconds of work, so it lacks some kin
 
 ## Attempts to break it
 
-None yet.
+A second reader went through the refusal of another format and its tests, by reading only, and found nothing.

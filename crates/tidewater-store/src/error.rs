@@ -115,9 +115,16 @@ impl<T> At<T> for rusqlite::Result<T> {
 pub fn take_failed_read() -> Option<io::Error> {
     use rustix::io::Errno as E;
     let last = io::Error::last_os_error();
+    forget_failures();
+    // A file system can fail a read in any way that it likes, so these are the ones to list: what is
+    // left by a look for a file, by a wait, or by a call that the system does not allow or know.
+    let harmless = [E::NOENT, E::EXIST, E::AGAIN, E::INTR, E::PERM, E::NOTTY, E::INVAL, E::NOSYS];
+    (!harmless.contains(&E::from_io_error(&last)?)).then_some(last)
+}
+
+/// Keeps this thread's earlier failures, such as a socket's, from passing for those of later reads.
+pub(crate) fn forget_failures() {
     errno::set_errno(errno::Errno(0));
-    let of_reads = [E::IO, E::NXIO, E::NODEV, E::TIMEDOUT, E::STALE, E::NOMEM, E::BADMSG];
-    of_reads.contains(&E::from_io_error(&last)?).then_some(last)
 }
 
 /// When SQLite can't create a log it tries to read one, and that failure hides the first.

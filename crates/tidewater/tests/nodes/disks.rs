@@ -80,7 +80,7 @@ fn a_disk_whose_reads_keep_failing_now_and_then_costs_no_sound_store() {
     let (mut reader, _) = reader_with_history();
     reader.node.stop();
     reader.copy("data", "backup");
-    for errno in [Errno::IO, Errno::TIMEDOUT] {
+    for errno in [Errno::IO, Errno::TIMEDOUT, Errno::NOTCONN] {
         for skip in [0, 1, 2, 3, 5, 8, 13, 21, 34, 55, 89, 144] {
             // A copy is read in full, so that the failures fall on every step of a start.
             reader.copy("backup", "data");
