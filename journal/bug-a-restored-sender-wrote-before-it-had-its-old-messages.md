@@ -24,7 +24,7 @@ A plain restart waits for nothing, unless one of its own messages is missing for
 
 `order::a_restored_sender_in_reach_of_its_old_messages_is_shown_in_order` and `order::a_wiped_sender_in_reach_of_its_old_messages_is_shown_in_order` showed it, and pass now, as does
 `scenarios/regressions/sender-writes-before-its-old-messages-are-back.toml`. `order::a_restored_sender_waits_for_a_holder_who_answers_and_then_falls_silent` and
-`order::a_holder_who_keeps_a_restored_sender_waiting_is_named_and_can_be_passed_over` cover the silent holder.
+`order::a_holder_who_keeps_a_restored_sender_waiting_is_named_and_can_be_passed_over` cover the silent holder. On real processes, the profile `order` held in its one run since.
 
 ## Attempts to break it
 

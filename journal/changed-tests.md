@@ -210,7 +210,7 @@ The swarm's known issue would also have been content with a seed that could not 
 
 | test | the change | why it is as strict |
 |---|---|---|
-| `lost_disks::a_message_that_is_sealed_again_is_not_shown_after_its_successor_nor_called_saved` | Where an earlier message is lost with every disk, node 1 was to be offered "later" ahead, and *shown* "last". It is now offered both ahead, in that order. | The old line held the rule that a restored sender does not follow a message of its own that is behind a gap, which [showed messages out of order](bug-a-sender-did-not-follow-its-own-messages-behind-a-gap.md). The list is still exact, and the other five assertions are the same. |
+| `lost_disks::a_message_that_is_sealed_again_is_not_shown_after_its_successor_nor_called_saved` | Where an earlier message is lost with every disk, node 1 was to be offered "later" ahead, and *shown* "last". It is now offered both ahead, in that order. | The old line held the rule that a restored sender does not follow a message of its own that is behind a gap, which [showed messages out of order](bug-a-sender-did-not-follow-its-own-messages-behind-a-gap.md). The list is still exact, and the other four assertions are the same. |
 
 ## The store, the index and the page
 
