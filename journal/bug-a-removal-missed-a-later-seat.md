@@ -24,7 +24,7 @@ A tap, by each member who had applied the removal, unless one of them repeats it
 
 ## Tests
 
-`missed_removals::*`. The first is the case that showed it. `churn 118 1 --admins` and `churn 30163 1 --period 2 --disks` were both of a starter who had been out.
+`missed_removals::*`. The first is the case that showed it. `churn 118 1 --admins` and `churn 30163 1 --period 2 --disks` were both of a starter who had been out, and now pass.
 
 ## Attempts to break it
 

@@ -20,7 +20,7 @@ Such a word comes later.
 
 ## Tests
 
-`missed_removals::a_removal_is_not_called_already_done_before_every_member_has_been_heard`.
+`missed_removals::a_removal_is_not_called_already_done_before_every_member_has_been_heard`. The run that showed it still jams, and has no untrue word any more, though any change gives it another course.
 
 ## Attempts to break it
 

@@ -21,7 +21,7 @@ None.
 
 ## Tests
 
-`out::everyone_who_is_out_by_one_ledger_hears_what_was_refused_and_not_only_the_first`.
+`out::everyone_who_is_out_by_one_ledger_hears_what_was_refused_and_not_only_the_first`. The run that showed it is `scenarios/regressions/those-who-are-out-keep-a-dead-ledger.toml`, which now keeps every promise.
 
 ## Attempts to break it
 

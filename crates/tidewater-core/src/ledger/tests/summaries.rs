@@ -284,3 +284,18 @@ fn a_long_past_is_fetched_whole_in_stretches_that_stay_short() {
     };
     assert!(updates(&joiner) == updates(&member));
 }
+
+/// To read that much back costs more than a peer's offers may at once.
+#[test]
+fn an_update_that_was_made_beside_a_month_of_history_is_taken() {
+    let cast = Cast::new(2);
+    let [mut member, mut away] = Holder::all(&cast, 2);
+    let weight = tuning::WORK_RATION.at_once / tuning::STEPS_PER_WEIGHT;
+    for name in names((weight / tuning::ENTRY_WEIGHT) as usize) {
+        (member.book.len() > 200).then(|| member.summarise());
+        member.sign(name);
+    }
+    let update = away.sign(Action::Merge);
+    member.hear(&away);
+    assert!(member.has(update.id()));
+}
