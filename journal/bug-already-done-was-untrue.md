@@ -12,11 +12,11 @@ Such a removal waits for the members' ledgers, but only for so long. By then the
 
 ## Fix
 
-The limit of time still lets a removal be signed. But one whose person has no seat stays pending until the listening has ended, so that every member has been heard or accounted for.
+The limit of time still lets a removal be signed. But one whose person has no seat stays pending until the listening has ended, so that every member has been heard or accounted for, or until the node has found itself all alone.
 
 ## Cost
 
-Such a word comes later.
+Such a word comes later. After a lost disk it may wait for the user to pass someone over.
 
 ## Tests
 

@@ -17,6 +17,7 @@ And a guest learned of its refusal only if its own ledger had admins who could s
 ## Fix
 
 In a group that has ever chosen admins, a member always compares ledgers with one who lags, and looks there for another join to speak under. If that ledger would not seat it, its standing becomes `refused`.
+Without admins a join can be refused too, if it follows an update that nobody will take. So in any group a node looks in that way at a member who goes on not listing it.
 
 A schism in a group with admins has [a file of its own](bug-a-side-without-its-admins-lists-the-other.md).
 
@@ -26,7 +27,7 @@ In such a group, a member who has kept to another ledger for 3 s is asked for it
 
 ## Tests
 
-`admins::members_agree_after_a_join_beside_the_choice_of_admins_whose_guest_has_made_an_update` and `admins::a_guest_is_told_that_its_join_was_refused_although_what_was_refused_unmakes_the_admins`.
+`admins::members_agree_after_a_join_beside_the_choice_of_admins_whose_guest_has_made_an_update` and `admins::a_guest_is_told_that_its_join_was_refused_although_what_was_refused_unmakes_the_admins`, and `out::a_guest_is_told_that_its_join_was_refused_if_it_follows_what_nobody_will_take`.
 
 ## Attempts to break it
 

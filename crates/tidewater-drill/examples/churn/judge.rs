@@ -10,8 +10,9 @@ use crate::run::Run;
 pub fn judge(run: &mut Run) {
     check_rest(run);
     check_standings(run);
+    pass_over_the_unheard(run);
     check_updates(run);
-    answer_for_users(run);
+    withdraw_removals(run);
     check_sending(run);
     check_readers(run);
 }
@@ -97,15 +98,23 @@ fn check_updates(run: &mut Run) {
     }
 }
 
-/// Each user withdraws the removals that they are asked about, and passes over the unheard.
-fn answer_for_users(run: &mut Run) {
+/// A node that has lost its disk waits for its user to do so.
+fn pass_over_the_unheard(run: &mut Run) {
+    let group = run.group;
+    for (node, view) in run.views() {
+        for person in view.unheard {
+            run.mesh.call(node, |node, now| node.pass_over(now, group, person));
+        }
+    }
+    run.pass(10_000);
+}
+
+/// Each user lets those stay whom they are asked about.
+fn withdraw_removals(run: &mut Run) {
     let group = run.group;
     for (node, view) in run.views() {
         for person in view.questions {
             run.mesh.call(node, |node, now| node.withdraw(now, group, person));
-        }
-        for person in view.unheard {
-            run.mesh.call(node, |node, now| node.pass_over(now, group, person));
         }
     }
 }

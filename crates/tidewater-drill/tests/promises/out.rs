@@ -307,3 +307,27 @@ fn a_message_comes_from_someone_whose_join_is_overturned_in_the_only_ledger_that
     mesh.run_for(secs(120));
     assert_eq!(mesh.inbox(2, group), ["from a guest"]);
 }
+
+/// Node 5 holds what nobody will take from it, invites node 6 on top of that, and is gone.
+#[test]
+fn a_guest_is_told_that_its_join_was_refused_if_it_follows_what_nobody_will_take() {
+    let (mut mesh, group) = settled(7, 5);
+    mesh.partition([NodeSet::from([0, 1, 5]), NodeSet::from(2..5)]);
+    mesh.remove(0, group, 2);
+    mesh.add(0, group, 5);
+    mesh.remove(2, group, 4);
+    mesh.run_for(secs(5));
+    [2, 4].into_iter().for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+    mesh.partition([NodeSet::from(0..2), NodeSet::from([3, 5, 6])]);
+    mesh.run_for(secs(30));
+    mesh.inflict(3, NodeFault::Destroy);
+    mesh.remove(0, group, 3);
+    mesh.add(5, group, 6);
+    mesh.run_for(secs(10));
+    mesh.inflict(5, NodeFault::Destroy);
+
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert!(!mesh.roster(0, group).contains(6));
+    assert_eq!(mesh.standing(6, group), Some(Standing::Refused));
+}
