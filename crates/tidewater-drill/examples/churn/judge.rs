@@ -10,7 +10,8 @@ use crate::run::Run;
 pub fn judge(run: &mut Run) {
     check_rest(run);
     check_standings(run);
-    pass_over_the_unheard(run);
+    // A node may name more people once the first have been passed over.
+    (0..3).for_each(|_| pass_over_the_unheard(run));
     check_updates(run);
     withdraw_removals(run);
     check_sending(run);
@@ -103,7 +104,8 @@ fn pass_over_the_unheard(run: &mut Run) {
     let group = run.group;
     for (node, view) in run.views() {
         for person in view.unheard {
-            run.mesh.call(node, |node, now| node.pass_over(now, group, person));
+            let done = run.mesh.call(node, |node, now| node.pass_over(now, group, person));
+            run.log(format!("n{node} CALL pass over {person:?} {done:?}"));
         }
     }
     run.pass(10_000);
@@ -131,7 +133,8 @@ fn check_sending(run: &mut Run) {
         if let DeliveryState::Waiting(why) = run.mesh.delivery(by, group, id).state
             && has_company
         {
-            run.fail("waiting", format!("n{by} {why:?}"));
+            let unheard = run.mesh.group(by, group).map(|it| it.unheard);
+            run.fail("waiting", format!("n{by} {why:?} for {unheard:?}"));
         }
     }
 }
