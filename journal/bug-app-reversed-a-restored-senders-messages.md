@@ -26,4 +26,5 @@ A new kind of event, and the disk format is 7. While such a message still waits,
 
 ## Attempts to break it
 
-A second reader showed that the first fix missed the sender's own screen and leftovers, and replaced it. Nobody has yet tried the present one.
+A second reader showed that the first fix missed the sender's own screen and leftovers, and replaced it.
+Another moved entries at random in 200 histories, and the index always ended in the right order (`send_order::however_often_messages_are_moved_…`). The inbox's lifting of clocks has not been tried.

@@ -31,7 +31,7 @@ Of 20 new `rsync` copies under load, 18 were whole and 2 were set aside. Real `r
 ## Attempts to break it
 
 A second reader broke the first fix, which looked only at the header and at a journal's times, by writing a mixed copy over the files in place: 53 of 59 opened with wrong rows.
-Another put older pages into a real store, singly and at random, and all 47 mixtures were set aside. The journal's birth was tried by reading only.
+Another put older pages into a real store, singly and at random, and all 47 mixtures were set aside. Fourteen kills and stops under load were none of them taken for a copy, and a `cp -a` was.
 But the app's index was not covered. With `conversations.db` from before a checkpoint and its log from after, the app had 543 of 549 messages, and now has all.
 An index that was not closed is now read in full when the app first asks, and is built again if it does not fit its cursor (`keeper::tests::a_copy_whose_file_is_older_than_its_log_lacks_nothing`).
 That slows the first page after a kill. A copy can still pass if all that it missed were changes to entries, such as pins.

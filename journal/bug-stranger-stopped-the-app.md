@@ -26,4 +26,4 @@ The same 150 groups now give a list of 2 bytes, and a peak of 57 MB.
 
 ## Attempts to break it
 
-A second reader ran the first attack again on real nodes, and tried no other.
+A second reader ran the first attack again on real nodes, and tried no other. Another looked for more, by reading only, and found none.
