@@ -32,4 +32,6 @@ One more request whenever the page connects. Phones are not affected: they know 
 
 ## Attempts to break it
 
-None yet.
+A second reader offered the proof, the run and an earlier run's pass as tokens, and all were refused. **But a page that nobody touches is not safe either.**
+Chromium's clock was put on by 25 hours while an impostor held the port. Five minutes later it fetched the impostor's service worker by itself, which loaded a page that sent the token.
+That is the open hole by another door, and the README no longer says that an open page is safe. It takes over five minutes, so no test repeats it. Holding the port would close both.
