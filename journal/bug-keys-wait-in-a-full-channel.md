@@ -21,7 +21,7 @@ Kept:
 
 Together those took the late seeds from 56 to 25 of 3,000 that were not tuned on. Some forty other changes were switched on and off at random over 3,500 runs, and few were more than noise. These gained nothing: asking a second lead after 1.5 s,
 shorter or longer turns to commit, sending each fetch twice, a cheaper opening for keys, and believing a hello that came before the ledger. Holding hellos and commits to a fixed pace made it far worse.
-What is left probably needs fewer steps in a row, and fewer hellos.
+With all fixes so far, 8 of 800 seeds from 661000000 on were late. What is left probably needs fewer steps in a row, and fewer hellos.
 
 ## Cost
 
