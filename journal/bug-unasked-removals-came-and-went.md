@@ -21,7 +21,7 @@ None.
 
 ## Tests
 
-`camps::a_member_of_the_other_side_stays_removed_when_its_remover_gives_way` is one turn of that wheel, as the record has it. `churn --split` demands that no member enters a new epoch from ten seconds after the heal.
+`camps::a_member_of_the_other_side_stays_removed_when_its_remover_gives_way` is one turn of that wheel, as the record has it. `churn --split` demands that no member enters a new epoch from ten seconds after the heal, but never drew this case. On real processes the profile `schism` now holds for the seed that showed it, and for one more. Timing differs from run to run, so that shows little.
 
 ## Attempts to break it
 
