@@ -25,14 +25,17 @@ Two things did not work. Letting a removal of the witness end the wait leaked, s
 
 After a lost disk, messages wait for the slowest member, and for a tap if anyone is gone, or was lately removed and keeps silent. A move of the folder to another disk, or a change of its owner, counts as a copy, and so does an invitation by a card from before one.
 The card tag has eight bytes, not two. A node in an outpost has to find a relay to every member, so each find through a relay now pays for six more probes,
-and a relay looks for anyone in its address book, not only for those whom it has dealt with. `relay-finds-a-wiped-outpost.toml` never sent without those.
+and a relay looks for anyone in its address book, not only for those whom it has dealt with. `relay-finds-a-wiped-outpost.toml` never sent without those. In a large group it also tries
+the gateway and each member in turn as a relay, without which `large-29` of the first swarm never sent.
 
 ## Tests
 
 `witnesses::`, `doubts::`, `lost_disk_swarm::`, the program's `lost_disks::`, and `web/tests/lost-disk.test.js`. The two traced runs are `witnesses::members_who_were_restored_together_do_not_take_each_others_word_while_the_witness_is_away`
 and `witnesses::a_wiped_node_that_is_invited_again_waits_for_a_witness_whom_that_side_has_put_out`.
 
-On real processes, nothing now leaks after a wipe or after any of the five ways to restore.
+On real processes, nothing now leaks after a wipe or after any of the five ways to restore. Of 3,000 small and 100 large scenarios on new seeds, none leaks.
+One large one jams, on a queue of 20 ms. A run's slowest rejoin takes 4 s at the median and 16 s at the 90th percentile, where it took 1.9 and 5.1, since these scenarios keep the witness away.
+An earlier 3,000 showed [a wrong order](bug-own-message-held-by-the-just-removed.md) and [a false alarm](bug-verdict-took-a-new-removal-for-the-old.md).
 
 ## Attempts to break it
 
