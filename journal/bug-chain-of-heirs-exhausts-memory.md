@@ -24,4 +24,4 @@ Someone who has lost more than 16 devices lacks the history of the earliest.
 
 ## Attempts to break it
 
-None yet.
+A second reader offered a chain of 7,000 as updates, with no summary. The peak was 59 MB. But it took 16 s on a busy machine, which led to [signatures that were not rationed](bug-signatures-were-not-rationed.md).

@@ -28,4 +28,5 @@ In a joiner's first day, a member can lead it to a false ledger. A wiped node th
 
 ## Attempts to break it
 
-A second reader broke the first fix twice: with a clock that jumps, and by turning it against a node that had the true ledger. Both are in the tests. Nobody has tried the mending yet.
+A second reader broke the first fix twice: with a clock that jumps, and by turning it against a node that had the true ledger. Both are in the tests.
+Another used going over against a newcomer, to [open the door to a made-up heir](bug-officer-reads-through-a-false-heir.md). That is mended.

@@ -12,7 +12,7 @@ Nothing checked that whoever confirmed a replacement in a summary ever had a sea
 
 ## Fix
 
-The door follows a replacement only if the epoch lists its confirmer, who could read it anyway, or if this node knows the confirmer at first hand. For that it was never wiped, has held the epoch's ledger, and had the confirmer in its ledger each time that it lost a seat.
+The door follows a replacement only if the epoch lists its confirmer, who could read it anyway, or if this node knows the confirmer at first hand. For that it was never wiped, has never gone over from its giver's ledger, has held the epoch's ledger, and had the confirmer in its ledger each time that it lost a seat.
 
 ## Cost
 
@@ -26,4 +26,6 @@ The second is now also stopped by [leaving the false ledger](bug-false-summary-c
 
 ## Attempts to break it
 
-A second reader broke the first fix, which went by the people known at the first loss of a seat: a newcomer's first ledger can be the false one. That is the last test. Nobody has tried the mending yet.
+A second reader broke the first fix, which went by the people known at the first loss of a seat: a newcomer's first ledger can be the false one. That is the last test.
+Another broke the mending. A later joiner with a revoked officer's key [led a newcomer to a false ledger](bug-false-summary-captures-a-wiped-node.md), and got the key of an epoch from before its own join. A node that has gone over now knows nobody at first hand:
+`summaries::nor_through_a_newcomer_whom_a_later_one_has_led_to_a_false_summary`, which failed before. Nobody has tried that mending yet.

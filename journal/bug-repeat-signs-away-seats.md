@@ -24,4 +24,4 @@ A node that lacks the past leaves such repeats to others.
 
 ## Attempts to break it
 
-None yet.
+A second reader began the old branch at a true summary of the attacker's own, deeper than the signer's origin. A repeat is then signed, but it vouches for nothing that its receiver lacks, and both guests keep their seats. That is in the test.

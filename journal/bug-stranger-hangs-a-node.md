@@ -30,4 +30,4 @@ Against a real process, the node now answers after the attack and at both later 
 
 ## Attempts to break it
 
-None yet.
+A second reader served a past full of false summaries, had it unfolded at ten points and restarted the node after each. It held (`past::a_past_that_is_full_of_false_summaries_breaks_nothing_when_it_is_unfolded`). The fuzz target makes up no past.

@@ -24,4 +24,5 @@ A node that began at a summary shows the group as a request until it has fetched
 
 ## Attempts to break it
 
-A second reader broke the first fix in those two ways, and mended it. Nobody has tried the mending yet.
+A second reader broke the first fix in those two ways, and mended it.
+Another looked for a way to bring a colleague's join from another group in through the past, by reading only, and found none. The cost above [can keep an invitation out](bug-strangers-keep-out-an-old-invitation.md).

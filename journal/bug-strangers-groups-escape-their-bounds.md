@@ -1,6 +1,6 @@
 # Strangers' groups took gigabytes, and kept out colleagues' invitations
 
-**Fixed.** Hang.
+**Partly fixed.** Hang.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ Allowing only 16 requests was the simpler way. But after a wipe every group is a
 
 Unaccepted groups wait once they have 26,000 people between them, or their room is spent otherwise. Accepting one lifts that. A summary of over 4 MB, which is 100,000 leavers, is not fetched for an untouched group.
 
-The bound is on what a node holds. What it takes for a moment, to judge one offer, is not measured.
+The bound is on what a node holds. Judging an offer takes more for a moment. In four trials with one offer near the limits, the peak was 35 to 83 MB, of which the node kept 17 to 43. That was not tried in a full room.
 
 ## Tests
 
@@ -32,4 +32,4 @@ The second and third are the cases that first showed it. The first leaves a node
 
 ## Attempts to break it
 
-None yet.
+A second reader found four ways round: [hellos](bug-hellos-kept-their-lists.md), [short stretches](bug-short-stretches-made-long-requests.md) and [signatures](bug-signatures-were-not-rationed.md), which are mended, and [an old invitation](bug-strangers-keep-out-an-old-invitation.md), which is not.

@@ -37,4 +37,5 @@ The two long splits that showed it are in `scenarios/regressions`, and now keep 
 
 ## Attempts to break it
 
-A first version took at most 16,384 updates, waited 3 s, never asked a peer twice, and neither metered nor weighed its pages, nor checked the summary that they began with. Two readers found those faults. Nobody has yet tried this one.
+A first version took at most 16,384 updates, waited 3 s, never asked a peer twice, and neither metered nor weighed its pages, nor checked the summary that they began with. Two readers found those faults.
+A third served made-up pasts as a stranger. False summaries broke nothing, but [short stretches](bug-short-stretches-made-long-requests.md) and [signatures](bug-signatures-were-not-rationed.md) escaped the bounds.

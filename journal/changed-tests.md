@@ -156,6 +156,13 @@ Two rules of the listening were held against [the threat model](../docs/threat-m
 |---|---|---|
 | `lost::a_revoked_officers_made_up_heir_…` | It asserted that a former member who is not enrolled gives the heir a key. It now asserts that none does. | The same attack, which must still get the heir seated in that member's ledger. |
 | `lost::a_member_who_is_no_admin_…_taken_back` | It asserted that the admin is put out. It now asserts that the admin keeps its seat at both honest members. | The same attack, watched for 10 s more, and the offer must have been fetched. |
+
+Someone who had written none of them read every change to the attack tests and to the fuzzer's checks, here and below. These two, the `known_issue_…` tests and the fuzzer's checks are as strict as they say. Three were looser:
+
+- `Siege::outlast` passed the culprit over at every node, in every test. It now does so only at a node that is in doubt.
+- `limits::a_removed_member_who_removes_people_through_…` gave the group up to 10 s more to agree. It again goes on as soon as the harm is done.
+- Nothing tested any more that a removal ends a listening which a member drags out, and a lie about a node's own messages can still drag out a plain restart. `hellos::a_member_who_keeps_a_restarted_node_listening_…` has the old assertions.
+
 ## Expiry by running time
 
 | test | the change | why it is as strict |

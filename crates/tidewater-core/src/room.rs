@@ -46,10 +46,15 @@ impl Room {
             || self.written_bytes >= tuning::UNTOUCHED_WRITES_WHEN_SHORT
     }
 
+    /// Whether half of its work is spent.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.paid_at - now >= time_for(tuning::UNTOUCHED_WORK.at_once / 2)
+    }
+
     /// Whether a new group might not fit.
     pub fn is_tight(&self, now: Instant) -> bool {
         self.is_spent(now)
-            || self.paid_at - now >= time_for(tuning::UNTOUCHED_WORK.at_once / 2)
+            || self.is_busy(now)
             || self.load.ledgers >= tuning::MOST_UNTOUCHED_WEIGHT / 2
             || self.load.gathered >= tuning::MOST_UNTOUCHED_GATHERED / 2
     }

@@ -135,6 +135,8 @@ pub struct Stranger {
     pub intruder: Intruder,
     /// What it gives to whoever asks for a group's ledger,
     pub ledgers: BTreeMap<GroupId, Whole>,
+    /// to whoever asks what led up to one of these updates,
+    pub past: BTreeMap<UpdateId, Whole>,
     /// and to the next who asks for an epoch.
     pub proof: Option<Proof>,
     /// An organisation costs nothing but a key.
@@ -149,7 +151,8 @@ impl Stranger {
         let mut intruder = Intruder::new(identity.clone());
         intruder.locate(victim.person, victim.whereabouts.addresses[0]);
         let organisation = Signatory::organisation(key("organisation", 0), "Made up");
-        Stranger { identity, victim, intruder, ledgers: BTreeMap::new(), proof: None, organisation }
+        let (ledgers, past) = Default::default();
+        Stranger { identity, victim, intruder, ledgers, past, proof: None, organisation }
     }
 
     /// The founding of one of its groups.
@@ -199,6 +202,10 @@ impl Stranger {
             let answer = match talk {
                 Talk::Ask(id, Request::Ledger(at)) => {
                     Talk::Answer(id, Answer::Ledger(ledger.page(&at)))
+                }
+                Talk::Ask(id, Request::Past(at)) => {
+                    let page = self.past.get(&at.landmarks[0]).map(|it| it.page(&at));
+                    Talk::Answer(id, page.map_or(Answer::Nothing, Answer::Ledger))
                 }
                 Talk::Ask(id, request) => {
                     let proof = self.proof.take_if(|_| matches!(request, Request::Epoch(..)));

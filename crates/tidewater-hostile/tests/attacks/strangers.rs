@@ -35,10 +35,10 @@ use crate::{
     siege::{MOMENT, SETTLE, Siege},
 };
 
-const MB: u64 = 1 << 20;
+pub const MB: u64 = 1 << 20;
 
 /// What the node holds, which shows when it is stopped. It is then started again.
-fn memory(alone: &mut Alone) -> u64 {
+pub fn memory(alone: &mut Alone) -> u64 {
     let node = alone.restart();
     allocation_counter::measure(|| drop(node)).bytes_current.unsigned_abs()
 }
@@ -323,6 +323,25 @@ fn strangers_groups_share_one_ration_of_work() {
     assert!((30..70).contains(&taken), "{taken} summaries of 600 KB were checked in 10 s");
 }
 
+/// These updates mean nothing, and all their cost is in their signatures.
+#[test]
+fn that_ration_counts_the_signatures_in_their_pages() {
+    let mut alone = Alone::start();
+    for number in 0..60 {
+        let Stranger { identity, .. } = &alone.stranger;
+        let mut ledger = Whole::from_summary(identity, &alone.stranger.summary(number));
+        for _ in 0..1000 {
+            let merge = signed(identity, ledger.seat.unwrap(), ledger.heads(), Action::Merge);
+            ledger.updates.push(merge);
+        }
+        alone.stranger.offer(alone.stranger.founding(number).founds().unwrap(), ledger);
+        alone.pass(MOMENT / 10);
+    }
+    alone.pass(MOMENT);
+    let taken = alone.node.groups().len();
+    assert!((25..50).contains(&taken), "{taken} thousand signatures were checked in 3.5 s");
+}
+
 #[test]
 fn strangers_ledgers_do_not_fill_the_last_of_the_disk() {
     let mut alone = Alone::start();
@@ -345,6 +364,25 @@ fn strangers_whose_ledgers_fill_their_room_keep_out_no_colleagues_invitation() {
     siege.converge(group, 0..3);
     siege.remove(1, group, 2);
     siege.converge(group, 0..2);
+}
+
+/// Node 0 is away for so long after the invitation that a summary has come to stand for it.
+#[test]
+#[should_panic(expected = "the invitation is not heard")]
+fn known_issue_strangers_keep_out_no_colleagues_invitation_that_is_very_old() {
+    let mut siege = Siege::start(2, 3);
+    let mut stranger = siege.stranger(1, 1);
+    press_groups(&mut siege, &mut stranger, 200, 0);
+    siege.partition([0..1, 1..3]);
+    let group = siege.create_group(1..3);
+    siege.add(1, group, 0);
+    for number in 0..1500 {
+        siege.command(1, |node, now| node.rename(now, group, &format!("day {number}")));
+        siege.run_for(MOMENT / 5);
+    }
+    siege.heal();
+    siege.run_for(12 * SETTLE);
+    assert!(siege.group(0, group).is_some_and(|it| !it.is_request), "the invitation is not heard");
 }
 
 /// Node 1 is a colleague, and its node speaks to node 0 of any group that lists both.

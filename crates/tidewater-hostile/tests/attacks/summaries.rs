@@ -147,6 +147,33 @@ fn nor_through_a_member_who_once_believed_a_false_summary() {
     assert!(!heir.intruder.has_heard_key(old.key()), "it has the key");
 }
 
+/// Node 2 is new, and node 3 joins after a message. It has a revoked officer's key too, and shows node 2
+/// a ledger in which those who told it of the group have no seat.
+#[test]
+fn nor_through_a_newcomer_whom_a_later_one_has_led_to_a_false_summary() {
+    let mut siege = Siege::start_after(2, 6, |mesh| mesh.enrol(0..6, 4..6));
+    let (id, signatory, victim) = (siege.id, officer(&siege, 4), siege.person(0));
+    siege.revoke(5, 4, 0);
+    siege.add(0, id, 2);
+    siege.converge(id, 0..3);
+    siege.send(0, id, "the safe house is at 12 Mill Lane");
+    siege.run_for(SETTLE);
+    let old = siege.head(0);
+    siege.add(0, id, 3);
+    siege.converge(id, 0..4);
+
+    let (mut liar, mut heir) = (siege.turn(3), siege.stranger(78, 0));
+    let mut summary = later_summary(&siege);
+    summary.official.updates.push(made_up_heir(&siege, &signatory, &heir));
+    summary.seats.retain(|it| siege.people(2..4).contains(&it.1.person));
+    summary.seats.push(seat(profile(&heir.forger.identity), victim));
+    tell_summary(&mut siege, &mut liar, 2, &summary);
+    assert!(siege.is_seated(2, heir.forger.id()), "it did not go over");
+    heir.ask(siege.person(2), Request::Epoch(Which::Tag(old.tag()), heir.forger.asker()));
+    siege.pass(SETTLE, &mut [&mut heir]);
+    assert!(!heir.intruder.has_heard_key(old.key()), "it has the key");
+}
+
 /// Node 2 removes node 3 and is then wiped, with no member in reach. Node 3 has a summary in which it
 /// has been invited again.
 fn wiped_remover() -> (Siege, Enemy, Summary) {
@@ -234,7 +261,8 @@ fn known_issue_a_wiped_member_does_not_write_to_a_liar_who_lists_no_real_member(
 
 /// Node 1 brought in nodes 4 and 5, and has since been removed in good order. Node 3 was removed long
 /// before. It shows node 2 the ledger of its own time, and passes on what node 2 signs for that.
-fn removed_member_asks_for_repeats(was_wiped: bool) {
+/// It may begin that at a summary of its own, which is later than anything that node 2 begins at.
+fn removed_member_asks_for_repeats(was_wiped: bool, has_summary: bool) {
     let mut siege = Siege::start(4, 6);
     let (id, mut culprit) = (siege.id, siege.expel(3));
     [4, 5].into_iter().for_each(|guest| _ = siege.add(1, id, guest));
@@ -253,7 +281,12 @@ fn removed_member_asks_for_repeats(was_wiped: bool) {
 
     (0..1600).for_each(|_| _ = culprit.forger.update(Action::Merge));
     let Offer { updates, seat, .. } = culprit.forger.offer();
-    let ledger = Whole { summary: Vec::new(), updates, seat };
+    let mut ledger = Whole { summary: Vec::new(), updates, seat };
+    if has_summary {
+        let summary = culprit.forger.ledger.summary();
+        let waist = culprit.forger.update(Action::Summary(summary.hash()));
+        ledger = Whole { summary: summary.encode(), updates: vec![waist], seat };
+    }
     let [elder, signer] = [0, 2].map(|node| siege.person(node));
     culprit.talk(signer, Talk::Hello(ledger.hello()));
     siege.suffer(3 * SETTLE, &mut culprit, |culprit| {
@@ -262,7 +295,11 @@ fn removed_member_asks_for_repeats(was_wiped: bool) {
                 Talk::Ask(id, Request::Ledger(at)) => {
                     culprit.talk(peer, Talk::Answer(id, Answer::Ledger(ledger.page(&at))));
                 }
-                Talk::Untold(removals) => culprit.talk(elder, Talk::Untold(removals)),
+                Talk::Untold(removals) => {
+                    culprit.forger.ledger.insert_all(&removals);
+                    culprit.serve(elder, Answer::Ledger(culprit.forger.offer()));
+                    culprit.talk(elder, Talk::Untold(removals));
+                }
                 _ => {}
             }
         }
@@ -272,5 +309,7 @@ fn removed_member_asks_for_repeats(was_wiped: bool) {
 
 #[test]
 fn a_removed_member_cannot_have_a_once_wiped_member_sign_away_the_seats_of_others() {
-    [false, true].into_iter().for_each(removed_member_asks_for_repeats);
+    for (was_wiped, has_summary) in [(false, false), (true, false), (true, true)] {
+        removed_member_asks_for_repeats(was_wiped, has_summary);
+    }
 }
