@@ -73,6 +73,11 @@ impl Book {
         Book { entries: saved.into_iter().collect(), ..Book::default() }
     }
 
+    /// How many people a ledger or a card has named.
+    pub fn crowd(&self) -> usize {
+        self.entries.values().filter(|entry| !entry.is_stranger).count()
+    }
+
     /// The entry of someone who is no stranger. No other is worth a place on the disk.
     pub fn acquaintance(&self, person: PersonId) -> Option<&Entry> {
         self.entries.get(&person).filter(|entry| !entry.is_stranger)

@@ -81,6 +81,8 @@ pub struct Path {
     pub address: Option<SocketAddr>,
     /// All the addresses that it may be at. Openings and probes go to each, and a handshake chooses.
     candidates: Vec<SocketAddr>,
+    /// Whether it is no stranger, though it has called and was never looked up.
+    pub is_known: bool,
     /// Those through whom it has said that it can be reached.
     pub relays: Vec<PersonId>,
     /// Someone who has said that it hears this peer, and until when that is believed.
@@ -117,6 +119,11 @@ impl Path {
 
     pub fn first_hop(&self) -> Option<Hop> {
         self.route()?.first().copied()
+    }
+
+    /// Its address, unless it is a stranger who has called. Those must not be able to feign a jam.
+    pub fn witness(&self) -> Option<SocketAddr> {
+        self.address.filter(|_| self.is_known || !self.candidates.is_empty())
     }
 
     pub fn is_relayed(&self) -> bool {

@@ -1,0 +1,94 @@
+//! The rule of the brake: what all nodes together offer a link falls while it answers badly, whatever
+//! their other peers do.
+
+use std::{cell::Cell, rc::Rc};
+
+use super::*;
+
+/// The first few are behind the pipe.
+const FAR: usize = 8;
+const NODES: usize = 48;
+const PIPE_KBIT_S: u64 = 48;
+const PIPE_BYTES_PER_S: usize = 125 * PIPE_KBIT_S as usize;
+
+fn crosses(from: usize, to: usize) -> bool {
+    (from < FAR) != (to < FAR)
+}
+
+/// Nodes that each know of a `crowd`.
+fn mesh(crowd: usize) -> Mesh {
+    let mut mesh = Mesh::acquainted_at(NODES, ms(2));
+    mesh.nets.iter_mut().for_each(|net| net.set_crowd(crowd));
+    mesh
+}
+
+/// Each second, every near node greets a far one and looks for it, and talks with five near ones.
+fn talk(mesh: &mut Mesh, seconds: usize) {
+    for round in 0..seconds {
+        for node in FAR..NODES {
+            let far = (node + round) % FAR;
+            let hello = Outgoing { subject: Some(1), is_digest: true, ..outgoing(vec![1; 150]) };
+            mesh.send_with(node, far, hello);
+            mesh.seek(node, far);
+            for near in (1..=5).map(|step| FAR + (node - FAR + step) % (NODES - FAR)) {
+                mesh.send(node, near, Class::Live, vec![2; 300]);
+            }
+            mesh.run(s(1) / (NODES - FAR) as u32);
+        }
+        mesh.events.clear();
+    }
+}
+
+/// What a pipe is offered after 40 s of that, in hundredths of what it carries.
+fn offered(crowd: usize, queue: Duration) -> usize {
+    let (mut mesh, bytes) = (mesh(crowd), Rc::new(Cell::new(0)));
+    let count = bytes.clone();
+    let is_piped = move |from, to, datagram: &[u8]| {
+        count.set(count.get() + usize::from(crosses(from, to)) * (datagram.len() + 28));
+        crosses(from, to)
+    };
+    mesh.shared = Some((Channel::new(PIPE_KBIT_S, queue), Box::new(is_piped)));
+    talk(&mut mesh, 40);
+    bytes.set(0);
+    talk(&mut mesh, 20);
+    100 * bytes.get() / (20 * PIPE_BYTES_PER_S)
+}
+
+#[test]
+fn what_all_offer_a_full_pipe_falls_by_half_or_more_however_well_others_answer() {
+    for queue in [ms(100), s(2), s(8)] {
+        let [unbraked, braked] = [0, 300].map(|crowd| offered(crowd, queue));
+        assert!(unbraked > 150 && 2 * braked < unbraked, "{queue:?}: {unbraked}% and {braked}%");
+    }
+}
+
+#[test]
+fn a_path_that_is_cut_is_no_jam_and_is_found_at_once_when_it_is_back() {
+    let mut mesh = mesh(300);
+    mesh.cut(crosses);
+    talk(&mut mesh, 20);
+    assert!(mesh.nets.iter().all(|net| net.jam(mesh.now) == Jam::None));
+    mesh.heal();
+    talk(&mut mesh, 3);
+    assert!((FAR..NODES).all(|from| (0..FAR).all(|to| mesh.reach(from, to) == Reach::Up)));
+    assert!(mesh.nets.iter().all(|net| net.jam(mesh.now) != Jam::Present));
+}
+
+#[test]
+fn a_link_that_only_loses_much_is_no_jam() {
+    let mut mesh = mesh(300);
+    mesh.loss = 0.25;
+    talk(&mut mesh, 30);
+    let jammed = mesh.nets.iter().filter(|net| net.jam(mesh.now) == Jam::Present).count();
+    assert!(jammed <= NODES / 10, "{jammed}");
+}
+
+#[test]
+fn one_peer_who_answers_late_is_no_jam() {
+    let mut mesh = mesh(300);
+    mesh.radios[0] = Channel::new(4, s(8));
+    for _ in 0..20 {
+        talk(&mut mesh, 1);
+        assert!(mesh.nets[FAR..].iter().all(|net| net.jam(mesh.now) != Jam::Present));
+    }
+}
