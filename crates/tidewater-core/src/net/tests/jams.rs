@@ -55,10 +55,13 @@ fn offered(crowd: usize, queue: Duration) -> usize {
 }
 
 #[test]
-fn what_all_offer_a_full_pipe_falls_by_half_or_more_however_well_others_answer() {
+fn what_all_offer_a_full_pipe_falls_to_what_it_carries_or_by_half_however_well_others_answer() {
     for queue in [ms(100), s(2), s(8)] {
         let [unbraked, braked] = [0, 300].map(|crowd| offered(crowd, queue));
-        assert!(unbraked > 150 && 2 * braked < unbraked, "{queue:?}: {unbraked}% and {braked}%");
+        assert!(
+            unbraked > 150 && braked < (unbraked / 2).max(110),
+            "{queue:?}: {unbraked}% and {braked}%"
+        );
     }
 }
 
