@@ -100,3 +100,47 @@ fn a_removal_is_not_called_already_done_before_every_member_has_been_heard() {
     assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
     mesh.converge(group, 0..3);
 }
+
+/// Node 0 leaves, and node 1 is lost. So the removal reaches nobody, and node 0 drops it when it is
+/// invited again, this many updates later. It hears of node 4's later seat only then.
+fn returns_after(own_updates: usize, their_updates: usize) {
+    let (mut mesh, group) = missed();
+    let age = |mesh: &mut Script, by, updates| {
+        for count in 0..updates {
+            mesh.command(by, |node, now| node.rename(now, group, &format!("name {count}")));
+            mesh.run_for(secs(1) / 10);
+        }
+    };
+    age(&mut mesh, 0, own_updates);
+    mesh.remove(0, group, 0);
+    mesh.run_for(secs(5));
+    mesh.inflict(1, NodeFault::Destroy);
+    (0..2).for_each(|whom| _ = mesh.remove(2, group, whom));
+    age(&mut mesh, 2, their_updates);
+    mesh.add(2, group, 0);
+    mesh.heal();
+    mesh.wait_for(secs(30), |mesh| mesh.agree(group, [0, 2]));
+    check_asked(&mut mesh, 0, group);
+}
+
+#[test]
+fn nor_does_a_remover_who_drops_the_removal_as_it_takes_the_later_seat() {
+    returns_after(0, 0);
+}
+
+#[test]
+fn nor_does_one_who_begins_again_at_a_summary() {
+    returns_after(300, 1000);
+}
+
+/// Nodes 2 and 3 knew of the later seat first, so they are asked nothing.
+#[test]
+#[should_panic(expected = "node 4 has read it")]
+fn known_issue_nobody_writes_to_someone_whose_removal_missed_a_later_seat() {
+    let (mut mesh, group) = missed();
+    mesh.heal();
+    mesh.converge(group, 0..5);
+    mesh.send(3, group, "not for node 4");
+    mesh.run_for(secs(10));
+    assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
+}
