@@ -227,3 +227,24 @@ fn a_guest_is_told_that_its_join_was_refused_although_what_was_refused_unmakes_t
     assert!(mesh.agree(group, 0..3));
     assert_eq!(mesh.standing(3, group), Some(Standing::Refused));
 }
+
+/// The same, but node 3 hears of its refusal from node 2, who is lost before the admin adds it.
+#[test]
+fn a_guest_is_refused_no_more_once_an_admin_has_added_it_although_whoever_refused_it_is_gone() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
+    choose(&mut mesh, 0, group, &[0]);
+    mesh.add(1, group, 3);
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(10));
+    mesh.partition([0..1, 1..4]);
+    mesh.wait_for(secs(30), |mesh| mesh.standing(3, group) == Some(Standing::Refused));
+    mesh.run_for(secs(30));
+    mesh.inflict(2, NodeFault::Destroy);
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.standing(3, group), Some(Standing::Refused));
+    mesh.heal();
+    mesh.add(0, group, 3);
+    mesh.wait_for(secs(30), |mesh| mesh.agree(group, [0, 1, 3]));
+    mesh.wait_for(secs(10), |mesh| mesh.standing(3, group) == Some(Standing::Member));
+}
