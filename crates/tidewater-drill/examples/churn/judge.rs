@@ -99,11 +99,16 @@ fn check_updates(run: &mut Run) {
     }
 }
 
-/// A node that has lost its disk waits for its user to do so.
+/// A node that has lost its disk waits for its user to do so, but never for a member who is with it.
 fn pass_over_the_unheard(run: &mut Run) {
     let group = run.group;
     for (node, view) in run.views() {
         for person in view.unheard {
+            let theirs = run.mesh.standing(run.index(person), group);
+            if theirs == Some(Standing::Member) && run.mesh.agree(group, [node, run.index(person)])
+            {
+                run.fail("unheard", format!("n{node} waits for n{}", run.index(person)));
+            }
             let done = run.mesh.call(node, |node, now| node.pass_over(now, group, person));
             run.log(format!("n{node} CALL pass over {person:?} {done:?}"));
         }
