@@ -1,6 +1,6 @@
 # A removal was called applied, and its person stayed in and read on
 
-**Fixed.** Security.
+**Partly fixed.** Security.
 
 ## How it showed
 
@@ -15,8 +15,10 @@ A removal ends one seat. Nothing asked whether the join that gave the next seat 
 
 When a node takes a new seat that was given in ignorance of a removal which it had applied, or had made itself, that person becomes a *question*. The node seals nothing until someone has removed them again, or its user lets them stay.
 That holds for the starter, also if it has been out meanwhile, and for everyone else who had applied the removal, so also if the starter is gone.
+A node that drops such a removal as it takes the later seat is asked too. One that begins again at a summary can't tell what an invitation had seen, and is asked about everyone who was out and is back.
 
-The word stays *applied*, since the seat that the removal named has ended. Members who took the invitation first write to that person until the removal is repeated, as anyone does who has yet to hear of one.
+**What is left.** The word stays *applied*, since the seat that the removal named has ended, and the person is a member. Those who took the invitation first are asked nothing, and write to that person until someone removes them again.
+Having the starter do that by itself was tried, and was worse: see below. To ask every member is left to try. It would stop the whole group whenever two remove someone at once and one of them invites that person back.
 
 ## Cost
 
@@ -25,8 +27,12 @@ A tap, by each member who had applied the removal, unless one of them repeats it
 ## Tests
 
 `missed_removals::*`. The first is the case that showed it. `churn 118 1 --admins` and `churn 30163 1 --period 2 --disks` were both of a starter who had been out, and now pass.
+What is left is `known_issue_nobody_writes_to_someone_whose_removal_missed_a_later_seat`.
 
 ## Attempts to break it
 
 The first fix had the starter remove the person again by itself. A check on real processes broke that: a removal from the start of a split ended a seat that had been given thirteen invitations later, and that no client had named.
-No node can tell which of two concurrent wishes is the later, so now a person decides. Nobody has yet tried this version.
+No node can tell which of two concurrent wishes is the later, so now a person decides.
+
+A second reader broke this version twice. A remover who had left, and whose removal had reached nobody, was invited back, dropped it, and wrote to the person unasked. So did one who came back after a thousand updates, at a summary.
+Both are mended, and their tests fail without that.

@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+By reading only: a second reader looked for unpaid work. The exemption is for one account at one instant, and ends with the next unfolding or fold, so nothing was found.

@@ -18,6 +18,7 @@ And a guest learned of its refusal only if its own ledger had admins who could s
 
 In a group that has ever chosen admins, a member always compares ledgers with one who lags, and looks there for another join to speak under. If that ledger would not seat it, its standing becomes `refused`.
 Without admins a join can be refused too, if it follows an update that nobody will take. So in any group a node looks in that way at a member who goes on not listing it.
+The refusal ends when that member lists it, or is out of reach while another does.
 
 A schism in a group with admins has [a file of its own](bug-a-side-without-its-admins-lists-the-other.md).
 
@@ -32,3 +33,6 @@ In such a group, a member who has kept to another ledger for 3 s is asked for it
 ## Attempts to break it
 
 A second reader ran the seeds that were left by the first half of the fix, which led to the second half.
+
+Another broke the second half: a guest whom an admin had since added said `refused` for good, if the member who had refused it was gone. That is mended, and
+`admins::a_guest_is_refused_no_more_once_an_admin_has_added_it_although_whoever_refused_it_is_gone` fails without it. Of 3,400 new seeds of `churn --admins`, one ends apart, in a schism whose side has no admin.

@@ -25,4 +25,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader read it, and ran 300 new seeds of `churn --split`, 200 of them with admins. All came to rest.

@@ -205,13 +205,18 @@ The swarm's known issue would also have been content with a seed that could not 
 |---|---|---|
 | `summaries::a_member_is_told_that_nobody_in_reach_has_what_it_missed_…` | The only holder goes off as soon as the joiner knows of the group, and not 10 s later. | It asserted that a joiner never gets the past, which was [the bug](bug-the-ledgers-past-died-out.md). Every assertion is the same, in the one case where it still has none. |
 | `summaries::a_removal_reaches_a_group_in_which_nobody_is_left_who_has_the_history` | The same. | It still passed, but no longer with ledgers that are apart. |
-| `lasting::check_age` | It bounded all that a joiner receives until a minute after it agrees. That bound now holds for what comes before it agrees, and for that together with a minute once it has the past. | The past is the one thing left out. It must have come whole within the minute, at no more than 600 bytes an update. |
+| `lasting::check_age` | It bounded all that a joiner receives until a minute after it agrees. That bound now holds for what comes before it agrees, and for that together with a minute once it has the past. | The past is the one thing left out. It must have come whole within a minute, and one more for each 10,000 updates, at no more than 600 bytes an update. |
+| `a_removal_that_is_called_applied_is_not_undone_by_an_earlier_invitation`, now `missed_removals::a_remover_writes_nothing_…` | It expected the starter to remove the person again by itself. It now expects a question, and the user removes them. | **It is not as strict.** The remover's message must still not be read, now after a power cut too. But the person stays a member until that tap, so [the bug](bug-a-removal-missed-a-later-seat.md) is only partly fixed, and the rest is a known issue with a test. |
+| `churn`'s judge | Users pass over the unheard, three times, before updates are judged and not after. | A node that has lost its disk now waits for that. An update has 30 s more to end. To wait for a member who is in the same epoch is a fault of its own. |
 | `limits::a_real_group_that_was_never_accepted_waits_…` | Its group now comes from someone who is no colleague. | A colleague's group no longer waits, which `strangers::strangers_whose_ledgers_fill_their_room_…` asserts. The flood and the assertions are the same. |
 | `limits::two_members_who_keep_nothing_…`, `…countless_groups…`, `someone_who_is_out_goes_by_…`, `lost_devices::a_seat_outlasts_its_revocation_…` | Each asserted that an attack works. Each is now a `known_issue_…`, which asserts the opposite and is expected to fail there. | The set-ups are the same. The last no longer checks that the three agree, and the third no longer that the word is exactly *applied*, but fails only if it is. |
 | `limits::a_removed_member_can_remove_people_through_…`, `lost_devices::a_member_who_joined_after_a_puppet_…`, `…with_no_witness_in_reach_…` | Each is split in two: a `known_issue_…` for the harm, and a test that the group goes on. | Both halves share the old set-up, and keep the old limits. |
 | `summaries::a_removed_member_cannot_have_a_once_wiped_…` | 1,500 updates, not 60, and the wiped node is cut off before it has the past. | With 60 it had come to pass without its fix. Now it fails without it. |
 | The fuzzer's "never rests" | A step that sounds is excused only 24 times for each member in a row, which is one survey. | It excused every one, and so every knock. |
 | The fuzzer's recovery | A victim that says that it is revoked must have been, by its own organisation's key. | It took the victim's word. |
+
+Someone who had written none of them read the two tests of `summaries`, `check_age`, the missed removal's test and `churn`'s judge. The first three are as strict as they say, once the time for a long past was put right above.
+The last two changes had not been listed. The judge would have passed over a member in plain reach, and so hidden a node that waits for ever. It now fails that.
 
 ## A sender's own messages behind a gap
 
