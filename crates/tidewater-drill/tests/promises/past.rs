@@ -148,6 +148,25 @@ fn someone_who_had_none_of_the_past_is_asked_again() {
     mesh.wait_for(secs(10), |mesh| mesh.agree(group, [0, 3]));
 }
 
+/// The joiner and its only giver lose power by turns, ever later in the fetch.
+#[test]
+fn power_cuts_while_the_past_is_fetched_leave_no_hole_in_it() {
+    let (mut mesh, group) = settled(3, 2);
+    mesh.inflict(0, NodeFault::Kill);
+    age(&mut mesh, 1, group, 1000);
+    mesh.add(1, group, 2);
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, 1..3));
+    for cut in 0..12 {
+        mesh.run_for(secs(1) / 25 * cut);
+        mesh.restart(2 - cut % 2, NodeFault::PowerLoss);
+    }
+    mesh.run_for(secs(30));
+    mesh.inflict(1, NodeFault::Destroy);
+    mesh.restart(2, NodeFault::PowerLoss);
+    mesh.inflict(0, NodeFault::Start);
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, [0, 2]));
+}
+
 /// The only disk that has what node 0 missed is lost while the joiner is still joining.
 #[test]
 #[should_panic(expected = "node 0 is Some(Stranded)")]

@@ -247,20 +247,34 @@ fn a_removed_member_cannot_have_a_long_history_read_back_into_memory() {
     assert!(member.book.len() > 5 * held);
 }
 
-/// The two sides have removed each other, and this one has since made over three days' updates.
-#[test]
-fn a_member_learns_who_has_joined_the_other_side_of_a_schism_however_old_that_is() {
-    let cast = Cast::new(3);
-    let [mut member, mut rival, _] = Holder::all(&cast, 2);
+/// The member removes its rival, makes over three days' updates, and only then hears it.
+fn check_meets_guest(cast: &Cast, mut member: Holder, rival: &Holder) {
     member.sign(cast.remove(1, 0));
     for name in names((tuning::UNFOLDED_FOR_OUTSIDERS / tuning::ENTRY_WEIGHT) as usize) {
         (member.book.len() > 200).then(|| member.summarise());
         member.sign(name);
     }
+    member.hear(rival);
+    assert!(member.book.knows(cast.id(2)) && !member.book.seats().stands(cast.id(2)));
+}
+
+#[test]
+fn a_member_learns_who_has_joined_the_other_side_of_a_schism_however_old_that_is() {
+    let cast = Cast::new(3);
+    let [member, mut rival, _] = Holder::all(&cast, 2);
     rival.sign(cast.remove(0, 0));
     rival.sign(cast.join(&[2]));
-    member.hear(&rival);
-    assert!(member.book.knows(cast.id(2)) && !member.book.seats().stands(cast.id(2)));
+    check_meets_guest(&cast, member, &rival);
+}
+
+#[test]
+fn so_it_does_if_that_side_has_taken_one_more_update_and_never_built_on_it() {
+    let cast = Cast::new(3);
+    let [mut member, mut rival, _] = Holder::all(&cast, 2);
+    rival.sign(cast.join(&[2]));
+    member.sign(Action::Merge);
+    rival.hear(&member);
+    check_meets_guest(&cast, member, &rival);
 }
 
 #[test]
