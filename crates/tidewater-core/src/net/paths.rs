@@ -85,8 +85,8 @@ pub struct Path {
     pub is_known: bool,
     /// Those through whom it has said that it can be reached.
     pub relays: Vec<PersonId>,
-    /// Someone who has said that it hears this peer, and until when that is believed.
-    pub guide: Option<(PersonId, Instant)>,
+    /// Those who may hear this peer, and until when that is believed.
+    pub guides: (Vec<PersonId>, Instant),
     /// Since the last handshake: whether there has been a sign that a direct way works, and how
     /// often a direct hint has ended a silence.
     is_hinted: bool,

@@ -12,7 +12,11 @@ use crate::{secs, settled, ten_seconds::with_tail};
 /// Gives a scenario this long to drain. Only the ten seconds may be broken then.
 #[track_caller]
 fn ends_within(text: &str, drain_s: f64) {
-    let scenario = Scenario { drain_s, ..text.parse().unwrap() };
+    assert_ends(Scenario { drain_s, ..text.parse().unwrap() });
+}
+
+#[track_caller]
+fn assert_ends(scenario: Scenario) {
     let (log, _) = sim::run(&scenario, Log::in_memory(), |_| ()).unwrap();
     let diagnostics = log.close().unwrap().unwrap().finish().unwrap().diagnostics;
     let is_owed = diagnostics.broken.keys().any(|it| format!("{it:?}").starts_with("Never"));
@@ -62,5 +66,13 @@ fn a_message_from_the_end_of_a_chain_into_a_large_group_is_saved() {
         mesh.wait_for(secs(60), |mesh| mesh.inbox(2, group) == ["from the edge"]);
         let is_saved = |mesh: &Script| mesh.delivery(0, group, id).state == DeliveryState::Saved;
         println!("saved after {:?}", mesh.wait_for(secs(30), is_saved));
+    }
+}
+
+#[test]
+fn a_wiped_node_finds_a_lossy_way_to_a_member_whom_only_one_other_hears() {
+    let text = include_str!("../stuck/a-wiped-node-never-finds-an-outpost.toml");
+    for seed in [661000761, 2, 3, 10] {
+        assert_ends(Scenario { seed, drain_s: 120.0, ..text.parse().unwrap() });
     }
 }
