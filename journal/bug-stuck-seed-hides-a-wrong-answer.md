@@ -13,6 +13,7 @@ While members disagree, a wrong roster or an untrue word may only be an update t
 ## Fix
 
 A stuck seed is run once more, with a drain of 300 to 900 s, and is called wrong if it ends so.
+So is one whose roster or last word is wrong after a minute while messages are still owed. It is called stuck only if it then ends with nothing amiss but the ten seconds.
 
 ## Cost
 
@@ -24,4 +25,6 @@ A third, longer run of each stuck seed. One that is stuck even after 900 s can s
 
 ## Attempts to break it
 
-A second reader checked, by reading only, that the third run can only make the outlook worse, and that a panic counts as wrong.
+A second reader checked, by reading only, that the third run of a stuck seed can only make the outlook worse, and that a panic counts as wrong.
+Another found the opposite fault. On the network of seed 661000263 the members agreed after 65 s of a jam, while a starter who was out had yet to hear that its removal stood. That was called wrong, though the word was true
+40 s later. `outlook::tests::a_wrong_roster_is_put_down_to_a_jam_only_if_there_is_one_and_both_end` has both sides of the new line.
