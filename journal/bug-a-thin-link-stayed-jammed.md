@@ -35,7 +35,7 @@ On seeds from 31 up, which nothing was tuned on:
 | short-queues | 1 | 22,641 | 0 | 0 | 74 |
 | far-clinic | 1 | 61,641 | 19,586 | 0 | 163 |
 
-near-pipe held twice and channel once. Nothing was run on real processes, on varied networks, or with more than 330 nodes.
+near-pipe held twice and channel once. Of 300 fresh small swarm seeds, 3 were late and none was stuck. Nothing was run on real processes, on varied networks, or with more than 330 nodes.
 
 ## Cost
 
@@ -51,5 +51,7 @@ may take a minute to be found. In a jam nobody is found down. A member can feign
 
 ## Attempts to break it
 
-A second reader found that four members behind a satellite hop kept the brake on for good, which made the p99 11.5 s in place of 0.9. A peer's own round trips now count, but that case has not been run again.
+A second reader found that four members behind a satellite hop kept the brake on for good, which made the p99 11.5 s in place of 0.9. A peer's own round trips now count, and it is 0.9 s again.
 The same reader saw that one member can be both witnesses, from two ports. That is still so.
+And `near-pipe.toml` missed the ten seconds on seed 4102, with a p99 of 21 s, where it held without the brake. That was not traced. On seeds that we tuned on, a node
+seemed to keep its brake on after the pipe had cleared.
