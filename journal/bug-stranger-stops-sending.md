@@ -25,3 +25,4 @@ Under load a group that has yet to be accepted is served last.
 ## Attempts to break it
 
 A second reader looked at the class for requests about keys, by reading only. A stranger's answers can go in it, but are held to the same rule. A node's own requests are not, and [could be made long](bug-short-stretches-made-long-requests.md).
+The same four keys, when run, [held up the backlog of other groups](bug-stranger-put-its-keys-first.md).

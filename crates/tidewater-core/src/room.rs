@@ -78,21 +78,32 @@ fn time_for(steps: u64) -> std::time::Duration {
 
 /// Both rooms.
 #[derive(Default)]
-pub struct Rooms([Room; 2]);
+pub struct Rooms {
+    both: [Room; 2],
+    /// How many groups are no requests.
+    wanted: usize,
+}
 
 impl Rooms {
     /// The room of the groups on this footing. Those that are touched need none.
     pub fn of(&self, footing: Footing) -> Option<&Room> {
-        self.0.get(footing as usize)
+        self.both.get(footing as usize)
     }
 
     /// The same, to change.
     pub fn of_mut(&mut self, footing: Footing) -> Option<&mut Room> {
-        self.0.get_mut(footing as usize)
+        self.both.get_mut(footing as usize)
+    }
+
+    /// Whether other groups may be made to wait for one on this footing. A stranger could keep its
+    /// own unsettled for ever, so a request holds up only other requests.
+    pub fn may_go_first(&self, footing: Footing) -> bool {
+        footing != Footing::Request || self.wanted == 0
     }
 
     /// A group takes up this much.
     pub fn enter(&mut self, (footing, own): (Footing, Load)) {
+        self.wanted += usize::from(footing != Footing::Request);
         if let Some(Room { load, .. }) = self.of_mut(footing) {
             load.ledgers += own.ledgers;
             load.gathered += own.gathered;
@@ -102,6 +113,7 @@ impl Rooms {
 
     /// It no longer does.
     pub fn leave(&mut self, (footing, own): (Footing, Load)) {
+        self.wanted -= usize::from(footing != Footing::Request);
         if let Some(Room { load, .. }) = self.of_mut(footing) {
             load.ledgers -= own.ledgers;
             load.gathered -= own.gathered;
@@ -111,6 +123,6 @@ impl Rooms {
 
     /// The disk is no longer short.
     pub fn on_disk_freed(&mut self) {
-        self.0.iter_mut().for_each(|room| room.written_bytes = 0);
+        self.both.iter_mut().for_each(|room| room.written_bytes = 0);
     }
 }

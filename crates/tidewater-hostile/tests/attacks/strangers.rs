@@ -5,7 +5,7 @@ use tidewater_core::{
     api::{Content, EpochId, Standing},
     codec,
     epochs::{
-        header::{Draft, Epoch},
+        header::{Draft, Epoch, EpochTag},
         key::ReadKey,
         proof::{People, Proof, RosterCode},
         roster::Roster,
@@ -20,7 +20,7 @@ use tidewater_core::{
     },
     messages::sealed::{After, Body, Envelope, Sealed},
     organisation::notice::Order,
-    wire::{Answer, Frame, Hello, Item, Request, Talk},
+    wire::{Answer, Frame, Hello, Item, Request, Talk, Tone},
 };
 use tidewater_drill::scenario::NodeSet;
 use tidewater_hostile::{
@@ -32,7 +32,7 @@ use tidewater_hostile::{
 use crate::{
     hoarding::press_groups,
     lost::removal,
-    siege::{MOMENT, SETTLE, Siege},
+    siege::{Enemy, MOMENT, SETTLE, Siege},
 };
 
 pub const MB: u64 = 1 << 20;
@@ -441,11 +441,9 @@ fn a_colleagues_invitation_does_not_become_a_request_when_it_is_folded_away() {
     assert!(!siege.group(0, group).unwrap().is_request);
 }
 
-/// A stranger puts node 0 in a group with four keys of its own. Each asks for that group's short
-/// ledger again and again, and listens only for a moment in each second.
-fn sends_beside_slow_askers(requests: u32) {
-    let mut siege = Siege::start(3, 3);
-    let (id, victim, maker) = (siege.id, siege.person(0), Stranger::new(&siege.card(0)));
+/// A stranger puts node 0 in a group with four keys of its own. Returns those, and a hello of theirs.
+fn four_keys(siege: &mut Siege) -> (GroupId, [Enemy; 4], Hello) {
+    let (victim, maker) = (siege.person(0), Stranger::new(&siege.card(0)));
     let mut keys = [1, 2, 3, 4].map(|number| siege.stranger(number, 1));
     let (mut summary, inviter) = (maker.summary(0), maker.identity.id());
     summary.seats.extend(keys.iter().map(|it| seat(profile(&it.forger.identity), inviter)));
@@ -457,7 +455,14 @@ fn sends_beside_slow_askers(requests: u32) {
     keys.iter_mut().for_each(|key| key.intruder.say(victim, &Frame::Ping));
     siege.pass(SETTLE, &mut keys.each_mut());
     assert!(siege.group(0, group).unwrap().is_request);
+    (group, keys, ledger.hello())
+}
 
+/// Each key asks for that group's short ledger again and again, and listens only for a moment in
+/// each second.
+fn sends_beside_slow_askers(requests: u32) {
+    let mut siege = Siege::start(3, 3);
+    let (id, victim, (group, mut keys, _)) = (siege.id, siege.person(0), four_keys(&mut siege));
     let (mut refused, mut request) = (0, 0);
     for second in 0..60 {
         for key in &mut keys {
@@ -482,4 +487,33 @@ fn sends_beside_slow_askers(requests: u32) {
 #[test]
 fn a_stranger_who_asks_and_listens_slowly_does_not_stop_a_node_from_sending() {
     [0, 10].into_iter().for_each(sends_beside_slow_askers);
+}
+
+/// The keys speak of a head that does not exist, and are so slow to ack that air seems short.
+#[test]
+fn a_stranger_whose_keys_never_settle_holds_up_no_other_groups_backlog() {
+    let mut siege = Siege::start(3, 3);
+    let (id, victim, (group, mut keys, hello)) = (siege.id, siege.person(0), four_keys(&mut siege));
+    let head = Some(EpochTag { height: 1000, hash: [1; 20] });
+    let hello = Hello { head, tone: Tone::Ask, ..hello };
+    siege.partition([0..1, 1..3]);
+    for tenth in 0..280 {
+        match tenth {
+            100 => _ = siege.send(1, id, "missed"),
+            230 => siege.heal(),
+            _ => {}
+        }
+        for key in &mut keys {
+            key.intruder.talk(victim, group, Talk::Hello(hello.clone()));
+            for request in 3 * tenth..3 * (tenth + 1) {
+                let ask = Talk::Ask(request, Request::Ledger(Bookmark::default()));
+                key.intruder.talk(victim, group, ask);
+            }
+        }
+        match tenth % 8 {
+            7 => siege.pass(MOMENT / 5, &mut keys.each_mut()),
+            _ => siege.run_for(MOMENT / 5),
+        }
+    }
+    assert_eq!(siege.inbox(0, id), ["missed"], "five seconds after the heal");
 }
