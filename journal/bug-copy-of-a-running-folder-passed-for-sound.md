@@ -1,6 +1,6 @@
 # A copy of a running node's folder passed for sound, and lacked saved messages
 
-**Fixed.** Loss and wrong answer.
+**Partly fixed.** Loss and wrong answer.
 
 ## How it showed
 
@@ -34,4 +34,8 @@ A second reader broke the first fix, which looked only at the header and at a jo
 Another put older pages into a real store, singly and at random, and all 47 mixtures were set aside. Fourteen kills and stops under load were none of them taken for a copy, and a `cp -a` was.
 But the app's index was not covered. With `conversations.db` from before a checkpoint and its log from after, the app had 543 of 549 messages, and now has all.
 An index that was not closed is now read in full when the app first asks, and is built again if it does not fit its cursor (`keeper::tests::a_copy_whose_file_is_older_than_its_log_lacks_nothing`).
-That slows the first page after a kill. A copy can still pass if all that it missed were changes to entries, such as pins.
+That slows the first page after a kill.
+
+Someone else broke `Index::verify`, and **that is still open:** it misses a change to an entry that falls between the copies of the index's file and of its log, if no entry was made then
+(`keeper::known_issue_a_copy_whose_file_is_older_than_its_log_…`). The store is not affected. Building every such index again would close it, but cost the drafts and read marks of sound backups.
+The fix to try is a number on a page of its own, which is raised before each checkpoint and repeated beside the cursor.

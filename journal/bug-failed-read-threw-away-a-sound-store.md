@@ -14,7 +14,8 @@ SQLite reports some failed reads as corruption, and SQLCipher others. The store 
 ## Fix
 
 A word of corruption counts only if the thread's `errno` tells of no failed read, and only if it is met twice. A note now only has the next start verify everything.
-The index asks the same question before it is built again.
+The file must also be read through without an error.
+The index is held to the same before it is built again.
 
 ## Cost
 
@@ -30,4 +31,5 @@ A sector that stays unreadable is no longer healed by starting empty. The node s
 The first fix only asked for damage to be met twice, in files that could be read through. A second reader broke that with a disk that fails every third read, and found the index.
 Another broke the look at `errno`, which knew seven errors. With any other, such as the `ENOTCONN` of a mount that has gone, 6 of 9 starts on a sound copy set it aside.
 Now every error counts but eight harmless ones, and `errno` is cleared before each read, so that a socket's error hides no damage (`damage::damage_to_any_page_…` fails without that).
-A file system that failed reads again and again with one of those eight, such as `ENOENT`, would still have a copy set aside.
+A third showed that those eight were a hole. With `EPERM`, which a virus scanner may give, one failed read cost the index its drafts, and failing reads had a sound copy set aside.
+Hence the reading through, and the index's second try. Both tests now have `EPERM` and `EAGAIN` too. By reading, a failed read also let an index skip its verifying, which is mended and has no test.

@@ -243,6 +243,16 @@ The last two changes had not been listed. The judge would have passed over a mem
 Someone else read the changes to `damage.rs`, and found them as strict. They made `damage_to_any_page_…` and `a_disk_whose_reads_keep_failing_…` stricter, each by one more error.
 Outside check 36 also changed: it places a message by its latest clocks, which a `dated` event may give. The order is still exact.
 | `outside/judge/views.py` | A message counts once, by the clocks of its last event, `dated` included. | The app must have the same messages in the same one order. |
+
+## The journal's stripes and tally
+
+| test | the change | why it is as strict |
+|---|---|---|
+| `damage::a_flipped_bit_in_…` (two tests) | They find the second copy a stripe further on. | The same bytes are flipped, with the same assertions. |
+| `damage::a_journal_that_ends_in_a_torn_record_…` | It tears the last 20 bytes of both copies, and puts back the tally from before that sync. It no longer works on a copy of the folder. | That is what a power cut leaves. The assertions are the same, and a copy would not have its tally looked at. |
+| `damage::known_issue_a_journal_whose_last_pages_are_wiped_…` | It is the first case of `a_journal_whose_last_pages_are_wiped_or_cut_off_is_set_aside`, on the killed store's own files. | It asserted the bug. A copy of a folder is taken for a backup, which may be behind anyway. |
+| The thief of `erasure.rs` | It joins the stripes, and decrypts each copy. It searches `tally` as it is. | It used to decrypt only the first copy. |
+
 ## The verdict's rules on lost disks
 
 | test | the change | why it is as strict |

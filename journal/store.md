@@ -105,8 +105,8 @@ the model takes a folder's sync to cover that.
 
 ## Where it stops
 
-- Each journal record is [written twice](bug-flipped-bit-dropped-a-confirmed-message.md). The loss of both copies of a killed node's last one looks
-  like a torn write. The node then starts a little behind, as from a backup. Damage elsewhere sets the
+- Each journal record is [written twice, in different pages, and counted](bug-flipped-bit-dropped-a-confirmed-message.md). The loss of both copies of the last one
+  and of its count looks like a torn write. The node then starts a little behind. Damage elsewhere sets the
   store aside, at opening or when a read meets it. Nothing checks pages that are never read.
 - A disk that lies about syncs, or spoils neighbouring bytes when it loses power, is not covered.
 - Erasure covers values, in files. It doesn't cover keys, blocks that the file system or the flash has

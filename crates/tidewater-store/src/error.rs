@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 /// Why a store can't be opened, or can't sync any more.
@@ -120,6 +121,23 @@ pub fn take_failed_read() -> Option<io::Error> {
     // left by a look for a file, by a wait, or by a call that the system does not allow or know.
     let harmless = [E::NOENT, E::EXIST, E::AGAIN, E::INTR, E::PERM, E::NOTTY, E::INVAL, E::NOSYS];
     (!harmless.contains(&E::from_io_error(&last)?)).then_some(last)
+}
+
+/// Fails if a read of this file does. Ask this too before giving the file up, since a read may fail
+/// with an error that passes for harmless.
+///
+/// The file must be closed: closing any handle on it would let go of SQLite's locks.
+pub fn read_through(path: &Path) -> Result<(), Error> {
+    let file = match fs::File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        file => file.at(path)?,
+    };
+    // By sectors, which makes more reads than SQLite does, and so meets a failure that is rare.
+    let (mut sector, mut offset) = ([0; 512], 0);
+    while let length @ 1.. = file.read_at(&mut sector, offset).at(path)? {
+        offset += length as u64;
+    }
+    Ok(())
 }
 
 /// Keeps this thread's earlier failures, such as a socket's, from passing for those of later reads.

@@ -11,7 +11,7 @@
 //!                              journal-N               rows.db        files in DIR/store/
 //! ```
 //!
-//! - A **sync** appends one sealed record to the *journal*: one write, one `fdatasync`.
+//! - A **sync** appends one sealed record to the *journal*: two copies, one `fdatasync`.
 //! - A **fold** moves a whole journal's changes into the SQLCipher *database* in one transaction,
 //!   and removes that journal. It runs on its own thread, about once a minute on a busy node.
 //! - A **read** looks through the *layers* of changes that are not folded yet, and then into the
@@ -47,10 +47,11 @@ mod origin;
 mod recovery;
 mod store;
 mod tables;
+mod tally;
 mod tuning;
 
 pub use cipher::open_encrypted;
-pub use error::{Error, take_failed_read};
+pub use error::{Error, read_through, take_failed_read};
 pub use folder::SET_ASIDE_PREFIX;
 pub use header::FORMAT_VERSION;
 pub use rusqlite;

@@ -17,9 +17,10 @@ pub(crate) const JOURNAL_FULL_BYTES: u64 = 4 << 20;
 /// the same moment and may share a disk; and well within the minute that `Disk::erase` allows.
 const FOLD_DELAY: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(40);
 
-/// A journal grows by this many zeros at a time. Most syncs then overwrite, and the file system has
-/// no new size or blocks to make durable.
-pub(crate) const JOURNAL_GROWTH_BYTES: u64 = 32 << 10;
+/// How far apart the two copies of a journal's record are: a whole number of pages, even of a flash
+/// chip's. The file grows by a stripe of zeros for each. Most syncs then overwrite, and the file
+/// system has no new size or blocks to make durable.
+pub(crate) const STRIPE_BYTES: usize = 16 << 10;
 
 /// What a page of 4,096 holds beside SQLCipher's 80 bytes and SQLite's own.
 pub(crate) const BLOCK_BYTES: usize = 3976;

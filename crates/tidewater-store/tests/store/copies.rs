@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tidewater_store::Store;
 
 use crate::workload::{Model, contents};
-use crate::{KEY, files_under, snapshot};
+use crate::{KEY, copy_of, files_under, kill, snapshot};
 
 /// The files of a folder, each with the time at which it was last written.
 struct Backup(Vec<(PathBuf, Vec<u8>, SystemTime)>);
@@ -52,15 +52,6 @@ fn write(store: &Store, round: u32, count: u32) -> Model {
     }
     store.commit().wait().unwrap();
     contents(store)
-}
-
-/// Leaves the files as a kill would: a store that is dropped in a panic does not fold.
-fn kill(store: Store) {
-    let unwind = || {
-        let _store = store;
-        std::panic::resume_unwind(Box::new(()))
-    };
-    std::panic::catch_unwind(std::panic::AssertUnwindSafe(unwind)).unwrap_err();
 }
 
 #[test]
@@ -157,4 +148,16 @@ fn a_copy_that_was_made_across_a_fold_is_right_or_is_set_aside() {
 #[test]
 fn and_so_it_is_if_it_is_written_over_the_files_in_place() {
     assert_no_mixed_copy_opens(true);
+}
+
+#[test]
+fn a_copy_whose_tally_was_taken_later_than_its_journal_is_a_good_backup() {
+    let dir = TempDir::new().unwrap();
+    let store = open(&dir);
+    let (then, copy) = (write(&store, 0, 10), copy_of(dir.path()));
+    write(&store, 1, 10);
+    fs::copy(dir.path().join("store/tally"), copy.path().join("store/tally")).unwrap();
+    for _ in 0..2 {
+        assert!(contents(&open(&copy)) == then);
+    }
 }

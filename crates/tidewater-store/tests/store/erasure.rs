@@ -14,7 +14,7 @@ use tidewater_core::{
 };
 use tidewater_store::Store;
 
-use crate::{KEY, files_under};
+use crate::{KEY, files_under, journal_copy};
 
 const PAGE: usize = 4096;
 const MARK: &[u8; 6] = b"SECRET";
@@ -35,8 +35,11 @@ fn plaintexts(dir: &Path) -> impl Iterator<Item = Vec<u8>> {
                 let frames = bytes.get(32..).unwrap_or_default().chunks_exact(24 + PAGE);
                 frames.flat_map(|frame| decrypt_page(&frame[24..])).collect()
             }
-            "header" | "rows.db-shm" => bytes,
-            name => decrypt_journal(name.strip_prefix("journal-").expect(name), &bytes),
+            "header" | "rows.db-shm" | "tally" => bytes,
+            name => {
+                let number = name.strip_prefix("journal-").expect(name);
+                [0, 1].map(|copy| decrypt_journal(number, &journal_copy(&bytes, copy))).concat()
+            }
         }
     })
 }

@@ -12,7 +12,10 @@ mod workload;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use tidewater_store::Store;
+
 const KEY: [u8; 32] = [42; 32];
+const STRIPE: usize = 16 << 10;
 
 /// Every file under `dir`, in order.
 fn files_under(dir: &Path) -> Vec<PathBuf> {
@@ -39,4 +42,23 @@ fn copy_of(dir: &Path) -> tempfile::TempDir {
         fs::write(path, bytes).unwrap();
     }
     copy
+}
+
+/// Leaves the files as a kill would: a store that is dropped in a panic does not fold.
+fn kill(store: Store) {
+    let unwind = || {
+        let _store = store;
+        std::panic::resume_unwind(Box::new(()))
+    };
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(unwind)).unwrap_err();
+}
+
+/// Where in a journal's file a byte of its records is, in the first copy or the second.
+fn place_in_journal(offset: usize, copy: usize) -> usize {
+    (offset / STRIPE * 2 + copy) * STRIPE + offset % STRIPE
+}
+
+/// One copy of a journal's records.
+fn journal_copy(file: &[u8], copy: usize) -> Vec<u8> {
+    Vec::from_iter(file.chunks(STRIPE).skip(copy).step_by(2)).concat()
 }

@@ -8,7 +8,7 @@ use tidewater_core::{
     Identity, PersonId,
     api::{self, Event},
 };
-use tidewater_store::{open_encrypted, rusqlite, take_failed_read};
+use tidewater_store::{open_encrypted, read_through, rusqlite, take_failed_read};
 use tokio::{runtime::Handle, sync::Mutex, task::spawn_blocking};
 use zeroize::Zeroizing;
 
@@ -33,7 +33,7 @@ impl IndexKeeper {
     pub fn new(node: NodeHandle, folder: &Folder, identity: &Identity) -> IndexKeeper {
         let path = folder.path().join("conversations.db");
         let key = identity.derive_key("conversation index");
-        let file = IndexFile { path, key, me: identity.id(), index: None };
+        let file = IndexFile { path, key, me: identity.id(), index: None, is_suspect: false };
         IndexKeeper { node, file: Arc::new(Mutex::new(file)) }
     }
 
@@ -66,6 +66,8 @@ struct IndexFile {
     key: Zeroizing<[u8; 32]>,
     me: PersonId,
     index: Option<Index>,
+    /// It has yet to be verified. Closing it removes the sign of that from the folder.
+    is_suspect: bool,
 }
 
 impl IndexFile {
@@ -80,11 +82,17 @@ impl IndexFile {
         let attempt = |file: &mut IndexFile| {
             let answer = file.up_to_date(&log, &lookup).and_then(|index| Ok(work(index)?));
             // SQLCipher refuses all further work on a connection that has met a bad page.
-            file.index.take_if(|_| matches!(answer, Err(Failure::Disk(_))));
+            file.index.take_if(|_| matches!(answer, Err(Failure::Disk(_) | Failure::Unusable(_))));
             answer
         };
-        match attempt(self) {
+        // A read may fail in a way that passes for damage, so that counts only if it is met twice.
+        let answer = match attempt(self) {
+            Err(Failure::Unusable(_)) => attempt(self),
+            answer => answer,
+        };
+        match answer {
             Err(Failure::Unusable(reason)) => {
+                read_through(&self.path)?;
                 tracing::warn!(reason, "building the conversation index again");
                 self.delete()?;
                 attempt(self)
@@ -101,12 +109,13 @@ impl IndexFile {
         let index = match &mut self.index {
             Some(index) => index,
             closed => {
-                let was_left_open = self.path.with_extension("db-wal").exists();
+                // One that was left open may be a copy of a running node's, with pages of two states.
+                self.is_suspect |= self.path.with_extension("db-wal").exists();
                 let index = Index::open(open_encrypted(&self.path, &self.key)?, self.me, lookup())?;
                 let index = index.ok_or_else(|| Failure::Unusable("another layout".into()))?;
-                // It may be a copy of a running node's, which has pages of two states.
-                if was_left_open {
+                if self.is_suspect {
                     index.verify()?;
+                    self.is_suspect = false;
                 }
                 closed.insert(index)
             }
@@ -226,7 +235,7 @@ mod tests {
 
     fn file_in(folder: &tempfile::TempDir) -> IndexFile {
         let path = folder.path().join("conversations.db");
-        IndexFile { path, key: Zeroizing::new([7; 32]), me: ME, index: None }
+        IndexFile { path, key: Zeroizing::new([7; 32]), me: ME, index: None, is_suspect: false }
     }
 
     fn ask<T>(
@@ -280,6 +289,28 @@ mod tests {
             take("conversations.db-wal");
             assert_eq!(unread(&copy, &log), all, "{copied}, {missed} and {logged}");
         }
+    }
+
+    /// The same, but what falls between the two moves an entry, and makes none.
+    #[test]
+    #[should_panic(expected = "the copy has missed a change")]
+    fn known_issue_a_copy_whose_file_is_older_than_its_log_misses_no_change_to_an_entry() {
+        let [folder, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let take = |name| fs::copy(folder.path().join(name), copy.path().join(name)).unwrap();
+        let (mut file, mut log) = (file_in(&folder), Log::new(1, 3));
+        let last = |it: &mut Index| Ok(it.conversation(GROUP)?.last.unwrap().place);
+        ask(&mut file, &log, |it| it.mark_read(GROUP, &[], 0));
+        take("conversations.db");
+
+        let api::Happening::Shown(first) = &log.events[0].what else { panic!() };
+        let dated = api::Dated { id: first.id, clock: 9, steady_unix_s: first.steady_unix_s };
+        log.events.push(Event { cursor: 4, group: GROUP, what: api::Happening::Dated(dated) });
+        ask(&mut file, &log, |it| it.mark_read(GROUP, &[], 0));
+        let what = api::Happening::Standing(api::Standing::Joining);
+        log.events.push(Event { cursor: 5, group: GROUP, what });
+        let right = ask(&mut file, &log, last);
+        take("conversations.db-wal");
+        assert!(ask(&mut file_in(&copy), &log, last) == right, "the copy has missed a change");
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::{BufRead, BufReader},
+    ops::Range,
     process::Stdio,
 };
 
@@ -80,7 +81,9 @@ fn a_disk_whose_reads_keep_failing_now_and_then_costs_no_sound_store() {
     let (mut reader, _) = reader_with_history();
     reader.node.stop();
     reader.copy("data", "backup");
-    for errno in [Errno::IO, Errno::TIMEDOUT, Errno::NOTCONN] {
+    for errno in
+        [Errno::IO, Errno::TIMEDOUT, Errno::NOTCONN, Errno::PERM, Errno::AGAIN, Errno::NOENT]
+    {
         for skip in [0, 1, 2, 3, 5, 8, 13, 21, 34, 55, 89, 144] {
             // A copy is read in full, so that the failures fall on every step of a start.
             reader.copy("backup", "data");
@@ -105,13 +108,14 @@ fn a_failed_read_of_the_apps_index_does_not_cost_a_draft() {
     let group = it.node.found(&[]);
     let draft = format!("/v1/app/conversations/{group}/draft");
     it.node.api.put::<Value>(&draft, json!({ "text": "A long report" })).unwrap();
-    for skip in 0..8 {
+    let errors = [Errno::IO, Errno::PERM, Errno::AGAIN];
+    for (errno, skip) in errors.into_iter().flat_map(|it| (0..8).map(move |skip| (it, skip))) {
         it.restart();
-        it.with_one_failed_read(("conversations.db", Errno::IO), skip, || {
+        it.with_one_failed_read(("conversations.db", errno), skip, || {
             _ = it.node.api.text("/v1/app/conversations");
         });
         let kept = &it.node.conversations()[0]["draft"]["content"]["text"];
-        assert_eq!(kept, "A long report", "after {skip} reads");
+        assert_eq!(kept, "A long report", "{errno} after {skip} reads");
     }
 }
 
@@ -150,4 +154,28 @@ fn a_flipped_bit_in_the_journals_last_record_costs_no_confirmed_message() {
     node.start_again();
     node.delivery(group, id);
     assert!(!node.cli(&["status"]).contains("damaged"));
+}
+
+#[test]
+fn a_wiped_page_of_the_journal_costs_no_confirmed_message_and_a_wiped_journal_is_told_of() {
+    let mut node = Node::start();
+    let group = node.found(&[]);
+    let wipe = |node: &mut Node, pages: Range<usize>| {
+        node.kill();
+        let files = node.data.join("store").read_dir().unwrap().map(|it| it.unwrap().path());
+        for journal in files.filter(|it| it.to_string_lossy().contains("/journal-")) {
+            let mut bytes = fs::read(&journal).unwrap();
+            bytes.chunks_mut(4096).take(pages.end).skip(pages.start).for_each(|it| it.fill(0));
+            fs::write(journal, bytes).unwrap();
+        }
+        node.start_again();
+        node.cli(&["status"]).contains("damaged")
+    };
+    for page in 0..8 {
+        let sent = [(); 10].map(|()| node.send(group, "answered with 200"));
+        assert!(!wipe(&mut node, page..page + 1));
+        sent.into_iter().for_each(|id| _ = node.delivery(group, id));
+    }
+    node.send(group, "answered with 200");
+    assert!(wipe(&mut node, 0..usize::MAX), "nothing tells of the loss");
 }
