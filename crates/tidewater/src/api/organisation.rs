@@ -2,15 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
-    GroupId, PersonId,
-    api::{Colleague, Organisation},
+    GroupId, Node, Now, PersonId, UpdateId,
+    api::{Colleague, Error, Group, Organisation, Standing},
 };
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::{
-    Api, Json, Path, Query, Reply, Routes,
-    groups::{Done, Joins, Started},
+    Api, Json, Path, Problem, Query, Reply, Routes,
+    groups::{Done, Started},
     retry::Retry,
 };
 
@@ -93,6 +93,15 @@ pub struct Returns {
     pub people: Vec<PersonId>,
 }
 
+/// What has come of that.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Returned {
+    /// A join for each of the others.
+    pub updates: Vec<UpdateId>,
+    /// Why there is none, although this node has its own seat back or has given up on the rest.
+    pub refused: Option<Problem>,
+}
+
 /// This node's organisation, and the devices that are known to be lost.
 #[utoipa::path(get, path = "/v1/organisation", tag = "organisation",
     responses((status = OK, body = Membership)))]
@@ -159,16 +168,37 @@ async fn take_notice(api: Api, Json(body): Json<Notice>) -> Reply<Membership> {
 
 /// Brings back people whom a lost device put out. If this node is one of them, it comes back too.
 #[utoipa::path(post, path = "/v1/groups/{group}/returns", tag = "organisation",
-    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Joins)))]
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Returned)))]
 async fn bring_back(
     api: Api,
     Query(retry): Query<Retry>,
     Path(group): Path<GroupId>,
     Json(Returns { people }): Json<Returns>,
-) -> Reply<Joins> {
+) -> Reply<Returned> {
     let request = ("bring back", group, people.clone());
-    let updates = retry.once(&api, request, move |node, now| node.bring_back(now, group, &people));
-    Ok(Json(Joins { updates: updates.await?, moved: Vec::new() }))
+    let command = move |node: &mut Node, now| try_to_bring_back(node, now, group, &people);
+    Ok(Json(retry.once(&api, request, command).await?))
+}
+
+/// A node takes back its own seat and gives up on the rest before it invites anyone. If it is
+/// refused only then, something has changed, and the answer can't be a refusal.
+fn try_to_bring_back(
+    node: &mut Node,
+    now: Now,
+    group: GroupId,
+    people: &[PersonId],
+) -> Result<Returned, Error> {
+    let Group { standing, wronged, may_bring_back, .. } = node.group(now, group)?;
+    let is_on_offer = !people.is_empty() && people.iter().all(|it| wronged.contains(it));
+    if is_on_offer && standing == Standing::Member && !may_bring_back {
+        return Err(Error::NotAnAdmin);
+    }
+    let (updates, refused) = match node.bring_back(now, group, people) {
+        Ok(updates) => (updates, None),
+        Err(refusal) if node.group(now, group)?.wronged == wronged => return Err(refusal),
+        Err(refusal) => (Vec::new(), Some(refusal.into())),
+    };
+    Ok(Returned { updates, refused })
 }
 
 /// Confirms that this key replaces a lost one, which gives it that one's seat and history.

@@ -20,7 +20,7 @@ use crate::{
     api::{
         groups::{Admins, Cards, Created, Done, Joins, Keep, PassedOver, Started},
         node::{Me, Name},
-        organisation::Returns,
+        organisation::{Returned, Returns},
     },
     client::Client,
 };
@@ -79,8 +79,8 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
         }
         GroupCommand::BringBack { group, people } => {
             let people = organisation::returning(client, &path(&group, "")?, &people)?;
-            let joins: Joins = client.post(&update(&group, "/returns")?, Returns { people })?;
-            out.show(joins, |joins| format!("Others brought back: {}.", joins.updates.len()))
+            let done: Returned = client.post(&update(&group, "/returns")?, Returns { people })?;
+            out.show(done, describe_return)
         }
         GroupCommand::Confirm { group, lost } => {
             let new = organisation::replacement(client, &path(&group, "")?, &lost)?;
@@ -94,6 +94,13 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
         GroupCommand::Epochs { group } => {
             out.list(client.get(&path(&group, "/epochs")?)?, "None yet.", describe_epoch)
         }
+    }
+}
+
+fn describe_return(Returned { updates, refused }: &Returned) -> String {
+    match refused {
+        None => format!("Others brought back: {}.", updates.len()),
+        Some(why) => format!("The others are still out: {why}."),
     }
 }
 

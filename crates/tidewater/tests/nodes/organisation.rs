@@ -2,8 +2,9 @@
 
 use std::{fs, net::UdpSocket, process::Command};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
+use tidewater_core::{GroupId, api::SeatState};
 
 use crate::harness::{Node, PRIVATE, eventually, fails_saying, refusal, succeeds, tidewater};
 
@@ -155,4 +156,52 @@ fn a_refused_direct_conversation_leaves_no_group_behind() {
     let direct = officer.api.post::<Value>(&format!("/v1/people/{id}/direct"), ());
     assert_eq!(refusal(direct), "409 revoked");
     assert_eq!(officer.api.get::<Vec<Value>>("/v1/groups").unwrap().len(), 1, "groups after a 4xx");
+}
+
+/// Of two admins, one is lost. It has put out an officer and two others, and none of them is an admin.
+fn theft_in_a_group_with_admins(office: &Office) -> (GroupId, [Node; 6]) {
+    let rows =
+        ["Base,,,all", "Boat,,,all", "Chief,,yes,all", "Ana,,,all", "Luis,,,all", "Eva,,,all"];
+    let (made, nodes) = office.kit("kit", rows);
+    let all = made["groups"][0]["id"].as_str().unwrap().parse().unwrap();
+    nodes.iter().for_each(|node| node.await_membership(all));
+    let [base, boat, chief, .., eva] = &nodes;
+    base.cli(&["group", "admins", "all", "Base", "Boat"]);
+    eventually("it is an admin", || boat.group(all).unwrap().authority.admins.len() == 2);
+    ["Chief", "Ana", "Luis"].iter().for_each(|it| _ = boat.cli(&["group", "remove", "all", it]));
+    let seated = |it: &Node| {
+        it.group(all).unwrap().members.iter().filter(|it| it.seat == SeatState::Standing).count()
+    };
+    eventually("they are out", || [base, chief, eva].map(seated) == [3; 3]);
+    chief.cli(&["lost", "Boat", "--since", "20m"]);
+    eventually("all know", || {
+        [base, chief, eva].map(|it| it.group(all).unwrap().wronged.len()) == [3; 3]
+    });
+    (all, nodes)
+}
+
+#[test]
+fn a_return_that_is_refused_changes_nothing_and_one_that_is_done_in_part_says_so() {
+    let office = Office::open();
+    let (all, [base, _boat, chief, ana, luis, eva]) = theft_in_a_group_with_admins(&office);
+    let bring_back = |by: &Node, people: &[&Node]| {
+        let people = Vec::from_iter(people.iter().map(|it| it.me().id));
+        by.api.post::<Value>(&format!("/v1/groups/{all}/returns"), json!({ "people": people }))
+    };
+    let wronged = |node: &Node| node.group(all).unwrap().wronged.len();
+
+    assert_eq!(refusal(bring_back(&eva, &[&ana])), "403 not_an_admin");
+    assert_eq!(wronged(&eva), 3, "those who are still offered after a 403");
+
+    let answer = bring_back(&chief, &[&chief, &ana, &luis]);
+    assert_eq!(wronged(&chief), 2, "the officer has its own seat back");
+    let answer = answer.expect("something has changed");
+    assert_eq!(
+        (&answer["updates"], &answer["refused"]["error"]),
+        (&json!([]), &json!("not_an_admin"))
+    );
+    assert_eq!(refusal(bring_back(&chief, &[&ana, &luis])), "403 not_an_admin");
+
+    assert_eq!(bring_back(&base, &[&ana, &luis]).unwrap()["refused"], Value::Null);
+    [&chief, &ana, &luis].iter().for_each(|node| node.await_membership(all));
 }
