@@ -15,20 +15,24 @@ The page knew its node only by the address.
 An open page no longer sends the token at all. It has the node prove the token, by an HMAC of a challenge, the node's run and its port, and sends a pass that is good only for that run.
 Until then it sends nothing, and messages wait. The port is in the proof because a node whose port is taken moves to another, where the impostor could ask it.
 
-**Still open:** if the user loads a page from that port meanwhile, the browser runs the impostor's script as the app, with all that the app has stored. These were thought through, and not built:
+The packaged service has its app at port 474, which no other user can bind.
+
+**Still open,** for a node that a user starts: if the user loads a page from that port meanwhile, the browser runs the impostor's script as the app, with all that the app has stored. These were thought through, and not built:
 
 - A key that the browser won't export. The impostor can leave a service worker behind, which uses the key once the node is back.
 - A token for one run only. That worker would get the next one from the link.
 - A new port at each start. That would close it, but no page or draft would outlive a restart, and each start would need a new link.
-- Have the system hold the port, by socket activation. That would close it where systemd runs the node, and is the one to try.
+- Have the system hold the port, by socket activation. But an open page would then start a node that had been stopped. The low port does as much without that.
 
 ## Cost
 
 One more request whenever the page connects. Phones are not affected: they know their node by its certificate.
+The service gets the capability to bind low ports, and its app needs a new link once. It is no help where the system lets anyone bind them, as many containers do.
 
 ## Tests
 
 `port.test.js` has the case that showed it, with an impostor who also relays proofs, and that passes now. Its `known_issue_a_page_that_is_loaded_from_it_does_not_get_the_token` is expected to fail.
+`packaging/test.sh` holds the unit to a low port. By hand, a node with only that capability served at 474, and once it had stopped another user could take 4748 and not 474. It has not been run under systemd.
 
 ## Attempts to break it
 

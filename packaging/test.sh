@@ -36,6 +36,7 @@ for root in base giver; do
     headers=$(readelf --program-headers --dynamic $root/usr/bin/tidewater)
     if grep -E 'INTERP|NEEDED' <<<"$headers"; then exit 1; fi
     test -x "$root$(grep -Po '^ExecStart=\K\S+' $root/lib/systemd/system/tidewater.service)"
+    test "$(grep -Po '^ExecStart=.* --api 127.0.0.1:\K\d+' $root/lib/systemd/system/tidewater.service)" -lt 1024
     zgrep -q unpair $root/usr/share/man/man1/tidewater.1.gz
     grep -q unpair $root/usr/share/bash-completion/completions/tidewater
 done
