@@ -63,3 +63,46 @@ fn the_app_keeps_the_order_of_the_inbox_for_a_restored_sender_whose_clock_is_beh
 fn and_so_it_does_if_the_messages_wait_through_another_start() {
     assert_the_app_keeps_a_restored_senders_order(true);
 }
+
+/// The second backup has messages that were lifted, and the clock is further behind each time.
+#[test]
+#[should_panic(expected = "the restored sender's own screen")]
+fn known_issue_a_sender_who_is_restored_again_has_the_order_that_its_readers_have() {
+    let mut a = Shimmed::start();
+    let [mut b, mut c, mut away] = [(); 3].map(|()| Node::start());
+    let group = a.node.found(&[&b, &c, &away]);
+    let absent = away.me().id.to_string();
+    away.stop();
+    let mut order = Vec::new();
+    let mut say = |node: &Node| {
+        order.push(format!("message {}", order.len()));
+        node.send(group, order.last().unwrap())
+    };
+    for (round, backup) in (1..).zip(["first", "second", "first"]) {
+        if round < 3 {
+            a.node.stop();
+            a.copy("data", backup);
+            a.start_again();
+        }
+        (0..5).for_each(|_| a.node.await_saved(group, say(&a.node)));
+        [&mut a.node, &mut b, &mut c].into_iter().for_each(|node| _ = node.stop());
+        a.copy(backup, "data");
+        a.control("clock", -3600 * round);
+        a.start_again();
+        say(&a.node);
+        a.node.in_app(group);
+        a.restart();
+        say(&a.node);
+        [&mut b, &mut c].into_iter().for_each(Node::start_again);
+        a.node.cli(&["group", "pass-over", "ops", &absent]);
+        say(&a.node);
+        a.node.await_saved(group, say(&a.node));
+    }
+    away.start_again();
+    let order = Vec::from_iter(order.iter().map(String::as_str));
+    for (name, node) in [("a reader", &b), ("the one who was away", &away)] {
+        node.await_inbox(&order);
+        assert_eq!(node.in_app(group), order, "{name}");
+    }
+    assert_eq!(a.node.in_app(group), order, "the restored sender's own screen");
+}
