@@ -12,7 +12,7 @@ The work on a ledger was counted only once its pages had been gathered. Their si
 
 ## Fix
 
-The room is charged for each signature in a page. A page of the past waits while half of the room's work is spent, so that a long past leaves no group deaf.
+The room is charged for each signature in a page. No page of the past is asked for while half of the room's work is spent, so that a long past leaves no group deaf.
 The signatures of pushed messages and commits are still not charged to the room.
 
 ## Cost
