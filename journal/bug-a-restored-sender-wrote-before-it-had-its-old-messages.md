@@ -28,4 +28,4 @@ A plain restart waits for nothing, unless one of its own messages is missing for
 
 ## Attempts to break it
 
-None yet.
+A second reader had a member claim messages that it never gave. That holds up even a plain restart, as the cost says. It is named, and its removal ends the wait: `stalling::a_member_who_keeps_a_restarted_node_listening_is_named_and_its_removal_ends_that`.

@@ -24,4 +24,4 @@ Whoever comes back to a group that they deleted waits for every member, or passe
 
 ## Attempts to break it
 
-None yet.
+A second reader found nothing, by reading only.

@@ -25,4 +25,4 @@ A hello has one more byte, and 15 to 55 more in the first after a start and whil
 
 ## Attempts to break it
 
-None yet.
+A second reader put one image back twice, with up to four restarts between, and crashed the node at each of its first nine syncs. It held. An image [from between two losses](bug-image-from-between-two-losses.md) leaked, and is mended.

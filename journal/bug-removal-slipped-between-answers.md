@@ -24,4 +24,4 @@ Hellos have a `reminder`. Nodes that lose their disks together ask everyone twic
 
 ## Attempts to break it
 
-None yet.
+A second reader let the witness die after it had handed the removal on. [That leaked](bug-removal-outlived-a-witness-who-was-passed-over.md), and is mended.

@@ -26,4 +26,4 @@ An [image that nothing gives away](bug-image-that-nothing-gives-away.md) waits n
 
 ## Attempts to break it
 
-None yet.
+A second reader killed a node, or cut its power, three times within 0 to 200 ms of its start; crashed a newcomer at each of 13 syncs, with and without a refresh; and invited again a member who had kept its disk. Each was beside a dead member, and none needed its user.

@@ -25,4 +25,4 @@ The verdict's `removal::a_new_life_answers_for_a_removal_as_long_as_any_member_h
 
 ## Attempts to break it
 
-None yet.
+A second reader held it against the format. It excused [a holder who had not been passed over](bug-removal-outlived-a-witness-who-was-passed-over.md), and no longer does.

@@ -24,4 +24,4 @@ The verdict's `removal::a_withdrawal_counts_for_a_removal_that_the_same_sync_tel
 
 ## Attempts to break it
 
-None yet.
+A second reader found nothing, by reading only.

@@ -24,4 +24,4 @@ The verdict's `removal::a_removal_that_its_starter_asks_for_anew_is_not_the_drop
 
 ## Attempts to break it
 
-None yet.
+A second reader found nothing, by reading only. A holder who has not dropped the removal still binds the sender.

@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader agrees, by reading only, as long as [nobody else holds the removal by then](bug-removal-outlived-a-witness-who-was-passed-over.md).

@@ -270,3 +270,13 @@ Outside check 36 also changed: it places a message by its latest clocks, which a
 | `seats::a_restored_member_who_hears_only…`, `overlay::in_a_large_group_it_can_only…` | They asserted the leak. The first now puts back an image, and the second expects no leak. | Stricter. `witnesses::` has the first one's restore, and expects no leak. |
 | Three in `lost_disks`, one in `twins`, and `Siege::outlast` | A wiped or restored node writes beside a silent member, so its user now passes that one over. | The format has that step. What they assert is the same. |
 | `stalling::a_member_who_keeps_a_restarted_node_listening…` | It restores the node, and the user passes the member over. | A plain restart can no longer be held up so, as `restarts::` shows. |
+
+A second reader compared these with the old tests, and the verdict's new rules with the format. Two things were looser, and are no longer.
+
+- No attack held up a plain restart any more. `stalling` has the old test again, with its old assertions and a lie that still works, and one more for the member who never answers.
+- The verdict excused [a holder who had not been passed over](bug-removal-outlived-a-witness-who-was-passed-over.md).
+
+That reader changed one test. `stalling::a_member_who_keeps_a_restored_node_listening…` passed the culprit over and removed it in one instant, and wanted the message shown before those that others wrote after the commit.
+A tap now takes a round of hellos, 20 ms there, so the removal came first and the senders raced. The test now demands that the tap alone gets the message shown within a moment, and then goes on as before.
+
+The verdict reads "heard of" as word of the holder's *present seat*. That is looser than the letter for someone who left before the backup and was invited again after it, but a node would otherwise wait for everyone who ever left.

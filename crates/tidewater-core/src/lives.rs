@@ -5,7 +5,7 @@
 //! so is a message of its own that comes back.
 //!
 //! After a loss that is known, such things are only to be expected. Each loss draws a new card tag, so
-//! from then on only what was done under the present tag is news.
+//! from then on only what was done under the present tag is news, or what a member saw after that.
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,7 @@ use crate::{
     identity::{CardTag, Identity},
     ids::Run,
     records::{Key, Records, Table},
+    tuning,
 };
 
 /// A node's own word that it has had a run. Nobody else can make one, or check it.
@@ -31,6 +32,20 @@ impl RunMark {
         let proof = codec::hash("run mark", &(*identity.derive_key("run mark"), run, card));
         RunMark { run, card, proof }
     }
+}
+
+/// Puts a member's new mark before its earlier ones. The last under another card tag is kept longest,
+/// since it shows an image of that time which runs came after it.
+pub(crate) fn add_mark(marks: &mut Vec<RunMark>, latest: RunMark) {
+    marks.insert(0, latest);
+    if let [_, .., next, last_but_one, last] = marks[..]
+        && marks.len() > tuning::RUNS_REMEMBERED
+        && next.card == last_but_one.card
+        && last_but_one.card != last.card
+    {
+        marks.remove(marks.len() - 2);
+    }
+    marks.truncate(tuning::RUNS_REMEMBERED);
 }
 
 /// What a disk knows of its own past.
@@ -56,14 +71,33 @@ impl Lives {
         }
     }
 
-    /// Whether a mark that a member has handed back shows a loss that was not known.
-    pub fn is_belied_by_mark(&self, identity: &Identity, records: &Records, it: RunMark) -> bool {
-        (!self.has_lost_one || it.card == self.mark.card)
-            && !records.has(&run_key(it.run))
-            && it == RunMark::new(identity, it.run, it.card)
+    /// Whether the disk knows of such a life.
+    pub fn has_lost_one(&self) -> bool {
+        self.has_lost_one
     }
 
-    /// The same for a message of this node's own, of this run, that its disk lacked.
+    /// Takes the marks that a member has handed back, the latest first, and says whether they show a
+    /// loss that was not known.
+    pub fn take_marks(
+        &self,
+        identity: &Identity,
+        records: &mut Records,
+        marks: &[RunMark],
+    ) -> bool {
+        let is_present = |it: &RunMark| it.card == self.mark.card;
+        let later = marks.iter().rposition(|it| is_present(it) && it.run != self.mark.run);
+        let is_news = |&(at, it): &(usize, &RunMark)| {
+            // Their order is only that member's word, so it is taken once for each tag.
+            let is_later = || Some(at) < later && !records.has(&tag_key(it.card));
+            (!self.has_lost_one || is_present(it) || is_later())
+                && !records.has(&run_key(it.run))
+                && *it == RunMark::new(identity, it.run, it.card)
+        };
+        let news = marks.iter().enumerate().find(is_news);
+        news.inspect(|(_, it)| records.put(&tag_key(it.card), &())).is_some()
+    }
+
+    /// Whether a message of this node's own, of this run, that its disk lacked shows one.
     pub fn is_belied_by_message(&self, records: &Records, run: Run) -> bool {
         run != self.mark.run
             && (!self.has_lost_one || records.get(&run_key(run)) == Some(self.mark.card))
@@ -72,6 +106,10 @@ impl Lives {
 
 fn run_key(run: Run) -> Key {
     Key::own(Table::Doubt).and("run").and(run)
+}
+
+fn tag_key(card: [u8; 2]) -> Key {
+    Key::own(Table::Doubt).and("tag").and(card)
 }
 
 fn loss_key() -> Key {

@@ -57,6 +57,21 @@ fn an_image_is_found_out_by_any_member_who_has_seen_a_later_run() {
 }
 
 #[test]
+fn an_image_of_a_disk_that_had_been_wiped_is_found_out_by_the_runs_after_a_second_loss() {
+    for (loss, restarts) in [(NodeFault::Wipe, 0), (NodeFault::Restore, 4)] {
+        let (mut mesh, group) = settled(5, 5);
+        let faults = [NodeFault::Wipe, loss].into_iter().chain(vec![NodeFault::Kill; restarts]);
+        for (turn, fault) in faults.enumerate() {
+            mesh.restart(0, fault);
+            mesh.run_for(secs(30));
+            (turn == 0).then(|| mesh.inflict(0, NodeFault::Backup));
+        }
+        remove_and_put_back_the_image(&mut mesh, group);
+        write_without_the_witness(&mut mesh, group);
+    }
+}
+
+#[test]
 fn an_image_that_one_group_gives_away_is_doubted_in_all() {
     let (mut mesh, group) = settled(5, 5);
     let other = mesh.create_group([0, 4]);

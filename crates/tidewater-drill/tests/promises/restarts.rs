@@ -85,3 +85,18 @@ fn someone_who_was_invited_twice_before_hearing_of_it_is_still_a_newcomer() {
     let message = mesh.send(4, group, "here I am");
     mesh.wait_for(secs(30), |m| m.delivery(4, group, message).state == DeliveryState::Saved);
 }
+
+#[test]
+fn a_device_that_keeps_losing_power_as_it_starts_is_not_taken_for_an_image() {
+    for lasts_ms in [0, 1, 3, 8, 20, 80] {
+        let (mut mesh, group) = settled(5, 5);
+        mesh.inflict(4, NodeFault::Destroy);
+        for _ in 0..3 {
+            mesh.restart(0, NodeFault::PowerLoss);
+            mesh.run_for(secs(lasts_ms) / 1000);
+        }
+        mesh.restart(0, NodeFault::PowerLoss);
+        let message = mesh.send(0, group, "with no tap");
+        mesh.wait_for(secs(30), |m| m.delivery(0, group, message).state == DeliveryState::Saved);
+    }
+}

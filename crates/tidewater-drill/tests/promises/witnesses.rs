@@ -316,8 +316,8 @@ fn members_who_were_restored_together_do_not_take_each_others_word_while_the_wit
     judge(&mut mesh, group, WITNESS);
 }
 
-#[test]
-fn a_removal_that_passes_to_someone_who_was_heard_is_not_missed_when_its_witness_loses_it() {
+/// Node 0 is restored, and hears node 3. Only then does that take the removal from the witness.
+fn hand_the_removal_on() -> (Script, GroupId) {
     let (mut mesh, group) = settled(5, 5);
     mesh.inflict(WITNESS, NodeFault::Backup);
     remove_before_one_witness(&mut mesh, group, WITNESS);
@@ -325,12 +325,26 @@ fn a_removal_that_passes_to_someone_who_was_heard_is_not_missed_when_its_witness
     mesh.restart(0, NodeFault::Restore);
     write(&mut mesh, group);
     mesh.run_for(secs(5));
-    // Node 3 has been heard by now. It takes the removal, and the witness is restored.
     cut_off(&mut mesh, &[WITNESS, 3]);
     mesh.wait_for(secs(60), |mesh| !mesh.roster(3, group).contains(THIEF));
     mesh.run_for(secs(1));
+    (mesh, group)
+}
+
+#[test]
+fn a_removal_that_passes_to_someone_who_was_heard_is_not_missed_when_its_witness_loses_it() {
+    let (mut mesh, group) = hand_the_removal_on();
     cut_off(&mut mesh, &[3]);
     mesh.restart(WITNESS, NodeFault::Restore);
+    mesh.run_for(secs(30));
+    judge(&mut mesh, group, 3);
+}
+
+#[test]
+fn nor_is_it_missed_when_its_witness_dies_and_is_passed_over() {
+    let (mut mesh, group) = hand_the_removal_on();
+    mesh.inflict(WITNESS, NodeFault::Destroy);
+    pass_over(&mut mesh, 0, group, &[WITNESS]);
     mesh.run_for(secs(30));
     judge(&mut mesh, group, 3);
 }
@@ -399,6 +413,42 @@ fn a_wiped_node_that_is_invited_again_waits_for_a_witness_whom_that_side_has_put
 #[should_panic(expected = "the removed member has read it")]
 fn known_issue_a_wiped_node_waits_for_a_witness_whose_own_removal_a_summary_hides() {
     invite_the_wiped_node_again(60);
+}
+
+/// The witness invites node 0 during a split, and it applies the removal and loses its disk. Then the
+/// other side, which has never heard of it, invites it too.
+fn invite_on_both_sides(fault: NodeFault, is_in_another_group: bool) {
+    let mut mesh = Script::start(5);
+    let group = mesh.create_group(1..5);
+    is_in_another_group.then(|| mesh.create_group([0, 4]));
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Backup);
+    cut_off(&mut mesh, &[0, WITNESS]);
+    mesh.add(WITNESS, group, 0);
+    mesh.wait_for(secs(30), |mesh| mesh.epoch(0, group).is_some());
+    mesh.remove(0, group, THIEF);
+    mesh.wait_for(secs(30), |mesh| !mesh.roster(WITNESS, group).contains(THIEF));
+    mesh.inflict(0, fault);
+    cut_off(&mut mesh, &[WITNESS]);
+    mesh.inflict(0, NodeFault::Start);
+    mesh.run_for(secs(10));
+    mesh.add(3, group, 0);
+    write(&mut mesh, group);
+    mesh.run_for(secs(30));
+    judge(&mut mesh, group, WITNESS);
+}
+
+#[test]
+fn a_node_that_knows_of_a_lost_life_is_no_newcomer_where_it_seems_to_be_one() {
+    invite_on_both_sides(NodeFault::Restore, false);
+    invite_on_both_sides(NodeFault::Wipe, true);
+}
+
+/// Node 0 meets just what a new device would, when it is invited beside a dead member.
+#[test]
+#[should_panic(expected = "the removed member has read it")]
+fn known_issue_a_wiped_node_whose_earlier_life_nobody_in_reach_has_heard_of_waits() {
+    invite_on_both_sides(NodeFault::Wipe, false);
 }
 
 /// Node 0 meets just what it would if nothing had happened after its backup.

@@ -1,0 +1,29 @@
+# An image from between two lost disks passed for a restart
+
+**Fixed.** Security.
+
+## How it showed
+
+A node was wiped, and an image was taken. It was wiped or restored again, and applied a removal. With the image put back it sealed for the removed member, though every member had seen its later runs.
+
+## Cause
+
+A disk that knows of a loss took all marks under another card tag for what was left of that loss. The simulator hid it: there an image that was put back over a later loss looked like a copy.
+
+## Fix
+
+A run that a member saw after one under the present tag is news too, and members keep the last mark under an earlier tag to show that. The order is only their word, so it is believed once for each tag.
+
+Two or more losses after the image can still push that mark out. It is then [an image that nothing gives away](bug-image-that-nothing-gives-away.md).
+
+## Cost
+
+A member who lies about the order can cost a node one more doubt for each disk that it has really lost.
+
+## Tests
+
+`images::an_image_of_a_disk_that_had_been_wiped_is_found_out_by_the_runs_after_a_second_loss`. Its cases leaked before, and pass.
+
+## Attempts to break it
+
+None yet.
