@@ -55,6 +55,37 @@ fn a_restarted_sender_is_shown_in_order() {
     write_after(NodeFault::PowerLoss);
 }
 
+/// Node 2 has only the first message. Node 1 has only the `more` after it, and withholds them.
+fn write_after_a_wipe_while_messages_are_withheld(more: usize) {
+    let texts = Vec::from_iter((0..more + 2).map(|number| number.to_string()));
+    let is_wrong = |&seed: &u64| {
+        let (mut mesh, group) = settled_on(Script::start_with(seed, 3, quick_link()), 3);
+        mesh.partition([vec![0, 2], vec![1]].map(NodeSet::from_iter));
+        mesh.send(0, group, &texts[0]);
+        mesh.wait_for(secs(5), |mesh| held(mesh, 2, group) == 1);
+        mesh.partition([0..2, 2..3]);
+        texts[1..=more].iter().for_each(|text| _ = mesh.send(0, group, text));
+        mesh.wait_for(secs(5), |mesh| held(mesh, 1, group) >= more);
+        mesh.restart(0, NodeFault::Wipe);
+        mesh.heal();
+        mesh.wait_for(secs(60), |mesh| mesh.standing(0, group) == Some(Standing::Member));
+        mesh.send(0, group, &texts[more + 1]);
+        mesh.run_for(secs(60));
+        (1..3).any(|node| mesh.inbox(node, group) != texts)
+    };
+    assert_eq!(Vec::from_iter((0..10).filter(is_wrong)), [0; 0], "seeds shown out of order");
+}
+
+#[test]
+fn a_wiped_sender_follows_a_message_that_its_only_holder_still_withholds() {
+    write_after_a_wipe_while_messages_are_withheld(1);
+}
+
+#[test]
+fn a_wiped_sender_follows_hundreds_that_are_withheld() {
+    write_after_a_wipe_while_messages_are_withheld(300);
+}
+
 /// The one holder of "first" answers its restored sender, and is paused before it has given that back.
 fn pause_the_holder_after_its_answer() -> (Script, GroupId) {
     let (mut mesh, group) = settled(3, 3);

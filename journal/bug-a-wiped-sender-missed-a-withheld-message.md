@@ -1,0 +1,28 @@
+# A wiped sender did not follow a message that its only holder was withholding
+
+**Fixed.** Wrong answer.
+
+## How it showed
+
+One member had only a sender's first message, and another only its second. The sender was wiped, heard both, and wrote a third. That was shown before the second, in 10 seeds of 10.
+
+## Cause
+
+A member told a listener how far its reader had been *given* the listener's messages. One that waits for an earlier one is not given for 15 s.
+
+## Fix
+
+The answer also names the last message that is withheld. If there are hundreds, it names a number that never comes, so that the listener fetches all that the member has.
+
+## Cost
+
+A start waits for two pulls from a member who is withholding hundreds of its messages.
+
+## Tests
+
+`order::a_wiped_sender_follows_a_message_that_its_only_holder_still_withholds` showed it, and passes now.
+`order::a_wiped_sender_follows_hundreds_that_are_withheld` passes without the fix too, and shows that such a wait ends.
+
+## Attempts to break it
+
+None yet.
