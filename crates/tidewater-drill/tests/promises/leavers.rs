@@ -4,9 +4,13 @@ use tidewater_core::{
     GroupId,
     api::{DeliveryState, Happening},
 };
-use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{LinkKeys, NodeFault},
+    sim::Script,
+};
 
-use crate::{held, save, secs, settled, settled_on};
+use crate::{held, ms, quick_link, save, secs, settled, settled_on};
 
 #[test]
 fn a_node_that_has_declined_a_group_is_not_counted_as_a_holder() {
@@ -50,6 +54,56 @@ fn holders_who_leave_and_delete_do_not_destroy_what_a_member_is_still_owed() {
 #[test]
 fn holders_who_only_leave_hand_it_on() {
     leave_while_a_reader_is_away(false);
+}
+
+/// Each has been out before, and was then seen to hold the same as the others.
+#[test]
+fn holders_who_leave_apart_do_not_rely_on_what_they_knew_of_each_other_in_earlier_seats() {
+    let (mut mesh, group) = settled(5, 4);
+    mesh.inflict(3, NodeFault::Kill);
+    save(&mut mesh, 0, group, "handover notes");
+    mesh.add(0, group, 4);
+    mesh.run_for(secs(10));
+    for node in 0..3 {
+        mesh.remove(4, group, node);
+        mesh.run_for(secs(5));
+        mesh.add(4, group, node);
+        mesh.run_for(secs(10));
+    }
+    mesh.partition((0..5).map(|node| [node]));
+    (0..3).for_each(|node| leave_and_delete(&mut mesh, node, group));
+    mesh.run_for(secs(1500));
+    mesh.heal();
+    mesh.inflict(3, NodeFault::Start);
+    mesh.wait_for(secs(1500), |mesh| mesh.inbox(3, group) == ["handover notes"]);
+    mesh.wait_for(secs(1500), |mesh| (0..3).all(|node| is_erased(mesh, node, group)));
+}
+
+/// They meet for a moment on a bad link, so that a hello may come and the leave behind it not.
+#[test]
+fn holders_who_have_all_left_do_not_rely_on_each_other_after_a_mere_hello() {
+    let is_erased_early = |&seed: &u64| {
+        let (mut mesh, group) = settled_on(Script::start_with(seed, 5, quick_link()), 4);
+        mesh.inflict(3, NodeFault::Kill);
+        save(&mut mesh, 0, group, "handover notes");
+        mesh.add(0, group, 4);
+        mesh.run_for(secs(10));
+        mesh.partition((0..5).map(|node| [node]));
+        (0..3).for_each(|node| leave_and_delete(&mut mesh, node, group));
+        mesh.run_for(secs(5 + seed % 3 * 20));
+        mesh.set_link(LinkKeys { loss: Some(0.3), ..quick_link() });
+        mesh.heal();
+        mesh.run_for(ms(200 + seed * 15));
+        mesh.partition((0..5).map(|node| [node]));
+        mesh.run_for(secs(800));
+        (0..3).any(|node| held(&mesh, node, group) == 0)
+    };
+    assert_eq!(Vec::from_iter((0..60).filter(is_erased_early)), [0; 0]);
+}
+
+fn leave_and_delete(mesh: &mut Script, node: NodeIndex, group: GroupId) {
+    mesh.remove(node, group, node);
+    mesh.command(node, |node, now| node.delete(now, group));
 }
 
 fn is_erased(mesh: &Script, node: NodeIndex, group: GroupId) -> bool {
