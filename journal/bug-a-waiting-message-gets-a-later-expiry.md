@@ -1,6 +1,6 @@
-# A message that waits while expiry is turned on expires, though it was written before
+# A message that waited while expiry was turned on expired, though it was written before
 
-**Open.** Loss.
+**Fixed.** Loss.
 
 ## How it showed
 
@@ -8,20 +8,21 @@ A message waited at the gate of a node that was cut off. Others chose a time mea
 
 ## Cause
 
-A message has the time of its epoch, and the gate wants that to be the ledger's.
+A message has the time of its epoch, and the gate wanted that to be the ledger's.
 
-## What was tried
+## Fix
 
-Nothing was built. To seal it under an epoch without a time would let any member keep messages that the group has chosen to erase, by calling them old drafts.
-To call it *unsent* would keep it from readers who need it now. Its sender is told of the new time.
+A draft is stored with the time that it was written with. If the group's is shorter by then, its sender commits an epoch with the draft's, seals it there, and the group's time is committed again.
+It does so only when nothing else holds the draft up. A liar gains nothing, since readers have always taken a message under an epoch with a longer time.
 
 ## Cost
 
-None.
+Two commits for each such sender, and a new kind of row for a draft. What is written on a device that does not yet show the new time, as just after a restore, outlasts that time.
 
 ## Tests
 
-`expiry::known_issue_a_message_that_waits_while_expiry_is_turned_on_expires`.
+`written_times::a_message_that_waits_while_expiry_is_turned_on_is_kept_for_good` showed it, as an expected failure, and passes now.
+The other three of `written_times` cover a time that is shortened, four such senders at once, and a draft that goes on waiting.
 
 ## Attempts to break it
 

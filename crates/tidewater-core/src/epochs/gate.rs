@@ -12,7 +12,8 @@ use crate::{ids::PersonId, ledger::Ledger};
 ///   would let the removed member read on;
 /// - the serial that it lists for each must be current for their `latest` leaf, so none of them has
 ///   refreshed since;
-/// - its messages must be kept for the time that the group has chosen;
+/// - its messages must be kept for `keep_s`: the time that the group has chosen, or the longer one
+///   that the message was written for;
 /// - and none of the `awaited`, whom an earlier epoch of this node's listed, may stand and be
 ///   left out. A committer chooses the ledger heads, and may choose stale ones.
 ///
@@ -20,12 +21,13 @@ use crate::{ids::PersonId, ledger::Ledger};
 pub fn is_open(
     ledger: &Ledger,
     epoch: &Epoch,
+    keep_s: Option<u32>,
     latest: impl Fn(PersonId) -> Serial,
     mut awaited: impl Iterator<Item = PersonId>,
 ) -> bool {
     let stands = |person| ledger.seats().stands(person);
     ledger.holds_all(&epoch.header.ledger)
-        && epoch.header.keep_s == ledger.settings().keep_s()
+        && epoch.header.keep_s == keep_s
         && epoch.members().all(|(it, listed)| stands(it) && is_current(listed, latest(it)))
         && awaited.all(|person| epoch.roster.lists(person) || !stands(person))
 }

@@ -252,7 +252,8 @@ fn members<'a>(rules: &'a Rules, state: &'a State) -> impl Iterator<Item = (Pers
 fn is_gate_open(rules: &Rules, state: &State, me: Person) -> bool {
     let Node { ledger, head, .. } = state.nodes[me];
     head.is_some_and(|head| {
-        gate::is_open(rules.ledger(ledger), rules.epoch(head), |_| 0, [rules.ids[me]].into_iter())
+        let awaited = [rules.ids[me]].into_iter();
+        gate::is_open(rules.ledger(ledger), rules.epoch(head), None, |_| 0, awaited)
     })
 }
 

@@ -200,6 +200,7 @@ impl Rules {
         gate::is_open(
             &self.ledgers[stage as usize],
             &self.epoch(epoch),
+            None,
             |id| self.serial_in(latest, id),
             awaited.map(|person| self.ids[person]),
         )

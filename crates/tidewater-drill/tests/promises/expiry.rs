@@ -376,21 +376,6 @@ fn one_slow_clock_and_a_message_that_has_waited_erase_nothing_early() {
     assert!(has(&mesh, 2, group, "fresh"), "erased 60 s into its {KEEP_S}");
 }
 
-/// A message has the time of its epoch, and the gate lets none be sealed under another time than the ledger's.
-#[test]
-#[should_panic(expected = "it was written to be kept for good")]
-fn known_issue_a_message_that_waits_while_expiry_is_turned_on_expires() {
-    let (mut mesh, group) = settled(3, 3);
-    mesh.partition([0..1, 1..3]);
-    mesh.restart(0, NodeFault::Kill);
-    mesh.send(0, group, "has waited");
-    keep(&mut mesh, 1, group, Some(KEEP_S));
-    mesh.heal();
-    mesh.wait_for(secs(60), |mesh| has(mesh, 1, group, "has waited"));
-    mesh.run_for(secs(GONE_S));
-    assert!(has(&mesh, 1, group, "has waited"), "it was written to be kept for good");
-}
-
 /// What the clients of a mesh have sent and been given.
 #[derive(Default)]
 struct Record {
