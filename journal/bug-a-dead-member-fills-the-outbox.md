@@ -26,4 +26,4 @@ A new table on the disk, with a short row for each such message. The other membe
 
 ## Attempts to break it
 
-None yet.
+A second reader left 2,400 messages of 24 runs and many epochs unsaved on a lossy link, wiped their one holder, and restored the sender while they were being saved. None was called saved early, and all were in the end.

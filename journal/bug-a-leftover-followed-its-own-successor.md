@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader ran 120 seeds with two to six leftovers of two runs, some urgent, on a thin link, and up to four restores or power cuts while they got out. Every inbox was whole and in order.

@@ -26,4 +26,4 @@ A new leftover is still given as late if its sender has been restored, has a wal
 
 ## Attempts to break it
 
-None yet.
+A second reader, by reading only, found no false *late* but the one above.

@@ -29,3 +29,5 @@ A plain restart waits for nothing, unless one of its own messages is missing for
 ## Attempts to break it
 
 A second reader had a member claim messages that it never gave. That holds up even a plain restart, as the cost says. It is named, and its removal ends the wait: `stalling::a_member_who_keeps_a_restarted_node_listening_is_named_and_its_removal_ends_that`.
+
+A second reader broke it with [a message that its holder withholds](bug-a-wiped-sender-missed-a-withheld-message.md), which is fixed. Wipes and restarts of a sender whose older messages had expired held nothing up for long.

@@ -27,4 +27,4 @@ If a message is lost for good, the mark *ahead* now stays on its sender's later 
 
 ## Attempts to break it
 
-None yet.
+A second reader wiped and restarted such a sender four times in a row, and looked for cycles with 120 seeds of leftovers and restores. It held.

@@ -24,4 +24,4 @@ That one message is up to 150 bytes longer. The draft is read outside the inbox.
 
 ## Attempts to break it
 
-None yet.
+A second reader looked for a false *late* at a replacement device, in 80 seeds with restarts and wipes of the sender around the replacement. There was none.

@@ -31,4 +31,4 @@ A deleted group can stay on the disk, hidden, for as long as one of its readers 
 
 ## Attempts to break it
 
-None yet.
+A second reader had all holders leave and delete at once, together and apart, in 400 seeds. That broke it: [they relied on each other](bug-leavers-relied-on-each-other.md), which is fixed.

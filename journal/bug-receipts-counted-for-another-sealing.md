@@ -24,4 +24,4 @@ A new query and a new kind of receipt. After a restart there is one query for ea
 
 ## Attempts to break it
 
-None yet.
+A second reader, by reading only, found no way round it.

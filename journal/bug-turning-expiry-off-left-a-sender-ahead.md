@@ -27,4 +27,4 @@ A new kind of `After` on the wire, in the first message after a change of the ti
 
 ## Attempts to break it
 
-None yet.
+A second reader changed the time at random, with restarts, wipes and a reader away. That broke it [where there were two gaps](bug-a-later-gap-hid-earlier-messages.md), which is fixed.

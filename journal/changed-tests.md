@@ -169,6 +169,15 @@ Someone who had written none of them read every change to the attack tests and t
 |---|---|---|
 | `time_switched_off_counts_once_another_members_clock_agrees`, now `expiry::time_switched_off_does_not_count_and_running_time_does` | It asserted that a device that was off erases as soon as another member's clock agrees with its own. That rule [lost saved messages](bug-setting-the-clocks-erased-saved-messages.md). | The set-up is the same. It now bounds the erasing on both sides: the message is still there when the device has run for its whole time, and is gone a quarter of that later. |
 | `outbox::a_receipt_for_another_sealing…`, `order::a_message_follows_the_last_of_its_own_run…` (two) | The restored sender's user passes over the members who are out of reach. | A node that knows of a lost disk now seals nothing without that. The assertions are the same, and `pass_over` also checks who is named. |
+
+Someone who did not write them has read the first change, and the two tests as they are now, and found them as strict.
+
+## The gate takes the time to keep messages
+
+| test | the change | why it is as strict |
+|---|---|---|
+| `is_gate_open` in the model, and `gate_is_open` in the secrecy rules | They pass the gate its new argument, "for good". | Neither has expiry, so that is what the gate used to read from their ledgers. |
+
 ## The outside checks
 
 Every forged record that these checks caught before is still caught. The new forgeries are in `outside/test_judge.py` and `outside/promises/selftest.py`.
@@ -223,6 +232,9 @@ The last two changes had not been listed. The judge would have passed over a mem
 | test | the change | why it is as strict |
 |---|---|---|
 | `lost_disks::a_message_that_is_sealed_again_is_not_shown_after_its_successor_nor_called_saved` | Where an earlier message is lost with every disk, node 1 was to be offered "later" ahead, and *shown* "last". It is now offered both ahead, in that order. | The old line held the rule that a restored sender does not follow a message of its own that is behind a gap, which [showed messages out of order](bug-a-sender-did-not-follow-its-own-messages-behind-a-gap.md). The list is still exact, and the other four assertions are the same. |
+
+Someone who did not write it has read this, and agrees. "last" was sent after "later", which is ahead, so to show it would be out of order if the missing message came after all.
+A sender who has lost no disk has always been treated so. It is a cost, since node 1 now reads "last" under the mark, and the README's known issues have it.
 
 ## The store, the index and the page
 

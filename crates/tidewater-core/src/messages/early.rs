@@ -63,6 +63,19 @@ impl Waiting {
     pub fn add(&mut self, records: &mut Records, early: &Early) {
         self.has_any = true;
         records.put(&self.early_key(early), early);
+        records.put(&dated_key(self.all_dated(early.sender), early), early);
+    }
+
+    /// The one of a sender's that is dated first.
+    pub fn first(&self, records: &Records, sender: PersonId) -> Option<Early> {
+        records.scan(&self.all_dated(sender), 1).pop()
+    }
+
+    /// Takes one out, to be looked at again.
+    pub fn remove(&mut self, records: &mut Records, early: &Early) {
+        records.delete(&self.early_key(early));
+        records.delete(&dated_key(self.all_dated(early.sender), early));
+        self.release(records, early);
     }
 
     /// Keeps it from the reader until then at the latest.
@@ -86,10 +99,7 @@ impl Waiting {
     ) -> Vec<Place> {
         let mut followers = self.followers(records, sender, number);
         followers.truncate(most);
-        for early in &followers {
-            records.delete(&self.early_key(early));
-            self.release(records, early);
-        }
+        followers.iter().for_each(|early| self.remove(records, early));
         self.has_any &= followers.is_empty() || Waiting::is_any_filed(self.group, records);
         followers.iter().map(|early| early.place).collect()
     }
@@ -161,10 +171,14 @@ impl Waiting {
     }
 
     fn withheld_key(&self, early: &Early) -> Key {
-        let senders = Key::of(Table::Withheld, self.group).and(early.sender.0);
-        senders
-            .and(early.clocks.0.to_be_bytes())
-            .and(early.clocks.1.to_be_bytes())
-            .and(codec::encode(&early.place))
+        dated_key(Key::of(Table::Withheld, self.group).and(early.sender.0), early)
     }
+
+    fn all_dated(&self, sender: PersonId) -> Key {
+        Key::of(Table::Inbox, self.group).and("early").and(sender.0)
+    }
+}
+
+fn dated_key(senders: Key, Early { clocks, place, .. }: &Early) -> Key {
+    senders.and(clocks.0.to_be_bytes()).and(clocks.1.to_be_bytes()).and(codec::encode(place))
 }

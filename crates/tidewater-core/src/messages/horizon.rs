@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::inbox::Letter;
+use super::{early::Early, inbox::Letter};
 use crate::{
     ids::GroupId,
     records::{Key, Records, Table},
@@ -55,6 +55,12 @@ impl Horizons {
         act(&mut horizons);
         records.put(&key(group, letter), &horizons);
     }
+}
+
+/// Whether a message that waits was sent before this one, by their dates.
+pub fn is_before(early: &Early, letter: &Letter) -> bool {
+    let ((steady_unix_s, clock), height) = (early.clocks, early.place.0.height);
+    Date::of(letter).is_some_and(|date| Date { clock, steady_unix_s, height }.is_before(date))
 }
 
 impl Date {

@@ -5,7 +5,7 @@ use tidewater_drill::{scenario::NodeFault, sim::Script};
 
 use crate::{
     expiry::{GONE_S, KEEP_S, LIFE_S, expiring, keep},
-    has, held, late, pass_over, save, secs, settled,
+    has, held, late, ms, numbered, pass_over, save, secs, settled,
 };
 
 #[test]
@@ -41,6 +41,38 @@ fn so_is_a_reader_who_is_wiped_long_afterwards_and_starts_again_while_it_waits()
     mesh.restart(2, NodeFault::PowerLoss);
     mesh.run_for(secs(GONE_S - KEEP_S + 60));
     assert_eq!(mesh.inbox(2, group), ["before", "afterwards"]);
+}
+
+/// The later of two gaps falls due first.
+fn be_wiped_after_two_times_of_expiry(between: usize, restarts: bool) {
+    let (mut mesh, group) = expiring(3);
+    let texts = Vec::from_iter((0..=between).map(|number| numbered(number, 4000)));
+    save(&mut mesh, 0, group, "expires");
+    keep(&mut mesh, 0, group, None);
+    for text in &texts[..between] {
+        mesh.send(0, group, text);
+        mesh.run_for(ms(100));
+    }
+    restarts.then(|| mesh.restart(0, NodeFault::Kill));
+    keep(&mut mesh, 1, group, Some(60));
+    save(&mut mesh, 0, group, "expires sooner");
+    keep(&mut mesh, 0, group, None);
+    save(&mut mesh, 0, group, &texts[between]);
+    mesh.run_for(secs(GONE_S));
+    mesh.restart(2, NodeFault::Wipe);
+    mesh.run_for(secs(2 * GONE_S));
+    let (inbox, late) = (mesh.inbox(2, group), late(&mesh, 2, group).len());
+    assert!(inbox == texts && late == 0, "{} are shown, and {late} late", inbox.len());
+}
+
+#[test]
+fn messages_between_two_gaps_are_shown_although_the_second_is_given_up_first() {
+    be_wiped_after_two_times_of_expiry(2, false);
+}
+
+#[test]
+fn so_are_thousands_and_those_of_an_earlier_run() {
+    be_wiped_after_two_times_of_expiry(3000, true);
 }
 
 /// Node 0 writes twice, in two runs, and only node 1 has those, which is then off. Node 2 gets the third.
