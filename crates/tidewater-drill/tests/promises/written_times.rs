@@ -10,7 +10,7 @@ use crate::{
 
 /// These nodes start while they are cut off, and so what they write has to wait.
 fn write_alone(mesh: &mut Script, group: GroupId, writers: NodeIndex, members: NodeIndex) {
-    mesh.partition((0..writers).map(|it| it..it + 1).chain([writers..members]));
+    mesh.partition((0..writers).map(|it| it..it + 1).chain(std::iter::once(writers..members)));
     for writer in 0..writers {
         mesh.restart(writer, NodeFault::Kill);
         mesh.send(writer, group, &format!("{writer} has waited"));
