@@ -24,4 +24,4 @@ Whoever leaves while out of reach is told *refused* until a member has heard.
 
 ## Attempts to break it
 
-A second reader ran 2,200 new seeds of `churn --deaths`. No update stayed pending.
+A second reader ran 3,600 new seeds of `churn --deaths`. No update stayed pending.

@@ -35,4 +35,4 @@ In such a group, a member who has kept to another ledger for 3 s is asked for it
 A second reader ran the seeds that were left by the first half of the fix, which led to the second half.
 
 Another broke the second half: a guest whom an admin had since added said `refused` for good, if the member who had refused it was gone. That is mended, and
-`admins::a_guest_is_refused_no_more_once_an_admin_has_added_it_although_whoever_refused_it_is_gone` fails without it. Of 3,400 new seeds of `churn --admins`, one ends apart, in a schism whose side has no admin.
+`admins::a_guest_is_refused_no_more_once_an_admin_has_added_it_although_whoever_refused_it_is_gone` fails without it. Of 4,100 new seeds of `churn --admins`, one ends apart, in a schism whose side has no admin.

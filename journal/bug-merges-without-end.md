@@ -20,7 +20,7 @@ None.
 
 ## Tests
 
-`out::a_member_does_not_sign_merges_without_end`, which is that seed cut down. `churn` checks every run for it.
+`out::a_member_does_not_sign_merges_without_end`, which is that seed cut down. It fails with the rule taken out. `churn` checks every run for it.
 
 ## Attempts to break it
 

@@ -31,7 +31,7 @@ Every disk keeps every update, and a summary for each 3,000 to 8,000 of them.
 
 ## Tests
 
-`past::*`, which has the cases that first showed it. They now pass. `summaries::a_long_past_is_fetched_whole_in_stretches_that_stay_short` and
+`past::*`, which has the cases that first showed it. They now pass, and fail with the fetch taken out. `summaries::a_long_past_is_fetched_whole_in_stretches_that_stay_short` and
 `summaries::a_member_learns_who_has_joined_the_other_side_of_a_schism_however_old_that_is` are among the ledger's unit tests. `lasting` bounds the cost.
 The two long splits that showed it are in `scenarios/regressions`, and now keep every promise.
 
