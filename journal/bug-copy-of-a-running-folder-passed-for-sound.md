@@ -36,6 +36,7 @@ But the app's index was not covered. With `conversations.db` from before a check
 An index that was not closed is now read in full when the app first asks, and is built again if it does not fit its cursor (`keeper::tests::a_copy_whose_file_is_older_than_its_log_lacks_nothing`).
 That slows the first page after a kill.
 
-Someone else broke `Index::verify`, and **that is still open:** it misses a change to an entry that falls between the copies of the index's file and of its log, if no entry was made then
-(`keeper::known_issue_a_copy_whose_file_is_older_than_its_log_…`). The store is not affected. Building every such index again would close it, but cost the drafts and read marks of sound backups.
-The fix to try is a number on a page of its own, which is raised before each checkpoint and repeated beside the cursor.
+Someone else showed that it still missed a change to an entry, if none was made then (`keeper::tests::a_copy_whose_file_is_older_than_its_log_misses_no_change_to_an_entry`).
+So checkpoints are now counted, on a page of their own and again beside the cursor, at the cost of two more pages in each.
+**Still open:** a copy that is made in the middle of a checkpoint can have the new count and old entries (`keeper::tests::known_issue_nor_does_one_…`). The store is not affected.
+Building every copied index again would close that, but cost the drafts and read marks of sound backups.

@@ -291,10 +291,9 @@ mod tests {
         }
     }
 
-    /// The same, but what falls between the two moves an entry, and makes none.
-    #[test]
-    #[should_panic(expected = "the copy has missed a change")]
-    fn known_issue_a_copy_whose_file_is_older_than_its_log_misses_no_change_to_an_entry() {
+    /// The same, but what falls between the two moves an entry, and makes none. The first bytes of the
+    /// file may be from after that.
+    fn assert_a_copy_misses_no_move(newer_bytes: usize) {
         let [folder, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let take = |name| fs::copy(folder.path().join(name), copy.path().join(name)).unwrap();
         let (mut file, mut log) = (file_in(&folder), Log::new(1, 3));
@@ -306,11 +305,37 @@ mod tests {
         let dated = api::Dated { id: first.id, clock: 9, steady_unix_s: first.steady_unix_s };
         log.events.push(Event { cursor: 4, group: GROUP, what: api::Happening::Dated(dated) });
         ask(&mut file, &log, |it| it.mark_read(GROUP, &[], 0));
+        let [old, new] = [&copy, &folder].map(|it| it.path().join("conversations.db"));
+        let mut mixed = fs::read(new).unwrap();
+        mixed.splice(newer_bytes.., fs::read(&old).unwrap().split_off(newer_bytes));
+        fs::write(old, mixed).unwrap();
         let what = api::Happening::Standing(api::Standing::Joining);
         log.events.push(Event { cursor: 5, group: GROUP, what });
         let right = ask(&mut file, &log, last);
         take("conversations.db-wal");
         assert!(ask(&mut file_in(&copy), &log, last) == right, "the copy has missed a change");
+    }
+
+    #[test]
+    fn a_copy_whose_file_is_older_than_its_log_misses_no_change_to_an_entry() {
+        assert_a_copy_misses_no_move(0);
+    }
+
+    #[test]
+    #[should_panic(expected = "the copy has missed a change")]
+    fn known_issue_nor_does_one_that_was_read_in_the_middle_of_a_checkpoint() {
+        assert_a_copy_misses_no_move(3 * 4096);
+    }
+
+    #[test]
+    fn the_files_log_stays_short_though_the_user_does_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut file, mut log) = (file_in(&folder), Log::new(1, 300));
+        for event in std::mem::take(&mut log.events) {
+            log.events.push(event);
+            ask(&mut file, &log, |_| Ok(()));
+            assert!(folder.path().join("conversations.db-wal").metadata().unwrap().len() < 600_000);
+        }
     }
 
     #[test]
