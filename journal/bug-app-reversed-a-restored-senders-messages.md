@@ -1,6 +1,6 @@
 # The app reversed a restored sender's messages, though the inbox was right
 
-**Partly fixed.** Wrong answer.
+**Fixed.** Wrong answer.
 
 ## How it showed
 
@@ -29,5 +29,5 @@ A new kind of event, and the disk format is 7. While such a message still waits,
 A second reader showed that the first fix missed the sender's own screen and leftovers, and replaced it.
 Another moved entries at random in 200 histories, and the index always ended in the right order (`send_order::however_often_messages_are_moved_…`).
 A third restored a real sender three times, each time with its clock further behind. Its readers had all 27 messages in order, even one who was away throughout.
-**But the sender's own screen was wrong, and that is still open:** `clocks::known_issue_a_sender_who_is_restored_again_…`. A leftover of its own that comes back counts as overtaken, and so is not lifted.
-In a trial, `Inbox::show` lifted those too, and the test's order was right. That has not been run through the simulations, and is not in.
+But the sender's own screen was wrong: a leftover of its own that came back counted as overtaken, and so was not lifted. Now it is.
+`clocks::a_sender_who_is_restored_again_has_the_order_that_its_readers_have` fails without that. Nobody has yet tried to break it.

@@ -66,8 +66,7 @@ fn and_so_it_does_if_the_messages_wait_through_another_start() {
 
 /// The second backup has messages that were lifted, and the clock is further behind each time.
 #[test]
-#[should_panic(expected = "the restored sender's own screen")]
-fn known_issue_a_sender_who_is_restored_again_has_the_order_that_its_readers_have() {
+fn a_sender_who_is_restored_again_has_the_order_that_its_readers_have() {
     let mut a = Shimmed::start();
     let [mut b, mut c, mut away] = [(); 3].map(|()| Node::start());
     let group = a.node.found(&[&b, &c, &away]);
