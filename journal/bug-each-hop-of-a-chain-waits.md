@@ -49,4 +49,4 @@ Still open: `ten_seconds::known_issue_a_tail_of_6_that_loses_a_quarter_of_all_da
 
 ## Attempts to break it
 
-None yet.
+A second reader read the wait and the quick laps, and ran `near-pipe.toml` on six more seeds, before there was a brake. All held, and the four heals that were noted took 4.7 to 9.0 s, so the margin is thin.

@@ -25,4 +25,4 @@ Each watched peer has its turn within 3 s, unless there is congestion.
 
 ## Attempts to break it
 
-None yet.
+A second reader ran a network that loses a quarter in bursts, with a wipe, on 30 seeds. Four agreed late, after 14 to 23 s, and in the one that was looked at the wiped member had yet to be told of its group. That was not traced.

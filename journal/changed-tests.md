@@ -208,6 +208,10 @@ It now wants a holder, another node's log for each end of a seat, and a rival's 
 Someone who had written none of these read them, and agrees. The knocks' air is a fix's cost, and is bounded as tightly as before.
 The swarm's known issue would also have been content with a seed that could not be run at all. Such a seed now fails it.
 
+A further reader agrees on the knocks, whose air [the journal](bug-wiped-member-waits-for-a-knock.md) records as a cost, and on `check_snapshots`. The brake changed no older test.
+That reader then changed `Outlook`, and nobody else has read this: a roster or a last word that is wrong after a minute, while messages are still owed, makes a seed *stuck* if the run then ends with nothing amiss but the ten seconds.
+That is looser in this one case, where the members happen to agree in the middle of a jam. It was already so where they did not. The seed still fails, with the same clauses, though the swarm's known issue would now accept it.
+
 ## A joiner fetches the ledger's past
 
 | test | the change | why it is as strict |
