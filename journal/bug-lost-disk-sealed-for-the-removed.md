@@ -42,6 +42,3 @@ An earlier 3,000 showed [a wrong order](bug-own-message-held-by-the-just-removed
 A second reader found two more leaks: [a witness who hands the removal on and dies](bug-removal-outlived-a-witness-who-was-passed-over.md), and [an invitation on each side of a split](bug-lost-life-passed-for-a-newcomer.md).
 With those mended, 3,000 small and 100 large scenarios from new seeds broke no clause.
 By reading, someone who was heard and then left behind with a ledger was not asked again; now it is.
-
-Swarm seeds 771000162 and 771000353 wipe most of a group on a thin network, and end with a message unsent. No node waits for good there: each names whom it waits for, and with a longer drain all is sent.
-But it takes over a minute, since all ask all, twice, through a jam of their own making. That is not mended.

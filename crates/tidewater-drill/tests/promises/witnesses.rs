@@ -482,3 +482,14 @@ fn known_issue_a_user_who_passes_over_the_witness_gives_nothing_away() {
     mesh.run_for(secs(10));
     judge(&mut mesh, group, 3);
 }
+
+/// Each of them asks all the others, twice, and that fills the network.
+#[test]
+#[should_panic(expected = "they were late")]
+fn known_issue_many_who_are_wiped_together_on_a_thin_network_are_back_in_time() {
+    for seed in [771_000_353, 771_000_162] {
+        let trial = swarm::trial(&swarm::scenario(seed).parse().unwrap());
+        let is_late = |kind: &str| kind.contains("NeverSent") || kind.contains("DifferentEpochs");
+        assert!(!trial.failures.iter().any(|it| is_late(&it.kind)), "they were late: seed {seed}");
+    }
+}
