@@ -144,3 +144,30 @@ fn known_issue_nobody_writes_to_someone_whose_removal_missed_a_later_seat() {
     mesh.run_for(secs(10));
     assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
 }
+
+/// Node 0's removal of node 4 falls, and node 0 is asked about it when it is back. Only then does it
+/// hear that node 2 had removed node 4 and let it in again, a minute before.
+#[test]
+#[should_panic(expected = "node 4 has read it")]
+fn known_issue_the_question_about_a_fallen_removal_outlasts_word_of_an_earlier_invitation() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.partition([0..1, 1..2, 2..5]);
+    mesh.remove(2, group, 4);
+    mesh.run_for(secs(5));
+    mesh.add(2, group, 4);
+    mesh.run_for(secs(60));
+    mesh.remove(0, group, 4);
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(5));
+    mesh.partition([0..2, 2..5]);
+    mesh.wait_for(secs(60), |mesh| mesh.standing(0, group) == Some(Standing::Out));
+    mesh.add(1, group, 0);
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, 0..2));
+    assert_eq!(mesh.group(0, group).unwrap().questions, [mesh.person(4)]);
+
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, 0..5));
+    mesh.send(0, group, "not for node 4");
+    mesh.run_for(secs(10));
+    assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
+}

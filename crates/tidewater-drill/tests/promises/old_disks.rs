@@ -1,0 +1,98 @@
+//! Known issues of a node whose disk is old or empty, and which nothing in its reach can put right.
+
+use tidewater_core::{
+    GroupId, MessageId,
+    api::{DeliveryState, Refusal, Standing, UpdateState},
+};
+use tidewater_drill::{
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
+
+use crate::{has, lost_disks::back_up_a_waiting_message, ms, secs, settled};
+
+/// Waits for node 0 to say this of its message.
+#[track_caller]
+fn wait_until(mesh: &mut Script, group: GroupId, message: MessageId, state: DeliveryState) {
+    mesh.wait_for(secs(60), |mesh| mesh.delivery(0, group, message).state == state);
+}
+
+#[test]
+#[should_panic(expected = "it was sent after all")]
+fn known_issue_a_message_stays_unsent_although_every_disk_forgets_its_senders_removal() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.inflict(0, NodeFault::Kill);
+    (1..3).for_each(|node| mesh.inflict(node, NodeFault::Backup));
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(5));
+    let message = back_up_a_waiting_message(&mut mesh, group);
+    wait_until(&mut mesh, group, message, DeliveryState::Unsent);
+
+    (0..3).for_each(|node| mesh.restart(node, NodeFault::Restore));
+    mesh.run_for(secs(60));
+    assert!(!has(&mesh, 1, group, "in the backup"), "it was sent after all");
+}
+
+#[test]
+#[should_panic(expected = "node 3 never gets it")]
+fn known_issue_a_saved_message_is_read_although_only_a_removed_senders_draft_is_left() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([0..3, 3..4]);
+    let message = back_up_a_waiting_message(&mut mesh, group);
+    wait_until(&mut mesh, group, message, DeliveryState::Saved);
+    mesh.remove(3, group, 0);
+    (1..3).for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+    mesh.restart(0, NodeFault::Restore);
+
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| mesh.standing(0, group) == Some(Standing::Out));
+    mesh.run_for(secs(60));
+    assert!(has(&mesh, 3, group, "in the backup"), "node 3 never gets it");
+}
+
+#[test]
+#[should_panic(expected = "nobody has found node 2")]
+fn known_issue_a_member_that_is_wiped_and_moved_gets_back_by_itself() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.inflict(2, NodeFault::Wipe);
+    mesh.restart(2, NodeFault::Move);
+    mesh.run_for(secs(120));
+    assert!(mesh.agree(group, 0..3), "nobody has found node 2");
+}
+
+/// Node 1 never hears of the removal, so by its ledger node 0 has a member in reach.
+#[test]
+#[should_panic(expected = "the message still waits")]
+fn known_issue_a_node_that_starts_in_reach_only_of_someone_whom_it_has_removed_sends() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1])]);
+    mesh.remove(0, group, 2);
+    mesh.wait_for(secs(30), |mesh| mesh.standing(2, group) == Some(Standing::Out));
+    mesh.restart(0, NodeFault::Kill);
+    let message = mesh.send(0, group, "for node 1");
+    mesh.run_for(secs(120));
+    let state = mesh.delivery(0, group, message).state;
+    assert!(!matches!(state, DeliveryState::Waiting(_)), "the message still waits");
+}
+
+#[test]
+#[should_panic(expected = "node 1 has lost its new seat")]
+fn known_issue_a_removal_that_was_called_already_done_is_not_carried_out_from_a_backup() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.remove(2, group, 1);
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Start);
+    let removal = mesh.remove(0, group, 1);
+    mesh.run_for(ms(10));
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Pending);
+    mesh.inflict(0, NodeFault::Backup);
+    let already_done = UpdateState::Refused(Refusal::AlreadyDone);
+    mesh.wait_for(secs(60), |mesh| mesh.update(0, group, removal) == already_done);
+    mesh.add(2, group, 1);
+    mesh.converge(group, 0..4);
+
+    mesh.restart(0, NodeFault::Restore);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.standing(1, group), Some(Standing::Member), "node 1 has lost its new seat");
+}

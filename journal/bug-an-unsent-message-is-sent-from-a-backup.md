@@ -1,0 +1,27 @@
+# A message that was called unsent is sent, if every disk forgets its sender's removal
+
+**No fix is possible.** Wrong answer.
+
+## How it showed
+
+A message was called *unsent*, since its sender had been removed. The sender was restored to when it waited, and the others to before the removal. It was then sent, and read. That was [one seed in 115,000](lost-messages.md#thirteen-seeds-and-a-denser-swarm).
+
+## Cause
+
+No disk that is left knows of the removal, or of the word that was said.
+
+## What was tried
+
+The same disks come of a plain restart with no removal, after which the message must be sent. [Five designs without drafts](lost-messages.md#could-drafts-go-altogether) were weighed, and each breaks another promise or promises less.
+
+## Cost
+
+None.
+
+## Tests
+
+`old_disks::known_issue_a_message_stays_unsent_although_every_disk_forgets_its_senders_removal`, which fails as expected.
+
+## Attempts to break it
+
+None yet.
