@@ -35,11 +35,13 @@ On seeds from 31 up, which nothing was tuned on:
 | short-queues | 1 | 22,641 | 0 | 0 | 74 |
 | far-clinic | 1 | 61,641 | 19,586 | 0 | 163 |
 
-near-pipe held twice and channel once. Of 300 fresh small swarm seeds, 3 were late and none was stuck. Nothing was run on real processes, on varied networks, or with more than 330 nodes.
+Of 300 fresh small swarm seeds, 3 were late and none was stuck. Nothing was run on real processes, or with more than 540 nodes.
+On seed 7001, storm, sites, rush, channel, camps, bridged, slow and near-pipe kept every promise. harsh and blackout missed the ten seconds, and showed everything.
+With delays and queues changed at random, channel, rush, sites, slow-cell and slow-cell-heals held, in one run each. near-pipe and deep-cell-heals missed the ten seconds.
 
 ## Cost
 
-No format changes. On a large, lossy mesh with thin radios the brake is sometimes on without need. In `harsh.toml` the p99 was 21 s on seed 31, and that run missed the ten seconds.
+No format changes. On a large, lossy mesh with thin radios the brake is sometimes on without need. In `harsh.toml` the p99 was 21 s on seed 31, and 16 s on seed 7001. Both runs missed the ten seconds.
 Before, it was 4 to 16 s, and one seed in ten missed them. In a group of over 72, a partition is surveyed up to 2 s later. After a jam, a large group sweeps slowly for ten minutes, so a lone pair
 may take a minute to be found. In a jam nobody is found down. A member can feign one: see [the threat model](../docs/threat-model.md).
 
@@ -53,7 +55,6 @@ may take a minute to be found. In a jam nobody is found down. A member can feign
 
 A second reader found that four members behind a satellite hop kept the brake on for good, which made the p99 11.5 s in place of 0.9. A peer's own round trips now count, and it is 0.9 s again.
 The same reader saw that one member can be both witnesses, from two ports. That is still so.
-And `near-pipe.toml` missed the ten seconds on seed 4102, with a p99 of 21 s, where it held without the brake. That was not traced. On seeds that we tuned on, a node
-seemed to keep its brake on after the pipe had cleared.
+And `near-pipe.toml` missed the ten seconds on seed 4102, with a p99 of 21 s, where it held without the brake. That is [still open](bug-a-backlog-crosses-a-thin-pipe-many-times.md).
 On seeds 4101 to 4106 near-pipe's p99 was 1.7 to 21 s with the brake, and 0.15 to 3.3 s without. On four of them it gained nothing to size a sign by the ack's own trip, and three were late when lost acks gave no signs.
 Among 110 members, four who lose 40% were not held back. Four who are 600 ms away each way still are: the p99 doubles, to 2.5 and 4.6 s. With two who answer 4 s late, a split of the others still healed within 2 s. Each of those ran on two seeds.
