@@ -38,5 +38,7 @@ That slows the first page after a kill.
 
 Someone else showed that it still missed a change to an entry, if none was made then (`keeper::tests::a_copy_whose_file_is_older_than_its_log_misses_no_change_to_an_entry`).
 So checkpoints are now counted, on a page of their own and again beside the cursor, at the cost of two more pages in each.
+A further reader broke that twice, and both are mended. The checkpoint of closing the index was not counted, so a copy that was made across a restart passed (the same test now has that case).
+And in a folder whose name is not UTF-8, the log's size was never looked at, so it grew until the user did something (`keeper::tests::the_files_log_stays_short_…`). Both tests failed before.
 **Still open:** a copy that is made in the middle of a checkpoint can have the new count and old entries (`keeper::tests::known_issue_nor_does_one_…`). The store is not affected.
 Building every copied index again would close that, but cost the drafts and read marks of sound backups.

@@ -206,7 +206,7 @@ impl From<Failure> for Problem {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
+    use std::{cell::Cell, ffi::OsStr, os::unix::ffi::OsStrExt};
 
     use super::*;
     use crate::app::index::tests::{GROUP, ME, lookup_in, shown};
@@ -293,7 +293,7 @@ mod tests {
 
     /// The same, but what falls between the two moves an entry, and makes none. The first bytes of the
     /// file may be from after that.
-    fn assert_a_copy_misses_no_move(newer_bytes: usize) {
+    fn assert_a_copy_misses_no_move(newer_bytes: usize, checkpoint: fn(&mut IndexFile, &Log)) {
         let [folder, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let take = |name| fs::copy(folder.path().join(name), copy.path().join(name)).unwrap();
         let (mut file, mut log) = (file_in(&folder), Log::new(1, 3));
@@ -304,7 +304,8 @@ mod tests {
         let api::Happening::Shown(first) = &log.events[0].what else { panic!() };
         let dated = api::Dated { id: first.id, clock: 9, steady_unix_s: first.steady_unix_s };
         log.events.push(Event { cursor: 4, group: GROUP, what: api::Happening::Dated(dated) });
-        ask(&mut file, &log, |it| it.mark_read(GROUP, &[], 0));
+        ask(&mut file, &log, |_| Ok(()));
+        checkpoint(&mut file, &log);
         let [old, new] = [&copy, &folder].map(|it| it.path().join("conversations.db"));
         let mut mixed = fs::read(new).unwrap();
         mixed.splice(newer_bytes.., fs::read(&old).unwrap().split_off(newer_bytes));
@@ -316,20 +317,26 @@ mod tests {
         assert!(ask(&mut file_in(&copy), &log, last) == right, "the copy has missed a change");
     }
 
+    fn mark_read(file: &mut IndexFile, log: &Log) {
+        ask(file, log, |it| it.mark_read(GROUP, &[], 0));
+    }
+
     #[test]
     fn a_copy_whose_file_is_older_than_its_log_misses_no_change_to_an_entry() {
-        assert_a_copy_misses_no_move(0);
+        assert_a_copy_misses_no_move(0, mark_read);
+        assert_a_copy_misses_no_move(0, |file, _| file.index = None);
     }
 
     #[test]
     #[should_panic(expected = "the copy has missed a change")]
     fn known_issue_nor_does_one_that_was_read_in_the_middle_of_a_checkpoint() {
-        assert_a_copy_misses_no_move(3 * 4096);
+        assert_a_copy_misses_no_move(3 * 4096, mark_read);
     }
 
     #[test]
     fn the_files_log_stays_short_though_the_user_does_nothing() {
-        let folder = tempfile::tempdir().unwrap();
+        // A folder's name need not be text.
+        let folder = tempfile::TempDir::with_prefix(OsStr::from_bytes(b"caf\xe9")).unwrap();
         let (mut file, mut log) = (file_in(&folder), Log::new(1, 300));
         for event in std::mem::take(&mut log.events) {
             log.events.push(event);
