@@ -92,10 +92,15 @@ impl Run {
 fn assert_survives(files: &FileSystem, chance: f64, rng: &mut Rng, syncs: Range<usize>, at: &str) {
     let dir = tempfile::tempdir().unwrap();
     files.lose_power(dir.path(), chance, rng);
+    let tally = fs::read(dir.path().join("data/store/tally")).unwrap_or_default();
     let store = Store::open(&dir.path().join("data"), &KEY).expect(at);
     assert!(store.set_aside().is_none(), "{at}: {:?}", store.set_aside());
     let found = contents(&store);
-    assert!(syncs.clone().any(|n| state_after(n) == found), "{at}: not one of states {syncs:?}");
+    let kept = syncs.clone().find(|&n| state_after(n) == found);
+    let kept = kept.unwrap_or_else(|| panic!("{at}: not one of states {syncs:?}"));
+    // These files pass for a copy. The store's own would be set aside if their tally were ahead.
+    let counted = tally.first_chunk().copied().map_or(0, u64::from_le_bytes);
+    assert!(counted <= kept as u64, "{at}: the tally has {counted} syncs, and the rest {kept}");
 }
 
 /// Without this, a call that the shim doesn't know of would make the other tests meaningless.
