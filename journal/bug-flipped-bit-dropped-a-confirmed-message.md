@@ -24,6 +24,7 @@ A second sync would close that gap, at twice the wait for every message, and the
 
 A sync writes twice the bytes, in two pages and not one, and a burst is folded twice as often, since a journal's bound is the same. The disk format is 7.
 Against copies side by side and no tally, a sync takes about a seventh more CPU: 410 to 422 µs against 354 to 377, in three runs each of `sync_load` with 100 processes, in a test build on a busy machine. Its median wait was 2.6 to 2.9 ms either way.
+A disk that lies about its syncs may keep the tally and lose the record. The store is then set aside, where it used to start a little behind in silence.
 
 ## Tests
 
@@ -35,4 +36,7 @@ Against copies side by side and no tally, a sync takes about a seventh more CPU:
 ## Attempts to break it
 
 The first fix had the copies side by side. A second reader damaged the journal of a real node that had been killed, mostly near its end. None of 60 flipped bits cost anything.
-But 11 of 40 wiped sectors and 10 of 15 wiped pages dropped confirmed messages in silence. Nobody has yet tried to break the stripes or the tally.
+But 11 of 40 wiped sectors and 10 of 15 wiped pages dropped confirmed messages in silence.
+
+Another tried to have a sound store set aside by its tally, and failed. The tests in `faults` open copies, which ignore it. So they were run once with the files' inodes and times made all alike, so that each passed for the store's own.
+No power cut, kill, failed call or full disk, at any point, had it set aside. Those tests now also demand that the tally is never ahead, and fail if it is written before the sync.

@@ -163,6 +163,8 @@ Someone who had written none of them read every change to the attack tests and t
 - `limits::a_removed_member_who_removes_people_through_…` gave the group up to 10 s more to agree. It again goes on as soon as the harm is done.
 - Nothing tested any more that a removal ends a listening which a member drags out, and a lie about a node's own messages can still drag out a plain restart. `hellos::a_member_who_keeps_a_restarted_node_listening_…` has the old assertions.
 
+Someone else compared those three with the old tests, and found them as strict. That the harm comes within the old limit is now held by its `known_issue_…` test.
+
 ## Expiry by running time
 
 | test | the change | why it is as strict |
@@ -230,6 +232,7 @@ That is looser in this one case, where the members happen to agree in the middle
 
 Someone who had written none of them read the two tests of `summaries`, `check_age`, the missed removal's test and `churn`'s judge. The first three are as strict as they say, once the time for a long past was put right above.
 The last two changes had not been listed. The judge would have passed over a member in plain reach, and so hidden a node that waits for ever. It now fails that.
+Someone else read that rule, and found that it only adds. A member who is listed and in another epoch fails as *apart*. Someone in reach who is out or in a schism is still passed over without a fault.
 
 ## A sender's own messages behind a gap
 
@@ -268,6 +271,9 @@ Outside check 36 also changed: it places a message by its latest clocks, which a
 | `damage::a_journal_that_ends_in_a_torn_record_…` | It tears the last 20 bytes of both copies, and puts back the tally from before that sync. It no longer works on a copy of the folder. | That is what a power cut leaves. The assertions are the same, and a copy would not have its tally looked at. |
 | `damage::known_issue_a_journal_whose_last_pages_are_wiped_…` | It is the first case of `a_journal_whose_last_pages_are_wiped_or_cut_off_is_set_aside`, on the killed store's own files. | It asserted the bug. A copy of a folder is taken for a backup, which may be behind anyway. |
 | The thief of `erasure.rs` | It joins the stripes, and decrypts each copy. It searches `tally` as it is. | It used to decrypt only the first copy. |
+| `faults::assert_survives`, and two tests in `keeper` | The tally must not be ahead. The index is also closed between the copies, and its folder's name is not UTF-8. | They only add. |
+
+Someone who did not write them has read the first four, and found them as strict. The last is that reader's, and nobody else has read it.
 
 ## The verdict's rules on lost disks
 
