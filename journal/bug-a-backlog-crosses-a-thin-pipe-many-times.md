@@ -5,7 +5,7 @@
 ## How it showed
 
 In `scenarios/near-pipe.toml`, seed 4102, the heal settled after 27 s. Three guests of small groups waited over ten seconds for their keys. Nothing was lost, and everything was shown.
-With [the brake](bug-a-thin-link-stayed-jammed.md), 2 of 8 runs missed the ten seconds: that seed, and one with other delays. Without it, seeds 4101 to 4106 held. All figures here are simulated.
+With [the brake](bug-a-thin-link-stayed-jammed.md), 2 of 9 runs missed the ten seconds: that seed, and one with other delays. Without it, seeds 4101 to 4106 held. All figures here are simulated.
 
 ## Cause
 
