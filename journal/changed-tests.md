@@ -302,3 +302,11 @@ That reader changed one test. `stalling::a_member_who_keeps_a_restored_node_list
 A tap now takes a round of hellos, 20 ms there, so the removal came first and the senders raced. The test now demands that the tap alone gets the message shown within a moment, and then goes on as before.
 
 The verdict reads "heard of" as word of the holder's *present seat*. That is looser than the letter for someone who left before the backup and was invited again after it, but a node would otherwise wait for everyone who ever left.
+
+## A browser test that raced with a commit
+
+`split.test.js`, "after a split and a heal…", demanded that the east's page says that its removal "was applied again". That holds only if the east enters the west's epoch, which lists the removed, and
+[it need not](bug-a-browser-test-raced-with-a-commit.md). The test now reads the east's log, and demands that notice, once, if the removal was undone, and none if it was not. It also demands that the removal ends applied, in
+an epoch without the removed. The west's branch is now higher by two, so that it always wins. The sentence itself has a new test that can't race, and the index's `an_update_gets_one_notice_once_it_is_undone_and_none_before` is unchanged.
+
+A second reader found the first replacement looser, since it trusted the node's own word on the removal, and found two races in it. Now the log's epochs say whether it was undone, and the word and the page must both agree. Nobody has read it since.

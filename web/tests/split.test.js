@@ -24,18 +24,46 @@ test("after a split and a heal, both sides have the same conversation and member
   await west.lists("Out of reach", ["Ferry", "Medic 2"]);
   await west.sees("No answer. Heard");
   await west.remove("Radio");
-  // A second epoch makes the west's branch the higher one.
   await west.press("in reach", "Technical details", "Refresh keys");
   await west.confirm("Refresh");
+  // The east may commit once more, if it hears of Radio's removal before it hears of the west's
+  // epoch. So the west's branch is sure to win only if it is higher by two.
+  const epoch = async (node) => (await node.api("GET", `/groups/${group}`)).epoch;
+  const height = async (node) => (await epoch(node)).id.height;
+  const leadsBy = async (epochs) => (await height(nodes[1])) >= (await height(nodes[3])) + epochs;
+  const lists = async (node, count) => (await epoch(node)).roster.length === count;
+  await until(
+    "each side has removed one",
+    async () => (await lists(nodes[3], 4)) && lists(nodes[1], 4),
+  );
+  await until("the west is higher", () => leadsBy(1));
+  await nodes[1].api("POST", `/groups/${group}/refresh`);
+  await until("the west is higher by two", () => leadsBy(2));
   await west.say("West, over");
   await until("the west has read it all", async () => (await west.page.title()) === "Tidewater");
   assert.equal(await west.message("From the east").count(), 0);
 
+  const winning = await epoch(nodes[1]);
   await mesh.heal();
   await west.sees("Medic 2 removed Ferry.");
-  await east.sees("Your removal of Ferry was applied again");
+  // The east enters the west's epoch, which undoes its removal, unless it hears first of the epoch
+  // after that, in which the west has carried the removal out. Its page has to say which it was.
+  const log = await until("the east has logged an epoch without Ferry or Radio", async () => {
+    const { id, roster } = await epoch(nodes[1]);
+    const log = (await nodes[3].api("GET", "/events?limit=1000")).map(({ what }) => what);
+    const hasIt = roster.length === 3 && log.some((it) => it.epoch?.id.hash === id.hash);
+    return hasIt && log.findLast((it) => it.update).update.state === "applied" && log;
+  });
+  const wasUndone = log.some((it) => it.epoch?.id.hash === winning.id.hash);
+  const words = log.flatMap((it) => it.update?.state ?? []).join(" ");
+  assert.equal(words.includes("applied pending"), wasUndone, words);
+  if (wasUndone) await east.sees("Your removal of Ferry was applied again");
   await east.reads("From the east", "Saved");
   await east.reads("West, over");
+  const notices = east.page
+    .locator(".timeline")
+    .getByText(/Your removal of .?Ferry.? was applied again/);
+  assert.equal(await notices.count(), wasUndone ? 1 : 0);
   await west.press("1 arrived late");
   await west.reads("From the east", "Arrived late");
   await west.stopsSeeing("1 arrived late");
@@ -46,6 +74,20 @@ test("after a split and a heal, both sides have the same conversation and member
   const winner = ({ page }) =>
     page.getByRole("listitem").filter({ hasText: "Winner" }).locator("code").textContent();
   await until("both show one winner", async () => (await winner(west)) === (await winner(east)));
+});
+
+test("a removal that was undone and is carried out once more says so", async (t) => {
+  const { nodes, openAt } = await cast(t, "Base", "Ferry");
+  const group = await nodes[0].found("North sector", [nodes[1]]);
+  const base = await openAt(nodes[0], "North sector");
+  // No heal is sure to undo one. So the page is given the notice that its node makes of that.
+  const update = { kind: { remove: nodes[1].id }, state: "applied", settled: true };
+  const sentence = await base.page.evaluate(
+    async ([group, update]) =>
+      (await import("/js/words/entries.js")).notice(group, { what: { update } }),
+    [await nodes[0].api("GET", `/groups/${group}`), update],
+  );
+  assert.match(sentence, /^Your removal of .?Ferry.? was applied again\.$/);
 });
 
 test("someone whose invitation is overturned can be invited again in one step", async (t) => {
