@@ -27,4 +27,4 @@ A third, longer run of each stuck seed. One that is stuck even after 900 s can s
 
 A second reader checked, by reading only, that the third run of a stuck seed can only make the outlook worse, and that a panic counts as wrong.
 Another found the opposite fault. On the network of seed 661000263 the members agreed after 65 s of a jam, while a starter who was out had yet to hear that its removal stood. That was called wrong, though the word was true
-40 s later. `outlook::tests::a_wrong_roster_is_put_down_to_a_jam_only_if_there_is_one_and_both_end` has both sides of the new line.
+40 s later. A rule to call such a run stuck was looser than the old one, and was undone. So that false alarm stays.

@@ -211,7 +211,7 @@ Someone who had written none of these read them, and agrees. The knocks' air is 
 The swarm's known issue would also have been content with a seed that could not be run at all. Such a seed now fails it.
 
 A further reader agrees on the knocks, whose air [the journal](bug-wiped-member-waits-for-a-knock.md) records as a cost, and on `check_snapshots`. The brake changed no older test.
-That reader then changed `Outlook`, and nobody else has read this: a roster or a last word that is wrong after a minute, while messages are still owed, makes a seed *stuck* if the run then ends with nothing amiss but the ten seconds.
+That reader then changed `Outlook`. Another found this looser, and **it was undone**: a roster or a last word that is wrong after a minute, while messages are still owed, makes a seed *stuck* if the run then ends with nothing amiss but the ten seconds.
 That is looser in this one case, where the members happen to agree in the middle of a jam. It was already so where they did not. The seed still fails, with the same clauses, though the swarm's known issue would now accept it.
 
 ## A joiner fetches the ledger's past
@@ -310,3 +310,5 @@ The verdict reads "heard of" as word of the holder's *present seat*. That is loo
 an epoch without the removed. The west's branch is now higher by two, so that it always wins. The sentence itself has a new test that can't race, and the index's `an_update_gets_one_notice_once_it_is_undone_and_none_before` is unchanged.
 
 A second reader found the first replacement looser, since it trusted the node's own word on the removal, and found two races in it. Now the log's epochs say whether it was undone, and the word and the page must both agree. Nobody has read it since.
+
+The same reader found the gate's new argument and the changed `stalling` test as strict as before.

@@ -31,7 +31,7 @@ pub enum Outlook {
 
 impl Outlook {
     /// Runs a failed scenario on. While it is stuck, a wrong answer may look like one that has yet
-    /// to come, and the other way round, so such a run is taken to its end.
+    /// to come, so such a run is taken to its end.
     pub(super) fn find(
         scenario: &Scenario,
         simulate: impl Fn(&Scenario) -> Result<Report>,
@@ -42,19 +42,9 @@ impl Outlook {
             simulate(&Scenario { min_drain_s, drain_s, ..scenario.clone() })
                 .map(|it| Outlook::of(&it))
         };
-        Ok(match after((LONG_DRAIN_S, LONG_DRAIN_S))? {
-            stuck @ Outlook::Stuck(_) => match after(LAST_DRAIN_S)? {
-                wrong @ Outlook::Wrong(_) => wrong,
-                _ => stuck,
-            },
-            // Only a run that ends with nothing amiss shows that it was the jam.
-            Outlook::Wrong(clauses) if may_be_a_jam(&clauses) => match after(LAST_DRAIN_S)? {
-                Outlook::Late { .. } => Outlook::Stuck(clauses),
-                wrong @ Outlook::Wrong(_) => wrong,
-                Outlook::Stuck(_) => Outlook::Wrong(clauses),
-            },
-            outlook => outlook,
-        })
+        let outlook = after((LONG_DRAIN_S, LONG_DRAIN_S))?;
+        let end = matches!(outlook, Outlook::Stuck(_)).then(|| after(LAST_DRAIN_S)).transpose()?;
+        Ok(end.filter(|end| matches!(end, Outlook::Wrong(_))).unwrap_or(outlook))
     }
 
     /// Reads the report of a prolonged run.
@@ -83,15 +73,6 @@ impl Outlook {
     }
 }
 
-/// Members can agree on an epoch in the middle of a jam, while a starter has yet to hear what became
-/// of its update. Then messages are still owed too.
-fn may_be_a_jam(clauses: &BTreeSet<Clause>) -> bool {
-    use Clause::*;
-    let is_owed = |it: &Clause| matches!(it, NeverShown | NeverSaved | NeverSent);
-    let may_mend = |it: &Clause| matches!(it, WrongRoster | UntrueWord | Unaccounted | TurnedAway);
-    clauses.iter().any(is_owed) && clauses.iter().all(|it| is_owed(it) || may_mend(it))
-}
-
 impl fmt::Display for Outlook {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -106,19 +87,17 @@ impl fmt::Display for Outlook {
 
 #[cfg(test)]
 mod tests {
-    use super::{Clause::*, *};
+    use super::*;
 
-    /// The outlook of a run whose members agree after `agreed_s`, and which breaks each clause until its time.
-    fn outlook(agreed_s: f64, clauses: &[(Clause, f64)]) -> Outlook {
+    /// The outlook of a run whose members agree after 142 s, and which breaks this clause until `until_s`.
+    fn outlook(clause: Clause, until_s: f64) -> Outlook {
         let text = "nodes = 3\nduration_s = 1\ngroups = [{ name = 'ops', size = 3 }]";
         let scenario: Scenario = text.parse().unwrap();
         let sound = super::super::simulate(&scenario).unwrap();
         let simulate = |Scenario { min_drain_s, .. }: &Scenario| {
             let mut report = sound.clone();
-            report.diagnostics.agreed_for_good_ms =
-                (*min_drain_s > agreed_s).then_some(agreed_s * 1000.0);
-            let broken = clauses.iter().filter(|(_, until_s)| min_drain_s < until_s);
-            report.diagnostics.broken.extend(broken.map(|&(clause, _)| (clause, 1)));
+            report.diagnostics.agreed_for_good_ms = (*min_drain_s > 142.0).then_some(142_000.0);
+            report.diagnostics.broken.extend((*min_drain_s < until_s).then_some((clause, 1)));
             Ok(report)
         };
         Outlook::find(&scenario, simulate).unwrap()
@@ -126,19 +105,8 @@ mod tests {
 
     #[test]
     fn a_run_that_is_stuck_after_a_minute_is_wrong_if_it_ends_so() {
-        let untrue = BTreeSet::from([UntrueWord]);
-        assert_eq!(outlook(142.0, &[(UntrueWord, f64::MAX)]), Outlook::Wrong(untrue.clone()));
-        assert_eq!(outlook(142.0, &[(UntrueWord, 142.0)]), Outlook::Stuck(untrue));
-    }
-
-    #[test]
-    fn a_wrong_roster_is_put_down_to_a_jam_only_if_there_is_one_and_both_end() {
-        let is_wrong = |clauses: &[_]| matches!(outlook(30.0, clauses), Outlook::Wrong(_));
-        let (jam, roster) = ((NeverShown, 142.0), (WrongRoster, 142.0));
-        assert!(!is_wrong(&[jam, roster]));
-        assert!(is_wrong(&[roster]));
-        assert!(is_wrong(&[jam, (WrongRoster, f64::MAX)]));
-        assert!(is_wrong(&[(NeverShown, f64::MAX), roster]));
-        assert!(is_wrong(&[jam, roster, (ShownTwice, 142.0)]));
+        let untrue = BTreeSet::from([Clause::UntrueWord]);
+        assert_eq!(outlook(Clause::UntrueWord, f64::MAX), Outlook::Wrong(untrue.clone()));
+        assert_eq!(outlook(Clause::UntrueWord, 142.0), Outlook::Stuck(untrue));
     }
 }
