@@ -31,7 +31,7 @@ None.
 
 ## Tests
 
-None yet, since no case is known that is cheap and fails reliably.
+`jams::known_issue_hundreds_agree_in_ten_seconds_after_a_jammer_stops` plays that seed, and takes minutes, since no cheap case is known. Any change to the network may let it pass by chance: then look for another seed before calling this fixed.
 
 ## Attempts to break it
 

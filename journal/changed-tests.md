@@ -312,3 +312,6 @@ an epoch without the removed. The west's branch is now higher by two, so that it
 A second reader found the first replacement looser, since it trusted the node's own word on the removal, and found two races in it. Now the log's epochs say whether it was undone, and the word and the page must both agree. Nobody has read it since.
 
 The same reader found the gate's new argument and the changed `stalling` test as strict as before.
+## A long test that now runs every time
+
+`lasting::and_so_it_does_after_thirty_thousand` was run only by hand. It now runs with the others, and is expected to fail on the bytes of the past. That assertion has moved to the end, so that all the others are still held. No bound has changed.
