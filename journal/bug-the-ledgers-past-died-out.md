@@ -31,7 +31,7 @@ Every disk keeps every update, and a summary for each 3,000 to 8,000 of them.
 
 **In a very old group it costs more than its bound, and that is open.** `lasting::known_issue_and_so_it_does_after_thirty_thousand` fails since this fix: the joiner fetched 19.85 MB after it had agreed.
 The bound, which came with the fix, is about 18.8 MB there: 600 bytes an update, 50 a leaver, and twice what a new group takes. It has not been changed.
-The cause has not been traced. Each stretch comes with a summary, which grows with those who have left, so the two tests of 100,000 updates need running again too. All three are too long for CI.
+The cause has not been traced. Each stretch comes with a summary, which grows with those who have left, so the two tests of 100,000 updates need running again too. Those two are too long for CI.
 
 ## Tests
 
