@@ -6,6 +6,9 @@
 
 About one small swarm seed in 300 is stuck a minute after its load. `scenarios/jams/short-queue-is-taken-for-distance.toml` is one, and took 400 s.
 
+On real processes, [the profile `thin`](promise-checks.md#7619206) looks the same. With two dozen members on 256 kbit/s and a queue of 0.5 s, seeds 301, 302 and 303 took up to 62.4, 41.4 and 12.6 s to agree.
+In seed 301 the channel dropped over half of all datagrams at its worst.
+
 ## Cause
 
 A full short queue has a steady delay, which is taken for distance within 30 s, and loss is counted only when an answer comes. Retries were 35% of the air, and only 4% was news to its receiver.

@@ -11,6 +11,7 @@ cargo build --release -p tidewater && python3 outside/promises/check.py --profil
 |---|---|---|---|---|---|
 | [cd740aa](#cd740aa) | various | 111 | 61 | 45 | 5 |
 | [2b7566e](#2b7566e) | 101 | 24 | 20 | 4 | 0 |
+| [7619206](#7619206) | 301 to 303 | 72 | 64 | 8 | 0 |
 
 ## cd740aa
 
@@ -49,3 +50,26 @@ The first version of the fixes. Every profile ran once, on seed 101, in 14 minut
 | every disk that held a message was taken; stayed ahead behind such a one. In `turnover`, five saved messages whose holders were all wiped | 60; 5 |
 | sealed for someone removed; out of order: after the user had passed over all who knew. That took 8 steps, all in `pass-over` | 4; 8 |
 | everyone in the group was out | 1 |
+
+## 7619206
+
+After the last of those fixes. Every profile ran on seeds 301, 302 and 303, in 13 minutes on 24 cores. They had 65,738 messages, 22,711 updates, 2,410 kills, 586 restores and 497 wipes.
+For part of the first seed the cores were nearly full, though no run was unusable. No promise about loss, secrecy or order broke, beyond the excuses below.
+
+| profile | held | broke | what broke |
+|---|---|---|---|
+| `schism` | 1 | **2** | Promise 6. During a schism, [nodes removed people unasked](bug-a-schism-removes-people-unasked.md): 7 times on seed 302, and 11 on 303. One and two of those stood. Every group ended as one |
+| `single` | 0 | **3** | Promise 7. In one round of each run, [a member with one link](bug-a-member-with-one-link-agrees-late.md) was late: 14.2, 11.7 and 10.2 s on seeds 301, 302 and 303 |
+| `thin` | 0 | **3** | Promise 7. [The channel jammed](bug-small-groups-jam-on-short-queues.md). Seed 301 was late four times (17.6, 11.5, 40.0 and 62.4 s), 302 three times (18.0, 19.4 and 41.4 s), and 303 once (12.6 s) |
+| `small`, `large`, `storm`, `late`, `catch-up`, `restore`, `restore-large`, `pass-over`, `order`, `split`, `dense`, `thread`, `harsh`, `absence`, `turnover`, `stale`, `leave`, `crash`, `disk`, `expiry`, `revocation` | 3 each | 0 | The slowest agreement took 8.9 s, in `harsh`, and the slowest catch-up 6.8 s |
+
+All three seeds of `thin` drew 256 kbit/s and a queue of 0.5 s. For comparison, cd740aa ran once on each. Its slowest agreements took 50.9, 106.1 and 8.8 s, so the jam is old, and these runs show no clear change. They are not counted above.
+
+| excused | times |
+|---|---|
+| offered ahead, and then shown in turn | 17,507 |
+| the reader's key was revoked; a revoked key was given what its thief's puppet held | 1,669; 5 |
+| every disk that held a message was taken. These are the readers of one saved message in `turnover`, seed 303, whose seven holders were all wiped within 46 s | 9 |
+| stayed ahead behind a lost message. In `small`, seed 303, three that were never saved went with their sender's disk | 124 |
+| sealed for someone removed; out of order: after the user had passed over all who knew. That took 22 steps | 11; 22 |
+| everyone in the group was out | 3 |
