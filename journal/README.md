@@ -83,11 +83,13 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
 | security | [The question about a fallen removal lapses, and its starter writes to that person unasked](bug-the-question-about-a-fallen-removal-lapses.md) |
 | wrong answer | [A removal that was called already done is carried out from a backup, and ends a later seat](bug-a-removal-in-a-backup-ends-a-later-seat.md) |
+| wrong answer | [During a schism, nodes remove people whom no person asked them to](bug-a-schism-removes-people-unasked.md) |
 | wrong answer | [In a schism, a side whose admins are gone goes on listing members of the other](bug-a-side-without-its-admins-lists-the-other.md) |
 | hang | [A lying member can keep a restarted node from sending until its user acts](bug-a-liar-holds-up-a-restart.md) |
 | hang | [A thin link with a queue of seconds stays full for minutes, though every node brakes](bug-a-deep-queue-stays-full.md) |
 | hang | [Strangers can keep out a colleague's invitation that a summary stands for](bug-strangers-keep-out-an-old-invitation.md) |
 | hang | [Two dozen members on one thin channel with a short queue can jam for minutes](bug-small-groups-jam-on-short-queues.md) |
+| lateness | [A member who has just lost all links but one agrees late, even at 10% loss](bug-a-member-with-one-link-agrees-late.md) |
 | lateness | [After a heal a backlog crosses a thin pipe dozens of times, and a guest's keys wait for the brake](bug-a-backlog-crosses-a-thin-pipe-many-times.md) |
 | lateness | [Many nodes that are wiped together jam their own network](bug-many-wiped-together-jam-their-network.md) |
 | lateness | [When a jammer stops, the members of a large mesh now and then flood their own radios](bug-a-flood-follows-a-jammer.md) |

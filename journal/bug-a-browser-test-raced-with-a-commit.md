@@ -25,4 +25,4 @@ That test, and "a removal that was undone and is carried out once more says so".
 
 ## Attempts to break it
 
-None yet.
+A second reader found two races and a looseness in the first replacement, by reading. They are mended, and the test then passed 40 runs of 40 on a busy machine.

@@ -24,7 +24,7 @@ None.
 
 ## Tests
 
-`python3 outside/promises/check.py --profile schism --seed 302`, or 303. A seed does not fix the timing. No test in CI expects this to fail yet, and
+`python3 outside/promises/check.py --profile schism --seed 302`, or 303. A seed does not fix the timing. `camps::known_issue_a_schism_removes_nobody_whom_no_user_has_named` shows the rule that is suspected, while
 `camps::people_with_a_seat_on_each_side_of_a_schism_keep_only_the_one_where_they_are` expects such removals.
 
 ## Attempts to break it

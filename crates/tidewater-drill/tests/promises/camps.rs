@@ -69,6 +69,24 @@ fn people_with_a_seat_on_each_side_of_a_schism_keep_only_the_one_where_they_are(
     }
 }
 
+/// The price of the test above: to keep its roster true, a node signs removals that its user never asked for.
+#[test]
+#[should_panic(expected = "was removed unasked")]
+fn known_issue_a_schism_removes_nobody_whom_no_user_has_named() {
+    let (mut mesh, group) = settled(4, 2);
+    mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
+    for (founder, other) in [(0, 1), (1, 0)] {
+        mesh.remove(founder, group, other);
+        (2..4).for_each(|guest| _ = mesh.add(founder, group, guest));
+    }
+    mesh.run_for(secs(20));
+    assert!(mesh.roster(0, group).contains(3));
+
+    mesh.heal();
+    mesh.run_for(secs(20));
+    assert!(mesh.roster(0, group).contains(3), "node 3 was removed unasked");
+}
+
 /// Node 2 has kept its seat on both sides, so its word would count on both.
 #[test]
 fn a_schism_waits_a_little_for_a_member_of_both_sides_and_then_parts_without_it() {
