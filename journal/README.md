@@ -161,6 +161,7 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | wrong answer | [Giving up an expired message kept earlier ones, which were there, out of the inbox](bug-a-later-gap-hid-earlier-messages.md) |
 | wrong answer | [Nobody was told of a store that was set aside](bug-nobody-was-told-of-a-store-set-aside.md) |
 | wrong answer | [The 17th message that waited for one predecessor stayed *ahead*](bug-the-17th-follower-stayed-ahead.md) |
+| wrong answer | [The API's document gave a number too small a format, and its fuzzer failed now and then](bug-api-document-gave-too-small-a-format.md) |
 | wrong answer | [The app reversed a restored sender's messages, though the inbox was right](bug-app-reversed-a-restored-senders-messages.md) |
 | wrong answer | [The page failed in silence](bug-page-failed-in-silence.md) |
 | wrong answer | [The page on the API said things that were not so](bug-api-page-said-untrue-things.md) |

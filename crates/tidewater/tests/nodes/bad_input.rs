@@ -165,3 +165,10 @@ fn a_card_that_is_refused_moves_nobody() {
     assert_eq!(refusal(add(json!({ "cards": [moved.card, guest.me().card] }))), "403 not_an_admin");
     assert_eq!(add(json!({ "cards": [moved.card] })).unwrap()["moved"], json!([moved.id]));
 }
+
+#[test]
+fn the_longest_time_to_keep_messages_fits_the_format_that_the_document_gives_it() {
+    let document: Value = Node::start().api.get("/v1/openapi.json").unwrap();
+    let keep_s = &document["components"]["schemas"]["Keep"]["properties"]["keep_s"];
+    assert_eq!((&keep_s["maximum"], &keep_s["format"]), (&json!(u32::MAX), &json!("int64")));
+}

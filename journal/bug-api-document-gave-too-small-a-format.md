@@ -1,0 +1,27 @@
+# The API's document gave a number too small a format, and its fuzzer failed now and then
+
+**Fixed.** Wrong answer.
+
+## How it showed
+
+In one run, `scripts/fuzz-api.sh` set `keep_s` to 2,147,483,648, and objected that the node accepted it.
+
+## Cause
+
+The document allowed up to 4,294,967,295, as the node does, but called the number an `int32`, which ends at half of that.
+
+## Fix
+
+It is an `int64` in the document. The node takes what it took before.
+
+## Cost
+
+A client that is generated from the document gets a wider type.
+
+## Tests
+
+`bad_input::the_longest_time_to_keep_messages_fits_the_format_that_the_document_gives_it`.
+
+## Attempts to break it
+
+None yet.
