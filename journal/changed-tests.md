@@ -315,3 +315,7 @@ The same reader found the gate's new argument and the changed `stalling` test as
 ## A long test that now runs every time
 
 `lasting::and_so_it_does_after_thirty_thousand` was run only by hand. It now runs with the others, and is expected to fail on the bytes of the past. That assertion has moved to the end, so that all the others are still held. No bound has changed.
+
+## A word beside a return
+
+The verdict's `had_no_epoch` now also holds for a word with no epoch whose starter [came back in the same sync](bug-verdict-misread-a-word-beside-a-return.md). Such a word was always called untrue. It is now held to the rule for starters who are out.

@@ -189,7 +189,9 @@ fn has_met_the_rest(case: &Case, node: Node, since: Micros) -> bool {
 /// A starter that is out, or joining again, is in no epoch, so its word is about the group's.
 fn had_no_epoch(case: &Case, update: &UpdateFacts, word: &Word) -> bool {
     let lacked = |at| case.group.view(update.starter, at).claim().is_none();
-    lacked(word.said.at) || lacked(word.said.at + case.run.tolerance_us())
+    // One sync can hold the word, and after it the starter's way back in.
+    let is_back_at_once = || word.epoch.is_none() && lacked(word.said.at.saturating_sub(1));
+    lacked(word.said.at) || lacked(word.said.at + case.run.tolerance_us()) || is_back_at_once()
 }
 
 /// A refresh counts only if the epoch that its starter ended in lists a newer leaf for it.

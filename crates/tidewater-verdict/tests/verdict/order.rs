@@ -151,6 +151,29 @@ fn a_starter_that_is_out_speaks_of_the_groups_epochs() {
 }
 
 #[test]
+fn so_does_one_whose_word_and_return_are_in_one_sync() {
+    for carried_out in [false, true] {
+        let mut story = Story::new();
+        let join = story.start(3, Command::Join(4));
+        story.seat(&MEMBERS, (4, 0), SeatState::Standing, 3);
+        story.remove(0, 3, &[1, 2]);
+        story.tell(3, Happening::Standing(Standing::Out));
+        story.wait(1);
+        let back = story.start(0, Command::Join(3));
+        story.seat(&MEMBERS, (3, 1), SeatState::Standing, 0);
+        let roster: &[_] = if carried_out { &[0, 1, 2, 3, 4] } else { &MEMBERS };
+        let epoch = story.commit(0, roster);
+        story.say(back, UpdateState::Applied);
+        story.wait(1);
+        let (kind, state) = (UpdateKind::Join(4), UpdateState::Applied);
+        story.tell(3, Happening::Update { id: join.id, kind, state, epoch: None });
+        story.enter(&roster[1..], epoch);
+        story.tell(3, Happening::Standing(Standing::Member));
+        story.breaks(if carried_out { &[] } else { &[Clause::WrongRoster, Clause::UntrueWord] });
+    }
+}
+
+#[test]
 fn a_join_that_a_starter_has_forgotten_and_makes_again_needs_no_new_epoch() {
     for inviter in [3, 1] {
         let mut story = Story::new();
