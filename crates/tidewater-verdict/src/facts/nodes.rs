@@ -64,13 +64,16 @@ impl NodeFacts {
         self.destroyed_at.is_some()
     }
 
-    /// Whether what a life had written by `written` is on the node's disk at a later time. A restored
-    /// disk has that before it is started, and repeats its log.
-    pub fn still_has(&self, (life, written): (Life, Micros), at: Micros) -> bool {
+    pub fn was_destroyed_by(&self, at: Micros) -> bool {
+        self.destroyed_at.is_some_and(|destroyed| destroyed <= at)
+    }
+
+    /// Whether what a life had written by `written` is on the node's disk at a later time, or was until
+    /// that was destroyed. A restored disk has that before it is started, and repeats its log.
+    pub fn last_disk_has(&self, (life, written): (Life, Micros), at: Micros) -> bool {
         let is_in_backup = |made| written < made && self.life_at(made) == life;
-        self.destroyed_at.is_none_or(|destroyed| at < destroyed)
-            && (self.life_at(at) == life && written <= at
-                || self.restored_from(self.life_at(at)).is_some_and(is_in_backup))
+        self.life_at(at) == life && written <= at
+            || self.restored_from(self.life_at(at)).is_some_and(is_in_backup)
     }
 
     /// Whether the node still has the disk that it had in this life.

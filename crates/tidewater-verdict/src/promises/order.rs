@@ -82,7 +82,7 @@ fn was_at_hand(case: &Case, earlier: &MessageFacts, later: &MessageFacts) -> boo
     };
     let life = case.new_life(call.node, call.life);
     earlier.readings().any(|&Showing { at, reader: holder, life: held_in, .. }| {
-        case.run.node(holder).still_has((held_in, at), by)
+        case.run.node(holder).last_disk_has((held_in, at), by)
             && case.seats.is_member(holder, by)
             && case.reach.at(by).joins(call.node, holder)
             && (at <= life.first_ran && life.must_hear(holder, by)
