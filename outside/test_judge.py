@@ -235,6 +235,20 @@ def fall_untold_beside_a_rival_that_failed(story):
     story.repeat("remove", node=1, status=503, reply={"error": "disk_full"})
 
 
+def remove_again_after(fall):
+    """Cy removes Di once the fall is over, which explains nothing that came before."""
+    def tamper(story):
+        fall(story)
+        for node in (2, 3):
+            story.seat(node, D, "removed", C)
+    return tamper
+
+
+def fall_untold(story):
+    let_the_removal_fall(story).drop("told 2")
+    story.drop("told 3")
+
+
 def log_nothing(story, node):
     story.add("started", node=4, life=0, person="eve")
     for survey in ("survey", "last survey"):
@@ -389,6 +403,8 @@ TAMPERINGS = {
         "it falls, and only its starter says that it is overturned": fall_on_one_nodes_word("Ann", 0, state="overturned"),
         "it falls, and only the holder says that it is out": fall_on_one_nodes_word("Bo", 1),
         "it falls untold, and a rival removed nobody": fall_untold_beside_a_rival_that_failed,
+        "it falls untold, and is made again later": remove_again_after(fall_untold),
+        "nobody else held it, and it is made again later": remove_again_after(fall_though_nobody_else_held_it),
         "it falls, and a member is not told": lambda s: let_the_removal_fall(s).drop("told 2"),
         "it falls, and its target is not told": lambda s: let_the_removal_fall(s).drop("told 3"),
     },
@@ -618,6 +634,11 @@ class Checks(unittest.TestCase):
         story.drop("told 2")
         story.seat(2, D, "removed", C)
         story.entries[-1]["t"] = story["remove"]["began"] - 1
+        self.assertEqual(complaints(story, judge.updates.settled_removals_stand), [])
+
+    def test_a_member_who_was_away_may_hear_of_a_fall_only_with_the_removal_that_mended_it(self):
+        story = Story()
+        remove_again_after(lambda s: let_the_removal_fall(s).drop("told 3"))(story)
         self.assertEqual(complaints(story, judge.updates.settled_removals_stand), [])
 
     def test_a_node_that_was_never_in_a_group_may_have_no_events(self):

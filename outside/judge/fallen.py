@@ -6,8 +6,8 @@ from itertools import takewhile
 class Removal:
     """A settled removal whose last word is `starter_lost_seat`."""
 
-    def __init__(self, history, call, group):
-        self._history, self._call, self._group = history, call, group
+    def __init__(self, history, call, group, id_):
+        self._history, self._call, self._group, self._id = history, call, group, id_
         self._starter, [self._target] = history.person[call["node"]], call["people"]
         self._logs = {life: [event for event in log if event.group == group] for life, log in history.logs.items()}
         # For each life that held it, the place in its log at which it first did.
@@ -22,7 +22,12 @@ class Removal:
         holders = sorted(self._held_at.keys() - {own})
         # Whoever has a rival's removal logs nothing for this one, and is not told that its target is still a member.
         with_rival = {node for (node, _), log in self._logs.items() if any(map(self._is_rival, log))}
-        if not holders and not with_rival:
+        # One that was made after the fall can hide it only from someone who was away, while others were told.
+        fell_at = self._fell_at(own)
+        is_rival_earlier = any(self._is_rival(event) and event.t <= fell_at for log in self._logs.values() for event in log)
+        if not is_rival_earlier and not any(self._was_told(node) for node, life in self._logs if life == 0):
+            with_rival = set()
+        if not holders and not is_rival_earlier:
             yield "nobody else ever held it"
         for node, life in holders:
             if not self._could_not_pass_it_on(node, life):
@@ -30,6 +35,10 @@ class Removal:
         for node in sorted(history.members()[self._group] - with_rival):
             if self._was_a_member_throughout(node) and not self._was_told(node):
                 yield f"node {node} was not told"
+
+    def _fell_at(self, own):
+        """When its starter gave the last word on it."""
+        return max(event.t for event in self._logs[own] if event.kind == "update" and event.body["id"] == self._id)
 
     def _is_rival(self, event):
         """Whether this is another end of the same seat. Across a split, it may be the earlier one."""

@@ -67,7 +67,7 @@ def settled_removals_stand(history):
             seated = history.node[person] in history.members()[group]
             left = call["op"] == "leave" and (not seated or _invitations(history, group, person) > 1)
             if state == {"refused": "starter_lost_seat"} and call["op"] != "leave":
-                faults = list(fallen.Removal(history, call, group).faults())
+                faults = list(fallen.Removal(history, call, group, id_).faults())
                 yield not faults, f"{name} was settled, and fell, though {'; '.join(faults)}"
             else:
                 yield (left or state in ("applied", {"refused": "already_done"}),
