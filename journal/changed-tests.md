@@ -254,8 +254,8 @@ A sender who has lost no disk has always been treated so. It is a cost, since no
 | `pressure::a_damaged_store_is_set_aside_…` | It also asks the API and `status`, and after a restart. | Stricter. |
 | `a_strangers_messages_cannot_hold_up_the_app` | It timed 13,000 messages on real nodes. `send_order::messages_that_are_dated_back_…` counts SQLite's steps instead. | The same factor of two, without its extra second, and a bound on both. No load can move it. |
 | `a_message_that_was_typed_in_the_app_…` | It looks at once, and no longer 145 s later. | Stricter: no later checkpoint can help. |
-| `a_flipped_bit_in_the_last_record_…` | The message must be kept. A warning used to be enough. | Stricter. |
-| `a_draft_and_the_switch_…` | It has read marks and dismissals too, and no longer a name. | A name is in the store, whose syncs the power cuts test. |
+| `a_flipped_bit_in_the_last_record_…`, now `disks::a_flipped_bit_in_the_journals_last_record_…` | The message must be kept. A warning used to be enough. | Stricter. |
+| `a_draft_and_the_switch_…`, now `disks::all_that_the_user_does_…` | It has read marks and dismissals too, and no longer a name. | A name is in the store, whose syncs the power cuts test. |
 | `trouble.test.js` | It waits for the ring and the warning, and no longer sleeps for them. | They must still come, and the pin must now follow. |
 | `screens.test.js` | A name's tag is not searched for English. | [It is random](bug-english-on-a-spanish-screen.md). A new test shows that a word beside it is still found. |
 
@@ -273,7 +273,7 @@ Outside check 36 also changed: it places a message by its latest clocks, which a
 | The thief of `erasure.rs` | It joins the stripes, and decrypts each copy. It searches `tally` as it is. | It used to decrypt only the first copy. |
 | `faults::assert_survives`, and two tests in `keeper` | The tally must not be ahead. The index is also closed between the copies, and its folder's name is not UTF-8. | They only add. |
 
-Someone who did not write them has read the first four, and found them as strict. The last is that reader's, and nobody else has read it.
+Someone who did not write them has read the first four, and found them as strict. The last is that reader's, and [another](#a-second-reading-of-the-rest) has read it.
 
 ## The verdict's rules on lost disks
 
@@ -309,9 +309,10 @@ The verdict reads "heard of" as word of the holder's *present seat*. That is loo
 [it need not](bug-a-browser-test-raced-with-a-commit.md). The test now reads the east's log, and demands that notice, once, if the removal was undone, and none if it was not. It also demands that the removal ends applied, in
 an epoch without the removed. The west's branch is now higher by two, so that it always wins. The sentence itself has a new test that can't race, and the index's `an_update_gets_one_notice_once_it_is_undone_and_none_before` is unchanged.
 
-A second reader found the first replacement looser, since it trusted the node's own word on the removal, and found two races in it. Now the log's epochs say whether it was undone, and the word and the page must both agree. Nobody has read it since.
+A second reader found the first replacement looser, since it trusted the node's own word on the removal, and found two races in it. Now the log's epochs say whether it was undone, and the word and the page must both agree. [A third](#a-second-reading-of-the-rest) has read that.
 
 The same reader found the gate's new argument and the changed `stalling` test as strict as before.
+
 ## A long test that now runs every time
 
 `lasting::and_so_it_does_after_thirty_thousand` was run only by hand. It now runs with the others, and is expected to fail on the bytes of the past. That assertion has moved to the end, so that all the others are still held. No bound has changed.
@@ -319,3 +320,24 @@ The same reader found the gate's new argument and the changed `stalling` test as
 ## A word beside a return
 
 The verdict's `had_no_epoch` now also holds for a word with no epoch whose starter [came back in the same sync](bug-verdict-misread-a-word-beside-a-return.md). Such a word was always called untrue. It is now held to the rule for starters who are out.
+## A second reading of the rest
+
+Someone who had written none of them compared every change above that nobody had read with the old test, up to 8fe3c99. Five were looser, and are no longer. Nobody else has read these tightenings.
+
+| test | how it was looser | what was done |
+|---|---|---|
+| The verdict's `answers_anew` | A holder who had been in reach of a new life for ten seconds no longer counted if it was destroyed before the sealing, and `excused` did not count that either. | It binds again. `removal::a_holder_who_was_in_reach_for_ten_seconds_…` fails without that. |
+| Outside check 15 | Any other removal of that seat excused both that nobody else had held the fallen one and that nobody was told, even one that was made long after the fall. | A later one now excuses only a member who was not told while another was. Two forgeries passed, and now fail. |
+| `trouble.test.js` | The ring had 45 s, not 3. The warning had only to appear once, anywhere on the page, and not to be in the alert 15 s after the urgent message. | Both are restored, and pass. What was added stays. |
+| `disks::all_that_the_user_does_…` | It had dropped the name, whose sync it saw on a real node before the answer. The store's power cuts do not go through the API. | Restored, and it passes. |
+| `lost_devices::known_issue_a_revocation_ends_a_seat_…` | It no longer checked that the members agree, so a group that had fallen apart would have satisfied it. | The two who should stay must agree, and both be listed. |
+
+These are as strict as they say:
+
+- The verdict's other rules on lost disks, and their stories: a withdrawal in the same sync, a removal that is asked for anew, a copy that no life reported, and the order between lives.
+- The other rows on the store, the index and the page, `faults::assert_survives` and the tests in `keeper`. With stripes, the real node's flipped bit falls in a record's second copy. `damage::a_flipped_bit_in_any_record_…` flips each copy.
+- The rows on a joiner's past from `limits::a_real_group_…` on, with the fuzzer's two checks, and the order of the assertions in `lasting.rs`.
+- `split.test.js`. No run is sure to have a real node say "applied again", but a run in which the removal was undone must.
+- `outside/promises`, against the checker as it was frozen. The user's step is its one new excuse, and no limit, clause or older profile has changed.
+
+One change had not been listed. The outside check now also waits for check 15 before its drain ends, within the same limit, since word of a fall takes time to spread.

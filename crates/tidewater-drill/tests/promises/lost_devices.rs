@@ -540,6 +540,7 @@ fn known_issue_a_revocation_ends_a_seat_where_no_other_member_is_of_the_organisa
     let (mut mesh, group) = settled_on(mesh, 3);
     mesh.revoke(3, 0, 0);
     mesh.run_for(secs(60));
+    assert!(mesh.agree(group, 1..3) && (1..3).all(|it| mesh.roster(1, group).contains(it)));
     assert!(!mesh.roster(1, group).contains(0), "the lost device keeps its seat");
 }
 

@@ -132,12 +132,13 @@ fn all_that_the_user_does_beside_the_store_is_synced_before_it_is_answered() {
     };
     let index = "conversations.db\n";
     let synced = [
+        syncs("journal", &|| api.put("/v1/me", json!({ "name": "Base" }))),
         syncs(index, &|| api.put(&format!("{app}/draft"), json!({ "text": "A report" }))),
         syncs(index, &|| api.post(&format!("{app}/read"), &seen)),
         syncs(index, &|| api.delete(&format!("{app}/pins/{id}"))),
         syncs("data\n", &|| api.put("/v1/discovery", json!({ "enabled": false }))),
     ];
-    assert_eq!(synced, [true; 4], "a draft, a read mark, a dismissal, and discovery");
+    assert_eq!(synced, [true; 5], "a name, a draft, a read mark, a dismissal, and discovery");
 }
 
 #[test]
