@@ -338,6 +338,7 @@ These are as strict as they say:
 - The other rows on the store, the index and the page, `faults::assert_survives` and the tests in `keeper`. With stripes, the real node's flipped bit falls in a record's second copy. `damage::a_flipped_bit_in_any_record_…` flips each copy.
 - The rows on a joiner's past from `limits::a_real_group_…` on, with the fuzzer's two checks, and the order of the assertions in `lasting.rs`.
 - `split.test.js`. No run is sure to have a real node say "applied again", but a run in which the removal was undone must.
+- [A word beside a return](#a-word-beside-a-return), which came later. It must still be true of the group's epochs.
 - `outside/promises`, against the checker as it was frozen. The user's step is its one new excuse, and no limit, clause or older profile has changed.
 
 One change had not been listed. The outside check now also waits for check 15 before its drain ends, within the same limit, since word of a fall takes time to spread.

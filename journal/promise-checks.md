@@ -12,6 +12,7 @@ cargo build --release -p tidewater && python3 outside/promises/check.py --profil
 | [cd740aa](#cd740aa) | various | 111 | 61 | 45 | 5 |
 | [2b7566e](#2b7566e) | 101 | 24 | 20 | 4 | 0 |
 | [7619206](#7619206) | 301 to 303 | 72 | 64 | 8 | 0 |
+| [8fe3c99](#8fe3c99) | 401 | 24 | 21 | 3 | 0 |
 
 ## cd740aa
 
@@ -73,3 +74,43 @@ All three seeds of `thin` drew 256 kbit/s and a queue of 0.5 s. For comparison, 
 | stayed ahead behind a lost message. In `small`, seed 303, three that were never saved went with their sender's disk | 124 |
 | sealed for someone removed; out of order: after the user had passed over all who knew. That took 22 steps | 11; 22 |
 | everyone in the group was out | 3 |
+
+## 8fe3c99
+
+Every profile ran once, on seed 401, in 15 minutes on ten cores. They had 21,933 messages, 8,863 updates, 866 kills, 243 restores and 167 wipes. For part of the time a build shared those cores, at the lowest priority.
+The checker was first [compared with the frozen one](changed-tests.md#a-second-reading-of-the-rest). No promise about secrecy or order broke, beyond the excuses below.
+
+| profile | result | what broke |
+|---|---|---|
+| `schism` | **broke** 2, 6 and 7 | A group [ended as two](bug-a-long-split-ends-in-a-schism.md), of 19 and 9, and its sides took 16.9 s to settle, though some node waited 6.6 s for a core in a heal. Nodes [removed people unasked](bug-a-schism-removes-people-unasked.md) 22 times. One member [still lacked saved messages](bug-messages-cross-a-schism-late.md) at the end: 6 were never shown, and 22 only offered ahead. **No earlier pass had that** |
+| `single` | **broke** 7 | In one round, [a member with one link](bug-a-member-with-one-link-agrees-late.md) and its neighbour agreed after up to 10.6 s |
+| `harsh` | **broke** 7 | At 25% loss, [a joiner of a group of five](bug-a-joiner-on-a-lossy-link-enters-late.md) entered its epoch 11.5 s after a heal. It had held in all four runs since the fixes |
+| `thin` | held | This seed drew 1,000 kbit/s, where the three that jammed drew 256. So it says nothing of that jam |
+| `small`, `large`, `storm`, `late`, `catch-up`, `restore`, `restore-large`, `pass-over`, `order`, `split`, `dense`, `thread`, `absence`, `turnover`, `stale`, `leave`, `crash`, `disk`, `expiry`, `revocation` | held | The slowest agreement took 8.4 s, in `split`, and the slowest catch-up 4.3 s |
+
+| excused | times |
+|---|---|
+| offered ahead, and then shown in turn | 5,871 |
+| the reader's key was revoked | 620 |
+| stayed ahead behind a lost message. In `dense`, seven that were never saved went with their senders' disks | 229 |
+| sealed for someone removed; out of order: after the user had passed over all who knew. That took 8 steps, all in `pass-over` | 4; 8 |
+| everyone in the group was out | 1 |
+
+### Slow cells, on real processes
+
+[The brake](bug-a-thin-link-stayed-jammed.md) had only been simulated. Here the drill ran each seed both ways, and every run counts. The relay was late by under 0.3 ms at its 99th percentile.
+Every message was shown and saved in every run, and only `convergence` broke. Each list is of seeds 401, 402 and 403, and `short-queues` ran on the first alone.
+
+| scenario | run as | broke | the heal took, s | shown, p99, s | air, MB |
+|---|---|---|---|---|---|
+| `slow-cell` | processes | **403**, three times | | 8.8, 17.3, 30.1 | 7.6, 9.3, 12.4 |
+| | simulated | none | | 12.9, 13.6, 4.6 | 8.2, 6.1, 5.1 |
+| `slow-cell-heals` | processes | **401** | 10.2, 4.1, 9.3 | 21.4, 5.1, 14.9 | 20.9, 16.4, 21.5 |
+| | simulated | none | 6.2, 7.4, 6.1 | 16.3, 7.6, 9.4 | 17.7, 14.5, 14.3 |
+| `deep-cell-heals` | processes | none | 5.4, 5.0, 7.8 | 3.2, 7.9, 8.3 | 13.5, 14.3, 14.5 |
+| | simulated | none | 3.8, 6.5, 6.2 | 11.4, 8.3, 4.3 | 12.8, 15.9, 13.0 |
+| `short-queues` | processes | **401** | 62.9 | 67.2 | 112 |
+| | simulated | **401** | 63.0 | 67.1 | 105 |
+
+**The simulator seems to flatter the first two.** Real nodes used more air in five pairs of six. In the three pairs that differ most, they sent two to five times as much in the first second of the load, and three to six times as much in retries.
+Their set-up took 5 to 10 s, not 3, so what is left of it may be what first fills the slow cell. That was not traced.

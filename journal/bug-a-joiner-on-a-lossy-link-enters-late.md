@@ -1,0 +1,29 @@
+# On a very lossy link, a joiner entered its epoch seconds after all the others
+
+**Open.** Lateness.
+
+## How it showed
+
+In [the check of the promises](promise-checks.md#8fe3c99), the profile `harsh` broke promise 7 on seed 401, at 25% loss and round trips of 0.2 to 0.4 s. Node 1 was invited to a group of four during a split, and heard of it at the heal.
+The epoch of its join had lost by then, and another member committed the join again 3.6 s later. All four were in that epoch 4.9 s after the heal, and the joiner only after 11.5 s. Nothing was lost.
+
+## Cause
+
+Not traced. No channel was full, so it is not [the wait of keys behind other talk](bug-keys-wait-in-a-full-channel.md).
+
+## What was tried
+
+Nothing yet.
+
+## Cost
+
+None.
+
+## Tests
+
+`python3 outside/promises/check.py --profile harsh --seed 401`. A seed does not fix the timing, and this was one run in five. It has no test of its own in CI yet.
+The nearest is `known_issue_the_promises_hold_for_three_hundred_small_seeds_of_the_swarm_and_twelve_larger_ones`.
+
+## Attempts to break it
+
+None yet.
