@@ -7,8 +7,9 @@
 In [the check of the promises](promise-checks.md#8fe3c99), the profile `schism` broke promise 2 on seed 401. A group ended as two, and seven members of the smaller side had held seats on the larger one during the split.
 For 70 s after the heal, at 5% loss, they got few of the messages of those epochs, while people who were simply out got theirs within 32 s. Then each got 40 to 190 in one burst.
 
-Node 28, which had been removed and invited again eight times, was still getting them in bursts when the run ended, 95 s after the heal. It had never been shown 6 saved messages, and had been offered 22 only ahead.
+Node 28, which had been removed and invited again nine times, was still getting them in bursts when the run ended, 95 s after the heal. It had never been shown 6 saved messages, and had been offered 22 only ahead.
 Members of its own side had held some of those for 20 s. So they were probably late and not lost, but the record ends before it can tell.
+In one more run that ended in a schism, with a longer drain on a busy machine, all came, the last after 104 s.
 
 ## Cause
 

@@ -12,7 +12,7 @@ cargo build --release -p tidewater && python3 outside/promises/check.py --profil
 | [cd740aa](#cd740aa) | various | 111 | 61 | 45 | 5 |
 | [2b7566e](#2b7566e) | 101 | 24 | 20 | 4 | 0 |
 | [7619206](#7619206) | 301 to 303 | 72 | 64 | 8 | 0 |
-| [8fe3c99](#8fe3c99) | 401 | 24 | 21 | 3 | 0 |
+| [8fe3c99](#8fe3c99) | 401 | 27 | 21 | 4 | 2 |
 
 ## cd740aa
 
@@ -95,6 +95,9 @@ The checker was first [compared with the frozen one](changed-tests.md#a-second-r
 | stayed ahead behind a lost message. In `dense`, seven that were never saved went with their senders' disks | 229 |
 | sealed for someone removed; out of order: after the user had passed over all who knew. That took 8 steps, all in `pass-over` | 4; 8 |
 | everyone in the group was out | 1 |
+
+`schism` then ran three more times on that seed, with a drain of 200 s, to see whether such messages come at all. The three shared six cores, which was too few: two runs were unusable, and ended as one group.
+The third **broke** 6 and 7. It ended as two, of 28 and 5, with 29 unasked removals, and took 35.3 s to settle while nodes waited for cores. Every message came, the last 104 s after the heal.
 
 ### Slow cells, on real processes
 
