@@ -1,6 +1,6 @@
 # An honest member's messages were marked as possibly a thief's
 
-**Partly fixed.** Wrong answer.
+**Fixed.** Wrong answer.
 
 ## How it showed
 
@@ -15,16 +15,19 @@ And all that waited had one timer, so the last to come might hardly wait at all.
 
 Each such message waits for its own 6 s, or 10 s while the node listens, or 60 s while a ledger is on its way.
 
-If nobody who has the ledger answers in that time, the mark is still made. To wait without end would lose the messages of a joiner whose invitation is on no disk. What is left to try is an event that takes a mark off again.
+If nobody who has the ledger answers in that time, the mark is still made. To wait without end would lose the messages of a joiner whose invitation is on no disk. So it is taken off again: once the join has come, the message is judged as if it had waited.
+Its event loses the mark, and a `cleared` event tells those who have read it. The app then pins it and rings, if it is urgent or an order. What was written after a removal, under an epoch whose updates were known, stays marked though its sender is invited again.
 
 ## Cost
 
 A message from someone whose join was refused is shown, and gets its receipt, 6 s later. A peer who drags out a ledger can make that 60 s.
+The API has a new event, and the disk a new table. A sender's marks are followed in 256 epochs at a time.
 
 ## Tests
 
 `marks::a_joiner_who_was_once_in_a_refused_ledger_is_not_marked_while_its_join_is_on_its_way` fails without it. The run on real processes can't be replayed.
-`marks::known_issue_a_joiner_is_marked_if_its_message_comes_and_then_nobody_can_be_asked_for_its_join` shows what is left.
+`marks::a_joiner_who_is_marked_while_nobody_can_be_asked_is_cleared_once_its_join_comes` was expected to fail, and passes now. See also `marks::a_client_is_told_once_of_each_mark_that_is_taken_off_even_after_a_power_cut`,
+`marks::what_was_written_after_a_removal_stays_marked_though_its_sender_is_invited_again`, and the index's `an_order_is_pinned_once_it_is_cleared_of_its_mark`.
 
 ## Attempts to break it
 

@@ -4,6 +4,8 @@
 //! bound for each group or each member holds a stranger. Strangers' groups share one room instead,
 //! and those that colleagues have invited the user to share another, which no stranger can fill.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{time::Instant, tuning};
 
 /// Why a node is in a group.
@@ -17,8 +19,8 @@ pub enum Footing {
     Touched,
 }
 
-/// About how many bytes of memory some groups take.
-#[derive(Clone, Copy, Default)]
+/// About how many bytes some groups take: of memory, but for the last.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Load {
     /// Their ledgers.
     pub ledgers: u64,
@@ -26,6 +28,8 @@ pub struct Load {
     pub gathered: u64,
     /// All else that a peer can make grow: people, epochs, leads, and pushes that wait.
     pub held: u64,
+    /// What they have had written to the disk as requests.
+    pub written: u64,
 }
 
 /// One room.
@@ -63,6 +67,14 @@ impl Room {
     pub fn is_full(&self) -> bool {
         self.load.ledgers >= tuning::MOST_UNTOUCHED_WEIGHT
             || self.load.held >= tuning::MOST_UNTOUCHED_HELD
+    }
+
+    /// Whether a group that once took so much of it fits again. None takes more than an empty room has.
+    pub fn fits(&self, own: Load) -> bool {
+        let most_ledgers = tuning::MOST_UNTOUCHED_WEIGHT + tuning::ROOM_FOR_REMOVALS;
+        self.load.ledgers + own.ledgers.min(tuning::MOST_UNTOUCHED_WEIGHT) < most_ledgers
+            && self.load.held + own.held.min(tuning::MOST_UNTOUCHED_HELD / 2)
+                < tuning::MOST_UNTOUCHED_HELD
     }
 
     /// One of its groups has worked for so many steps, and written so much to a disk that is short.
@@ -108,6 +120,7 @@ impl Rooms {
             load.ledgers += own.ledgers;
             load.gathered += own.gathered;
             load.held += own.held;
+            load.written += own.written;
         }
     }
 
@@ -118,6 +131,7 @@ impl Rooms {
             load.ledgers -= own.ledgers;
             load.gathered -= own.gathered;
             load.held -= own.held;
+            load.written -= own.written;
         }
     }
 

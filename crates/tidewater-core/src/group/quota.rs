@@ -37,10 +37,16 @@ fn touched_key(group: GroupId) -> Key {
     Key::of(Table::Told, group).and("touched")
 }
 
+fn written_key(group: GroupId) -> Key {
+    Key::of(Table::Told, group).and("written")
+}
+
 /// One group's quota.
 pub struct Quota {
-    key: Key,
+    group: GroupId,
     footing: Footing,
+    /// What it has had written as a request, and whether it has taken a message as one.
+    written: (u64, bool),
     /// By author.
     pub updates: Rations,
     /// Whether what the group signs just now is nobody's command.
@@ -51,11 +57,12 @@ pub struct Quota {
 
 impl Quota {
     pub fn load(group: GroupId, records: &Records) -> Quota {
-        let key = touched_key(group);
-        let footing = if records.has(&key) { Footing::Touched } else { Footing::Request };
+        let is_touched = records.has(&touched_key(group));
+        let footing = if is_touched { Footing::Touched } else { Footing::Request };
+        let written = records.get(&written_key(group)).unwrap_or_default();
         let [updates, chores] =
             [tuning::UPDATE_RATION, tuning::CHORE_RATION].map(|it| Rations::new(it.per_s));
-        Quota { key, footing, updates, is_unasked: false, chores }
+        Quota { group, footing, written, updates, is_unasked: false, chores }
     }
 
     pub fn footing(&self) -> Footing {
@@ -65,7 +72,7 @@ impl Quota {
     /// The user has done something in the group.
     pub fn touch(&mut self, records: &mut Records) {
         if std::mem::replace(&mut self.footing, Footing::Touched) != Footing::Touched {
-            records.put(&self.key, &true);
+            records.put(&touched_key(self.group), &true);
         }
     }
 
@@ -73,6 +80,27 @@ impl Quota {
     pub fn set_invited(&mut self, is_invited: bool) {
         if self.footing != Footing::Touched {
             self.footing = if is_invited { Footing::Invited } else { Footing::Request };
+        }
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.written.0
+    }
+
+    pub fn on_written(&mut self, records: &mut Records, bytes: u64) {
+        if self.footing == Footing::Request {
+            let steps = self.written.0 / tuning::WRITTEN_STEP;
+            self.written.0 += bytes;
+            if self.written.0 / tuning::WRITTEN_STEP > steps {
+                records.put(&written_key(self.group), &self.written);
+            }
+        }
+    }
+
+    /// It has taken a message, and so may be needed after it is declined.
+    pub fn on_message(&mut self, records: &mut Records) {
+        if self.footing == Footing::Request && !std::mem::replace(&mut self.written.1, true) {
+            records.put(&written_key(self.group), &self.written);
         }
     }
 
@@ -100,12 +128,14 @@ impl Quota {
     pub fn shortage(&self, cx: &Context, book: &Book) -> Option<Shortage> {
         let is_full = book.weight() >= tuning::FULL_LEDGER
             || cx.rooms.of(self.footing).is_some_and(|room| room.is_full());
-        self.is_short_of_disk(cx).then_some(Shortage::Disk).or(is_full.then_some(Shortage::Ledger))
+        (self.is_short_of_disk(cx).then_some(Shortage::Disk))
+            .or(self.has_spent_share(cx, 0).then_some(Shortage::Requests))
+            .or(is_full.then_some(Shortage::Ledger))
     }
 
     /// Whether others' messages are taken now. While a sync hangs they would pile up in memory.
     pub fn takes_messages(&self, cx: &Context) -> bool {
-        !self.is_short_of_disk(cx) && !cx.records.is_backed_up()
+        !self.is_short_of_disk(cx) && !self.has_spent_share(cx, 0) && !cx.records.is_backed_up()
     }
 
     /// Whether this node may add a join or a name. It stops well before others would refuse them,
@@ -200,9 +230,19 @@ impl Quota {
         cx.records.spare_bytes() <= if is_touched { 0 } else { tuning::KEPT_FROM_UNTOUCHED }
     }
 
+    /// Whether this is a request, and all of those have written their share of the disk and `more`.
+    /// One that holds a message may be kept for good, so that share is all that strangers can pin.
+    fn has_spent_share(&self, cx: &Context, more: u64) -> bool {
+        let share =
+            tuning::MOST_REQUEST_BYTES.min(cx.records.spare_bytes() / tuning::REQUEST_SHARE);
+        self.footing == Footing::Request
+            && self.load_of_room(cx).is_some_and(|load| load.written >= share + more)
+    }
+
     fn is_crowded_out(&self, cx: &Context, added: u64, spare: u64) -> bool {
         let load = self.load_of_room(cx);
         load.is_some_and(|load| load.ledgers + added >= tuning::MOST_UNTOUCHED_WEIGHT + spare)
+            || self.written.1 && self.has_spent_share(cx, tuning::MOST_UNTOUCHED_WEIGHT + spare)
     }
 
     fn load_of_room(&self, cx: &Context) -> Option<Load> {

@@ -2,7 +2,8 @@
 
 use tidewater_core::{
     GroupId,
-    api::{DeliveryState, Happening},
+    api::{DeliveryState, Happening, Shortage},
+    forensics,
 };
 use tidewater_drill::{
     NodeIndex,
@@ -10,7 +11,7 @@ use tidewater_drill::{
     sim::Script,
 };
 
-use crate::{held, ms, quick_link, save, secs, settled, settled_on};
+use crate::{held, ms, numbered, quick_link, save, secs, settled, settled_on};
 
 #[test]
 fn a_node_that_has_declined_a_group_is_not_counted_as_a_holder() {
@@ -151,8 +152,7 @@ fn declined_requests_that_are_kept_for_someone_give_way_to_a_new_one() {
 }
 
 #[test]
-#[should_panic(expected = "no disk has failed")]
-fn known_issue_a_declined_request_is_erased_when_the_disk_is_short_although_it_is_needed() {
+fn a_declined_request_that_is_needed_is_kept_though_the_disk_is_short() {
     let (mut mesh, group) = settled(4, 4);
     mesh.inflict(3, NodeFault::Kill);
     save(&mut mesh, 0, group, "evacuate");
@@ -164,6 +164,81 @@ fn known_issue_a_declined_request_is_erased_when_the_disk_is_short_although_it_i
     mesh.run_for(secs(700));
     let copies = (1..3).filter(|&node| held(&mesh, node, group) == 1).count();
     assert!(copies == 2, "{copies} holders are left, and no disk has failed");
+}
+
+/// Node 1 has put away the last copy of a message for node 3, which is off.
+fn put_away_the_last_copy() -> (Script, GroupId) {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(3, NodeFault::Kill);
+    save(&mut mesh, 0, group, "evacuate");
+    [0, 2].into_iter().for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+    mesh.call(1, |node, _| node.set_spare_bytes(1 << 20));
+    mesh.command(1, |node, now| node.delete(now, group));
+    mesh.wait_for(secs(1500), |mesh| is_put_away(mesh, 1));
+    (mesh, group)
+}
+
+fn is_put_away(mesh: &Script, node: NodeIndex) -> bool {
+    forensics::put_away(mesh.disk(node)) > 0
+}
+
+#[test]
+fn a_request_that_is_put_away_outlasts_a_restart_and_hands_its_messages_on() {
+    let (mut mesh, group) = put_away_the_last_copy();
+    mesh.run_for(secs(1));
+    mesh.restart(1, NodeFault::PowerLoss);
+    assert!(is_put_away(&mesh, 1));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.wait_for(secs(30), |mesh| mesh.inbox(3, group) == ["evacuate"]);
+    assert!(mesh.group(1, group).is_none());
+}
+
+#[test]
+fn a_new_invitation_brings_back_a_request_that_was_put_away() {
+    let (mut mesh, group) = put_away_the_last_copy();
+    mesh.inflict(3, NodeFault::Start);
+    let has_left = |mesh: &Script| mesh.group(3, group).unwrap().members.len() == 3;
+    mesh.wait_for(secs(60), has_left);
+    mesh.wait_for(secs(1500), |mesh| is_put_away(mesh, 1));
+    mesh.call(1, |node, _| node.set_spare_bytes(u64::MAX));
+    mesh.add(3, group, 1);
+    mesh.wait_for(secs(60), |mesh| mesh.group(1, group).is_some());
+    mesh.send(1, group, "back");
+    mesh.wait_for(secs(60), |mesh| mesh.inbox(3, group) == ["evacuate", "back"]);
+}
+
+/// The stranger's group has a member who never comes, so all that it is let write stays for good.
+#[test]
+fn declined_requests_keep_no_more_than_a_share_of_the_disk_and_the_next_waits_for_a_tap() {
+    const SPARE: u64 = 260 << 20;
+    let mut mesh = Script::start_with(1, 4, quick_link());
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.call(1, |node, _| node.set_spare_bytes(SPARE));
+    let spam = mesh.command(0, |node, now| node.create_group(now, "Sandbags"));
+    [2, 1].into_iter().for_each(|guest| _ = mesh.add(0, spam, guest));
+    mesh.run_for(secs(10));
+    for count in 0..2200 {
+        mesh.send(0, spam, &numbered(count, 16_000));
+        mesh.run_for(ms(500));
+    }
+    let kept = held(&mesh, 1, spam) as u64;
+    assert!((SPARE / 16..=SPARE / 8).contains(&(kept * 16_000)), "{kept} messages");
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.command(1, |node, now| node.delete(now, spam));
+    mesh.run_for(secs(700));
+    mesh.restart(1, NodeFault::PowerLoss);
+    // A restart forgets less than a step of the count.
+    mesh.call(1, |node, _| node.set_spare_bytes(SPARE - (2 << 20)));
+
+    let wanted = mesh.command(3, |node, now| node.create_group(now, "Clinic"));
+    mesh.add(3, wanted, 1);
+    mesh.run_for(secs(10));
+    mesh.send(3, wanted, "open at six");
+    mesh.run_for(secs(10));
+    let shortage = mesh.group(1, wanted).unwrap().shortage;
+    assert_eq!((held(&mesh, 1, wanted), shortage), (0, Some(Shortage::Requests)));
+    mesh.command(1, |node, now| node.accept(now, wanted));
+    mesh.wait_for(secs(60), |mesh| mesh.inbox(1, wanted) == ["open at six"]);
 }
 
 /// Node 3 is off from before its invitation until after its removal, and after that of `leavers` more.

@@ -1,4 +1,4 @@
-//! The mark on a message that may have been written after its sender's removal, which is for good.
+//! The mark on a message that may have been written after its sender's removal.
 
 use tidewater_core::{GroupId, api::Happening};
 use tidewater_drill::{
@@ -60,12 +60,42 @@ fn a_joiner_who_was_once_in_a_refused_ledger_is_not_marked_while_its_join_is_on_
 
 /// The reader can't tell this joiner from someone whom a removed member has let in.
 #[test]
-#[should_panic(expected = "it has never lost its seat")]
-fn known_issue_a_joiner_is_marked_if_its_message_comes_and_then_nobody_can_be_asked_for_its_join() {
+fn a_joiner_who_is_marked_while_nobody_can_be_asked_is_cleared_once_its_join_comes() {
     let (mut mesh, group) = hear_a_joiner_first();
     (1..4).for_each(|node| mesh.inflict(node, NodeFault::Pause));
     mesh.run_for(secs(120));
     (1..4).for_each(|node| mesh.inflict(node, NodeFault::Resume));
     mesh.converge(group, [0, 2, 3]);
     assert_eq!(marked(&mesh, 0, group), [""; 0], "it has never lost its seat");
+}
+
+#[test]
+fn a_client_is_told_once_of_each_mark_that_is_taken_off_even_after_a_power_cut() {
+    let (mut mesh, group) = hear_a_joiner_first();
+    (1..4).for_each(|node| mesh.inflict(node, NodeFault::Pause));
+    mesh.run_for(secs(120));
+    let was_marked = marked(&mesh, 0, group).len();
+    assert!(was_marked > 0);
+    mesh.restart(0, NodeFault::PowerLoss);
+    (1..4).for_each(|node| mesh.inflict(node, NodeFault::Resume));
+    mesh.converge(group, [0, 2, 3]);
+    mesh.command(2, |node, now| node.rename(now, group, "Another change"));
+    mesh.run_for(secs(10));
+    let is_cleared = |it: &&Happening| matches!(it, Happening::Cleared(it) if !it.after_removal);
+    let cleared = mesh.events(0, group).iter().filter(is_cleared).count();
+    assert_eq!((cleared, marked(&mesh, 0, group).len()), (was_marked, 0));
+}
+
+#[test]
+fn what_was_written_after_a_removal_stays_marked_though_its_sender_is_invited_again() {
+    let (mut mesh, group) = settled_on(Script::start(3), 3);
+    mesh.partition([0..2, 2..3]);
+    mesh.remove(0, group, 2);
+    mesh.send(2, group, "by a thief");
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| has(mesh, 0, group, "by a thief"));
+    mesh.add(0, group, 2);
+    mesh.converge(group, 0..3);
+    assert_eq!(marked(&mesh, 0, group), ["by a thief"]);
 }

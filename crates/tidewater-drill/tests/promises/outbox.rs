@@ -121,6 +121,25 @@ fn known_issue_a_holder_can_lose_its_disk_just_after_its_receipt() {
     assert!(copies == 3, "{copies} disks have it when it is called saved");
 }
 
+/// The holder comes back with a full disk, so that it does not fetch the message again.
+#[test]
+fn a_receipt_does_not_count_once_its_holder_has_been_heard_to_start_again() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.inflict(1, NodeFault::Backup);
+    mesh.partition([0..2, 2..3]);
+    let id = mesh.send(0, group, "evacuate");
+    mesh.wait_for(secs(5), |mesh| mesh.delivery(0, group, id).holders.len() == 1);
+    mesh.restart(1, NodeFault::Restore);
+    mesh.call(1, |node, _| node.set_spare_bytes(0));
+    mesh.run_for(secs(2));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    let copies = (0..3).filter(|&node| held(&mesh, node, group) == 1).count();
+    assert_eq!((copies, mesh.delivery(0, group, id).state), (2, DeliveryState::Sent));
+    mesh.call(1, |node, _| node.set_spare_bytes(u64::MAX));
+    mesh.wait_for(secs(120), |mesh| mesh.delivery(0, group, id).state == DeliveryState::Saved);
+}
+
 /// A leftover is sealed a second time, for an epoch with a joiner. Those who hold only the first
 /// sealing are asked for receipts.
 #[test]

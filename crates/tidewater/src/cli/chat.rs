@@ -119,6 +119,9 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
                 (it.sender, format!("(AN EARLIER MESSAGE IS MISSING) {}", describe(it)))
             }
             Happening::Late(it) => (it.sender, format!("(OUT OF ORDER) {}", describe(it))),
+            Happening::Cleared(it) => {
+                (it.sender, format!("(again, and known to be a member's) {}", describe(it)))
+            }
             Happening::Unreadable(sender) => (*sender, "(A MESSAGE THAT CAN'T BE OPENED)".into()),
             Happening::RemovalFell(it) => {
                 names.learn(client, event.group, it.by)?;

@@ -22,6 +22,7 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
                 message(db, conv, cursor, shown, true)?
             }
             Happening::Accepted(mine) => message(db, conv, cursor, mine, false)?,
+            Happening::Cleared(it) => cleared(db, conv, it)?,
             Happening::Dated(it) => dated(db, conv, it)?,
             Happening::Delivery(delivery) => {
                 db.sql("UPDATE entry INDEXED BY by_id SET delivery = ? WHERE id = ? AND conv = ?")?
@@ -65,6 +66,12 @@ fn message(db: &Index, conv: i64, cursor: u64, message: &Message, unread: bool) 
         .insert(params![conv, place.clock, place.turn, what, unread, late])?;
     pins::note(db, arrival, message)?;
     read_marks::count_unread(db, conv, unread.into())
+}
+
+/// The entry's own event has lost the mark already, so only its pin is left to see to.
+fn cleared(db: &Index, conv: i64, message: &Message) -> Result<()> {
+    let entry = entry::of_message(db, conv, message.id)?;
+    entry.map_or(Ok(()), |entry| pins::note(db, entry.arrival, message))
 }
 
 fn dated(db: &Index, conv: i64, &Dated { id, clock, steady_unix_s }: &Dated) -> Result<()> {

@@ -434,6 +434,17 @@ fn an_order_that_came_ahead_as_a_thiefs_is_pinned_once_it_is_shown_as_a_members(
 }
 
 #[test]
+fn an_order_is_pinned_once_it_is_cleared_of_its_mark() {
+    let asking = Content { acknowledge: Some(Addressees::Everyone), ..Content::default() };
+    let order = saying(2, "order", asking);
+    let suspect = Message { after_removal: true, ..order.clone() };
+    let mut fixture = Fixture::with([Happening::Shown(suspect)]);
+    fixture.log.lock().unwrap()[0].what = Happening::Shown(order.clone());
+    fixture.add([Happening::Cleared(order)]);
+    assert_eq!((fixture.pinned(), fixture.end().entries.len()), (vec!["order".to_owned()], 1));
+}
+
+#[test]
 fn no_scrap_of_a_draft_is_left_in_the_files_once_it_is_empty_or_its_group_deleted() {
     let folder = tempfile::tempdir().unwrap();
     let db = Connection::open(folder.path().join("index")).unwrap();

@@ -120,6 +120,7 @@ impl Findings {
                 let message = match shortage {
                     Shortage::Disk => "the disk is too full for messages; free some space",
                     Shortage::Ledger => "there is no room for more joins; start a new group",
+                    Shortage::Requests => "messages wait until you accept the request",
                 };
                 self.add(Level::Problem, "room", format!("in {name}, {message}"));
             }

@@ -1,0 +1,133 @@
+//! Takes the mark `after_removal` off messages whose sender's join was only slow to come.
+//!
+//! A message waits for the updates that its epoch names, but not for ever, since they may be on no
+//! disk. Once they are here, it is judged as it would have been had it waited. A thief whose victim is
+//! invited again gains nothing: what it wrote under an epoch that was known stays marked.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{inbox::Desk, log};
+use crate::{
+    epochs::{header::EpochTag, keyring::Known},
+    ids::{GroupId, PersonId},
+    ledger::{Ledger, LedgerDigest, book::Book},
+    records::{Key, Logged, Marks, Pointer, Records, Table, Told},
+    tuning,
+};
+
+/// The marks of one group that may yet prove wrong.
+pub struct Marked {
+    group: GroupId,
+    senders: BTreeMap<PersonId, Sender>,
+    /// The ledger that they were last held against.
+    ledger: Option<LedgerDigest>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sender {
+    person: PersonId,
+    /// Their messages' epochs, each with the generation of the sender's last seat at the time.
+    epochs: Vec<(EpochTag, Option<u32>)>,
+}
+
+impl Marked {
+    pub fn load(group: GroupId, records: &Records) -> Marked {
+        let senders: Vec<Sender> = records.scan(&senders_key(group), usize::MAX);
+        let senders = senders.into_iter().map(|it| (it.person, it)).collect();
+        Marked { group, senders, ledger: None }
+    }
+
+    /// About how many bytes it takes.
+    pub fn weight(&self) -> u64 {
+        let weight = |it: &Sender| size_of::<(PersonId, Sender)>() + size_of_val(&it.epochs[..]);
+        self.senders.values().map(weight).sum::<usize>() as u64
+    }
+
+    /// The last event has brought a marked message.
+    pub fn note(&mut self, records: &mut Records, book: &Book, person: PersonId, known: &Known) {
+        let generation = generation_of(book, person);
+        if generation.is_some() && book.has_all(records, &known.epoch.header.ledger) {
+            return;
+        }
+        let sender = self.senders.entry(person).or_insert(Sender { person, epochs: Vec::new() });
+        let tag = known.epoch.tag();
+        if sender.epochs.iter().all(|it| it.0 != tag) {
+            if sender.epochs.len() >= tuning::MOST_MARKED_EPOCHS {
+                return;
+            }
+            sender.epochs.push((tag, generation));
+            records.put(&senders_key(self.group).and(person.0), sender);
+        }
+        let cursor = records.last_cursor();
+        records.put(&cursors_key(self.group, person, tag).and(cursor.to_be_bytes()), &cursor);
+    }
+
+    /// Clears what the ledger now allows. It pauses whenever the disk has to catch up.
+    pub fn poll(&mut self, desk: &mut Desk) {
+        let (group, ledger) = (self.group, Some(desk.keys.book.digest()));
+        if self.ledger == ledger {
+            return;
+        }
+        self.senders.retain(|&person, sender| {
+            let (book, count) = (&desk.keys.book, sender.epochs.len());
+            let (latest, stands) = (generation_of(book, person), book.seats().stands(person));
+            sender.epochs.retain(|&(tag, generation)| {
+                let is_due = (stands || latest > generation)
+                    && (generation.is_none() || has_updates_of(desk, tag));
+                !(is_due && judge_all(desk, person, &cursors_key(group, person, tag)))
+            });
+            if sender.epochs.is_empty() {
+                desk.records.delete(&senders_key(group).and(person.0));
+            } else if sender.epochs.len() < count {
+                desk.records.put(&senders_key(group).and(person.0), sender);
+            }
+            !sender.epochs.is_empty()
+        });
+        self.ledger = ledger.filter(|_| !desk.records.is_backed_up());
+    }
+}
+
+fn has_updates_of(Desk { records, now, keys, .. }: &mut Desk, tag: EpochTag) -> bool {
+    let known = keys.keyring.get(records, *now, tag);
+    known.is_none_or(|known| keys.book.has_all(records, &known.epoch.header.ledger))
+}
+
+/// Judges the events that are listed under a key again. Says whether it got through them.
+fn judge_all(desk: &mut Desk, sender: PersonId, list: &Key) -> bool {
+    while !desk.records.is_backed_up() {
+        let Some(cursor) = desk.records.scan::<u64>(list, 1).pop() else { return true };
+        desk.records.delete(&list.clone().and(cursor.to_be_bytes()));
+        judge(desk.records, &desk.keys.book, sender, cursor);
+    }
+    false
+}
+
+/// Takes the mark off the event itself, for whoever reads the log later, and tells those who have.
+fn judge(records: &mut Records, book: &Book, sender: PersonId, cursor: u64) -> Option<()> {
+    let Logged::Message(pointer) = records.logged(cursor)? else { return None };
+    let mut message = log::Reader::new(records).event(cursor)?.what.message()?.clone();
+    message.after_removal = book.is_after_removal(records, (sender, pointer.number), false);
+    if !message.after_removal {
+        let pointer = Pointer { marks: Some(Marks::of(&message)), ..pointer };
+        records.relog(cursor, &Logged::Message(pointer));
+        let told = Told::Cleared;
+        records.emit_as(book.group(), told.of(message), |_| {
+            Logged::Message(Pointer { told, ..pointer })
+        });
+    }
+    Some(())
+}
+
+fn generation_of(ledger: &Ledger, person: PersonId) -> Option<u32> {
+    ledger.seats().get(person).map(|seat| seat.generation)
+}
+
+fn senders_key(group: GroupId) -> Key {
+    Key::of(Table::Marked, group).and("sender")
+}
+
+fn cursors_key(group: GroupId, sender: PersonId, epoch: EpochTag) -> Key {
+    Key::of(Table::Marked, group).and("cursor").and(sender.0).and(epoch.key())
+}
