@@ -14,7 +14,7 @@ A last record that can't be read looks like a write that a power cut tore.
 
 Each record is written twice before the same sync, 16 KB apart, and either copy will do. So one damaged bit, sector or page anywhere in a journal costs nothing.
 
-After each sync, the number of records goes to the file `tally`, which is never synced. It can be behind, but never ahead. A journal with fewer records has lost some, so the store is set aside and the user is told.
+After each sync, the number of records goes to the file `tally`, which is never synced. It can be behind, but never ahead. A journal with fewer records has lost some, so [it is set aside](bug-a-lost-record-cost-the-whole-store.md) and the user is told.
 A copy of the folder is not held to its tally, which may have been copied later. The node takes a copy for a backup, and listens before it sends.
 
 **No fix is possible** for a disk that loses both copies and the count, since the files are then just what a power cut before that sync would have left. The system writes the count out within about half a minute.
@@ -24,7 +24,6 @@ A second sync would close that gap, at twice the wait for every message, and the
 
 A sync writes twice the bytes, in two pages and not one, and a burst is folded twice as often, since a journal's bound is the same. The disk format is 7.
 Against copies side by side and no tally, a sync takes about a seventh more CPU: 410 to 422 µs against 354 to 377, in three runs each of `sync_load` with 100 processes, in a test build on a busy machine. Its median wait was 2.6 to 2.9 ms either way.
-A disk that lies about its syncs may keep the tally and lose the record. The store is then set aside, where it used to start a little behind in silence.
 
 ## Tests
 
@@ -40,3 +39,6 @@ But 11 of 40 wiped sectors and 10 of 15 wiped pages dropped confirmed messages i
 
 Another tried to have a sound store set aside by its tally, and failed. The tests in `faults` open copies, which ignore it. So they were run once with the files' inodes and times made all alike, so that each passed for the store's own.
 No power cut, kill, failed call or full disk, at any point, had it set aside. Those tests now also demand that the tally is never ahead, and fail if it is written before the sync.
+
+A further reader found two faults, which are fixed: [a bad sector stopped the start](bug-a-bad-sector-stopped-the-start.md), and [one lost record cost the whole store](bug-a-lost-record-cost-the-whole-store.md).
+They found no way round the argument that no fix is possible. To take every unclean stop for a loss would tell of it, but would have each plain restart wait for every member.

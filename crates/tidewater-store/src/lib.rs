@@ -52,7 +52,7 @@ mod tuning;
 
 pub use cipher::open_encrypted;
 pub use error::{Error, read_through, take_failed_read};
-pub use folder::SET_ASIDE_PREFIX;
+pub use folder::{JOURNAL_ASIDE_PREFIX, SET_ASIDE_PREFIX, SetAside};
 pub use header::FORMAT_VERSION;
 pub use rusqlite;
-pub use store::{Flush, SetAside, Store};
+pub use store::{Flush, Store};

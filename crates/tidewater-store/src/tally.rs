@@ -20,18 +20,21 @@ pub(crate) struct Tally {
 }
 
 impl Tally {
+    /// Also gives how many records have been synced at least.
+    ///
     /// Only what was written under the same [mark](crate::Store::mark) counts. So a copy of a running
     /// store is not held to a count that was taken later than its journal.
-    pub fn open(dir: &Path, mark: [u8; 16]) -> Result<Tally, Error> {
+    pub fn open(dir: &Path, mark: [u8; 16]) -> Result<(Tally, u64), Error> {
         let path = dir.join(FILE_NAME);
-        Ok(Tally { file: open_private(&path)?, path, mark })
-    }
-
-    /// At least this many records have been synced.
-    pub fn read(&self) -> Result<u64, Error> {
-        let bytes = fs::read(&self.path).at(&self.path)?;
+        let bytes = fs::read(&path).or_else(|_| fs::read(&path)).unwrap_or_else(|_| {
+            // It says no more than a damaged one. A bad sector would fail the writes to it too.
+            fs::remove_file(&path).ok();
+            Vec::new()
+        });
+        let tally = Tally { file: open_private(&path)?, path, mark };
         let records = bytes.first_chunk().copied().map(u64::from_le_bytes);
-        Ok(records.filter(|&records| bytes.starts_with(&self.encode(records))).unwrap_or(0))
+        let records = records.filter(|&records| bytes.starts_with(&tally.encode(records)));
+        Ok((tally, records.unwrap_or(0)))
     }
 
     pub fn write(&self, records: u64) -> Result<(), Error> {

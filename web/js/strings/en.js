@@ -216,6 +216,7 @@ export default {
     keep: "In a busy group, open “Members and settings” and choose how long messages are kept. The group stops growing once that time has passed.",
   },
   damaged: "This device's data was damaged, and it has started again empty.",
+  damagedLately: "This device's data was damaged, and it has lost its latest changes.",
   damageAdvice: {
     back: "Your groups and their messages come back once other members are in reach.",
     repeat: "Messages and removals of yours that had reached nobody are gone. Repeat them.",
@@ -255,6 +256,7 @@ export default {
     disk: "This device's storage is nearly full, so no messages are sent or received. Free some space, and what you missed will arrive.",
     ledger:
       "This group has had more changes at once than it can hold, so nobody can be added. Remove whoever is flooding it.",
+    requests: "Its messages will arrive once you have accepted this group.",
   },
   joinRefused:
     "Only admins add people to this group, and whoever invited you is not one. You will read nothing new until an admin adds you.",

@@ -218,6 +218,7 @@ export default {
     keep: "En un grupo con mucha actividad, abre «Miembros y ajustes» y elige cuánto se guardan los mensajes. El grupo deja de crecer cuando pasa ese tiempo.",
   },
   damaged: "Los datos de este dispositivo se dañaron, y ha vuelto a empezar vacío.",
+  damagedLately: "Los datos de este dispositivo se dañaron, y ha perdido sus últimos cambios.",
   damageAdvice: {
     back: "Tus grupos y sus mensajes volverán cuando haya otros miembros al alcance.",
     repeat: "Tus mensajes y las bajas que diste se han perdido si no llegaron a nadie. Repítelos.",
@@ -257,6 +258,7 @@ export default {
     disk: "Este equipo casi no tiene espacio, así que no envía ni recibe mensajes. Libera espacio y llegará lo que falte.",
     ledger:
       "Este grupo ha tenido más cambios seguidos de los que admite, así que no se puede añadir a nadie. Quita a quien lo esté saturando.",
+    requests: "Sus mensajes llegarán cuando hayas aceptado este grupo.",
   },
   joinRefused:
     "En este grupo solo añaden los administradores, y quien te invitó no lo es. No leerás nada nuevo hasta que un administrador te añada.",

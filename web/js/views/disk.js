@@ -26,18 +26,19 @@ export function DiskWarning() {
 export function DamageWarning() {
   const latest = JSON.stringify(state.disk?.set_aside?.at(-1));
   if (!latest || latest === localStorage.getItem("damage-seen")) return null;
+  const warning = state.disk.set_aside.at(-1).is_only_journal ? t.damagedLately : t.damaged;
   function dismiss() {
     localStorage.setItem("damage-seen", latest);
     closeDialog();
   }
   const advice = () => html`
     <${Dialog} title=${t.whatToDo}>
-      <p>${t.damaged}</p>
+      <p>${warning}</p>
       ${Object.values(t.damageAdvice).map((step) => html`<p>${step}</p>`)}
       <div class="buttons"><button class="primary" onClick=${dismiss}>${t.understood}</button></div>
     <//>
   `;
   return html`<button class="strip" onClick=${() => openDialog(advice)}>
-    ${t.damaged} <u>${t.whatToDo}</u>
+    ${warning} <u>${t.whatToDo}</u>
   </button>`;
 }

@@ -53,9 +53,13 @@ pub fn warning(space: &Space) -> Option<String> {
 }
 
 /// What to tell the user of a store that was damaged.
-pub fn damage(SetAside { folder, .. }: &SetAside) -> String {
+pub fn damage(SetAside { folder, is_only_journal, .. }: &SetAside) -> String {
+    let (what, outcome) = match is_only_journal {
+        true => ("journal", "lost its latest writes"),
+        false => ("store", "started empty"),
+    };
     format!(
-        "a damaged store was set aside in {folder}, and the node started empty. Groups come back \
+        "a damaged {what} was set aside in {folder}, and the node {outcome}. Groups come back \
          from their other members, but messages and removals that had reached nobody are gone: \
          repeat them. Check the disk, and delete that folder once the groups are back"
     )

@@ -180,3 +180,34 @@ fn a_wiped_page_of_the_journal_costs_no_confirmed_message_and_a_wiped_journal_is
     node.send(group, "answered with 200");
     assert!(wipe(&mut node, 0..usize::MAX), "nothing tells of the loss");
 }
+
+#[test]
+fn a_bad_sector_in_the_tally_or_the_journal_neither_stops_a_start_nor_costs_a_message() {
+    for (file, offset) in [("tally", 0), ("journal-1", 0), ("journal-1", 16 << 10)] {
+        let mut it = Shimmed::start();
+        let group = it.node.found(&[]);
+        let id = it.node.send(group, "answered with 200");
+        it.node.kill();
+        it.control(&format!("bad-{file}"), offset);
+        it.start_again();
+        it.node.delivery(group, id);
+        assert!(!it.node.cli(&["status"]).contains("damaged"), "{file} at {offset}");
+    }
+}
+
+#[test]
+fn a_node_whose_disk_lied_about_its_last_syncs_keeps_the_rest_and_doubts_itself() {
+    let (mut node, other) = (Node::start(), Node::start());
+    let group = node.found(&[&other]);
+    drop(other);
+    let kept = node.send(group, "on no other disk");
+    let journal = node.data.join("store/journal-1");
+    let on_disk = fs::read(&journal).unwrap();
+    node.send(group, "only in the disk's cache");
+    node.kill();
+    fs::write(journal, on_disk).unwrap();
+    node.start_again();
+    node.delivery(group, kept);
+    assert!(node.group(group).unwrap().is_in_doubt);
+    assert!(node.cli(&["status"]).contains("lost its latest writes"));
+}

@@ -2,6 +2,7 @@
 //
 //   fail-NAME   "ERRNO SKIP": after so many reads of the file NAME, one fails. This is then removed.
 //   flaky-NAME  The same, but it stays, and so it happens again and again.
+//   bad-NAME    "OFFSET": every read of the file NAME fails that covers this byte, as on a bad sector.
 //   clock       Seconds to add to the wall clock.
 //   syncs       Gets the path of each file or folder that is synced.
 
@@ -27,7 +28,7 @@ static int read_control(const char *name, long *first, long *second) {
     char path[PATH_MAX], text[64] = {0};
     int fd = open(control(path, name), O_RDONLY);
     if (fd < 0) return 0;
-    int length = read(fd, text, sizeof text - 1);
+    int length = REAL(read)(fd, text, sizeof text - 1);
     close(fd);
     return length > 0 && sscanf(text, "%ld %ld", first, second) > 0;
 }
@@ -40,7 +41,24 @@ static char *path_of(int fd, char *path) {
     return path;
 }
 
+static int meets_bad_sector(int fd, size_t length, off64_t offset) {
+    char path[PATH_MAX], name[NAME_MAX];
+    long bad, unused;
+    int saved = errno;
+    snprintf(name, sizeof name, "bad-%s", basename(path_of(fd, path)));
+    int is_bad = read_control(name, &bad, &unused);
+    if (is_bad && offset < 0) offset = lseek(fd, 0, SEEK_CUR);
+    is_bad = is_bad && offset <= bad && bad < offset + (long)length;
+    errno = is_bad ? EIO : saved;
+    return is_bad;
+}
+
+ssize_t read(int fd, void *bytes, size_t length) {
+    return meets_bad_sector(fd, length, -1) ? -1 : REAL(read)(fd, bytes, length);
+}
+
 ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
+    if (meets_bad_sector(fd, length, offset)) return -1;
     static long seen;
     char path[PATH_MAX], once[NAME_MAX], again[NAME_MAX];
     long code, skip;

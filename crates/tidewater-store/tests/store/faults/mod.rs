@@ -98,7 +98,7 @@ fn assert_survives(files: &FileSystem, chance: f64, rng: &mut Rng, syncs: Range<
     let found = contents(&store);
     let kept = syncs.clone().find(|&n| state_after(n) == found);
     let kept = kept.unwrap_or_else(|| panic!("{at}: not one of states {syncs:?}"));
-    // These files pass for a copy. The store's own would be set aside if their tally were ahead.
+    // These files pass for a copy. The store's own would be taken for damaged if their tally were ahead.
     let counted = tally.first_chunk().copied().map_or(0, u64::from_le_bytes);
     assert!(counted <= kept as u64, "{at}: the tally has {counted} syncs, and the rest {kept}");
 }

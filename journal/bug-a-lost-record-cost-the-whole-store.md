@@ -1,0 +1,28 @@
+# A disk that lost one record of the journal cost the whole store
+
+**Fixed.** Loss.
+
+## How it showed
+
+A disk that lies about its syncs can keep the tally, or a later record, and lose an earlier one in a power cut. The node then started empty, without even the messages of days before that were on no other disk.
+
+## Cause
+
+A lost record was treated like any other damage, though all that came before it was sound.
+
+## Fix
+
+The store goes back to just before the first lost record, which is a state that it once had, and is read in full. It gets a new mark, so the node takes it for a backup, and hears every member before it sends.
+The journal is copied to `damaged-journal-N`, and the API, `status` and the app tell of it until that is deleted.
+
+## Cost
+
+The API's `set_aside` has a new field. A store whose database is damaged, or whose journal's file is missing, is still set aside whole.
+
+## Tests
+
+`disks::a_node_whose_disk_lied_about_its_last_syncs_keeps_the_rest_and_doubts_itself` has a real node, and `damage::a_disk_that_lies_about_a_sync_costs_only_the_writes_from_there_on` loses each record in turn.
+
+## Attempts to break it
+
+None yet.
