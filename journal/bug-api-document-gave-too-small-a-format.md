@@ -12,7 +12,7 @@ The document allowed up to 4,294,967,295, as the node does, but called the numbe
 
 ## Fix
 
-It is an `int64` in the document. The node takes what it took before.
+It is an `int64` in the document. Every other unsigned number had the same fault, `age_s` among them, and is now a `uint32` or `uint64`. The node takes what it took before.
 
 ## Cost
 
@@ -20,7 +20,7 @@ A client that is generated from the document gets a wider type.
 
 ## Tests
 
-`bad_input::the_longest_time_to_keep_messages_fits_the_format_that_the_document_gives_it`.
+`bad_input::the_longest_time_to_keep_messages_fits_the_format_that_the_document_gives_it`, and `bad_input::every_number_in_the_document_has_a_format_that_holds_it` for the whole document.
 
 ## Attempts to break it
 

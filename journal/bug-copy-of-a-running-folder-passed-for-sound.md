@@ -1,6 +1,6 @@
 # A copy of a running node's folder passed for sound, and lacked saved messages
 
-**Partly fixed.** Loss and wrong answer.
+**Fixed.** Loss and wrong answer.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ The same test tells the node that it has been restored.
 
 ## Cost
 
-The first start on a copy reads all of it: 0.5 s for 41 MB in a test build. A `chown` or a hard link counts as a copy. The disk format is 7.
+The first start on a copy reads all of it: 0.5 s for 41 MB in a test build. Its first page waits for the index to be built again. A `chown` or a hard link counts as a copy. The disk format is 7.
 Not noticed: an image of the whole disk, and a backup from since the last start and fold that is put back in place with neither its times nor its header (`rsync -rc --inplace`). Neither is mixed.
 
 ## Tests
@@ -40,5 +40,5 @@ Someone else showed that it still missed a change to an entry, if none was made 
 So checkpoints are now counted, on a page of their own and again beside the cursor, at the cost of two more pages in each.
 A further reader broke that twice, and both are mended. The checkpoint of closing the index was not counted, so a copy that was made across a restart passed (the same test now has that case).
 And in a folder whose name is not UTF-8, the log's size was never looked at, so it grew until the user did something (`keeper::tests::the_files_log_stays_short_…`). Both tests failed before.
-**Still open:** a copy that is made in the middle of a checkpoint can have the new count and old entries (`keeper::tests::known_issue_nor_does_one_…`). The store is not affected.
-Building every copied index again would close that, but cost the drafts and read marks of sound backups.
+A copy that was made in the middle of a checkpoint could still have the new count and old entries (`keeper::tests::nor_does_one_that_was_read_in_the_middle_of_a_checkpoint`).
+So the index now notes the store's mark, and every copy is built again from the log. Its drafts, read marks and dismissals are carried over (`keeper::tests::a_copy_keeps_what_the_user_has_read_…`). Nobody has yet tried to break that.

@@ -17,21 +17,26 @@ Until then it sends nothing, and messages wait. The port is in the proof because
 
 The packaged service has its app at port 474, which no other user can bind.
 
-**Still open,** for a node that a user starts: if the user loads a page from that port meanwhile, the browser runs the impostor's script as the app, with all that the app has stored. These were thought through, and not built:
+If the user loads a page from that port meanwhile, the browser runs the impostor's script as the app, with all that the app has stored. So where another person has an account, or the system chose the port, a node prints a *ticket*:
+a link with a new name under `localhost`, where no worker can be waiting, and a key that dies with the run. The page trades it for the token, which it keeps in memory alone, so it outlives a restart while it is open.
+It stores no text, has no service worker, loads no script after its start, and sends nothing more once a worker has taken it over.
+
+**Still open** where the node sees no other person's account, and so gives a link that lasts. A service that has been broken into can take the port there. Tickets everywhere would close that, but a device that is started daily
+would lose its bookmark and its leave to notify each time, and with that its alarms. These do not help:
 
 - A key that the browser won't export. The impostor can leave a service worker behind, which uses the key once the node is back.
-- A token for one run only. That worker would get the next one from the link.
-- A new port at each start. That would close it, but no page or draft would outlive a restart, and each start would need a new link.
+- A key for one run, at the same address. That worker would get the next one from the link.
 - Have the system hold the port, by socket activation. But an open page would then start a node that had been stopped. The low port does as much without that.
 
 ## Cost
 
-One more request whenever the page connects. Phones are not affected: they know their node by its certificate.
+One more request whenever the page connects. With a ticket, a page that is reloaded after a restart needs the new link and its settings again, does not open while its node is stopped, and asks before it is closed with unsent text. Phones are not affected: they know their node by its certificate.
 The service gets the capability to bind low ports, and its app needs a new link once. It is no help where the system lets anyone bind them, as many containers do.
 
 ## Tests
 
-`port.test.js` has the case that showed it, with an impostor who also relays proofs, and that passes now. Its `known_issue_a_page_that_is_loaded_from_it_does_not_get_the_token` is expected to fail.
+`port.test.js` has the case that showed it, with an impostor who also relays proofs, and that passes now. It has the thief's page in two browsers, and a tab and a worker that it leaves behind.
+Its `known_issue_nor_does_it_get_the_token_of_a_link_that_lasts` is the same page against a link without a ticket, and is expected to fail.
 `packaging/test.sh` holds the unit to a low port. By hand, a node with only that capability served at 474, and once it had stopped another user could take 4748 and not 474. It has not been run under systemd.
 
 ## Attempts to break it
@@ -39,3 +44,4 @@ The service gets the capability to bind low ports, and its app needs a new link 
 A second reader offered the proof, the run and an earlier run's pass as tokens, and all were refused. **But a page that nobody touches is not safe either.**
 Chromium's clock was put on by 25 hours while an impostor held the port. Five minutes later it fetched the impostor's service worker by itself, which loaded a page that sent the token.
 That is the open hole by another door, and the README no longer says that an open page is safe. It takes over five minutes, so no test repeats it. Holding the port would close both.
+Nobody has yet tried to break the tickets.

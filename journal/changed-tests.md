@@ -342,3 +342,12 @@ These are as strict as they say:
 - `outside/promises`, against the checker as it was frozen. The user's step is its one new excuse, and no limit, clause or older profile has changed.
 
 One change had not been listed. The outside check now also waits for check 15 before its drain ends, within the same limit, since word of a fall takes time to spread.
+## A journal that has lost a record
+
+`damage::a_journal_whose_last_pages_are_wiped_or_cut_off_is_set_aside` and `damage::a_flipped_bit_in_both_copies_of_an_earlier_record_sets_the_journal_aside` (once `…_the_store_aside`) demanded an empty store, which was [the bug](bug-a-lost-record-cost-the-whole-store.md).
+They do the same damage, and still demand that it is told of, that the journal is kept byte for byte, and that the store works afterwards. In place of an empty store they demand one of its earlier states, and a new mark.
+
+## A page that is loaded from an impostor
+
+`port.test.js` had one test of that, which was expected to fail. It still is, as `known_issue_nor_does_it_get_the_token_of_a_link_that_lasts`, with the same link and assertion. The browser tests' check that a page fetches nothing from outside now allows names under `localhost` too.
+The index's tests in `keeper.rs` give each folder a mark of its own, as the store does.

@@ -1,11 +1,12 @@
 // What the app asks of the device around it: to be kept, to notify, and to stay awake.
 
+import { hasTicket } from "./node/pass.js";
 import { change, go } from "./state.js";
 
 const WORKER = "/worker.js";
 
 /** A framed app, as in the demo, leaves nothing behind in the browser. */
-const workers = top === self ? navigator.serviceWorker : undefined;
+const workers = top === self && !hasTicket ? navigator.serviceWorker : undefined;
 
 export function startWorker() {
   if (!workers) return;
@@ -23,9 +24,14 @@ export const lookForUpgrade = () => workers?.ready.then((it) => it.update()).cat
 
 /** Only a service worker may do this on a phone: `new Notification()` throws there. */
 export async function notify(title, body, group) {
-  if (!workers || globalThis.Notification?.permission !== "granted") return;
+  if (globalThis.Notification?.permission !== "granted") return;
   const options = { body, tag: group, icon: "icon.png", renotify: true, requireInteraction: true };
-  await (await workers.ready).showNotification(title, options);
+  if (workers) await (await workers.ready).showNotification(title, options);
+  else if (hasTicket)
+    new Notification(title, options).onclick = () => {
+      focus();
+      go({ group });
+    };
 }
 
 export const canStayAwake = "wakeLock" in navigator;

@@ -44,9 +44,14 @@ pub fn bind_mesh(settings: &Settings) -> Result<Socket> {
     .map_err(|error| explain(&error, (Ipv4Addr::UNSPECIFIED, port).into(), "--listen"))
 }
 
+/// The API's address, if that is free.
+pub fn wanted_for_api(settings: &Settings) -> SocketAddr {
+    settings.api.unwrap_or((Ipv4Addr::LOCALHOST, API_PORT).into())
+}
+
 /// Binds the API's socket, by the same rule.
 pub async fn bind_api(settings: &Settings) -> Result<TcpListener> {
-    let address = settings.api.unwrap_or((Ipv4Addr::LOCALHOST, API_PORT).into());
+    let address = wanted_for_api(settings);
     ensure!(
         address.ip().is_loopback(),
         "at {address} the token and every message would cross the network in the clear; keep \

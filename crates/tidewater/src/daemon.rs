@@ -23,6 +23,7 @@ use crate::{
     identity::{Passphrase, Secret},
     interfaces::Interfaces,
     phones::Phones,
+    ticket::Ticket,
 };
 
 /// How long a stop waits for the last answers to reach their clients.
@@ -48,8 +49,10 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
     let listen = socket.address();
     let interfaces = Interfaces::new(listen, settings.advertise);
     let on_card = interfaces.for_card();
+    let api_at = listener.local_addr()?;
     let endpoint = Endpoint {
-        url: format!("http://{}", listener.local_addr()?),
+        url: format!("http://{api_at}"),
+        ticket: Ticket::issue(api_at, api_at == addresses::wanted_for_api(settings)),
         token: claim.token()?,
         listen,
         pid: std::process::id(),
@@ -66,9 +69,17 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
         Discovery::spawn(node.clone(), interfaces.subscribe(), listen.port(), is_findable);
     tokio::spawn(interfaces.clone().follow(node.clone()));
     let phones = Arc::new(Phones::load(folder.phones()));
-    let context =
-        api::Context { node, identity, folder, interfaces, discovery, phones: phones.clone() };
-    let router = app::router(context, &endpoint.token, listener.local_addr()?.port());
+    let disk_mark = opened.mark();
+    let context = api::Context {
+        node,
+        identity,
+        folder,
+        disk_mark,
+        interfaces,
+        discovery,
+        phones: phones.clone(),
+    };
+    let router = app::router(context, &endpoint, api_at.port());
     tokio::spawn(phones.server(router.clone()));
     // Without this, an event could sit for 40 ms behind the unacknowledged one before it.
     let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));

@@ -20,3 +20,4 @@ mod log;
 pub mod names;
 pub mod phones;
 pub mod random;
+pub mod ticket;

@@ -2,7 +2,7 @@
 
 import { change } from "../state.js";
 import { t } from "../strings/index.js";
-import { forgetPort, passFor } from "./pass.js";
+import { forgetPort, hasTicket, isOverheard, passFor } from "./pass.js";
 
 /** The node said no (`status` is HTTP's), or did not answer (`status` is 0). */
 export class ApiError extends Error {
@@ -44,6 +44,8 @@ function findToken() {
 }
 
 let token = findToken();
+/** What a ticket was traded for. It is in this page's memory, and nowhere else. */
+let lastingToken = null;
 /** The promise of what is sent in place of the token. See `pass.js`. */
 let pass = null;
 addEventListener("hashchange", () => {
@@ -77,14 +79,24 @@ export function hangUp() {
 /** The response to a call that succeeded. Throws an `ApiError` otherwise. */
 export const request = (method, path, body) => send(method, `/v1${path}`, body);
 
+async function getPass(signal) {
+  const proven = await passFor(lastingToken ?? token, signal);
+  if (!proven?.isByTicket || !hasTicket) return proven?.pass ?? null;
+  const headers = { authorization: `Bearer ${proven.pass}` };
+  const response = await fetch("/token", { headers, signal });
+  if (!response.ok) throw new Error("the node has started again");
+  lastingToken = await response.json();
+  return proven.pass;
+}
+
 /** A phone knows its node by its certificate. */
 async function credential() {
   if (onPhone) return token;
-  const asked = (pass ??= passFor(token, line.signal));
+  const asked = (pass ??= getPass(line.signal));
   const proven = await asked.catch(() => undefined);
-  if (proven) return proven;
+  if (proven && !isOverheard()) return proven;
   if (pass === asked) pass = null;
-  throw proven === null ? new Unproven(401, t.errors.no_answer) : noAnswer();
+  throw proven !== undefined ? new Unproven(401, t.errors.no_answer) : noAnswer();
 }
 
 async function send(method, path, body) {

@@ -3,6 +3,7 @@
 
 import { change, state } from "../state.js";
 import { api, coalesced, sleep } from "./api.js";
+import { hasTicket } from "./pass.js";
 
 const SAVE_EVERY_MS = 500;
 const RETRY_MS = 2000;
@@ -39,6 +40,7 @@ export function replyTo(group, quoted) {
 }
 
 function strand() {
+  if (hasTicket) return;
   const drafts = Object.fromEntries([...unsaved].map((group) => [group, written.get(group)]));
   if (unsaved.size > 0) localStorage.setItem(STRANDED, JSON.stringify(drafts));
   else localStorage.removeItem(STRANDED);
@@ -65,4 +67,7 @@ const save = coalesced(async () => {
 // A phone ends a page that is out of sight without another word.
 document.addEventListener("visibilitychange", () => document.hidden && strand());
 addEventListener("pagehide", strand);
+addEventListener("beforeunload", (event) => {
+  if (hasTicket && unsaved.size > 0) event.preventDefault();
+});
 save();

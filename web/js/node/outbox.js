@@ -3,6 +3,7 @@
 
 import { change, state } from "../state.js";
 import { api, coalesced, sleep } from "./api.js";
+import { hasTicket } from "./pass.js";
 
 const RETRY_MS = 1000;
 /** How often, and how many times at most, a message looks whether its sender's joiners are in. */
@@ -26,7 +27,7 @@ export function discard(item) {
 
 /** A phone ends a page without a word. Only what the node is failing to take is stored. */
 function strand(isLeaving) {
-  if (!isLeaving && !state.outbox.some((item) => item.error)) return;
+  if (hasTicket || (!isLeaving && !state.outbox.some((item) => item.error))) return;
   for (const item of state.outbox) {
     // What was turned down must not go out by itself some other day.
     const error = refused(item)
@@ -70,6 +71,9 @@ async function letJoinersIn(group) {
 
 document.addEventListener("visibilitychange", () => strand(document.hidden));
 addEventListener("pagehide", () => strand(true));
+addEventListener("beforeunload", (event) => {
+  if (hasTicket && state.outbox.length > 0) event.preventDefault();
+});
 
 const stored = Object.keys(localStorage).filter((name) => name.startsWith(STORED));
 const outbox = stored.map((name) => JSON.parse(localStorage.getItem(name)));

@@ -2,6 +2,16 @@
 // its token there. It has the node prove that it has the token too, and then sends a pass that is
 // good only until that node stops.
 
+/**
+ * Whether the page came by a link that is good for one run of the node, as on a computer that others
+ * use. Whoever takes the port can run scripts at this address, in other tabs. So this page stores no
+ * token and no text, has no service worker, and loads no script after its start.
+ */
+export const hasTicket = location.hostname.endsWith(".localhost");
+
+/** Such a worker is someone else's, and sees all that the page sends. */
+export const isOverheard = () => hasTicket && Boolean(navigator.serviceWorker?.controller);
+
 /** A framed app leaves nothing behind in the browser. */
 const store = top === self ? localStorage : null;
 
@@ -13,21 +23,21 @@ export function forgetPort() {
   store?.removeItem("port");
 }
 
-/** Null if whoever answers does not have this token. It throws if nobody answers as a node does. */
+/**
+ * `{ pass, isByTicket }`, or null if whoever answers does not have this token. It throws if nobody
+ * answers as a node does.
+ */
 export async function passFor(token, signal) {
   const challenge = crypto.randomUUID();
   const response = await fetch(`/proof?challenge=${challenge}`, { signal });
   const answer = await response.json();
   if (!response.ok || !/^\w+$/.test(answer.run ?? "")) throw new Error("this is no node");
   const expected = port ?? answer.port;
-  if (
-    !token ||
-    answer.proof !== (await sign(token, `proof ${answer.run} ${expected} ${challenge}`))
-  )
-    return null;
+  const proof = token && (await sign(token, `proof ${answer.run} ${expected} ${challenge}`));
+  if (!proof || ![answer.proof, answer.ticket_proof].includes(proof) || isOverheard()) return null;
   port = expected;
   store?.setItem("port", port);
-  return sign(token, `pass ${answer.run}`);
+  return { pass: await sign(token, `pass ${answer.run}`), isByTicket: proof !== answer.proof };
 }
 
 async function sign(token, text) {

@@ -1,5 +1,6 @@
 // Reads QR codes, from a picture or from the live camera.
 
+import { hasTicket } from "../node/pass.js";
 import { t } from "../strings/index.js";
 import { html, useEffect, useRef, useState } from "../ui.js";
 import { Problem } from "./dialog.js";
@@ -14,9 +15,13 @@ const FRAME_PAUSE_MS = 150;
 /** A card has some 60 modules a side, too many for a camera's default of 480 lines. */
 const CAMERA = { video: { facingMode: "environment", width: 1280, height: 1280 } };
 
+const loadDecoder = () => import("../../vendor/qr/decode.js");
+/** Later, someone else may have the node's port. */
+const earlyDecoder = hasTicket ? loadDecoder() : null;
+
 /** The text of the code in a picture or in a video's present frame, or null. */
 export async function readCode(source, timeLimit = PICTURE_SEARCH_MS) {
-  const { default: decode } = await import("../../vendor/qr/decode.js");
+  const { default: decode } = await (earlyDecoder ?? loadDecoder());
   try {
     const picture = await createImageBitmap(source);
     const scale = Math.min(1, PICTURE_PX / Math.max(picture.width, picture.height));

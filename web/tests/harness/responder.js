@@ -28,7 +28,7 @@ export class Responder {
       (line) => /Security Policy|Trusted/.test(line.text()) && faults.push(line.text()),
     );
     page.on("request", (request) => {
-      if (!/^(blob:)?https?:\/\/127\.0\.0\.1:/.test(request.url()))
+      if (!/^(blob:)?https?:\/\/(127\.0\.0\.1|\w+\.localhost):/.test(request.url()))
         faults.push(`fetched ${request.url()}`);
     });
     await page.goto(link);

@@ -88,11 +88,12 @@ fn check_source(headers: &HeaderMap, scheme: &str) -> Result<(), Problem> {
     Ok(())
 }
 
-/// An attacker can point a DNS name of theirs at this machine, but not an address or `localhost`.
+/// An attacker can point a DNS name of theirs at this machine, but not an address, nor a name under `localhost`,
+/// which a browser never looks up.
 fn cannot_be_rebound(host: &str) -> bool {
     host.parse::<Authority>().is_ok_and(|authority| {
         let name = authority.host();
-        name.eq_ignore_ascii_case("localhost")
+        name.rsplit('.').next().is_some_and(|top| top.eq_ignore_ascii_case("localhost"))
             || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
     })
 }
@@ -113,7 +114,7 @@ mod tests {
 
     #[test]
     fn the_nodes_own_page_and_plain_programs_get_in() {
-        for host in ["127.0.0.1:4748", "[::1]:4748", "localhost:4748"] {
+        for host in ["127.0.0.1:4748", "[::1]:4748", "localhost:4748", "5e0f.localhost:4748"] {
             assert_eq!(verdict(host, None), Ok(()));
             assert_eq!(verdict(host, Some(&format!("http://{host}"))), Ok(()));
         }

@@ -3,35 +3,56 @@
 //! Once a node has stopped, any user of the machine can take its port, and an open page goes on
 //! calling there. So the page first has the node prove that it has the token. It then sends a
 //! *pass*, which is made from the token and is good only until the node stops.
+//!
+//! A [ticket](crate::ticket)'s key does for the token in both. A page that came in by one is handed the
+//! token, which it keeps in memory alone, so that it outlives this run for as long as it is open.
 
-use axum::extract::State;
+use axum::{
+    extract::State,
+    http::{HeaderMap, header},
+};
 use data_encoding::HEXLOWER;
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use subtle::ConstantTimeEq;
 
-use super::{Json, Query, guard::Tokens};
-use crate::random::random_bytes;
+use super::{Json, Query, Reply, guard::Tokens, no_such_route};
+use crate::{folder::Endpoint, random::random_bytes};
 
 /// The ways in from this machine.
 pub(super) struct LocalKeys {
-    token: String,
-    pass: String,
+    token: Secret,
+    ticket: Option<Secret>,
     run: String,
     port: u16,
 }
 
+struct Secret {
+    key: String,
+    pass: String,
+}
+
 impl LocalKeys {
-    pub fn new(token: &str, port: u16) -> LocalKeys {
+    pub fn new(Endpoint { token, ticket, .. }: &Endpoint, port: u16) -> LocalKeys {
         let run = HEXLOWER.encode(&*random_bytes::<16>());
-        LocalKeys { token: token.to_owned(), pass: sign(token, &format!("pass {run}")), run, port }
+        let secret =
+            |key: &str| Secret { key: key.to_owned(), pass: sign(key, &format!("pass {run}")) };
+        let (token, ticket) = (secret(token), ticket.as_ref().map(|it| secret(&it.key)));
+        LocalKeys { token, ticket, run, port }
     }
 
     pub fn admit(&self, offered: &str) -> bool {
-        let is = |right: &str| offered.as_bytes().ct_eq(right.as_bytes());
-        (is(&self.token) | is(&self.pass)).into()
+        is(offered, &self.token.key) | is(offered, &self.token.pass) | self.is_tickets_pass(offered)
     }
+
+    fn is_tickets_pass(&self, offered: &str) -> bool {
+        self.ticket.as_ref().is_some_and(|it| is(offered, &it.pass))
+    }
+}
+
+fn is(offered: &str, right: &str) -> bool {
+    offered.as_bytes().ct_eq(right.as_bytes()).into()
 }
 
 #[derive(Deserialize)]
@@ -45,6 +66,7 @@ pub(super) struct Proof {
     /// A node whose port is taken moves to another, and whoever took it could ask there.
     port: u16,
     proof: String,
+    ticket_proof: Option<String>,
 }
 
 /// It is between the page and its own node, and no part of the API.
@@ -52,9 +74,22 @@ pub(super) async fn prove(
     State(Tokens { local, .. }): State<Tokens>,
     Query(Challenge { challenge }): Query<Challenge>,
 ) -> Json<Proof> {
-    let LocalKeys { token, run, port, .. } = &*local;
-    let proof = sign(token, &format!("proof {run} {port} {challenge}"));
-    Json(Proof { run: run.clone(), port: *port, proof })
+    let LocalKeys { token, ticket, run, port } = &*local;
+    let prove = |secret: &Secret| sign(&secret.key, &format!("proof {run} {port} {challenge}"));
+    let (proof, ticket_proof) = (prove(token), ticket.as_ref().map(prove));
+    Json(Proof { run: run.clone(), port: *port, proof, ticket_proof })
+}
+
+/// Likewise.
+pub(super) async fn hand_over(
+    State(Tokens { local, .. }): State<Tokens>,
+    headers: HeaderMap,
+) -> Reply<String> {
+    let offered = headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
+    match offered.and_then(|it| it.strip_prefix("Bearer ")) {
+        Some(pass) if local.is_tickets_pass(pass) => Ok(Json(local.token.key.clone())),
+        _ => Err(no_such_route().await),
+    }
 }
 
 fn sign(token: &str, text: &str) -> String {

@@ -1,5 +1,6 @@
 //! The parts of the OpenAPI document that all routes share: the token and the errors.
 
+use serde_json::Value;
 use utoipa::{
     Modify, OpenApi,
     openapi::{
@@ -29,7 +30,7 @@ impl Modify for Token {
 }
 
 /// Adds the shared parts to what the routes say of themselves.
-pub(super) fn complete(routes: openapi::OpenApi) -> openapi::OpenApi {
+pub(super) fn complete(routes: openapi::OpenApi) -> Value {
     let mut document = Shared::openapi().merge_from(routes);
     for path in document.paths.paths.values_mut() {
         let operations = [&mut path.get, &mut path.put, &mut path.post, &mut path.delete];
@@ -45,5 +46,21 @@ pub(super) fn complete(routes: openapi::OpenApi) -> openapi::OpenApi {
             }
         }
     }
+    let mut document = serde_json::to_value(document).expect("the document is plain data");
+    mend_formats(&mut document);
     document
+}
+
+/// The library gives an unsigned number a minimum of 0 and a signed format, which has half its range.
+fn mend_formats(part: &mut Value) {
+    if part["minimum"] == 0
+        && let Some(format @ ("int32" | "int64")) = part["format"].as_str()
+    {
+        part["format"] = format!("u{format}").into();
+    }
+    match part {
+        Value::Object(fields) => fields.values_mut().for_each(mend_formats),
+        Value::Array(items) => items.iter_mut().for_each(mend_formats),
+        _ => {}
+    }
 }

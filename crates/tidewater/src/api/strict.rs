@@ -94,7 +94,7 @@ mod tests {
 
     #[test]
     fn no_body_of_any_route_takes_an_unknown_field() {
-        let document = serde_json::to_value(crate::api::openapi(crate::app::routes())).unwrap();
+        let document = crate::api::openapi(crate::app::routes());
         let items = document["paths"].as_object().unwrap().values();
         for operation in items.flat_map(|item| item.as_object().unwrap().values()) {
             let open = open_objects(&document, &operation["requestBody"]);

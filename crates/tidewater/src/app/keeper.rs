@@ -5,7 +5,7 @@ use std::{fs, io, path::PathBuf, sync::Arc};
 
 use axum::http::StatusCode;
 use tidewater_core::{
-    Identity, PersonId,
+    PersonId,
     api::{self, Event},
 };
 use tidewater_store::{open_encrypted, read_through, rusqlite, take_failed_read};
@@ -14,9 +14,8 @@ use zeroize::Zeroizing;
 
 use super::index::{self, EVENTS_PER_CALL, Index, Lookup};
 use crate::{
-    api::Problem,
+    api::{Context, Problem},
     driver::{CallError, NodeHandle},
-    folder::Folder,
 };
 
 /// Events indexed in one transaction. It bounds the memory, and the work that a stop loses.
@@ -30,11 +29,12 @@ pub struct IndexKeeper {
 
 impl IndexKeeper {
     /// Touches no file yet.
-    pub fn new(node: NodeHandle, folder: &Folder, identity: &Identity) -> IndexKeeper {
+    pub fn new(Context { node, folder, identity, disk_mark, .. }: &Context) -> IndexKeeper {
         let path = folder.path().join("conversations.db");
         let key = identity.derive_key("conversation index");
-        let file = IndexFile { path, key, me: identity.id(), index: None, is_suspect: false };
-        IndexKeeper { node, file: Arc::new(Mutex::new(file)) }
+        let (me, disk_mark) = (identity.id(), *disk_mark);
+        let file = IndexFile { path, key, me, disk_mark, index: None, is_suspect: false };
+        IndexKeeper { node: node.clone(), file: Arc::new(Mutex::new(file)) }
     }
 
     /// Runs `work` on an index that has every event which the node had when this was called.
@@ -65,6 +65,7 @@ struct IndexFile {
     path: PathBuf,
     key: Zeroizing<[u8; 32]>,
     me: PersonId,
+    disk_mark: [u8; 16],
     index: Option<Index>,
     /// It has yet to be verified. Closing it removes the sign of that from the folder.
     is_suspect: bool,
@@ -113,9 +114,15 @@ impl IndexFile {
                 self.is_suspect |= self.path.with_extension("db-wal").exists();
                 let index = Index::open(open_encrypted(&self.path, &self.key)?, self.me, lookup())?;
                 let index = index.ok_or_else(|| Failure::Unusable("another layout".into()))?;
-                if self.is_suspect {
+                let is_copy = !index.is_of(self.disk_mark)?;
+                if self.is_suspect || is_copy {
                     index.verify()?;
                     self.is_suspect = false;
+                }
+                if is_copy {
+                    // Its log is this one's past, or else the user's marks are of no use either.
+                    log(index.cursor()?)?;
+                    index.start_over(self.disk_mark)?;
                 }
                 closed.insert(index)
             }
@@ -131,6 +138,7 @@ impl IndexFile {
                 index.record(&std::mem::take(&mut batch))?;
             }
             if is_last {
+                index.catch_up()?;
                 return Ok(index);
             }
         }
@@ -206,7 +214,11 @@ impl From<Failure> for Problem {
 
 #[cfg(test)]
 mod tests {
-    use std::{cell::Cell, ffi::OsStr, os::unix::ffi::OsStrExt};
+    use std::{
+        cell::Cell,
+        ffi::OsStr,
+        os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    };
 
     use super::*;
     use crate::app::index::tests::{GROUP, ME, lookup_in, shown};
@@ -235,7 +247,16 @@ mod tests {
 
     fn file_in(folder: &tempfile::TempDir) -> IndexFile {
         let path = folder.path().join("conversations.db");
-        IndexFile { path, key: Zeroizing::new([7; 32]), me: ME, index: None, is_suspect: false }
+        let disk_mark = folder.path().metadata().unwrap().ino().to_le_bytes().repeat(2);
+        let disk_mark = disk_mark.try_into().unwrap();
+        IndexFile {
+            path,
+            key: Zeroizing::new([7; 32]),
+            me: ME,
+            disk_mark,
+            index: None,
+            is_suspect: false,
+        }
     }
 
     fn ask<T>(
@@ -328,9 +349,46 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the copy has missed a change")]
-    fn known_issue_nor_does_one_that_was_read_in_the_middle_of_a_checkpoint() {
+    fn nor_does_one_that_was_read_in_the_middle_of_a_checkpoint() {
         assert_a_copy_misses_no_move(3 * 4096, mark_read);
+    }
+
+    #[test]
+    fn a_copy_keeps_what_the_user_has_read_dismissed_and_written_even_if_its_building_is_cut_off() {
+        let [folder, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let mut log = Log::new(1, 5000);
+        // The group had been deleted once.
+        log.events[0].what = api::Happening::Deleted;
+        let mut urgent = |at: usize| {
+            let api::Happening::Shown(it) = &mut log.events[at].what else { panic!() };
+            it.content.urgent = true;
+            it.id
+        };
+        let [dismissed, _] = [urgent(10), urgent(20)];
+        let draft = api::Content { text: "A report".into(), ..Default::default() };
+        ask(&mut file_in(&folder), &log, |it| {
+            let place = it.after(GROUP, it.place_of(GROUP, dismissed)?.unwrap(), 90)?[89].place;
+            it.mark_read(GROUP, &[place], i64::MAX)?;
+            it.dismiss(GROUP, dismissed)?;
+            it.keep_draft(GROUP, &draft)
+        });
+        fs::copy(file_in(&folder).path, file_in(&copy).path).unwrap();
+
+        let cut_off = |cursor| match cursor {
+            3000..4000 => Err(CallError::Stopping),
+            cursor => log.after(cursor),
+        };
+        let lookup = || lookup_in(Arc::new(log.events.clone().into()));
+        assert!(file_in(&copy).ask(cut_off, lookup, |_| Ok(())).is_err());
+        log.events.push(Event { cursor: 5001, group: GROUP, what: shown(2, 5, "late") });
+        let seen = |folder| {
+            let it = ask(&mut file_in(folder), &log, |it| it.conversation(GROUP));
+            (it.unread, it.late, it.pinned_count, it.draft.map(|it| it.content))
+        };
+        assert_eq!(
+            [seen(&copy), seen(&folder)],
+            [(); 2].map(|()| (4901, 1, 1, Some(draft.clone())))
+        );
     }
 
     #[test]

@@ -15,7 +15,10 @@ use std::sync::Arc;
 use axum::{Extension, Router, routing::any};
 use keeper::IndexKeeper;
 
-use crate::api::{self, Context, Routes};
+use crate::{
+    api::{self, Context, Routes},
+    folder::Endpoint,
+};
 
 /// The extractor that gives a handler the index.
 type Indexed = Extension<Arc<IndexKeeper>>;
@@ -26,7 +29,8 @@ pub fn routes() -> Routes {
 }
 
 /// The API with the app on top of it.
-pub fn router(context: Context, token: &str, port: u16) -> Router {
-    let keeper = IndexKeeper::new(context.node.clone(), &context.folder, &context.identity);
-    api::router(routes, any(page::serve), context, (token, port)).layer(Extension(Arc::new(keeper)))
+pub fn router(context: Context, endpoint: &Endpoint, port: u16) -> Router {
+    let keeper = IndexKeeper::new(&context);
+    api::router(routes, any(page::serve), context, (endpoint, port))
+        .layer(Extension(Arc::new(keeper)))
 }

@@ -172,3 +172,26 @@ fn the_longest_time_to_keep_messages_fits_the_format_that_the_document_gives_it(
     let keep_s = &document["components"]["schemas"]["Keep"]["properties"]["keep_s"];
     assert_eq!((&keep_s["maximum"], &keep_s["format"]), (&json!(u32::MAX), &json!("int64")));
 }
+
+/// A number that can't be negative is unsigned, and so has twice the range of a signed format.
+#[test]
+fn every_number_in_the_document_has_a_format_that_holds_it() {
+    let document = tidewater::api::openapi(tidewater::app::routes());
+    let (mut open, mut numbers) = (vec![(String::new(), &document)], 0);
+    while let Some((path, part)) = open.pop() {
+        let fields = part.as_object().into_iter().flatten();
+        open.extend(fields.map(|(name, it)| (format!("{path}/{name}"), it)));
+        open.extend(part.as_array().into_iter().flatten().map(|it| (path.clone(), it)));
+        let Some((sign, bits)) = part["format"].as_str().and_then(|it| it.split_once("int")) else {
+            continue;
+        };
+        let most = u64::MAX >> (64 - bits.parse::<u32>().unwrap() + u32::from(sign.is_empty()));
+        let holds = match part["maximum"].as_u64() {
+            Some(maximum) => maximum <= most,
+            None => sign == "u" || part["minimum"].as_u64().is_none(),
+        };
+        assert!(holds, "{path}: {part}");
+        numbers += 1;
+    }
+    assert!(numbers > 50);
+}

@@ -19,7 +19,7 @@ use super::{
 
 /// Messages that cross in the air land this many ticks of the clock back, a line or two above
 /// the end. That is ordinary, and not worth calling late.
-const CROSSING_TICKS: i64 = 1;
+pub(super) const CROSSING_TICKS: i64 = 1;
 
 /// A group, as the list of groups shows it.
 #[derive(Debug, Serialize, ToSchema)]

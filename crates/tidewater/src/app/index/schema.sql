@@ -1,7 +1,7 @@
 -- How far the log has been read. A cursor has 64 bits, and is kept as the signed number with the same.
 -- The last arrival by then tells whether a copy has the entries that go with its cursor.
-CREATE TABLE progress (cursor INTEGER NOT NULL, arrival INTEGER, checkpoints INTEGER NOT NULL);
-INSERT INTO progress VALUES (0, NULL, 0);
+CREATE TABLE progress (cursor INTEGER NOT NULL, arrival INTEGER, checkpoints INTEGER NOT NULL, disk_mark BLOB);
+INSERT INTO progress VALUES (0, NULL, 0, NULL);
 
 -- The same count, on a page that is written only just before the file's log is emptied. A copy whose
 -- log is from after that, and whose file is from before, has two counts that differ.
