@@ -24,4 +24,5 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader weighed, on paper, having members keep a sealed note of what a reader was shown. If it is sent after the showing, a wipe can fall between them. If before, a wipe there hides a message that was never shown, and nothing could be shown in a split.
+The argument stands.

@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader noted that a restored folder, unlike a plain restart, knows that it is a copy, and could hold its drafts back for a tap. But an image does not know, so the case would stay, and a draft can be the last trace of a saved message. It was not built.

@@ -26,4 +26,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader weighed, on paper, letting a removed sender seal its leftovers under the last epoch that it was in. That epoch lists those who were removed with or after it, and any thief could call a text a leftover. The argument stands.

@@ -25,4 +25,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader noted that a reader can sometimes tell afterwards, if the new message names an earlier end of the old one's run. It could then call the old one *late*. But the new one has been shown by then, so the order is as wrong. It was not built.

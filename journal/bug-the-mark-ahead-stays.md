@@ -24,4 +24,5 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader weighed two ways out, on paper. If every reader of the missing message answered that it lacks it, it would not be behind a split. But those who lost it may be dead, as in the test, and a backup can bring it back afterwards.
+Its sender could seal it again, but has then lost it too. The argument stands, and the mark says nothing untrue: an earlier message is missing.
