@@ -18,7 +18,7 @@ A hidden group gives no receipts. It is erased only when each shelf is known to 
 A stranger can make a declined request needed for ever, with a member who never comes. At first such a one was erased when room was short, which could be a message's last copy. Now memory and disk are bounded apart:
 
 - One that is in the way is *put away*. It stays on the disk and leaves memory, and is loaded for ten minutes when a peer speaks of it, or in its turn. Its events that bring no message are erased.
-- All requests, with those put away, may write a sixteenth of the free disk, and 512 MB at most. Then they take no messages, so a later one is never counted as a holder, and can always be erased.
+- All requests, with those put away, may write an eighth of the free disk, and 512 MB at most. Then they take no messages, so a later one is never counted as a holder, and can always be erased.
 
 ## Cost
 
