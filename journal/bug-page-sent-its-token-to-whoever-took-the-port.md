@@ -20,6 +20,8 @@ The packaged service has its app at port 474, which no other user can bind.
 If the user loads a page from that port meanwhile, the browser runs the impostor's script as the app, with all that the app has stored. So where another person has an account, or the system chose the port, a node prints a *ticket*:
 a link with a new name under `localhost`, where no worker can be waiting, and a key that dies with the run. The page trades it for the token, which it keeps in memory alone, so it outlives a restart while it is open.
 It stores no text, has no service worker, loads no script after its start, and sends nothing more once a worker has taken it over.
+A browser may look for such a name at `::1` as well as at `127.0.0.1`, where an impostor could wait while the node runs. So a node takes its port at both, or not at all.
+A browser that was once given a lasting link still has that token, until `api-token` is deleted.
 
 **Still open** where the node sees no other person's account, and so gives a link that lasts. A service that has been broken into can take the port there. Tickets everywhere would close that, but a device that is started daily
 would lose its bookmark and its leave to notify each time, and with that its alarms. These do not help:
@@ -37,6 +39,7 @@ The service gets the capability to bind low ports, and its app needs a new link 
 
 `port.test.js` has the case that showed it, with an impostor who also relays proofs, and that passes now. It has the thief's page in two browsers, and a tab and a worker that it leaves behind.
 Its `known_issue_nor_does_it_get_the_token_of_a_link_that_lasts` is the same page against a link without a ticket, and is expected to fail.
+`bad_input::nobody_else_has_the_apis_port_at_the_other_loopback_address_while_a_node_runs` has the two addresses.
 `packaging/test.sh` holds the unit to a low port. By hand, a node with only that capability served at 474, and once it had stopped another user could take 4748 and not 474. It has not been run under systemd.
 
 ## Attempts to break it

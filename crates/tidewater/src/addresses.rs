@@ -15,6 +15,12 @@ const MESH_PORT: u16 = 4747;
 /// The TCP port of the API, likewise. It is fixed so that a bookmark goes on working.
 const API_PORT: u16 = 4748;
 
+/// What a browser takes `localhost`, and any name under it, to be.
+pub const LOCALHOST: [IpAddr; 2] =
+    [IpAddr::V4(Ipv4Addr::LOCALHOST), IpAddr::V6(Ipv6Addr::LOCALHOST)];
+/// How often the system is asked for a port, until it gives one that is free at both.
+const PORT_TRIES: u32 = 16;
+
 /// Binds the UDP socket. An address that the user chose is kept to; only the default gives way.
 pub fn bind_mesh(settings: &Settings) -> Result<Socket> {
     if let Some(address) = settings.advertise {
@@ -44,27 +50,51 @@ pub fn bind_mesh(settings: &Settings) -> Result<Socket> {
     .map_err(|error| explain(&error, (Ipv4Addr::UNSPECIFIED, port).into(), "--listen"))
 }
 
+/// The API's sockets.
+pub struct ApiSockets {
+    /// The one that clients are told of.
+    pub main: TcpListener,
+    /// The same port at the other loopback address. A browser may take `localhost` for either, so whoever
+    /// had this one could pose as the node while it runs.
+    pub twin: Option<TcpListener>,
+}
+
 /// The API's address, if that is free.
 pub fn wanted_for_api(settings: &Settings) -> SocketAddr {
     settings.api.unwrap_or((Ipv4Addr::LOCALHOST, API_PORT).into())
 }
 
-/// Binds the API's socket, by the same rule.
-pub async fn bind_api(settings: &Settings) -> Result<TcpListener> {
+/// Binds the API's sockets, by the same rule.
+pub async fn bind_api(settings: &Settings) -> Result<ApiSockets> {
     let address = wanted_for_api(settings);
     ensure!(
         address.ip().is_loopback(),
         "at {address} the token and every message would cross the network in the clear; keep \
          --api on loopback, and use `tidewater pair` for another device"
     );
-    match TcpListener::bind(address).await {
+    match bind_with_twin(address).await {
         Err(error) if error.kind() == ErrorKind::AddrInUse && settings.api.is_none() => {
             tracing::warn!(port = API_PORT, "the usual API port is taken, so another is used");
-            TcpListener::bind((address.ip(), 0)).await
+            bind_with_twin((address.ip(), 0).into()).await
         }
         bound => bound,
     }
     .map_err(|error| explain(&error, address, "--api"))
+}
+
+async fn bind_with_twin(address: SocketAddr) -> io::Result<ApiSockets> {
+    for _ in 0..if address.port() == 0 { PORT_TRIES } else { 1 } {
+        let main = TcpListener::bind(address).await?;
+        let Some(at) = LOCALHOST.iter().position(|&it| it == address.ip()) else {
+            return Ok(ApiSockets { main, twin: None });
+        };
+        match TcpListener::bind((LOCALHOST[1 - at], main.local_addr()?.port())).await {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => {}
+            // Otherwise this system lacks that address.
+            twin => return Ok(ApiSockets { main, twin: twin.ok() }),
+        }
+    }
+    Err(ErrorKind::AddrInUse.into())
 }
 
 fn explain(error: &io::Error, address: SocketAddr, flag: &str) -> anyhow::Error {
@@ -108,7 +138,7 @@ mod tests {
     async fn the_api_is_on_loopback_by_default_also_when_its_port_is_taken() {
         let settings = Settings::default();
         for listener in [bind_api(&settings).await, bind_api(&settings).await] {
-            assert!(listener.unwrap().local_addr().unwrap().ip().is_loopback());
+            assert!(listener.unwrap().main.local_addr().unwrap().ip().is_loopback());
         }
     }
 

@@ -8,10 +8,12 @@ use std::{
 
 use anyhow::{Result, ensure};
 use axum::serve::ListenerExt;
+use futures_util::future::join_all;
 use tidewater_core::Identity;
 use tokio::{
+    net::TcpListener,
     signal::unix::{SignalKind, signal},
-    sync::oneshot,
+    sync::watch,
 };
 
 use crate::{
@@ -45,7 +47,7 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
     let stop = stop_signal()?;
 
     let socket = addresses::bind_mesh(settings)?;
-    let listener = addresses::bind_api(settings).await?;
+    let addresses::ApiSockets { main: listener, twin } = addresses::bind_api(settings).await?;
     let listen = socket.address();
     let interfaces = Interfaces::new(listen, settings.advertise);
     let on_card = interfaces.for_card();
@@ -81,12 +83,16 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
     };
     let router = app::router(context, &endpoint, api_at.port());
     tokio::spawn(phones.server(router.clone()));
-    // Without this, an event could sit for 40 ms behind the unacknowledged one before it.
-    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    let (close, closed) = oneshot::channel::<()>();
-    let server = axum::serve(listener, router.into_make_service())
-        .with_graceful_shutdown(async { closed.await.unwrap_or_default() });
-    let server = tokio::spawn(server.into_future());
+    let (close, closed) = watch::channel(());
+    let serve = |listener: TcpListener| {
+        // Without this, an event could sit for 40 ms behind the unacknowledged one before it.
+        let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+        let mut closed = closed.clone();
+        let server = axum::serve(listener, router.clone().into_make_service())
+            .with_graceful_shutdown(async move { closed.changed().await.unwrap_or_default() });
+        tokio::spawn(server.into_future())
+    };
+    let servers = Vec::from_iter([listener].into_iter().chain(twin).map(serve));
 
     claim.publish(&endpoint)?;
     if std::io::stdout().is_terminal() {
@@ -97,7 +103,7 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
 
     let outcome = driver.run(opened, stop).await;
     drop(close);
-    tokio::time::timeout(LAST_ANSWERS, server).await.ok();
+    tokio::time::timeout(LAST_ANSWERS, join_all(servers)).await.ok();
     tracing::info!("stopped");
     outcome
 }

@@ -4,12 +4,12 @@
 //! gives it all that the app has stored, and lets it leave a service worker behind, which would get any
 //! later link to that address. So each run has an address of its own, and a key that is of no use after it.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 
 use data_encoding::{BASE64URL_NOPAD, HEXLOWER};
 use serde::{Deserialize, Serialize};
 
-use crate::random::random_bytes;
+use crate::{addresses::LOCALHOST, random::random_bytes};
 
 /// Only the system can bind a port below this.
 const FIRST_OPEN_PORT: u16 = 1024;
@@ -29,12 +29,10 @@ impl Ticket {
     /// None if the app at this address is better served by a link that lasts. Where the system has chosen
     /// the port, no link lasts anyway.
     pub fn issue(address: SocketAddr, is_port_fixed: bool) -> Option<Ticket> {
-        // A browser takes such a name to these two alone.
-        let is_named = [IpAddr::from(Ipv4Addr::LOCALHOST), Ipv6Addr::LOCALHOST.into()];
         let accounts = std::fs::read_to_string("/etc/passwd").unwrap_or_default();
         let is_shared = has_others(&accounts, rustix::process::getuid().as_raw());
         let is_wanted = address.port() >= FIRST_OPEN_PORT && (is_shared || !is_port_fixed);
-        (is_wanted && is_named.contains(&address.ip())).then(|| Ticket {
+        (is_wanted && LOCALHOST.contains(&address.ip())).then(|| Ticket {
             host: format!("{}.localhost", HEXLOWER.encode(&*random_bytes::<8>())),
             key: BASE64URL_NOPAD.encode(&*random_bytes::<24>()),
         })

@@ -38,6 +38,21 @@ fn a_port_that_is_taken_is_named_with_the_flag_to_change() {
     }
 }
 
+/// A browser may look for `localhost` at either address.
+#[test]
+fn nobody_else_has_the_apis_port_at_the_other_loopback_address_while_a_node_runs() {
+    // Where there is no such address, nobody can be at it.
+    let Ok(squatter) = TcpListener::bind("[::1]:0") else { return };
+    let taken = format!("127.0.0.1:{}", squatter.local_addr().unwrap().port());
+    let (data, mut flags) = (TempDir::new().unwrap(), PRIVATE);
+    flags[3] = &taken;
+    fails_saying(tidewater(data.path()).arg("node").args(flags), "is taken");
+
+    let node = Node::start();
+    let twin = node.api.endpoint().url.replace("http://127.0.0.1", "[::1]");
+    assert!(TcpListener::bind(twin).is_err());
+}
+
 #[test]
 fn another_identity_is_refused_and_the_data_is_kept() {
     let mut node = Node::start();
