@@ -1,7 +1,7 @@
 //! The people of a group: their profiles, and their seats as the client last heard of them.
 //!
-//! Memory has those whom the ledger's updates in memory name, some strangers, and the latest to have
-//! left. The rest are on disk, and come back if they speak.
+//! Memory has those whom the ledger's updates in memory name, some strangers, the latest to have
+//! left, and those whom a doubt waits for. The rest are on disk, and come back if they speak.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +22,8 @@ pub struct People {
     strangers: BTreeSet<PersonId>,
     /// Those whom only folded updates name, with the depth at which they last mattered.
     formers: BTreeMap<PersonId, u32>,
+    /// Those who are kept however long ago they left.
+    awaited: BTreeSet<PersonId>,
     /// Everyone's seat as the client last heard of it.
     pub told: BTreeMap<PersonId, Seat>,
     /// Those who have come into memory, or gone from it, since this was last taken.
@@ -30,8 +32,8 @@ pub struct People {
 
 impl People {
     pub fn load(group: GroupId, records: &Records, ledger: &Ledger) -> People {
-        let (profiles, strangers, formers, told, moved) = Default::default();
-        let mut people = People { group, profiles, strangers, formers, told, moved };
+        let (profiles, strangers, formers, awaited, told, moved) = Default::default();
+        let mut people = People { group, profiles, strangers, formers, awaited, told, moved };
         for profile in records.scan::<Signed<Profile>>(&people.key("stranger"), usize::MAX) {
             people.learn(&profile);
             people.strangers.insert(profile.person);
@@ -113,6 +115,30 @@ impl People {
         }
     }
 
+    /// Learns of some who left long ago from a `stretch` of the past that names them.
+    pub fn unearth(
+        &mut self,
+        records: &mut Records,
+        (ledger, stretch): (&Ledger, &Ledger),
+        found: &BTreeMap<PersonId, Seat>,
+    ) {
+        stretch.named().filter(|it| found.contains_key(&it.person)).for_each(|it| self.learn(it));
+        for (&person, seat) in found {
+            let row = self.profiles.get(&person).map(|profile| (profile, seat));
+            row.inspect(|row| records.put(&self.key("former").and(person.0), row));
+            self.read(records, ledger, person);
+            self.formers.insert(person, stretch.depth());
+        }
+        records.put(&self.key("latest"), &self.formers);
+    }
+
+    /// Keeps these in memory, in place of those that it was last given.
+    pub fn keep_awaited(&mut self, records: &mut Records, me: PersonId, these: BTreeSet<PersonId>) {
+        if !std::mem::replace(&mut self.awaited, these).is_subset(&self.awaited) {
+            self.trim(records, me);
+        }
+    }
+
     fn read(&mut self, records: &Records, ledger: &Ledger, person: PersonId) -> Option<()> {
         let Seat { generation, state, .. } = ledger.seats.get(person)?;
         let (profile, seat) = records.get(&self.key("former").and(person.0))?;
@@ -124,7 +150,7 @@ impl People {
     }
 
     fn trim(&mut self, records: &mut Records, me: PersonId) {
-        let others = self.formers.iter().filter(|(person, _)| **person != me);
+        let others = self.formers.iter().filter(|(it, _)| **it != me && !self.awaited.contains(it));
         let mut oldest: Vec<_> = others.map(|(&person, &depth)| (depth, person)).collect();
         oldest.sort_unstable();
         oldest.truncate(oldest.len().saturating_sub(tuning::FORMERS_REMEMBERED));

@@ -14,18 +14,18 @@ use tidewater_drill::{
 
 use crate::{pass_over, secs, settled, settled_on};
 
-const WITNESS: NodeIndex = 1;
-const THIEF: NodeIndex = 2;
-const SECRET: &str = "not for the thief";
+pub const WITNESS: NodeIndex = 1;
+pub const THIEF: NodeIndex = 2;
+pub const SECRET: &str = "not for the thief";
 
 /// Cuts these nodes off from all others.
-fn cut_off(mesh: &mut Script, some: &[NodeIndex]) {
+pub fn cut_off(mesh: &mut Script, some: &[NodeIndex]) {
     let rest = (0..mesh.nodes()).filter(|it| !some.contains(it));
     mesh.partition([NodeSet::from_iter(some.iter().copied()), rest.collect()]);
 }
 
 /// Node 0 is backed up, and then it and the witness apply the removal that `by` asks for.
-fn remove_before_one_witness(mesh: &mut Script, group: GroupId, by: NodeIndex) {
+pub fn remove_before_one_witness(mesh: &mut Script, group: GroupId, by: NodeIndex) {
     mesh.inflict(0, NodeFault::Backup);
     cut_off(mesh, &[0, WITNESS]);
     mesh.remove(by, group, THIEF);
@@ -36,7 +36,7 @@ fn remove_before_one_witness(mesh: &mut Script, group: GroupId, by: NodeIndex) {
 }
 
 /// Node 0 writes as soon as it knows the group.
-fn write(mesh: &mut Script, group: GroupId) {
+pub fn write(mesh: &mut Script, group: GroupId) {
     mesh.wait_for(secs(120), |mesh| mesh.standing(0, group).is_some_and(|it| it != Standing::Out));
     mesh.send(0, group, SECRET);
 }
@@ -410,8 +410,7 @@ fn a_wiped_node_that_is_invited_again_waits_for_a_witness_whom_that_side_has_put
 }
 
 #[test]
-#[should_panic(expected = "the removed member has read it")]
-fn known_issue_a_wiped_node_waits_for_a_witness_whose_own_removal_a_summary_hides() {
+fn a_wiped_node_waits_for_a_witness_whose_own_removal_a_summary_hides() {
     invite_the_wiped_node_again(60);
 }
 
