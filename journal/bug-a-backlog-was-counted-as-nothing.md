@@ -1,0 +1,27 @@
+# The count of messages to come fell to nothing while all were still to come
+
+**Fixed.** Wrong answer.
+
+## How it showed
+
+A node that had 2,000 messages to fetch said so for two seconds, and then said 0, with none of them here.
+
+## Cause
+
+A pull that has yet to gain anything is replaced when its peer speaks again, and the new one began with no count.
+
+## Fix
+
+The new pull keeps the old count until its own list of shelves has come.
+
+## Cost
+
+None.
+
+## Tests
+
+`catch_up::a_backlog_is_counted_down_truthfully` met it when a change of format gave it another run, and passes on that run with the fix. It has no test that meets it on every run.
+
+## Attempts to break it
+
+None yet.
