@@ -1,0 +1,27 @@
+# A wiped node never tried the one member who heard an outpost
+
+**Fixed.** Hang.
+
+## How it showed
+
+At a loss of a quarter, a wiped node waited for two minutes, to the end of the run, for a member whom only one other heard.
+
+## Cause
+
+It [tries members as relays](bug-a-wiped-node-never-found-an-outpost.md) only while they are up. That one had answered and then missed some datagrams, and since it had been heard nothing looked for it again.
+
+## Fix
+
+While a node in doubt has someone to reach, it also looks for one such silent member in each round.
+
+## Cost
+
+A few more probes in that time, and none under congestion.
+
+## Tests
+
+`draining::a_wiped_node_finds_a_lossy_way_to_a_member_whom_only_one_other_hears` met it on seed 2 when a change of format gave it another run, and passes on that run with the fix.
+
+## Attempts to break it
+
+None yet.
