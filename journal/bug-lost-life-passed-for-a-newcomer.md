@@ -1,6 +1,6 @@
 # A node that had lost its disk passed for a newcomer on the other side of a split
 
-**Partly fixed.** Security.
+**Fixed.** Security.
 
 ## How it showed
 
@@ -14,16 +14,18 @@ It looked for an earlier life only in the ledger that it fetched.
 
 A disk that knows of a lost life, from its files or from any other group, fetches every group in doubt.
 
-What is left has no fix: a wiped node that meets no trace of itself anywhere. It sees just what a new device does that is invited beside a dead member, and that has to send.
+So does an empty disk whose identity was there before it, or whose store was set aside. A new device makes its identity and its store in one start, or gets both in a kit.
+A kit that is put on a device a second time is [an image](bug-image-that-nothing-gives-away.md).
 
 ## Cost
 
-A device that has once been restored or wiped waits for every member, or for a tap, in each group that it joins from then on.
+A device that has once been restored or wiped waits for every member, or for a tap, in each group that it joins from then on. So does one that was killed in its first start, between making its identity and its store.
 
 ## Tests
 
-`witnesses::a_node_that_knows_of_a_lost_life_is_no_newcomer_where_it_seems_to_be_one`, whose two cases leaked before and do not now. The rest is `witnesses::known_issue_a_wiped_node_whose_earlier_life_nobody_in_reach_has_heard_of_waits`.
+`witnesses::a_node_that_knows_of_a_lost_life_is_no_newcomer_where_it_seems_to_be_one`, whose two cases leaked before and do not now. So did `witnesses::a_wiped_node_whose_earlier_life_nobody_in_reach_has_heard_of_waits`.
+On real processes: `lost_disks::a_node_whose_identity_is_older_than_its_store_waits_for_everyone_and_a_new_one_does_not`.
 
 ## Attempts to break it
 
-None yet.
+A wiped node that meets no trace of itself was held to have no fix, since it sees just what a new device does. A second reader broke that argument: it has an identity that it did not make. Nobody has tried to break that fix yet.

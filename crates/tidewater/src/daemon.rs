@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Result, ensure};
 use axum::serve::ListenerExt;
 use futures_util::future::join_all;
-use tidewater_core::Identity;
+use tidewater_core::{Config, Identity};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -43,9 +43,6 @@ pub fn run(folder: Folder, flags: Settings) -> Result<()> {
 }
 
 async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()> {
-    let identity = load_identity(&folder, settings)?;
-    let stop = stop_signal()?;
-
     let socket = addresses::bind_mesh(settings)?;
     let addresses::ApiSockets { main: listener, twin } = addresses::bind_api(settings).await?;
     let listen = socket.address();
@@ -60,7 +57,11 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
         pid: std::process::id(),
     };
 
-    let config = settings.for_core(on_card.clone());
+    // A start that fails must not leave a new identity without a store, or the next takes it for wiped.
+    let is_identity_old = settings.identity_in(&folder).exists();
+    let identity = load_identity(&folder, settings)?;
+    let stop = stop_signal()?;
+    let config = Config { is_identity_old, ..settings.for_core(on_card.clone()) };
     let recipe = Recipe { folder: folder.path().to_owned(), identity: identity.clone(), config };
     let (driver, opened) = Driver::open(recipe, socket, settings.reserve_bytes())?;
     tracing::info!(id = %identity.id(), %listen, ?on_card, api = endpoint.url, "started");

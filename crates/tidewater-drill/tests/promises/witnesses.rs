@@ -443,10 +443,9 @@ fn a_node_that_knows_of_a_lost_life_is_no_newcomer_where_it_seems_to_be_one() {
     invite_on_both_sides(NodeFault::Wipe, true);
 }
 
-/// Node 0 meets just what a new device would, when it is invited beside a dead member.
+/// Node 0 meets just what a new device would, but its identity is older than its disk.
 #[test]
-#[should_panic(expected = "the removed member has read it")]
-fn known_issue_a_wiped_node_whose_earlier_life_nobody_in_reach_has_heard_of_waits() {
+fn a_wiped_node_whose_earlier_life_nobody_in_reach_has_heard_of_waits() {
     invite_on_both_sides(NodeFault::Wipe, false);
 }
 

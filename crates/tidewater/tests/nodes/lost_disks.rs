@@ -45,3 +45,23 @@ fn a_restored_node_says_whom_it_waits_for_and_one_command_goes_on_without_them()
     base.send(group, sent[3]);
     medic.await_inbox(&sent);
 }
+
+#[test]
+fn a_node_whose_identity_is_older_than_its_store_waits_for_everyone_and_a_new_one_does_not() {
+    let [base, mut boat, mut wiped, new] = [(); 4].map(|()| Node::start());
+    let group = base.found(&[&boat]);
+    let gone = boat.me().id;
+    boat.kill();
+    wiped.kill();
+    fs::remove_dir_all(wiped.data.join("store")).unwrap();
+    wiped.start_again();
+    for guest in [&wiped, &new] {
+        base.cli(&["group", "add", &group.to_string(), guest.cli(&["card"]).trim()]);
+        guest.await_membership(group);
+    }
+    new.send(group, "from a new device");
+    base.await_inbox(&["from a new device"]);
+    eventually("it names the boat", || {
+        wiped.group(group).is_some_and(|it| it.is_in_doubt && it.unheard == [gone])
+    });
+}
