@@ -46,7 +46,11 @@ pub fn signed(
     after: Vec<UpdateId>,
     action: Action,
 ) -> SignedUpdate {
-    Signed::new(by, Update { author: by.id(), under: Some(under), after, action }).into()
+    Signed::new(
+        by,
+        Update { author: by.id(), under: Some(under), after, action, is_in_doubt: false },
+    )
+    .into()
 }
 
 /// A first seat, as a summary has it.
@@ -96,6 +100,7 @@ impl Whole {
             echo: None,
             pool: None,
             you_stand: true,
+            is_wanted: true,
             is_following: false,
             ledger: Offer { heads: self.heads(), ..Offer::default() }.digest(),
             leaves: [0; 16],
@@ -163,8 +168,11 @@ impl Stranger {
         let own = Profile { certificate, ..(*profile(&self.identity)).clone() };
         let founder = Invite { profile: Signed::new(&self.identity, own), generation: 0 };
         let action = Action::Found { name: "Camp".into(), nonce: [number; 16], founder };
-        Signed::new(&self.identity, Update { author: me, under: None, after: vec![], action })
-            .into()
+        Signed::new(
+            &self.identity,
+            Update { author: me, under: None, after: vec![], action, is_in_doubt: false },
+        )
+        .into()
     }
 
     /// The summary of a group of the two.

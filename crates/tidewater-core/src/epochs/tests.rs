@@ -46,7 +46,13 @@ fn invite(number: u8) -> Invite {
 
 fn founding() -> SignedUpdate {
     let action = Action::Found { name: "x".into(), nonce: [0; 16], founder: invite(0) };
-    let update = Update { author: identity(0).id(), under: None, after: Vec::new(), action };
+    let update = Update {
+        author: identity(0).id(),
+        under: None,
+        after: Vec::new(),
+        action,
+        is_in_doubt: false,
+    };
     Arc::new(Signed::new(&identity(0), update))
 }
 

@@ -40,7 +40,13 @@ impl Cast {
         let people: Vec<_> = (0..count).map(|it| Identity::from_secret(&[it; 32])).collect();
         let founder = invite(&people[0], 0);
         let action = Action::Found { name: "Ops".into(), nonce: [0; 16], founder };
-        let founding = Update { author: people[0].id(), under: None, after: Vec::new(), action };
+        let founding = Update {
+            author: people[0].id(),
+            under: None,
+            after: Vec::new(),
+            action,
+            is_in_doubt: false,
+        };
         Cast { founding: Signed::new(&people[0], founding).into(), people }
     }
 
@@ -60,7 +66,13 @@ impl Cast {
         action: Action,
     ) -> SignedUpdate {
         let after = after.iter().map(|update| update.id()).collect();
-        let update = Update { author: self.id(by), under: Some(under.id()), after, action };
+        let update = Update {
+            author: self.id(by),
+            under: Some(under.id()),
+            after,
+            action,
+            is_in_doubt: false,
+        };
         Signed::new(&self.people[by], update).into()
     }
 

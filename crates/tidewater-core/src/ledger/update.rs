@@ -29,6 +29,8 @@ pub struct Update {
     pub after: Vec<UpdateId>,
     /// What they asked for.
     pub action: Action,
+    /// Whether the author had lost its disk, and had yet to hear everyone. Only its later lives care.
+    pub is_in_doubt: bool,
 }
 
 /// What an update asks for. A refresh is not here: it changes keys, and no seat.
@@ -163,6 +165,13 @@ impl Update {
     pub fn ends(&self) -> Option<(PersonId, u32)> {
         let Action::Remove { person, generation, .. } = self.action else { return None };
         Some((person, generation))
+    }
+
+    /// Whether it is this person's, and follows every removal that they had applied by then.
+    pub fn shows_all_of(&self, person: PersonId) -> bool {
+        self.author == person
+            && !self.is_in_doubt
+            && !matches!(self.action, Action::Remove { is_repeat: true, .. })
     }
 
     /// Whether it is a removal of this person.

@@ -122,15 +122,15 @@ impl Waiting {
         None
     }
 
-    /// The number of a sender's last message that is withheld. If they are too many to go through,
-    /// it is one that no message has, and that lies after them all in that run.
-    pub fn last_withheld(&self, records: &Records, sender: PersonId) -> Option<Number> {
+    /// Where a sender's last message is that is withheld, and its number. If they are too many to go
+    /// through, that is one that no message has, and that lies after them all in that run.
+    pub fn last_withheld(&self, records: &Records, sender: PersonId) -> Option<(Place, Number)> {
         self.due_at.get(&sender)?;
         let all = Key::of(Table::Withheld, self.group).and(sender.0);
         let page: Vec<Early> = records.scan(&all, tuning::ROWS_PER_VISIT);
-        let (_, _, number) = page.last()?.place;
+        let place @ (_, _, number) = page.last()?.place;
         let is_all = page.len() < tuning::ROWS_PER_VISIT;
-        Some(if is_all { number } else { Number { count: u32::MAX, ..number } })
+        Some((place, if is_all { number } else { Number { count: u32::MAX, ..number } }))
     }
 
     /// Withholds a message no longer, and says whether it did.

@@ -73,7 +73,13 @@ impl Rules {
             Profile { certificate: certificate.map(Box::new), ..(*founder.profile).clone() };
         founder.profile = Signed::new(&identities[0], profile);
         let action = Action::Found { name, nonce: [0; 16], founder };
-        let founding = Update { author: identities[0].id(), under: None, after: vec![], action };
+        let founding = Update {
+            author: identities[0].id(),
+            under: None,
+            after: vec![],
+            action,
+            is_in_doubt: false,
+        };
         let group = founding.founds().unwrap();
         let founded = Ledger::of(group, [&Arc::new(Signed::new(&identities[0], founding))]);
         let invites = identities[1..founders].iter().map(|guest| invite(guest, 0)).collect();

@@ -125,7 +125,8 @@ impl Rules {
         let (author, ids) = (keys[0].clone(), keys.each_ref().map(Identity::id));
         let action =
             Action::Found { name: "model".into(), nonce: [0; 16], founder: invite(&author) };
-        let founding = Update { author: ids[0], under: None, after: Vec::new(), action };
+        let founding =
+            Update { author: ids[0], under: None, after: Vec::new(), action, is_in_doubt: false };
         let group = founding.founds().unwrap();
         let mut ledger = Ledger::of(group, [&Arc::new(Signed::new(&author, founding))]);
         let ledgers = [

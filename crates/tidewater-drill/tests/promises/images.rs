@@ -45,6 +45,39 @@ fn an_image_is_found_out_by_a_message_that_was_written_after_it() {
 }
 
 #[test]
+fn an_image_is_found_out_by_an_update_that_was_signed_after_it() {
+    for has_lost_a_disk in [false, true] {
+        let (mut mesh, group) = settled(5, 5);
+        has_lost_a_disk.then(|| mesh.restart(0, NodeFault::Wipe));
+        mesh.run_for(secs(30));
+        mesh.inflict(0, NodeFault::Backup);
+        mesh.command(0, |node, now| node.rename(now, group, "after the image"));
+        mesh.run_for(secs(5));
+        remove_and_put_back_the_image(&mut mesh, group);
+        write_without_the_witness(&mut mesh, group);
+    }
+}
+
+#[test]
+fn an_image_of_a_running_node_is_found_out_if_that_ran_on_for_over_an_hour() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.run_for(secs(70 * 60));
+    remove_and_put_back_the_image(&mut mesh, group);
+    write_without_the_witness(&mut mesh, group);
+}
+
+#[test]
+fn a_power_cut_after_a_long_run_is_not_taken_for_an_image() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.inflict(4, NodeFault::Destroy);
+    mesh.run_for(secs(130 * 60));
+    mesh.restart(0, NodeFault::PowerLoss);
+    let message = mesh.send(0, group, "no question");
+    mesh.wait_for(secs(30), |m| m.delivery(0, group, message).state == DeliveryState::Saved);
+}
+
+#[test]
 fn an_image_is_found_out_by_any_member_who_has_seen_a_later_run() {
     let (mut mesh, group) = settled(5, 5);
     mesh.inflict(0, NodeFault::Backup);
@@ -69,6 +102,33 @@ fn an_image_of_a_disk_that_had_been_wiped_is_found_out_by_the_runs_after_a_secon
         remove_and_put_back_the_image(&mut mesh, group);
         write_without_the_witness(&mut mesh, group);
     }
+}
+
+#[test]
+fn an_image_is_found_out_however_many_disks_have_been_lost_since() {
+    for loss in [NodeFault::Wipe, NodeFault::Restore] {
+        let (mut mesh, group) = settled(5, 5);
+        for (turn, fault) in [NodeFault::Wipe, loss, loss, loss, loss].into_iter().enumerate() {
+            mesh.restart(0, fault);
+            mesh.run_for(secs(30));
+            (turn == 0).then(|| mesh.inflict(0, NodeFault::Backup));
+        }
+        remove_and_put_back_the_image(&mut mesh, group);
+        write_without_the_witness(&mut mesh, group);
+    }
+}
+
+#[test]
+fn a_disk_that_follows_many_lost_ones_needs_no_tap_after_a_plain_restart() {
+    let (mut mesh, group) = settled(5, 5);
+    for _ in 0..4 {
+        mesh.restart(0, NodeFault::Wipe);
+        mesh.run_for(secs(30));
+    }
+    mesh.inflict(4, NodeFault::Destroy);
+    mesh.restart(0, NodeFault::Kill);
+    let message = mesh.send(0, group, "no question");
+    mesh.wait_for(secs(30), |m| m.delivery(0, group, message).state == DeliveryState::Saved);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Known issues of a node whose disk is old or empty, and which nothing in its reach can put right.
+//! A node whose disk is old or empty, and which nothing in its reach can put right.
 
 use tidewater_core::{
     GroupId, MessageId,
@@ -76,8 +76,7 @@ fn known_issue_a_node_that_starts_in_reach_only_of_someone_whom_it_has_removed_s
 }
 
 #[test]
-#[should_panic(expected = "node 1 has lost its new seat")]
-fn known_issue_a_removal_that_was_called_already_done_is_not_carried_out_from_a_backup() {
+fn a_removal_that_was_called_already_done_is_not_carried_out_from_a_backup() {
     let (mut mesh, group) = settled(4, 4);
     mesh.inflict(0, NodeFault::Kill);
     mesh.remove(2, group, 1);
@@ -95,4 +94,29 @@ fn known_issue_a_removal_that_was_called_already_done_is_not_carried_out_from_a_
     mesh.restart(0, NodeFault::Restore);
     mesh.run_for(secs(60));
     assert_eq!(mesh.standing(1, group), Some(Standing::Member), "node 1 has lost its new seat");
+}
+
+/// Node 0 can't tell this from the case above, so it writes nothing until its user has said which it is.
+#[test]
+fn a_removal_from_a_backup_that_may_mean_a_later_seat_is_a_question_and_no_other_is() {
+    for (fault, is_asked) in [(NodeFault::Restore, true), (NodeFault::Kill, false)] {
+        let (mut mesh, group) = settled(4, 4);
+        mesh.inflict(0, NodeFault::Kill);
+        mesh.remove(2, group, 1);
+        mesh.run_for(secs(5));
+        mesh.add(2, group, 1);
+        mesh.run_for(secs(10));
+        mesh.inflict(0, NodeFault::Start);
+        mesh.remove(0, group, 1);
+        mesh.run_for(ms(10));
+        mesh.inflict(0, NodeFault::Backup);
+        mesh.restart(0, fault);
+        mesh.send(0, group, "not for 1");
+        mesh.run_for(secs(30));
+        let questions = mesh.group(0, group).unwrap().questions;
+        assert_eq!(questions, Vec::from_iter(is_asked.then(|| mesh.person(1))));
+        is_asked.then(|| mesh.remove(0, group, 1));
+        mesh.wait_for(secs(30), |mesh| has(mesh, 3, group, "not for 1"));
+        assert!(!has(&mesh, 1, group, "not for 1"));
+    }
 }

@@ -25,7 +25,7 @@ fn like_foundings(enemy: &mut Enemy) -> [SignedUpdate; 2] {
     let founding = |nonce: u128| {
         let (name, nonce, founder) = ("like".to_owned(), nonce.to_le_bytes(), founder.clone());
         let action = Action::Found { name, nonce, founder };
-        Update { author: key.id(), under: None, after: Vec::new(), action }
+        Update { author: key.id(), under: None, after: Vec::new(), action, is_in_doubt: false }
     };
     let mut tried = BTreeMap::<Short, _>::new();
     let pair = (0..).find_map(|nonce| {

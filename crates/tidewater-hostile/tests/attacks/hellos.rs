@@ -76,7 +76,7 @@ fn a_member_cannot_make_a_node_believe_that_it_has_lost_its_memory() {
 
 /// It says that it has a message of the node's own, and is always too busy to give it.
 #[test]
-fn a_member_who_keeps_a_restarted_node_listening_is_named_and_its_removal_ends_that() {
+fn a_member_who_is_too_busy_to_back_its_claim_does_not_keep_a_restarted_node_listening() {
     let mut siege = Siege::start(4, 4);
     let (mut culprit, id) = (siege.turn(3), siege.id);
     let mut mischief = |culprit: &mut Enemy| {
@@ -93,8 +93,8 @@ fn a_member_who_keeps_a_restarted_node_listening_is_named_and_its_removal_ends_t
     siege.restart(0, NodeFault::Kill);
     siege.send(0, id, "at last");
     siege.suffer(3 * SETTLE, &mut culprit, &mut mischief);
-    assert_eq!(siege.inbox(1, id), [""; 0]);
-    assert_eq!(siege.group(0, id).unwrap().unheard, [culprit.forger.id()]);
+    assert_eq!(siege.inbox(1, id), ["at last"]);
+    assert_eq!(siege.group(0, id).unwrap().unheard, []);
 
     siege.outlast(0..3, &mut culprit, mischief);
     assert_eq!(siege.inbox(1, id)[0], "at last");

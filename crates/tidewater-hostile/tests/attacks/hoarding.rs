@@ -356,7 +356,13 @@ fn a_member_with_countless_runs_hides_nobody_elses_message_from_repair() {
 /// An update made as large as one can be, by naming its predecessor many times.
 fn bloated(author: &Identity, under: &Update, after: &Update) -> SignedUpdate {
     let (under, after) = (Some(under.id()), vec![after.id(); 1024]);
-    let update = Update { author: author.id(), under, after, action: Action::Rename("x".into()) };
+    let update = Update {
+        author: author.id(),
+        under,
+        after,
+        action: Action::Rename("x".into()),
+        is_in_doubt: false,
+    };
     Signed::new(author, update).into()
 }
 
@@ -459,7 +465,8 @@ pub fn press_groups(siege: &mut Siege, stranger: &mut Enemy, count: u32, pages: 
     for number in 0..count {
         let founder = Invite { profile: profile.clone(), generation: 0 };
         let action = Action::Found { name: "x".into(), nonce: codec::hash("", &number), founder };
-        let founding = Update { author: person, under: None, after: Vec::new(), action };
+        let founding =
+            Update { author: person, under: None, after: Vec::new(), action, is_in_doubt: false };
         let (group, seat) = (GroupId(founding.id().0), Some(founding.id()));
         let founding = SignedUpdate::new(Signed::new(&author, founding));
         let mut rest =

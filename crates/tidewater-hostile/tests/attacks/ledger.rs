@@ -41,7 +41,11 @@ fn remove(person: PersonId) -> Action {
 }
 
 fn signed(by: &Identity, under: UpdateId, after: Vec<UpdateId>, action: Action) -> SignedUpdate {
-    Signed::new(by, Update { author: by.id(), under: Some(under), after, action }).into()
+    Signed::new(
+        by,
+        Update { author: by.id(), under: Some(under), after, action, is_in_doubt: false },
+    )
+    .into()
 }
 
 /// Says hello to one node, and when it asks, gives it the enemy's ledger and these updates too.

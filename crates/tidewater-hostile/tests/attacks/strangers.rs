@@ -368,8 +368,7 @@ fn strangers_whose_ledgers_fill_their_room_keep_out_no_colleagues_invitation() {
 
 /// Node 0 is away for so long after the invitation that a summary has come to stand for it.
 #[test]
-#[should_panic(expected = "the invitation is not heard")]
-fn known_issue_strangers_keep_out_no_colleagues_invitation_that_is_very_old() {
+fn strangers_keep_out_no_colleagues_invitation_that_is_very_old() {
     let mut siege = Siege::start(2, 3);
     let mut stranger = siege.stranger(1, 1);
     press_groups(&mut siege, &mut stranger, 200, 0);

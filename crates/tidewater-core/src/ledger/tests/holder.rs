@@ -197,6 +197,12 @@ pub fn lie(liar: &Holder, edit: impl FnOnce(&mut Summary)) -> Ledger {
     edit(&mut summary);
     let (author, after) = (liar.id(), liar.book.heads());
     let under = liar.book.people().get(&author).map(|seat| seat.join).or(Some(after[0]));
-    let update = Update { author, under, after, action: Action::Summary(summary.hash()) };
+    let update = Update {
+        author,
+        under,
+        after,
+        action: Action::Summary(summary.hash()),
+        is_in_doubt: false,
+    };
     Ledger::resume(liar.book.group(), &Signed::new(&liar.identity, update).into(), summary).unwrap()
 }
