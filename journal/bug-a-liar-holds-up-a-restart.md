@@ -1,26 +1,28 @@
-# A lying member can keep a restarted node from sending until its user acts
+# A lying member could keep a restarted node from sending until its user acted
 
-**Open.** Hang.
+**Fixed.** Hang.
 
 ## How it showed
 
-A member answers a node that has just started, says that it holds later messages of that node's, and never gives them. The node names it, and sends nothing until it is passed over or removed.
+A member answered a node that had just started, said that it held later messages of that node's, and never gave them. The node named it, and sent nothing until it was passed over or removed.
 
 ## Cause
 
-A node [gets its own messages back before it writes](bug-a-restored-sender-wrote-before-it-had-its-old-messages.md), and the claim to hold some needs no proof. An image that was put back hears the same from an honest member behind a jam.
+A node [gets its own messages back before it writes](bug-a-restored-sender-wrote-before-it-had-its-old-messages.md), and the claim to hold some needed no proof. An image that was put back hears the same from an honest member behind a jam.
 
-## What was tried
+## Fix
 
-Nothing yet. A limit on the wait would bring back the wrong order. The claim could carry the node's own signature on the last such message, which a liar can't make.
+A node that knows of no loss has the member show one such message, with the header that ties it to this group. That goes ahead of all backlog, and is never put off as *busy*.
+A genuine one that the disk lacks puts the node in doubt, where it waits without limit. With none it goes on after 20 s, which is what any member has to answer a start.
 
 ## Cost
 
-None.
+Two new frames. A liar still holds up a start for those 20 s. An image whose holder answers, and then can't get one urgent frame through in 20 s, is no longer held back.
 
 ## Tests
 
-`stalling::known_issue_a_member_who_lies_about_a_nodes_messages_holds_up_no_plain_restart`.
+`stalling::a_member_who_lies_about_a_nodes_messages_holds_up_no_plain_restart` failed before, and passes. `stalling::nor_does_it_help_to_show_a_message_that_the_node_has_here_or_in_another_group`,
+`stalling::an_image_waits_as_long_as_it_takes_for_a_member_who_shows_a_message_that_it_lacks`, `stalling::a_member_shows_a_message_to_its_sender_who_asks_for_a_proof`.
 
 ## Attempts to break it
 

@@ -18,7 +18,7 @@ Own messages are fetched first. After a lost disk a holder who falls silent is n
 ## Cost
 
 A field in the hello, and a new request. A wiped node behind 12,000 messages on 2 Mbit/s wrote after 3.6 s instead of 0.7 s, when that was first measured.
-A plain restart waits for nothing, unless one of its own messages is missing for good. A member who drags out a pull can hold up a start until it is passed over.
+A plain restart waits for nothing, unless one of its own messages is missing for good. A member who drags out a pull can hold up a start after a lost disk until it is passed over.
 
 ## Tests
 
@@ -28,6 +28,6 @@ A plain restart waits for nothing, unless one of its own messages is missing for
 
 ## Attempts to break it
 
-A second reader had a member claim messages that it never gave. That holds up even a plain restart, as the cost says. It is named, and its removal ends the wait: `stalling::a_member_who_keeps_a_restarted_node_listening_is_named_and_its_removal_ends_that`.
+A second reader had a member claim messages that it never gave. That [held up even a plain restart](bug-a-liar-holds-up-a-restart.md), which is fixed.
 
 A second reader broke it with [a message that its holder withholds](bug-a-wiped-sender-missed-a-withheld-message.md), which is fixed. Wipes and restarts of a sender whose older messages had expired held nothing up for long.

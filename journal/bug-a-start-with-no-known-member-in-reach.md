@@ -25,4 +25,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader asked whether a disk that shows no sign of being a copy could send at once, by reading only. An image shows none either, and the one in reach may be the very person whom it has forgotten removing. Nobody in reach could read the message anyway.

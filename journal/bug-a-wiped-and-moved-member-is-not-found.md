@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader asked whether addresses could be kept with the identity, by reading only. That comes back from paper or from a backup, so it would be no newer than a card that is carried by hand.

@@ -1,6 +1,6 @@
 # A false summary captured a wiped node, which then wrote to someone whom it had removed
 
-**Partly fixed.** Security.
+**Fixed.** Security.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The node notes its *giver* (`group/giver.rs`). It goes over to the ledger of any
 
 A thief can try the same on a node that has the true ledger. So the node still waits for the members whom it leaves behind, and asks its user if one of them denies the new giver a seat.
 
-What remains [has no fix](bug-liar-poses-as-the-group.md).
+A liar who lists no real member is [another bug](bug-liar-poses-as-the-group.md), which has no fix.
 
 ## Cost
 

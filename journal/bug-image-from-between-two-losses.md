@@ -14,15 +14,16 @@ A disk that knows of a loss took all marks under another card tag for what was l
 
 A run that a member saw after one under the present tag is news too, and members keep the last mark under an earlier tag to show that. The order is only their word, so it is believed once for each tag.
 
-Two or more losses after the image can still push that mark out. It is then [an image that nothing gives away](bug-image-that-nothing-gives-away.md).
+Two or more losses after the image push that mark out. So a disk also notes the tags that it is shown in each group while it is in doubt, when it hears everyone. A run under any other tag is news, again once for each tag.
 
 ## Cost
 
-A member who lies about the order can cost a node one more doubt for each disk that it has really lost.
+A member who lies about the order can cost a node one more doubt for each disk that it has really lost. So can one who was passed over, and alone had seen such a disk.
 
 ## Tests
 
-`images::an_image_of_a_disk_that_had_been_wiped_is_found_out_by_the_runs_after_a_second_loss`. Its cases leaked before, and pass.
+`images::an_image_of_a_disk_that_had_been_wiped_is_found_out_by_the_runs_after_a_second_loss`. Its cases leaked before, and pass. `images::an_image_is_found_out_however_many_disks_have_been_lost_since` has four later losses, and
+`images::a_disk_that_follows_many_lost_ones_needs_no_tap_after_a_plain_restart` the other side of it.
 
 ## Attempts to break it
 

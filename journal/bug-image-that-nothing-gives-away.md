@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An image of the whole disk is put back. No member who answers has seen a later start or message of that node, and all who have the removal are away.
+An image of the whole disk is put back. No member who answers has seen a later start, message or update of that node, or has heard from it over an hour later, and all who have the removal are away.
 
 ## Cause
 
@@ -24,4 +24,5 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader found that the answers were not always the same: [after further losses](bug-image-from-between-two-losses.md), and [after an update or a long run](bug-image-of-a-running-node-was-not-found-out.md). Those are fixed.
+Within that hour a refresh or a commit could also give an image away, and is not used: the listening does not wait for leaves or epochs. In the test nothing at all has happened since the image, and there the argument holds.

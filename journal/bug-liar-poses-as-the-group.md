@@ -25,3 +25,6 @@ None.
 ## Attempts to break it
 
 A second reader went through the argument, as above, and could not break it.
+
+A third tried to shut out at least a liar who never had a seat, by reading only. A wiped node [now knows that it is one](bug-lost-life-passed-for-a-newcomer.md), and waits for the past of a summary that has formers. But the liar's need have none.
+To demand the past of every summary would stop that, and gain nothing: the same liar can found a group of the same name, which the user is shown in just the same way, as a stranger's request.

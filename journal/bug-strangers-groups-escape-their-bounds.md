@@ -1,6 +1,6 @@
 # Strangers' groups took gigabytes, and kept out colleagues' invitations
 
-**Partly fixed.** Hang.
+**Fixed.** Hang.
 
 ## How it showed
 
@@ -32,4 +32,4 @@ The second and third are the cases that first showed it. The first leaves a node
 
 ## Attempts to break it
 
-A second reader found four ways round: [hellos](bug-hellos-kept-their-lists.md), [short stretches](bug-short-stretches-made-long-requests.md) and [signatures](bug-signatures-were-not-rationed.md), which are mended, and [an old invitation](bug-strangers-keep-out-an-old-invitation.md), which is not.
+A second reader found four ways round: [hellos](bug-hellos-kept-their-lists.md), [short stretches](bug-short-stretches-made-long-requests.md), [signatures](bug-signatures-were-not-rationed.md) and [an old invitation](bug-strangers-keep-out-an-old-invitation.md). All are mended.

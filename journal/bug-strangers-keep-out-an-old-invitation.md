@@ -1,6 +1,6 @@
-# Strangers can keep out a colleague's invitation that a summary stands for
+# Strangers could keep out a colleague's invitation that a summary stood for
 
-**Open.** Hang.
+**Fixed.** Hang.
 
 ## How it showed
 
@@ -8,19 +8,22 @@ A node had 200 requests. A colleague invited it while it was away, and the group
 
 ## Cause
 
-A joiner is handed about the last 512 updates. Without its signed join the group is a request, and is erased for want of room before its past is fetched.
+A joiner is handed about the last 512 updates. Without its signed join the group is a request, and was erased for want of room before its past was fetched.
 
-## What was tried
+## Fix
 
-Nothing was built. The summary's word on the inviter [won't do](bug-strangers-group-is-no-request.md), since a colleague's node passes on a stranger's summary too. The signed join could be asked for before the group is placed.
+A hello says whether the group is more than a request to its sender. If a colleague says so, the group has the colleagues' room until its past shows who made the invitation. Till then it is still shown as a request.
+A stranger can put a colleague in its groups, but can't make that one accept them.
+
+The summary's word on the inviter [won't do](bug-strangers-group-is-no-request.md). Nor would the signed join alone, since without its past it may be of another group.
 
 ## Cost
 
-None.
+A byte in each hello. Members can see that a request has been accepted.
 
 ## Tests
 
-`strangers::known_issue_strangers_keep_out_no_colleagues_invitation_that_is_very_old`. With 600 updates the invitation is heard.
+`strangers::strangers_keep_out_no_colleagues_invitation_that_is_very_old` failed before, and passes. So does, as before, `strangers::a_stranger_gets_no_more_room_by_putting_a_colleague_in_its_groups`.
 
 ## Attempts to break it
 

@@ -1,6 +1,6 @@
-# A wiped node does not wait for a witness whose own removal a summary hides
+# A wiped node did not wait for a witness whose own removal a summary hid
 
-**Open.** Security.
+**Fixed.** Security.
 
 ## How it showed
 
@@ -8,19 +8,22 @@ One side of a split removed the witness, and went on until it had summarised tha
 
 ## Cause
 
-A summary has only the IDs of former members. The node has no profile of the witness, so it can neither name nor call it, and can't tell it from thousands who left long ago.
+A summary has only the IDs of former members, and the doubt waited only for those whose profiles were in memory. That is also just the last 64 to have left, so a restored node could forget a witness while it waited.
 
-## What was tried
+## Fix
 
-The node now waits for those former members behind a summary whose profiles it has. A wiped one has none. They could be taken from the past that it fetches after joining, and it would have to wait for that.
+A summary's formers are waited for by their IDs until the past has come. The doubt then goes back through that, as far as the last update of an earlier life, and takes the profiles of those who can be witnesses. They stay in memory until it is settled.
+So whoever withholds the past gains nothing.
 
 ## Cost
 
-None.
+In an old group, a node that has lost its disk and had signed no update lately waits for the past, and then for all who were removed since its last. If one of them is gone for good, that takes a tap.
+It names 64 by ID at a time, and keeps 500 profiles. A user who passes over all who are named passes over any beyond them too.
 
 ## Tests
 
-`witnesses::known_issue_a_wiped_node_waits_for_a_witness_whose_own_removal_a_summary_hides`.
+`witnesses::a_wiped_node_waits_for_a_witness_whose_own_removal_a_summary_hides` leaked before, and passes. `hidden_witnesses::` has 80 later leavers, a restart, the tap, and a former member who need not be waited for.
+No test withholds the past.
 
 ## Attempts to break it
 

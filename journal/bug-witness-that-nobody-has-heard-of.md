@@ -25,3 +25,5 @@ None.
 ## Attempts to break it
 
 A second reader agrees, by reading only.
+
+A third looked, also by reading, for somewhere else to keep the removal. The identity file is backed up with the folder, or is on paper. And to call a removal applied only once an older member holds it would not help, since the backup may be older than them all.

@@ -351,3 +351,13 @@ They do the same damage, and still demand that it is told of, that the journal i
 
 `port.test.js` had one test of that, which was expected to fail. It still is, as `known_issue_nor_does_it_get_the_token_of_a_link_that_lasts`, with the same link and assertion. The browser tests' check that a page fetches nothing from outside now allows names under `localhost` too.
 The index's tests in `keeper.rs` give each folder a mark of its own, as the store does.
+
+## A liar's hold on a plain restart
+
+Two tests asserted that a member who claims a node's messages [holds up a plain restart](bug-a-liar-holds-up-a-restart.md), and is named, until it is removed. That was the bug.
+
+- The one in `hellos::` is turned round, as `a_member_who_is_too_busy_to_back_its_claim_does_not_keep_a_restarted_node_listening`. With the same liar and the same 30 s, the message must have been shown and nobody be named.
+- The one in `stalling::` is now `a_member_who_dangles_a_restored_nodes_messages_is_named_and_can_be_passed_over`. It restores the node, where the wait is right, and demands as before that nothing is sent and the liar is named.
+  The liar is then passed over as well as removed, since in doubt a removal accounts for nobody.
+
+The simulator now tells a node whose disk it has replaced that its identity is old, as the program does. The fuzzer draws the new fields and frames.
