@@ -22,8 +22,8 @@ A member who lies about the order can cost a node one more doubt for each disk t
 
 ## Tests
 
-`images::an_image_of_a_disk_that_had_been_wiped_is_found_out_by_the_runs_after_a_second_loss`. Its cases leaked before, and pass. `images::an_image_is_found_out_however_many_disks_have_been_lost_since` has four later losses, and
-`images::a_disk_that_follows_many_lost_ones_needs_no_tap_after_a_plain_restart` the other side of it.
+`images::an_image_of_a_disk_that_had_been_wiped_is_found_out_by_the_runs_after_a_second_loss`. Its cases leaked before, and pass. `images::an_image_is_found_out_however_many_disks_have_been_lost_since` has four later losses, and leaks without the tags.
+`images::a_disk_that_follows_many_lost_ones_needs_no_tap_after_a_plain_restart` is the other side of it.
 
 ## Attempts to break it
 

@@ -20,7 +20,8 @@ One row and one sync an hour, a longer hello to each peer as often, and one row 
 
 ## Tests
 
-`images::an_image_is_found_out_by_an_update_that_was_signed_after_it`, `images::an_image_of_a_running_node_is_found_out_if_that_ran_on_for_over_an_hour`, `images::a_power_cut_after_a_long_run_is_not_taken_for_an_image`.
+`images::an_image_is_found_out_by_an_update_that_was_signed_after_it`, `images::an_image_of_a_running_node_is_found_out_if_that_ran_on_for_over_an_hour`. Both leak with the fix taken out.
+`images::a_power_cut_after_a_long_run_is_not_taken_for_an_image` is the other side of it.
 
 ## Attempts to break it
 

@@ -23,7 +23,8 @@ It names 64 by ID at a time, and keeps 500 profiles. A user who passes over all 
 ## Tests
 
 `witnesses::a_wiped_node_waits_for_a_witness_whose_own_removal_a_summary_hides` leaked before, and passes. `hidden_witnesses::` has 80 later leavers, a restart, the tap, and a former member who need not be waited for.
-No test withholds the past.
+`past::a_wiped_node_names_the_formers_of_a_past_that_is_withheld_and_one_round_of_taps_ends_that` withholds the past.
+With this and the other fixes for lost disks, `lost_disk_swarm::` leaked in none of 600 small and 12 large new seeds.
 
 ## Attempts to break it
 

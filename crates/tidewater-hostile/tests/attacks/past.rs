@@ -1,17 +1,18 @@
 //! Strangers who make up the past of their groups, which a node fetches once it has joined.
 
 use tidewater_core::{
-    GroupId, UpdateId, codec, forensics,
-    ledger::{Ledger, summary::Summary, update::Action},
-    wire::{Frame, Request, Talk},
+    GroupId, PersonId, UpdateId, codec, forensics,
+    ledger::{Ledger, formers::Former, pages::Bookmark, summary::Summary, update::Action},
+    wire::{Answer, Frame, Request, Talk},
 };
+use tidewater_drill::scenario::NodeFault;
 use tidewater_hostile::{
     Alone,
     bare::at,
-    stranger::{Stranger, Whole, signed},
+    stranger::{Stranger, Whole, profile, seat, signed},
 };
 
-use crate::siege::SETTLE;
+use crate::siege::{MOMENT, SETTLE, Siege};
 
 /// Makes up this many stretches, each of `filler` and a summary, and offers the last summary.
 fn offer_stretches(stranger: &mut Stranger, count: u32, filler: &[Action]) -> GroupId {
@@ -82,4 +83,33 @@ fn a_past_that_is_full_of_false_summaries_breaks_nothing_when_it_is_unfolded() {
     }
     assert!(forensics::ledger(&alone.disk, group).updates().count() > 20, "it was not unfolded");
     assert!(alone.node.group(at(alone.now), group).unwrap().is_request);
+}
+
+/// Nobody gives the past, so any of the summary's formers may be a witness.
+#[test]
+fn a_wiped_node_names_the_formers_of_a_past_that_is_withheld_and_one_round_of_taps_ends_that() {
+    let mut siege = Siege::start(2, 2);
+    let (victim, maker) = (siege.person(0), Stranger::new(&siege.card(0)));
+    siege.restart(0, NodeFault::Wipe);
+    let mut giver = siege.stranger(1, 1);
+    let former = |at| Former { person: PersonId([at; 32]), ended: 1, named: 1 };
+    let mut summary = Summary { formers: (0..200).map(former).collect(), ..maker.summary(0) };
+    summary.seats.push(seat(profile(&giver.forger.identity), maker.identity.id()));
+    let group = summary.official.updates[0].founds().unwrap();
+    let ledger = Whole::from_summary(&maker.identity, &summary);
+    let page = Answer::Ledger(ledger.page(&Bookmark::default()));
+    giver.intruder.serve(victim, group, ledger.hello(), page);
+    siege.pass(3 * SETTLE, &mut [&mut giver]);
+    let hidden = |siege: &Siege| {
+        let mut unheard = siege.group(0, group).unwrap().unheard;
+        unheard.retain(|&it| summary.formers.get(it).ended > 0);
+        unheard
+    };
+    assert_eq!(hidden(&siege).len(), 64);
+
+    for person in hidden(&siege) {
+        siege.command(0, |node, now| node.pass_over(now, group, person));
+    }
+    siege.pass(SETTLE + MOMENT, &mut [&mut giver]);
+    assert_eq!(hidden(&siege), []);
 }
