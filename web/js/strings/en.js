@@ -276,7 +276,7 @@ export default {
   twoFaced: (name) =>
     `${name} has told members different things in one message, which takes a tampered device. Trust nothing from it.`,
   question: (name) =>
-    `You had removed ${name}, who is still in this group. Your messages wait until you choose.`,
+    `${name} was removed, by you or another member, and is still in this group. Your messages wait until you choose.`,
   removeAgain: "Remove again",
   letStay: "Let them stay",
   cancelledNote: (names) =>

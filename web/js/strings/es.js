@@ -279,7 +279,7 @@ export default {
   twoFaced: (name) =>
     `${name} ha dicho cosas distintas a los miembros en un mismo mensaje, y eso exige un equipo manipulado. No te fíes de nada que envíe.`,
   question: (name) =>
-    `Habías quitado a ${name}, que sigue en este grupo. Tus mensajes esperan hasta que decidas.`,
+    `Tú u otro miembro quitó a ${name}, que sigue en este grupo. Tus mensajes esperan hasta que decidas.`,
   removeAgain: "Quitar de nuevo",
   letStay: "Que se quede",
   cancelledNote: (names) =>

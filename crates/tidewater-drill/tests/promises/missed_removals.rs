@@ -70,12 +70,15 @@ fn a_removal_that_is_withdrawn_leaves_the_later_seat_and_is_not_asked_about_agai
     let (mut mesh, group) = missed();
     mesh.heal();
     mesh.converge(group, 0..5);
-    assert_eq!(mesh.group(2, group).unwrap().questions, []);
     let person = mesh.person(4);
-    mesh.command(0, |node, now| node.withdraw(now, group, person));
+    for node in 0..4 {
+        assert_eq!(mesh.group(node, group).unwrap().questions, [person]);
+        mesh.command(node, |node, now| node.withdraw(now, group, person));
+    }
     mesh.remove(2, group, 3);
     mesh.add(2, group, 3);
     mesh.converge(group, 0..5);
+    (0..3).for_each(|node| assert_eq!(mesh.group(node, group).unwrap().questions, []));
     mesh.send(0, group, "welcome back");
     mesh.wait_for(secs(10), |mesh| mesh.inbox(4, group) == ["welcome back"]);
 }
@@ -133,10 +136,9 @@ fn nor_does_one_who_begins_again_at_a_summary() {
     returns_after(300, 1000);
 }
 
-/// Nodes 2 and 3 knew of the later seat first, so they are asked nothing.
+/// Nodes 2 and 3 knew of the later seat first.
 #[test]
-#[should_panic(expected = "node 4 has read it")]
-fn known_issue_nobody_writes_to_someone_whose_removal_missed_a_later_seat() {
+fn nobody_writes_to_someone_whose_removal_missed_a_later_seat() {
     let (mut mesh, group) = missed();
     mesh.heal();
     mesh.converge(group, 0..5);
@@ -148,8 +150,7 @@ fn known_issue_nobody_writes_to_someone_whose_removal_missed_a_later_seat() {
 /// Node 0's removal of node 4 falls, and node 0 is asked about it when it is back. Only then does it
 /// hear that node 2 had removed node 4 and let it in again, a minute before.
 #[test]
-#[should_panic(expected = "node 4 has read it")]
-fn known_issue_the_question_about_a_fallen_removal_outlasts_word_of_an_earlier_invitation() {
+fn the_question_about_a_fallen_removal_outlasts_word_of_an_earlier_invitation() {
     let (mut mesh, group) = settled(5, 5);
     mesh.partition([0..1, 1..2, 2..5]);
     mesh.remove(2, group, 4);
@@ -170,4 +171,63 @@ fn known_issue_the_question_about_a_fallen_removal_outlasts_word_of_an_earlier_i
     mesh.send(0, group, "not for node 4");
     mesh.run_for(secs(10));
     assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
+}
+
+#[test]
+fn one_repeat_answers_for_everyone_and_the_next_invitation_is_not_asked_about() {
+    let (mut mesh, group) = missed();
+    mesh.heal();
+    mesh.converge(group, 0..5);
+    check_asked(&mut mesh, 3, group);
+    mesh.add(2, group, 4);
+    mesh.converge(group, 0..5);
+    (0..5).for_each(|node| assert_eq!(mesh.group(node, group).unwrap().questions, []));
+}
+
+/// Node 0's removal of node 3 falls, since node 1 has removed node 0. Node 2 is apart from both.
+fn fallen(before: impl FnOnce(&mut Script, GroupId)) -> (Script, GroupId) {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([0..1, 1..2, 2..4]);
+    before(&mut mesh, group);
+    mesh.run_for(secs(60));
+    mesh.remove(0, group, 3);
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(5));
+    mesh.partition([0..2, 2..4]);
+    mesh.wait_for(secs(60), |mesh| mesh.standing(0, group) == Some(Standing::Out));
+    mesh.add(1, group, 0);
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, 0..2));
+    (mesh, group)
+}
+
+/// Node 1 had removed node 3 too, so there was nothing to ask about until node 2 is heard.
+#[test]
+fn a_fallen_removal_is_asked_about_though_its_person_is_out_until_word_of_an_earlier_invitation() {
+    let (mut mesh, group) = fallen(|mesh, group| {
+        (1..3).for_each(|by| _ = mesh.remove(by, group, 3));
+        mesh.run_for(secs(5));
+        mesh.add(2, group, 3);
+    });
+    for count in 0..60 {
+        mesh.command(1, |node, now| node.rename(now, group, &format!("name {count}")));
+        mesh.run_for(secs(1) / 10);
+    }
+    mesh.heal();
+    mesh.converge(group, 0..4);
+    assert_eq!(mesh.group(0, group).unwrap().questions, [mesh.person(3)]);
+}
+
+#[test]
+fn a_fallen_removal_that_any_member_has_repeated_is_not_asked_about_at_the_next_invitation() {
+    for by in 0..2 {
+        let (mut mesh, group) = fallen(|_, _| ());
+        mesh.heal();
+        mesh.converge(group, 0..4);
+        assert_eq!(mesh.group(0, group).unwrap().questions, [mesh.person(3)]);
+        mesh.remove(by, group, 3);
+        mesh.converge(group, 0..3);
+        mesh.add(2, group, 3);
+        mesh.converge(group, 0..4);
+        assert_eq!(mesh.group(0, group).unwrap().questions, []);
+    }
 }

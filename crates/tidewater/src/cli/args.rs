@@ -201,7 +201,7 @@ pub enum GroupCommand {
     Leave { group: String },
     /// Replace your key in a group
     Refresh { group: String },
-    /// Withdraw an earlier removal of yours that the group lacks
+    /// Withdraw an earlier removal that the group lacks
     Withdraw { group: String, person: String },
     /// After a lost disk, send without waiting for those who have not answered. If one of them is the
     /// only one who knows of a removal, the removed person can read what you send

@@ -194,7 +194,7 @@ fn details(group: &Group, me: PersonId) -> String {
     text.extend(describe_unheard(group));
     text.extend(group.questions.iter().map(|&person| {
         let person = name(group, person);
-        format!("You once removed {person}, who is still in. `group remove` or `group withdraw`?")
+        format!("{person} was removed, and is still in. `group remove` or `group withdraw`?")
     }));
     if !group.wronged.is_empty() {
         let names = Vec::from_iter(group.wronged.iter().map(|&it| name(group, it))).join(", ");
