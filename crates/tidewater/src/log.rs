@@ -56,6 +56,7 @@ pub(crate) fn event(event: &Event) {
         Happening::RemovalFell(it) => {
             warn!(?group, person = ?it.person, by = ?it.by, "a removal did not count");
         }
+        Happening::Parted(person) => warn!(?group, ?person, "a member is with the other side"),
         Happening::Lost(it) => warn!(?group, person = ?it.person, "a device is lost"),
         Happening::Replaced(it) => {
             info!(?group, old = ?it.old, new = ?it.new, "a device is replaced")

@@ -73,6 +73,11 @@ function* losses(group) {
 function* decisions(group) {
   const trouble = { schism: t.schism, refused: t.joinRefused, stranded: t.stranded };
   if (trouble[group.standing]) yield { icon: "warning", text: trouble[group.standing] };
+  for (const person of group.parted) {
+    const remove = [t.remove, () => api.delete(`/groups/${group.id}/members/${person}`)];
+    const choices = mayManage(group) ? [remove] : [];
+    yield { icon: "warning", text: t.parted(nameOf(group, person)), choices };
+  }
   const { claimant } = group.authority;
   if (claimant) {
     const text = isMe(claimant) ? t.admins.myClaim : t.admins.theirClaim(nameOf(group, claimant));

@@ -264,6 +264,8 @@ export default {
     "This group seems to have gone on, and nobody in reach has the changes that you missed. Switch on the device of someone who was a member then. Or ask a member in person to remove you, leave the group, and have them add you again.",
   schism:
     "This group has split in two: each side removed the other, and neither can read the other's new messages. Check in person who is on the other side before adding them again.",
+  parted: (name) =>
+    `${name} is with the other side of the split, and can still read what is written here.`,
   flooding: (name) =>
     `${name} is sending far more than a person could, and is being slowed down. Ask them to stop, or remove them.`,
   unheard: (names) => `Your messages wait for an answer from ${names}. The network may be busy.`,

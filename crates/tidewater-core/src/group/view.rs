@@ -51,6 +51,7 @@ pub fn group(
         authority: keys.book.authority(),
         waiting: waiting.filter(|_| common.seats(cx.me)),
         unheard: Vec::new(),
+        parted: Vec::new(),
         is_in_doubt: false,
         to_go: sync.to_go().saturating_add(mail.inbox.withheld()),
         questions: keys.book.questions().collect(),

@@ -9,6 +9,7 @@ use crate::run::Run;
 
 pub fn judge(run: &mut Run) {
     check_rest(run);
+    remove_the_parted(run);
     check_standings(run);
     // A node may name more people once the first have been passed over.
     (0..3).for_each(|_| pass_over_the_unheard(run));
@@ -47,6 +48,22 @@ fn check_rest(run: &mut Run) {
     if news(run).abs_diff(told) >= 20 {
         run.fail("restless", String::new());
     }
+}
+
+/// Each user removes those who are said to be with the other side of a schism.
+fn remove_the_parted(run: &mut Run) {
+    let (group, mut is_anyone_parted) = (run.group, false);
+    for (node, view) in run.views() {
+        for person in view.parted {
+            if run.mesh.agree(group, [node, run.index(person)]) {
+                run.fail("not_parted", format!("n{node} is with n{}", run.index(person)));
+            }
+            let done = run.mesh.call(node, |node, now| node.remove(now, group, person));
+            run.log(format!("n{node} CALL remove the parted {person:?} {done:?}"));
+            is_anyone_parted = true;
+        }
+    }
+    run.pass(10_000 * u64::from(is_anyone_parted));
 }
 
 /// A member is in one epoch with all whom it lists, unless it says that its join was refused.

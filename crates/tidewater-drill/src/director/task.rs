@@ -39,6 +39,7 @@ pub(super) enum Intent {
     Send { bytes: usize },
     Probe,
     Update { kind: UpdateChoice, target: Option<NodeSet> },
+    Remove(NodeIndex),
     Withdraw(NodeIndex),
     PassOver(NodeIndex),
 }
@@ -88,6 +89,9 @@ impl Task {
         let (command, request) = match &self.intent {
             Intent::Send { bytes } => message(rng, *bytes, Command::Send),
             Intent::Probe => message(rng, Task::PROBE_BYTES, Command::Probe),
+            Intent::Remove(other) => {
+                (Command::Remove(*other), Request::Remove(self.directory.person(*other)))
+            }
             Intent::Withdraw(other) => {
                 (Command::Withdraw(*other), Request::Withdraw(self.directory.person(*other)))
             }

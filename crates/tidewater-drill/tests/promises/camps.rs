@@ -1,12 +1,29 @@
 //! Two camps work apart for so long that few who knew both are left.
 
-use tidewater_core::api::{Standing, UpdateKind, UpdateState};
+use tidewater_core::{
+    GroupId,
+    api::{Standing, UpdateKind, UpdateState},
+};
 use tidewater_drill::{
+    NodeIndex,
     scenario::{Between, LinkKeys, NodeFault, NodeSet},
     sim::Script,
 };
 
 use crate::{secs, settled, settled_on};
+
+/// Whom a node says to be with the other side.
+fn parted(mesh: &Script, node: NodeIndex, group: GroupId) -> NodeSet {
+    let parted = mesh.group(node, group).unwrap().parted;
+    mesh.roster(node, group).iter().filter(|&it| parted.contains(&mesh.person(it))).collect()
+}
+
+/// The users of these nodes remove them.
+fn remove_the_parted(mesh: &mut Script, nodes: impl Into<NodeSet>, group: GroupId) {
+    for node in nodes.into().iter() {
+        parted(mesh, node, group).iter().for_each(|whom| _ = mesh.remove(node, group, whom));
+    }
+}
 
 #[test]
 fn a_message_crosses_a_schism_from_someone_who_joined_the_other_side_later() {
@@ -58,7 +75,9 @@ fn people_with_a_seat_on_each_side_of_a_schism_keep_only_the_one_where_they_are(
         (0..2).for_each(|founder| mesh.inflict(founder, NodeFault::Destroy));
 
         mesh.heal();
-        mesh.run_for(secs(10));
+        mesh.run_for(secs(8));
+        remove_the_parted(&mut mesh, 2..10, group);
+        mesh.run_for(secs(2));
         for (side, founder, other) in [([2, 4, 6, 8], 0, 1), ([3, 5, 7, 9], 1, 0)] {
             let roster = mesh.roster(side[0], group);
             assert!(mesh.agree(group, side));
@@ -69,10 +88,8 @@ fn people_with_a_seat_on_each_side_of_a_schism_keep_only_the_one_where_they_are(
     }
 }
 
-/// The price of the test above: to keep its roster true, a node signs removals that its user never asked for.
 #[test]
-#[should_panic(expected = "was removed unasked")]
-fn known_issue_a_schism_removes_nobody_whom_no_user_has_named() {
+fn a_schism_removes_nobody_whom_no_user_has_named() {
     let (mut mesh, group) = settled(4, 2);
     mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
     for (founder, other) in [(0, 1), (1, 0)] {
@@ -85,6 +102,40 @@ fn known_issue_a_schism_removes_nobody_whom_no_user_has_named() {
     mesh.heal();
     mesh.run_for(secs(20));
     assert!(mesh.roster(0, group).contains(3), "node 3 was removed unasked");
+}
+
+/// Nobody answers. Each side goes on in an epoch of its own, and writes to all whom it lists.
+#[test]
+fn two_sides_that_list_each_others_people_come_to_rest_say_so_and_deliver_what_is_owed() {
+    let (mut mesh, group) = settled(10, 2);
+    let sides = [NodeSet::from([0, 2, 4, 6, 8]), NodeSet::from([1, 3, 5, 7, 9])];
+    mesh.partition(sides.clone());
+    for (founder, other) in [(0, 1), (1, 0)] {
+        mesh.remove(founder, group, other);
+        (2..10).for_each(|guest| _ = mesh.add(founder, group, guest));
+    }
+    mesh.run_for(secs(20));
+    mesh.commit(1, group, 5);
+
+    mesh.heal();
+    mesh.run_for(secs(10));
+    let heads = |mesh: &Script| Vec::from_iter((0..10).map(|it| crate::head(mesh, it, group)));
+    let at_rest = heads(&mesh);
+    (0..10).for_each(|node| assert_eq!(mesh.standing(node, group), Some(Standing::Schism)));
+    mesh.run_for(secs(60));
+    assert_eq!(heads(&mesh), at_rest);
+
+    for by in [2, 3] {
+        mesh.command(by, |node, now| node.refresh(now, group));
+        mesh.send(by, group, &format!("from {by}"));
+    }
+    mesh.run_for(secs(10));
+    assert!(sides.into_iter().all(|side| mesh.agree(group, side)));
+    for reader in 4..10 {
+        let mut inbox = mesh.inbox(reader, group);
+        inbox.sort();
+        assert_eq!(inbox, ["from 2", "from 3"], "at node {reader}");
+    }
 }
 
 /// Node 2 has kept its seat on both sides, so its word would count on both.
@@ -100,8 +151,10 @@ fn a_schism_waits_a_little_for_a_member_of_both_sides_and_then_parts_without_it(
 
     mesh.partition([NodeSet::from([0, 1, 3]), NodeSet::from([2])]);
     mesh.run_for(secs(5));
-    assert!(mesh.roster(0, group).contains(3));
-    mesh.run_for(secs(5));
+    assert!(mesh.roster(0, group).contains(3) && parted(&mesh, 0, group).is_empty());
+    mesh.run_for(secs(4));
+    remove_the_parted(&mut mesh, [0], group);
+    mesh.run_for(secs(1));
     assert_eq!(mesh.roster(0, group), NodeSet::from([0, 2]));
     assert_eq!(mesh.roster(3, group), NodeSet::from(1..4));
     assert_eq!([0, 3].map(|node| mesh.standing(node, group)), [Some(Standing::Schism); 2]);
@@ -135,7 +188,7 @@ fn a_third_persons_stale_ledger_does_not_keep_two_rivals_from_hearing_each_other
 }
 
 /// Node 1 has a seat on each side. Node 3 takes an update on its word, which node 4 will not take
-/// from node 3, and removes it as a member of the other side. It then has to give all of that up.
+/// from node 3, and its user removes it as a member of the other side. It then has to give all of that up.
 #[test]
 fn a_member_of_the_other_side_stays_removed_when_its_remover_gives_way() {
     let (mut mesh, group) = settled(5, 3);
@@ -149,7 +202,9 @@ fn a_member_of_the_other_side_stays_removed_when_its_remover_gives_way() {
     mesh.inflict(0, NodeFault::Destroy);
 
     mesh.partition([NodeSet::from([1, 3]), NodeSet::from([2]), NodeSet::from([4])]);
-    mesh.wait_for(secs(60), |mesh| !mesh.roster(3, group).contains(1));
+    mesh.wait_for(secs(60), |mesh| parted(mesh, 3, group).contains(1));
+    mesh.remove(3, group, 1);
+    mesh.wait_for(secs(1), |mesh| !mesh.roster(3, group).contains(1));
     mesh.partition([1..3, 3..5]);
     mesh.run_for(secs(10));
     assert!(mesh.agree(group, 3..5) && !mesh.roster(4, group).contains(1));

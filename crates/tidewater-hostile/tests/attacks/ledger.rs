@@ -100,6 +100,11 @@ fn recruit_a_later_joiner(members: u32, wait: Duration) {
     assert_nobody_is_out(&siege, 0..members);
     // The colleague can't tell which side is the thief's. Both say that something is wrong.
     assert_eq!([1, colleague].map(|node| siege.standing(node, id)), [Some(Standing::Schism); 2]);
+    let is_told = |&node: &u32| siege.group(node, id).unwrap().parted == [siege.person(colleague)];
+    let told = (0..members).find(is_told).expect("no member is told");
+    siege.remove(told, id, colleague);
+    siege.run_for(SETTLE);
+    assert_nobody_is_out(&siege, 0..members);
     assert!(!siege.is_seated(1, siege.person(colleague)));
 }
 

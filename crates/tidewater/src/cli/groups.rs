@@ -196,6 +196,9 @@ fn details(group: &Group, me: PersonId) -> String {
         let person = name(group, person);
         format!("{person} was removed, and is still in. `group remove` or `group withdraw`?")
     }));
+    text.extend(group.parted.iter().map(|&person| {
+        format!("{} is with the other side of the split. `group remove`?", name(group, person))
+    }));
     if !group.wronged.is_empty() {
         let names = Vec::from_iter(group.wronged.iter().map(|&it| name(group, it))).join(", ");
         let cure = if group.may_bring_back {

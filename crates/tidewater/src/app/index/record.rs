@@ -33,8 +33,9 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
             Happening::Seat(change) => seat(db, conv, cursor, change)?,
             Happening::Expired(it) => expire(db, conv, cursor, it)?,
             Happening::Deleted => forget(db, conv)?,
-            // Waiting for keys is a passing state, which the app shows while it lasts.
-            Happening::Epoch(_) | Happening::Standing(Standing::Joining) => {}
+            // These are passing states, which the app shows while they last.
+            Happening::Epoch(_) | Happening::Standing(Standing::Joining) | Happening::Parted(_) => {
+            }
             Happening::Standing(_)
             | Happening::Named(_)
             | Happening::Keeping(_)
