@@ -262,8 +262,7 @@ fn after_a_hundred_thousand_updates_among_the_same_people_it_costs_twice_a_new_o
 
 /// By now a summary takes more pages than one peer is asked for in a turn.
 #[test]
-#[should_panic(expected = "the past took")]
-fn known_issue_and_so_it_does_after_thirty_thousand() {
+fn and_so_it_does_after_thirty_thousand() {
     check_age(Churn::Strangers, 30_000);
 }
 
