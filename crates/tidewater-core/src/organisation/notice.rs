@@ -49,6 +49,12 @@ pub enum Order {
     Replace(Signed<Profile>),
     /// A warrant: this person may take back their seat wherever the lost key has ended it.
     Reinstate(PersonId),
+    /// A renewal, which only the organisation's key can make: this key is no lost one but an
+    /// officer's, and has one more share of notices.
+    Renew {
+        /// The signer's wall clock, which tells two renewals apart.
+        at_unix_s: u64,
+    },
 }
 
 impl Statement for Announcement {
@@ -76,6 +82,7 @@ impl Official for Announcement {
                 ![self.lost, self.signer].contains(&new.person) && new.is_sound()
             }
             Order::Reinstate(deputy) => *deputy != self.lost,
+            Order::Renew { .. } => self.is_by_organisation(),
         };
         is_in_order && self.lost != self.organisation
     }

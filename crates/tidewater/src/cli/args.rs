@@ -318,6 +318,8 @@ pub enum CharterCommand {
         #[arg(long, value_name = "PERSON", requires = "rule")]
         uphold: Vec<String>,
     },
+    /// Print a notice that lets an officer sign 256 more, for `tidewater org take` on their node
+    Renew { officer: String },
 }
 
 #[derive(Args)]

@@ -124,7 +124,7 @@ pub fn run(
             let charter = Charter::open(&folder, passphrase)?;
             let upheld: Vec<_> =
                 uphold.iter().map(|it| charter.person(it)).collect::<Result<_>>()?;
-            let at_unix_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
+            let at_unix_s = unix_s()?;
             let order = Order::Revoke { at_unix_s, age_s, upheld: rule.then_some(upheld) };
             let lost = charter.person(&person)?;
             if !rule && charter.register.iter().any(|it| it.id == lost && it.is_officer) {
@@ -135,7 +135,17 @@ pub fn run(
             let notice = charter.signatory.announce(lost, order)?.to_text();
             out.show(json!({ "notice": notice }), |_| notice.clone())
         }
+        CharterCommand::Renew { officer } => {
+            let charter = Charter::open(&folder, passphrase)?;
+            let order = Order::Renew { at_unix_s: unix_s()? };
+            let notice = charter.signatory.announce(charter.person(&officer)?, order)?.to_text();
+            out.show(json!({ "notice": notice }), |_| notice.clone())
+        }
     }
+}
+
+fn unix_s() -> Result<u64> {
+    Ok(SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs())
 }
 
 fn create(folder: &Path, name: &str, passphrase: Passphrase, out: Output) -> Result<()> {
