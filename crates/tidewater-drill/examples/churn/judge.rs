@@ -9,7 +9,9 @@ use crate::run::Run;
 
 pub fn judge(run: &mut Run) {
     check_rest(run);
-    remove_the_parted(run);
+    check_both_sides_say_so(run);
+    // One side's removals can put more people with the other.
+    (0..3).for_each(|_| remove_the_parted(run));
     check_standings(run);
     // A node may name more people once the first have been passed over.
     (0..3).for_each(|_| pass_over_the_unheard(run));
@@ -47,6 +49,20 @@ fn check_rest(run: &mut Run) {
     }
     if news(run).abs_diff(told) >= 20 {
         run.fail("restless", String::new());
+    }
+}
+
+/// Whoever is said to be with the other side, and has a seat there, knows of the schism too.
+fn check_both_sides_say_so(run: &mut Run) {
+    for (node, view) in run.views() {
+        for other in Vec::from_iter(view.parted.iter().map(|&it| run.index(it))) {
+            if [node, other]
+                .iter()
+                .any(|&it| run.mesh.standing(it, run.group) == Some(Standing::Member))
+            {
+                run.fail("silent_schism", format!("n{node} and n{other}"));
+            }
+        }
     }
 }
 
