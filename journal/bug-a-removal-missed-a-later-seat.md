@@ -1,6 +1,6 @@
 # A removal was called applied, and its person stayed in and read on
 
-**Partly fixed.** Security.
+**Fixed.** Security.
 
 ## How it showed
 
@@ -13,21 +13,21 @@ A removal ends one seat. Nothing asked whether the join that gave the next seat 
 
 ## Fix
 
-When a node takes a new seat that was given in ignorance of a removal which it had applied, or had made itself, that person becomes a *question*. The node seals nothing until someone has removed them again, or its user lets them stay.
-That holds for the starter, also if it has been out meanwhile, and for everyone else who had applied the removal, so also if the starter is gone.
+When a node comes to hold both a removal and a seat that was given in ignorance of it, in either order, that person becomes a *question*. The node seals nothing until someone has removed them again, or its user lets them stay.
+So every member is asked, the inviter too, and the starter also if it has been out meanwhile. At first only those were who had applied the removal before, and the other side wrote on.
 A node that drops such a removal as it takes the later seat is asked too. One that begins again at a summary can't tell what an invitation had seen, and is asked about everyone who was out and is back.
 
-**What is left.** The word stays *applied*, since the seat that the removal named has ended, and the person is a member. Those who took the invitation first are asked nothing, and write to that person until someone removes them again.
-Having the starter do that by itself was tried, and was worse: see below. To ask every member is left to try. It would stop the whole group whenever two remove someone at once and one of them invites that person back.
+The word stays *applied*, since the seat that the removal named has ended. Having the starter remove the person again by itself was tried, and was worse: see below.
 
 ## Cost
 
-A tap, by each member who had applied the removal, unless one of them repeats it first. Their messages wait until then.
+The whole group's messages wait whenever two remove someone apart from each other and one of them invites that person back. One member's repeat answers for all, and they can then be invited again.
+To let them stay is a tap by each member, and by anyone who joins before the next summary.
 
 ## Tests
 
-`missed_removals::*`. The first is the case that showed it. `churn 118 1 --admins` and `churn 30163 1 --period 2 --disks` were both of a starter who had been out, and now pass.
-What is left is `known_issue_nobody_writes_to_someone_whose_removal_missed_a_later_seat`.
+`missed_removals::*`. The first is the case that showed it, and `nobody_writes_to_someone_whose_removal_missed_a_later_seat` failed until every member was asked.
+`churn 118 1 --admins` and `churn 30163 1 --period 2 --disks` were both of a starter who had been out, and passed with the first fix.
 
 ## Attempts to break it
 
@@ -35,4 +35,4 @@ The first fix had the starter remove the person again by itself. A check on real
 No node can tell which of two concurrent wishes is the later, so now a person decides.
 
 A second reader broke this version twice. A remover who had left, and whose removal had reached nobody, was invited back, dropped it, and wrote to the person unasked. So did one who came back after a thousand updates, at a summary.
-Both are mended, and their tests fail without that.
+Both are mended, and their tests fail without that. Nobody has yet tried to break the asking of every member.

@@ -1,6 +1,6 @@
-# During a schism, nodes remove people whom no person asked them to
+# During a schism, nodes removed people whom no person asked them to
 
-**Open.** Wrong answer.
+**Fixed.** Wrong answer.
 
 ## How it showed
 
@@ -11,21 +11,21 @@ Neither schism lasted: both groups ended as one. In seed 302, node 32 removed no
 
 ## Cause
 
-It looks like the rule that [parts the sides of a schism](../docs/promises.md#3-convergence): someone who has a seat here, and goes by the other side's ledger, is removed after 3 to 6 s.
-A node can't know then whether the schism will last. This is read from the records, and was not traced in the node.
+The rule that [parted the sides of a schism](../docs/promises.md#3-convergence): someone who had a seat here, and went by the other side's ledger, was removed after 3 to 6 s. A node can't know then whether the schism will last.
 
-## What was tried
+## Fix
 
-Nothing yet. Without the rule, each side of a lasting schism lists members who never come to its epoch. Asking a person is left to try.
+The node now only names such a person, by the event `parted` and in the group's view, and the app offers to remove them. Until someone does they keep their seat and are written to, and nothing waits for their head or their leaves.
+
+The removal had also been what told that person of the schism, if only its own join was missing from the other ledger. Now both sides look for the deadlock from either end. A ledger that a whole side goes by is judged once.
 
 ## Cost
 
-None.
+A tap for each such person, by one member. Until then a side lists people who never enter its epoch. The drill makes that tap, and the verdict's ten seconds then count from it. A new event, and a new field of a group.
 
 ## Tests
 
-`python3 outside/promises/check.py --profile schism --seed 302`, or 303. A seed does not fix the timing. `camps::known_issue_a_schism_removes_nobody_whom_no_user_has_named` shows the rule that is suspected, while
-`camps::people_with_a_seat_on_each_side_of_a_schism_keep_only_the_one_where_they_are` expects such removals.
+`camps::a_schism_removes_nobody_whom_no_user_has_named` failed before. `camps::two_sides_that_list_each_others_people_come_to_rest_say_so_and_deliver_what_is_owed` holds what must be so if nobody answers, and `churn` does for random histories.
 
 ## Attempts to break it
 

@@ -1,6 +1,6 @@
-# In a schism, a side whose admins are gone goes on listing members of the other
+# In a schism, a side whose admins are gone listed members of the other as its own
 
-**Open.** Wrong answer.
+**Fixed.** Wrong answer.
 
 ## How it showed
 
@@ -8,20 +8,22 @@ In 2 of 400 seeds of `churn --disks --admins --period 3`, a member said `schism`
 
 ## Cause
 
-A member removes such a person unasked. But in a group with admins only they may, and this side has none who takes part.
+A node's only way to say that such a person was with the other side was to remove them. In a group with admins only they may, and this side has none who takes part.
 
-## What was tried
+## Fix
 
-To let any member make that removal would let any member remove anyone, since nobody else can check the grounds. It would take a signed word of the person, that they go by another ledger, and that is not built.
-For now a member can claim to be an admin, and after an hour its node removes them.
+[No node removes them any more](bug-a-schism-removes-people-unasked.md), with admins or without. Every member who meets them is told that they are with the other side. They stay in the roster, which is true: they have a seat, and read what is written.
+To end that seat takes an admin, as any removal does. If none is left, a member claims to be one, and after an hour can remove them.
+
+Letting any member make that removal was rejected. Nobody else can check the grounds, and even with the person's signed word it would be a removal that no admin had made, which would stand if the sides came together.
 
 ## Cost
 
-None.
+That hour, in which the side can talk and change its keys.
 
 ## Tests
 
-`camps::known_issue_a_side_whose_admins_are_gone_stops_listing_the_members_of_the_other`.
+`camps::a_side_whose_admins_are_gone_names_the_members_of_the_other_and_a_claimant_removes_them`. It [replaces](changed-tests.md#a-schism-no-longer-removes-anyone) a test that demanded a removal which nobody had asked for.
 
 ## Attempts to break it
 

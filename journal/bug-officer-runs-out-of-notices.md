@@ -1,6 +1,6 @@
 # An officer who has signed 256 notices can revoke nobody
 
-**Open.** Security.
+**Partly fixed.** Security.
 
 ## How it showed
 
@@ -10,17 +10,20 @@ The 257th is refused with `too_many_notices`. Another officer, or the organisati
 
 A node keeps 256 notices of one officer, which is all that bounds [an officer's thief](bug-revoked-officer-revokes-others.md). Nothing dates a notice, so none can make room for a later one.
 
-## What was tried
+## Fix
 
-Nothing was built. Any fixed bound is met at some point. The organisation's key could grant a new share, which would be a new kind of notice.
+The organisation's key can sign a *renewal*, a new kind of notice that gives one officer 256 more. It spreads like any other, and the officer keeps their key and their groups.
+
+Without that key no fix is possible. An officer's 257th notice has the same bytes as their thief's, so a node that takes the one has no bound on the other. A share that grew with time would differ from node to node, and would grow for the thief too.
+To exempt the revocations of devices that the organisation's key has enrolled would bound the disk, but would let one thief shut out everybody.
 
 ## Cost
 
-None.
+A new kind of notice. The thief of a renewed officer has what is left of all their shares.
 
 ## Tests
 
-`lost::known_issue_an_officer_who_has_signed_256_notices_can_revoke_another_device`.
+`lost::an_officer_whom_the_organisations_key_renews_can_revoke_again_and_no_officer_can_renew`. What has no fix is `lost::known_issue_an_officer_who_has_signed_256_notices_can_revoke_another_device`.
 
 ## Attempts to break it
 

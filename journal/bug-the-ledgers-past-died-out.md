@@ -29,14 +29,12 @@ What is left has [its own file](bug-a-past-that-no-disk-has.md).
 A new request, `Past`. A joiner receives the whole ledger: 0.5 to 1.0 MB after 2,000 updates in a group of 100, as backlog, beside the 28 to 64 KB that it needs to agree.
 Every disk keeps every update, and a summary for each 3,000 to 8,000 of them.
 
-**In a very old group it costs more than its bound, and that is open.** `lasting::known_issue_and_so_it_does_after_thirty_thousand` fails since this fix: the joiner fetched 19.85 MB after it had agreed.
-The bound, which came with the fix, is about 18.8 MB there: 600 bytes an update, 50 a leaver, and twice what a new group takes. It has not been changed.
-The cause has not been traced. Each stretch comes with a summary, which grows with those who have left, so the two tests of 100,000 updates need running again too. Those two are too long for CI.
+In a very old group it cost [more than its bound](bug-the-past-came-with-too-many-summaries.md) at first.
 
 ## Tests
 
 `past::*`, which has the cases that first showed it. They now pass, and fail with the fetch taken out. `summaries::a_long_past_is_fetched_whole_in_stretches_that_stay_short` and
-`summaries::a_member_learns_who_has_joined_the_other_side_of_a_schism_however_old_that_is` are among the ledger's unit tests. `lasting` bounds the cost, and holds at 2,000 updates but [not at 30,000](#cost).
+`summaries::a_member_learns_who_has_joined_the_other_side_of_a_schism_however_old_that_is` are among the ledger's unit tests. `lasting` bounds the cost, at 2,000 updates and at 30,000.
 The two long splits that showed it are in `scenarios/regressions`, and now keep every promise.
 
 ## Attempts to break it

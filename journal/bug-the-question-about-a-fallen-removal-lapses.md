@@ -1,6 +1,6 @@
-# The question about a fallen removal lapses, and its starter writes to that person unasked
+# The question about a fallen removal lapsed, and its starter wrote to that person unasked
 
-**Open.** Security.
+**Fixed.** Security.
 
 ## How it showed
 
@@ -9,19 +9,22 @@ Invited back, it was asked about that person. Then it heard from the first side.
 
 ## Cause
 
-A question is about one seat, and lapses once its person has a later one. A later seat [raises a question of its own](bug-a-removal-missed-a-later-seat.md) only beside a removal that the ledger holds or is just dropping, and this one was dropped before.
+A question was about one seat, and lapsed once its person had a later one. A later seat [raises a question of its own](bug-a-removal-missed-a-later-seat.md) only beside a removal that the ledger holds or is just dropping, and this one was dropped before.
 
-## What was tried
+## Fix
 
-No fix yet. Left to try: carry an open question over to a later seat, unless whoever gave that had been told of the fallen removal.
+The node notes whose removal its ledger lacks, and asks about any seat that such a person has, however late. That ends when its user withdraws, removes or invites them, when the removal arrives after all, or when another member
+repeats it who had been told that it fell. The ledger then shows again whether an invitation has seen it.
+
+It also covers a person who was out by someone else's removal when this one fell, so that there was nothing to ask about at first.
 
 ## Cost
 
-None.
+In that last case nothing shows whether an invitation is the later, so the node asks once even about one that is made weeks after. One more map on the disk.
 
 ## Tests
 
-`missed_removals::known_issue_the_question_about_a_fallen_removal_outlasts_word_of_an_earlier_invitation`, which fails as expected.
+`missed_removals::the_question_about_a_fallen_removal_outlasts_word_of_an_earlier_invitation` is the case that showed it, and failed before. The two tests after `fallen` in that file hold the other case, and that a repeat ends the asking.
 
 ## Attempts to break it
 

@@ -361,3 +361,17 @@ Two tests asserted that a member who claims a node's messages [holds up a plain 
   The liar is then passed over as well as removed, since in doubt a removal accounts for nobody.
 
 The simulator now tells a node whose disk it has replaced that its identity is old, as the program does. The fuzzer draws the new fields and frames.
+## Every member is asked about a missed removal
+
+`missed_removals::a_removal_that_is_withdrawn_leaves_the_later_seat_and_is_not_asked_about_again` demanded that the inviter is asked nothing, which was the hole. It now demands that all four are asked, and that none is asked again.
+
+## A schism no longer removes anyone
+
+These expected [a removal that nobody had asked for](bug-a-schism-removes-people-unasked.md). In each, a user now removes whom the node names, and what was demanded afterwards is unchanged:
+`camps::people_with_a_seat_on_each_side_of_a_schism_keep_only_the_one_where_they_are` and `camps::a_schism_waits_a_little_for_a_member_of_both_sides_and_then_parts_without_it`, both within the same ten seconds;
+`camps::a_member_of_the_other_side_stays_removed_when_its_remover_gives_way`; and `recruit_a_later_joiner` of the attacks on the ledger.
+
+The test of a side whose admins are gone demanded that it stops listing someone by itself, which the test of unasked removals forbids. Its replacement, with the same set-up, demands that the person is named, that the side can talk, and that a claimant can remove them.
+
+The drill's user and that of `churn` remove whoever is named, too. The verdict and the check from outside are unchanged, but the drill's removal is a call, so the ten seconds begin again with it, which they did not with a node's own.
+`churn` checks for rest before anyone is removed. It now also demands that both sides say so by then, and that nobody is named who is in the same epoch. If no admin can remove them, its user claims to be one, and waits the hour.

@@ -12,6 +12,7 @@ pub fn judge(run: &mut Run) {
     check_both_sides_say_so(run);
     // One side's removals can put more people with the other.
     (0..3).for_each(|_| remove_the_parted(run));
+    claim_to_remove_the_parted(run);
     check_standings(run);
     // A node may name more people once the first have been passed over.
     (0..3).for_each(|_| pass_over_the_unheard(run));
@@ -80,6 +81,19 @@ fn remove_the_parted(run: &mut Run) {
         }
     }
     run.pass(10_000 * u64::from(is_anyone_parted));
+}
+
+/// Where no admin has done so, the users claim to be one.
+fn claim_to_remove_the_parted(run: &mut Run) {
+    let group = run.group;
+    for node in run.running() {
+        if run.mesh.group(node, group).is_some_and(|view| !view.parted.is_empty()) {
+            let done = run.mesh.call(node, |node, now| node.claim_admin(now, group));
+            run.log(format!("n{node} CALL claim {done:?}"));
+            run.pass(3_630_000);
+            remove_the_parted(run);
+        }
+    }
 }
 
 /// A member is in one epoch with all whom it lists, unless it says that its join was refused.

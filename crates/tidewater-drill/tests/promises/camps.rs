@@ -230,8 +230,7 @@ fn known_issue_two_sides_that_have_removed_each_other_become_one_group_again() {
 
 /// Node 3 has a seat on each side, and stays with node 1. The only admin on node 2's side is gone.
 #[test]
-#[should_panic(expected = "node 2 still lists node 3")]
-fn known_issue_a_side_whose_admins_are_gone_stops_listing_the_members_of_the_other() {
+fn a_side_whose_admins_are_gone_names_the_members_of_the_other_and_a_claimant_removes_them() {
     let (mut mesh, group) = settled(4, 2);
     mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
     for (founder, other) in [(0, 1), (1, 0)] {
@@ -247,5 +246,14 @@ fn known_issue_a_side_whose_admins_are_gone_stops_listing_the_members_of_the_oth
     mesh.heal();
     mesh.run_for(secs(30));
     assert_eq!(mesh.standing(2, group), Some(Standing::Schism));
+    assert_eq!(parted(&mesh, 2, group), NodeSet::from([3]));
+    mesh.command(2, |node, now| node.refresh(now, group));
+    mesh.send(2, group, "still here");
+    mesh.wait_for(secs(10), |mesh| mesh.inbox(3, group) == ["still here"]);
+
+    mesh.command(2, |node, now| node.claim_admin(now, group));
+    mesh.run_for(secs(3630));
+    remove_the_parted(&mut mesh, [2], group);
+    mesh.run_for(secs(10));
     assert!(!mesh.roster(2, group).contains(3), "node 2 still lists node 3");
 }
