@@ -138,6 +138,32 @@ fn two_sides_that_list_each_others_people_come_to_rest_say_so_and_deliver_what_i
     }
 }
 
+/// So much loss makes messages yield to keys, and each side takes a while to give up on the other's.
+#[test]
+#[should_panic(expected = "is still owed messages")]
+fn known_issue_what_is_owed_crosses_a_schism_in_fifteen_seconds_on_lossy_links() {
+    let link = LinkKeys { loss: Some(0.2), ..crate::reference_link() };
+    let (mut mesh, group) = settled_on(Script::start_with(1, 10, link), 2);
+    mesh.partition([NodeSet::from([0, 2, 4, 6, 8]), NodeSet::from([1, 3, 5, 7, 9])]);
+    for (founder, other) in [(0, 1), (1, 0)] {
+        mesh.remove(founder, group, other);
+        (2..10).for_each(|guest| _ = mesh.add(founder, group, guest));
+    }
+    mesh.run_for(secs(30));
+    for count in 0..20 {
+        mesh.commit(count % 2, group, 1);
+        mesh.send(count % 2, group, &format!("message {count}"));
+        mesh.run_for(secs(1));
+    }
+
+    mesh.heal();
+    mesh.run_for(secs(15));
+    let owed = |mesh: &Script| (2..10).find(|&it| mesh.inbox(it, group).len() < 20);
+    let late = owed(&mesh);
+    mesh.wait_for(secs(45), |mesh| owed(mesh).is_none());
+    assert_eq!(late, None, "a reader is still owed messages");
+}
+
 /// Node 2 has kept its seat on both sides, so its word would count on both.
 #[test]
 fn a_schism_waits_a_little_for_a_member_of_both_sides_and_then_parts_without_it() {
