@@ -14,6 +14,8 @@ pub struct Detector {
     struck_at: Instant,
     /// Whether the links lose so much that those may well be chance.
     pub may_be_chance: bool,
+    /// Whether the last may have been a queue's doing.
+    pub may_be_queued: bool,
     pub first_struck_at: Option<Instant>,
     /// Once frames are no longer repeated: the pings that it has missed since.
     missed_pings: Option<u8>,
@@ -32,6 +34,7 @@ impl Detector {
             strikes: 0,
             struck_at: Instant::default(),
             may_be_chance: false,
+            may_be_queued: false,
             first_struck_at: None,
             missed_pings: None,
             answered_at: None,
@@ -95,6 +98,7 @@ impl Detector {
         (self.strikes, self.struck_at) = (self.strikes.saturating_add(1), now);
         self.first_struck_at.get_or_insert(now);
         self.may_be_chance = self.strikes < tries.saturating_sub(tuning::SUSPECT_STRIKES);
+        self.may_be_queued = is_congested;
         self.missed_pings = match self.missed_pings {
             None => (self.strikes >= tries).then_some(0),
             Some(missed) => Some(missed.saturating_add(u8::from(!is_congested))),

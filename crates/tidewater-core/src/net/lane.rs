@@ -209,6 +209,11 @@ impl Lane {
         self.unheard += bytes;
     }
 
+    /// A sounding has been answered, so what is not has not merely been delayed.
+    pub fn end_backoff(&mut self) {
+        self.backoff = 0.0;
+    }
+
     pub fn on_acked(&mut self, sent_at: Instant, bytes: usize) {
         (self.unheard, self.backoff) = (0, 0.0);
         self.delivered += bytes as f32 / tuning::DELIVERY_MEMORY.as_secs_f32();

@@ -44,6 +44,12 @@ impl Finds {
         }
     }
 
+    /// Forgets those who are no longer `missing`, and says whether any are left.
+    pub fn keep(&mut self, missing: &BTreeSet<PersonId>) -> bool {
+        self.people.retain(|person| missing.contains(person));
+        !self.people.is_empty()
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         earliest([Some(self.until), self.next_check()])
     }
@@ -90,6 +96,13 @@ mod tests {
             finds.on_echo(now + trip, sounded, trip, USUAL);
         }
         finds.until - Instant(0)
+    }
+
+    #[test]
+    fn there_is_no_wait_for_those_who_are_no_longer_missing() {
+        let mut finds = Finds::new(Instant(0), person(0), WAIT, 48);
+        finds.add(person(1));
+        assert!(finds.keep(&[person(1), person(2)].into()) && !finds.keep(&[person(2)].into()));
     }
 
     #[test]

@@ -90,6 +90,10 @@ impl Places {
         self.members.get(&person).map_or(UNCLAIMED, |member| member.place)
     }
 
+    pub fn has_member(&self, person: PersonId) -> bool {
+        self.members.contains_key(&person)
+    }
+
     /// Stands for the /24 or the /64 in a member's profile, which is the finer level of place.
     pub fn subnet(&self, person: PersonId) -> u32 {
         self.members.get(&person).map_or(0, |member| member.subnet)

@@ -165,7 +165,10 @@ pub(super) fn link_fault(fault: &LinkFault) -> Option<Fault> {
         LinkFault::Heal => Some(Fault::Heal),
         LinkFault::Hold(nodes) => Some(Fault::Hold(list(nodes))),
         LinkFault::Release(nodes) => Some(Fault::Release(list(nodes))),
-        LinkFault::EndSetUp | LinkFault::SetLink(_) | LinkFault::Roam(..) => None,
+        LinkFault::EndSetUp
+        | LinkFault::SetLink(_)
+        | LinkFault::Rewire(_)
+        | LinkFault::Roam(..) => None,
     }
 }
 

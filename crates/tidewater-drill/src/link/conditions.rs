@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::{ChannelId, Layout};
 use crate::{
     NodeIndex,
-    scenario::{CellIndex, ChannelKeys, LinkKeys, NodeSet},
+    scenario::{Between, CellIndex, ChannelKeys, LinkKeys, NodeSet},
     time::{self, Micros},
 };
 
@@ -32,6 +32,8 @@ pub enum LinkFault {
     Release(NodeSet),
     /// Changes these figures of the default link.
     SetLink(LinkKeys),
+    /// Replaces the exceptions to the default link, which must add no pipe and no shorter delay.
+    Rewire(Vec<Between>),
     /// These nodes are in this cell from now on.
     Roam(NodeSet, CellIndex),
 }
@@ -90,6 +92,7 @@ impl Conditions {
                 }
             }
             LinkFault::SetLink(keys) => self.link = keys.over(self.link),
+            LinkFault::Rewire(between) => self.layout.between.clone_from(between),
             LinkFault::Roam(nodes, to) => {
                 nodes.iter().for_each(|node| self.places[node as usize] = *to)
             }

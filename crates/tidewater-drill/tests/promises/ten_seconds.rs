@@ -43,7 +43,7 @@ fn formed(seed: u64, nodes: NodeIndex, loss: f64, between: &[String]) -> (Script
 }
 
 /// From when all are in one epoch, and stay in one for twelve seconds. It gives up after two minutes.
-fn time_to_agree(mesh: &mut Script, group: GroupId, nodes: NodeIndex) -> Duration {
+pub fn time_to_agree(mesh: &mut Script, group: GroupId, nodes: NodeIndex) -> Duration {
     let step = Duration::from_millis(100);
     let (mut waited, mut agreed_at) = (Duration::ZERO, Duration::ZERO);
     while waited < agreed_at + secs(12) && waited < secs(120) {
@@ -55,7 +55,7 @@ fn time_to_agree(mesh: &mut Script, group: GroupId, nodes: NodeIndex) -> Duratio
 }
 
 #[track_caller]
-fn assert_in_time(times: impl Iterator<Item = Duration>) {
+pub fn assert_in_time(times: impl Iterator<Item = Duration>) {
     for (run, time) in times.enumerate() {
         println!("run {run}: {time:?}");
         assert!(time < secs(10), "they agreed late in run {run}, after {time:?}");
@@ -137,6 +137,11 @@ fn chain(seed: u64, nodes: NodeIndex, length: NodeIndex, loss: f64) -> Duration 
 #[test]
 fn a_group_of_12_that_has_just_become_a_chain_resolves_a_fork() {
     assert_in_time((1..=8).map(|seed| chain(seed, 12, 10, 0.05)));
+}
+
+#[test]
+fn so_does_one_whose_links_lose_a_quarter_of_all_datagrams() {
+    assert_in_time((1..=24).map(|seed| chain(seed, 12, 10, 0.25)));
 }
 
 #[test]

@@ -30,16 +30,19 @@ impl Record {
         self.misses = self.misses << 1 | 1;
     }
 
-    /// A flight has been answered, by an ack that took this `trip`. Only a `witness` can show a jam.
+    /// A flight has been answered, by an ack that took this `trip`, and was `held` for some of it.
+    /// Only a `witness` can show a jam.
     pub fn on_answer(
         &mut self,
         now: Instant,
-        (flight, trip): (&Flight, Duration),
+        (flight, trip, held): (&Flight, Duration, Duration),
         (distance, witness): (&Distance, Option<SocketAddr>),
         governor: &mut Governor,
     ) {
+        // A relayed way has no floor of its own for long, and the jitter of several links.
+        let has_queue =
+            flight.is_direct && governor.shows_queue(distance, trip.saturating_sub(held));
         // An old flight's own ack was lost. That is as bad as a delay if a queue has dropped it.
-        let has_queue = governor.shows_queue(distance, trip);
         let taken = if has_queue { now - flight.sent_at } else { trip };
         let lateness = governor.lateness(taken, self.trip);
         self.trip = trip.min(self.trip + tuning::OWN_TRIP_CREEP).min(tuning::LONGEST_OWN_TRIP);

@@ -78,6 +78,21 @@ fn a_path_that_is_cut_is_no_jam_and_is_found_at_once_when_it_is_back() {
 }
 
 #[test]
+fn nor_is_the_end_of_a_cut_on_a_link_with_much_jitter() {
+    let mut mesh = mesh(300);
+    (mesh.delay, mesh.jitter) = (ms(20), ms(20));
+    talk(&mut mesh, 90);
+    mesh.cut(crosses);
+    talk(&mut mesh, 10);
+    mesh.heal();
+    for _ in 0..3 {
+        talk(&mut mesh, 1);
+        let jammed = mesh.nets.iter().filter(|net| net.jam(mesh.now) == Jam::Present).count();
+        assert!(jammed <= NODES / 10, "{jammed}");
+    }
+}
+
+#[test]
 fn a_link_that_only_loses_much_is_no_jam() {
     let mut mesh = mesh(300);
     mesh.loss = 0.25;
