@@ -1,29 +1,23 @@
-# When a jammer stops, the members of a large mesh now and then flood their own radios
+# When a jammer stopped, each member of a large group passed every message to every other
 
-**Open.** Lateness.
+**Fixed.** Lateness.
 
 ## How it showed
 
-In `scenarios/blackout.toml`, simulated, seed 7001, agreement took 12.5 s after the jammer stopped. Nothing was lost, and everything was shown.
-
-| seed 7001 | settled in, s | p99, s | air, MB |
-|---|--:|--:|--:|
-| with [the brake](bug-a-thin-link-stayed-jammed.md) | 12.5 | 4.8 | 591 |
-| older code, with no brake | 3.3 | 0.19 | 156 |
-| slightly newer code, with the brake off | 1.2 | 0.22 | 165 |
-
-Seeds 7002 to 7004 held with the brake, with a p99 of 0.20 to 0.24 s.
+In `scenarios/blackout.toml`, simulated, seed 7001, agreement took 12.5 s after the jammer stopped, and the run took 591 MB of air where others take 160. Nothing was lost, and everything was shown.
 
 ## Cause
 
-Not found. All of the excess came after the jammer, and 434 MB of the whole were first sends, of 750 bytes on average. So it is probably backlog that is fetched many times,
-as [on a thin pipe](bug-a-backlog-crosses-a-thin-pipe-many-times.md). Any change gives a seed another run, so the table does not prove that the brake is to blame.
+It was neither backlog nor the brake. In the first second after the jammer the nodes queued a million pushes, of a few dozen messages.
 
-## What was tried
+Under the jammer each member had surveyed, found itself alone, and so become a gateway without a claim. It therefore kept its old label, as did all whom it missed. A gateway links at once to a missing member who
+has its own label, since those are meant to be a few, and its next claim ends the link. But these had no claim to make. So within 150 ms most members were links to most others, and a link is passed whatever is new.
 
-The jammer alone, among half the people, did not show it on three seeds. Nor did that with a quarter of the radio and twice the chat, on one.
+It takes a group that had a gateway before the jammer, as when one member is away. That is why few seeds showed it.
 
-**To try next.** Run ten seeds with the brake on and off, and count the frames of a bad one by kind, from 95 to 112 s. A bad run takes several times as long to simulate.
+## Fix
+
+Only a gateway that has made a claim does so (`Overlay::on_sign`). One that was alone links to the first whom it hears, and surveys, as it always did where it had no label.
 
 ## Cost
 
@@ -31,7 +25,9 @@ None.
 
 ## Tests
 
-`jams::known_issue_hundreds_agree_in_ten_seconds_after_a_jammer_stops` plays that seed, and takes minutes, since no cheap case is known. Any change to the network may let it pass by chance: then look for another seed before calling this fixed.
+- `heals::members_whom_a_jammer_had_left_alone_do_not_each_pass_every_message_to_every_other` plays `scenarios/jams/jammer.toml`, which takes 49 MB without the fix, and about 10 with it.
+- `overlay::tests::one_who_was_left_alone_does_not_link_to_everyone_who_is_back` fails without it too.
+- `jams::hundreds_agree_in_ten_seconds_after_a_jammer_stops` is the first case. It now keeps every promise, in 163 MB and with a p99 of 0.2 s. So did seed 22001.
 
 ## Attempts to break it
 

@@ -110,3 +110,21 @@ fn one_peer_who_answers_late_is_no_jam() {
         assert!(mesh.nets[FAR..].iter().all(|net| net.jam(mesh.now) != Jam::Present));
     }
 }
+
+#[test]
+fn a_fetch_of_keys_that_was_lost_does_not_wait_for_the_brake() {
+    let mut mesh = mesh(300);
+    let is_piped = |from, to, _: &[u8]| crosses(from, to);
+    mesh.shared = Some((Channel::new(PIPE_KBIT_S, s(2)), Box::new(is_piped)));
+    talk(&mut mesh, 20);
+    mesh.shared = None;
+    mesh.cut(crosses);
+    let request = || Outgoing { class: Class::Fetch, is_digest: true, ..outgoing(vec![3; 50]) };
+    (FAR..NODES).for_each(|node| mesh.send_with(node, node % FAR, request()));
+    mesh.run(ms(100));
+    mesh.heal();
+    mesh.run(s(5));
+    let requests = (0..FAR).flat_map(|node| mesh.frames(node)).filter(|it| it[0] == 3);
+    let count = requests.count();
+    assert!(4 * count >= 3 * (NODES - FAR), "{count}");
+}
