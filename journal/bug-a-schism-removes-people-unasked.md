@@ -19,13 +19,19 @@ The node now only names such a person, by the event `parted` and in the group's 
 
 The removal had also been what told that person of the schism, if only its own join was missing from the other ledger. Now both sides look for the deadlock from either end. A ledger that a whole side goes by is judged once.
 
+The first version of this had two faults of its own, which `churn` showed in 4 of 2,200 seeds. Someone who was out went to and fro between the two ledgers for ever, since each listed a member of the other side: it now
+[stops after the second time](../crates/tidewater-core/src/ledger/wavering.rs). And a person who was named could go on saying `member`, so a hello now tells them.
+
 ## Cost
 
-A tap for each such person, by one member. Until then a side lists people who never enter its epoch. The drill makes that tap, and the verdict's ten seconds then count from it. A new event, and a new field of a group.
+A tap for each such person, by one member. Until then a side [lists people who are not in its epoch](bug-a-side-lists-people-who-are-not-in-its-epoch.md). The drill makes that tap, and the verdict's ten seconds then count from it. A new event, and a new field of a group.
 
 ## Tests
 
 `camps::a_schism_removes_nobody_whom_no_user_has_named` failed before. `camps::two_sides_that_list_each_others_people_come_to_rest_say_so_and_deliver_what_is_owed` holds what must be so if nobody answers, and `churn` does for random histories.
+`camps::someone_who_is_out_is_not_drawn_to_and_fro_between_two_sides_that_list_each_others_people` and the seeds of `churn` in `the_rules_hold_in_schisms_whose_sides_list_each_others_people` fail without the two later fixes.
+
+On real processes, before those two, nobody was removed unasked on seeds 302, 303 and 511 to 513. But only 303 held altogether: three ended in a schism and agreed late, and two broke promise 22.
 
 ## Attempts to break it
 

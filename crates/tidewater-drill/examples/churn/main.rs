@@ -96,6 +96,13 @@ mod tests {
         check("0 20 --admins");
     }
 
+    /// In the first a node that is out wavered, and in the second one side said nothing.
+    #[test]
+    fn the_rules_hold_in_schisms_whose_sides_list_each_others_people() {
+        check("611222 1 --admins");
+        check("611127 1 --admins");
+    }
+
     #[test]
     fn the_rules_hold_with_lost_disks_and_many_summaries() {
         check("0 20 --disks --period 2");

@@ -88,8 +88,8 @@ fn people_with_a_seat_on_each_side_of_a_schism_keep_only_the_one_where_they_are(
     }
 }
 
-#[test]
-fn a_schism_removes_nobody_whom_no_user_has_named() {
+/// Node 2 is with node 0 and node 3 with node 1, and each has a seat on both sides.
+fn listed_on_both_sides() -> (Script, GroupId) {
     let (mut mesh, group) = settled(4, 2);
     mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
     for (founder, other) in [(0, 1), (1, 0)] {
@@ -97,11 +97,27 @@ fn a_schism_removes_nobody_whom_no_user_has_named() {
         (2..4).for_each(|guest| _ = mesh.add(founder, group, guest));
     }
     mesh.run_for(secs(20));
+    (mesh, group)
+}
+
+#[test]
+fn a_schism_removes_nobody_whom_no_user_has_named() {
+    let (mut mesh, group) = listed_on_both_sides();
     assert!(mesh.roster(0, group).contains(3));
 
     mesh.heal();
     mesh.run_for(secs(20));
     assert!(mesh.roster(0, group).contains(3), "node 3 was removed unasked");
+}
+
+/// The price of the test above, until a user answers.
+#[test]
+#[should_panic(expected = "lists someone who is in another epoch")]
+fn known_issue_everyone_whom_a_side_lists_is_in_its_epoch_ten_seconds_after_the_heal() {
+    let (mut mesh, group) = listed_on_both_sides();
+    mesh.heal();
+    mesh.run_for(secs(10));
+    assert!(mesh.agree(group, mesh.roster(0, group)), "it lists someone who is in another epoch");
 }
 
 /// Nobody answers. Each side goes on in an epoch of its own, and writes to all whom it lists.
@@ -136,6 +152,23 @@ fn two_sides_that_list_each_others_people_come_to_rest_say_so_and_deliver_what_i
         inbox.sort();
         assert_eq!(inbox, ["from 2", "from 3"], "at node {reader}");
     }
+}
+
+/// Node 2 is out on both sides, and each side lists a member of the other, whose word it takes.
+#[test]
+fn someone_who_is_out_is_not_drawn_to_and_fro_between_two_sides_that_list_each_others_people() {
+    let (mut mesh, group) = settled(5, 3);
+    mesh.partition([NodeSet::from([0, 2, 3]), NodeSet::from([1, 4])]);
+    for (founder, other) in [(0, 1), (1, 0)] {
+        [other, 2].into_iter().for_each(|whom| _ = mesh.remove(founder, group, whom));
+        (3..5).for_each(|guest| _ = mesh.add(founder, group, guest));
+    }
+    mesh.run_for(secs(20));
+    mesh.heal();
+    mesh.run_for(secs(60));
+    let told = mesh.events(2, group).len();
+    mesh.run_for(secs(120));
+    assert_eq!(mesh.events(2, group).len(), told);
 }
 
 /// So much loss makes messages yield to keys, and each side takes a while to give up on the other's.
