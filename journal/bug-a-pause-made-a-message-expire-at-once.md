@@ -12,11 +12,12 @@ The node found an old commit in its socket, and took that epoch for new because 
 
 ## Fix
 
-An epoch is not new if the head before it was entered a span ago or more, by either clock.
+An epoch is not new if the head before it was entered a span ago or more, by either clock. Nor is one that was pushed in the first 5 s after a sleep.
+A parent, or a push, vouches for an epoch only during that epoch's own span.
 
 ## Cost
 
-One commit after such a pause.
+One commit after such a pause. And one by a member who fetches the first epoch with a shorter time, and writes at once.
 
 ## Tests
 
@@ -24,4 +25,6 @@ One commit after such a pause.
 
 ## Attempts to break it
 
-None yet.
+A second reader broke the first fix, which went only by the head's span, in three ways. Each lost the message at all readers. The commit in the socket turned expiry on, or shortened it; two commits lay there, and the first made the second look new;
+or a node that had been cut off fetched the old child of its head from a member who had just started. All are mended: `expiry::so_is_one_from_a_node_that_wakes_to_a_shorter_time_or_to_several_commits`, of which 7 cases in 12 failed before,
+and `expiry::and_one_from_a_node_that_fetches_the_old_child_of_its_head`. Nobody has tried the mending yet.

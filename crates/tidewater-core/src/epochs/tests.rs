@@ -182,7 +182,9 @@ fn a_pushed_commit_is_all_that_it_takes_to_enter_and_fits_a_datagram_in_any_grou
         assert!(codec::encode(&(&commit, &key)).len() < 700);
 
         commit.updates.iter().for_each(|update| reader.keys.book.add(&mut reader.records, update));
-        assert!(reader.with(|keys, local| keys.learn_commit(local, from, &commit, key)).is_ok());
+        assert!(
+            reader.with(|keys, local| keys.learn_commit(local, from, &commit, key, true)).is_ok()
+        );
         assert!(reader.poll().commit.is_none());
         assert_eq!(reader.keys.sealing_epoch().map(|known| known.epoch.tag()), Some(tag));
     }
@@ -290,7 +292,7 @@ fn a_winner_whose_key_is_lost_is_committed_on_for_answers_and_never_for_silence(
     for is_answered in [false, true] {
         let [mut author, mut member, one, other] = group();
         let (commit, from, head) = (author.refresh(), author.id(), author.head());
-        _ = member.with(|keys, local| keys.learn_commit(local, from, &commit, None));
+        _ = member.with(|keys, local| keys.learn_commit(local, from, &commit, None, true));
         member.poll();
         member.now = member.now + tuning::KEY_DOUBT.at(TRIP);
         assert_eq!(member.keys.wants(member.now, TRIP)[0].holders.len(), 3);
@@ -328,7 +330,7 @@ fn refreshes_that_their_starter_commits_use_none_of_its_ration() {
     for _ in 0..100 {
         let commit = author.refresh();
         let key = author.with(|keys, local| keys.seal_for(local, commit.header.id().into(), to));
-        _ = reader.with(|keys, local| keys.learn_commit(local, from, &commit, key));
+        _ = reader.with(|keys, local| keys.learn_commit(local, from, &commit, key, true));
         reader.poll();
     }
     let is_taken = |_: &_| {
@@ -350,7 +352,7 @@ fn a_starter_whose_leaves_now_and_then_overtake_its_commits_is_no_flooder() {
             reader.take_leaves_of(&author);
         }
         let key = author.with(|keys, local| keys.seal_for(local, commit.header.id().into(), to));
-        _ = reader.with(|keys, local| keys.learn_commit(local, from, &commit, key));
+        _ = reader.with(|keys, local| keys.learn_commit(local, from, &commit, key, true));
         reader.poll();
     }
     assert_eq!(reader.keys.leaves.flooding(reader.now).count(), 0);

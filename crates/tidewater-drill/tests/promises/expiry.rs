@@ -324,6 +324,56 @@ fn a_message_from_a_node_that_was_paused_for_longer_is_shown() {
     assert_eq!(holders, [0, 1, 2]);
 }
 
+/// Those who are shown what node 3 writes as it wakes, long after it was sent a new time and commits.
+fn readers_after_a_pause(before_s: Option<u64>, refreshes: u32) -> Vec<NodeIndex> {
+    let (mut mesh, group) = settled(4, 4);
+    keep(&mut mesh, 0, group, before_s);
+    mesh.inflict(3, NodeFault::Pause);
+    mesh.command(0, |node, now| node.set(now, group, Setting::Keep(Some(KEEP_S as u32))));
+    for _ in 0..refreshes {
+        mesh.refresh(0, group);
+        mesh.run_for(ms(100));
+    }
+    mesh.run_for(ms(100));
+    mesh.partition([0..3, 3..4]);
+    mesh.send(0, group, "old");
+    mesh.run_for(secs(LIFE_S + 100));
+    mesh.heal();
+    mesh.inflict(3, NodeFault::Resume);
+    mesh.run_for(ms(5));
+    mesh.send(3, group, "fresh");
+    mesh.run_for(secs(60));
+    Vec::from_iter((0..3).filter(|&node| has(&mesh, node, group, "fresh")))
+}
+
+#[test]
+fn so_is_one_from_a_node_that_wakes_to_a_shorter_time_or_to_several_commits() {
+    let times = [None, Some(24 * 3600), Some(KEEP_S)];
+    let cases = times.into_iter().flat_map(|before_s| (0..4).map(move |it| (before_s, it)));
+    let lost = cases.filter(|&(before_s, it)| readers_after_a_pause(before_s, it) != [0, 1, 2]);
+    assert_eq!(Vec::from_iter(lost), []);
+}
+
+/// Node 2 has been off since the time was chosen, and is the first whom node 3 hears again.
+#[test]
+fn and_one_from_a_node_that_fetches_the_old_child_of_its_head() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.commit(3, group, 1);
+    mesh.partition([0..3, 3..4]);
+    keep(&mut mesh, 0, group, Some(KEEP_S));
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.send(0, group, "old");
+    mesh.run_for(secs(LIFE_S + 100));
+    mesh.partition([0..2, 2..4]);
+    mesh.inflict(2, NodeFault::Start);
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, 2..4));
+    mesh.send(3, group, "fresh");
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert!((0..3).all(|node| has(&mesh, node, group, "fresh")));
+}
+
 #[test]
 fn a_message_after_a_short_pause_is_kept_for_its_time() {
     let (mut mesh, group, _) = write_after_a_pause(50);
