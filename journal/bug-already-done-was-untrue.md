@@ -24,4 +24,5 @@ Such a word comes later. After a lost disk it may wait for the user to pass some
 
 ## Attempts to break it
 
-None yet.
+A second reader had the user invite that person while the removal still waited, as it can for hours. The older removal then ended the new seat. An invitation now closes this node's waiting removals of that person as already done:
+`missed_removals::a_removal_that_waits_does_not_undo_its_own_users_later_invitation` fails without that. Someone else's invitation in that time is still undone, since the node can't tell when it was made.

@@ -2,7 +2,7 @@
 
 use tidewater_core::{
     GroupId,
-    api::{Standing, UpdateState},
+    api::{Refusal, Standing, UpdateState},
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
 
@@ -102,6 +102,27 @@ fn a_removal_is_not_called_already_done_before_every_member_has_been_heard() {
     mesh.wait_for(secs(60), |mesh| mesh.update(0, group, removal) != UpdateState::Pending);
     assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
     mesh.converge(group, 0..3);
+}
+
+/// Node 0 can't hear node 2, so its removal still waits when its user has thought better of it.
+#[test]
+fn a_removal_that_waits_does_not_undo_its_own_users_later_invitation() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.run_for(secs(1));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.remove(1, group, 3);
+    mesh.run_for(secs(5));
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.restart(0, NodeFault::Restore);
+    let removal = mesh.remove(0, group, 3);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Pending);
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(10));
+    mesh.inflict(2, NodeFault::Start);
+    mesh.converge(group, 0..4);
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Refused(Refusal::AlreadyDone));
 }
 
 /// Node 0 leaves, and node 1 is lost. So the removal reaches nobody, and node 0 drops it when it is
