@@ -24,4 +24,4 @@ A message may name 16 others, not four.
 
 ## Attempts to break it
 
-None yet.
+A second reader found nothing, by reading only.

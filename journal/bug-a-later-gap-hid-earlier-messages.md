@@ -26,4 +26,5 @@ The 80 random runs that first showed it pass now, and so do 800 new ones. The pa
 
 ## Attempts to break it
 
-None yet.
+A second reader ran 200 random histories with four choices of expiry, splits, pauses and power cuts, and then wiped a reader in half of them and cut its power six times. Every message that was kept for good was shown in its turn.
+By reading, a liar can't keep that loop going, since each turn takes one waiting message or one gap away.

@@ -24,4 +24,5 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader tried it with a backup that already had twelve other messages, at eight timings. It held.
+By reading, a peer who has gained as many as it lost by its next page is not noticed. Another holder still gives those messages.

@@ -26,4 +26,4 @@ The other three of `written_times` cover a time that is shortened, four such sen
 
 ## Attempts to break it
 
-None yet.
+A second reader ran 200 random histories in which five members chose among three times and none, and wrote, while they were cut off, paused and killed. No message was gone before the time that it was written with, and all agreed in the end.

@@ -28,4 +28,4 @@ On 30 seeds of that network that were not tuned on, a message was still unsent a
 
 ## Attempts to break it
 
-None yet.
+A second reader found nothing, by reading only.

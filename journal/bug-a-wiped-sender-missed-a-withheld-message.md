@@ -25,4 +25,4 @@ A start waits for two pulls from a member who is withholding hundreds of its mes
 
 ## Attempts to break it
 
-None yet.
+A second reader found nothing against it, by reading only. A message that waits for its epoch's ledger is not named either, but its holder then lacks the sender's join.

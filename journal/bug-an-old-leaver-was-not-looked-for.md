@@ -24,4 +24,4 @@ The dead are looked for now and then, for good. The more there are, the longer i
 
 ## Attempts to break it
 
-None yet.
+A second reader found nothing, by reading only.

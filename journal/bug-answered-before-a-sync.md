@@ -24,4 +24,4 @@ A checkpoint of the index for each read mark and dismissal.
 
 ## Attempts to break it
 
-None yet.
+A second reader found nothing, by reading only.

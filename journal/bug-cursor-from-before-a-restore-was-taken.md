@@ -24,4 +24,4 @@ Cursors pass 2^53 after some 60,000 starts. They were always 64 bits.
 
 ## Attempts to break it
 
-None yet.
+A second reader looked for a place where the larger cursors would be rounded or overflow, by reading only. The page keeps them as strings.

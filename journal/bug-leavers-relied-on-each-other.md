@@ -27,4 +27,4 @@ fail without the fix, the second in 5 seeds of 60. The random runs that first sh
 
 ## Attempts to break it
 
-None yet.
+A second reader ran 200 random histories of removals, invitations, splits and power cuts, after which all four holders left and deleted the group, together or apart. The member who had been off always got its message.

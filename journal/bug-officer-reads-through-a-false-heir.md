@@ -28,4 +28,4 @@ The second is now also stopped by [leaving the false ledger](bug-false-summary-c
 
 A second reader broke the first fix, which went by the people known at the first loss of a seat: a newcomer's first ledger can be the false one. That is the last test.
 Another broke the mending. A later joiner with a revoked officer's key [led a newcomer to a false ledger](bug-false-summary-captures-a-wiped-node.md), and got the key of an epoch from before its own join. A node that has gone over now knows nobody at first hand:
-`summaries::nor_through_a_newcomer_whom_a_later_one_has_led_to_a_false_summary`, which failed before. Nobody has tried that mending yet.
+`summaries::nor_through_a_newcomer_whom_a_later_one_has_led_to_a_false_summary`, which failed before. A third found nothing against that mending, by reading only.

@@ -24,4 +24,4 @@ Someone who was lately removed can hold such a node up for longer. They are name
 
 ## Attempts to break it
 
-None yet.
+A second reader found nothing, by reading only.

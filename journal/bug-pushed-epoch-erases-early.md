@@ -24,4 +24,4 @@ Each reader of an epoch can have its messages kept for their time once more. The
 
 ## Attempts to break it
 
-A second reader broke the first fix, by which any late message started the time again: a removed member kept a shelf for ever. That is the second test. Nobody has tried the mending yet.
+A second reader broke the first fix, by which any late message started the time again: a removed member kept a shelf for ever. That is the second test. Another found nothing against the mending, by reading and in 200 random histories without liars.

@@ -24,4 +24,4 @@ One more round of hellos after a tap, and another tap if someone has gone away m
 
 ## Attempts to break it
 
-None yet.
+A second reader found nothing, by reading only.

@@ -26,4 +26,4 @@ A device that is off keeps messages longer: twice as long if it runs for half of
 
 ## Attempts to break it
 
-None yet.
+A second reader found no way from a wall clock to an erasure, by reading only.

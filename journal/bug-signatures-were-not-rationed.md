@@ -25,4 +25,4 @@ Beyond the first 30,000 updates, untouched groups fetch about 4,000 a second bet
 
 ## Attempts to break it
 
-None yet.
+A second reader found nothing new, by reading only.

@@ -24,4 +24,4 @@ On a strained channel, a group that has yet to be accepted has no such precedenc
 
 ## Attempts to break it
 
-None yet.
+A second reader found nothing, by reading only.

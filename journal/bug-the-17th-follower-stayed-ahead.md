@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader found nothing, by reading only.

@@ -25,4 +25,4 @@ The verdict's `order::so_does_one_whose_word_and_return_are_in_one_sync`, which 
 
 ## Attempts to break it
 
-None yet.
+A second reader found nothing, by reading only.

@@ -322,7 +322,9 @@ The same reader found the gate's new argument and the changed `stalling` test as
 The verdict's `had_no_epoch` now also holds for a word with no epoch whose starter [came back in the same sync](bug-verdict-misread-a-word-beside-a-return.md). Such a word was always called untrue. It is now held to the rule for starters who are out.
 ## A second reading of the rest
 
-Someone who had written none of them compared every change above that nobody had read with the old test, up to 8fe3c99. Five were looser, and are no longer. Nobody else has read these tightenings.
+Someone who had written none of them compared every change above that nobody had read with the old test, up to 8fe3c99. Five were looser, and are no longer. Another reader has read these tightenings, and found each stricter than what it replaced.
+The outside check passed with them once, and so did `trouble.test.js`. In 12 more runs on two busy cores, the ring came within 0.4 s of its 3.
+By reading, check 15 could now blame a node wrongly, if a split came between a fall and the word of it and the target was removed again in that split. No settled removal fell in that run.
 
 | test | how it was looser | what was done |
 |---|---|---|
