@@ -1,6 +1,11 @@
 //! Names for things. Each is a few bytes on the wire and on disk, and hex to people and JSON.
 
-use std::{cmp::Ordering, fmt, str::FromStr};
+use std::{
+    cmp::Ordering,
+    fmt,
+    net::{IpAddr, SocketAddr},
+    str::FromStr,
+};
 
 use data_encoding::HEXLOWER_PERMISSIVE as HEX;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -140,5 +145,18 @@ impl GroupId {
     /// this way goes to every group that it may mean.
     pub(crate) fn short(self) -> [u8; 4] {
         [self.0[0], self.0[1], self.0[2], self.0[3]]
+    }
+}
+
+/// The /24 or the /64 that an address is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Subnet(pub u64);
+
+impl Subnet {
+    pub fn of(address: SocketAddr) -> Subnet {
+        Subnet(match address.ip().to_canonical() {
+            IpAddr::V4(ip) => u64::from(ip.to_bits() >> 8),
+            IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
+        })
     }
 }

@@ -60,6 +60,8 @@ pub struct Brake {
     /// When an answer last met a queue, and until when the deepest may stand.
     queued_at: Option<Instant>,
     deep_until: Instant,
+    /// When one that was deep was last borne out.
+    deep_at: Option<Instant>,
     /// Where the last sign came from, and the last from anywhere else.
     witnesses: [Option<(SocketAddr, Instant)>; 2],
     is_borne_out: bool,
@@ -87,6 +89,11 @@ impl Brake {
     /// Whether answers have lately been so late that the next may be to something long ago.
     pub fn has_met_deep_queue(&self, now: Instant) -> bool {
         now < self.deep_until
+    }
+
+    /// Whether that has been so in the last minutes.
+    pub fn recalls_deep_queue(&self, now: Instant) -> bool {
+        self.deep_at.is_some_and(|at| now - at < tuning::JAM_MEMORY)
     }
 
     /// The time between two bets that are lost.
@@ -170,6 +177,9 @@ impl Brake {
         // One peer who is slow, or makes out that it is, is no jam. Nor is loss with no queue.
         let has_queue = self.queued_at.is_some_and(|at| now - at < tuning::WITNESS_MEMORY);
         self.is_borne_out = self.note_witness(now, from) && has_queue;
+        if self.is_borne_out && late > tuning::DEEP_QUEUE {
+            self.deep_at = Some(now);
+        }
         let most = match self.is_borne_out {
             true => tuning::MOST_LEVEL,
             false if has_queue => tuning::LONE_LEVEL,

@@ -9,7 +9,11 @@ use std::{net::SocketAddr, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use super::{link::OVERHEAD_BYTES, tuning};
-use crate::{codec, ids::PersonId, time::Instant};
+use crate::{
+    codec,
+    ids::{PersonId, Subnet},
+    time::Instant,
+};
 
 /// The start of a person's ID: too long to forge a match for, which would only win a relay's copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +54,10 @@ impl Way {
             Way::Direct(address) => Some(address),
             Way::Relayed(_) => None,
         }
+    }
+
+    pub fn subnet(&self) -> Option<Subnet> {
+        self.address().map(Subnet::of)
     }
 
     /// Whether this person may be at its other end. An address could be anyone's.

@@ -9,12 +9,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::{IpAddr, SocketAddr},
+    net::SocketAddr,
 };
 
 use serde::{Deserialize, Serialize};
 
-use crate::{api::MAX_MEMBERS, codec, epochs::roster::Roster, ids::PersonId, positions::Positions};
+use crate::{
+    api::MAX_MEMBERS,
+    codec,
+    epochs::roster::Roster,
+    ids::{PersonId, Subnet},
+    positions::Positions,
+};
 
 /// Names a place: a serial, and then the start of its gateway's ID.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,6 +74,8 @@ struct Member {
     /// Its label, if that has a gateway.
     place: Label,
     subnet: u32,
+    /// Whether it has changed its subnet since it was given its label.
+    has_moved: bool,
     /// Whether it was in this node's place when it was last not missing.
     was_at_home: bool,
 }
@@ -107,6 +115,21 @@ impl Places {
     /// Everyone, in order of ID, with their place.
     pub fn members(&self) -> impl Iterator<Item = (PersonId, Label)> {
         self.members.iter().map(|(&person, member)| (person, member.place))
+    }
+
+    /// Whether the subnets tell two sides apart, but for a few who have moved or met a queue.
+    pub fn are_subnets_apart(&self, sides: impl Iterator<Item = (PersonId, bool)>) -> bool {
+        let mut subnets = BTreeMap::<u32, [usize; 2]>::new();
+        sides.for_each(|(it, side)| {
+            subnets.entry(self.subnet(it)).or_default()[usize::from(side)] += 1
+        });
+        let sum = |count: fn(&[usize; 2]) -> usize| subnets.values().map(count).sum::<usize>();
+        2 * sum(|it| it[0].min(it[1])) < sum(|it| it[0]).min(sum(|it| it[1]))
+    }
+
+    /// Each member's gateway. A claim that only says who is missing leaves that as it is.
+    pub fn map(&self) -> Vec<Option<PersonId>> {
+        self.members.values().map(|member| self.gateways.get(&member.place).copied()).collect()
     }
 
     /// The places that have been claimed, and by whom.
@@ -159,7 +182,7 @@ impl Places {
             for claimed in claim.members.within(roster.len()).map(person) {
                 let Some(member) = self.members.get_mut(&claimed) else { continue };
                 if member.label < claim.label {
-                    (member.label, is_new) = (claim.label, true);
+                    (member.label, member.has_moved, is_new) = (claim.label, false, true);
                     if claimed == me {
                         self.missing = claim.missing.within(roster.len()).map(person).collect();
                         self.is_lost = self.missing.contains(&me);
@@ -183,10 +206,29 @@ impl Places {
         for (person, address) in members {
             let (old, subnet) = (before.get(&person), address.map_or(0, subnet));
             changed += usize::from(old.is_none_or(|old| old.subnet != subnet));
-            self.members.insert(person, Member { subnet, ..old.copied().unwrap_or_default() });
+            let has_moved = old.is_some_and(|old| old.has_moved || old.subnet != subnet);
+            let old = old.copied().unwrap_or_default();
+            self.members.insert(person, Member { subnet, has_moved, ..old });
         }
         self.recount(me);
         changed
+    }
+
+    /// Whoever has moved to a subnet that lies in one place is there too. A survey would show that only
+    /// after all of its old place had dialled it across the link, which may then be too full for one.
+    fn follow_moves(&mut self) {
+        let mut places = BTreeMap::<u32, BTreeSet<Label>>::new();
+        if self.members.values().any(|it| it.has_moved) {
+            for member in self.members.values().filter(|it| !it.has_moved) {
+                places.entry(member.subnet).or_default().insert(member.place);
+            }
+        }
+        for (&person, member) in &mut self.members {
+            let places = places.get(&member.subnet).filter(|it| it.len() == 1);
+            if member.has_moved && !member.label.is_of(person) {
+                member.place = places.and_then(BTreeSet::first).copied().unwrap_or(member.place);
+            }
+        }
     }
 
     fn recount(&mut self, me: PersonId) {
@@ -197,6 +239,7 @@ impl Places {
             member.place = if is_claimed { member.label } else { UNCLAIMED };
             self.highest = self.highest.max(member.label);
         }
+        self.follow_moves();
         self.missing.retain(|person| *person != me && self.members.contains_key(person));
         let home = self.of(me);
         for (_, member) in self.members.iter_mut().filter(|(it, _)| !self.missing.contains(it)) {
@@ -214,11 +257,7 @@ impl Places {
 
 /// Subnets that are numbered alike are no nearer than others, so the number is scrambled.
 fn subnet(address: SocketAddr) -> u32 {
-    let prefix = match address.ip().to_canonical() {
-        IpAddr::V4(ip) => u64::from(ip.to_bits() >> 8),
-        IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
-    };
-    (prefix.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
+    (Subnet::of(address).0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
 }
 
 #[cfg(test)]
@@ -277,5 +316,17 @@ pub(super) mod tests {
         let last = Claim { label: Label(u64::MAX), ..claim(0, 0, 0..6) };
         assert!(!places.merge(person(0), &roster(6), &[last]));
         assert_eq!(places.fresh(None), Label(1 << MARK_BITS));
+    }
+
+    #[test]
+    fn whoever_moves_to_a_subnet_that_lies_in_one_place_is_there_with_no_survey() {
+        let at = |subnets: [u8; 6]| {
+            (0..6).zip(subnets).map(|(it, net)| (person(it), Some(([10, 0, net, it], 1).into())))
+        };
+        let (mut places, camps) = (Places::default(), [claim(1, 0, 0..4), claim(2, 4, 4..6)]);
+        places.on_members(person(0), at([0, 0, 0, 0, 1, 1]));
+        places.merge(person(0), &roster(6), &camps);
+        places.on_members(person(0), at([0, 0, 2, 1, 1, 1]));
+        assert_eq!([2, 3].map(|it| places.of(person(it))), camps.map(|it| it.label));
     }
 }

@@ -6,12 +6,12 @@ use std::{cell::Cell, rc::Rc};
 use super::*;
 
 /// The first few are behind the pipe.
-const FAR: usize = 8;
-const NODES: usize = 48;
+pub const FAR: usize = 8;
+pub const NODES: usize = 48;
 const PIPE_KBIT_S: u64 = 48;
 const PIPE_BYTES_PER_S: usize = 125 * PIPE_KBIT_S as usize;
 
-fn crosses(from: usize, to: usize) -> bool {
+pub fn crosses(from: usize, to: usize) -> bool {
     (from < FAR) != (to < FAR)
 }
 
@@ -23,7 +23,7 @@ fn mesh(crowd: usize) -> Mesh {
 }
 
 /// Each second, every near node greets a far one and looks for it, and talks with five near ones.
-fn talk(mesh: &mut Mesh, seconds: usize) {
+pub fn talk(mesh: &mut Mesh, seconds: usize) {
     for round in 0..seconds {
         for node in FAR..NODES {
             let far = (node + round) % FAR;

@@ -1,0 +1,99 @@
+//! The rule for other subnets: what all nodes together offer a link falls while it does not answer,
+//! with no sign of a jam, and silence begins less traffic than it ends.
+
+use std::{cell::Cell, rc::Rc};
+
+use super::{
+    jams::{FAR, NODES, crosses, talk},
+    *,
+};
+
+/// The first few are on a subnet of their own behind a pipe. Also counts the datagrams offered to that.
+fn routed(pipe_kbit_s: u64) -> (Mesh, Rc<Cell<usize>>) {
+    let mut mesh = Mesh { delay: ms(2), ..Mesh::new(NODES) };
+    (0..FAR).for_each(|node| mesh.addresses[node].set_ip([10, 0, 1, 1].into()));
+    for node in 0..NODES {
+        mesh.wipe(node);
+        mesh.nets[node].set_home(&[mesh.addresses[node]]);
+        mesh.introduce(node);
+    }
+    mesh.shared = Some((Channel::new(pipe_kbit_s, s(8)), Box::new(|a, b, _| crosses(a, b))));
+    mesh.acquaint();
+    mesh.run(s(60));
+    mesh.nets.iter_mut().for_each(|net| net.set_crowd(300));
+    let offered = cut_when(&mut mesh, false);
+    (mesh, offered)
+}
+
+fn cut_when(mesh: &mut Mesh, is_cut: bool) -> Rc<Cell<usize>> {
+    let offered = Rc::new(Cell::new(0));
+    let count = offered.clone();
+    mesh.cut(move |from, to| {
+        count.set(count.get() + usize::from(crosses(from, to)));
+        is_cut && crosses(from, to)
+    });
+    offered
+}
+
+#[test]
+fn what_all_offer_a_silent_subnet_falls_from_the_start_however_well_others_answer() {
+    let (mut mesh, offered) = routed(200);
+    talk(&mut mesh, 5);
+    let calm = offered.get();
+    let offered = cut_when(&mut mesh, true);
+    let silent = [(); 4].map(|()| {
+        talk(&mut mesh, 5);
+        offered.take()
+    });
+    assert!(silent.iter().all(|&it| it <= calm) && silent[3] < calm / 2, "{calm}, {silent:?}");
+
+    mesh.heal();
+    talk(&mut mesh, 4);
+    let has_found = |node| (0..FAR).any(|far| mesh.heard_within(node, far, s(4)));
+    assert!((FAR..NODES).all(has_found));
+}
+
+#[test]
+fn a_burst_that_fills_the_way_to_another_subnet_for_a_moment_is_not_repeated() {
+    let (mut mesh, _) = routed(200);
+    let repeats = |mesh: &Mesh| mesh.nets.iter().map(|net| net.stats.retransmissions).sum::<u64>();
+    let before = repeats(&mesh);
+    (FAR..NODES).for_each(|node| mesh.send(node, node % FAR, Class::Live, vec![1; 150]));
+    mesh.run(s(10));
+    assert_eq!(repeats(&mesh), before);
+    assert_eq!(mesh.count(|event| matches!(event, Event::Silent(_))), 0);
+}
+
+#[test]
+fn a_queue_of_seconds_on_the_way_to_another_subnet_drains() {
+    let (mut mesh, _) = routed(200);
+    mesh.shared.as_mut().unwrap().0.kbit_s = 48;
+    talk(&mut mesh, 30);
+    let queue = |_| {
+        talk(&mut mesh, 1);
+        mesh.shared.as_ref().unwrap().0.free_at - mesh.now
+    };
+    let deepest = (0..20).map(queue).max().unwrap();
+    assert!(deepest < s(2), "{deepest:?}");
+}
+
+#[test]
+fn someone_who_has_moved_to_another_subnet_is_not_dialled_by_all_who_hear_of_it() {
+    let (mut mesh, offered) = routed(200);
+    mesh.addresses[0].set_ip([10, 0, 1, 2].into());
+    for node in FAR..NODES {
+        mesh.introduce(node);
+        mesh.wake(node, mesh.now);
+    }
+    mesh.run(s(5));
+    assert_eq!(offered.get(), 0);
+    mesh.send(FAR, 0, Class::Live, vec![7]);
+    mesh.run(s(1));
+    assert_eq!(mesh.frames(0), [[7]]);
+}
+
+impl Mesh {
+    fn heard_within(&self, node: usize, peer: usize, time: Duration) -> bool {
+        self.nets[node].heard_at(self.ids[peer]).is_some_and(|at| self.now - at < time)
+    }
+}
