@@ -17,7 +17,7 @@ A folder that is written afresh must fit the same list, which keeps that in step
 
 ## Cost
 
-There is no migration: format 6 is refused. Whoever changes a stored type has to make the kept folder anew, and after a release to raise the format.
+There is no migration: formats 6 and 7 are refused. Whoever changes a stored type has to make the kept folder anew, and after a release to raise the format.
 The folder has one node's rows after a few seconds of work, so it lacks some kinds, such as twins and a folded ledger.
 
 ## Tests
