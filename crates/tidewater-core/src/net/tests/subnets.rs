@@ -14,13 +14,14 @@ fn routed(pipe_kbit_s: u64) -> (Mesh, Rc<Cell<usize>>) {
     (0..FAR).for_each(|node| mesh.addresses[node].set_ip([10, 0, 1, 1].into()));
     for node in 0..NODES {
         mesh.wipe(node);
-        mesh.nets[node].set_home(&[mesh.addresses[node]]);
         mesh.introduce(node);
     }
-    mesh.shared = Some((Channel::new(pipe_kbit_s, s(8)), Box::new(|a, b, _| crosses(a, b))));
     mesh.acquaint();
-    mesh.run(s(60));
-    mesh.nets.iter_mut().for_each(|net| net.set_crowd(300));
+    mesh.shared = Some((Channel::new(pipe_kbit_s, s(8)), Box::new(|a, b, _| crosses(a, b))));
+    for (net, &address) in mesh.nets.iter_mut().zip(&mesh.addresses) {
+        net.set_home(&[address]);
+        net.set_crowd(300);
+    }
     let offered = cut_when(&mut mesh, false);
     (mesh, offered)
 }
