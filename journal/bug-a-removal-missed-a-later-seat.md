@@ -17,6 +17,8 @@ When a node comes to hold both a removal and a seat that was given in ignorance 
 So every member is asked, the inviter too, and the starter also if it has been out meanwhile. At first only those were who had applied the removal before, and the other side wrote on.
 A node that drops such a removal as it takes the later seat is asked too. One that begins again at a summary can't tell what an invitation had seen, and is asked about everyone who was out and is back.
 
+`churn 624470 1 --deaths` then showed another way: the invitation fell with its starter's join, and was started again by itself, on top of the removal. Such a one is now refused.
+
 The word stays *applied*, since the seat that the removal named has ended. Having the starter remove the person again by itself was tried, and was worse: see below.
 
 ## Cost

@@ -252,3 +252,27 @@ fn a_fallen_removal_that_any_member_has_repeated_is_not_asked_about_at_the_next_
         assert_eq!(mesh.group(0, group).unwrap().questions, []);
     }
 }
+
+/// Node 3 has its seat from each side. The one under which it invites node 4 back falls, with node 2.
+#[test]
+fn an_invitation_that_had_not_seen_a_removal_is_not_started_again_on_top_of_it() {
+    let mut mesh = Script::start(5);
+    let group = mesh.create_group([0, 1, 2, 4]);
+    mesh.run_for(secs(5));
+    mesh.partition([0..1, 1..5]);
+    mesh.remove(1, group, 4);
+    mesh.add(2, group, 3);
+    mesh.run_for(secs(5));
+    mesh.add(3, group, 4);
+    mesh.run_for(secs(60));
+    mesh.remove(0, group, 2);
+    mesh.add(0, group, 3);
+    mesh.remove(0, group, 4);
+    mesh.run_for(secs(5));
+
+    mesh.heal();
+    mesh.run_for(secs(10));
+    mesh.send(0, group, "not for node 4");
+    mesh.run_for(secs(10));
+    assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
+}
