@@ -8,7 +8,7 @@ use tidewater_drill::{
     sim::Script,
 };
 
-use crate::{pass_over, secs, settled};
+use crate::{ms, pass_over, secs, settled};
 
 const SECRET: &str = "not for 2";
 
@@ -129,6 +129,27 @@ fn a_disk_that_follows_many_lost_ones_needs_no_tap_after_a_plain_restart() {
     mesh.restart(0, NodeFault::Kill);
     let message = mesh.send(0, group, "no question");
     mesh.wait_for(secs(30), |m| m.delivery(0, group, message).state == DeliveryState::Saved);
+}
+
+/// Members hear each of those starts, and the answers never reach the disk.
+#[test]
+#[should_panic(expected = "the removed member has read it")]
+fn known_issue_an_image_is_found_out_although_it_loses_power_again_and_again_as_it_starts() {
+    for runs_ms in (40..200).step_by(20) {
+        let (mut mesh, group) = settled(5, 5);
+        mesh.run_for(secs(30));
+        mesh.inflict(0, NodeFault::Backup);
+        mesh.restart(0, NodeFault::Kill);
+        mesh.run_for(secs(10));
+        remove_and_put_back_the_image(&mut mesh, group);
+        mesh.partition([NodeSet::from([0, 2, 3, 4]), [1].into()]);
+        for _ in 0..10 {
+            mesh.inflict(0, NodeFault::Start);
+            mesh.run_for(ms(runs_ms));
+            mesh.inflict(0, NodeFault::PowerLoss);
+        }
+        write_without_the_witness(&mut mesh, group);
+    }
 }
 
 #[test]
