@@ -9,15 +9,19 @@ The epoch of its join had lost by then, and another member committed the join ag
 
 ## Cause
 
-Not traced. No channel was full, so it is not [the wait of keys behind other talk](bug-keys-wait-in-a-full-channel.md).
+Not known. The record shows that the joiner took in nothing of that group for ten seconds, though it did of another. No channel was full, so it is not [the wait of keys behind other talk](bug-keys-wait-in-a-full-channel.md).
 
 ## What was tried
 
-Nothing yet.
+Two simulated likenesses, with joins during a split at that loss and delay, one with a busy group of 40 beside it, were in time in all of 680 heals, and took 6.2 s at most.
+
+One wait that would fit has been removed. While a member had been asked for keys and did not answer, the next was asked only after 4 s, and a third 8 s later. Now the next is asked as soon as the first has missed two acks and said nothing,
+unless there is congestion (`sync::asker::tests::keys_are_asked_of_one_who_answers_as_soon_as_the_first_has_missed_its_acks`). Whether that was the cause is not known.
+The profile then held on seeds 24003 to 24005, in 7.8 to 9.2 s.
 
 ## Cost
 
-None.
+Now and then keys are fetched twice.
 
 ## Tests
 

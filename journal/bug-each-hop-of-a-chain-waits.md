@@ -38,6 +38,19 @@ The member with one link still took over 10 s on one of the seeds that were tune
 **Three ways to go further each broke `scenarios/near-pipe.toml`,** where too many members became links across a thin pipe: not waiting if few others answer (6 seeds of 8), the same with the second sounding but for someone of
 another place too (1 of 10), and greeting the first two who answer any survey (1 of 5). So a pair that joins two camps still waits for the gateway.
 
+**Then [the edge](bug-a-member-with-one-link-agrees-late.md) was added.** Along a chain the places overlap, and traces showed news standing for 7 to 16 s one hop from a member who lacked it: the tree led through someone who could not hear
+that member, or a newer map had dropped it, or the news had come by the push and so was no rumour. A member at the edge now tells its neighbours. One who is itself missing sweeps at a gateway's pace.
+A survey is not left to the senior who has just shown that it has another place, and a senior who is nearly the only one to answer is greeted without waiting for the budget.
+
+| seconds to agree on fresh seeds: mean, most, runs that are late | before | with the edge |
+|---|---|---|
+| a tail of 6 in 60, 20% loss, 20 runs | 9.8, 15.0, 6 | 7.0, 8.4, 0 |
+| the same at 25%, 32 runs | 11.0, 20.4, 16 | 8.5, 13.8, **5** |
+| a chain of 12, 25% loss, 40 runs | 8.3, 12.6, 2 | 6.7, 10.4, **1** |
+| one link in 72, 25% loss, 24 runs | 4.9, 11.2, 1 | 4.8, 8.0, 0 |
+
+What is left is mostly chance. At 25% loss a sounding and its echo both arrive 56 times in 100, each hop takes a lap or several of all who are missing, and the hops come one after another. Quicker laps would be more traffic to the silent.
+
 ## Cost
 
 Up to four more soundings for each find, and the first laps' soundings come sooner. `near-pipe.toml` held on the four seeds that were run with the final version, and healed in 4.0 to 6.8 s.
@@ -45,6 +58,7 @@ Up to four more soundings for each find, and the first laps' soundings come soon
 ## Tests
 
 `ten_seconds::a_group_of_60_that_has_just_grown_a_tail_of_6_resolves_a_fork` and `ten_seconds::a_member_of_72_loses_all_links_but_one_while_it_and_another_refresh` first showed it. They failed with 13.3 and 11.5 s, and now pass.
+`ten_seconds::so_does_one_whose_links_lose_a_quarter_of_all_datagrams` is the chain of 12.
 Still open: `ten_seconds::known_issue_a_tail_of_6_that_loses_a_quarter_of_all_datagrams_resolves_a_fork`.
 
 ## Attempts to break it

@@ -21,6 +21,7 @@ A lap stays at 3 s while there is room. Under congestion the old pace returns, a
 ## Tests
 
 `ten_seconds::one_pair_joins_the_halves_of_12_after_a_quarter_of_an_hour` and the three like it, for 24, 72 and 200, are the cases that first showed it. They take under 6 s.
+On real processes the profile `thread` of [the check of the promises](promise-checks.md) held on seeds 24001 to 24005, in under 4 s.
 
 ## Attempts to break it
 
