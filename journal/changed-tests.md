@@ -348,11 +348,13 @@ One change had not been listed. The outside check now also waits for check 15 be
 
 `damage::a_journal_whose_last_pages_are_wiped_or_cut_off_is_set_aside` and `damage::a_flipped_bit_in_both_copies_of_an_earlier_record_sets_the_journal_aside` (once `…_the_store_aside`) demanded an empty store, which was [the bug](bug-a-lost-record-cost-the-whole-store.md).
 They do the same damage, and still demand that it is told of, that the journal is kept byte for byte, and that the store works afterwards. In place of an empty store they demand one of its earlier states, and a new mark.
+A second reader found them as strict. The second of them runs on a copy, which gets a new mark anyway, but the first does not.
 
 ## A page that is loaded from an impostor
 
 `port.test.js` had one test of that, which was expected to fail. It still is, as `known_issue_nor_does_it_get_the_token_of_a_link_that_lasts`, with the same link and assertion. The browser tests' check that a page fetches nothing from outside now allows names under `localhost` too.
 The index's tests in `keeper.rs` give each folder a mark of its own, as the store does.
+A second reader found these as strict, and that the tests of a declined request, of a joiner's mark and of a copy in the middle of a checkpoint had lost only their `should_panic` and changed their names.
 
 ## A liar's hold on a plain restart
 
@@ -377,3 +379,9 @@ The test of a side whose admins are gone demanded that it stops listing someone 
 
 The drill's user and that of `churn` remove whoever is named, too. The verdict and the check from outside are unchanged, but the drill's removal is a call, so the ten seconds begin again with it, which they did not with a node's own.
 `churn` checks for rest before anyone is removed. It now also demands that both sides say so by then, and that nobody is named who is in the same epoch. If no admin can remove them, its user claims to be one, and waits the hour.
+
+## The libraries that make a disk fail
+
+The store's tests in `faults`, and the node's in `shim.rs`, now build their library under another name and move it into place. Where each test has a process of its own, one could rebuild it just as another's child started.
+That child ran without it, so the model saw no files, and `a_disk_that_fills_up_…` and `a_disk_that_turns_read_only_…` reported a loss of everything. Running `the_model_sees_every_change_to_the_files` 25 times beside the second gave that failure before, and does not now.
+No limit, fault or assertion has changed.

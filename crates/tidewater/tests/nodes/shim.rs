@@ -15,7 +15,10 @@ use crate::harness::{Node, PRIVATE, succeeds, tidewater};
 static SHIM: LazyLock<PathBuf> = LazyLock::new(|| {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/nodes/shim.c");
     let library = Path::new(env!("CARGO_TARGET_TMPDIR")).join("node-shim.so");
-    succeeds(Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library));
+    // Another process may be running these tests, and a node that finds no library runs without it.
+    let draft = library.with_extension(std::process::id().to_string());
+    succeeds(Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&draft));
+    std::fs::rename(draft, &library).unwrap();
     library
 });
 

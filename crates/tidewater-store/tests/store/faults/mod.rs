@@ -27,9 +27,12 @@ use crate::{KEY, snapshot};
 static SHIM: LazyLock<PathBuf> = LazyLock::new(|| {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/faults/shim.c");
     let library = Path::new(env!("CARGO_TARGET_TMPDIR")).join("store-shim.so");
+    // Another process may be running these tests, and a child that finds no library runs without it.
+    let draft = library.with_extension(std::process::id().to_string());
     let mut cc = Command::new("cc");
-    cc.args(["-shared", "-fPIC", "-O1", source, "-ldl", "-o"]).arg(&library);
+    cc.args(["-shared", "-fPIC", "-O1", source, "-ldl", "-o"]).arg(&draft);
     assert!(cc.status().unwrap().success());
+    fs::rename(draft, &library).unwrap();
     library
 });
 
