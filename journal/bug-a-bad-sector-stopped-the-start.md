@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+By reading only, a second reader found no way for a page that is passed over to cost a record unnoticed, short of [losing the tally too](bug-flipped-bit-dropped-a-confirmed-message.md).
