@@ -77,6 +77,12 @@ impl Room {
                 < tuning::MOST_UNTOUCHED_HELD
     }
 
+    /// Whether half of it is still free with such a group.
+    pub fn fits_easily(&self, own: Load) -> bool {
+        self.load.ledgers + own.ledgers < tuning::MOST_UNTOUCHED_WEIGHT / 2
+            && self.load.held + own.held < tuning::MOST_UNTOUCHED_HELD / 2
+    }
+
     /// One of its groups has worked for so many steps, and written so much to a disk that is short.
     pub fn charge(&mut self, now: Instant, steps: u64, written_bytes: u64) {
         self.paid_at = self.paid_at.max(now) + time_for(steps);

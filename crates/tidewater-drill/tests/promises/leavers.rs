@@ -193,6 +193,22 @@ fn a_request_that_is_put_away_outlasts_a_restart_and_hands_its_messages_on() {
     assert!(mesh.group(1, group).is_none());
 }
 
+/// Each comes just after it has been loaded, or put away again.
+#[test]
+fn a_request_that_is_put_away_outlasts_power_cuts_and_a_restore() {
+    let (mut mesh, group) = put_away_the_last_copy();
+    for cut in 0..12 {
+        mesh.restart(1, if cut == 6 { NodeFault::Restore } else { NodeFault::PowerLoss });
+        mesh.call(1, |node, _| node.set_spare_bytes(1 << 20));
+        let was_put_away = is_put_away(&mesh, 1);
+        mesh.wait_for(secs(700), |mesh| is_put_away(mesh, 1) != was_put_away);
+        mesh.run_for(ms(cut * cut));
+        mesh.inflict(1, NodeFault::Backup);
+    }
+    mesh.inflict(3, NodeFault::Start);
+    mesh.wait_for(secs(900), |mesh| mesh.inbox(3, group) == ["evacuate"]);
+}
+
 #[test]
 fn a_new_invitation_brings_back_a_request_that_was_put_away() {
     let (mut mesh, group) = put_away_the_last_copy();

@@ -24,7 +24,7 @@ use tidewater_core::{
 };
 use tidewater_drill::scenario::NodeSet;
 use tidewater_hostile::{
-    Alone,
+    Alone, Forged,
     bare::at,
     stranger::{Stranger, Whole, key, profile, seat, settings, signed},
 };
@@ -120,19 +120,27 @@ fn park(stranger: &mut Stranger, group: GroupId, count: u32) {
     let (parent, ledger, serials) = (None, vec![UpdateId([8; 20])], [0].into_iter().collect());
     let draft = Draft { group, parent, ledger, roster, serials, keep_s: None };
     let epoch = Epoch::new(&stranger.identity, draft, &key);
-    let envelope = Envelope {
+    let envelope = Envelope { except: vec![(0, After::Nothing); 7800], ..envelope(&epoch, count) };
+    let message = Sealed::new(&stranger.identity, &epoch, &key, envelope, &empty_body());
+    let frame = Frame::Push(codec::prefix(&group.0), Item::Message(message));
+    stranger.intruder.say(stranger.victim.person, &frame);
+}
+
+fn envelope(epoch: &Epoch, count: u32) -> Envelope {
+    Envelope {
         epoch: epoch.tag(),
         sender: 0,
         number: Number { run: [7; 5], count },
         after: After::Nothing,
-        except: vec![(0, After::Nothing); 7800],
+        except: Vec::new(),
         run_ends: Vec::new(),
         urgent: false,
         is_leftover: false,
-    };
-    let body = Body { content: Content::default(), clock: 1, sent_at_unix_s: 0, set_back_s: 0 };
-    let message = Item::Message(Sealed::new(&stranger.identity, &epoch, &key, envelope, &body));
-    stranger.intruder.say(stranger.victim.person, &Frame::Push(codec::prefix(&group.0), message));
+    }
+}
+
+fn empty_body() -> Body {
+    Body { content: Content::default(), clock: 1, sent_at_unix_s: 0, set_back_s: 0 }
 }
 
 #[test]
@@ -218,6 +226,55 @@ fn the_summaries_of_strangers_groups_share_the_bound_of_their_ledgers() {
         let held = memory_after_a_start(&mut alone);
         assert!(held < 80 * MB, "{} groups take {} MB", alone.node.groups().len(), held / MB);
     }
+}
+
+/// Has the node hold a message that the stranger never admits to having.
+fn pin(alone: &mut Alone, group: GroupId) {
+    let Stranger { identity, victim, intruder, ledgers, .. } = &mut alone.stranger;
+    let (roster, key) = (Roster::new(vec![identity.id(), victim.person]), ReadKey::from([8; 32]));
+    let (sender, ledger) = (roster.position(identity.id()).unwrap(), ledgers[&group].heads());
+    let parent = Some(EpochId { height: 1000, hash: EpochHash([8; 32]) });
+    let serials = [0, 0].into_iter().collect();
+    let draft = Draft { group, parent, ledger, roster, serials, keep_s: None };
+    let epoch = Epoch::new(identity, draft, &key);
+    // It makes a leaf to ask for that key.
+    let hello = Hello { head: Some(epoch.tag()), ..ledgers[&group].hello() };
+    intruder.talk(victim.person, group, Talk::Hello(hello));
+    alone.pass(MOMENT);
+    let Stranger { identity, victim, intruder, .. } = &mut alone.stranger;
+    let leaves = [(victim.person, forensics::own_leaf(&alone.disk, group).unwrap().0)].into();
+    let forged = Forged { epoch: epoch.into(), key, leaves };
+    let envelope = Envelope { sender, ..envelope(&forged.epoch, 1) };
+    let message = Sealed::new(identity, &forged.epoch, &forged.key, envelope, &empty_body());
+    for item in [forged.item_for(victim.person), Item::Message(message)] {
+        intruder.say(victim.person, &Frame::Push(codec::prefix(&group.0), item));
+    }
+}
+
+/// Ten fill the room. The stranger is gone for good, and the user has declined them all.
+#[test]
+fn requests_that_are_put_away_do_not_take_their_room_back_unasked() {
+    let mut alone = Alone::start();
+    for number in 0..10 {
+        let group = crowd(&mut alone.stranger, number, (0, 40_000));
+        alone.pass(SETTLE / 2);
+        pin(&mut alone, group);
+        alone.pass(MOMENT);
+    }
+    alone.stranger.ledgers.clear();
+    alone.node.set_spare_bytes(MB);
+    for group in alone.node.groups() {
+        alone.node.delete(at(alone.now), group).unwrap();
+    }
+    let put_away = |_| {
+        alone.now = alone.now + 4 * MOMENT;
+        alone.pass(MOMENT / 250);
+        forensics::put_away(&alone.disk)
+    };
+    let counts = Vec::from_iter((0..900).map(put_away));
+    assert_eq!(counts.iter().max(), Some(&10));
+    let loaded = 10 - counts[310..].iter().min().unwrap();
+    assert!((1..=5).contains(&loaded), "{loaded} are in memory at once");
 }
 
 /// A proof whose ledger never comes would take eight times its length.
