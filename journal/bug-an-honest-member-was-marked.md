@@ -16,7 +16,7 @@ And all that waited had one timer, so the last to come might hardly wait at all.
 Each such message waits for its own 6 s, or 10 s while the node listens, or 60 s while a ledger is on its way.
 
 If nobody who has the ledger answers in that time, the mark is still made. To wait without end would lose the messages of a joiner whose invitation is on no disk. So it is taken off again: once the join has come, the message is judged as if it had waited.
-Its event loses the mark, and a `cleared` event tells those who have read it. The app then pins it and rings, if it is urgent or an order. What was written after a removal, under an epoch whose updates were known, stays marked though its sender is invited again.
+Its event loses the mark, and a `cleared` event tells those who have read it. The app then pins it and rings, if it is urgent or an order. What was written after a removal, under an epoch of the seat that it ended, stays marked though its sender is invited again.
 
 ## Cost
 
@@ -31,4 +31,6 @@ The API has a new event, and the disk a new table. A sender's marks are followed
 
 ## Attempts to break it
 
-None yet.
+A further reader had a thief's marks taken off. The thief changed the ledger first, a member who had taken that in good faith brought it only later, and the device was invited again.
+A mark on someone who has had a seat now comes off only if the epoch's ledger has that seat's removal and a later seat (`marks::nor_does_a_thief_get_its_marks_taken_off_by_changing_the_ledger_first`, which failed before, and `marks::a_member_who_is_back_is_cleared_…`).
+If a summary has come to stand for that epoch's ledger meanwhile, the mark stays. The app's ringing for a cleared message is now in `trouble.test.js`, which hands the page the events.

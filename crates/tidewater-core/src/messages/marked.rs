@@ -2,9 +2,9 @@
 //!
 //! A message waits for the updates that its epoch names, but not for ever, since they may be on no
 //! disk. Once they are here, it is judged as it would have been had it waited. A thief whose victim is
-//! invited again gains nothing: what it wrote under an epoch that was known stays marked.
+//! invited again gains nothing: what it wrote under an epoch of the old seat stays marked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +76,11 @@ impl Marked {
             sender.epochs.retain(|&(tag, generation)| {
                 let is_due = (stands || latest > generation)
                     && (generation.is_none() || has_updates_of(desk, tag));
-                !(is_due && judge_all(desk, person, &cursors_key(group, person, tag)))
+                !(is_due && {
+                    let ended = generation.filter(|_| latest > generation);
+                    let may_clear = ended.is_none_or(|it| is_seated_anew(desk, tag, (person, it)));
+                    judge_all(desk, person, &cursors_key(group, person, tag), may_clear)
+                })
             });
             if sender.epochs.is_empty() {
                 desk.records.delete(&senders_key(group).and(person.0));
@@ -94,12 +98,25 @@ fn has_updates_of(Desk { records, now, keys, .. }: &mut Desk, tag: EpochTag) -> 
     known.is_none_or(|known| keys.book.has_all(records, &known.epoch.header.ledger))
 }
 
-/// Judges the events that are listed under a key again. Says whether it got through them.
-fn judge_all(desk: &mut Desk, sender: PersonId, list: &Key) -> bool {
+/// Whether an epoch's ledger has a seat's removal, and a later seat for the same person.
+fn is_seated_anew(desk: &mut Desk, tag: EpochTag, (person, generation): (PersonId, u32)) -> bool {
+    let Some(known) = desk.keys.keyring.get(desk.records, desk.now, tag) else { return false };
+    let (book, heads) = (&desk.keys.book, &known.epoch.header.ledger);
+    let beyond: BTreeSet<_> = book.beyond(heads).map(|it| it.id()).collect();
+    let mut removals = book.removals(person, generation).peekable();
+    // With none here, it came before the ledger's summary.
+    (removals.peek().is_none() || removals.any(|it| !beyond.contains(&it.id())))
+        && book.standing_at(heads).is_some_and(|it| it.contains(&person))
+}
+
+/// Empties a list of events, and judges them again if it may clear any. Says whether it got through them.
+fn judge_all(desk: &mut Desk, sender: PersonId, list: &Key, may_clear: bool) -> bool {
     while !desk.records.is_backed_up() {
         let Some(cursor) = desk.records.scan::<u64>(list, 1).pop() else { return true };
         desk.records.delete(&list.clone().and(cursor.to_be_bytes()));
-        judge(desk.records, &desk.keys.book, sender, cursor);
+        if may_clear {
+            judge(desk.records, &desk.keys.book, sender, cursor);
+        }
     }
     false
 }

@@ -18,7 +18,7 @@ fn marked(mesh: &Script, node: NodeIndex, group: GroupId) -> Vec<String> {
 /// Node 0 knows node 3 from a ledger that it has refused. Node 3 is then invited again while node 0
 /// is cut off, and writes as that ends. Returns once node 0 has a message of it, unless the join
 /// has come first.
-fn race_a_join(seed: u64) -> Option<(Script, GroupId)> {
+fn race_a_join(seed: u64, has_had_a_seat: bool) -> Option<(Script, GroupId)> {
     let link = LinkKeys { node_kbit_s: Some(1000.0), ..quick_link() };
     let (mut mesh, group) = settled_on(Script::start_with(seed, 4, link), 3);
     mesh.partition([[0, 2], [1, 3]]);
@@ -27,6 +27,12 @@ fn race_a_join(seed: u64) -> Option<(Script, GroupId)> {
     mesh.run_for(secs(2));
     mesh.heal();
     mesh.run_for(secs(30));
+    if has_had_a_seat {
+        mesh.add(0, group, 3);
+        mesh.converge(group, [0, 2, 3]);
+        mesh.remove(0, group, 3);
+        mesh.run_for(secs(30));
+    }
 
     mesh.partition([0..1, 1..4]);
     // Enough that the ledger takes longer to fetch than an epoch's key.
@@ -48,7 +54,9 @@ fn race_a_join(seed: u64) -> Option<(Script, GroupId)> {
 }
 
 fn hear_a_joiner_first() -> (Script, GroupId) {
-    (0..20).find_map(race_a_join).expect("in some seed the message should come first")
+    (0..20)
+        .find_map(|seed| race_a_join(seed, false))
+        .expect("in some seed the message should come first")
 }
 
 #[test]
@@ -98,4 +106,41 @@ fn what_was_written_after_a_removal_stays_marked_though_its_sender_is_invited_ag
     mesh.add(0, group, 2);
     mesh.converge(group, 0..3);
     assert_eq!(marked(&mesh, 0, group), ["by a thief"]);
+}
+
+/// The thief's epoch names an update of its own, which node 3 took in good faith and brings only later.
+#[test]
+fn nor_does_a_thief_get_its_marks_taken_off_by_changing_the_ledger_first() {
+    for is_invited_first in [false, true] {
+        let (mut mesh, group) = settled_on(Script::start(5), 4);
+        mesh.partition([0..2, 2..5]);
+        mesh.remove(0, group, 2);
+        mesh.add(2, group, 4);
+        mesh.run_for(secs(10));
+        mesh.inflict(3, NodeFault::Kill);
+        mesh.send(2, group, "by a thief");
+        mesh.run_for(secs(5));
+        mesh.heal();
+        mesh.wait_for(secs(120), |mesh| has(mesh, 0, group, "by a thief"));
+        for invites in [is_invited_first, !is_invited_first] {
+            match invites {
+                true => _ = mesh.add(0, group, 2),
+                false => mesh.inflict(3, NodeFault::Start),
+            }
+            mesh.run_for(secs(120));
+        }
+        assert_eq!(marked(&mesh, 0, group), ["by a thief"]);
+    }
+}
+
+#[test]
+fn a_member_who_is_back_is_cleared_of_marks_on_what_it_wrote_in_its_new_seat() {
+    let race = |seed| race_a_join(seed, true);
+    let (mut mesh, group) = (0..20).find_map(race).expect("the message should come first");
+    (1..4).for_each(|node| mesh.inflict(node, NodeFault::Pause));
+    mesh.run_for(secs(120));
+    assert_ne!(marked(&mesh, 0, group), [""; 0]);
+    (1..4).for_each(|node| mesh.inflict(node, NodeFault::Resume));
+    mesh.converge(group, [0, 2, 3]);
+    assert_eq!(marked(&mesh, 0, group), [""; 0]);
 }
