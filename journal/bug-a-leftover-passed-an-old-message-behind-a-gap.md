@@ -1,6 +1,6 @@
 # A leftover was shown before its sender's older messages, which had come back behind a gap
 
-**Fixed.** Wrong answer.
+**Partly fixed.** Wrong answer.
 
 ## How it showed
 
@@ -12,17 +12,23 @@ A leftover followed none of an earlier life's messages that were behind a gap, s
 
 ## Fix
 
-It follows those that bear an earlier steady wall clock. One that was written with knowledge of the leftover never does.
+It never follows one that is known to follow its run. Of the rest it follows all that came back before any other life can have had it: that is, unless the disk had turned out to be old between its writing and their coming.
+No wall clock has a say in that. Of those that came back later, it follows the ones that bear an earlier steady wall clock.
+
+**Still open** in that last case, if the clock was set back across the first of two lost disks. The leftover may then be shown too early. Or it and a later message may wait for each other under the mark *ahead*, if its first sealing is lost for good, and a third message between them was missing.
+The sender can't see into the gap. To follow all would trade the first for more of the second, with right clocks too. What is left to try is a second kind of name in the envelope, which a reader drops if it closes a circle.
 
 ## Cost
 
-Such a leftover is offered ahead for as long as the gap lasts, like any other new message. The rule leans on wall clocks. If the clock was set back between two lives, the order can be wrong as before,
-or, after a further restore, a leftover and a later message can wait for each other and stay under the mark *ahead*. Neither has been seen.
+Such a leftover is offered ahead for as long as the gap lasts, like any other new message. The inbox's row on the disk has more fields.
 
 ## Tests
 
 `scenarios/regressions/a-leftover-passes-an-old-message-behind-a-gap.toml` is that seed, which broke the order before and holds now.
+`order::a_leftover_follows_an_older_message_behind_a_gap_however_the_clock_is_set` and `order::a_leftover_does_not_follow_a_later_message_that_bears_an_earlier_time` failed with the first form of the fix.
+`order::known_issue_a_leftover_in_a_backup_does_so_too_if_the_clock_was_set_back` shows what is left.
 
 ## Attempts to break it
 
-None yet.
+The first form went by wall clocks alone. A second reader broke it with a clock that was set back by an hour: a plain restart after a wipe gave the wrong order, and after a restore two messages waited for each other for good.
+That reader wrote the present form, which nobody else has tried to break.

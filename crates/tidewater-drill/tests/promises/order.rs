@@ -328,3 +328,101 @@ fn a_leftover_is_not_shown_after_its_successor_however_many_runs_lie_between() {
 fn a_leftover_is_not_shown_after_its_successor_with_ten_runs_between() {
     seal_again_after(10);
 }
+
+fn split(mesh: &mut Script, sides: &[&[NodeIndex]]) {
+    mesh.partition(sides.iter().map(|side| NodeSet::from_iter(side.iter().copied())));
+}
+
+fn wipe_and_set_clock(mesh: &mut Script, group: GroupId, wrong_by_s: f64) {
+    mesh.inflict(0, NodeFault::Clock(wrong_by_s));
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.wait_for(secs(120), |mesh| mesh.standing(0, group) == Some(Standing::Member));
+}
+
+/// Nodes 1 and 2 have "first", and are passed over. Node 3 has only "second". The wiped sender writes
+/// "third", which the `fault` makes a leftover, and node 4 brings node 1 that alone.
+fn leave_over_behind_a_gap(fault: NodeFault, wrong_by_s: f64, is_back_before: bool) -> Vec<String> {
+    let (mut mesh, group) = settled(5, 3);
+    save(&mut mesh, 0, group, "first");
+    (1..3).for_each(|node| mesh.inflict(node, NodeFault::Kill));
+    mesh.add(0, group, 3);
+    mesh.send(0, group, "second");
+    mesh.wait_for(secs(60), |mesh| has(mesh, 3, group, "second"));
+    mesh.add(0, group, 4);
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, [0, 3, 4]));
+    if !is_back_before {
+        split(&mut mesh, &[&[0, 4], &[1, 2, 3]]);
+    }
+    wipe_and_set_clock(&mut mesh, group, wrong_by_s);
+    mesh.run_for(secs(30));
+    mesh.send(0, group, "third");
+    mesh.run_for(ms(100));
+    assert_eq!(held(&mesh, 0, group), usize::from(is_back_before));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.restart(0, fault);
+    mesh.heal();
+    pass_over(&mut mesh, 0, group, &[1, 2]);
+    mesh.wait_for(secs(60), |mesh| has(mesh, 4, group, "third"));
+    split(&mut mesh, &[&[0, 3], &[1, 4]]);
+    mesh.inflict(1, NodeFault::Start);
+    mesh.wait_for(secs(120), |mesh| has(mesh, 1, group, "third"));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| has(mesh, 1, group, "second"));
+    mesh.inbox(1, group)
+}
+
+#[test]
+fn a_leftover_follows_an_older_message_behind_a_gap_however_the_clock_is_set() {
+    let mut wrong = Vec::new();
+    for wrong_by_s in [-3600.0, 0.0, 3600.0] {
+        for case in [(NodeFault::Kill, false), (NodeFault::Kill, true), (NodeFault::Restore, true)]
+        {
+            let inbox = leave_over_behind_a_gap(case.0, wrong_by_s, case.1);
+            wrong.extend((inbox != ["first", "second", "third"]).then_some((wrong_by_s, case)));
+        }
+    }
+    assert!(wrong.is_empty(), "shown out of order: {wrong:?}");
+}
+
+#[test]
+fn a_leftover_in_a_backup_follows_an_older_message_that_comes_back_later() {
+    let inbox = leave_over_behind_a_gap(NodeFault::Restore, 0.0, false);
+    assert_eq!(inbox, ["first", "second", "third"]);
+}
+
+/// The sender can't tell this from a run in which it is the newer, and its first sealing is in the gap.
+#[test]
+#[should_panic(expected = "the order of sending")]
+fn known_issue_a_leftover_in_a_backup_does_so_too_if_the_clock_was_set_back() {
+    let inbox = leave_over_behind_a_gap(NodeFault::Restore, -3600.0, false);
+    assert_eq!(inbox, ["first", "second", "third"], "the order of sending");
+}
+
+/// "first" waits in a backup, and its first sealing dies with node 1. A wiped life has written "second"
+/// under a clock that was set back, and sealed it to follow that. Node 3 has only this.
+#[test]
+fn a_leftover_does_not_follow_a_later_message_that_bears_an_earlier_time() {
+    let (mut mesh, group) = settled(4, 3);
+    split(&mut mesh, &[&[0, 1, 3], &[2]]);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.send(0, group, "first");
+    mesh.run_for(ms(10));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.wait_for(secs(60), |mesh| has(mesh, 1, group, "first"));
+    mesh.add(0, group, 3);
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, [0, 1, 3]));
+    split(&mut mesh, &[&[0, 3], &[1], &[2]]);
+    wipe_and_set_clock(&mut mesh, group, -3600.0);
+    mesh.send(0, group, "second");
+    split(&mut mesh, &[&[0, 1, 3], &[2]]);
+    pass_over(&mut mesh, 0, group, &[2]);
+    mesh.wait_for(secs(60), |mesh| has(mesh, 3, group, "second"));
+
+    mesh.inflict(1, NodeFault::Destroy);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.heal();
+    mesh.wait_for(secs(120), |mesh| held(mesh, 0, group) == 1);
+    pass_over(&mut mesh, 0, group, &[1]);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.inbox(2, group), ["first", "second"]);
+}
