@@ -29,3 +29,4 @@ None.
 
 A second reader broke part of the argument. The two runs are not the same to a sender who has heard the holder start again, and it counted the old receipt all the same: a message was called saved on two disks.
 Such a receipt is now dropped, and asked for again (`outbox::a_receipt_does_not_count_once_its_holder_has_been_heard_to_start_again`, which failed before). For a holder who has not been heard since, the argument stands.
+A third found nothing wrong with that, by reading only.

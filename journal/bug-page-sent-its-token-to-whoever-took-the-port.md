@@ -47,4 +47,4 @@ Its `known_issue_nor_does_it_get_the_token_of_a_link_that_lasts` is the same pag
 A second reader offered the proof, the run and an earlier run's pass as tokens, and all were refused. **But a page that nobody touches is not safe either.**
 Chromium's clock was put on by 25 hours while an impostor held the port. Five minutes later it fetched the impostor's service worker by itself, which loaded a page that sent the token.
 That is the open hole by another door, and the README no longer says that an open page is safe. It takes over five minutes, so no test repeats it. Holding the port would close both.
-Nobody has yet tried to break the tickets.
+A second reader went through the tickets, by reading only, and found no way to the token in Chromium or Firefox. A browser that asks the network for names under `localhost` would have to trust its answer, and none has been tried.
