@@ -17,7 +17,7 @@ A hidden group gives no receipts. It is erased only when each shelf is known to 
 
 A stranger can make a declined request needed for ever, with a member who never comes. At first such a one was erased when room was short, which could be a message's last copy. Now memory and disk are bounded apart:
 
-- One that is in the way is *put away*. It stays on the disk and leaves memory, and is loaded for ten minutes when a peer speaks of it, or in its turn. Its events that bring no message are erased.
+- One that is in the way is *put away*. It stays on the disk and leaves memory, and is loaded for ten minutes when a peer speaks of it, or in its turn if it leaves half the room free. Its events that bring no message are erased.
 - All requests, with those put away, may write an eighth of the free disk, and 512 MB at most. Then they take no messages, so a later one is never counted as a holder, and can always be erased.
 
 ## Cost
@@ -37,4 +37,6 @@ and hands nothing on while 199 requests wait for an answer, unless a colleague s
 ## Attempts to break it
 
 A second reader had all holders leave and delete at once, together and apart, in 400 seeds. That broke it: [they relied on each other](bug-leavers-relied-on-each-other.md), which is fixed.
-Nobody has yet tried to break the putting away.
+Another cut the power just after each loading and putting away, and restored a backup in between. The copy still reached its reader (`leavers::a_request_that_is_put_away_outlasts_power_cuts_and_a_restore`).
+But heavy requests that had been declined came back into memory in their turns, and so filled the room again for good, with their maker long gone. One is now loaded unasked only if half the room stays free (`strangers::requests_that_are_put_away_do_not_take_their_room_back_unasked`).
+By reading only: while strangers fill that room, a colleague's new invitation to a group that is put away can have to wait until some requests are declined.
