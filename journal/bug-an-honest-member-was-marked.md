@@ -16,7 +16,7 @@ And all that waited had one timer, so the last to come might hardly wait at all.
 Each such message waits for its own 6 s, or 10 s while the node listens, or 60 s while a ledger is on its way.
 
 If nobody who has the ledger answers in that time, the mark is still made. To wait without end would lose the messages of a joiner whose invitation is on no disk. So it is taken off again: once the join has come, the message is judged as if it had waited.
-Its event loses the mark, and a `cleared` event tells those who have read it. The app then pins it and rings, if it is urgent or an order. What was written after a removal, under an epoch of the seat that it ended, stays marked though its sender is invited again.
+A `cleared` event says so. The app then drops the mark, and pins it and rings, if it is urgent or an order. What was written after a removal, under an epoch of the seat that it ended, stays marked though its sender is invited again.
 
 ## Cost
 
@@ -34,3 +34,4 @@ The API has a new event, and the disk a new table. A sender's marks are followed
 A further reader had a thief's marks taken off. The thief changed the ledger first, a member who had taken that in good faith brought it only later, and the device was invited again.
 A mark on someone who has had a seat now comes off only if the epoch's ledger has that seat's removal and a later seat (`marks::nor_does_a_thief_get_its_marks_taken_off_by_changing_the_ledger_first`, which failed before, and `marks::a_member_who_is_back_is_cleared_…`).
 If a summary has come to stand for that epoch's ledger meanwhile, the mark stays. The app's ringing for a cleared message is now in `trouble.test.js`, which hands the page the events.
+The check of the promises found that the first form also rewrote the message's first event, so that the log read differently the second time (profile `schism`, seeds 512 and 513). That event now stays as it was (`marks::the_log_reads_the_same_after_a_mark_is_taken_off`).

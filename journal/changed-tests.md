@@ -385,3 +385,8 @@ The drill's user and that of `churn` remove whoever is named, too. The verdict a
 The store's tests in `faults`, and the node's in `shim.rs`, now build their library under another name and move it into place. Where each test has a process of its own, one could rebuild it just as another's child started.
 That child ran without it, so the model saw no files, and `a_disk_that_fills_up_…` and `a_disk_that_turns_read_only_…` reported a loss of everything. Running `the_model_sees_every_change_to_the_files` 25 times beside the second gave that failure before, and does not now.
 No limit, fault or assertion has changed.
+
+## A mark that is taken off
+
+The log no longer changes, so the tests in `marks` count a message as marked until its `cleared` event. The one which demands that a joiner is never marked still looks at every event.
+The index's `an_order_is_pinned_once_it_is_cleared_of_its_mark` no longer rewrites the first event, and also demands that the entry has lost the mark.

@@ -121,14 +121,13 @@ fn judge_all(desk: &mut Desk, sender: PersonId, list: &Key, may_clear: bool) -> 
     false
 }
 
-/// Takes the mark off the event itself, for whoever reads the log later, and tells those who have.
+/// Tells the client if the mark is off. The first event keeps it, since the log reads the same every time.
 fn judge(records: &mut Records, book: &Book, sender: PersonId, cursor: u64) -> Option<()> {
     let Logged::Message(pointer) = records.logged(cursor)? else { return None };
     let mut message = log::Reader::new(records).event(cursor)?.what.message()?.clone();
     message.after_removal = book.is_after_removal(records, (sender, pointer.number), false);
     if !message.after_removal {
         let pointer = Pointer { marks: Some(Marks::of(&message)), ..pointer };
-        records.relog(cursor, &Logged::Message(pointer));
         let told = Told::Cleared;
         records.emit_as(book.group(), told.of(message), |_| {
             Logged::Message(Pointer { told, ..pointer })

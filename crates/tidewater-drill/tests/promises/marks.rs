@@ -1,6 +1,9 @@
 //! The mark on a message that may have been written after its sender's removal.
 
-use tidewater_core::{GroupId, api::Happening};
+use tidewater_core::{
+    GroupId,
+    api::{Happening, Message},
+};
 use tidewater_drill::{
     NodeIndex,
     scenario::{LinkKeys, NodeFault},
@@ -9,10 +12,16 @@ use tidewater_drill::{
 
 use crate::{has, held, ms, numbered, quick_link, secs, settled_on};
 
+/// Those that have been given with the mark, and not cleared since.
 fn marked(mesh: &Script, node: NodeIndex, group: GroupId) -> Vec<String> {
-    let events = mesh.events(node, group);
-    let marked = events.iter().filter_map(Happening::message).filter(|it| it.after_removal);
-    marked.map(|it| it.content.text.clone()).collect()
+    let mut marked: Vec<Message> = Vec::new();
+    for what in mesh.events(node, group) {
+        match what {
+            Happening::Cleared(cleared) => marked.retain(|it| it.id != cleared.id),
+            what => marked.extend(what.message().filter(|it| it.after_removal).cloned()),
+        }
+    }
+    marked.into_iter().map(|it| it.content.text).collect()
 }
 
 /// Node 0 knows node 3 from a ledger that it has refused. Node 3 is then invited again while node 0
@@ -63,7 +72,8 @@ fn hear_a_joiner_first() -> (Script, GroupId) {
 fn a_joiner_who_was_once_in_a_refused_ledger_is_not_marked_while_its_join_is_on_its_way() {
     let (mut mesh, group) = hear_a_joiner_first();
     mesh.wait_for(secs(30), |mesh| has(mesh, 0, group, "honest"));
-    assert_eq!(marked(&mesh, 0, group), [""; 0]);
+    let events = mesh.events(0, group);
+    assert!(events.iter().filter_map(Happening::message).all(|it| !it.after_removal));
 }
 
 /// The reader can't tell this joiner from someone whom a removed member has let in.
@@ -75,6 +85,18 @@ fn a_joiner_who_is_marked_while_nobody_can_be_asked_is_cleared_once_its_join_com
     (1..4).for_each(|node| mesh.inflict(node, NodeFault::Resume));
     mesh.converge(group, [0, 2, 3]);
     assert_eq!(marked(&mesh, 0, group), [""; 0], "it has never lost its seat");
+}
+
+#[test]
+fn the_log_reads_the_same_after_a_mark_is_taken_off() {
+    let (mut mesh, group) = hear_a_joiner_first();
+    (1..4).for_each(|node| mesh.inflict(node, NodeFault::Pause));
+    mesh.run_for(secs(120));
+    let before = mesh.events(0, group);
+    assert!(!marked(&mesh, 0, group).is_empty());
+    (1..4).for_each(|node| mesh.inflict(node, NodeFault::Resume));
+    mesh.wait_for(secs(120), |mesh| marked(mesh, 0, group).is_empty());
+    assert!(mesh.events(0, group).starts_with(&before));
 }
 
 #[test]

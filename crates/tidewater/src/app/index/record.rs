@@ -54,7 +54,8 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
 fn message(db: &Index, conv: i64, cursor: u64, message: &Message, unread: bool) -> Result<()> {
     let what = cursor.cast_signed();
     if let Some(entry) = entry::of_message(db, conv, message.id)? {
-        db.sql("UPDATE entry SET what = ? WHERE arrival = ?")?.execute([what, entry.arrival])?;
+        db.sql("UPDATE entry SET what = ?, cleared = 0 WHERE arrival = ?")?
+            .execute([what, entry.arrival])?;
         if entry.what.message().is_some_and(|it| it.after_removal != message.after_removal) {
             pins::note(db, entry.arrival, message)?;
         }
@@ -69,10 +70,10 @@ fn message(db: &Index, conv: i64, cursor: u64, message: &Message, unread: bool) 
     read_marks::count_unread(db, conv, unread.into())
 }
 
-/// The entry's own event has lost the mark already, so only its pin is left to see to.
 fn cleared(db: &Index, conv: i64, message: &Message) -> Result<()> {
-    let entry = entry::of_message(db, conv, message.id)?;
-    entry.map_or(Ok(()), |entry| pins::note(db, entry.arrival, message))
+    let Some(entry) = entry::of_message(db, conv, message.id)? else { return Ok(()) };
+    db.sql("UPDATE entry SET cleared = 1 WHERE arrival = ?")?.execute([entry.arrival])?;
+    pins::note(db, entry.arrival, message)
 }
 
 fn dated(db: &Index, conv: i64, &Dated { id, clock, steady_unix_s }: &Dated) -> Result<()> {

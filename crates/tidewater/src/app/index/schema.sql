@@ -29,6 +29,7 @@ CREATE TABLE entry (
     urgent   INTEGER NOT NULL DEFAULT 0,
     asks     INTEGER NOT NULL DEFAULT 0, -- anyone for acknowledgement
     for_me   INTEGER NOT NULL DEFAULT 0, -- it mentions or asks the user
+    cleared  INTEGER NOT NULL DEFAULT 0, -- of the mark that its event has
     pin      TEXT,              -- JSON
     also     TEXT               -- JSON
 );

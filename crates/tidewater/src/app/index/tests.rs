@@ -439,8 +439,8 @@ fn an_order_is_pinned_once_it_is_cleared_of_its_mark() {
     let order = saying(2, "order", asking);
     let suspect = Message { after_removal: true, ..order.clone() };
     let mut fixture = Fixture::with([Happening::Shown(suspect)]);
-    fixture.log.lock().unwrap()[0].what = Happening::Shown(order.clone());
     fixture.add([Happening::Cleared(order)]);
+    assert!(!fixture.end().entries[0].what.message().unwrap().after_removal);
     assert_eq!((fixture.pinned(), fixture.end().entries.len()), (vec!["order".to_owned()], 1));
 }
 
