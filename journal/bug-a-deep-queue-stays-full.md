@@ -1,77 +1,81 @@
-# A thin link with a queue of seconds stays full for minutes, though every node brakes
+# A thin link with a queue of seconds stayed full for minutes, though every node braked
 
-**Open.** Hang.
+**Partly fixed.** Hang.
 
 ## How it showed
 
-`scenarios/far-clinic.toml`. [The brake](bug-a-thin-link-stayed-jammed.md) leaves about 20,000 readings unshown when the run ends. `short-queues.toml` shows everything, but agrees 40 s after its load, and some message was never called saved.
+`scenarios/far-clinic.toml`. [The brake](bug-a-thin-link-stayed-jammed.md) left from 140 to 20,000 readings unshown when the run ended. `short-queues.toml` showed everything, but agreed 40 s after its load.
+All figures here are simulated.
 
 ## Cause
 
-An answer takes 16 s to come back, and until then a jam looks like a cut. A node has sent each silent peer about eight datagrams by that time. One survey's claim is enough to begin it: the link went
-from 40% full to 260% within two seconds. On a routed mesh each subnet becomes a place, each gateway deals with each other, and every claim is pushed to everyone and changes every hello.
-Later the link stays at 100 to 150%, of which answers with backlog are about a tenth. Members who move or restart add bursts of handshakes, each more than the link carries for five seconds.
+We listed every datagram that the link was offered, with its kind and the queue that it met.
+
+- **Every wait was shorter than a burst.** One message to five subnets queued for 130 ms. A repeat came after 40 ms, a peer was silent after 150, and a survey called it missing after 170.
+  Its late echo then made it a link, which got a copy of its own. So the link went from 40% full to 340% within a second, long before any answer was late enough to be a sign.
+- **Each subnet was a place.** Five gateways each greeted, sounded and fetched across the link, and each surveyed again for any other's claim. A silent place was sounded whole, three times over.
+- **A move had everyone dial.** All who had a session with the mover did so as soon as they heard, and so did all of its old place, for whom its subnet was a new range of the push.
+- **Near peers' echoes paid for the brake's bets,** and eased it.
+- In `short-queues` the survey mostly missed the outpost, since trips to the surveyor's own access point made the near ones seem widely spread.
+
+## Fix
+
+None of this waits for a sign. The rules are in [the protocol](../docs/protocol.md#sending).
+
+- `net/subnets.rs`: in a crowd, an answer from another subnet is waited for as long as a thin link takes over a datagram of everyone's, and so is a survey's echo. Tries are counted for the subnet as a whole,
+  ever further apart, and only an answer from there gives more. Behind a queue they are paced by its length.
+- Subnets that are near each other are one place if another is much further, so one pair of gateways deals across the link. A mover takes the place of its new subnet at once.
+- A claim that moves nobody begins no survey. A silent place is judged by twelve. Nobody on a far subnet is dialled until there is something to send.
+
+On seeds 21001 to 21003, which nothing was tuned on, **no reading was left unshown in any run**:
+
+| scenario | runs | kept every promise | agreed after the heal, s | p99, s |
+|---|--:|--:|--:|--:|
+| far-clinic | 3 | 0 | 10.7, 12.4, and once over 20 | 15 to 27 |
+| that, with other delays and queues | 1 | 0 | 17.5 | 13 |
+| short-queues | 2 | 0 | 35, 36 | 60 to 73 |
+| slow-cell, slow-cell-heals, deep-cell-heals | 9 | 9 | 5.0 to 8.8 | 2.6 to 17 |
+| those, with other delays and queues | 6 | 5 | 5.2 to 5.7 | 4 to 26 |
+
+sites, camps, channel and near-pipe kept every promise, in one run each. Nothing was run with more nodes than those have.
+
+**What is left.**
+
+- After far-clinic's heal, 55 groups share the link with the backlog, which most members still fetch for themselves. It stays full for up to a minute, with a queue of 1 to 4 s.
+- Where the queue is short, a full link answers promptly or not at all, so the tries are given back. In `short-queues` the school's air is offered 130 to 150% for a minute, half of it acks and repeats.
+  With far-clinic's queue cut to 50 ms, the link is offered twice what it carries for as long.
+- On a bridged mesh the subnets say nothing. With a queue of seconds at slow-cell's access point, the p99 is 25 to 45 s.
 
 ## What was tried
 
-These are readings never shown, on far-clinic with half the people and half the link, seeds 1 and 2. Runs differ by a factor of ten, so few single rows prove much.
+One or two runs each, of far-clinic with 15 s to drain. Runs differ tenfold, so few of these prove much.
 
 | change | never shown |
 |---|---|
-| a mild brake: late from 0.7 s, a prize of 1.5, gaps of up to 4 s | 3,098 |
-| late from 0.2 s, a prize of 1.2, gaps of up to 16 s, answers exempt, nobody newly missing | 15; 123 |
-| that, with answers braked too | 510; 223 |
-| with all frames but digests exempt | 61; 49 |
-| with longer waits between retries and pings | 185; 271 |
-| with four times the lanes' least pace | 506; 156 |
-| with surveys that may call members missing | 552; 70 |
-| with rarer hellos, or with three bets at once in place of eight (both kept) | 8; 7 and 5; 10 |
-| with a prize that allows for calm loss, and a limit by the size of the crowd | 927 |
-| without the wait for a silence to last | 4,113 |
-| as it is now, on newer code | 3,749 |
+| counting tries for each subnet, with timeouts as they were (at half size) | 4,500 to 7,800; the first burst still filled the queue |
+| that, with patience, and five places as before | 4,038; with tries paced by the queue, 790 to 2,532 |
+| no places at all on a routed mesh | 8,612 and 12,266. Everyone dials across the link |
+| near subnets as one place, but movers left in their old one | 8,968 and 22,459, for the same reason |
+| movers following their subnet, but five places | 9,124 and 9,260 |
+| both | 15 and 325 |
 
-The eighth row had **81 of 300 small swarm seeds fail**, since it took plain loss for a jam. The ninth, *the harsher brake*, mended that, but `harsh.toml` then collapsed, with 58,101.
-It left only 17 readings unshown in the whole far-clinic, but **that was luck, on the seed that it was tuned on**. It is no cure, and at best halves what is left:
-
-| readings never shown | far-clinic | at half size, seeds 1, 2 and 3 |
-|---|---|---|
-| the harsher brake | 17 on seed 1; 8,477 and 8,348 on seeds 2 and 3 | 927; 823; 124 |
-| the brake as it is | 19,586 on seed 31 | 839; 5,178; 1,284 |
-| with the harsher one's signs and level put back | | 985; 1,713 |
-| with all five parts of the next table put back | | 2,176; 1,474 |
-| that, and no sender asks its neighbours whom they hear | | 4,738; 4,838 |
-
-Half size is `scenarios/jams/small-clinic.toml` with far-clinic's length and later events, and every number of people and of messages halved.
-This is all that the two brakes differ in. The pace, the prizes, the easing, the limit by pairs and the rests between hellos are the same.
-
-| part | the harsher brake | as it is |
-|---|---|---|
-| signs (`Record::on_answer`, `Governor::lateness`, `Path::witness`) | Every flight that lands is judged by its own age, every opening too. Anyone's answer counts, and a peer's own round trip excuses nothing. | Only timed acks count. An older flight's age counts only if the ack met a queue. A repeated opening is left out behind a deep queue. Strangers don't count, and up to 400 ms is a peer's own distance. |
-| level (`Brake::on_sign`, `on_no_queue`) | One sign sets the gap to its lateness, a step goes on top of that, and steps go on to 16 s. Any level over 1 is a jam. Only time and won bets lower it. | It takes a queue, and two witnesses for a jam or a gap over 2 s. Steps end at twice the lateness, or 10 ms a person. An answer that met no queue takes off a level. |
-| what is no bet (`Outbox::has_needed`) | Frames with no token, of over 8 bytes. | Those of over 1 byte, and keys. |
-| surveys (`Overlay`) | A group is large from 25. A silence must last 20 ms for every member. An echo prolongs a pass by half its trip. | Large from 37. The first 72 members are left out until there has been a jam. Two round trips are taken off the echo's. |
-| the search for a senior (`Survey::poll`) | Until the first echo, a large group's junior waits 50 ms for each sounding, up to 2 s. Passes double. Second opinions spread with the size over 48. | It waits 0.26 ms. Passes grow fourfold. They spread over 3 s. |
-
-Taking back the witnesses alone gave 1,226 to 3,822, and taking back the letting go gave nothing. Nor did slower searches for a senior.
-
-**To try next.** Judge by five seeds or more, since one run proves nothing here.
-
-- Have a backlog cross once. [On a thin pipe](bug-a-backlog-crosses-a-thin-pipe-many-times.md) dozens of members each fetch it, and the brake lets answers pass.
-- Use the harsher level only while `has_met_deep_queue` holds with a lateness of seconds, and see that `harsh.toml` never gets there. Expect a factor of two.
-- Tell near peers of a jam, so that each need not wait 16 s for its own sign.
-- Give each peer a timeout of at least its last lateness, and double the wait between openings.
-- Do not push a claim to other places, and leave places out of the digest that hellos compare.
-- On a routed mesh, take each subnet for a place with no survey, and let one gateway speak for all that are near each other.
-- Stop giving a duty to one carrier after another when all are behind the same link.
+Earlier, harsher settings of the brake at best halved what was left, and made `harsh.toml` collapse or a quarter of the small swarm seeds fail.
+Telling near peers of a jam was not tried, since one member's word would then slow the whole mesh.
 
 ## Cost
 
-None beyond the brake's.
+No format changes. For a node that knows of over 36 people, a datagram that is lost between subnets is repeated later: by 0.8 s among 330, and by 1.4 s at most. A hello or an opening waits three times that.
+A peer there is found down, or missing, some seconds later, and a first message to a subnet waits for a handshake. Each node tries a silent subnet once in up to 5.4 s, so if a single pair is all that joins two subnets
+of a large group, that can take minutes to find. One member who answers a second late from another subnet is now taken for a jam, until someone else there answers promptly.
 
 ## Tests
 
-`jams::known_issue_a_thin_link_with_a_queue_of_seconds_drains_in_ten`.
+- `net::tests::subnets`: what all offer a silent subnet is never more than in calm, and falls by half; a burst is not repeated; a deep queue drains; a mover is not dialled.
+- `overlay`: `subnets_are_one_place_if_another_is_much_further`, `whoever_moves_to_a_subnet_that_lies_in_one_place_is_there_with_no_survey`, `a_silent_place_behind_a_thin_link_is_judged_by_a_few`,
+  `a_gateway_does_not_survey_for_a_claim_that_only_says_who_is_missing`, `a_camp_is_far_though_the_nearer_trips_spread_over_several_access_points`.
+- `jams::a_thin_link_with_a_queue_of_seconds_drains` is the first case at half size.
+- What is left: `jams::known_issue_a_thin_link_with_a_queue_of_seconds_drains_in_ten`, `jams::known_issue_members_agree_in_ten_seconds_once_a_link_that_hundreds_share_is_mended`.
 
 ## Attempts to break it
 
-None yet.
+A second reader found that `harsh.toml` took its lost acks for a deep queue, became patient with everyone, and missed the ten seconds again: 15.5 s on seed 1, against 8.4 without that rule.

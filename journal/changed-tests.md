@@ -390,3 +390,6 @@ No limit, fault or assertion has changed.
 
 The log no longer changes, so the tests in `marks` count a message as marked until its `cleared` event. The one which demands that a joiner is never marked still looks at every event.
 The index's `an_order_is_pinned_once_it_is_cleared_of_its_mark` no longer rewrites the first event, and also demands that the entry has lost the mark.
+## A thin link with a deep queue
+
+`jams::known_issue_a_thin_link_with_a_queue_of_seconds_drains_in_ten` tries 24 seeds in place of 3, since about half now drain in time. It demands the same of each.
