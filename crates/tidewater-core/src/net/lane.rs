@@ -27,6 +27,8 @@ pub struct Lane {
     /// The same with bulk weighed more heavily, so that it yields to other nodes' live frames too.
     bulk_debt: f32,
     aged_at: Instant,
+    /// From when a datagram may go whatever is in flight or owed.
+    trickle_at: Instant,
     /// When the last answer came, and when the newest datagram was sent that has had one.
     answered_at: Instant,
     answered_up_to: Instant,
@@ -55,6 +57,7 @@ impl Lane {
             debt: 0.0,
             bulk_debt: 0.0,
             aged_at: Instant::default(),
+            trickle_at: Instant::default(),
             answered_at: Instant::default(),
             answered_up_to: Instant::default(),
             queued_since: None,
@@ -120,10 +123,12 @@ impl Lane {
         (self.share() / self.delays.round_trip()).max(tuning::LEAST_BYTES_PER_S)
     }
 
-    /// When there will be room, unless that takes an ack. Live frames may run ahead of the window
+    /// When there will be room, unless an ack makes it sooner. Live frames may run ahead of the window
     /// and the pace by one message's copies, and more pressing ones by more. The less pressing then
     /// have to make up for it.
-    pub fn room_at(&self, class: Class) -> Option<Instant> {
+    ///
+    /// Only an answer can show that a queue has drained, so a trickle always goes.
+    pub fn room_at(&self, class: Class) -> Instant {
         let lead = tuning::LIVE_LEAD_BYTES
             .min(self.bytes_per_s() * tuning::LONGEST_LEAD.as_secs_f32())
             * (Class::Request as u8).saturating_sub(class as u8) as f32;
@@ -132,21 +137,24 @@ impl Lane {
         let paced_at =
             self.aged_at + Duration::from_secs_f32((debt - lead).max(0.0) / self.bytes_per_s());
         match fits(self.in_flight + self.unheard) {
-            true => Some(paced_at),
-            false => fits(self.in_flight).then_some(paced_at.max(self.unheard_until)),
+            true => paced_at,
+            false if fits(self.in_flight) => paced_at.max(self.unheard_until),
+            false => self.trickle_at,
         }
+        .min(self.trickle_at)
     }
 
     pub fn has_room(&self, now: Instant, class: Class) -> bool {
-        self.room_at(class).is_some_and(|at| at <= now + tuning::PACING_QUANTUM)
+        self.room_at(class) <= now + tuning::PACING_QUANTUM
     }
 
     /// Lets time pass, in which the window returns to its resting size.
     pub fn age(&mut self, now: Instant) {
         let passed = (now - self.aged_at).as_secs_f32();
         let paid = passed * self.bytes_per_s();
+        let most = self.bytes_per_s() * tuning::LONGEST_DEBT.as_secs_f32();
         (self.debt, self.bulk_debt) =
-            ((self.debt - paid).max(0.0), (self.bulk_debt - paid).max(0.0));
+            ((self.debt - paid).clamp(0.0, most), (self.bulk_debt - paid).clamp(0.0, most));
         if self.window < REST {
             self.window = (self.window * self.growth(now)).min(REST);
         } else if self.in_flight == 0 && !self.is_backlogged {
@@ -178,6 +186,9 @@ impl Lane {
     pub fn on_sent(&mut self, now: Instant, bytes: usize, is_live: bool) {
         self.age(now);
         self.in_flight += bytes;
+        let (least, most) = tuning::TRICKLE_GAPS;
+        let gap = Duration::from_secs_f32(bytes as f32 / tuning::LEAST_BYTES_PER_S);
+        self.trickle_at = now + gap.clamp(least, most);
         self.sent += bytes as f32 / tuning::DELIVERY_MEMORY.as_secs_f32();
         self.debt += bytes as f32;
         let weight = (tuning::CONGESTED_WINDOW_BYTES / self.window)
@@ -275,5 +286,39 @@ impl Lane {
         self.delays.has_short_queue() && self.loss > (calm_loss * 1.4 + 0.12).clamp(least, most)
             || self.loss > tuning::INTOLERABLE_LOSS
                 && self.bytes_per_s() > tuning::LOSSY_BYTES_PER_S
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One that has sent this much at its resting pace, and has then met a queue of ten seconds.
+    fn behind_a_deep_queue(bytes: usize) -> (Lane, Instant) {
+        let (mut lane, mut now) = (Lane::new(), Instant(0));
+        lane.delays.on_floor(0.7);
+        for _ in 0..8 {
+            now = now + Duration::from_secs(5);
+            lane.on_delay(now, 10.0, 0.0, 0.0);
+        }
+        lane.on_sent(now, bytes, true);
+        (lane, now)
+    }
+
+    #[test]
+    fn a_full_window_lets_out_enough_to_find_that_its_queue_has_drained() {
+        let (lane, now) = behind_a_deep_queue(5_000);
+        assert!(!lane.has_room(now, Class::Keys));
+        assert!(lane.has_room(now + Duration::from_secs(3), Class::Keys));
+    }
+
+    #[test]
+    fn what_was_sent_ahead_of_a_slow_pace_is_paid_for_within_seconds() {
+        let (mut lane, now) = behind_a_deep_queue(20_000);
+        lane.release(20_000);
+        let later = now + Duration::from_secs(10);
+        [now, later].into_iter().for_each(|at| lane.age(at));
+        lane.on_sent(later, 200, true);
+        assert!(lane.has_room(later, Class::Keys));
     }
 }
