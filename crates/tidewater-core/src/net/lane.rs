@@ -9,13 +9,14 @@
 
 use std::time::Duration;
 
-use super::{Class, delays::Delays, tuning};
+use super::{Class, delays::Delays, throttle::Throttle, tuning};
 use crate::time::Instant;
 
 const REST: f32 = tuning::RESTING_WINDOW_BYTES;
 
 pub struct Lane {
     pub delays: Delays,
+    pub throttle: Throttle,
     window: f32,
     in_flight: usize,
     /// Bytes that have timed out since the last ack, and until when they keep their room. They may
@@ -50,6 +51,7 @@ impl Lane {
     pub fn new() -> Lane {
         Lane {
             delays: Delays::new(),
+            throttle: Throttle::default(),
             window: REST,
             in_flight: 0,
             unheard: 0,
@@ -81,6 +83,7 @@ impl Lane {
 
     pub fn is_congested(&self, now: Instant) -> bool {
         self.window * self.growth(now) < tuning::CONGESTED_WINDOW_BYTES
+            || self.throttle.bytes_per_s(now).is_some_and(|it| it < tuning::CONGESTED_BYTES_PER_S)
     }
 
     /// Whether an answer has just met a queue, even a short one.

@@ -42,6 +42,11 @@ pub enum Way {
 }
 
 impl Way {
+    /// How many links it crosses.
+    pub fn links(&self) -> usize {
+        self.route().map_or(1, <[Hop]>::len)
+    }
+
     pub fn route(&self) -> Option<&[Hop]> {
         match self {
             Way::Direct(_) => None,

@@ -108,3 +108,21 @@ fn one_sender_fills_a_fast_path() {
     mesh.run(ms(1100));
     assert_eq!(mesh.frames(1).len(), 1);
 }
+
+/// Each keeps asking the others for keys. Left to the window and the budget, they offer five times what it carries.
+#[test]
+fn two_dozen_who_overfill_a_short_queue_are_slowed_though_they_need_no_window() {
+    let mut mesh = Mesh::acquainted(24);
+    mesh.shared = Some((Channel::new(256, ms(50)), Box::new(|_, _, _| true)));
+    for round in 0..300 {
+        for from in 0..24 {
+            let fetch = Outgoing { class: Class::Fetch, ..outgoing(vec![0; 300]) };
+            let to = (from + 1 + round % 23) % 24;
+            mesh.send_with(from, to, Outgoing { subject: Some(0), ..fetch });
+        }
+        mesh.air_bytes *= usize::from(round != 200);
+        mesh.run(ms(100));
+    }
+    let offered = mesh.air_bytes / 10;
+    assert!(offered < 3 * 125 * 256, "{offered}");
+}
