@@ -1,31 +1,59 @@
 # Two dozen members on one thin channel with a short queue can jam for minutes
 
-**Open.** Hang.
+**Partly fixed.** Hang.
 
 ## How it showed
 
-About one small swarm seed in 300 is stuck a minute after its load. `scenarios/jams/short-queue-is-taken-for-distance.toml` is one, and took 400 s.
+About one small swarm seed in 250 is stuck a minute after its load. `scenarios/jams/short-queue-is-taken-for-distance.toml` is one, and took 400 s.
 
 On real processes, [the profile `thin`](promise-checks.md#7619206) looks the same. With two dozen members on 256 kbit/s and a queue of 0.5 s, seeds 301, 302 and 303 took up to 62.4, 41.4 and 12.6 s to agree.
 In seed 301 the channel dropped over half of all datagrams at its worst.
 
 ## Cause
 
-A full short queue has a steady delay, which is taken for distance within 30 s, and loss is counted only when an answer comes. Retries were 35% of the air, and only 4% was news to its receiver.
+**The senders did not slow down.** A full short queue has a steady delay, which is taken for distance, and loss was counted only when an answer came. Most datagrams left at a pace of 50 kB/s or more, where 2 would fit.
+The budget let three retries follow each ack, which settles at a loss of 75%. Fetches of keys need no window or budget, and probes were a third to a half of all datagrams.
+
+**But that is the smaller part.** With the drops cut to a third, about as many frames arrive as before. The channel is full of frames that do arrive: two in five are hellos, and in half of the
+stuck seeds that we went through, [many were restored or wiped](bug-many-wiped-together-jam-their-network.md). Behind a full queue, half of the backlog that was begun was given up before it was whole.
+
+## Fix
+
+**The throttle** (`net/throttle.rs`; the rules are in [the protocol](../docs/protocol.md#sending)) is one pace for all that a lane sends, fetches of keys too, and probes get a share of it. A loss counts when it is noticed,
+and only answers and a little time undo it. A receipt now replaces one that is still in line.
+
+We took 52 swarm seeds that had been stuck or late on a thin channel, and ran them 81 times with randomness that nothing was tuned on. The seeds themselves were tuned on.
+
+| | not drained after a minute | agreed late | mean time to drain, s | thousands of datagrams |
+|---|--:|--:|--:|--:|
+| without the throttle | 43 | 52 | 53 | 25 |
+| with it | 32 | 57 | 48 | 19 |
+
+So it ends about a quarter of the jams, and does nothing for the ten seconds. It was not run on real processes.
 
 ## What was tried
 
-One pace for all datagrams, rationed hellos and longer waits gained little on fresh seeds. [The brake](bug-a-thin-link-stayed-jammed.md) at full strength made 81 of 300 seeds fail in place of one,
-since a small group on a lossy link looks just the same. So it is off below 15 people, and leaves two dozen six bets a second each. Nothing else was tried.
-The brake has since learned to want a queue, so a lower `UNBRAKED_CROWD` is worth measuring again. After that: fewer hellos, and commit turns that stretch with the round trip.
+One pace for all datagrams, rationed hellos and longer waits had gained little before. [The brake](bug-a-thin-link-stayed-jammed.md) at full strength made 81 of 300 seeds fail in place of one, since a small group on a lossy link looks just the same.
+
+Some fifty changes were then switched on and off at random in about 2,400 runs, and their effects fitted. The error of each is 2 to 5%. None of these took more than 5% off the time to drain, and all the best together about 8%:
+
+- rarer hellos about messages, no hello behind other frames, and fewer to former members; slower queries, and more patience with answers;
+- commit turns and the giving up on a claim three times as long; no surveys, places or relays under congestion;
+- pages of 3 kB; keeping backlog for a peer who is heard; halving datagrams more reluctantly;
+- retries and keys that ride with acks, retries and first sends in one datagram, and acks held for 25 ms;
+- a budget that earns less, can't be overdrawn, or holds back first sends and probes too; no express; more tries for a peer who is heard.
+
+Timeouts that double made it 9% worse. What is left to try is less talk by design: shorter hellos, and fewer steps from a hello to the messages.
 
 ## Cost
 
-None.
+No format changes. A very lossy link that is not full is sometimes throttled: with an earlier version, 120 such seeds drained in 11.7 s in the mean, in place of 10.9, and 2 failed in place of 1.
+A member who leaves most datagrams unanswered can slow a node that sends it much.
 
 ## Tests
 
-`jams::known_issue_a_channel_with_a_short_queue_drains_in_a_minute`.
+`net::tests::congestion::two_dozen_who_overfill_a_short_queue_are_slowed_though_they_need_no_window`: without the throttle they offer five times what the channel carries.
+What is left: `jams::known_issue_a_channel_with_a_short_queue_drains_in_a_minute`.
 
 ## Attempts to break it
 
