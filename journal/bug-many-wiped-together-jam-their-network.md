@@ -11,7 +11,8 @@ Swarm seeds 771000162 and 771000353 wipe most of a group on a thin network, and 
 Each is [in doubt](bug-lost-disk-sealed-for-the-removed.md), so all ask all, and then once more since the others are in doubt too. The hellos wait in the queues that they fill, and a round takes as long as its slowest pair.
 Traces showed two faults in those pairs:
 
-- A node that had met a queue of seconds sent no frame for a minute after it had drained (seed 129). Only an answer can show that, and the window or the debt of its pace let nothing out to be answered.
+- A node that had met a queue of seconds sent only acks long after it had drained (seed 129). Only an answer can show that, and its lane let nothing out to be answered.
+  On hard seeds, one new frame in seven found the line held up for over 5 s by the window or the debt of the pace.
 - A member was not asked while any frame at all was in line for it, and the question then went behind live messages. In seed 820006374 one was not asked for over 80 s.
 
 ## Fix

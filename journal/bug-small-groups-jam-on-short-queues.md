@@ -35,7 +35,7 @@ So it ends about a quarter of the jams, and does nothing for the ten seconds. It
 
 One pace for all datagrams, rationed hellos and longer waits had gained little before. [The brake](bug-a-thin-link-stayed-jammed.md) at full strength made 81 of 300 seeds fail in place of one, since a small group on a lossy link looks just the same.
 
-Some fifty changes were then switched on and off at random in about 2,400 runs, and their effects fitted. The error of each is 2 to 5%. None of these took more than 5% off the time to drain, and all the best together about 8%:
+Some fifty changes were then switched on and off at random in about 2,500 runs, and their effects fitted. The error of each is 2 to 5%. None of these took more than 5% off the time to drain, and all the best together about 8%:
 
 - rarer hellos about messages, no hello behind other frames, and fewer to former members; slower queries, and more patience with answers;
 - commit turns and the giving up on a claim three times as long; no surveys, places or relays under congestion;

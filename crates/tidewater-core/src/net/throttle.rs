@@ -64,14 +64,14 @@ impl Throttle {
         self.step(now, -tuning::THROTTLE_STEP);
     }
 
-    /// A datagram has been answered, over `links` that each lose `calm_loss`.
-    pub fn on_answer(&mut self, now: Instant, has_queue: bool, links: usize, calm_loss: f32) {
+    /// A datagram has been answered, over a link that loses `calm_loss`.
+    pub fn on_answer(&mut self, now: Instant, has_queue: bool, calm_loss: f32) {
         self.queued += (f32::from(has_queue) - self.queued) / 12.0;
         self.loss -= self.loss / 32.0;
         let most = tuning::MOST_THROTTLED_CALM_LOSS;
         let calm_loss = if self.has_queue() { calm_loss.min(most) } else { most };
-        let tries = tuning::THROTTLE_MARGIN / (1.0 - calm_loss).powi(links.min(2) as i32);
-        self.step(now, tuning::THROTTLE_STEP * (1.0 - tries.min(tuning::MOST_TRIES_EARNED)));
+        let tries = tuning::THROTTLE_MARGIN / (1.0 - calm_loss);
+        self.step(now, tuning::THROTTLE_STEP * (1.0 - tries));
     }
 
     fn step(&mut self, now: Instant, by: f32) {
