@@ -27,9 +27,11 @@ We took 52 swarm seeds that had been stuck or late on a thin channel, and ran th
 | | not drained after a minute | agreed late | mean time to drain, s | thousands of datagrams |
 |---|--:|--:|--:|--:|
 | without the throttle | 43 | 52 | 53 | 25 |
-| with it | 32 | 57 | 48 | 19 |
+| with it | 36 | 55 | 47 | 19 |
 
-So it ends about a quarter of the jams, and does nothing for the ten seconds. It was not run on real processes.
+So it ends about one jam in six, and does nothing for the ten seconds. It was not run on real processes.
+
+Of 600 fresh small seeds from 23000000, 4 were late and 2 stuck. One of those was the throttle's own doing: it took the losses of relayed ways for a full buffer. Those no longer count.
 
 ## What was tried
 
@@ -47,12 +49,13 @@ Timeouts that double made it 9% worse. What is left to try is less talk by desig
 
 ## Cost
 
-No format changes. A very lossy link that is not full is sometimes throttled: with an earlier version, 120 such seeds drained in 11.7 s in the mean, in place of 10.9, and 2 failed in place of 1.
+No format changes. A very lossy link that is not full is sometimes throttled: 200 such seeds agreed after 1.1 s in the mean, in place of 0.9, and 5 failed in place of 3.
 A member who leaves most datagrams unanswered can slow a node that sends it much.
 
 ## Tests
 
 `net::tests::congestion::two_dozen_who_overfill_a_short_queue_are_slowed_though_they_need_no_window`: without the throttle they offer five times what the channel carries.
+`jams::outposts_behind_very_lossy_relays_are_not_throttled` is the seed that the first version broke.
 What is left: `jams::known_issue_a_channel_with_a_short_queue_drains_in_a_minute`.
 
 ## Attempts to break it

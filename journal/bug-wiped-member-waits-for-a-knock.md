@@ -14,6 +14,9 @@ A wiped node knows nobody, and is found by knocks. A node knocked at one peer a 
 
 Each watched peer has its turn within 3 s, unless there is congestion.
 
+A wiped member whose other watcher was gone still had only one lossy link for a chance, and five knocks in a row were lost. A node that watches under three now gives its spare turn to its other peers, at no more air:
+`a_node_that_knows_nobody_is_found_by_a_peer_who_does_not_watch_it`. That makes it rarer, and does not rule it out.
+
 ## Cost
 
 11 bytes a second for each watched peer, where it was 32 for all together. A lap of 8 s would have kept the old cost for eight peers, but then one lost knock misses the ten seconds.
