@@ -62,6 +62,8 @@ pub struct Brake {
     deep_until: Instant,
     /// When one that was deep was last borne out.
     deep_at: Option<Instant>,
+    /// When a round trip last took so long itself, with no lost ack to explain it.
+    slow_at: Option<Instant>,
     /// Where the last sign came from, and the last from anywhere else.
     witnesses: [Option<(SocketAddr, Instant)>; 2],
     is_borne_out: bool,
@@ -93,7 +95,15 @@ impl Brake {
 
     /// Whether that has been so in the last minutes.
     pub fn recalls_deep_queue(&self, now: Instant) -> bool {
-        self.deep_at.is_some_and(|at| now - at < tuning::JAM_MEMORY)
+        let is_recent = |at: Option<Instant>| at.is_some_and(|at| now - at < tuning::JAM_MEMORY);
+        is_recent(self.deep_at) && is_recent(self.slow_at)
+    }
+
+    /// A round trip has been timed, where most take no less than the `floor`.
+    pub fn on_trip(&mut self, now: Instant, trip: Duration, floor: Duration) {
+        if trip > tuning::DEEP_QUEUE + floor * tuning::DEEP_FLOORS {
+            self.slow_at = Some(now);
+        }
     }
 
     /// The time between two bets that are lost.
@@ -212,5 +222,23 @@ impl Brake {
         (self.level, self.as_of) = (self.level_at(now), self.as_of.max(now));
         let is_on = self.level > 0.0;
         self.debts = self.debts.map(|debt| if is_on { (debt - paid).max(0.0) } else { 0.0 });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_answers_on_a_long_way_are_not_remembered_as_a_deep_queue() {
+        let is_recalled = |floor_ms| {
+            let (mut brake, now, second) = (Brake::default(), Instant(0), Duration::from_secs(1));
+            for port in [1, 2] {
+                brake.on_trip(now, second, Duration::from_millis(floor_ms));
+                brake.on_sign(now, ([10, 0, 0, 1], port).into(), second);
+            }
+            brake.recalls_deep_queue(now)
+        };
+        assert_eq!([4, 160].map(is_recalled), [true, false]);
     }
 }
