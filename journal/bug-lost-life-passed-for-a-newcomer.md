@@ -14,12 +14,12 @@ It looked for an earlier life only in the ledger that it fetched.
 
 A disk that knows of a lost life, from its files or from any other group, fetches every group in doubt.
 
-So does an empty disk whose identity was there before it, or whose store was set aside. A new device makes its identity and its store in one start, or gets both in a kit.
+So does an empty disk whose identity was there before it, or whose store was set aside. A new device makes its identity and its store in that order, and [names the identity last](bug-a-failed-first-start-made-a-device-wiped.md), or gets both in a kit.
 A kit that is put on a device a second time is [an image](bug-image-that-nothing-gives-away.md).
 
 ## Cost
 
-A device that has once been restored or wiped waits for every member, or for a tap, in each group that it joins from then on. So does one that was killed in its first start, between making its identity and its store.
+A device that has once been restored or wiped waits for every member, or for a tap, in each group that it joins from then on.
 
 ## Tests
 
@@ -28,4 +28,4 @@ On real processes: `lost_disks::a_node_whose_identity_is_older_than_its_store_wa
 
 ## Attempts to break it
 
-A wiped node that meets no trace of itself was held to have no fix, since it sees just what a new device does. A second reader broke that argument: it has an identity that it did not make. Nobody has tried to break that fix yet.
+A wiped node that meets no trace of itself was held to have no fix, since it sees just what a new device does. A second reader broke that argument: it has an identity that it did not make. Another broke that fix with a first start that fails, which is mended. No command but `identity restore` and the kits makes an identity beforehand, and nor does the package.

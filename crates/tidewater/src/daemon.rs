@@ -22,7 +22,7 @@ use crate::{
     discovery::Discovery,
     driver::{Driver, Recipe},
     folder::{Claim, Endpoint, Folder},
-    identity::{Passphrase, Secret},
+    identity::{IdentityFile, Passphrase, Secret},
     interfaces::Interfaces,
     phones::Phones,
     ticket::Ticket,
@@ -57,13 +57,13 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
         pid: std::process::id(),
     };
 
-    // A start that fails must not leave a new identity without a store, or the next takes it for wiped.
-    let is_identity_old = settings.identity_in(&folder).exists();
-    let identity = load_identity(&folder, settings)?;
+    let file = IdentityFile::at(settings.identity_in(&folder));
+    let identity = load_identity(&folder, &file, settings)?;
     let stop = stop_signal()?;
-    let config = Config { is_identity_old, ..settings.for_core(on_card.clone()) };
+    let config = Config { is_identity_old: !file.is_new(), ..settings.for_core(on_card.clone()) };
     let recipe = Recipe { folder: folder.path().to_owned(), identity: identity.clone(), config };
     let (driver, opened) = Driver::open(recipe, socket, settings.reserve_bytes())?;
+    file.put_in_place()?;
     tracing::info!(id = %identity.id(), %listen, ?on_card, api = endpoint.url, "started");
 
     let node = driver.handle();
@@ -109,18 +109,17 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
     outcome
 }
 
-fn load_identity(folder: &Folder, settings: &Settings) -> Result<Identity> {
-    let path = settings.identity_in(folder);
+fn load_identity(folder: &Folder, file: &IdentityFile, settings: &Settings) -> Result<Identity> {
     // A new identity could not open the store, and would stand in the way of restoring the old.
     ensure!(
-        path.exists() || !folder.has_store(),
+        file.present().exists() || !folder.has_store(),
         "{} is missing, and the data in {} needs it; bring it back with `tidewater identity \
          restore`, or name a new data folder with --data",
-        path.display(),
+        settings.identity_in(folder).display(),
         folder.path().display()
     );
     let passphrase = Passphrase(settings.passphrase_file.as_deref());
-    Ok(Secret::load_or_create(&path, passphrase)?.identity())
+    Ok(Secret::load_or_create(file.present(), passphrase)?.identity())
 }
 
 fn stop_signal() -> Result<impl Future<Output = ()>> {

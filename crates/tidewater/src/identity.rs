@@ -9,7 +9,11 @@
 //!
 //! The database's key is derived from the secret, so locking this file locks everything.
 
-use std::{fs, io::IsTerminal, path::Path};
+use std::{
+    fs,
+    io::IsTerminal,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use argon2::{Algorithm, Argon2, Block, Params, Version};
@@ -19,7 +23,10 @@ use sha2::{Digest, Sha256};
 use tidewater_core::Identity;
 use zeroize::Zeroizing;
 
-use crate::{folder::write_private, random::random_bytes};
+use crate::{
+    folder::{rename_durably, write_private},
+    random::random_bytes,
+};
 
 const MAGIC: &str = "tidewater-identity";
 /// The format's version. It fixes the cost of the passphrase hash too.
@@ -118,6 +125,36 @@ impl Secret {
     fn check(&self) -> [u8; CHECK_BYTES] {
         let hash = Sha256::new().chain_update(MAGIC).chain_update(&self.0[..]).finalize();
         std::array::from_fn(|index| hash[index])
+    }
+}
+
+/// Where a node's identity is kept. One that is there before its store is taken for a wiped device's,
+/// so a new one has another name until that exists, however many starts that takes.
+pub struct IdentityFile {
+    path: PathBuf,
+    draft: Option<PathBuf>,
+}
+
+impl IdentityFile {
+    /// The one that is at `path`, or is to be.
+    pub fn at(path: PathBuf) -> IdentityFile {
+        let is_missing = matches!(fs::exists(&path), Ok(false));
+        IdentityFile { draft: is_missing.then(|| path.with_added_extension("new")), path }
+    }
+
+    /// Whether no node has yet run with it.
+    pub fn is_new(&self) -> bool {
+        self.draft.is_some()
+    }
+
+    /// Where to read or create it.
+    pub fn present(&self) -> &Path {
+        self.draft.as_ref().unwrap_or(&self.path)
+    }
+
+    /// Its store is on the disk.
+    pub fn put_in_place(&self) -> Result<()> {
+        self.draft.as_ref().map_or(Ok(()), |draft| rename_durably(draft, &self.path))
     }
 }
 

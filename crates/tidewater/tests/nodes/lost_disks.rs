@@ -2,7 +2,9 @@
 
 use std::{fs, process::Command};
 
-use crate::harness::{Node, eventually, succeeds, tidewater};
+use tempfile::TempDir;
+
+use crate::harness::{Node, PRIVATE, eventually, succeeds, tidewater};
 
 /// Stops a node, puts a copy of its store in the store's place, and starts it again.
 fn restore(node: &mut Node) {
@@ -64,4 +66,25 @@ fn a_node_whose_identity_is_older_than_its_store_waits_for_everyone_and_a_new_on
     eventually("it names the boat", || {
         wiped.group(group).is_some_and(|it| it.is_in_doubt && it.unheard == [gone])
     });
+}
+
+/// The limit lets it write its identity, and not its store.
+#[test]
+fn a_device_whose_first_start_failed_is_still_a_new_one() {
+    let home = TempDir::new().unwrap();
+    let data = home.path().join("data");
+    let mut start = Command::new("sh");
+    start.args(["-c", r#"ulimit -f 1 && exec "$@""#, "sh", env!("CARGO_BIN_EXE_tidewater")]);
+    let failed = start.arg("--data").arg(&data).arg("node").args(PRIVATE).output().unwrap();
+    assert!(String::from_utf8_lossy(&failed.stderr).contains("created a new identity"));
+    assert!(!failed.status.success());
+
+    let (base, mut boat, new) = (Node::start(), Node::start(), Node::start_in(&data, &PRIVATE));
+    let group = base.found(&[&boat]);
+    boat.kill();
+    base.cli(&["group", "add", &group.to_string(), new.cli(&["card"]).trim()]);
+    new.await_membership(group);
+    assert!(!new.group(group).unwrap().is_in_doubt);
+    new.send(group, "from a new device");
+    base.await_inbox(&["from a new device"]);
 }
