@@ -20,8 +20,8 @@ None.
 
 ## Tests
 
-`catch_up::a_backlog_is_counted_down_truthfully` met it when a change of format gave it another run, and passes on that run with the fix. It has no test that meets it on every run.
+`catch_up::a_backlog_is_counted_down_truthfully` met it when a change of format gave it another run, and passes on that run with the fix. `catch_up::the_count_of_a_backlog_outlasts_new_hellos_from_its_holders` aims at it, and fails without the fix.
 
 ## Attempts to break it
 
-None yet.
+A second reader wrote that test, with holders that restart every two seconds behind a thin link. It held.

@@ -21,7 +21,8 @@ A few more probes in that time, and none under congestion.
 ## Tests
 
 `draining::a_wiped_node_finds_a_lossy_way_to_a_member_whom_only_one_other_hears` met it on seed 2 when a change of format gave it another run, and passes on that run with the fix.
+`draining::a_wiped_node_looks_for_a_silent_member_who_may_be_the_way_to_one_whom_it_waits_for` counts the probes, and fails without it.
 
 ## Attempts to break it
 
-None yet.
+A second reader paused or cut off the guide, or cut off the wiped node, for 2 to 60 s in 110 runs without loss. Each doubt ended within 16 s of the outpost being back, and about as soon without the fix.

@@ -96,6 +96,21 @@ fn a_backlog_is_counted_down_truthfully() {
     assert!(mesh.inbox(AWAY, group) == texts);
 }
 
+/// The link is so thin that the holders speak again before the first batch has come.
+#[test]
+fn the_count_of_a_backlog_outlasts_new_hellos_from_its_holders() {
+    let (mut mesh, group, texts) = with_backlog();
+    mesh.set_link(LinkKeys { node_kbit_s: Some(16.0), ..LinkKeys::default() });
+    for tenth in 0..300 {
+        if tenth % 20 == 0 {
+            mesh.restart(tenth / 20 % AWAY, NodeFault::Kill);
+        }
+        mesh.run_for(secs(1) / 10);
+        let (count, shown) = (to_go(&mesh, group), mesh.inbox(AWAY, group).len());
+        assert!(count as usize + shown > texts.len() / 2, "{count} after {tenth} tenths");
+    }
+}
+
 #[test]
 fn an_urgent_message_overtakes_the_backlog() {
     let (mut mesh, group, texts) = with_backlog();

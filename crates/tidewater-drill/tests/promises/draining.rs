@@ -3,7 +3,7 @@
 use tidewater_core::api::DeliveryState;
 use tidewater_drill::{
     director::Log,
-    scenario::{LinkKeys, Scenario},
+    scenario::{LinkKeys, NodeFault, Scenario},
     sim::{self, Script},
 };
 
@@ -75,4 +75,29 @@ fn a_wiped_node_finds_a_lossy_way_to_a_member_whom_only_one_other_hears() {
     for seed in [661000761, 2, 3, 10] {
         assert_ends(Scenario { seed, drain_s: 120.0, ..text.parse().unwrap() });
     }
+}
+
+/// Only node 1 hears node 0. It answers the wiped node 4, and then falls silent.
+/// In a run where node 4 is the gateway, it sounds that one often anyway.
+#[test]
+fn a_wiped_node_looks_for_a_silent_member_who_may_be_the_way_to_one_whom_it_waits_for() {
+    let looks_harder = |&seed: &u64| {
+        let (mut mesh, group) = with_tail(seed, 21, 1, 0.0);
+        mesh.inflict(0, NodeFault::Destroy);
+        mesh.restart(4, NodeFault::Wipe);
+        let (outpost, silent, guide) = (mesh.person(0), mesh.person(1), mesh.address(1));
+        mesh.wait_for(secs(120), |m| m.group(4, group).is_some_and(|it| it.unheard == [outpost]));
+        mesh.inflict(1, NodeFault::Pause);
+        let probes = |mesh: &mut Script| {
+            mesh.run_for(secs(120));
+            mesh.tap();
+            mesh.run_for(secs(120));
+            mesh.take_tapped().iter().filter(|it| it.from == 4 && it.to == guide).count()
+        };
+        let in_doubt = probes(&mut mesh);
+        mesh.command(4, |node, now| node.pass_over(now, group, outpost));
+        mesh.command(4, |node, now| node.pass_over(now, group, silent));
+        3 * in_doubt >= 4 * probes(&mut mesh)
+    };
+    assert!((1..=5).filter(looks_harder).count() >= 3);
 }
