@@ -28,3 +28,4 @@ A member who lies about the order can cost a node one more doubt for each disk t
 ## Attempts to break it
 
 A second reader ran 200 random histories of the first fix, with up to three losses and restarts before the image, one loss and up to 12 restarts after it, and power cuts at the members and at the image. One leaked, [for another reason](bug-an-image-that-kept-losing-power-hid-itself.md).
+Another ran 150 random honest histories: up to three lost disks, and then splits, summaries, removals, power cuts and wiped peers. None raised a false doubt. What a liar can do was judged by reading only, and is the cost above.

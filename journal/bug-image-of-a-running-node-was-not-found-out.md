@@ -25,4 +25,5 @@ One row and one sync an hour, a longer hello to each peer as often, and one row 
 
 ## Attempts to break it
 
-None yet.
+A second reader ran 150 random honest histories in which the node signed updates across splits, summaries, removals and power cuts, and none raised a false doubt.
+A member who offered the node its own summary as another group's was refused, since a summary carries the founding. The hourly mark held, by reading only.

@@ -21,7 +21,7 @@ Allowing only 16 requests was the simpler way. But after a wipe every group is a
 
 Unaccepted groups wait once they have 26,000 people between them, or their room is spent otherwise. Accepting one lifts that. A summary of over 4 MB, which is 100,000 leavers, is not fetched for an untouched group.
 
-The bound is on what a node holds. Judging an offer takes more for a moment. In four trials with one offer near the limits, the peak was 35 to 83 MB, of which the node kept 17 to 43. That was not tried in a full room.
+The bound is on what a node holds. Judging an offer takes more for a moment. In four trials with one offer near the limits, the peak was 35 to 83 MB, of which the node kept 17 to 43. A real process whose room was filled with people, ledgers and pages, and which was then given twelve such offers, peaked at 179 MB resident, of which it had 26 at rest.
 
 ## Tests
 

@@ -28,4 +28,4 @@ With this and the other fixes for lost disks, `lost_disk_swarm::` leaked in none
 
 ## Attempts to break it
 
-None yet.
+A second reader looked, by reading only, for a wait that neither the past nor a tap ends, also with 500 profiles kept, and found none.
