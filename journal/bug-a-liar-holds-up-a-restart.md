@@ -12,12 +12,12 @@ A node [gets its own messages back before it writes](bug-a-restored-sender-wrote
 
 ## Fix
 
-A node that knows of no loss has the member show one such message, with the header that ties it to this group. That goes ahead of all backlog, and is never put off as *busy*.
-A genuine one that the disk lacks puts the node in doubt, where it waits without limit. With none it goes on after 20 s, which is what any member has to answer a start.
+A node that knows of no loss has the member show the signed part of one such message, with the header that ties it to this group. That goes ahead of all backlog, and is never put off as *busy*.
+A genuine one that the disk lacks puts the node in doubt, where it waits without limit. With none it goes on after 20 s, which is what any member has to answer a start, or after three minutes where the links are bad.
 
 ## Cost
 
-Two new frames. A liar still holds up a start for those 20 s. An image whose holder answers, and then can't get one urgent frame through in 20 s, is no longer held back.
+Two new frames. A liar still holds up a start for that time. An image whose holder answers, and then can't get one short urgent frame through in it, is no longer held back.
 
 ## Tests
 
@@ -26,4 +26,4 @@ Two new frames. A liar still holds up a start for those 20 s. An image whose hol
 
 ## Attempts to break it
 
-None yet.
+A second reader broke it with [a long message on a thin link](bug-a-slow-holder-was-taken-for-a-liar.md), which is mended. A stranger who asked for 20 proofs a second in a group of its own did not hold up another group.

@@ -365,6 +365,9 @@ Two tests asserted that a member who claims a node's messages [holds up a plain 
   The liar is then passed over as well as removed, since in doubt a removal accounts for nobody.
 
 The simulator now tells a node whose disk it has replaced that its identity is old, as the program does. The fuzzer draws the new fields and frames.
+
+A second reader found that both turn round or keep what they asserted, and that the other old tests of these fixes only gained a field or lost their `known_issue_`.
+That reader then [shortened the proof](bug-a-slow-holder-was-taken-for-a-liar.md), so `stalling::` and the fuzzer give a message's stub where they gave the message, and the two messages among the vectors have new signatures.
 ## Every member is asked about a missed removal
 
 `missed_removals::a_removal_that_is_withdrawn_leaves_the_later_seat_and_is_not_asked_about_again` demanded that the inviter is asked nothing, which was the hole. It now demands that all four are asked, and that none is asked again.

@@ -171,7 +171,8 @@ class Epoch:
 
     def _signed_part(self, envelope, ciphertext):
         name = {"height": self.header["height"], "hash": self.hash}
-        return sequence(EPOCH_ID, ENVELOPE, BYTES).encode((name, envelope, ciphertext))
+        digest = hashed(32, "ciphertext", BYTES.encode(ciphertext))
+        return sequence(EPOCH_ID, ENVELOPE, array(32)).encode((name, envelope, digest))
 
 
 def _cipher(key, envelope):

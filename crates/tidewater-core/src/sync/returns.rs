@@ -26,8 +26,12 @@ struct Holder {
     ends: Vec<Number>,
     /// The pulls from it that have come to their end since it first answered.
     pulls: u8,
-    /// How long the node had listened when it asked for a proof.
+    /// How long the node had listened when it first asked for a proof,
     challenged_after: Option<Duration>,
+    /// and how often it has asked.
+    challenges: u32,
+    /// Whether air has been short since.
+    has_met_strain: bool,
 }
 
 impl Returns {
@@ -53,23 +57,32 @@ impl Returns {
         self.holders.iter().filter(|(_, it)| it.has_more()).map(|(&peer, _)| peer).collect()
     }
 
-    /// The holders who have yet to be asked for a proof, each with the latest message that it claims.
-    pub fn challenge(&mut self, waited: Duration) -> Vec<(PersonId, Number)> {
-        let new = self
-            .holders
-            .iter_mut()
-            .filter(|(_, it)| it.has_more() && it.challenged_after.is_none());
+    /// The holders who are due to be asked for a proof, each with a message that it claims. They are
+    /// asked again, for each in turn, since one may have restarted or let a message expire.
+    pub fn challenge(&mut self, waited: Duration, is_strained: bool) -> Vec<(PersonId, Number)> {
         let challenge = |(&peer, holder): (_, &mut Holder)| {
-            holder.challenged_after = Some(waited);
-            (peer, holder.ends[0])
+            holder.has_more().then_some(())?;
+            let since = *holder.challenged_after.get_or_insert(waited);
+            // Just after a start, a late answer may be the only sign.
+            holder.has_met_strain |= is_strained || since >= tuning::LISTEN_LIMITS.0;
+            let turn = tuning::LISTEN_LIMITS.0 * holder.challenges;
+            (turn < tuning::LISTEN_LIMITS.1 && since + turn <= waited).then_some(())?;
+            let end = holder.ends[holder.challenges as usize % holder.ends.len()];
+            holder.challenges += 1;
+            Some((peer, end))
         };
-        new.map(challenge).collect()
+        self.holders.iter_mut().filter_map(challenge).collect()
     }
 
-    /// Whether this peer has had as long to answer that as any member has to answer a start.
+    /// Whether this peer has had as long to answer that as any member has to answer a start, or far
+    /// longer if the links are bad.
     pub fn has_failed_to_prove(&self, peer: PersonId, waited: Duration) -> bool {
-        let since = self.holders.get(&peer).and_then(|it| it.challenged_after);
-        since.is_some_and(|since| waited >= since + tuning::LISTEN_LIMITS.1)
+        let Some(holder) = self.holders.get(&peer) else { return false };
+        let limit = match holder.has_met_strain {
+            true => tuning::STRAINED_PROOF_LIMIT,
+            false => tuning::LISTEN_LIMITS.1,
+        };
+        holder.challenged_after.is_some_and(|since| waited >= since + limit)
     }
 
     /// The listening has ended.

@@ -4,11 +4,11 @@
 
 use tidewater_core::{GroupId, api::DeliveryState};
 use tidewater_drill::{
-    scenario::{NodeFault, NodeSet},
+    scenario::{LinkKeys, NodeFault, NodeSet},
     sim::Script,
 };
 
-use crate::{ms, pass_over, secs, settled};
+use crate::{ms, numbered, pass_over, quick_link, reference_link, secs, settled};
 
 const SECRET: &str = "not for 2";
 
@@ -42,6 +42,28 @@ fn an_image_is_found_out_by_a_message_that_was_written_after_it() {
     remove_and_put_back_the_image(&mut mesh, group);
     write_without_the_witness(&mut mesh, group);
     assert_eq!(mesh.inbox(3, group), ["after the image", SECRET]);
+}
+
+/// Only node 3 has the message, and it takes a minute or more to come.
+#[test]
+fn an_image_writes_nothing_before_a_long_message_of_its_own_that_is_behind_a_thin_link() {
+    for (kbit_s, loss) in [(4.0, 0.0), (8.0, 0.0), (16.0, 0.25)] {
+        let (mut mesh, group) = settled(4, 4);
+        let long = numbered(0, 16_000);
+        mesh.inflict(0, NodeFault::Backup);
+        mesh.partition([NodeSet::from([0, 3]), [1, 2].into()]);
+        mesh.send(0, group, &long);
+        mesh.run_for(secs(5));
+        mesh.restore_image(0);
+        mesh.set_link(LinkKeys { node_kbit_s: Some(kbit_s), loss: Some(loss), ..quick_link() });
+        mesh.heal();
+        mesh.inflict(0, NodeFault::Start);
+        mesh.send(0, group, "later");
+        mesh.run_for(secs(60));
+        mesh.set_link(reference_link());
+        mesh.wait_for(secs(120), |mesh| mesh.inbox(1, group).len() == 2);
+        assert!(mesh.inbox(1, group) == [&long, "later"], "out of order at {kbit_s} kbit/s");
+    }
 }
 
 #[test]
