@@ -28,15 +28,26 @@ pub struct Settings {
     /// The UDP address to listen on [default: port 4747 of every address]
     #[arg(long, value_name = "ADDR")]
     pub listen: Option<SocketAddr>,
+    // Unset by default, since one fixed address is wrong as soon as the machine moves: with only
+    // one, a team that had all moved was shown 0 of 30 messages in three minutes. Set it if a
+    // router forwards a port here, so that the card has an address that the machine itself lacks.
+    // That gain was not measured. See `journal/addresses.md`.
     /// The one address that others should send to [default: all of this machine's, as they change]
     #[arg(long, value_name = "ADDR")]
     pub advertise: Option<SocketAddr>,
+    // Unset by default, since only a technician knows it, and it is wrong on a device that travels.
+    // So far it is only shown: nothing is routed by it, so it gains no speed or air, and none was
+    // measured. Set it to label a node that stays put. See `journal/place.md`.
     /// A name for the camp or building that this node stays in. No thin link may lie within one
     #[arg(long, value_name = "NAME")]
     pub site: Option<String>,
     /// The loopback address of the app and the HTTP API [default: 127.0.0.1:4748]
     #[arg(long, value_name = "ADDR")]
     pub api: Option<SocketAddr>,
+    // Turned on, it keeps the card, with its name, from everyone on the link, and saves the
+    // beacons' air, which was not measured. It is off since people who have all moved find each
+    // other again by those beacons. Turn it on where strangers share the link. See
+    // `journal/addresses.md`.
     /// Neither look for people on the local network nor be found there
     #[arg(long)]
     pub no_discovery: bool,
@@ -49,6 +60,8 @@ pub struct Settings {
     /// What to log: a level, or a list such as `warn,tidewater_core=debug` [default: info]
     #[arg(long, value_name = "FILTER", env = "TIDEWATER_LOG")]
     pub log: Option<String>,
+    // It gains only a log that a program can parse, which was not measured. It is off since a
+    // person reads the log first. Turn it on for a log collector. It has no journal entry.
     /// Log one JSON object a line
     #[arg(long)]
     pub log_json: bool,

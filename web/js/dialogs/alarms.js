@@ -21,6 +21,9 @@ const Alarms = () => html`
   <//>
 `;
 
+// Off by default, since a lit screen drains the battery. It gains an alarm that is sure to ring,
+// where a sleeping page may not. Neither was measured, nor tried on a real phone. Turn it on while
+// on watch. See `journal/phone.md`.
 const StayAwake = () => html`
   <button
     class="row"
@@ -35,6 +38,9 @@ const StayAwake = () => html`
   </button>
 `;
 
+// Off until the user allows it, as browsers demand. It gains word of an urgent message while the
+// page is out of sight but awake, which was not measured. Turn it on wherever the app is not always
+// in front. See `journal/phone.md`.
 function Notifications() {
   const [permission, setPermission] = useState(globalThis.Notification?.permission ?? "denied");
   if (permission !== "default") return html`<p class="hint">${t.notifications[permission]}</p>`;

@@ -30,6 +30,9 @@ pub struct Play {
     /// The folder for the history and the report.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    // It gains a run that replays from its seed and can be traced. It is off since it flatters the
+    // system: on one scenario the median wait was 37 ms simulated and 48 ms real. Turn it on to
+    // find a cause or to try many seeds. See `journal/drill.md`.
     /// Runs the nodes' logic in virtual time, instead of real processes.
     #[arg(long, conflicts_with_all = ["keep_data", "data", "machines"])]
     simulated: bool,
@@ -66,6 +69,9 @@ pub struct Play {
     /// The loopback port of the nodes' public addresses, the same on all machines.
     #[arg(long, value_name = "PORT", default_value_t = 7400, help_heading = MANY_MACHINES)]
     relay_port: u16,
+    // It gains a test of what a real power cut leaves on a disk; that was not measured. It is off
+    // since a machine that vanishes should otherwise end the run. Turn it on when something will
+    // cut their power. See `journal/drill.md`.
     /// Lets any machine but 0 lose its power during the load. Run its command again to bring it back.
     #[arg(long, requires = "machines", help_heading = MANY_MACHINES)]
     power_cuts: bool,

@@ -79,6 +79,10 @@ pub enum Remote {
     Status,
     /// Print the link that opens the app. Whoever has it can read and write as you
     Link,
+    // The server for phones is off until this is run, since it opens the API to the Wi-Fi, and a
+    // person has to check its certificate. It gains the app on a phone, over TLS; that was not
+    // measured, nor tried on a real phone. Turn it on for a node that is carried in a pocket. See
+    // `journal/phone.md`.
     /// Show the QR codes that put the app on a phone
     Pair {
         /// What to call the phone
@@ -324,6 +328,7 @@ pub enum CharterCommand {
 
 #[derive(Args)]
 pub struct Retry {
+    // As for the key of `SendArgs`, but for an update.
     /// Makes it safe to run this again: one key makes one change
     #[arg(long, global = true, value_name = "KEY")]
     retry_key: Option<String>,
@@ -357,6 +362,10 @@ pub struct SendArgs {
     /// Where you are, in degrees
     #[arg(long, value_name = "LAT,LON", value_parser = position, allow_hyphen_values = true)]
     pub position: Option<Position>,
+    // With a key, a send that is repeated after a lost answer makes no second message; how often
+    // that happens was not measured. There is none by default, since only the caller knows that two
+    // sends are one. Give one in any script that retries. It has no journal entry of its own;
+    // `journal/phone.md` has the app's use of it.
     /// Makes it safe to run this again: one key sends one message
     #[arg(long, value_name = "KEY")]
     pub retry_key: Option<String>,
@@ -400,6 +409,11 @@ pub enum IdentityCommand {
     Backup { file: PathBuf },
     /// Become the person in a backup. Groups and messages come back from other members
     Restore { file: PathBuf },
+    // The lock is off by default, since a locked node can't come back from a power cut unless
+    // someone types the passphrase or a file supplies it. With it, a device that is stolen while
+    // off gives away neither its identity nor its store. Each start then runs Argon2id over 64 MiB
+    // three times; neither that time nor the gain was measured. Turn it on for a device that may be
+    // stolen. See `journal/local-secrets.md`.
     /// Require a passphrase to start the node
     Lock,
     /// Stop requiring one
