@@ -72,50 +72,64 @@ These decisions have been overturned. Each file says at its top what replaced it
 
 ## Bugs
 
-One file for each: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
+One file for each: who found it, how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
 Those that are not wholly fixed are among [the known issues](../README.md#known-issues).
 
 ### Open
 
 | kind | bug |
 |---|---|
-| security | [A wiped node does not wait for a witness whose own removal a summary hides](bug-witness-hidden-by-a-summary.md) |
-| security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
-| security | [The question about a fallen removal lapses, and its starter writes to that person unasked](bug-the-question-about-a-fallen-removal-lapses.md) |
-| wrong answer | [A removal that was called already done is carried out from a backup, and ends a later seat](bug-a-removal-in-a-backup-ends-a-later-seat.md) |
-| wrong answer | [During a schism, nodes remove people whom no person asked them to](bug-a-schism-removes-people-unasked.md) |
-| wrong answer | [In a schism, a side whose admins are gone goes on listing members of the other](bug-a-side-without-its-admins-lists-the-other.md) |
-| hang | [A lying member can keep a restarted node from sending until its user acts](bug-a-liar-holds-up-a-restart.md) |
-| hang | [A thin link with a queue of seconds stays full for minutes, though every node brakes](bug-a-deep-queue-stays-full.md) |
-| hang | [Strangers can keep out a colleague's invitation that a summary stands for](bug-strangers-keep-out-an-old-invitation.md) |
-| hang | [Two dozen members on one thin channel with a short queue can jam for minutes](bug-small-groups-jam-on-short-queues.md) |
-| lateness | [A member who has just lost all links but one agrees late, even at 10% loss](bug-a-member-with-one-link-agrees-late.md) |
-| lateness | [After a heal a backlog crosses a thin pipe dozens of times, and a guest's keys wait for the brake](bug-a-backlog-crosses-a-thin-pipe-many-times.md) |
-| lateness | [Many nodes that are wiped together jam their own network](bug-many-wiped-together-jam-their-network.md) |
-| lateness | [When a jammer stops, the members of a large mesh now and then flood their own radios](bug-a-flood-follows-a-jammer.md) |
+| security | [An image that kept losing power as it started is rid of the marks that give it away](bug-an-image-that-kept-losing-power-hid-itself.md) |
+| lateness | [After a long split, a side lists people who are not in its epoch until a user removes them](bug-a-side-lists-people-who-are-not-in-its-epoch.md) |
+| lateness | [On a very lossy link, a joiner entered its epoch seconds after all the others](bug-a-joiner-on-a-lossy-link-enters-late.md) |
 
 ### Partly fixed
 
 | kind | bug |
 |---|---|
-| loss | [A flipped bit or a wiped page at the journal's end dropped confirmed messages](bug-flipped-bit-dropped-a-confirmed-message.md) |
-| loss | [Leaving and deleting a group destroyed saved messages](bug-deleting-a-group-destroyed-saved-messages.md) |
-| loss and wrong answer | [A copy of a running node's folder passed for sound, and lacked saved messages](bug-copy-of-a-running-folder-passed-for-sound.md) |
-| security | [A false summary captured a wiped node, which then wrote to someone whom it had removed](bug-false-summary-captures-a-wiped-node.md) |
-| security | [A node that had lost its disk passed for a newcomer on the other side of a split](bug-lost-life-passed-for-a-newcomer.md) |
-| security | [A removal was called applied, and its person stayed in and read on](bug-a-removal-missed-a-later-seat.md) |
+| security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
 | security | [The page gave its token to whoever took the node's port](bug-page-sent-its-token-to-whoever-took-the-port.md) |
-| wrong answer | [An honest member's messages were marked as possibly a thief's](bug-an-honest-member-was-marked.md) |
+| loss | [A flipped bit or a wiped page at the journal's end dropped confirmed messages](bug-flipped-bit-dropped-a-confirmed-message.md) |
+| wrong answer | [A leftover was shown before its sender's older messages, which had come back behind a gap](bug-a-leftover-passed-an-old-message-behind-a-gap.md) |
+| hang | [A thin link with a queue of seconds stayed full for minutes, though every node braked](bug-a-deep-queue-stays-full.md) |
 | hang | [One thin link that many shared stayed full of the nodes' own talk, and messages were never shown](bug-a-thin-link-stayed-jammed.md) |
-| hang | [Strangers' groups took gigabytes, and kept out colleagues' invitations](bug-strangers-groups-escape-their-bounds.md) |
+| hang | [Saved messages took over 90 s to reach a member on the other side of a schism](bug-messages-cross-a-schism-late.md) |
+| hang | [Two dozen members on one thin channel with a short queue can jam for minutes](bug-small-groups-jam-on-short-queues.md) |
+| lateness | [A member who had just lost all links but one agreed late, even at 10% loss](bug-a-member-with-one-link-agrees-late.md) |
+| lateness | [After a heal a backlog crossed a thin pipe dozens of times, and a guest's keys waited for the brake](bug-a-backlog-crosses-a-thin-pipe-many-times.md) |
 | lateness | [After a heal the nodes fill the channel with their own talk, and keys wait in it](bug-keys-wait-in-a-full-channel.md) |
 | lateness | [After a split, a single pair that came into reach took up to a minute](bug-one-pair-takes-a-minute.md) |
 | lateness | [Along a chain, each member found its neighbour only after the last had](bug-each-hop-of-a-chain-waits.md) |
+| lateness | [Many nodes that are wiped together jam their own network](bug-many-wiped-together-jam-their-network.md) |
+| lateness | [On a quick, clean link a lost datagram was repeated late, and is repeated only once](bug-a-lost-datagram-is-repeated-late-and-once.md) |
 
 ### Fixed
 
 | kind | bug |
 |---|---|
+| security | [A false summary captured a wiped node, which then wrote to someone whom it had removed](bug-false-summary-captures-a-wiped-node.md) |
+| security | [A name could forge a colleague's line at the command line](bug-name-forged-a-line.md) |
+| security | [A node that deleted a group and was invited again sealed for someone whom it had removed](bug-deleted-group-forgot-a-removal.md) |
+| security | [A node that had lost its disk passed for a newcomer on the other side of a split](bug-lost-life-passed-for-a-newcomer.md) |
+| security | [A node that lost its disk again while in doubt stopped waiting for its witness](bug-a-second-loss-forgot-the-first-doubt.md) |
+| security | [A removal slipped past a restored node between two answers](bug-removal-slipped-between-answers.md) |
+| security | [A removal was called applied, and its person stayed in and read on](bug-a-removal-missed-a-later-seat.md) |
+| security | [A removed member had an honest one sign other people's seats away](bug-repeat-signs-away-seats.md) |
+| security | [A removed member removed anyone, though all knew of its removal](bug-removed-member-removes-by-a-reinstatement.md) |
+| security | [A restored node missed a removal that a dead witness had handed on](bug-removal-outlived-a-witness-who-was-passed-over.md) |
+| security | [A stranger's group could pass for a colleague's](bug-strangers-group-is-no-request.md) |
+| security | [A wiped node did not wait for a witness whose own removal a summary hid](bug-witness-hidden-by-a-summary.md) |
+| security | [A wiped or restored node sealed for someone whom it had removed](bug-lost-disk-sealed-for-the-removed.md) |
+| security | [An expired message's text stayed on the disk, in its draft](bug-expired-text-stayed-in-a-draft.md) |
+| security | [An image from between two lost disks passed for a restart](bug-image-from-between-two-losses.md) |
+| security | [An image of a running node passed for a restart, though members had seen what it did later](bug-image-of-a-running-node-was-not-found-out.md) |
+| security | [An image of a whole disk passed for a restart, though members had seen later runs of it](bug-image-was-not-found-out.md) |
+| security | [An officer's key alone read a group, even after it was revoked](bug-officer-reads-through-a-false-heir.md) |
+| security | [One member who was no admin removed an admin](bug-member-removes-an-admin.md) |
+| security | [The question about a fallen removal lapsed, and its starter wrote to that person unasked](bug-the-question-about-a-fallen-removal-lapses.md) |
+| security and hang | [Any stranger could stop the app, and take the node to 1.2 GB](bug-stranger-stopped-the-app.md) |
+| security and hang | [Callers without a token filled the memory, and kept a phone out](bug-callers-without-a-token-kept-a-phone-out.md) |
+| loss | [A disk that lost one record of the journal cost the whole store](bug-a-lost-record-cost-the-whole-store.md) |
 | loss | [A ledger's past died out with joins and wipes, and members who had been away were stranded](bug-the-ledgers-past-died-out.md) |
 | loss | [A message never came from someone whose join was overturned in the only ledger that named them](bug-an-overturned-guests-messages-never-came.md) |
 | loss | [A message that waited while expiry was turned on expired, though it was written before](bug-a-waiting-message-gets-a-later-expiry.md) |
@@ -127,42 +141,35 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | loss | [An upgrade within one disk format ended the event log](bug-upgrade-ended-the-event-log.md) |
 | loss | [Drafts, read marks, dismissals and `discovery off` were answered before a sync](bug-answered-before-a-sync.md) |
 | loss | [Holders who left and deleted a group each relied on the others, and all erased it](bug-leavers-relied-on-each-other.md) |
+| loss | [Leaving and deleting a group destroyed saved messages](bug-deleting-a-group-destroyed-saved-messages.md) |
 | loss | [One failed read threw away a sound store](bug-failed-read-threw-away-a-sound-store.md) |
 | loss | [Setting the clocks erased saved messages on every node](bug-setting-the-clocks-erased-saved-messages.md) |
 | loss | [Someone who was owed messages was not looked for once 64 more had left](bug-an-old-leaver-was-not-looked-for.md) |
-| security | [A name could forge a colleague's line at the command line](bug-name-forged-a-line.md) |
-| security | [A node that deleted a group and was invited again sealed for someone whom it had removed](bug-deleted-group-forgot-a-removal.md) |
-| security | [A removal slipped past a restored node between two answers](bug-removal-slipped-between-answers.md) |
-| security | [A removed member had an honest one sign other people's seats away](bug-repeat-signs-away-seats.md) |
-| security | [A removed member removed anyone, though all knew of its removal](bug-removed-member-removes-by-a-reinstatement.md) |
-| security | [A restored node missed a removal that a dead witness had handed on](bug-removal-outlived-a-witness-who-was-passed-over.md) |
-| security | [A stranger's group could pass for a colleague's](bug-strangers-group-is-no-request.md) |
-| security | [A wiped or restored node sealed for someone whom it had removed](bug-lost-disk-sealed-for-the-removed.md) |
-| security | [An expired message's text stayed on the disk, in its draft](bug-expired-text-stayed-in-a-draft.md) |
-| security | [An image from between two lost disks passed for a restart](bug-image-from-between-two-losses.md) |
-| security | [An image of a whole disk passed for a restart, though members had seen later runs of it](bug-image-was-not-found-out.md) |
-| security | [An officer's key alone read a group, even after it was revoked](bug-officer-reads-through-a-false-heir.md) |
-| security | [One member who was no admin removed an admin](bug-member-removes-an-admin.md) |
-| security and hang | [Any stranger could stop the app, and take the node to 1.2 GB](bug-stranger-stopped-the-app.md) |
-| security and hang | [Callers without a token filled the memory, and kept a phone out](bug-callers-without-a-token-kept-a-phone-out.md) |
+| loss and wrong answer | [A copy of a running node's folder passed for sound, and lacked saved messages](bug-copy-of-a-running-folder-passed-for-sound.md) |
 | wrong answer | [A cursor from before a restore could be taken for one of the new log](bug-cursor-from-before-a-restore-was-taken.md) |
 | wrong answer | [A draft that was called unsent came from an earlier life, and was shown after its successor](bug-an-unsent-draft-came-back-out-of-order.md) |
 | wrong answer | [A leave stayed pending for good](bug-a-leave-stayed-pending.md) |
 | wrong answer | [A leftover was shown after its successor, if more than 16 runs lay between them](bug-a-leftover-from-over-16-runs-ago.md) |
+| wrong answer | [A removal that was called already done was carried out from a backup, and ended a later seat](bug-a-removal-in-a-backup-ends-a-later-seat.md) |
 | wrong answer | [A removal was refused as already done, though its person had a seat](bug-already-done-was-untrue.md) |
 | wrong answer | [A restored or wiped sender's messages were shown out of order, with every holder in reach](bug-a-restored-sender-wrote-before-it-had-its-old-messages.md) |
 | wrong answer | [A restored sender made a cycle, and its messages never entered an inbox again](bug-a-leftover-followed-its-own-successor.md) |
 | wrong answer | [A restored sender was shown out of order, when its one holder had just been removed](bug-own-message-held-by-the-just-removed.md) |
 | wrong answer | [A wiped sender did not follow a message that its only holder was withholding](bug-a-wiped-sender-missed-a-withheld-message.md) |
 | wrong answer | [A wiped sender's new messages did not follow the old ones that it had got back behind a gap](bug-a-sender-did-not-follow-its-own-messages-behind-a-gap.md) |
+| wrong answer | [An honest member behind a thin link was taken for a liar, and messages were shown out of order](bug-a-slow-holder-was-taken-for-a-liar.md) |
 | wrong answer | [An honest member was reported to have tried to remove someone](bug-removal-replayed-from-another-group.md) |
+| wrong answer | [An honest member's messages were marked as possibly a thief's](bug-an-honest-member-was-marked.md) |
 | wrong answer | [An order that nobody had tapped could pass for acknowledged](bug-order-passed-for-acknowledged.md) |
 | wrong answer | [At the end of a chain, a message that everyone had was never called saved](bug-never-saved-at-the-end-of-a-chain.md) |
+| wrong answer | [During a schism, nodes removed people whom no person asked them to](bug-a-schism-removes-people-unasked.md) |
 | wrong answer | [Giving up an expired message kept earlier ones, which were there, out of the inbox](bug-a-later-gap-hid-earlier-messages.md) |
+| wrong answer | [In a schism, a side whose admins are gone listed members of the other as its own](bug-a-side-without-its-admins-lists-the-other.md) |
 | wrong answer | [Nobody was told of a store that was set aside](bug-nobody-was-told-of-a-store-set-aside.md) |
 | wrong answer | [The 17th message that waited for one predecessor stayed *ahead*](bug-the-17th-follower-stayed-ahead.md) |
 | wrong answer | [The API's document gave a number too small a format, and its fuzzer failed now and then](bug-api-document-gave-too-small-a-format.md) |
 | wrong answer | [The app reversed a restored sender's messages, though the inbox was right](bug-app-reversed-a-restored-senders-messages.md) |
+| wrong answer | [The count of messages to come fell to nothing while all were still to come](bug-a-backlog-was-counted-as-nothing.md) |
 | wrong answer | [The page failed in silence](bug-page-failed-in-silence.md) |
 | wrong answer | [The page on the API said things that were not so](bug-api-page-said-untrue-things.md) |
 | wrong answer | [Those who were out kept a ledger that nobody went by, and said untrue things of their updates](bug-those-who-were-out-kept-a-dead-ledger.md) |
@@ -170,16 +177,10 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | wrong answer | [Two messages of one run were shown out of order](bug-a-chain-dropped-its-own-end.md) |
 | wrong answer | [With admins, members stayed in different epochs for good, and all said "member"](bug-members-stayed-apart-with-admins.md) |
 | wrong answer and loss | [A failed read was answered as the truth, and took messages out of the app for good](bug-failed-read-was-answered-as-the-truth.md) |
-| wrong answer, of a test | [A browser test failed now and then, because it raced with a commit](bug-a-browser-test-raced-with-a-commit.md) |
-| wrong answer, of a test | [A browser test now and then found English on a Spanish screen](bug-english-on-a-spanish-screen.md) |
-| wrong answer, of the checker | [The swarm called a seed stuck that ended with a wrong answer](bug-stuck-seed-hides-a-wrong-answer.md) |
-| wrong answer, of the checker | [The verdict blamed a draft that was rightly sealed for someone who had joined again](bug-verdict-blamed-a-draft.md) |
-| wrong answer, of the checker | [The verdict called a true answer false, from a node that was joining again](bug-verdict-holds-a-joiner-to-its-old-epoch.md) |
-| wrong answer, of the checker | [The verdict excused a node that had lost its disk whenever its witness was out of reach](bug-verdict-excused-a-lost-disk.md) |
-| wrong answer, of the checker | [The verdict held a sender to a removal that its user had withdrawn](bug-verdict-missed-a-withdrawal.md) |
-| wrong answer, of the checker | [The verdict took a new removal for one that had fallen](bug-verdict-took-a-new-removal-for-the-old.md) |
 | hang | [A group of three that lost a member refused every send after 23 hours](bug-a-dead-member-fills-the-outbox.md) |
+| hang | [A lying member could keep a restarted node from sending until its user acted](bug-a-liar-holds-up-a-restart.md) |
 | hang | [A member signed merges without end](bug-merges-without-end.md) |
+| hang | [A new device whose first start had failed was taken for a wiped one for good](bug-a-failed-first-start-made-a-device-wiped.md) |
 | hang | [A past in short stretches made a node's requests and writes grow without bound](bug-short-stretches-made-long-requests.md) |
 | hang | [A stranger hung any node for good with 4 KB](bug-stranger-hangs-a-node.md) |
 | hang | [A stranger stopped a node from sending in all its groups, with 2 KB a second](bug-stranger-stops-sending.md) |
@@ -187,25 +188,36 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | hang | [A stranger's hellos were kept whole, outside any bound](bug-hellos-kept-their-lists.md) |
 | hang | [A way that grew 20 ms longer was taken for a full buffer](bug-longer-way-taken-for-a-full-buffer.md) |
 | hang | [A wiped member of a large group listed shelves for ever, and fetched nothing](bug-wiped-member-listed-shelves-for-ever.md) |
+| hang | [A wiped node never tried the one member who heard an outpost](bug-a-silent-guide-was-never-tried.md) |
 | hang | [A wiped node's message waited for minutes, since it could not find a member whom only one other heard](bug-a-wiped-node-never-found-an-outpost.md) |
 | hang | [After a long split, one removal was made and undone for minutes](bug-unasked-removals-came-and-went.md) |
 | hang | [After a plain restart, accepted messages were never sent](bug-restart-never-sent.md) |
 | hang | [An update that was made beside a month of history was never taken](bug-an-update-beside-a-month-of-history-was-never-taken.md) |
+| hang | [One bad sector in the tally or the journal kept a node from starting](bug-a-bad-sector-stopped-the-start.md) |
 | hang | [Soundings kept a deep queue full for good](bug-probes-keep-a-deep-queue-full.md) |
+| hang | [Strangers could keep out a colleague's invitation that a summary stood for](bug-strangers-keep-out-an-old-invitation.md) |
+| hang | [Strangers' groups took gigabytes, and kept out colleagues' invitations](bug-strangers-groups-escape-their-bounds.md) |
 | hang | [Strangers' pages took a node's time beyond their ration](bug-signatures-were-not-rationed.md) |
 | hang | [Two nodes acknowledged each other's acks for ever](bug-acks-acknowledged-for-ever.md) |
+| lateness | [A joiner of a very old group fetched nearly the same summary again and again](bug-the-past-came-with-too-many-summaries.md) |
 | lateness | [A restarted node held back a removal for old messages](bug-removal-waits-for-old-messages.md) |
 | lateness | [A stranger held up the backlog of a node's real groups](bug-stranger-put-its-keys-first.md) |
 | lateness | [A wiped member waited for a knock that came once in many seconds](bug-wiped-member-waits-for-a-knock.md) |
+| lateness | [When a jammer stopped, each member of a large group passed every message to every other](bug-a-flood-follows-a-jammer.md) |
+| wrong answer, of a test | [A browser test failed now and then, because it raced with a commit](bug-a-browser-test-raced-with-a-commit.md) |
+| wrong answer, of a test | [A browser test now and then found English on a Spanish screen](bug-english-on-a-spanish-screen.md) |
+| wrong answer, of the checker | [The swarm called a seed stuck that ended with a wrong answer](bug-stuck-seed-hides-a-wrong-answer.md) |
+| wrong answer, of the checker | [The verdict blamed a draft that was rightly sealed for someone who had joined again](bug-verdict-blamed-a-draft.md) |
+| wrong answer, of the checker | [The verdict called a true answer false, from a node that was joining again](bug-verdict-holds-a-joiner-to-its-old-epoch.md) |
+| wrong answer, of the checker | [The verdict called a true word untrue, when its starter was back in the group within the same sync](bug-verdict-misread-a-word-beside-a-return.md) |
+| wrong answer, of the checker | [The verdict excused a node that had lost its disk whenever its witness was out of reach](bug-verdict-excused-a-lost-disk.md) |
+| wrong answer, of the checker | [The verdict held a sender to a removal that its user had withdrawn](bug-verdict-missed-a-withdrawal.md) |
+| wrong answer, of the checker | [The verdict took a new removal for one that had fallen](bug-verdict-took-a-new-removal-for-the-old.md) |
 
 ### No fix is possible
 
 | kind | bug |
 |---|---|
-| loss | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
-| loss | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
-| loss | [A saved message does not reach all its readers if only a draft of it is left](bug-only-a-draft-of-a-saved-message-is-left.md) |
-| loss | [Two lying members can make a message saved that they do not hold](bug-false-receipts.md) |
 | security | [A liar who lists no real member can pose as the group to a node with no ledger](bug-liar-poses-as-the-group.md) |
 | security | [A removed member can remove others through one who has not heard](bug-removed-member-acts-through-the-unaware.md) |
 | security | [A restored node does not wait for a witness of whom nobody in reach has heard](bug-witness-that-nobody-has-heard-of.md) |
@@ -215,6 +227,10 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | security | [An image that nothing gives away seals for someone whom it had removed](bug-image-that-nothing-gives-away.md) |
 | security | [The thief of a revoked officer can revoke others, until the organisation's key rules](bug-revoked-officer-revokes-others.md) |
 | security | [Two members together can get round the admins](bug-two-members-get-round-the-admins.md) |
+| loss | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
+| loss | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
+| loss | [A saved message does not reach all its readers if only a draft of it is left](bug-only-a-draft-of-a-saved-message-is-left.md) |
+| loss | [Two lying members can make a message saved that they do not hold](bug-false-receipts.md) |
 | wrong answer | [A message that was called unsent is sent, if every disk forgets its sender's removal](bug-an-unsent-message-is-sent-from-a-backup.md) |
 | wrong answer | [A wiped or restored reader is shown its messages again](bug-a-wiped-reader-is-shown-things-again.md) |
 | wrong answer | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
