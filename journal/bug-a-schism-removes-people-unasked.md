@@ -24,7 +24,7 @@ The first version of this had two faults of its own, which `churn` showed in 4 o
 
 ## Cost
 
-A tap for each such person, by one member. Until then a side [lists people who are not in its epoch](bug-a-side-lists-people-who-are-not-in-its-epoch.md). The drill makes that tap, and the verdict's ten seconds then count from it. A new event, and a new field of a group.
+A tap for each such person, by one member. Until then a side [lists people who are not in its epoch](bug-a-side-lists-people-who-are-not-in-its-epoch.md). The drill makes that tap, which [restarts no ten seconds](changed-tests.md#a-schism-no-longer-removes-anyone). A new event, and a new field of a group.
 
 ## Tests
 

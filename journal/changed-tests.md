@@ -380,7 +380,9 @@ These expected [a removal that nobody had asked for](bug-a-schism-removes-people
 
 The test of a side whose admins are gone demanded that it stops listing someone by itself, which the test of unasked removals forbids. Its replacement, with the same set-up, demands that the person is named, that the side can talk, and that a claimant can remove them.
 
-The drill's user and that of `churn` remove whoever is named, too. The verdict and the check from outside are unchanged, but the drill's removal is a call, so the ten seconds begin again with it, which they did not with a node's own.
+The drill's user and that of `churn` remove whoever is named, too. At first the drill's removal counted as any call does, so the ten seconds began again with it, which they had not with a node's own. That was laxer, and is undone:
+the history marks such a call, it restarts no clock and takes nobody off the members who must agree, and the report counts it in `parted`. The verdict's `a_removal_that_only_answers_its_node_restarts_nothing_and_is_counted` holds that.
+A run whose `parted` is not 0 has still passed only thanks to a tap that no scenario asks for. The check from outside is unchanged: its clients make no such tap, and it counts every schism as a broken promise.
 `churn` checks for rest before anyone is removed. It now also demands that both sides say so by then, and that nobody is named who is in the same epoch. If no admin can remove them, its user claims to be one, and waits the hour.
 
 ## The libraries that make a disk fail
@@ -393,6 +395,7 @@ No limit, fault or assertion has changed.
 
 The log no longer changes, so the tests in `marks` count a message as marked until its `cleared` event. The one which demands that a joiner is never marked still looks at every event.
 The index's `an_order_is_pinned_once_it_is_cleared_of_its_mark` no longer rewrites the first event, and also demands that the entry has lost the mark.
+
 ## A thin link with a deep queue
 
 `jams::known_issue_a_thin_link_with_a_queue_of_seconds_drains_in_ten` tries 24 seeds in place of 3, since about half now drain in time. It demands the same of each.

@@ -39,7 +39,7 @@ pub(super) enum Intent {
     Send { bytes: usize },
     Probe,
     Update { kind: UpdateChoice, target: Option<NodeSet> },
-    Remove(NodeIndex),
+    RemoveParted(NodeIndex),
     Withdraw(NodeIndex),
     PassOver(NodeIndex),
 }
@@ -89,7 +89,7 @@ impl Task {
         let (command, request) = match &self.intent {
             Intent::Send { bytes } => message(rng, *bytes, Command::Send),
             Intent::Probe => message(rng, Task::PROBE_BYTES, Command::Probe),
-            Intent::Remove(other) => {
+            Intent::RemoveParted(other) => {
                 (Command::Remove(*other), Request::Remove(self.directory.person(*other)))
             }
             Intent::Withdraw(other) => {
@@ -105,7 +105,8 @@ impl Task {
             }
         };
         let Task { number: call, node, group, due, .. } = *self;
-        Some((Call { call, node, group, due, lag: None, command }, request))
+        let is_answer = matches!(self.intent, Intent::RemoveParted(_));
+        Some((Call { call, node, group, due, lag: None, is_answer, command }, request))
     }
 
     fn update(

@@ -21,6 +21,10 @@ pub struct Call {
     /// How long before this record it was made, where the drill wrote it down late.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lag: Option<Micros>,
+    /// Whether it is a removal that only answers the node's word that this person is with the other
+    /// side of a schism. That is part of coming to agree, so it buys no time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_answer: bool,
     /// What it asks for.
     pub command: Command,
 }

@@ -18,6 +18,7 @@ struct Judgement {
     figures: Figures,
     waived: usize,
     passed_over: usize,
+    parted: usize,
     turned_away: usize,
     held_only_by_waiver: bool,
 }
@@ -27,13 +28,14 @@ impl Judgement {
         let (mut findings, mut figures) = (Findings::default(), Figures::new(run));
         promises::check_inboxes(run, &mut findings);
         let (mut waived, mut turned_away, mut unwaived) = (0, 0, Findings::default());
-        let mut passed_over = 0;
+        let (mut passed_over, mut parted) = (0, 0);
         for mut case in Case::all(run) {
             findings.group = Some(case.number);
             promises::check(&case, &mut findings);
             figures.measure(&case);
             turned_away += promises::turned_away(&case);
             passed_over += case.passed_over();
+            parted += case.group.updates.iter().filter(|update| update.is_answer).count();
             waived += case.reach.waived(&case.seats, case.end);
             if case.reach.forget_islands() {
                 promises::check(&case, &mut unwaived);
@@ -41,14 +43,29 @@ impl Judgement {
         }
         findings.violations.sort_by_key(|violation| violation.clause);
         let held_only_by_waiver = findings.broken.is_empty() && !unwaived.broken.is_empty();
-        Judgement { findings, figures, waived, passed_over, turned_away, held_only_by_waiver }
+        Judgement {
+            findings,
+            figures,
+            waived,
+            passed_over,
+            parted,
+            turned_away,
+            held_only_by_waiver,
+        }
     }
 }
 
 impl Report {
     pub(crate) fn of(header: &Header, run: &Facts) -> Report {
-        let Judgement { findings, figures, waived, passed_over, turned_away, held_only_by_waiver } =
-            Judgement::of(run);
+        let Judgement {
+            findings,
+            figures,
+            waived,
+            passed_over,
+            parted,
+            turned_away,
+            held_only_by_waiver,
+        } = Judgement::of(run);
         let Figures { mut waits, mut updates, mut rejoins, forks, .. } = figures;
         let air = air(run, waits.floor_bytes);
         let air_over_floor = ratio(air.bytes as f64, air.floor_bytes as f64);
@@ -64,6 +81,7 @@ impl Report {
             skipped: run.skipped,
             excused: waits.excused + findings.excused,
             passed_over,
+            parted,
             waived,
             turned_away,
             schisms: findings.schisms,

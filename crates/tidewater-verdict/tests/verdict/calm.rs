@@ -62,6 +62,40 @@ fn load_commits_backups_and_the_faults_of_strangers_restart_nothing() {
 }
 
 #[test]
+fn a_removal_that_only_answers_its_node_restarts_nothing_and_is_counted() {
+    for is_replied in [true, false] {
+        let story = |is_answer: bool| {
+            let mut story = Story::new();
+            story.join(0, (4, 0), &[1, 2, 3, 4]);
+            story.wait(20_000);
+            let refresh = story.start(0, Command::Refresh);
+            let epoch = story.draft(0, &[0, 1, 2, 3, 4]);
+            for node in [0, 1, 2, 4] {
+                story.enter_with(node, epoch, |entry| entry.leaf_serial = epoch.0);
+            }
+            story.say(refresh, UpdateState::Applied);
+            story.wait(5000);
+            let removal = story.call(0, Command::Remove(4));
+            if is_answer {
+                story.was_an_answer();
+            }
+            if is_replied {
+                story.reply(removal, Outcome::Accepted(removal.id));
+            }
+            story.seat(&[0, 1, 2, 3, 4], (4, 0), SeatState::Removed, 0);
+            story.tell(4, Happening::Standing(Standing::Out));
+            commit_without_3(&mut story, 0);
+            story.say(removal, UpdateState::Applied);
+            story.wait(5001);
+            story.enter_with(3, story.epoch(0), |entry| entry.leaf_serial = epoch.0);
+            story
+        };
+        assert_eq!(story(false).holds().parted, 0);
+        assert_eq!(story(true).breaks(LATE).parted, 1);
+    }
+}
+
+#[test]
 fn a_heal_restarts_the_ten_seconds_of_those_whom_the_partition_named() {
     for (side, broken) in [(2, &[][..]), (4, LATE)] {
         let mut story = Story::new();

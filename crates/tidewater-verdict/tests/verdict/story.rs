@@ -104,11 +104,20 @@ impl Story {
 
     /// Says that the last call was made this long before its record.
     pub fn called_earlier(&mut self, ms: u64) {
+        self.last_call().lag = Some(ms * 1000);
+    }
+
+    /// Says that the last call only answered its node.
+    pub fn was_an_answer(&mut self) {
+        self.last_call().is_answer = true;
+    }
+
+    fn last_call(&mut self) -> &mut Call {
         let mut calls = self.records.iter_mut().rev().filter_map(|Record(_, entry)| match entry {
             Entry::Call(call) => Some(call),
             _ => None,
         });
-        calls.next().expect("a call").lag = Some(ms * 1000);
+        calls.next().expect("a call")
     }
 
     pub fn epoch(&self, node: Node) -> EpochId {
@@ -150,7 +159,8 @@ impl Story {
     /// Calls, without an answer yet.
     pub fn call(&mut self, node: Node, command: Command) -> Started {
         let call = self.next();
-        self.write(Entry::Call(Call { call, node, group: 0, due: self.now, lag: None, command }));
+        let (due, is_answer) = (self.now, false);
+        self.write(Entry::Call(Call { call, node, group: 0, due, lag: None, is_answer, command }));
         Started { id: Id(call), node, command, epoch: self.current.get(&node).copied() }
     }
 
