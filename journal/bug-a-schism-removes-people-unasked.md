@@ -35,4 +35,7 @@ On real processes, before those two, nobody was removed unasked on seeds 302, 30
 
 ## Attempts to break it
 
-None yet.
+A second reader broke the stop to the wavering. Someone who was out kept for good to the ledger of a side whose devices were all gone, since they waited for its giver to come round. They now let go once that peer is down,
+and `camps::someone_who_is_out_does_not_keep_to_the_ledger_of_a_side_that_is_gone` fails without that. Either side could invite such a person back (`camps::either_side_can_invite_someone_back_who_has_stopped_wavering`).
+
+They also found that the drill's tap had made the verdict laxer, which is [undone](changed-tests.md#a-schism-no-longer-removes-anyone).

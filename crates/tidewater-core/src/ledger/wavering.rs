@@ -17,6 +17,16 @@ impl Wavering {
         self.0.push_front((theirs, peer));
     }
 
+    /// Begins afresh if the peer whom it last followed is down, and says so. That one may never come
+    /// round, and its whole side may be gone.
+    pub fn lets_go(&mut self, is_down: impl Fn(PersonId) -> bool) -> bool {
+        let is_alone = self.0.front().is_some_and(|&(_, giver)| is_down(giver));
+        if is_alone {
+            self.0.clear();
+        }
+        is_alone
+    }
+
     /// Whether it has left this ledger so often that it keeps to the one that it has, until the
     /// giver of that comes round too.
     pub fn holds_out(&self, peer: PersonId, theirs: LedgerDigest) -> bool {

@@ -155,8 +155,7 @@ fn two_sides_that_list_each_others_people_come_to_rest_say_so_and_deliver_what_i
 }
 
 /// Node 2 is out on both sides, and each side lists a member of the other, whose word it takes.
-#[test]
-fn someone_who_is_out_is_not_drawn_to_and_fro_between_two_sides_that_list_each_others_people() {
+fn out_on_both_sides() -> (Script, GroupId) {
     let (mut mesh, group) = settled(5, 3);
     mesh.partition([NodeSet::from([0, 2, 3]), NodeSet::from([1, 4])]);
     for (founder, other) in [(0, 1), (1, 0)] {
@@ -166,9 +165,36 @@ fn someone_who_is_out_is_not_drawn_to_and_fro_between_two_sides_that_list_each_o
     mesh.run_for(secs(20));
     mesh.heal();
     mesh.run_for(secs(60));
+    (mesh, group)
+}
+
+#[test]
+fn someone_who_is_out_is_not_drawn_to_and_fro_between_two_sides_that_list_each_others_people() {
+    let (mut mesh, group) = out_on_both_sides();
     let told = mesh.events(2, group).len();
     mesh.run_for(secs(120));
     assert_eq!(mesh.events(2, group).len(), told);
+}
+
+#[test]
+fn either_side_can_invite_someone_back_who_has_stopped_wavering() {
+    for (founder, fellow) in [(0, 3), (1, 4)] {
+        let (mut mesh, group) = out_on_both_sides();
+        mesh.add(founder, group, 2);
+        mesh.wait_for(secs(10), |mesh| mesh.agree(group, [founder, fellow, 2]));
+    }
+}
+
+#[test]
+fn someone_who_is_out_does_not_keep_to_the_ledger_of_a_side_that_is_gone() {
+    for (gone, founder) in [([0, 3], 1), ([1, 4], 0)] {
+        let (mut mesh, group) = out_on_both_sides();
+        gone.into_iter().for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+        let founder = mesh.person(founder);
+        mesh.wait_for(secs(600), |mesh| {
+            mesh.group(2, group).unwrap().members.iter().any(|it| it.id == founder)
+        });
+    }
 }
 
 /// So much loss makes messages yield to keys, and each side takes a while to give up on the other's.
