@@ -18,12 +18,14 @@ So every member is asked, the inviter too, and the starter also if it has been o
 A node that drops such a removal as it takes the later seat is asked too. One that begins again at a summary can't tell what an invitation had seen, and is asked about everyone who was out and is back.
 
 `churn 624470 1 --deaths` then showed another way: the invitation fell with its starter's join, and was started again by itself, on top of the removal. Such a one is now refused.
+So it is if the removal that it had seen has fallen too, and the ledger holds only another's.
 
 The word stays *applied*, since the seat that the removal named has ended. Having the starter remove the person again by itself was tried, and was worse: see below.
 
 ## Cost
 
 The whole group's messages wait whenever two remove someone apart from each other and one of them invites that person back. One member's repeat answers for all, and they can then be invited again.
+A fallen invitation of someone whom two have removed from one seat is refused with `starter_lost_seat` even if it had seen both, or its starter only gave way, and has to be made again.
 To let them stay is a tap by each member, and by anyone who joins before the next summary.
 
 ## Tests
@@ -37,4 +39,7 @@ The first fix had the starter remove the person again by itself. A check on real
 No node can tell which of two concurrent wishes is the later, so now a person decides.
 
 A second reader broke this version twice. A remover who had left, and whose removal had reached nobody, was invited back, dropped it, and wrote to the person unasked. So did one who came back after a thousand updates, at a summary.
-Both are mended, and their tests fail without that. Nobody has yet tried to break the asking of every member.
+Both are mended, and their tests fail without that.
+
+A third broke the refusal of a fallen invitation, which looked for two removals of one seat. If the one that it had seen fell with it, only one was left, and its person was invited again and read on.
+`missed_removals::nor_is_it_when_the_removal_that_it_had_seen_has_fallen_too` failed until that was mended. The asking of every member held for one who is no admin, and for one who has lost its disk: each is asked, and can answer.

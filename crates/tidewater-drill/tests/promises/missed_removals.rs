@@ -276,3 +276,51 @@ fn an_invitation_that_had_not_seen_a_removal_is_not_started_again_on_top_of_it()
     mesh.run_for(secs(10));
     assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
 }
+
+/// The same, but the removal that the invitation had seen falls with it, so the ledger holds only one.
+#[test]
+fn nor_is_it_when_the_removal_that_it_had_seen_has_fallen_too() {
+    for first_remover in 2..5 {
+        let mut mesh = Script::start(5);
+        let group = mesh.create_group([0, 1, 2, 4]);
+        mesh.run_for(secs(5));
+        mesh.partition([0..2, 2..5]);
+        mesh.add(2, group, 3);
+        mesh.run_for(secs(5));
+        mesh.remove(first_remover, group, 4);
+        mesh.run_for(secs(5));
+        let join = mesh.add(3, group, 4);
+        mesh.run_for(secs(60));
+        mesh.remove(0, group, 2);
+        mesh.add(0, group, 3);
+        mesh.remove(0, group, 4);
+        mesh.run_for(secs(5));
+
+        mesh.heal();
+        mesh.run_for(secs(10));
+        mesh.send(0, group, "not for node 4");
+        mesh.run_for(secs(10));
+        assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
+        assert_eq!(mesh.inbox(3, group), ["not for node 4"]);
+        assert_eq!(mesh.update(3, group, join), UpdateState::Refused(Refusal::StarterLostSeat));
+    }
+}
+
+#[test]
+fn a_member_who_is_no_admin_or_has_lost_its_disk_can_answer_and_then_write() {
+    let (mut mesh, group) = missed();
+    mesh.heal();
+    mesh.converge(group, 0..5);
+    let (admin, person) = (mesh.person(0), mesh.person(4));
+    mesh.command(0, |node, now| node.choose_admins(now, group, &[admin]));
+    mesh.run_for(secs(5));
+    mesh.restart(3, NodeFault::Wipe);
+    mesh.converge(group, 0..5);
+    for (node, texts) in [(2, &["from 2"][..]), (3, &["from 2", "from 3"])] {
+        mesh.send(node, group, &format!("from {node}"));
+        mesh.run_for(secs(10));
+        assert_eq!(mesh.inbox(4, group).len(), texts.len() - 1);
+        mesh.command(node, |node, now| node.withdraw(now, group, person));
+        mesh.wait_for(secs(10), |mesh| mesh.inbox(4, group) == texts);
+    }
+}
