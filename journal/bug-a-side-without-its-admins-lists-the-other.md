@@ -1,6 +1,6 @@
 # In a schism, a side whose admins are gone listed members of the other as its own
 
-**Fixed.** Wrong answer.
+**Partly fixed.** Wrong answer.
 
 ## How it showed
 
@@ -17,6 +17,8 @@ To end that seat takes an admin, as any removal does. If none is left, a member 
 
 Letting any member make that removal was rejected. Nobody else can check the grounds, and even with the person's signed word it would be a removal that no admin had made, which would stand if the sides came together.
 
+**What is left.** The side still lists them until a user has claimed, waited and removed them. That is [the open bug](bug-a-side-lists-people-who-are-not-in-its-epoch.md) of any schism, with an hour added.
+
 ## Cost
 
 That hour, in which the side can talk and change its keys.
@@ -27,4 +29,4 @@ That hour, in which the side can talk and change its keys.
 
 ## Attempts to break it
 
-None yet.
+A second reader found that it was called fixed although it still takes a tap, and changed that word.

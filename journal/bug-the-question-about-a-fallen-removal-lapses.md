@@ -28,4 +28,8 @@ In that last case nothing shows whether an invitation is the later, so the node 
 
 ## Attempts to break it
 
-None yet.
+A second reader broke it. A node had dropped two removals of one person, its own and another's. The other came back, with an invitation that had seen only that one. The asking ended, and the person read what the node wrote next.
+Now it ends only when every dropped removal of them is back, or has been repeated by someone who was told of that very one. `missed_removals::one_fallen_removal_that_comes_back_does_not_answer_for_another` failed before.
+A node keeps only the last 64 that it has dropped, so from then on only its own user ends the asking, which costs a tap.
+
+The repeat of another's fallen removal did not break it (`missed_removals::nor_does_the_repeat_of_another`). Nobody has tried to break the mended rule.

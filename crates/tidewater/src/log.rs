@@ -53,7 +53,7 @@ pub(crate) fn event(event: &Event) {
         Happening::Authority(it) => {
             info!(?group, admins = ?it.admins, claimant = ?it.claimant, "admins")
         }
-        Happening::RemovalFell(it) => {
+        Happening::RemovalFell(it) | Happening::RemovalMissed(it) => {
             warn!(?group, person = ?it.person, by = ?it.by, "a removal did not count");
         }
         Happening::Parted(person) => warn!(?group, ?person, "a member is with the other side"),

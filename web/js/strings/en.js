@@ -229,6 +229,8 @@ export default {
   removalUndone: (name) => `The removal of ${name} did not count.`,
   removalFell: (name, other) =>
     `${name} had removed ${other}, but was removed too, so that did not count. Find out why, and remove again if need be.`,
+  removalMissed: (name, other) =>
+    `${name} removed ${other}, who had been added again elsewhere and so is still here. Find out why, and remove again if need be.`,
   unreadable: (name) =>
     `${name} sent a message that can't be opened. Their device is faulty, or has been tampered with.`,
 

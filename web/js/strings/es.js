@@ -231,6 +231,8 @@ export default {
   removalUndone: (name) => `La baja de ${name} no contó.`,
   removalFell: (name, other) =>
     `${name} había quitado a ${other}, pero también quedó fuera, así que no contó. Averigua por qué y repítelo si hace falta.`,
+  removalMissed: (name, other) =>
+    `${name} quitó a ${other}, pero ya había vuelto a entrar por otro lado y sigue aquí. Averigua por qué y repítelo si hace falta.`,
   unreadable: (name) =>
     `${name} envió un mensaje que no se puede abrir. Su equipo falla o ha sido manipulado.`,
 

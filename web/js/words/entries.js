@@ -44,7 +44,7 @@ function authoritySentence(group, { admins, claimant }) {
 export function notice(group, { what, also }) {
   const { seat, standing, named, update, twins, unreadable, removal_fell: fell } = what;
   if (what.authority) return authoritySentence(group, what.authority);
-  const { lost, replaced, reinstated } = what;
+  const { lost, replaced, reinstated, removal_missed: missed } = what;
   if (lost) return t.reportedLost(whom(group, lost.person), officerName(lost.officer));
   if (replaced)
     return t.replaced(
@@ -56,6 +56,7 @@ export function notice(group, { what, also }) {
     return t.reinstated(doer(group, reinstated.person), officerName(reinstated.officer));
   if (unreadable) return t.unreadable(doer(group, unreadable));
   if (fell) return t.removalFell(doer(group, fell.by), whom(group, fell.person));
+  if (missed) return t.removalMissed(doer(group, missed.by), whom(group, missed.person));
   if (what.expired) return t.expiredUnsaved(what.expired.unsaved);
   if (what.keeping) {
     const { keep_s, by } = what.keeping;

@@ -51,6 +51,7 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
         api::Happening::Named(_)
         | api::Happening::Authority(_)
         | api::Happening::RemovalFell(_)
+        | api::Happening::RemovalMissed(_)
         | api::Happening::Parted(_)
         | api::Happening::Lost(_)
         | api::Happening::Replaced(_)

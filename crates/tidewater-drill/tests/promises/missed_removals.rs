@@ -4,7 +4,11 @@ use tidewater_core::{
     GroupId,
     api::{Refusal, Standing, UpdateState},
 };
-use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
 
 use crate::{secs, settled};
 
@@ -323,4 +327,57 @@ fn a_member_who_is_no_admin_or_has_lost_its_disk_can_answer_and_then_write() {
         mesh.command(node, |node, now| node.withdraw(now, group, person));
         mesh.wait_for(secs(10), |mesh| mesh.inbox(4, group) == texts);
     }
+}
+
+/// Node 0 drops node 2's removal of node 4 with its own. Only node 2's comes back, with an
+/// invitation that had not seen the other.
+#[test]
+fn one_fallen_removal_that_comes_back_does_not_answer_for_another() {
+    let (mut mesh, group) = settled(6, 6);
+    mesh.partition([0..1, 1..2, 2..6]);
+    mesh.remove(2, group, 4);
+    mesh.run_for(secs(5));
+    mesh.partition([0..1, 1..2, 2..5, 5..6]);
+    mesh.add(3, group, 4);
+    mesh.run_for(secs(60));
+    mesh.remove(0, group, 4);
+    [0, 2, 5].into_iter().for_each(|whom| _ = mesh.remove(1, group, whom));
+    mesh.partition([NodeSet::from([0, 5]), NodeSet::from([1]), NodeSet::from(2..5)]);
+    mesh.run_for(secs(60));
+    mesh.inflict(5, NodeFault::Destroy);
+    check_asked_when_back(mesh, group);
+}
+
+/// Node 3 repeats node 2's fallen removal of node 4, and lets it in again. Neither has heard of node 0's.
+#[test]
+fn nor_does_the_repeat_of_another() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.partition([0..1, 1..2, 2..3, 3..5]);
+    mesh.remove(2, group, 4);
+    mesh.remove(3, group, 2);
+    mesh.run_for(secs(5));
+    mesh.partition([0..1, 1..2, 2..5]);
+    mesh.run_for(secs(60));
+    mesh.remove(3, group, 4);
+    mesh.run_for(secs(5));
+    mesh.add(3, group, 4);
+    mesh.run_for(secs(60));
+    mesh.remove(0, group, 4);
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(5));
+    check_asked_when_back(mesh, group);
+}
+
+/// Node 0 hears that node 1 has removed it, is invited back, and only then meets the rest.
+fn check_asked_when_back(mut mesh: Script, group: GroupId) {
+    mesh.partition([0..2, 2..5]);
+    mesh.wait_for(secs(60), |mesh| mesh.standing(0, group) == Some(Standing::Out));
+    mesh.add(1, group, 0);
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, 0..2));
+    assert_eq!(mesh.group(0, group).unwrap().questions, [mesh.person(4)]);
+    mesh.heal();
+    mesh.converge(group, [0, 1, 3, 4]);
+    mesh.send(0, group, "not for node 4");
+    mesh.run_for(secs(10));
+    assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
 }

@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use tidewater_core::{
     Identity, PersonId, UpdateId,
-    api::{Happening, Standing, UpdateState},
+    api::{FallenRemoval, Happening, Standing, UpdateState},
     forensics,
     identity::{Card, Signed},
     ledger::{
@@ -270,6 +270,38 @@ fn a_removed_member_has_the_group_told_of_only_a_few_of_its_removals_and_of_nobo
     let told: Vec<_> = siege.events(5, id).into_iter().filter_map(by).collect();
     assert_eq!(told, [thief.forger.id(); 16]);
     assert_nobody_is_out(&siege, 0..20);
+}
+
+/// Node 2 has its second seat. The enemy removes the first again and again, which changes no seat,
+/// and has every member's messages wait for an answer.
+#[test]
+fn a_member_who_holds_up_everyone_with_stale_removals_is_named_and_can_be_removed() {
+    let mut siege = Siege::start(4, 4);
+    let (id, person, mut enemy) = (siege.id, siege.person(2), siege.turn(3));
+    siege.remove(0, id, 2);
+    siege.run_for(SETTLE);
+    siege.add(0, id, 2);
+    siege.run_for(SETTLE);
+    let told = Happening::RemovalMissed(FallenRemoval { person, by: enemy.forger.id() });
+    for round in 1..=3 {
+        let removal = enemy.forger.update(remove(person));
+        enemy.push_update(siege.person(0), removal);
+        siege.suffer(SETTLE, &mut enemy, |_| ());
+        if round == 3 {
+            siege.remove(0, id, 3);
+            siege.run_for(SETTLE);
+        }
+        for node in 0..2 {
+            assert_eq!(siege.group(node, id).unwrap().questions, [person]);
+            let named = siege.events(node, id).into_iter().filter(|it| *it == told).count();
+            assert_eq!(named, round, "nobody is named");
+            siege.command(node, |node, now| node.withdraw(now, id, person));
+        }
+    }
+    enemy.forger.update(remove(person));
+    hand_over(&mut siege, &mut enemy, 0, &[]);
+    siege.send(0, id, "heard again");
+    siege.wait_for(SETTLE, |siege| siege.inbox(2, id) == ["heard again"]);
 }
 
 /// Each of many removals of one person has seen each of that person's many joins.

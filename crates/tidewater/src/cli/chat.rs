@@ -123,7 +123,7 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
                 (it.sender, format!("(again, and known to be a member's) {}", describe(it)))
             }
             Happening::Unreadable(sender) => (*sender, "(A MESSAGE THAT CAN'T BE OPENED)".into()),
-            Happening::RemovalFell(it) => {
+            Happening::RemovalFell(it) | Happening::RemovalMissed(it) => {
                 names.learn(client, event.group, it.by)?;
                 let by = &names.people[&it.by];
                 (it.person, format!("(STILL A MEMBER, THOUGH {by} HAD REMOVED THEM)"))

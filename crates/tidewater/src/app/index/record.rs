@@ -41,6 +41,7 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
             | Happening::Keeping(_)
             | Happening::Authority(_)
             | Happening::RemovalFell(_)
+            | Happening::RemovalMissed(_)
             | Happening::Lost(_)
             | Happening::Replaced(_)
             | Happening::Reinstated(_)
