@@ -24,4 +24,4 @@ One more sync in the first start.
 
 ## Attempts to break it
 
-None yet.
+A tester killed a first start, or gave it a full disk, at 73 of its syncs, writes and renames. Each time the next start gave a new device, in no doubt and with nothing set aside. Another identity that is restored between the store and the renaming is refused at the start, as not the folder's own.

@@ -31,4 +31,5 @@ Such a leftover is offered ahead for as long as the gap lasts, like any other ne
 ## Attempts to break it
 
 The first form went by wall clocks alone. A second reader broke it with a clock that was set back by an hour: a plain restart after a wipe gave the wrong order, and after a restore two messages waited for each other for good.
-That reader wrote the present form, which nobody else has tried to break.
+That reader wrote the present form.
+A tester ran the present form on real processes: a wipe, then one or two kills or a restore, with the clock an hour back, right, or an hour ahead. All six runs, none of them the open case, were in order.

@@ -27,3 +27,4 @@ The API's `set_aside` has a new field. A store whose database is damaged, or who
 
 A second reader found that each opening which failed afterwards, as on a full disk, left another copy of the journal. The folder is now named by the store's mark (`damage::an_opening_that_keeps_failing_sets_a_journal_aside_only_once`).
 By reading only: the new mark is written with the state that it belongs to, so no stop in between leaves a node that has gone back and does not know it. Records go to a new file, and messages to a new run, so no nonce is used again.
+A tester cut off the end of a real node's journal, and killed its opening or gave it a full disk, twice over, at each of its steps. In all 79 runs the node kept what came before, doubted itself, refused the old cursor, and set one journal aside.

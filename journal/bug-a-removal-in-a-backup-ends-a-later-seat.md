@@ -27,4 +27,4 @@ A tap, after such a restore. If the request did mean the later seat, and the dis
 
 ## Attempts to break it
 
-None yet.
+A tester put such a backup back on real processes, and killed the node again before it had heard anyone. The later seat stayed and became a question, and the next message waited. A removal that had been signed since was not signed again.

@@ -24,4 +24,4 @@ A byte in every update, which changes the wire and the disk. After a second loss
 
 ## Attempts to break it
 
-None yet.
+A tester had a real node rename, refresh and change its own name in doubt, and then lose its disk again, in five mixes of wipes, restores and a kill. Each time it still waited for the witness, and the thief read nothing.

@@ -40,3 +40,4 @@ A second reader had all holders leave and delete at once, together and apart, in
 Another cut the power just after each loading and putting away, and restored a backup in between. The copy still reached its reader (`leavers::a_request_that_is_put_away_outlasts_power_cuts_and_a_restore`).
 But heavy requests that had been declined came back into memory in their turns, and so filled the room again for good, with their maker long gone. One is now loaded unasked only if half the room stays free (`strangers::requests_that_are_put_away_do_not_take_their_room_back_unasked`).
 By reading only: while strangers fill that room, a colleague's new invitation to a group that is put away can have to wait until some requests are declined.
+A tester had the last copy put away behind 200 requests on real processes, with a kill, a restore or neither. Each time it reached its reader ten minutes after 20 requests were declined, whose maker was gone.

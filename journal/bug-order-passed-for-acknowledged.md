@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A tester acknowledged a marked order through the API, and then had it cleared. It was pinned as still to be acknowledged, and no tap took that away.

@@ -48,3 +48,4 @@ A second reader offered the proof, the run and an earlier run's pass as tokens, 
 Chromium's clock was put on by 25 hours while an impostor held the port. Five minutes later it fetched the impostor's service worker by itself, which loaded a page that sent the token.
 That is the open hole by another door, and the README no longer says that an open page is safe. It takes over five minutes, so no test repeats it. Holding the port would close both.
 A second reader went through the tickets, by reading only, and found no way to the token in Chromium or Firefox. A browser that asks the network for names under `localhost` would have to trust its answer, and none has been tried.
+A tester, without a browser, offered a ticket's key, both proofs and an earlier run's pass, and asked from other origins and hosts. None got the token, and the command line did not call a port whose node had been killed.

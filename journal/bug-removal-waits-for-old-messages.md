@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A tester restarted a real node with a leftover and 480 kB of backlog behind 32, 64 and 256 kbit/s. Its removal reached the others in 0.4 to 2.8 s, and the removed member did not get the leftover.
