@@ -1,6 +1,6 @@
-# An image that kept losing power as it started is rid of the marks that give it away
+# An image that kept losing power as it started was rid of the marks that gave it away
 
-**Open.** Security.
+**Fixed.** Security.
 
 ## How it showed
 
@@ -10,19 +10,24 @@ In 1 of 200 random histories around an image. It was put back, and lost power fi
 
 A member kept the marks of three runs. It heard each of those starts, whose marks pushed out the others, and its answers never reached the disk.
 
-## What was tried
+## Fix
 
-A run says whether the one before it ended within 20 s. Marks of such runs push out only each other, and three from before them stay. That passes the test below.
-It is not in yet. It gives every seed another run, and `draining::a_wiped_node_finds_a_lossy_way_to_a_member_whom_only_one_other_hears` then meets [a wiped member that no knock reaches in ten seconds](bug-wiped-member-waits-for-a-knock.md).
+A run names the eight marks before it on its disk. If the member's latest is among them, the new mark takes its place and pushes out nothing: a disk that lacks the one lacks the other too.
+A run also says whether the one before it ended within 20 s. Where the member has lost track, marks of such runs push out only each other, and three from before them stay.
+
+What is left takes a member who misses eight starts in a row and then hears one that ends before its answer, three times over. Either those runs are long, or the same has happened among short runs just before the image was made.
+Larger numbers would only move that line: a member can't tell which of its marks a disk lacks, and neither its list nor a hello can grow without end.
 
 ## Cost
 
-None.
+Up to 26 more bytes in a reminder, which mostly hands back one mark of 13 bytes where it had three. At most it has six, and is 120 bytes long. Each start writes one more row, twice.
 
 ## Tests
 
-`images::known_issue_an_image_is_found_out_although_it_loses_power_again_and_again_as_it_starts`.
+`images::an_image_is_found_out_although_it_loses_power_again_and_again_as_it_starts` fails without the fix, and `images::so_is_one_that_was_made_among_short_runs` without its first part.
+The tests in `lives.rs` go through each part, and `known_issue_nor_do_long_runs_that_it_loses_track_of` shows what is left.
+`images::a_node_that_loses_power_again_and_again_is_not_taken_for_an_image` has an honest node lose power 72 times, in and out of reach, after up to three lost disks.
 
 ## Attempts to break it
 
-None yet.
+The first form had only the rule on short runs. A second reader broke it with an image that was made after a few short runs, and added the first part, which nobody else has tried to break.

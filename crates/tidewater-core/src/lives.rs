@@ -36,20 +36,55 @@ impl RunMark {
         let proof = codec::hash("run mark", &(*identity.derive_key("run mark"), run, card));
         RunMark { run, card, proof }
     }
+
+    fn trace(&self) -> Trace {
+        codec::prefix(&self.proof)
+    }
+}
+
+/// Enough of a mark to know it again.
+pub type Trace = [u8; 3];
+
+/// What came before a mark on its disk.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Descent {
+    /// The last few marks, the latest first.
+    pub marks: Vec<Trace>,
+    /// Whether the run before ended too soon to have heard everyone.
+    pub is_after_short_run: bool,
+}
+
+impl Descent {
+    /// That of the mark which comes after this one.
+    fn through(&self, mark: RunMark, is_short: bool) -> Descent {
+        let marks = [mark.trace()].into_iter().chain(self.marks.iter().copied());
+        Descent { marks: marks.take(tuning::MARKS_TRACED).collect(), is_after_short_run: is_short }
+    }
 }
 
 /// Puts a member's new mark before its earlier ones. The last under another card tag is kept longest,
 /// since it shows an image of that time which runs came after it.
-pub(crate) fn add_mark(marks: &mut Vec<RunMark>, latest: RunMark) {
-    marks.insert(0, latest);
-    if let [_, .., next, last_but_one, last] = marks[..]
-        && marks.len() > tuning::RUNS_REMEMBERED
-        && next.card == last_but_one.card
-        && last_but_one.card != last.card
-    {
-        marks.remove(marks.len() - 2);
+///
+/// An image that keeps losing power never hears of its marks, and must not be rid of those that give it
+/// away. So a mark takes the place of one that it descends from, since a disk that lacks that one lacks
+/// both. And where the descent is not known, those after short runs push out only each other.
+pub(crate) fn add_mark(marks: &mut Vec<RunMark>, latest: RunMark, descent: &Descent) {
+    let is_forebear = |it: &RunMark| it.card == latest.card && descent.marks.contains(&it.trace());
+    if marks.first().is_some_and(is_forebear) {
+        marks[0] = latest;
+        return;
     }
-    marks.truncate(tuning::RUNS_REMEMBERED);
+    marks.insert(0, latest);
+    if descent.is_after_short_run {
+        (marks.len() > tuning::MOST_MARKS).then(|| marks.remove(tuning::RUNS_REMEMBERED));
+        return;
+    }
+    while marks.len() > tuning::RUNS_REMEMBERED
+        && let [.., next, last_but_one, last] = marks[..]
+    {
+        let keeps_last = next.card == last_but_one.card && last_but_one.card != last.card;
+        marks.remove(marks.len() - 1 - usize::from(keeps_last));
+    }
 }
 
 /// What a disk knows of its own past.
@@ -61,6 +96,10 @@ pub(crate) struct Lives {
     pub marked_at: Instant,
     /// The one to follow it. A power cut must not take from the disk one that a member has.
     next: Option<(SyncMark, RunMark)>,
+    /// What came before the latest mark.
+    pub descent: Descent,
+    /// Whether this run has yet to last long enough to have heard everyone.
+    is_short: bool,
     /// Whether this disk knows that the node has had a life that it lacks.
     has_lost_one: bool,
 }
@@ -77,7 +116,10 @@ impl Lives {
         let mark = RunMark::new(identity, run, codec::prefix(&card));
         records.put(&run_key(run), &mark.card);
         records.put(&had_key(mark.card), &());
-        Lives { run, mark, marked_at: now, next: None, has_lost_one: records.has(&loss_key()) }
+        let descent: Descent = records.get(&descent_key()).unwrap_or_default();
+        records.put(&descent_key(), &descent.through(mark, true));
+        let has_lost_one = records.has(&loss_key());
+        Lives { run, mark, marked_at: now, next: None, descent, is_short: true, has_lost_one }
     }
 
     /// Renews the mark when that is due, as if a run with a name from `draw` had begun.
@@ -88,8 +130,14 @@ impl Lives {
         now: Instant,
         draw: impl FnOnce() -> Run,
     ) {
+        if self.is_short && now - self.marked_at >= tuning::LISTEN_LIMITS.1 {
+            self.is_short = false;
+            records.put(&descent_key(), &self.descent.through(self.mark, false));
+        }
         if let Some((_, next)) = self.next.take_if(|(written, _)| records.is_synced(*written)) {
+            self.descent = self.descent.through(self.mark, false);
             (self.mark, self.marked_at) = (next, now);
+            records.put(&descent_key(), &self.descent.through(next, false));
         } else if self.next.is_none() && now - self.marked_at >= tuning::MARK_LIFE {
             let next = RunMark::new(identity, draw(), self.mark.card);
             records.put(&run_key(next.run), &next.card);
@@ -162,6 +210,53 @@ fn met_key(group: GroupId, card: [u8; 2]) -> Key {
     Key::of(Table::Doubt, group).and("met").and(card)
 }
 
+/// Of the next run's mark.
+fn descent_key() -> Key {
+    Key::own(Table::Doubt).and("descent")
+}
+
 fn loss_key() -> Key {
     Key::own(Table::Doubt).and("lost")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A member hears `before` runs, and then one that an image lacks. Of the image's own runs it hears
+    /// one in `every`. Says whether it still has the mark that gives the image away.
+    fn keeps_what_the_image_lacks(before: u8, every: usize, are_short: bool) -> bool {
+        let mark = |run| RunMark { run: [run; 5], card: [0; 2], proof: [run; 6] };
+        let (mut marks, mut image) = (Vec::new(), Descent::default());
+        for run in 0..before {
+            add_mark(&mut marks, mark(run), &image);
+            image = image.through(mark(run), are_short);
+        }
+        add_mark(&mut marks, mark(before), &image);
+        for (count, run) in (1..).zip(before + 1..200) {
+            (count % every == 0).then(|| add_mark(&mut marks, mark(run), &image));
+            image = image.through(mark(run), are_short);
+            assert!(marks.len() <= tuning::MOST_MARKS);
+        }
+        marks.contains(&mark(before))
+    }
+
+    #[test]
+    fn no_runs_that_a_member_keeps_track_of_push_out_a_mark() {
+        for every in 1..=tuning::MARKS_TRACED {
+            assert!(keeps_what_the_image_lacks(20, every, false), "one in {every}");
+        }
+    }
+
+    #[test]
+    fn nor_do_short_runs_that_it_loses_track_of() {
+        assert!([1, 20].into_iter().all(|before| keeps_what_the_image_lacks(before, 12, true)));
+    }
+
+    /// A member who keeps only so many marks can't tell which of them the disk lacks.
+    #[test]
+    #[should_panic(expected = "the mark is gone")]
+    fn known_issue_nor_do_long_runs_that_it_loses_track_of() {
+        assert!(keeps_what_the_image_lacks(1, 12, false), "the mark is gone");
+    }
 }

@@ -153,24 +153,65 @@ fn a_disk_that_follows_many_lost_ones_needs_no_tap_after_a_plain_restart() {
     mesh.wait_for(secs(30), |m| m.delivery(0, group, message).state == DeliveryState::Saved);
 }
 
-/// Members hear each of those starts, and the answers never reach the disk.
-#[test]
-#[should_panic(expected = "the removed member has read it")]
-fn known_issue_an_image_is_found_out_although_it_loses_power_again_and_again_as_it_starts() {
-    for runs_ms in (40..200).step_by(20) {
+/// Node 0 starts and loses power, so many times. Some runs are just long enough to be heard, and not answered.
+fn flicker(mesh: &mut Script, times: usize, run_ms: u64) {
+    for _ in 0..times {
+        mesh.inflict(0, NodeFault::Start);
+        mesh.run_for(ms(run_ms));
+        mesh.inflict(0, NodeFault::PowerLoss);
+    }
+}
+
+/// The image is made after so many short runs, and all have seen a later one.
+fn assert_is_found_out(short_runs: usize, power_losses: usize) {
+    for run_ms in (40..200).step_by(20) {
         let (mut mesh, group) = settled(5, 5);
         mesh.run_for(secs(30));
+        for _ in 0..short_runs {
+            mesh.restart(0, NodeFault::Kill);
+            mesh.run_for(secs(5));
+        }
         mesh.inflict(0, NodeFault::Backup);
         mesh.restart(0, NodeFault::Kill);
         mesh.run_for(secs(10));
         remove_and_put_back_the_image(&mut mesh, group);
         mesh.partition([NodeSet::from([0, 2, 3, 4]), [1].into()]);
-        for _ in 0..10 {
-            mesh.inflict(0, NodeFault::Start);
-            mesh.run_for(ms(runs_ms));
-            mesh.inflict(0, NodeFault::PowerLoss);
-        }
+        flicker(&mut mesh, power_losses, run_ms);
         write_without_the_witness(&mut mesh, group);
+    }
+}
+
+#[test]
+fn an_image_is_found_out_although_it_loses_power_again_and_again_as_it_starts() {
+    assert_is_found_out(0, 10);
+}
+
+#[test]
+fn so_is_one_that_was_made_among_short_runs() {
+    [3, 15].into_iter().for_each(|short_runs| assert_is_found_out(short_runs, 20));
+}
+
+#[test]
+fn a_node_that_loses_power_again_and_again_is_not_taken_for_an_image() {
+    for (run_ms, losses) in [(1, 0), (5, 1), (20, 2), (60, 0), (100, 1), (160, 2), (2_000, 3)] {
+        let (mut mesh, group) = settled(5, 5);
+        for loss in [NodeFault::Wipe, NodeFault::Restore, NodeFault::Wipe].into_iter().take(losses)
+        {
+            mesh.inflict(0, NodeFault::Backup);
+            mesh.restart(0, loss);
+            mesh.run_for(secs(30));
+        }
+        mesh.inflict(4, NodeFault::Destroy);
+        mesh.inflict(0, NodeFault::PowerLoss);
+        for _ in 0..6 {
+            mesh.partition([0..1, 1..5]);
+            flicker(&mut mesh, 10, run_ms);
+            mesh.heal();
+            flicker(&mut mesh, 2, run_ms);
+        }
+        mesh.inflict(0, NodeFault::Start);
+        let message = mesh.send(0, group, "no question");
+        mesh.wait_for(secs(30), |m| m.delivery(0, group, message).state == DeliveryState::Saved);
     }
 }
 
