@@ -149,10 +149,11 @@ impl Node {
         self.command(now, group, |group, cx| group.decline_replacement(cx, new))
     }
 
-    /// Passes on the notices that have come by any way, and has every group act on them.
+    /// Passes on the notices that have come by any way, and has every group act on them. A node that
+    /// has just joined has none to tell, and is told what it lacks in answer.
     pub(super) fn spread_news(&mut self) {
         let cx = &mut self.cx;
-        if cx.organisation.news.is_empty() {
+        if !std::mem::take(&mut cx.organisation.is_just_joined) && cx.organisation.news.is_empty() {
             return;
         }
         let news = std::mem::take(&mut cx.organisation.news);

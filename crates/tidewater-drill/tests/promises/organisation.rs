@@ -142,3 +142,17 @@ fn a_wiped_node_gets_its_certificate_and_the_revocations_back_from_its_group() {
     let after = mesh.node(1).unwrap().0.organisation().unwrap();
     assert_eq!((after.verified, after.lost.len()), (before.verified, 1));
 }
+
+/// The members offer them before it knows its organisation, and so in vain.
+#[test]
+fn a_wiped_node_asks_for_the_revocations_as_soon_as_it_has_its_certificate() {
+    for wait_s in 5..25 {
+        let (mut mesh, _) = organised(5, 3);
+        mesh.revoke(4, 3, 0);
+        mesh.run_for(secs(wait_s));
+        mesh.restart(1, NodeFault::Wipe);
+        mesh.wait_for(secs(30), |mesh| mesh.node(1).unwrap().0.organisation().is_some());
+        mesh.run_for(secs(2));
+        assert_eq!(mesh.node(1).unwrap().0.organisation().unwrap().lost.len(), 1, "{wait_s} s");
+    }
+}
