@@ -1,5 +1,7 @@
 //! Meshes that once stayed stuck although every fault had ended. Some still miss the ten seconds.
 
+use std::{cmp::Reverse, collections::BTreeMap};
+
 use tidewater_core::api::DeliveryState;
 use tidewater_drill::{
     director::Log,
@@ -7,7 +9,7 @@ use tidewater_drill::{
     sim::{self, Script},
 };
 
-use crate::{secs, settled, ten_seconds::with_tail};
+use crate::{quick_link, secs, settled, settled_on, ten_seconds::with_tail};
 
 /// Gives a scenario this long to drain. Only the ten seconds may be broken then.
 #[track_caller]
@@ -100,4 +102,26 @@ fn a_wiped_node_looks_for_a_silent_member_who_may_be_the_way_to_one_whom_it_wait
         3 * in_doubt >= 4 * probes(&mut mesh)
     };
     assert!((1..=5).filter(looks_harder).count() >= 3);
+}
+
+/// Nobody has noticed that they are gone.
+#[test]
+fn a_wiped_node_is_found_although_four_who_knock_at_it_die() {
+    for seed in 1..=6 {
+        let (mut mesh, group) = settled_on(Script::start_with(seed, 30, quick_link()), 30);
+        mesh.run_for(secs(20));
+        mesh.tap();
+        mesh.run_for(secs(6));
+        let mut knocks = BTreeMap::<_, usize>::new();
+        let tapped = mesh.take_tapped();
+        tapped
+            .iter()
+            .filter(|it| it.to == mesh.address(7))
+            .for_each(|it| *knocks.entry(it.from).or_default() += 1);
+        let mut watchers = Vec::from_iter(knocks.keys().copied());
+        watchers.sort_by_key(|it| Reverse(knocks[it]));
+        watchers.iter().take(4).for_each(|&node| mesh.inflict(node, NodeFault::Destroy));
+        mesh.restart(7, NodeFault::Wipe);
+        mesh.wait_for(secs(4), |mesh| mesh.group(7, group).is_some());
+    }
 }
