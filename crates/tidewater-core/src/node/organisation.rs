@@ -1,5 +1,7 @@
 //! What a client asks of a node about its organisation, and the way of notices between nodes.
 
+use std::collections::BTreeMap;
+
 use rand::seq::IteratorRandom;
 
 use super::Node;
@@ -14,6 +16,7 @@ use crate::{
         notice::{Enrolment, Notice, Order},
         spread::Bulletin,
     },
+    records::{Key, Table},
     time::Now,
     tuning,
     wire::Frame,
@@ -65,16 +68,35 @@ impl Node {
         })
     }
 
-    /// Those of its organisation whom its kit lists, or whom it has enrolled. For an officer that is
-    /// everyone in the kit, so no certificate is checked here.
+    /// Those of its organisation whom its kit lists, whom it has enrolled, or who replace a lost device.
+    /// For an officer that is everyone in the kit, so no certificate is checked here.
+    ///
+    /// A replacement is listed even if its notice has fallen, since groups may have let it in before.
     pub fn colleagues(&self) -> Vec<api::Colleague> {
-        let describe = |profile: Signed<Profile>| api::Colleague {
-            id: profile.person,
-            name: profile.name.clone(),
-            role: profile.certificate.as_ref().map(|it| it.role.clone()).unwrap_or_default(),
+        let Context { organisation, records, me, .. } = &self.cx;
+        let kit = organisation::colleagues(records, *me, usize::MAX);
+        let mut all = BTreeMap::from_iter(kit.iter().map(|it| (it.person, (it, None))));
+        for notice in organisation.notices().filter(|it| organisation.is_revoked(it.lost)) {
+            if let Order::Replace(new) = &notice.order
+                && new.person != *me
+            {
+                all.entry(new.person).or_insert((new, None)).1 = Some(notice.lost);
+            }
+        }
+        let title_of = |profile: &Profile| {
+            let on_card = profile.certificate.as_ref().map(|it| (it.name.clone(), it.role.clone()));
+            records.get(&title_key(profile.person)).or(on_card)
         };
-        let all = organisation::colleagues(&self.cx.records, self.cx.me, usize::MAX);
-        all.into_iter().map(describe).collect()
+        let describe = |(&id, &(profile, replaces)): (_, &(&Signed<Profile>, _))| {
+            // A card from before the enrolment has only what the device called itself.
+            let earlier = std::iter::successors(replaces, |it| all.get(it)?.1);
+            let mut earlier = earlier.take(tuning::MOST_FOREBEARS);
+            let inherited = || earlier.find_map(|it| title_of(&*self.profile_of(it)?));
+            let title = title_of(profile).or_else(inherited);
+            let (name, role) = title.unwrap_or_else(|| (profile.name.clone(), String::new()));
+            api::Colleague { id, name, role, replaces }
+        };
+        all.iter().map(describe).collect()
     }
 
     /// As an officer, signs the name and role of the person with this card. The enrolment that it
@@ -97,6 +119,7 @@ impl Node {
             self.announce(now, lost, Order::Replace(profile.clone()))?;
         }
         organisation::add_colleague(&mut self.cx.records, &profile);
+        self.cx.records.put(&title_key(profile.person), &(name, role));
         find_contacts(&mut self.cx);
         Ok(Enrolment { certificate, colleagues: vec![self.cx.own.card()] }.to_text())
     }
@@ -179,6 +202,11 @@ impl Node {
         let known = known.chain(organisation::colleague(&self.cx.records, person));
         known.max_by_key(|it| (self.cx.organisation.last_title(it).is_some(), it.version))
     }
+}
+
+/// Where the name and role are kept that this node has enrolled someone by.
+fn title_key(person: PersonId) -> Key {
+    Key::own(Table::Diary).and("title").and(person.0)
 }
 
 /// Looks up the colleagues who are told of every notice.

@@ -132,6 +132,12 @@ pub fn run(
                     "That is an officer's device. Without --rule it can still revoke others."
                 );
             }
+            if person.parse::<PersonId>().is_err() {
+                eprintln!(
+                    "This revokes the device {lost}. The register knows of none that an officer has \
+                     replaced it with: for such a one, give its ID, which `tidewater org show` has."
+                );
+            }
             let notice = charter.signatory.announce(lost, order)?.to_text();
             out.show(json!({ "notice": notice }), |_| notice.clone())
         }

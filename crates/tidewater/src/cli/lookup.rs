@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeMap, fmt::Display};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use tidewater_core::{
     GroupId, PersonId,
     api::{Colleague, Group, Member},
 };
 
 use crate::{
+    api::organisation::Membership,
     client::Client,
     names::{Lookalikes, likeness, one_line},
 };
@@ -42,9 +43,32 @@ pub fn person(client: &Client, typed: &str) -> Result<PersonId> {
     }
     let groups = groups(client)?;
     let colleagues: Vec<Colleague> = client.get("/v1/organisation/colleagues")?;
-    let in_kit = colleagues.iter().map(|it| (it.id, it.name.as_str()));
+    // A replacement has the name of the device that it replaces, and goes by it once it is a member.
+    let in_kit = colleagues.iter().map(|it| (it.id, it.replaces.map_or(it.name.as_str(), |_| "")));
     let known = in_kit.chain(everyone(&groups).map(|member| (member.id, member.name.as_str())));
     the_one(typed, known, "person", "tidewater group show GROUP")
+}
+
+/// The device that is to be reported lost, or replaced. A name will not do for one that has been
+/// replaced already, since its owner's present device may be meant.
+pub fn device(client: &Client, typed: &str) -> Result<PersonId> {
+    let id = person(client, typed)?;
+    if typed.len() >= SHORTEST_PREFIX && id.to_string().starts_with(&typed.to_lowercase()) {
+        return Ok(id);
+    }
+    let mut colleagues: Vec<Colleague> = client.get("/v1/organisation/colleagues")?;
+    let mut devices = vec![id];
+    let is_next = |it: &Colleague, all: &[_]| it.replaces.is_some_and(|old| all.contains(&old));
+    while let Some(at) = colleagues.iter().position(|it| is_next(it, &devices)) {
+        devices.push(colleagues.swap_remove(at).id);
+    }
+    let Membership { organisation } = client.get("/v1/organisation")?;
+    let is_lost = |id| organisation.iter().flat_map(|it| &it.lost).any(|it| it.person == id);
+    let ids = super::output::lines(&devices, |&id| {
+        format!("  {id}  {}", if is_lost(id) { "reported lost already" } else { "in use" })
+    });
+    ensure!(devices.len() == 1, "{typed:?} has had several devices; use one of these IDs:\n{ids}");
+    Ok(id)
 }
 
 /// The present and former members of these groups.

@@ -38,7 +38,7 @@ pub fn run(command: OrgCommand, client: &Client, out: Output) -> Result<()> {
             out.list(client.get(&format!("{ROOT}/colleagues"))?, "The kit lists nobody.", line)
         }
         OrgCommand::Certify { card, name, role, replaces } => {
-            let replaces = replaces.map(|it| lookup::person(client, &it)).transpose()?;
+            let replaces = replaces.map(|it| lookup::device(client, &it)).transpose()?;
             let applicant = Applicant { card, name, role, replaces };
             let made = client.post(&format!("{ROOT}/certificates"), applicant)?;
             out.show(made, |Enrolment { enrolment }| enrolment.clone())
@@ -66,7 +66,7 @@ pub fn lost(
     out: Output,
 ) -> Result<()> {
     let (person, Membership { organisation }) =
-        (lookup::person(client, person)?, client.get(ROOT)?);
+        (lookup::device(client, person)?, client.get(ROOT)?);
     let is_enrolled = organisation.is_some();
     let is_officer = organisation.and_then(|it| it.verified).is_some_and(|it| it.is_officer);
     if let Some(age_s) = since.or(is_officer.then_some(USUAL_AGE_S)) {
@@ -109,10 +109,12 @@ fn describe(Membership { organisation }: &Membership) -> String {
         Some(verified) => standing(verified),
         None => "not verified, since the officer who enrolled you is lost; ask another".to_owned(),
     };
-    let lost = lost.iter().map(|LostDevice { person, name, reported_by, .. }| {
+    let lost = lost.iter().map(|LostDevice { person, name, reported_by, replacements, .. }| {
         let by = if reported_by.is_empty() { "the organisation's key" } else { reported_by };
         let (name, by) = (one_line(name.as_deref().unwrap_or("(unknown)")), one_line(by));
-        format!("\nlost     {}  {name}, says {by}", short(person))
+        let in_use = |new| format!("\n         replaced by {new}, which is in use");
+        let in_use: String = replacements.iter().map(in_use).collect();
+        format!("\nlost     {}  {name}, says {by}{in_use}", short(person))
     });
     format!("{}\nID       {id}\nyou      {you}{}", one_line(name), lost.collect::<String>())
 }

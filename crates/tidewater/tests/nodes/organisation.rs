@@ -81,6 +81,27 @@ fn an_officer_in_no_group_revokes_a_device_and_its_replacement_gets_the_history(
 }
 
 #[test]
+fn a_name_does_not_revoke_the_old_device_again_when_its_replacement_is_lost() {
+    let office = Office::open();
+    let (_, [_ana, chief, deputy]) = office.kit("kit", ["Ana,medic,,", "Chief,,yes,", "Dep,,yes,"]);
+    chief.cli(&["lost", "Ana"]);
+    let (spare, guest) = (Node::start(), Node::start());
+    chief.cli(&["org", "certify", &spare.me().card, "--name", "Ana", "--replaces", "Ana"]);
+    chief.cli(&["org", "certify", &guest.me().card, "--name", "Eva", "--role", "pilot"]);
+    let id = spare.me().id.to_string();
+    fails_saying(tidewater(&chief.data).args(["lost", "Ana"]), &format!("{id}  in use"));
+    assert!(chief.cli(&["org", "people"]).contains("Eva  pilot"));
+
+    says(&deputy, &["org", "people"], &format!("{}  Ana  medic", &id[..8]));
+    fails_saying(tidewater(&deputy.data).args(["lost", "Ana"]), &format!("{id}  in use"));
+    let ruling = succeeds(&mut office.run(&["charter", "relief", "revoke", "Ana"]));
+    assert!(deputy.cli(&["org", "take", &ruling]).contains(&format!("{id}, which is in use")));
+    assert!(deputy.cli(&["lost", &id[..8]]).starts_with("Revoked."));
+    let replace = ["org", "certify", &guest.me().card, "--name", "Ana", "--replaces", "Ana"];
+    fails_saying(tidewater(&deputy.data).args(replace), &format!("{id}  reported lost already"));
+}
+
+#[test]
 fn a_later_kit_joins_the_earlier_and_the_key_rules_on_a_thief_who_was_an_officer() {
     let office = Office::open();
     let (made, [base, boat]) = office.kit("first", ["Base,,,all", "Boat,,yes,all"]);
