@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Ledger,
     settings::Setting,
-    update::{Action, SignedUpdate},
+    update::{Action, SignedUpdate, Witness},
 };
 use crate::{api::SeatState, ids::PersonId, organisation::notice::NoticeId};
 
@@ -30,7 +30,7 @@ pub enum Deed {
     /// A removal.
     Removed { by: PersonId, whom: Subject },
     /// A removal that records an officer's revocation. See [`Loss`](super::update::Loss).
-    Recorded { by: PersonId, whom: Subject, officer: PersonId, notice: NoticeId, is_witness: bool },
+    Recorded { by: PersonId, whom: Subject, officer: PersonId, notice: NoticeId, witness: Witness },
     /// These seats stood, and have been overturned.
     Fell(Vec<PersonId>),
     /// A new name for the group.
@@ -66,7 +66,7 @@ impl Deed {
                     whom: subject(*person),
                     officer: loss.revocation.signer,
                     notice: loss.revocation.id(),
-                    is_witness: loss.is_witness,
+                    witness: loss.witness,
                 },
                 Action::Rename(to) => {
                     Deed::Renamed { by, from: std::mem::replace(&mut name, to.clone()) }
@@ -99,8 +99,10 @@ pub struct Lost {
     pub notice: NoticeId,
     /// When the device was lost, by the diary's clock.
     pub since: u64,
-    /// Whether the diary goes back that far.
-    pub is_witness: bool,
+    /// Whether the diary goes back that far, and how well.
+    pub witness: Witness,
+    /// From when this member was surely there, and took what came as it came.
+    pub there_since: u64,
 }
 
 /// What is to be undone.
@@ -120,8 +122,8 @@ pub struct Reckoning {
     pub keep: Option<Setting>,
     /// Whether its admins are a thief's choice, or are all thieves and puppets.
     pub is_usurped: bool,
-    /// The lost keys whose records might not convince a member who was away: none is by a witness
-    /// who has been here as long as this member.
+    /// The lost keys whose records might not convince a member who was away: none is of the
+    /// revocation in force, and by as good a witness who is not lost and has been here as long.
     pub unattested: BTreeSet<PersonId>,
 }
 
@@ -148,6 +150,7 @@ enum Status {
 /// A member who was away takes rightful deeds late, and would think them the thief's. So once a
 /// witness has recorded a revocation, whomever that witness has left seated stays. That member may
 /// doubt the witness too, if the lost key let it in, so those who were here earlier also record it.
+/// And a witness whose clock may have been set overrules nobody who was there.
 pub fn reckon(
     ledger: &Ledger,
     (me, diary): (PersonId, &[(u64, Deed)]),
@@ -162,7 +165,7 @@ pub fn reckon(
         replay
     };
     let Replay { people, removed, found: mut reckoning, .. } =
-        replay(replay(BTreeSet::new()).witnessed);
+        replay(replay(BTreeMap::new()).witnessed);
     reckoning.name.take_if(|it| it == ledger.name());
     reckoning.keep.take_if(|it| *it == Setting::Keep(ledger.settings().keep_s()));
     reckoning.unattested = unattested(me, diary, lost);
@@ -201,27 +204,29 @@ fn unattested(
             Deed::Invited { by, guests } if lost.contains_key(by) || juniors.contains(by) => {
                 juniors.extend(guests.iter().filter(|it| !it.1).map(|it| it.0));
             }
-            &Deed::Recorded { by, whom: (key, _), is_witness, .. } => {
+            &Deed::Recorded { by, whom: (key, _), notice, witness, .. } => {
+                let Some(own) = lost.get(&key).filter(|it| it.witness != Witness::No) else {
+                    continue;
+                };
+                let is_as_good = [Witness::Sure, own.witness].contains(&witness)
+                    && !juniors.contains(&by)
+                    && !lost.contains_key(&by);
                 *is_attested.entry(key).or_default() |=
-                    by == me || is_witness && !juniors.contains(&by);
+                    notice == own.notice && (by == me || is_as_good);
             }
             _ => {}
         }
     }
-    let is_due = |key: &PersonId| lost.get(key).is_some_and(|it| it.is_witness);
-    is_attested
-        .into_iter()
-        .filter(|(key, is): &(_, bool)| !is && is_due(key))
-        .map(|it| it.0)
-        .collect()
+    is_attested.into_iter().filter(|(_, is): &(_, bool)| !is).map(|it| it.0).collect()
 }
 
 struct Replay<'a> {
     ledger: &'a Ledger,
     lost: &'a BTreeMap<PersonId, Lost>,
     /// The keys whose revocation a witness has recorded: by an earlier replay, and by this one.
-    settled: BTreeSet<PersonId>,
-    witnessed: BTreeSet<PersonId>,
+    /// With each, whether that witness was sure.
+    settled: BTreeMap<PersonId, bool>,
+    witnessed: BTreeMap<PersonId, bool>,
     people: BTreeMap<PersonId, Status>,
     /// Who has been removed, and whether ever rightly.
     removed: BTreeMap<PersonId, bool>,
@@ -239,8 +244,8 @@ impl Replay<'_> {
                 for &guest in guests {
                     // A record says nothing of a join that comes after it, on a branch that lacks it.
                     let stays = |key| {
-                        self.settled.contains(&key)
-                            && !self.witnessed.contains(&key)
+                        self.is_overruled(&self.settled, key, at)
+                            && !self.is_overruled(&self.witnessed, key, at)
                             && self.ledger.seats.stands(guest.0)
                     };
                     let thief = thief.filter(|&key| is_recent && !stays(key));
@@ -261,12 +266,15 @@ impl Replay<'_> {
                 *self.removed.entry(whom.0).or_default() |= self.striker.is_none();
                 self.put_out(whom, false);
             }
-            &Deed::Recorded { by, whom, officer, notice, is_witness } => {
+            &Deed::Recorded { by, whom, officer, notice, witness } => {
                 let lost = self.lost.get(&whom.0);
                 let is_credible =
                     self.thief_behind(by, at).is_none() && !self.lost.contains_key(&by);
-                if is_witness && is_credible && lost.is_some_and(|it| it.notice == notice) {
-                    self.witnessed.insert(whom.0);
+                if witness != Witness::No
+                    && is_credible
+                    && lost.is_some_and(|it| it.notice == notice)
+                {
+                    *self.witnessed.entry(whom.0).or_default() |= witness == Witness::Sure;
                 }
                 // A revocation that a ruling has taken back was the work of that officer's thief.
                 let is_taken_back = lost.is_none() && self.lost.contains_key(&officer);
@@ -289,7 +297,7 @@ impl Replay<'_> {
             &Deed::Reinstated { who, officer, lost } => {
                 let is_unknown = !self.people.contains_key(&who.0)
                     && !self.lost.contains_key(&officer)
-                    && self.lost.get(&lost).is_some_and(|it| !it.is_witness);
+                    && self.lost.get(&lost).is_some_and(|it| it.witness == Witness::No);
                 let status = self.status(who);
                 if *status == Status::Gone {
                     let is_doubted = is_recent && !is_unknown;
@@ -317,7 +325,13 @@ impl Replay<'_> {
 
     /// Whether a choice is a thief's, and no witness has let it stand.
     fn is_void(&self, author: PersonId, at: u64) -> bool {
-        self.thief_behind(author, at).is_some_and(|key| !self.settled.contains(&key))
+        self.thief_behind(author, at).is_some_and(|key| !self.is_overruled(&self.settled, key, at))
+    }
+
+    /// Whether one of these records outweighs this member's own date for a deed of a lost key.
+    fn is_overruled(&self, records: &BTreeMap<PersonId, bool>, key: PersonId, at: u64) -> bool {
+        let was_there = self.lost.get(&key).is_some_and(|it| it.there_since <= at);
+        records.get(&key).is_some_and(|&is_sure| is_sure || !was_there)
     }
 
     /// The key that makes a deed void, if any does.

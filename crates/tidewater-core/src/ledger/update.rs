@@ -103,7 +103,18 @@ pub struct Loss {
     pub revocation: Notice,
     /// Whether the author was a member when the device was lost, and has by now removed everyone
     /// whom it let in after that. So this is where the key's authority ended.
-    pub is_witness: bool,
+    pub witness: Witness,
+}
+
+/// How well a member can date what a lost key has done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Witness {
+    /// Not at all.
+    No,
+    /// It has run since before the loss, and its clock has not jumped.
+    Sure,
+    /// By a wall clock that may have been set since, as it has been off or asleep, or seems to have.
+    Unsure,
 }
 
 /// The grounds on which someone takes back a seat.

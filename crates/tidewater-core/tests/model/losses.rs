@@ -14,7 +14,7 @@ use tidewater_core::{
     identity::Signed,
     ledger::{
         deeds::{Deed, Lost, Reckoning, reckon},
-        update::{Action, Loss, Reinstatement, SignedUpdate},
+        update::{Action, Loss, Reinstatement, SignedUpdate, Witness},
     },
     organisation::notice::{Notice, Order},
 };
@@ -87,10 +87,13 @@ impl Theft {
         self.group.rules()
     }
 
+    fn witness(&self, me: Person) -> Witness {
+        if me < self.limits.founders { Witness::Sure } else { Witness::No }
+    }
+
     fn reckoning(&self, rules: &Rules, state: &State, me: Person) -> Reckoning {
-        let is_witness = me < self.limits.founders;
-        let lost =
-            (rules.ids[self.owner], Lost { notice: self.revocation.id(), since: 1, is_witness });
+        let (notice, witness) = (self.revocation.id(), self.witness(me));
+        let lost = (rules.ids[self.owner], Lost { notice, since: 1, witness, there_since: 1 });
         let lost = BTreeMap::from_iter(state.informed.contains(&me).then_some(lost));
         let mut it = reckon(
             rules.ledger(state.group.nodes[me].ledger),
@@ -197,8 +200,8 @@ impl Theft {
             let seats = ledger.seats();
             let generation =
                 seats.next_generation(person).saturating_sub((!seats.stands(person)).into());
-            let (revocation, is_witness) = (self.revocation.clone(), me < self.limits.founders);
-            let loss = Some(Box::new(Loss { revocation, is_witness }));
+            let (revocation, witness) = (self.revocation.clone(), self.witness(me));
+            let loss = Some(Box::new(Loss { revocation, witness }));
             let record = Action::Remove {
                 person,
                 generation,

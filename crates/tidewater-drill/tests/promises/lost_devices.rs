@@ -299,6 +299,114 @@ fn a_lost_founders_group_and_earlier_guests_stand_whatever_the_clocks_say() {
     }
 }
 
+/// Node 0 invites node 3, and a minute later its thief invites node 4. These clocks are a day slow
+/// until then, and these nodes were started again just before.
+fn after_clocks_are_set(slow: &[NodeIndex], restarted: &[NodeIndex]) -> (Script, GroupId) {
+    let mut mesh = Script::start(6);
+    slow.iter().for_each(|&it| mesh.inflict(it, NodeFault::Clock(-86_400.0)));
+    mesh.enrol(0..6, [5]);
+    let (mut mesh, group) = settled_on(mesh, 3);
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(60));
+    restarted.iter().for_each(|&it| mesh.restart(it, NodeFault::Kill));
+    mesh.run_for(secs(70));
+    mesh.add(0, group, 4);
+    mesh.converge(group, 0..5);
+    slow.iter().for_each(|&it| mesh.inflict(it, NodeFault::Clock(0.0)));
+    (mesh, group)
+}
+
+#[test]
+fn a_member_whose_clock_is_put_right_after_a_theft_keeps_no_puppet_in() {
+    for (restarted, is_set_while_off) in [(&[][..], false), (&[], true), (&[2, 3], false)] {
+        let (mut mesh, group) = after_clocks_are_set(&[1], restarted);
+        if is_set_while_off {
+            mesh.restart(1, NodeFault::Kill);
+        }
+        mesh.run_for(secs(5));
+        mesh.revoke(5, 0, 100);
+        goes_on(&mut mesh, group, 1..4, &[0, 4]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the puppet stays")]
+fn known_issue_a_puppet_goes_although_every_members_clock_is_put_forward_after_the_theft() {
+    let (mut mesh, group) = after_clocks_are_set(&[1, 2, 3], &[]);
+    mesh.revoke(5, 0, 30);
+    mesh.run_for(secs(20));
+    assert!(!mesh.roster(1, group).contains(4), "the puppet stays");
+}
+
+#[test]
+#[should_panic(expected = "the guest is put out")]
+fn known_issue_an_officers_slow_clock_puts_out_no_earlier_guest() {
+    let (mut mesh, group) = after_clocks_are_set(&[], &[]);
+    mesh.inflict(5, NodeFault::Clock(-600.0));
+    mesh.revoke(5, 0, 30);
+    mesh.run_for(secs(20));
+    assert!(mesh.roster(1, group).contains(3), "the guest is put out");
+}
+
+#[test]
+fn a_longer_time_since_the_loss_keeps_no_puppet_in_when_the_notice_is_late() {
+    for age_s in [30, 300, 3000] {
+        let (mut mesh, group) = organised(5, 3);
+        mesh.run_for(secs(60));
+        mesh.add(0, group, 3);
+        mesh.converge(group, 0..4);
+        mesh.partition([0..4, 4..5]);
+        mesh.revoke(4, 0, age_s);
+        mesh.run_for(secs(3600));
+        mesh.heal();
+        mesh.wait_for(secs(3600), |mesh| knows_of_a_loss(mesh, 1));
+        goes_on(&mut mesh, group, 1..3, &[0, 3]);
+    }
+}
+
+/// Node 3 is away while node 0 rightly invites node 4. It comes back after node 0's loss and `then`,
+/// which says who else is out.
+fn away_until_after(then: impl FnOnce(&mut Script) -> Option<NodeIndex>) {
+    let (mut mesh, group) = organised(6, 4);
+    mesh.inflict(3, NodeFault::Kill);
+    mesh.add(0, group, 4);
+    mesh.run_for(secs(120));
+    mesh.revoke(5, 0, 10);
+    mesh.run_for(secs(10));
+    let out = then(&mut mesh);
+    mesh.run_for(secs(10));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.run_for(secs(60));
+    goes_on(&mut mesh, group, NodeSet::from_iter((1..5).filter(|&it| Some(it) != out)), &[0]);
+}
+
+#[test]
+fn a_member_who_was_away_keeps_an_earlier_guest_after_a_second_revocation() {
+    away_until_after(|mesh| {
+        mesh.revoke(5, 0, 60);
+        None
+    });
+}
+
+#[test]
+fn so_it_does_after_the_witness_is_lost_too() {
+    for witness in 1..3 {
+        away_until_after(|mesh| {
+            mesh.revoke(5, witness, 1);
+            Some(witness)
+        });
+    }
+}
+
+#[test]
+fn so_it_does_if_every_witness_has_been_off_since_the_loss() {
+    away_until_after(|mesh| {
+        [1, 2, 4].into_iter().for_each(|it| mesh.restart(it, NodeFault::Kill));
+        mesh.revoke(5, 0, 60);
+        None
+    });
+}
+
 /// Node 2 takes the join of node 3 only after the loss, and can't tell it from a puppet's.
 #[test]
 fn a_member_who_was_away_puts_out_nobody_whom_another_held_before_the_loss() {

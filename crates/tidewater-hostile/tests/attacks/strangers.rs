@@ -16,7 +16,7 @@ use tidewater_core::{
         pages::Bookmark,
         settings::Setting,
         summary::Summary,
-        update::{Action, Invite, Loss},
+        update::{Action, Invite, Loss, Witness},
     },
     messages::sealed::{After, Body, Envelope, Sealed},
     organisation::notice::Order,
@@ -94,7 +94,7 @@ fn replacements(stranger: &mut Stranger, count: u32, is_chained: bool) -> GroupI
         let heir = profile(&key("heir", number + 1));
         let order = Order::Revoke { at_unix_s: 0, age_s: 0, upheld: None };
         let revocation = stranger.organisation.announce(old, order).unwrap();
-        let loss = Loss { revocation, is_witness: true };
+        let loss = Loss { revocation, witness: Witness::Sure };
         add(removal(old, Some(loss.into())));
         let notice = stranger.organisation.announce(old, Order::Replace(heir.clone())).unwrap();
         add(Action::Replace {
