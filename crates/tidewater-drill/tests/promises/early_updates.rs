@@ -1,0 +1,126 @@
+//! Joins and removals that are asked for just after a start, when the disk may be behind.
+
+use tidewater_core::{
+    GroupId, UpdateId,
+    api::{Refusal, UpdateState},
+};
+use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+
+use crate::{secs, settled};
+
+/// Node 0 is about to start on a disk by which node 3 is out, or was never in. It has a seat.
+fn starts_unaware_of_a_seat(was_in: bool, fault: NodeFault) -> (Script, GroupId) {
+    let (mut mesh, group) = settled(4, if was_in { 4 } else { 3 });
+    if was_in {
+        mesh.remove(1, group, 3);
+    }
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.add(1, group, 3);
+    mesh.run_for(secs(10));
+    mesh.restart(0, fault);
+    (mesh, group)
+}
+
+#[test]
+fn a_removal_is_not_called_already_done_from_a_disk_that_is_behind() {
+    for fault in [NodeFault::Kill, NodeFault::Restore] {
+        let (mut mesh, group) = starts_unaware_of_a_seat(true, fault);
+        let removal = mesh.remove(0, group, 3);
+        mesh.run_for(secs(10));
+        assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
+        mesh.converge(group, 0..3);
+    }
+}
+
+#[test]
+fn a_lost_device_is_put_out_of_a_group_that_it_joined_while_the_node_was_off() {
+    for was_in in [false, true] {
+        let (mut mesh, group) = starts_unaware_of_a_seat(was_in, NodeFault::Kill);
+        let lost = mesh.person(3);
+        mesh.command(0, |node, now| node.remove_if_member(now, group, lost));
+        mesh.send(0, group, "not for the thief");
+        mesh.run_for(secs(10));
+        mesh.converge(group, 0..3);
+        assert!(mesh.inbox(3, group).is_empty());
+    }
+}
+
+#[test]
+fn a_lost_device_is_told_nothing_of_a_group_that_it_was_never_in() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.create_group([0, 3]);
+    mesh.restart(0, NodeFault::Kill);
+    let lost = mesh.person(3);
+    let removal = mesh.command(0, |node, now| node.remove_if_member(now, group, lost)).unwrap();
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Refused(Refusal::AlreadyDone));
+    assert!(mesh.group(3, group).is_none());
+    assert_eq!(mesh.command(0, |node, now| node.remove_if_member(now, group, lost)), None);
+}
+
+/// Node 0 is put back to before node 3's removal, and invites it at once.
+fn invites_unaware_of_a_removal_by(remover: NodeIndex) -> (Script, GroupId, UpdateId) {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.run_for(secs(1));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.remove(remover, group, 3);
+    mesh.run_for(secs(5));
+    mesh.restart(0, NodeFault::Restore);
+    let join = mesh.add(0, group, 3);
+    (mesh, group, join)
+}
+
+#[test]
+fn an_invitation_is_not_called_already_done_from_a_disk_that_is_behind() {
+    for remover in [0, 3] {
+        let (mut mesh, group, join) = invites_unaware_of_a_removal_by(remover);
+        mesh.run_for(secs(10));
+        assert_eq!(mesh.update(0, group, join), UpdateState::Applied);
+        mesh.converge(group, 0..4);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the invitation came after the removal")]
+fn known_issue_nor_is_it_if_another_member_has_removed_its_guest_meanwhile() {
+    let (mut mesh, group, join) = invites_unaware_of_a_removal_by(1);
+    mesh.run_for(secs(10));
+    let word = mesh.update(0, group, join);
+    assert!(word == UpdateState::Applied, "the invitation came after the removal");
+}
+
+#[test]
+fn what_a_user_asks_for_just_after_a_start_is_done_in_that_order() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.restart(0, NodeFault::Kill);
+    let (removal, join) = (mesh.remove(0, group, 3), mesh.add(0, group, 3));
+    mesh.run_for(secs(10));
+    assert_eq!([removal, join].map(|it| mesh.update(0, group, it)), [UpdateState::Applied; 2]);
+    mesh.converge(group, 0..4);
+
+    mesh.restart(0, NodeFault::Kill);
+    let (join, removal) = (mesh.add(0, group, 3), mesh.remove(0, group, 3));
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.update(0, group, join), UpdateState::Refused(Refusal::AlreadyDone));
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
+    mesh.converge(group, 0..3);
+}
+
+#[test]
+fn an_invitation_that_waits_in_a_backup_does_not_undo_a_later_removal() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(2, NodeFault::Pause);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(1));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.inflict(2, NodeFault::Resume);
+    mesh.run_for(secs(10));
+    mesh.remove(0, group, 3);
+    mesh.run_for(secs(5));
+    mesh.restart(0, NodeFault::Restore);
+    mesh.run_for(secs(20));
+    mesh.converge(group, 0..3);
+}
