@@ -30,7 +30,7 @@ const MOST_WEIGHT: u64 = tuning::MOST_LEDGER_WEIGHT + tuning::ROOM_FOR_REMOVALS;
 
 /// Marks a group as touched before this node has heard of it.
 pub fn touch_in_advance(records: &mut Records, group: GroupId) {
-    records.put(&touched_key(group), &true);
+    records.put(&touched_key(group), &0u32);
 }
 
 fn touched_key(group: GroupId) -> Key {
@@ -45,6 +45,8 @@ fn written_key(group: GroupId) -> Key {
 pub struct Quota {
     group: GroupId,
     footing: Footing,
+    /// The generation of the last seat in which the user has done something.
+    accepted_seat: Option<u32>,
     /// What it has had written as a request, and whether it has taken a message as one.
     written: (u64, bool),
     /// By author.
@@ -57,22 +59,28 @@ pub struct Quota {
 
 impl Quota {
     pub fn load(group: GroupId, records: &Records) -> Quota {
-        let is_touched = records.has(&touched_key(group));
-        let footing = if is_touched { Footing::Touched } else { Footing::Request };
+        let accepted_seat = records.get(&touched_key(group));
+        let footing = if accepted_seat.is_some() { Footing::Touched } else { Footing::Request };
         let written = records.get(&written_key(group)).unwrap_or_default();
         let [updates, chores] =
             [tuning::UPDATE_RATION, tuning::CHORE_RATION].map(|it| Rations::new(it.per_s));
-        Quota { group, footing, written, updates, is_unasked: false, chores }
+        Quota { group, footing, accepted_seat, written, updates, is_unasked: false, chores }
     }
 
     pub fn footing(&self) -> Footing {
         self.footing
     }
 
-    /// The user has done something in the group.
-    pub fn touch(&mut self, records: &mut Records) {
-        if std::mem::replace(&mut self.footing, Footing::Touched) != Footing::Touched {
-            records.put(&touched_key(self.group), &true);
+    pub fn accepted_seat(&self) -> Option<u32> {
+        self.accepted_seat
+    }
+
+    /// The user has done something in the group, in a seat of this generation.
+    pub fn touch(&mut self, records: &mut Records, generation: u32) {
+        self.footing = Footing::Touched;
+        if self.accepted_seat < Some(generation) {
+            self.accepted_seat = Some(generation);
+            records.put(&touched_key(self.group), &generation);
         }
     }
 

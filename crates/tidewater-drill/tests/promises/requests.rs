@@ -119,3 +119,130 @@ fn a_group_is_deleted_only_once_left_and_whoever_returns_to_it_can_write_again()
     mesh.wait_for(secs(10), |mesh| mesh.inbox(0, group) == ["before", "after"]);
     assert!(mesh.group(0, group).unwrap().two_faced.is_empty());
 }
+
+/// Node 1 has accepted node 0's group and left it. Node 2 is off, so it would not be erased yet.
+fn left_by_node_1() -> (Script, GroupId) {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.command(1, |node, now| node.accept(now, group));
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.send(0, group, "old");
+    mesh.run_for(secs(5));
+    mesh.remove(1, group, 1);
+    mesh.run_for(secs(5));
+    (mesh, group)
+}
+
+#[test]
+fn someone_who_is_blocked_cannot_put_a_user_back_in_a_group_that_they_had_accepted() {
+    for is_deleted in [false, true] {
+        let (mut mesh, group) = left_by_node_1();
+        let pest = mesh.person(0);
+        mesh.command(1, |node, now| {
+            node.set_blocked(now, pest, true);
+            Ok(())
+        });
+        if is_deleted {
+            mesh.command(1, |node, now| node.delete(now, group));
+        }
+        for _ in 0..2 {
+            mesh.add(0, group, 1);
+            mesh.run_for(secs(30));
+            assert!(!mesh.roster(0, group).contains(1));
+            // What the user has not deleted stays, and is silent.
+            assert_eq!(mesh.group(1, group).map(|it| it.is_request), (!is_deleted).then_some(true));
+        }
+    }
+}
+
+#[test]
+fn a_deleted_group_comes_back_as_a_request_also_before_it_is_erased() {
+    let (mut mesh, group) = left_by_node_1();
+    mesh.command(1, |node, now| node.delete(now, group));
+    mesh.add(0, group, 1);
+    mesh.run_for(secs(30));
+    assert!(is_request(&mesh, 1, group));
+    mesh.command(1, |node, now| node.accept(now, group));
+    mesh.run_for(secs(5));
+    mesh.restart(1, NodeFault::PowerLoss);
+    assert!(!is_request(&mesh, 1, group));
+}
+
+#[test]
+fn a_guest_who_has_deleted_an_invitation_that_fell_hears_the_next() {
+    for has_admins in [false, true] {
+        let mut mesh = Script::start(4);
+        let group = mesh.create_group(0..3);
+        mesh.partition([0..2, 2..4]);
+        let admin = mesh.person(0);
+        match has_admins {
+            true => mesh.command(0, |node, now| node.choose_admins(now, group, &[admin])),
+            false => _ = mesh.remove(0, group, 2),
+        }
+        mesh.add(2, group, 3);
+        mesh.run_for(secs(5));
+        mesh.heal();
+        mesh.run_for(secs(20));
+        mesh.command(3, |node, now| node.delete(now, group));
+        mesh.run_for(secs(15));
+        mesh.add(0, group, 3);
+        mesh.send(0, group, "hello");
+        mesh.run_for(secs(30));
+        assert_eq!(mesh.standing(3, group), Some(Standing::Member));
+
+        mesh.remove(0, group, 3);
+        mesh.run_for(secs(60));
+        assert_eq!(mesh.standing(3, group), Some(Standing::Out));
+        assert_eq!(mesh.inbox(3, group), ["hello"]);
+    }
+}
+
+#[test]
+fn to_block_a_colleague_changes_nothing_in_a_group_that_was_no_request() {
+    let (mut mesh, first) = settled(3, 3);
+    mesh.command(1, |node, now| node.accept(now, first));
+    let second = invite(&mut mesh, 0, 1);
+    let refusal = mesh.command(1, |node, now| Ok(node.delete(now, second)));
+    assert_eq!(refusal, Err(Error::StillAMember));
+    let colleague = mesh.person(0);
+    mesh.command(1, |node, now| {
+        node.set_blocked(now, colleague, true);
+        Ok(())
+    });
+    let third = invite(&mut mesh, 0, 1);
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.standing(1, second), Some(Standing::Member));
+    assert_eq!(mesh.standing(1, third), None);
+}
+
+/// Node 3 has been removed by node 0, and has deleted the group.
+fn erased_by_node_3() -> (Script, GroupId) {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.remove(0, group, 3);
+    mesh.run_for(secs(5));
+    mesh.command(3, |node, now| node.delete(now, group));
+    mesh.wait_for(secs(600), |mesh| is_erased(mesh, 3, group));
+    (mesh, group)
+}
+
+#[test]
+fn a_wiped_node_does_not_wait_for_ever_for_someone_who_has_deleted_the_group() {
+    let (mut mesh, group) = erased_by_node_3();
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.converge(group, 0..3);
+    mesh.send(1, group, "back");
+    mesh.wait_for(secs(10), |mesh| mesh.inbox(0, group) == ["back"]);
+    assert!(is_erased(&mesh, 3, group));
+}
+
+#[test]
+fn someone_who_has_deleted_a_group_gets_what_is_owed_for_a_later_seat_that_they_slept_through() {
+    let (mut mesh, group) = erased_by_node_3();
+    mesh.inflict(3, NodeFault::Kill);
+    mesh.add(0, group, 3);
+    mesh.send(0, group, "while you were off");
+    mesh.run_for(secs(10));
+    mesh.remove(0, group, 3);
+    mesh.run_for(secs(10));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.wait_for(secs(150), |mesh| mesh.inbox(3, group) == ["while you were off"]);
+}
