@@ -30,13 +30,14 @@ AFTER = choice(Nothing=UNIT, Previous=UNIT, Messages=listof(NUMBER), Expiring=li
 ENVELOPE = record(
     epoch=record(height=U64, hash=array(20)), sender=U16, number=NUMBER, after=AFTER,
     exceptions=listof(sequence(U16, AFTER)), run_ends=listof(NUMBER), urgent=BOOL, is_leftover=BOOL,
+    generation=U32,
 )
 SEALED = record(envelope=ENVELOPE, ciphertext=BYTES, signature=BYTES, is_in_time=BOOL)
 CONTENT = record(
     text=STRING, reply_to=optional(MESSAGE_ID), position=optional(record(lat_e7=I32, lon_e7=I32)),
     urgent=BOOL, mentions=listof(PERSON), acknowledge=optional(choice(Everyone=UNIT, Mentioned=UNIT)),
 )
-BODY = record(content=CONTENT, clock=U64, sent_at_unix_s=U64, set_back_s=U64)
+BODY = record(content=CONTENT, clock=U64, sent_at_unix_s=U64, set_back_s=U64, retry_tag=optional(array(12)))
 
 HPKE = pyhpke.CipherSuite.new(pyhpke.KEMId(0x0020), pyhpke.KDFId(0x0001), pyhpke.AEADId(0x0003))
 
@@ -163,6 +164,9 @@ class Epoch:
         except InvalidTag:
             raise Refused("it opens") from None
         body = decode(BODY, plaintext)
+        if body["retry_tag"] is not None:
+            named = self.header["group"] + sender + body["retry_tag"] + CONTENT.encode(body["content"])
+            return sender, hashed(16, "retried message id", named), body
         named = self.header["group"] + sender + NUMBER.encode(envelope["number"]) + BODY.encode(body)
         return sender, hashed(16, "message id", named), body
 

@@ -34,20 +34,20 @@ def messages(epoch):
     content = dict(
         text="Bridge is out", reply_to=None, position=None, urgent=False, mentions=[], acknowledge=None
     )
-    body = dict(content=content, clock=7, sent_at_unix_s=1_800_000_000, set_back_s=0)
+    body = dict(content=content, clock=7, sent_at_unix_s=1_800_000_000, set_back_s=0, retry_tag=None)
     yield body, epoch.seal_message(
         SEEDS[1], KEY, body, is_in_time=False, number=dict(run=run, count=2),
-        after=("Previous", None), exceptions=[], run_ends=[], urgent=False, is_leftover=False,
+        after=("Previous", None), exceptions=[], run_ends=[], urgent=False, is_leftover=False, generation=0,
     )
     content = dict(
         text="¿Dónde estás?", reply_to=VECTORS["message_id"], urgent=True, mentions=[ALICE],
         position=dict(lat_e7=-334_489_000, lon_e7=1_512_093_000), acknowledge=("Mentioned", None),
     )
-    body = body | dict(content=content, set_back_s=60)
+    body = body | dict(content=content, set_back_s=60, retry_tag=b"\x07" * 12)
     yield body, epoch.seal_message(
         SEEDS[1], KEY, body, is_in_time=True, number=dict(run=run, count=1000),
         after=("Messages", [earlier]), exceptions=[(epoch.roster.index(CAROL), ("Nothing", None))],
-        run_ends=[earlier], urgent=True, is_leftover=True,
+        run_ends=[earlier], urgent=True, is_leftover=True, generation=3,
     )
 
 

@@ -94,9 +94,11 @@ fn messages(epoch: &Epoch) -> [(Envelope, Body); 2] {
         run_ends: Vec::new(),
         urgent: false,
         is_leftover: false,
+        generation: 0,
     };
     let content = Content { text: "Bridge is out".into(), ..Content::default() };
-    let body = Body { content, clock: 7, sent_at_unix_s: 1_800_000_000, set_back_s: 0 };
+    let body =
+        Body { content, clock: 7, sent_at_unix_s: 1_800_000_000, set_back_s: 0, retry_tag: None };
     let full_envelope = Envelope {
         number: Number { count: 1000, ..number },
         after: After::Messages(vec![earlier]),
@@ -104,6 +106,7 @@ fn messages(epoch: &Epoch) -> [(Envelope, Body); 2] {
         run_ends: vec![earlier],
         urgent: true,
         is_leftover: true,
+        generation: 3,
         ..envelope
     };
     let content = Content {
@@ -114,7 +117,7 @@ fn messages(epoch: &Epoch) -> [(Envelope, Body); 2] {
         mentions: vec![alice],
         acknowledge: Some(Addressees::Mentioned),
     };
-    let full_body = Body { content, set_back_s: 60, ..body };
+    let full_body = Body { content, set_back_s: 60, retry_tag: Some([7; _]), ..body };
     [(envelope, body), (full_envelope, full_body)]
 }
 

@@ -40,9 +40,10 @@ impl Brief {
             ref run_ends,
             urgent,
             is_leftover,
+            generation,
         } = sealed.envelope;
         let is_ordinary = except.is_empty() && run_ends.is_empty() && !urgent && !is_leftover;
-        if !is_ordinary || sealed.bytes() > MAX_DATAGRAM_BYTES {
+        if !is_ordinary || generation > 0 || sealed.bytes() > MAX_DATAGRAM_BYTES {
             return None;
         }
         let (untagged, signature) = sealed.untagged()?;
@@ -61,6 +62,7 @@ impl Brief {
             run_ends: Vec::new(),
             urgent: false,
             is_leftover: false,
+            generation: 0,
         };
         Sealed::retagged(envelope, known.own_key()?, &self.untagged, self.signature.clone())
     }

@@ -45,8 +45,14 @@ impl Marked {
         self.senders.values().map(weight).sum::<usize>() as u64
     }
 
-    /// The last event has brought a marked message.
-    pub fn note(&mut self, records: &mut Records, book: &Book, person: PersonId, known: &Known) {
+    /// The last event has brought a marked message, which was written in the seat of this generation.
+    pub fn note(
+        &mut self,
+        records: &mut Records,
+        book: &Book,
+        (person, written_in): (PersonId, u32),
+        known: &Known,
+    ) {
         let generation = generation_of(book, person);
         if generation.is_some() && book.has_all(records, &known.epoch.header.ledger) {
             return;
@@ -61,7 +67,10 @@ impl Marked {
             records.put(&senders_key(self.group).and(person.0), sender);
         }
         let cursor = records.last_cursor();
-        records.put(&cursors_key(self.group, person, tag).and(cursor.to_be_bytes()), &cursor);
+        records.put(
+            &cursors_key(self.group, person, tag).and(cursor.to_be_bytes()),
+            &(cursor, written_in),
+        );
     }
 
     /// Clears what the ledger now allows. It pauses whenever the disk has to catch up.
@@ -112,20 +121,28 @@ fn is_seated_anew(desk: &mut Desk, tag: EpochTag, (person, generation): (PersonI
 /// Empties a list of events, and judges them again if it may clear any. Says whether it got through them.
 fn judge_all(desk: &mut Desk, sender: PersonId, list: &Key, may_clear: bool) -> bool {
     while !desk.records.is_backed_up() {
-        let Some(cursor) = desk.records.scan::<u64>(list, 1).pop() else { return true };
+        let Some((cursor, generation)) = desk.records.scan::<(u64, u32)>(list, 1).pop() else {
+            return true;
+        };
         desk.records.delete(&list.clone().and(cursor.to_be_bytes()));
         if may_clear {
-            judge(desk.records, &desk.keys.book, sender, cursor);
+            judge(desk.records, &desk.keys.book, (sender, generation), cursor);
         }
     }
     false
 }
 
 /// Tells the client if the mark is off. The first event keeps it, since the log reads the same every time.
-fn judge(records: &mut Records, book: &Book, sender: PersonId, cursor: u64) -> Option<()> {
+fn judge(
+    records: &mut Records,
+    book: &Book,
+    (sender, generation): (PersonId, u32),
+    cursor: u64,
+) -> Option<()> {
     let Logged::Message(pointer) = records.logged(cursor)? else { return None };
     let mut message = log::Reader::new(records).event(cursor)?.what.message()?.clone();
-    message.after_removal = book.is_after_removal(records, (sender, pointer.number), false);
+    message.after_removal =
+        book.is_after_removal(records, (sender, generation, pointer.number), false);
     if !message.after_removal {
         let pointer = Pointer { marks: Some(Marks::of(&message)), ..pointer };
         let told = Told::Cleared;

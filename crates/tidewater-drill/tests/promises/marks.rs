@@ -166,3 +166,28 @@ fn a_member_who_is_back_is_cleared_of_marks_on_what_it_wrote_in_its_new_seat() {
     mesh.converge(group, [0, 2, 3]);
     assert_eq!(marked(&mesh, 0, group), [""; 0]);
 }
+
+#[test]
+fn it_is_marked_too_for_a_member_who_gets_it_only_after_that_invitation() {
+    let (mut mesh, group) = settled_on(Script::start(4), 4);
+    mesh.inflict(3, NodeFault::Kill);
+    mesh.send(2, group, "by its owner");
+    mesh.run_for(secs(5));
+    mesh.partition([0..2, 2..4]);
+    mesh.remove(0, group, 2);
+    mesh.send(2, group, "by a thief");
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| has(mesh, 0, group, "by a thief"));
+    mesh.add(0, group, 2);
+    mesh.run_for(secs(10));
+    mesh.send(2, group, "by its owner again");
+    mesh.run_for(secs(5));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.run_for(secs(60));
+    for reader in [0, 1, 3] {
+        assert_eq!(mesh.inbox(reader, group).len(), 3);
+        assert_eq!(marked(&mesh, reader, group), ["by a thief"]);
+    }
+}

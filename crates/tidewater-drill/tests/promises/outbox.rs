@@ -177,3 +177,46 @@ fn a_receipt_for_another_sealing_does_not_make_a_message_saved() {
     mesh.run_for(secs(3600));
     assert_eq!(mesh.inbox(4, group), ["in the backup"], "both holders have kept their disks");
 }
+
+fn send_once(mesh: &mut Script, group: GroupId, text: &str) -> Result<MessageId, Error> {
+    let content = Content { text: text.into(), ..Content::default() };
+    mesh.command(0, |node, now| Ok(node.send(now, group, content, Some("key"))))
+}
+
+#[test]
+fn a_retry_sends_nothing_more_after_a_lost_disk_however_soon_it_comes() {
+    for (fault, wait_s) in
+        [(NodeFault::Restore, 0), (NodeFault::Restore, 20), (NodeFault::Wipe, 20)]
+    {
+        let (mut mesh, group) = settled(3, 3);
+        mesh.run_for(secs(1));
+        mesh.inflict(0, NodeFault::Backup);
+        let id = send_once(&mut mesh, group, "two boats").unwrap();
+        mesh.run_for(secs(5));
+        mesh.restart(0, fault);
+        if wait_s > 0 {
+            mesh.run_for(secs(wait_s));
+        }
+        assert_eq!(send_once(&mut mesh, group, "two boats"), Ok(id));
+        mesh.send(0, group, "next");
+        mesh.run_for(secs(20));
+        assert_eq!(mesh.inbox(1, group), ["two boats", "next"]);
+        assert_eq!(mesh.delivery(0, group, id).state, DeliveryState::Saved);
+        let is_it = |it: &&Happening| matches!(it, Happening::Accepted(it) if it.id == id);
+        assert_eq!(mesh.events(0, group).iter().filter(is_it).count(), 1);
+
+        mesh.restart(2, NodeFault::Wipe);
+        mesh.run_for(secs(20));
+        assert_eq!(mesh.inbox(2, group), ["two boats", "next"]);
+    }
+}
+
+#[test]
+fn nor_after_its_message_has_expired() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.command(0, |node, now| node.set(now, group, Setting::Keep(Some(60))));
+    send_once(&mut mesh, group, "two boats").unwrap();
+    mesh.run_for(secs(300));
+    assert!(mesh.inbox(1, group).is_empty());
+    assert_eq!(send_once(&mut mesh, group, "two boats"), Err(Error::BadRetryKey));
+}

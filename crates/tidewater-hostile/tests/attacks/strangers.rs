@@ -136,11 +136,18 @@ fn envelope(epoch: &Epoch, count: u32) -> Envelope {
         run_ends: Vec::new(),
         urgent: false,
         is_leftover: false,
+        generation: 0,
     }
 }
 
 fn empty_body() -> Body {
-    Body { content: Content::default(), clock: 1, sent_at_unix_s: 0, set_back_s: 0 }
+    Body {
+        content: Content::default(),
+        clock: 1,
+        sent_at_unix_s: 0,
+        set_back_s: 0,
+        retry_tag: None,
+    }
 }
 
 #[test]
