@@ -27,3 +27,4 @@ Such a word comes later. After a lost disk it may wait for the user to pass some
 A second reader had the user invite that person while the removal still waited, as it can for hours. The older removal then ended the new seat. An invitation now closes this node's waiting removals of that person as already done:
 `missed_removals::a_removal_that_waits_does_not_undo_its_own_users_later_invitation` fails without that. Someone else's invitation in that time is still undone, since the node can't tell when it was made.
 A tester found that this holds across two kills. But a listening node said *already done* at once to the removal of someone who was out on its old disk, and to the invitation of someone who stood there. So a waiting removal still undid its user's later invitation while that person was listed.
+That has [a file of its own](bug-a-stale-disk-called-an-update-already-done.md).

@@ -108,11 +108,13 @@ class Judge:
             if entry["status"] == 409:
                 self.breaks("log_changed", None, f"{life} was killed at {self.at(entry['at'])}, and its disk lacks cursor {entry['after']}, which it had given")
             life.examined.append(entry)
+            # The copy's own start adds events. Those of an earlier kill were never on the life's disk.
+            is_last = not any((it["n"], it["l"]) == (entry["n"], entry["l"]) and it["at"] > entry["at"] for it in self.kinds["disk"])
             for cursor, group, kind, data in entry["events"]:
                 event = life.streamed.get(cursor)
                 if event and event[2:5] == [group, kind, data]:
                     event[0] = min(event[0], entry["at"])
-                elif not event and cursor > next(reversed(life.streamed), 0) and life.end < math.inf:
+                elif is_last and not event and cursor > next(reversed(life.streamed), 0) and life.end < math.inf:
                     found[life].setdefault(cursor, [entry["at"], cursor, group, kind, data, False])
         self.all_lives = [life for lives in self.lives for life in lives]
         self.rosters_of, self.keys, self.timeline, self.commits = {}, {}, defaultdict(list), defaultdict(dict)

@@ -1,0 +1,33 @@
+# A node that had just started called a removal or an invitation already done, from a disk that was behind
+
+**Partly fixed.** Wrong answer. Found by a tester of recent fixes.
+
+## How it showed
+
+On real processes, someone was invited while a node was off. Just after its start that node refused their removal as already done, and `tidewater lost` did nothing, so they read on.
+A restored node did the same with the invitation of someone whom it had since removed. A removal and then an invitation, both just after a start, ended with the person out.
+
+## Cause
+
+[The earlier fix](bug-already-done-was-untrue.md) let an update wait only if it would have changed the disk's own ledger.
+
+## Fix
+
+While a node listens, a removal waits whatever the disk says, and a lost device is to be removed from each such group, even one that it was never known to be in. That device is told nothing.
+An invitation of someone who is listed waits too. It is made if their seat turns out to have been ended by themselves or by this node alone. A later removal by the same user closes it, and so does a restore.
+
+**What is left.** If another member has removed that person, the invitation is still called already done, and they stay out. The node can't tell whether that removal came before the request or after it, and to invite
+them might let a thief back in. A refusal of its own would be true, but [the scenarios' rules](../scenarios/FORMAT.md) allow no other reason.
+
+## Cost
+
+Such a word comes only when the listening ends. A lost device that is reported just after a start leaves a refused removal in each group that it was not in.
+
+## Tests
+
+`early_updates::a_removal_is_not_called_already_done_from_a_disk_that_is_behind`, and the others in that file.
+What is left: `early_updates::known_issue_nor_is_it_if_another_member_has_removed_its_guest_meanwhile`.
+
+## Attempts to break it
+
+None yet.
