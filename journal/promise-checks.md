@@ -13,6 +13,7 @@ cargo build --release -p tidewater && python3 outside/promises/check.py --profil
 | [2b7566e](#2b7566e) | 101 | 24 | 20 | 4 | 0 |
 | [7619206](#7619206) | 301 to 303 | 72 | 64 | 8 | 0 |
 | [8fe3c99](#8fe3c99) | 401 | 27 | 21 | 4 | 2 |
+| [276687e2](#276687e2) | 501 | 24 | 23 | 1, by the judge's own error | 0 |
 
 ## cd740aa
 
@@ -118,8 +119,6 @@ Every message was shown and saved in every run, and only `convergence` broke. Ea
 **The simulator seems to flatter the first two.** Real nodes used more air in five pairs of six. In the three pairs that differ most, they sent two to five times as much in the first second of the load, and three to six times as much in retries.
 Their set-up took 5 to 10 s, not 3, so what is left of it may be what first fills the slow cell. That was not traced.
 
-(Row for the table at the top: `| [276687e2](#276687e2) | 501 | 24 | 23 | 1, by the judge's own error | 0 |`. Leave this line out.)
-
 ## 276687e2
 
 Every profile ran once, on seed 501, in 14 minutes on ten cores. They had 22,054 messages, 7,679 updates, 921 kills, 292 restores and 173 wipes. Up to 150 other nodes shared those cores, at a lower priority.
@@ -127,7 +126,7 @@ No run was unusable, and none was repeated.
 
 | profile | result | what broke |
 |---|---|---|
-| `dense` | **broke** 1, 7 and 19, **by an error of the judge** | `saved_too_early` 17 times, `agreed_late` twice and `step_back` twice, in one group. After a kill the disk is read by starting a node on a copy, and that start adds events of its own. The judge took four of those for the real disk's, and so dated 40 s of one node's later events back to that kill. With that mended, the same record holds, and its slowest agreement took 2.7 s |
+| `dense` | **broke** 1, 7 and 19, **by an error of the judge** | `saved_too_early` 17 times, `agreed_late` twice and `step_back` twice, in one group. After a kill the disk is read by starting a node on a copy, and that start adds events of its own. The judge took four of those for the real disk's, and so dated 40 s of one node's later events back to that kill. With [that](bug-the-check-dated-events-by-a-copy.md) mended, the same record holds, and its slowest agreement took 2.7 s |
 | `thin` | held | This seed drew 1,000 kbit/s again. So it says nothing of the jam at 256 |
 | `schism` | held | This seed drew 0.7 updates a second, and no node reported a schism. So it says nothing of those |
 | `small`, `large`, `storm`, `late`, `catch-up`, `restore`, `restore-large`, `pass-over`, `order`, `split`, `single`, `thread`, `harsh`, `absence`, `turnover`, `stale`, `leave`, `crash`, `disk`, `expiry`, `revocation` | held | The slowest agreement took 9.0 s, in `harsh` at 25% loss, and the slowest catch-up 6.1 s |
