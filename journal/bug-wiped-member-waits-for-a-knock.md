@@ -25,6 +25,7 @@ Knocking faster on lossy links was tried, and changed nothing: a knock gets no a
 11 bytes a second for each watched peer, where it was 32 for all together. A lap of 8 s would have kept the old cost for eight peers, but then one lost knock misses the ten seconds.
 A member of one small group now spends 53 bytes a second where it spent 32, and no more under congestion. It has up to three more sessions.
 Of 300 new seeds of the swarm with up to 36 members (`--from 7310000`), 2 agreed late before and 3 after, and none broke anything else. The slowest, on a thin and very lossy pipe, took 24 s in place of 13.
+Of 300 more (`--from 7320000`), 6 failed before, and 7 with this and [faster probes through guides](bug-a-wiped-node-never-found-an-outpost.md), all on thin links. In 2 and in 3 of them a message was still owed after the drain. The third, seed 7320047, came with the knocks, and was not traced.
 
 ## Tests
 

@@ -125,3 +125,20 @@ fn a_wiped_node_is_found_although_four_who_knock_at_it_die() {
         mesh.wait_for(secs(4), |mesh| mesh.group(7, group).is_some());
     }
 }
+
+/// The only way to the outpost is through one of twenty, so each has to be tried often.
+#[test]
+fn a_wiped_node_tries_its_guides_more_often_where_a_quarter_is_lost() {
+    let probes = |seed| {
+        let (mut mesh, group) = with_tail(seed, 21, 1, 0.25);
+        mesh.inflict(0, NodeFault::Destroy);
+        mesh.restart(4, NodeFault::Wipe);
+        let outpost = mesh.person(0);
+        mesh.wait_for(secs(120), |m| m.group(4, group).is_some_and(|it| it.unheard == [outpost]));
+        mesh.tap();
+        mesh.run_for(secs(30));
+        mesh.take_tapped().iter().filter(|it| it.from == 4).count()
+    };
+    let counts = Vec::from_iter((1..=5).map(probes));
+    assert!(counts.iter().sum::<usize>() > 5 * 450, "{counts:?}, where 300 is the usual pace");
+}
