@@ -1,10 +1,16 @@
 //! What a sender learns of whom a message has reached, and of who has acknowledged it.
 
+use std::ops::Range;
+
 use tidewater_core::{
     GroupId, MessageId, PersonId,
-    api::{Addressees, Content, DeliveryState, Error, RollCall},
+    api::{Acknowledgement, Addressees, Content, DeliveryState, Error, Happening, RollCall},
 };
-use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
 
 use crate::{reference_link, secs, settled, settled_on};
 
@@ -130,4 +136,68 @@ fn in_a_crowd_each_acknowledgement_and_each_answer_costs_a_few_datagrams() {
     let each = beyond_idling / u64::from(CROWD);
     println!("{each} bytes for each member");
     assert!(each < 4000, "{each} bytes for each member");
+}
+
+/// Two camps of this size, which one pair joins. Node 0 is not of that pair.
+fn two_camps(seed: u64, size: NodeIndex) -> (Script, GroupId) {
+    let cut = |a: Range<NodeIndex>, b: Range<NodeIndex>| {
+        toml::from_str(&format!("a = '{a:?}'\nb = '{b:?}'\ncut = true")).unwrap()
+    };
+    let cuts = [cut(0..size - 1, size..2 * size), cut(size - 1..size, size + 1..2 * size)];
+    settled_on(Script::start_between(seed, 2 * size, reference_link(), &cuts), 2 * size)
+}
+
+#[test]
+fn acknowledgements_cross_the_one_link_between_two_camps() {
+    for seed in 1..=4 {
+        let (mut mesh, group) = two_camps(seed, 12);
+        mesh.run_for(secs(120));
+        let id = order(&mut mesh, group, &[]);
+        mesh.run_for(secs(10));
+        (1..24).for_each(|node| mesh.command(node, |node, now| node.acknowledge(now, group, id)));
+        mesh.run_for(secs(60));
+        assert_eq!(known(&mut mesh, group, id).acknowledged.len(), 23, "seed {seed}");
+    }
+}
+
+#[test]
+fn so_does_a_roll_call() {
+    for seed in 1..=4 {
+        let (mut mesh, group) = two_camps(seed, 12);
+        mesh.run_for(secs(120));
+        let id = mesh.send(0, group, "evacuate");
+        assert_eq!(call_roll(&mut mesh, group, id, 60).reached.len(), 23, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_wiped_sender_learns_again_of_an_acknowledgement_however_many_came_after_it() {
+    let (mut mesh, group) = settled(3, 3);
+    let ids = Vec::from_iter((0..200).map(|_| order(&mut mesh, group, &[1])));
+    mesh.run_for(secs(5));
+    ids.iter().for_each(|&id| mesh.command(1, |node, now| node.acknowledge(now, group, id)));
+    mesh.run_for(secs(20));
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.run_for(secs(20));
+    for id in [ids[100], ids[0]] {
+        assert_eq!(call_roll(&mut mesh, group, id, 20).acknowledged, people(&mesh, [1]));
+    }
+}
+
+#[test]
+fn an_acknowledgement_arrives_although_its_giver_has_left_since() {
+    let (mut mesh, group) = settled(3, 3);
+    let id = order(&mut mesh, group, &[1]);
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.command(1, |node, now| node.acknowledge(now, group, id));
+    mesh.remove(1, group, 1);
+    mesh.run_for(secs(20));
+    mesh.partition([vec![0, 2], vec![1]].map(NodeSet::from_iter));
+    mesh.inflict(0, NodeFault::Start);
+    mesh.converge(group, [0, 2]);
+    mesh.heal();
+    let by = mesh.person(1);
+    let acknowledged = Happening::Acknowledged(Acknowledgement { id, by });
+    mesh.wait_for(secs(150), |mesh| mesh.events(0, group).contains(&acknowledged));
 }

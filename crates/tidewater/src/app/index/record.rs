@@ -32,6 +32,10 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
             Happening::Update(report) => update(db, conv, cursor, report)?,
             Happening::Seat(change) => seat(db, conv, cursor, change)?,
             Happening::Expired(it) => expire(db, conv, cursor, it)?,
+            Happening::Replaced(it) => {
+                pins::on_replaced(db, it)?;
+                notice(db, conv, cursor, None)?
+            }
             Happening::Deleted => forget(db, conv)?,
             // These are passing states, which the app shows while they last.
             Happening::Epoch(_) | Happening::Standing(Standing::Joining) | Happening::Parted(_) => {
@@ -43,7 +47,6 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
             | Happening::RemovalFell(_)
             | Happening::RemovalMissed(_)
             | Happening::Lost(_)
-            | Happening::Replaced(_)
             | Happening::Reinstated(_)
             | Happening::Twins(_)
             | Happening::Unreadable(_) => notice(db, conv, cursor, None)?,

@@ -276,6 +276,17 @@ fn an_urgent_message_is_pinned_until_dismissed_and_an_order_until_i_acknowledge_
 }
 
 #[test]
+fn a_replacement_is_asked_what_the_lost_device_was_and_not_by_that_devices_own_orders() {
+    let old = PersonId([2; 32]);
+    let asking = |who, mentions| Content { acknowledge: Some(who), mentions, ..Content::default() };
+    let order = saying(1, "order", asking(Addressees::Mentioned, vec![old]));
+    let own = Message { sender: old, ..saying(2, "own", asking(Addressees::Everyone, vec![])) };
+    let replaced = Succession { old, new: ME, officer: String::new(), by: PersonId([1; 32]) };
+    let events = [Happening::Replaced(replaced), Happening::Shown(order), Happening::Shown(own)];
+    assert_eq!(Fixture::with(events).pinned(), ["order"]);
+}
+
+#[test]
 fn a_deleted_group_leaves_no_entry_word_or_draft() {
     let mut fixture = Fixture::with([shown(1, 1, "sandbags")]);
     fixture.index.keep_draft(GROUP, &message(1, 1, "half a").content).unwrap();
