@@ -402,3 +402,5 @@ The index's `an_order_is_pinned_once_it_is_cleared_of_its_mark` no longer rewrit
 
 `outside/promises/judge.py` [takes events that were never streamed only from a life's last reading](bug-the-check-dated-events-by-a-copy.md). A tester wrote that, and a second reader checked it: the events that it leaves out were
 never on the node's own disk, or are found again later, and the lost cursor of any earlier reading still breaks promise 22. The protocol's vectors have the envelope's `generation` and the body's `retry_tag`.
+
+The tests of `processes/machines` [take their port from another range](bug-a-test-lost-its-port.md). They assert what they did.

@@ -1,7 +1,10 @@
 use std::{
     fs,
     net::TcpListener,
-    sync::mpsc::{Receiver, channel},
+    sync::{
+        atomic::{AtomicU16, Ordering},
+        mpsc::{Receiver, channel},
+    },
 };
 
 use tempfile::TempDir;
@@ -15,9 +18,13 @@ struct Machine {
     _out: TempDir,
 }
 
+/// With a port below those that the system hands out, which any caller might be given before it is used.
 fn addresses(count: usize) -> Vec<String> {
-    let free = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    vec![free.to_string(); count]
+    static NEXT: AtomicU16 = AtomicU16::new(0);
+    let first = 20_000 + (std::process::id() % 1000) as u16 * 10;
+    let mut ports = std::iter::repeat_with(|| first + NEXT.fetch_add(1, Ordering::Relaxed));
+    let free = ports.find(|&port| TcpListener::bind(("0.0.0.0", port)).is_ok()).unwrap();
+    vec![format!("127.0.0.1:{free}"); count]
 }
 
 fn start(addresses: &[String], machine: usize, seed: u64) -> Result<Machine> {
