@@ -1,6 +1,6 @@
 //! What a client asks of a node about its organisation, and the way of notices between nodes.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, net::SocketAddr};
 
 use rand::seq::IteratorRandom;
 
@@ -181,6 +181,10 @@ impl Node {
         }
         let news = std::mem::take(&mut cx.organisation.news);
         cx.transport.shut_out = cx.organisation.revocations().map(|it| it.notice.lost).collect();
+        let revoked = cx.recall.owed().iter().copied().filter(|&it| cx.organisation.is_revoked(it));
+        for person in Vec::from_iter(revoked) {
+            cx.recall.account_for(&mut cx.records, cx.now, person);
+        }
         let peers = cx.transport.net.peers(cx.now).into_iter().filter(|peer| peer.in_reach);
         let peers = peers.map(|peer| peer.id).sample(&mut cx.rng, tuning::NOTICE_FANOUT);
         for (peer, bulletin) in cx.spread.on_news(cx.now, &cx.organisation, &news, peers) {
@@ -216,10 +220,38 @@ pub fn find_contacts(cx: &mut Context) {
     cx.spread.set_contacts(contacts.iter().map(|profile| profile.person).collect());
 }
 
-/// Tells a contact of this node's notices, if it is time to.
+/// Takes up again those who had this node as a contact. They think it level, and will not soon call.
+pub fn load_callers(cx: &mut Context) {
+    let callers: Vec<(PersonId, SocketAddr)> = cx.records.get(&callers_key()).unwrap_or_default();
+    for (caller, address) in callers {
+        cx.transport.recall_address(caller, address);
+        cx.spread.add_caller(caller);
+    }
+}
+
+/// Anyone can call, so they are written down only once in a round.
+fn save_callers(cx: &mut Context) {
+    let Some(callers) = cx.spread.take_new_callers() else { return };
+    let place = |&it: &PersonId| Some((it, *cx.transport.book().addresses(it)?.first()?));
+    cx.records.put(&callers_key(), &Vec::from_iter(callers.iter().filter_map(place)));
+}
+
+fn callers_key() -> Key {
+    Key::own(Table::Doubt).and("callers")
+}
+
+/// Tells a contact of this node's notices, if it is time to, and asks those whom it waits for.
 pub fn poll(cx: &mut Context) {
+    if cx.spread.deadline().is_some_and(|at| at <= cx.now) {
+        save_callers(cx);
+    }
     if let Some((contact, bulletin)) = cx.spread.poll(cx.now, &cx.organisation) {
         send(cx, contact, bulletin);
+    }
+    for colleague in cx.recall.poll(cx.now) {
+        let bulletin = cx.spread.open(cx.now, &cx.organisation, colleague, &[]);
+        cx.transport.seek(colleague, false);
+        send(cx, colleague, bulletin);
     }
 }
 
@@ -239,6 +271,9 @@ pub fn on_bulletin(cx: &mut Context, peer: PersonId, bulletin: &Bulletin) {
             Err(Error::TooManyNotices) => {}
             Err(_) => break,
         }
+    }
+    if bulletin.is_level_with(&cx.organisation) {
+        cx.recall.account_for(&mut cx.records, cx.now, peer);
     }
     if let Some(answer) = cx.spread.answer(cx.now, &cx.organisation, (peer, bulletin), gained) {
         send(cx, peer, answer);

@@ -35,6 +35,13 @@ pub struct Bulletin {
     pub is_contact: bool,
 }
 
+impl Bulletin {
+    /// Whether its sender has no notice that this node would take.
+    pub(crate) fn is_level_with(&self, mine: &Organisation) -> bool {
+        self.state.is_none_or(|(id, digest)| Some(id) != mine.id() || digest == mine.digest())
+    }
+}
+
 /// Who is still to be told.
 #[derive(Default)]
 pub(crate) struct Spread {
@@ -42,6 +49,8 @@ pub(crate) struct Spread {
     pub contacts: Vec<PersonId>,
     /// Those of them who are contacts only because they have this node as one, the oldest first.
     callers: VecDeque<PersonId>,
+    /// Whether the disk lacks some of those.
+    has_new_callers: bool,
     /// Until when each peer need not be told: it is level, or has just been.
     told: BTreeMap<PersonId, Instant>,
     round_at: Instant,
@@ -53,6 +62,11 @@ impl Spread {
         self.callers.retain(|it| !chosen.contains(it));
         self.contacts = chosen;
         self.contacts.extend(&self.callers);
+    }
+
+    /// Nobody counts as level any more.
+    pub fn forget_told(&mut self) {
+        self.told.clear();
     }
 
     /// When [`Spread::poll`] is next due.
@@ -119,7 +133,14 @@ impl Spread {
         Some(Bulletin { state, notices, held, turns: turns - 1, is_contact })
     }
 
-    fn add_caller(&mut self, peer: PersonId) {
+    /// Those who have this node as a contact, if they are not the same as when this was last asked.
+    pub fn take_new_callers(&mut self) -> Option<&VecDeque<PersonId>> {
+        std::mem::take(&mut self.has_new_callers).then_some(&self.callers)
+    }
+
+    /// This peer has this node as a contact.
+    pub fn add_caller(&mut self, peer: PersonId) {
+        self.has_new_callers = true;
         if self.callers.len() >= tuning::MOST_CALLERS {
             let oldest = self.callers.pop_front();
             self.contacts.retain(|&it| Some(it) != oldest);
@@ -132,7 +153,8 @@ impl Spread {
         self.contacts.contains(&peer) && !self.callers.contains(&peer)
     }
 
-    fn open(
+    /// Begins an exchange.
+    pub fn open(
         &mut self,
         now: Instant,
         mine: &Organisation,

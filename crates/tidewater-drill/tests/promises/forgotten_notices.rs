@@ -1,0 +1,80 @@
+//! A node that has lost its disk, and with it a revocation.
+
+use tidewater_core::GroupId;
+use tidewater_drill::{scenario::NodeFault, sim::Script};
+
+use crate::{organised, pass_over, secs};
+
+/// Node 0 has a direct conversation with node 1, which is revoked, and then loses its disk. The first
+/// `members` share a group too. Node 2 has been off throughout. Node 3, the officer, is off now.
+fn forgotten(members: u32, loss: NodeFault) -> (Script, GroupId) {
+    let (mut mesh, _) = organised(4, members);
+    let direct = mesh.create_group(0..2);
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Backup);
+    [1, 2].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.revoke(3, 1, 0);
+    mesh.wait_for(secs(10), |mesh| mesh.roster(0, direct) == [0].into());
+    mesh.run_for(secs(5));
+    mesh.inflict(3, NodeFault::Kill);
+    mesh.restart(0, loss);
+    [1, 2].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Start));
+    mesh.wait_for(secs(60), |mesh| mesh.group(0, direct).is_some());
+    mesh.run_for(secs(1));
+    mesh.send(0, direct, "secret");
+    mesh.run_for(secs(60));
+    (mesh, direct)
+}
+
+#[test]
+fn it_writes_nothing_to_the_thief_in_a_direct_conversation_while_a_colleague_is_unheard() {
+    for (members, loss) in [(4, NodeFault::Restore), (1, NodeFault::Restore), (4, NodeFault::Wipe)]
+    {
+        let (mut mesh, direct) = forgotten(members, loss);
+        mesh.restart(0, NodeFault::Kill);
+        mesh.run_for(secs(60));
+        assert!(
+            mesh.inbox(1, direct).is_empty(),
+            "the thief reads it, after {loss:?} of one of {members}"
+        );
+        let view = mesh.group(0, direct).unwrap();
+        assert!(view.is_in_doubt && view.unheard == [mesh.person(3)]);
+
+        mesh.inflict(3, NodeFault::Start);
+        mesh.wait_for(secs(30), |mesh| {
+            mesh.roster(0, direct) == [0].into() && mesh.group(0, direct).unwrap().waiting.is_none()
+        });
+        mesh.run_for(secs(10));
+        assert!(mesh.inbox(1, direct).is_empty());
+    }
+}
+
+#[test]
+fn its_user_can_go_on_without_a_colleague_who_is_not_in_the_group() {
+    let (mut mesh, group) = organised(4, 3);
+    let other = mesh.create_group(0..2);
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.inflict(2, NodeFault::Destroy);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.send(0, other, "hello");
+    pass_over(&mut mesh, 0, other, &[2]);
+    mesh.wait_for(secs(2), |mesh| mesh.inbox(1, other) == ["hello"]);
+    pass_over(&mut mesh, 0, group, &[2]);
+
+    mesh.restart(0, NodeFault::Kill);
+    mesh.send(0, other, "again");
+    mesh.wait_for(secs(10), |mesh| mesh.inbox(1, other).len() == 2);
+}
+
+#[test]
+fn with_every_colleague_in_reach_it_sends_in_a_few_seconds() {
+    for loss in [NodeFault::Restore, NodeFault::Wipe] {
+        let (mut mesh, group) = organised(20, 4);
+        mesh.inflict(0, NodeFault::Backup);
+        mesh.restart(0, loss);
+        mesh.wait_for(secs(60), |mesh| mesh.group(0, group).is_some());
+        mesh.send(0, group, "hello");
+        mesh.wait_for(secs(8), |mesh| mesh.inbox(1, group) == ["hello"]);
+    }
+}
