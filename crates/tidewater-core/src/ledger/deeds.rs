@@ -58,8 +58,10 @@ impl Deed {
                 Action::Join(_) | Action::Replace { .. } => {
                     Deed::Invited { by, guests: update.concerns().map(subject).collect() }
                 }
-                &Action::Remove { person, loss: None, .. } => {
-                    Deed::Removed { by, whom: subject(person) }
+                Action::Remove { person, loss, .. }
+                    if loss.is_none() || update.puppet().is_some() =>
+                {
+                    Deed::Removed { by, whom: subject(*person) }
                 }
                 Action::Remove { person, loss: Some(loss), .. } => Deed::Recorded {
                     by,
@@ -110,7 +112,9 @@ pub struct Lost {
 pub struct Reckoning {
     /// Those who stand, and have only a thief to thank for it.
     pub puppets: Vec<PersonId>,
-    /// Those who don't, and have only a thief to blame; each with the lost key behind it.
+    /// The same, whether they still stand or not.
+    pub intruders: BTreeSet<PersonId>,
+    /// Those who don't stand, and have only a thief to blame; each with the lost key behind it.
     pub wronged: BTreeMap<PersonId, PersonId>,
     /// Those whom a thief has removed, and nobody else has.
     pub victims: BTreeSet<PersonId>,
@@ -172,6 +176,7 @@ pub fn reckon(
     reckoning.victims =
         removed.into_iter().filter(|(_, rightly)| !rightly).map(|it| it.0).collect();
     for (person, status) in people {
+        reckoning.intruders.extend(matches!(status, Status::Puppet(_)).then_some(person));
         match (status, ledger.seats.stands(person)) {
             (Status::Puppet(_), true) if !lost.contains_key(&person) => {
                 reckoning.puppets.push(person);

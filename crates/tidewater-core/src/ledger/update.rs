@@ -58,7 +58,7 @@ pub enum Action {
         /// The author's own IDs for the requests that had waited for it. A backup that still has
         /// one waiting learns from this that it has been carried out.
         requests: Vec<UpdateId>,
-        /// Why, if it is because their device is lost.
+        /// Why, if it is because a device is lost: theirs, or that of the thief whose puppet they are.
         loss: Option<Box<Loss>>,
         /// Whether it repeats a removal for a ledger that is [apart](super::history) from its
         /// author's. They can't check that ledger, so this vouches for none of it.
@@ -190,6 +190,12 @@ impl Update {
         matches!(self.action, Action::Remove { person, .. } if person == whom)
     }
 
+    /// Whom it removes on the grounds of another key's revocation, as that thief's puppet.
+    pub fn puppet(&self) -> Option<PersonId> {
+        let Action::Remove { person, loss: Some(loss), .. } = &self.action else { return None };
+        Some(*person).filter(|&it| it != loss.revocation.lost)
+    }
+
     /// Those whom it invites or removes.
     pub fn concerns(&self) -> impl Iterator<Item = PersonId> + '_ {
         let removed =
@@ -233,10 +239,10 @@ pub fn is_well_formed(update: &Signed<Update>) -> bool {
             is_name(name) && founder.profile.person == update.author
         }
         Action::Join(invites) => (1..=MAX_MEMBERS).contains(&invites.len()),
-        Action::Remove { person, seen, requests, loss, .. } => {
+        Action::Remove { seen, requests, loss, .. } => {
             seen.len() <= tuning::MOST_RUNS_SEEN
                 && requests.len() <= tuning::MOST_REQUESTS
-                && loss.as_ref().is_none_or(|loss| loss.revocation.revokes(*person))
+                && loss.as_ref().is_none_or(|loss| loss.revocation.revokes(loss.revocation.lost))
         }
         // It takes two people: the officer, and a member who is neither the officer nor the heir.
         Action::Replace { invite, notice } => {

@@ -560,6 +560,78 @@ fn admins_who_were_chosen_before_the_loss_stay_and_the_puppets_go_whoever_is_lef
     }
 }
 
+/// Nodes 0 and 1 are the admins, and the second is off. The thief of the first has invited node 5.
+fn robbed_while_the_admin_is_off(enrolled: &[NodeIndex]) -> (Script, GroupId) {
+    let mut mesh = Script::start_with(1, 7, reference_link());
+    mesh.enrol(NodeSet::from_iter(enrolled.iter().copied()), [6]);
+    let (mut mesh, group) = settled_on(mesh, 5);
+    let admins = [0, 1].map(|it| mesh.person(it));
+    mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
+    mesh.run_for(secs(60));
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.add(0, group, 5);
+    mesh.run_for(secs(3));
+    mesh.revoke(6, 0, 30);
+    mesh.run_for(secs(10));
+    (mesh, group)
+}
+
+#[test]
+fn the_puppets_go_although_the_only_honest_admin_is_away() {
+    for enrolled in [&[0, 1, 2, 3, 4, 6][..], &[0, 1, 2, 3, 6]] {
+        let (mut mesh, group) = robbed_while_the_admin_is_off(enrolled);
+        assert!((2..5).all(|it| mesh.roster(it, group) == (1..5).into()), "the puppet stays");
+        mesh.send(2, group, "help");
+        mesh.wait_for(secs(3), |mesh| mesh.inbox(4, group) == ["help"]);
+        mesh.inflict(1, NodeFault::Start);
+        goes_on(&mut mesh, group, 1..5, &[0, 5]);
+        assert_eq!(mesh.group(2, group).unwrap().authority.admins, [mesh.person(1)]);
+        assert!(!member(&mesh, 2, group, 5).is_lost);
+    }
+}
+
+/// Nodes 3 and 4 belong to no organisation, and can't tell node 2 from a member who oversteps.
+#[test]
+fn a_member_whom_nobody_in_reach_believes_writes_nothing_and_waits_quietly_for_an_admin() {
+    let (mut mesh, group) = robbed_while_the_admin_is_off(&[0, 1, 2, 6]);
+    mesh.run_for(secs(20));
+    let (epoch, _) = (mesh.epoch(3, group).unwrap().id, mesh.send(2, group, "secret"));
+    mesh.run_for(secs(120));
+    assert!(mesh.epoch(3, group).unwrap().id == epoch && !mesh.roster(3, group).contains(0));
+    mesh.inflict(1, NodeFault::Start);
+    mesh.run_for(secs(10));
+    goes_on(&mut mesh, group, 1..5, &[0, 5]);
+    assert!(mesh.inbox(3, group).contains(&"secret".into()) && mesh.inbox(5, group).is_empty());
+}
+
+#[test]
+#[should_panic(expected = "the puppet stays")]
+fn known_issue_a_puppet_goes_although_one_enrolled_member_and_no_admin_is_in_reach() {
+    let (mut mesh, group) = robbed_while_the_admin_is_off(&[0, 1, 2, 6]);
+    mesh.run_for(secs(60));
+    assert!(!mesh.roster(3, group).contains(5), "the puppet stays");
+}
+
+/// Node 2 was away, and takes the lost admin's earlier guest for a puppet.
+#[test]
+fn a_member_who_is_no_admin_and_was_away_puts_out_no_guest_whom_the_others_know_better() {
+    let (mut mesh, group) = organised(6, 4);
+    let admins = [0, 1].map(|it| mesh.person(it));
+    mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
+    mesh.run_for(secs(5));
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.add(0, group, 4);
+    mesh.run_for(secs(60));
+    mesh.inflict(2, NodeFault::Start);
+    mesh.run_for(secs(10));
+    mesh.partition([NodeSet::from([2, 5]), NodeSet::from([0, 1, 3, 4])]);
+    mesh.revoke(5, 0, 30);
+    mesh.run_for(secs(20));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    mesh.converge(group, 1..5);
+}
+
 #[test]
 fn someone_whom_the_lost_device_had_rightly_removed_stays_out() {
     let (mut mesh, group) = organised(6, 5);
