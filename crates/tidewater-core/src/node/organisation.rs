@@ -8,7 +8,7 @@ use super::Node;
 use crate::{
     api::{self, Error},
     context::Context,
-    identity::{Card, Profile, Signed},
+    identity::{Card, Profile, Signed, certificate::Certificate},
     ids::{GroupId, PersonId, UpdateId},
     net::Class,
     organisation::{
@@ -121,7 +121,7 @@ impl Node {
         organisation::add_colleague(&mut self.cx.records, &profile);
         self.cx.records.put(&title_key(profile.person), &(name, role));
         find_contacts(&mut self.cx);
-        Ok(Enrolment { certificate, colleagues: vec![self.cx.own.card()] }.to_text())
+        Ok(enrolment(&self.cx, certificate))
     }
 
     /// As an officer, revokes the key of a device that its owner last had this many seconds ago.
@@ -211,6 +211,20 @@ impl Node {
 /// Where the name and role are kept that this node has enrolled someone by.
 fn title_key(person: PersonId) -> Key {
     Key::own(Table::Diary).and("title").and(person.0)
+}
+
+/// An enrolment with this officer's card, and as many others as fit, so that it hangs on no one device.
+fn enrolment(cx: &Context, certificate: Certificate) -> String {
+    let others = organisation::colleagues(&cx.records, certificate.person, tuning::MOST_CALLERS);
+    let others = others.into_iter().filter(|it| !cx.organisation.is_revoked(it.person));
+    let mut enrolment = Enrolment { certificate, colleagues: vec![cx.own.card()] };
+    for profile in others.take(tuning::CONTACTS - 1) {
+        enrolment.colleagues.push(Card::of(profile));
+        if enrolment.to_text().len() > tuning::MOST_ENROLMENT_CHARS {
+            enrolment.colleagues.pop();
+        }
+    }
+    enrolment.to_text()
 }
 
 /// Looks up the colleagues who are told of every notice.

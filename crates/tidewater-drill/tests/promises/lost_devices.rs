@@ -135,6 +135,25 @@ fn a_revocation_is_as_quick_to_reach_those_who_were_enrolled_later() {
     });
 }
 
+/// Nodes 3 and 4 are enrolled by officer 0, whose device then dies. The kit's others restart.
+#[test]
+fn a_revocation_reaches_those_who_were_enrolled_in_the_field_though_their_officer_is_gone() {
+    let mut mesh = Script::start_with(1, 5, reference_link());
+    mesh.enrol(0..3, [0, 1]);
+    for newcomer in 3..5 {
+        let card = mesh.card(newcomer);
+        let enrolment = mesh.command(0, |node, now| node.certify(now, &card, ("Late", ""), None));
+        mesh.enrol_with(newcomer, &enrolment);
+    }
+    mesh.inflict(0, NodeFault::Destroy);
+    let theirs = mesh.create_group(3..5);
+    mesh.run_for(secs(60));
+    (1..3).for_each(|it| mesh.restart(it, NodeFault::Kill));
+    mesh.run_for(secs(5));
+    mesh.revoke(1, 4, 0);
+    mesh.wait_for(secs(5), |mesh| mesh.roster(3, theirs) == [3].into());
+}
+
 #[test]
 fn a_thief_who_strikes_first_is_undone_by_an_officers_tap_and_not_before() {
     let (mut mesh, group) = organised(5, 5);
