@@ -95,6 +95,12 @@ impl Keyring {
         Keyring { group, known: BTreeMap::new(), head: None, heirs: Heirs::default() }
     }
 
+    /// How many of these people can't read what is sealed for a roster. It is quick if that lists just them.
+    pub fn omissions(&self, roster: &Roster, people: &[PersonId]) -> u16 {
+        let others = if people == &roster[..] { &[] } else { people };
+        others.iter().filter(|&&person| !self.is_reader(roster, person)).count() as u16
+    }
+
     /// Whether a person is owed what is sealed for a roster: it lists them, or a key that theirs replaces.
     pub fn is_reader(&self, roster: &Roster, person: PersonId) -> bool {
         self.heirs.key_among(roster, person).is_some()

@@ -45,12 +45,6 @@ impl Roster {
         self.0.binary_search(&person).ok().map(|at| at as u16)
     }
 
-    /// How many of these people it does not list. It is quick if they are just those that it does.
-    pub fn omissions(&self, people: &[PersonId]) -> u16 {
-        let others = if people == &self[..] { &[] } else { people };
-        others.iter().filter(|&&person| !self.lists(person)).count() as u16
-    }
-
     /// Whom it lists that `other` does not.
     pub fn without<'a>(&'a self, other: &'a Roster) -> impl Iterator<Item = PersonId> + 'a {
         let mut others = other.iter().peekable();
