@@ -117,6 +117,10 @@ impl Node {
         let certificate = signatory.certify(profile.person, (name, role), false)?;
         if let Some(lost) = replaces {
             self.announce(now, lost, Order::Replace(profile.clone()))?;
+            // A group that never confirmed the lost key knows the person only by an earlier one.
+            for earlier in self.cx.organisation.forebears(lost) {
+                _ = self.announce(now, earlier, Order::Replace(profile.clone()));
+            }
         }
         organisation::add_colleague(&mut self.cx.records, &profile);
         self.cx.records.put(&title_key(profile.person), &(name, role));
