@@ -23,6 +23,15 @@ use crate::{
 const ROOT: &str = "/v1/organisation";
 const USUAL_AGE_S: u32 = 3600;
 
+/// What to tell the user if this very device has been revoked.
+pub fn revocation_warning(client: &Client) -> Result<Option<&'static str>> {
+    let Membership { organisation } = client.get(ROOT)?;
+    Ok(organisation.filter(|it| it.is_lost).map(|_| {
+        "this device has been reported lost, and your organisation's groups are closed to it \
+         whatever they show here; ask an officer to enrol a new identity in its place"
+    }))
+}
+
 pub fn run(command: OrgCommand, client: &Client, out: Output) -> Result<()> {
     let show = |membership: Membership| out.show(membership, describe);
     match command {

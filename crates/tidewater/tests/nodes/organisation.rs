@@ -226,3 +226,16 @@ fn a_return_that_is_refused_changes_nothing_and_one_that_is_done_in_part_says_so
     assert_eq!(bring_back(&base, &[&ana, &luis]).unwrap()["refused"], Value::Null);
     [&chief, &ana, &luis].iter().for_each(|node| node.await_membership(all));
 }
+
+#[test]
+fn a_revoked_device_says_so_in_its_status_and_to_the_doctor() {
+    let office = Office::open();
+    let (_, [ana, chief]) = office.kit("kit", ["Ana,,,all", "Chief,,yes,all"]);
+    assert!(!ana.cli(&["status"]).contains("reported lost"));
+    chief.cli(&["lost", "Ana", "--since", "0s"]);
+    says(&ana, &["status"], "WARNING  this device has been reported lost");
+    let found = tidewater(&ana.data).arg("doctor").output().unwrap().stdout;
+    assert!(
+        String::from_utf8_lossy(&found).contains("PROBLEM  this device has been reported lost")
+    );
+}

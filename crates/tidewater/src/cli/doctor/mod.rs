@@ -98,6 +98,9 @@ impl Findings {
         if let Some(advice) = super::disk::warning(&client.get("/v1/disk")?) {
             self.add(Level::Warning, "filling", advice);
         }
+        if let Some(advice) = super::organisation::revocation_warning(&client)? {
+            self.add(Level::Problem, "revoked", advice);
+        }
         let groups = super::lookup::groups(&client)?;
         self.examine_network(&Network::of(&client, me.id, &groups)?);
         self.examine_groups(&groups);
