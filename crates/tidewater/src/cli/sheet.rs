@@ -11,6 +11,8 @@ pub struct Row {
     pub number: usize,
     /// Without the spaces around them.
     pub cells: Vec<String>,
+    /// Whether a quotation mark that was left open has taken in further lines.
+    pub has_swallowed: bool,
 }
 
 /// The rows of a file, its headings first. Any bytes at all make some table.
@@ -35,10 +37,37 @@ pub fn read(bytes: &[u8]) -> Vec<Row> {
         number += 1 + text.as_bytes()[start..].iter().take_while(|&&byte| byte == b'\n').count();
         let cells: Vec<String> = record.iter().map(|cell| cell.trim().to_owned()).collect();
         if cells.iter().any(|cell| !cell.is_empty()) {
-            rows.push(Row { number, cells });
+            let is_unclosed = is_unclosed(&text.as_bytes()[start..], delimiter);
+            let has_swallowed = is_unclosed && cells.iter().any(|it| it.contains('\n'));
+            rows.push(Row { number, cells, has_swallowed });
         }
     }
     rows
+}
+
+/// Whether the first row of this text has a quoted cell that does not end where a cell can. The reader
+/// takes such a one to go on to the next quotation mark, or to the end of the file.
+fn is_unclosed(text: &[u8], delimiter: u8) -> bool {
+    let mut bytes = text.trim_ascii_start().iter().copied().peekable();
+    let mut is_at_start = true;
+    while let Some(byte) = bytes.next().filter(|&it| it != b'\n') {
+        if is_at_start && byte == b'"' {
+            loop {
+                if !bytes.any(|it| it == b'"') {
+                    return true;
+                }
+                if bytes.next_if_eq(&b'"').is_none() {
+                    break;
+                }
+            }
+            while bytes.next_if_eq(&b' ').is_some() {}
+            if bytes.peek().is_some_and(|it| ![delimiter, b'\n'].contains(it)) {
+                return true;
+            }
+        }
+        is_at_start = byte == delimiter;
+    }
+    false
 }
 
 #[cfg(test)]

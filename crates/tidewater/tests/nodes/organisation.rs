@@ -239,3 +239,17 @@ fn a_revoked_device_says_so_in_its_status_and_to_the_doctor() {
         String::from_utf8_lossy(&found).contains("PROBLEM  this device has been reported lost")
     );
 }
+
+#[test]
+fn a_sheet_in_which_an_open_quotation_mark_hides_rows_is_refused() {
+    let office = Office::open();
+    let provision = |notes: [&str; 2]| {
+        let sheet = format!("name,groups,notes\nA,G,{}\nB,G,\nC,G,{}\n", notes[0], notes[1]);
+        fs::write(office.0.path().join("people.csv"), sheet).unwrap();
+        office.run(&["provision", "people.csv", "--out", "kit", "--charter", "relief"])
+    };
+    for notes in [["\"call first", ""], ["\"call first", "\"a, b\""]] {
+        fails_saying(&mut provision(notes), "row 2: a quotation mark is not closed");
+    }
+    assert!(succeeds(&mut provision(["\"two\n\"\"lines\"\"\"", "6\" pipe"])).contains("Made 3"));
+}
