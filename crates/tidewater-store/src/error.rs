@@ -19,7 +19,9 @@ pub enum Error {
     #[error(
         "the data is in disk format {found}, and this program reads format {expected}: \
          run the version of Tidewater that wrote it; or move the folder `store` out of the data \
-         folder, and the node starts empty and gets its groups back from the other members"
+         folder, and keep it. The node then starts empty, and no message comes back unless a member \
+         has it in the new format: if everyone upgrades, all groups and messages are left behind. \
+         So first save them with the old version: `tidewater read > messages.txt`"
     )]
     Version {
         /// The format of the files.

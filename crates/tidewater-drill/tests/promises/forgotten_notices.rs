@@ -78,3 +78,12 @@ fn with_every_colleague_in_reach_it_sends_in_a_few_seconds() {
         mesh.wait_for(secs(8), |mesh| mesh.inbox(1, group) == ["hello"]);
     }
 }
+
+#[test]
+#[should_panic(expected = "it belongs to no organisation")]
+fn known_issue_an_officer_in_no_group_who_is_wiped_is_an_officer_again() {
+    let (mut mesh, _) = organised(4, 3);
+    mesh.restart(3, NodeFault::Wipe);
+    mesh.run_for(secs(3600));
+    assert!(mesh.node(3).unwrap().0.organisation().is_some(), "it belongs to no organisation");
+}

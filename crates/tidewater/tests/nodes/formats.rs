@@ -141,6 +141,7 @@ fn a_folder_of_an_earlier_format_is_refused_untouched_and_the_advice_works() {
          that wrote it; or move the folder `store` out"
     );
     fails_saying(tidewater(data).arg("node").args(PRIVATE), &advice);
+    fails_saying(tidewater(data).arg("node").args(PRIVATE), "first save them with the old version");
     assert!(lasting_files(data) == before && !data.join("damaged-1").exists());
 
     let elsewhere = TempDir::new().unwrap();
