@@ -16,7 +16,7 @@ The door follows a replacement only if the epoch lists its confirmer, who could 
 
 ## Cost
 
-If every holder of an epoch has been wiped, and the epoch does not list the confirmer, the heir lacks it. The disk format is 7.
+If every holder of an epoch had been wiped, and the epoch did not list the confirmer, the heir lacked it. That [has been mended](bug-wiped-holders-gave-an-heir-no-history.md). The disk format is 7.
 
 ## Tests
 

@@ -404,3 +404,6 @@ The index's `an_order_is_pinned_once_it_is_cleared_of_its_mark` no longer rewrit
 never on the node's own disk, or are found again later, and the lost cursor of any earlier reading still breaks promise 22. The protocol's vectors have the envelope's `generation` and the body's `retry_tag`.
 
 The tests of `processes/machines` [take their port from another range](bug-a-test-lost-its-port.md). They assert what they did.
+## The advice for a refused folder
+
+`formats::a_folder_of_an_earlier_format_is_refused_untouched_and_the_advice_works` also demands that the message says to save the history first.

@@ -1,0 +1,27 @@
+# On a revoked device, `status` and `doctor` did not say so
+
+**Fixed.** Other. Found by a tester of the operator's tools.
+
+## How it showed
+
+They said that messages wait until the keys have changed, which never happens.
+
+## Cause
+
+Neither asked about the organisation.
+
+## Fix
+
+`status` warns of it, and `doctor` calls it a problem. A message is still accepted, since a ruling may take the revocation back, and a group of outsiders may never hear of it.
+
+## Cost
+
+None.
+
+## Tests
+
+`organisation::a_revoked_device_says_so_in_its_status_and_to_the_doctor`.
+
+## Attempts to break it
+
+None yet.

@@ -1,0 +1,28 @@
+# A replacement got no history from members who had once been wiped
+
+**Fixed.** Loss. Found by a tester of the operator's tools.
+
+## How it showed
+
+A later joiner confirmed a replacement. Both holders had been wiped in turn, and held everything again. The heir got nothing, and new messages came only ahead.
+
+## Cause
+
+Since [the false heir](bug-officer-reads-through-a-false-heir.md), a node that was ever wiped believed only a confirmer whom the epoch lists, for good.
+
+## Fix
+
+Such a node now believes its ledger if it has a seat, has done listening, has no open question, and holds the epoch's ledger heads in its present history. Hashes tie that history together, and a reader of the epoch signed for those heads.
+So no summary in it is false, and all that came after has been checked. Heads that it has only dropped do not count.
+
+## Cost
+
+The heir waits until a holder has heard every member, and has fetched the past. If the updates from that time are on no disk any more, it still lacks those messages.
+
+## Tests
+
+`replacements::and_so_it_does_from_members_who_were_all_wiped_in_turn`, with summaries and without. The attacks with false heirs still get nothing.
+
+## Attempts to break it
+
+None yet.
