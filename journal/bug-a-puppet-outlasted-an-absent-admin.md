@@ -12,7 +12,7 @@ Puppets went by ordinary removals, which take an admin.
 
 ## Fix
 
-Any member may remove a puppet with a revocation as its grounds. A node takes that on its author's own word only if its own diary shows a puppet too. Otherwise another member has to pass it on, as with any update that oversteps, and it is shown as no admin's doing.
+Any member may remove a puppet with a revocation as its grounds. A node takes that on its author's own word only if its own diary shows a puppet too. Otherwise another member has to pass it on, as with any update that oversteps, and it is shown as no admin's doing. Its author does not call itself a witness, or the puppet would count as rightful if the removal were refused. The test showed both that, and that the returning admin listened for 20 s for a ledger from the thief, whom it no longer hears. It now waits for none.
 
 **Left:** if only one member in reach can tell that it is a puppet, the others refuse its word, since it looks just like a member who throws out an admin. It gives way, writes nothing, and waits for an admin or a second such member.
 
