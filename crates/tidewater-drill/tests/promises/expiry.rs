@@ -374,6 +374,50 @@ fn and_one_from_a_node_that_fetches_the_old_child_of_its_head() {
     assert!((0..3).all(|node| has(&mesh, node, group, "fresh")));
 }
 
+/// The commits of nodes 0 and 1 lie on the way until those have erased the last. Says whether they
+/// get what the rest, who have been awake, write then.
+fn crosses_after_old_commits(before_s: Option<u64>, refreshes: u32) -> bool {
+    let (mut mesh, group) = settled(5, 5);
+    keep(&mut mesh, 0, group, before_s);
+    mesh.hold(0..2);
+    mesh.command(0, |node, now| node.set(now, group, Setting::Keep(Some(KEEP_S as u32))));
+    for _ in 0..refreshes {
+        mesh.refresh(0, group);
+        mesh.run_for(ms(100));
+    }
+    mesh.run_for(ms(100));
+    mesh.send(0, group, "old");
+    mesh.partition([0..2, 2..5]);
+    mesh.run_for(secs(LIFE_S + 100));
+    mesh.release(0..2);
+    mesh.run_for(secs(6));
+    let texts = ["from 2", "from 3", "from 4"];
+    (2..).zip(texts).for_each(|(writer, text)| _ = mesh.send(writer, group, text));
+    mesh.run_for(secs(2));
+    mesh.heal();
+    mesh.run_for(secs(90));
+    texts.iter().all(|text| (0..2).all(|node| has(&mesh, node, group, text)))
+}
+
+#[test]
+fn and_those_of_members_who_are_awake_and_are_pushed_old_commits() {
+    let times = [None, Some(24 * 3600), Some(KEEP_S)];
+    let cases = times.into_iter().flat_map(|before_s| [0, 1, 3, 20].map(|it| (before_s, it)));
+    let lost = cases.filter(|&(before_s, it)| !crosses_after_old_commits(before_s, it));
+    assert_eq!(Vec::from_iter(lost), []);
+}
+
+#[test]
+fn members_who_write_in_turn_soon_stop_committing_for_it() {
+    let (mut mesh, group) = settled(12, 12);
+    keep(&mut mesh, 0, group, Some(24 * 3600));
+    chat(&mut mesh, group, &[1], 20);
+    chat(&mut mesh, group, &[2], 10);
+    let epoch = mesh.converge(group, 0..12);
+    chat(&mut mesh, group, &Vec::from_iter(0..12), 20);
+    assert_eq!(mesh.converge(group, 0..12), epoch);
+}
+
 #[test]
 fn a_message_after_a_short_pause_is_kept_for_its_time() {
     let (mut mesh, group, _) = write_after_a_pause(50);
