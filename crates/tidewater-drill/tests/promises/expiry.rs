@@ -104,6 +104,27 @@ fn a_message_is_kept_for_the_time_that_it_was_written_with_and_everyone_is_told_
 }
 
 #[test]
+fn whoever_begins_at_a_summary_after_the_time_was_lengthened_erases_with_the_rest() {
+    let faults = [NodeFault::Kill, NodeFault::Wipe];
+    for (fault, later_s) in faults.into_iter().flat_map(|it| [(it, None), (it, Some(24 * 3600))]) {
+        let (mut mesh, group) = settled(4, 4);
+        mesh.inflict(3, fault);
+        keep(&mut mesh, 0, group, Some(KEEP_S));
+        mesh.send(0, group, "secret");
+        mesh.run_for(secs(1));
+        keep(&mut mesh, 0, group, later_s);
+        for count in 0..700 {
+            mesh.command(0, |node, now| node.rename(now, group, &format!("name {count}")));
+            mesh.run_for(ms(50));
+        }
+        mesh.inflict(3, NodeFault::Start);
+        mesh.wait_for(secs(120), |mesh| has(mesh, 3, group, "secret"));
+        mesh.run_for(secs(GONE_S));
+        assert_eq!(texts(&mesh, 3, group), [""; 0], "{fault:?} {later_s:?}");
+    }
+}
+
+#[test]
 fn too_short_a_time_is_refused() {
     let (mut mesh, group) = settled(1, 1);
     let set =
