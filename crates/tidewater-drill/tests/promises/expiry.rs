@@ -278,6 +278,23 @@ fn a_message_that_expires_before_it_has_found_holders_is_not_dropped_in_silence(
 }
 
 #[test]
+fn the_text_of_an_unsent_message_expires_too() {
+    let (mut mesh, group) = expiring(3);
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.remove(0, group, 2);
+    mesh.run_for(secs(5));
+    mesh.inflict(2, NodeFault::Start);
+    let id = mesh.send(2, group, "never sent");
+    mesh.wait_for(secs(120), |mesh| mesh.delivery(2, group, id).state == DeliveryState::Unsent);
+    mesh.run_for(secs(KEEP_S / 2));
+    mesh.restart(2, NodeFault::PowerLoss);
+    mesh.run_for(secs(KEEP_S / 2 - 5));
+    assert_eq!(texts(&mesh, 2, group), ["never sent"]);
+    mesh.run_for(secs(GONE_S + 30 - KEEP_S));
+    assert_eq!(texts(&mesh, 2, group), [""; 0]);
+}
+
+#[test]
 fn erasing_goes_on_after_a_power_cut_in_the_middle() {
     let (mut mesh, group) = expiring(3);
     for _ in 0..30 {
