@@ -381,3 +381,70 @@ fn check_asked_when_back(mut mesh: Script, group: GroupId) {
     mesh.run_for(secs(10));
     assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
 }
+
+/// Node 0 is wiped while it is asked about node 3. Then everyone is heard.
+fn wiped_while_asked(before: impl FnOnce(&mut Script, GroupId), renames: u32) -> (Script, GroupId) {
+    let (mut mesh, group) = fallen(before);
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Wipe);
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, 1..4));
+    for count in 0..renames {
+        mesh.command(1, |node, now| node.rename(now, group, &format!("name {count}")));
+        mesh.run_for(secs(1) / 20);
+    }
+    mesh.inflict(0, NodeFault::Start);
+    mesh.wait_for(secs(120), |mesh| mesh.agree(group, 0..4));
+    mesh.run_for(secs(60));
+    mesh.send(0, group, "not for node 3");
+    mesh.run_for(secs(10));
+    assert!(mesh.inbox(3, group).is_empty(), "node 3 has read it");
+    assert_eq!(mesh.group(0, group).unwrap().questions, [mesh.person(3)]);
+    (mesh, group)
+}
+
+fn seat_again(mesh: &mut Script, group: GroupId) {
+    mesh.remove(2, group, 3);
+    mesh.run_for(secs(5));
+    mesh.add(2, group, 3);
+}
+
+#[test]
+fn the_question_about_a_fallen_removal_outlasts_a_wipe_and_can_be_withdrawn() {
+    let (mut mesh, group) = wiped_while_asked(|_, _| (), 0);
+    let person = mesh.person(3);
+    mesh.command(0, |node, now| node.withdraw(now, group, person));
+    mesh.wait_for(secs(10), |mesh| mesh.inbox(3, group).len() == 1);
+}
+
+#[test]
+fn it_outlasts_a_wipe_though_the_person_has_a_later_seat() {
+    wiped_while_asked(seat_again, 0);
+}
+
+#[test]
+fn it_outlasts_a_wipe_though_a_summary_stands_for_the_recall() {
+    wiped_while_asked(|_, _| (), 2000);
+}
+
+#[test]
+fn it_outlasts_a_wipe_with_both_a_later_seat_and_a_summary() {
+    wiped_while_asked(seat_again, 2000);
+}
+
+#[test]
+fn a_fallen_removal_that_has_been_repeated_is_not_asked_about_after_a_wipe() {
+    for by in 0..2 {
+        let (mut mesh, group) = fallen(|_, _| ());
+        mesh.heal();
+        mesh.converge(group, 0..4);
+        mesh.remove(by, group, 3);
+        mesh.converge(group, 0..3);
+        mesh.add(2, group, 3);
+        mesh.converge(group, 0..4);
+        mesh.restart(0, NodeFault::Wipe);
+        mesh.wait_for(secs(120), |mesh| mesh.agree(group, 0..4));
+        mesh.send(0, group, "for all");
+        mesh.wait_for(secs(60), |mesh| mesh.inbox(3, group).len() == 1);
+    }
+}
