@@ -357,3 +357,53 @@ fn a_starter_whose_leaves_now_and_then_overtake_its_commits_is_no_flooder() {
     }
     assert_eq!(reader.keys.leaves.flooding(reader.now).count(), 0);
 }
+
+impl Member {
+    /// Is pushed a commit, and says whether it would seal under that epoch.
+    fn takes_for_new(&mut self, author: &mut Member, commit: &Commit) -> bool {
+        let (from, to, tag) = (author.id(), self.id(), commit.header.id().into());
+        let key = author.with(|keys, local| keys.seal_for(local, tag, to));
+        commit.updates.iter().for_each(|update| self.keys.book.add(&mut self.records, update));
+        _ = self.with(|keys, local| keys.learn_commit(local, from, commit, key, true));
+        self.poll();
+        assert_eq!(self.head(), tag);
+        self.keys.sealing_epoch().is_some()
+    }
+}
+
+fn keep(keep_s: u32) -> Action {
+    Action::Set(crate::ledger::settings::Setting::Keep(Some(keep_s)))
+}
+
+#[test]
+fn commits_that_may_have_lain_in_a_queue_are_not_sealed_under_until_pushes_have_gone_on() {
+    for before_s in [None, Some(24 * 3600)] {
+        let [mut author, mut reader] = group();
+        if let Some(before_s) = before_s {
+            let commit = reader.start(keep(before_s));
+            author.takes_for_new(&mut reader, &commit);
+        }
+        let queue = [author.refresh(), author.start(keep(60)), author.refresh(), author.refresh()];
+        reader.now = reader.now + Duration::from_secs(3600);
+        assert!(reader.takes_for_new(&mut author, &queue[0]), "the longer time bears an hour");
+        for commit in &queue[1..] {
+            assert!(!reader.takes_for_new(&mut author, commit), "it may be an hour old");
+            reader.now = reader.now + Duration::from_secs(5);
+        }
+        let next = author.refresh();
+        assert!(reader.takes_for_new(&mut author, &next));
+    }
+}
+
+#[test]
+fn old_commits_of_a_higher_branch_are_not_sealed_under() {
+    let [mut author, mut reader] = group();
+    let commit = author.start(keep(60));
+    reader.takes_for_new(&mut author, &commit);
+    let queue: Vec<_> = (0..5).map(|_| author.refresh()).collect();
+    reader.now = reader.now + Duration::from_secs(200);
+    reader.await_commit().expect("one is due");
+    for commit in &queue[2..] {
+        assert!(!reader.takes_for_new(&mut author, commit), "it may have been erased");
+    }
+}

@@ -412,25 +412,29 @@ fn and_one_from_a_node_that_fetches_the_old_child_of_its_head() {
     assert!((0..3).all(|node| has(&mesh, node, group, "fresh")));
 }
 
-/// The commits of nodes 0 and 1 lie on the way until those have erased the last. Says whether they
-/// get what the rest, who have been awake, write then.
-fn crosses_after_old_commits(before_s: Option<u64>, refreshes: u32) -> bool {
-    let (mut mesh, group) = settled(5, 5);
+/// Node 2 is the only way between two sites, and sleeps with a new time and commits in its socket.
+/// Says whether the first site gets what the second writes when it has woken.
+fn crosses_after_a_relay_slept(seed: u64, before_s: Option<u64>, refreshes: u32) -> bool {
+    let cut = toml::from_str("a = '0..2'\nb = '3..6'\ncut = true").unwrap();
+    let link = tidewater_drill::scenario::LinkKeys { delay_ms: Some(1.0), ..Default::default() };
+    let (mut mesh, group) = settled_on(Script::start_between(seed, 6, link, &[cut]), 6);
     keep(&mut mesh, 0, group, before_s);
-    mesh.hold(0..2);
+    chat(&mut mesh, group, &[0, 3], 20);
+    mesh.inflict(2, NodeFault::Pause);
     mesh.command(0, |node, now| node.set(now, group, Setting::Keep(Some(KEEP_S as u32))));
     for _ in 0..refreshes {
         mesh.refresh(0, group);
         mesh.run_for(ms(100));
     }
-    mesh.run_for(ms(100));
+    mesh.run_for(ms(500));
     mesh.send(0, group, "old");
-    mesh.partition([0..2, 2..5]);
+    mesh.run_for(secs(5));
+    mesh.partition([0..2, 2..6]);
     mesh.run_for(secs(LIFE_S + 100));
-    mesh.release(0..2);
+    mesh.inflict(2, NodeFault::Resume);
     mesh.run_for(secs(6));
-    let texts = ["from 2", "from 3", "from 4"];
-    (2..).zip(texts).for_each(|(writer, text)| _ = mesh.send(writer, group, text));
+    let texts = ["from 3", "from 4", "from 5"];
+    (3..).zip(texts).for_each(|(writer, text)| _ = mesh.send(writer, group, text));
     mesh.run_for(secs(2));
     mesh.heal();
     mesh.run_for(secs(90));
@@ -438,10 +442,12 @@ fn crosses_after_old_commits(before_s: Option<u64>, refreshes: u32) -> bool {
 }
 
 #[test]
-fn and_those_of_members_who_are_awake_and_are_pushed_old_commits() {
-    let times = [None, Some(24 * 3600), Some(KEEP_S)];
-    let cases = times.into_iter().flat_map(|before_s| [0, 1, 3, 20].map(|it| (before_s, it)));
-    let lost = cases.filter(|&(before_s, it)| !crosses_after_old_commits(before_s, it));
+fn and_those_of_members_to_whom_a_sleeper_passes_old_commits_on() {
+    let cases = [None, Some(24 * 3600)].into_iter().flat_map(|before_s| {
+        (0..3).flat_map(move |seed| [0, 3].map(|refreshes| (seed, before_s, refreshes)))
+    });
+    let lost =
+        cases.filter(|&(seed, before_s, it)| !crosses_after_a_relay_slept(seed, before_s, it));
     assert_eq!(Vec::from_iter(lost), []);
 }
 
