@@ -33,4 +33,4 @@ Now it ends only when every dropped removal of them is back, or has been repeate
 A node keeps only the last 64 that it has dropped, so from then on only its own user ends the asking, which costs a tap.
 
 The repeat of another's fallen removal did not break it (`missed_removals::nor_does_the_repeat_of_another`). Nobody has tried to break the mended rule.
-A tester found that the question outlasts a kill, and a restore from before or after the fall. It did not outlast a wipe: the starter was not asked again, though every member in reach had been told of the fall, and that person read its next message.
+A tester found that the question outlasts a kill, and a restore from before or after the fall. It did not outlast a wipe: the starter was not asked again, though every member in reach had been told of the fall, and that person read its next message. That is [mended](bug-a-wipe-forgot-the-question-about-a-fallen-removal.md).

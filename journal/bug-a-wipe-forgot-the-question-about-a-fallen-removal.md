@@ -1,0 +1,32 @@
+# A wipe forgot the question about a fallen removal
+
+**Fixed.** Security. Found by a tester of recent fixes.
+
+## How it showed
+
+A member's removal of someone fell. Invited back, it was asked about that person, and was then wiped. It heard every member, all of whom had been told of the fall. It was not asked again, and that person read its next message.
+
+## Cause
+
+The question was only on its own disk. The others had the `Recall` in their ledgers, and nobody made a question of that.
+
+## Fix
+
+As a doubt ends, each recalled removal that nobody has put right becomes a question, if this node can have dropped it: the recall names it, or it has been out before.
+
+A summary forgets a recall once that seat has ended, though its person may have a later one. So every member also notes on its disk whose removal was recalled, and names such later seats in its answer to the doubter.
+To keep them in the summary was not chosen: every node must come to the same summary, wherever its ledger begins, and which removal has seen which recall is lost at one.
+
+## Cost
+
+A tap. A withdrawal leaves no trace in the ledger, so the question comes again after a lost disk. A member who has ever been out may be asked about a fallen removal that it never held.
+The wiped node gets the question, but no second `removal_fell` event.
+
+## Tests
+
+`missed_removals::the_question_about_a_fallen_removal_outlasts_a_wipe_and_can_be_withdrawn` and the three after it, with a later seat, a summary and both, failed before.
+`missed_removals::a_fallen_removal_that_has_been_repeated_is_not_asked_about_after_a_wipe` holds that a repeat ends the asking.
+
+## Attempts to break it
+
+None yet. By reading, a member whose first join was overturned has had only one seat, so it is asked only while a recall that names it is in its ledger, and not behind a summary.
