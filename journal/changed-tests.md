@@ -407,3 +407,6 @@ The tests of `processes/machines` [take their port from another range](bug-a-tes
 ## The advice for a refused folder
 
 `formats::a_folder_of_an_earlier_format_is_refused_untouched_and_the_advice_works` also demands that the message says to save the history first.
+## What is owed across a schism
+
+`camps::known_issue_what_is_owed_crosses_a_schism_in_fifteen_seconds_on_lossy_links` tries 8 seeds in place of 1, which was close to the limit. It demands the same of each.

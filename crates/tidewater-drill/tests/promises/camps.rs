@@ -201,8 +201,12 @@ fn someone_who_is_out_does_not_keep_to_the_ledger_of_a_side_that_is_gone() {
 #[test]
 #[should_panic(expected = "is still owed messages")]
 fn known_issue_what_is_owed_crosses_a_schism_in_fifteen_seconds_on_lossy_links() {
+    (1..=8).for_each(crosses_in_fifteen_seconds);
+}
+
+fn crosses_in_fifteen_seconds(seed: u64) {
     let link = LinkKeys { loss: Some(0.2), ..crate::reference_link() };
-    let (mut mesh, group) = settled_on(Script::start_with(1, 10, link), 2);
+    let (mut mesh, group) = settled_on(Script::start_with(seed, 10, link), 2);
     mesh.partition([NodeSet::from([0, 2, 4, 6, 8]), NodeSet::from([1, 3, 5, 7, 9])]);
     for (founder, other) in [(0, 1), (1, 0)] {
         mesh.remove(founder, group, other);

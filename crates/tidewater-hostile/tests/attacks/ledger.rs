@@ -16,7 +16,7 @@ use tidewater_core::{
     },
     wire::{Answer, Hello, Request, Talk},
 };
-use tidewater_drill::scenario::NodeFault;
+use tidewater_drill::scenario::{NodeFault, NodeSet};
 
 use crate::siege::{Enemy, MOMENT, SETTLE, Siege};
 
@@ -302,6 +302,31 @@ fn a_member_who_holds_up_everyone_with_stale_removals_is_named_and_can_be_remove
     hand_over(&mut siege, &mut enemy, 0, &[]);
     siege.send(0, id, "heard again");
     siege.wait_for(SETTLE, |siege| siege.inbox(2, id) == ["heard again"]);
+}
+
+/// Node 3 has joined the other side of a schism, whose founder keeps offering its ledger.
+#[test]
+fn a_message_from_across_a_schism_does_not_wait_for_a_ledger_from_there() {
+    let mut siege = Siege::start(3, 4);
+    let (id, readers) = (siege.id, siege.people(1..3));
+    siege.partition([NodeSet::from([0, 3]), NodeSet::from(1..3)]);
+    siege.remove(1, id, 0);
+    siege.add(0, id, 3);
+    siege.run_for(Duration::from_secs(10));
+    siege.send(3, id, "from across");
+    siege.run_for(Duration::from_secs(1));
+    let mut enemy = siege.turn(0);
+    enemy.forger.remove(readers[0]);
+
+    siege.heal();
+    siege.suffer(Duration::from_secs(20), &mut enemy, |enemy| {
+        let hello = Hello { you_stand: false, ..enemy.forger.hello() };
+        readers.iter().for_each(|&it| enemy.talk(it, Talk::Hello(hello.clone())));
+        for (peer, id, _) in enemy.requests() {
+            enemy.talk(peer, Talk::Answer(id, Answer::Busy));
+        }
+    });
+    (1..3).for_each(|reader| assert_eq!(siege.inbox(reader, id), ["from across"]));
 }
 
 /// Each of many removals of one person has seen each of that person's many joins.
