@@ -14,7 +14,13 @@ each after judging a ledger of hundreds of updates once for every peer who offer
 
 ## What was tried
 
-Removing them unasked broke another promise. Left to try: an epoch that leaves out a person on their own signed word, and takes them back when they return; and judging a ledger once for all peers without a seat.
+Removing them unasked broke another promise. So would an epoch that leaves a person out on their own word: its roster would differ from what the applied updates imply.
+A person whom both sides list is in one epoch, so while the schism lasts one of those three promises gives way, or a user taps.
+
+The slow heals had a cause in common with [late messages](bug-messages-cross-a-schism-late.md): the node's own chores used up the work for giving way. That is mended.
+
+Left to try: judging a ledger once for all peers who offer it, and making the search for a merge cheaper, which takes up to half a second at each change of a disputed ledger.
+Someone who is out on one side and seated on the other can also go out and come back several times before they rest, which in one simulated run at 10% loss took 13 s. A member whom nobody of the other side greeted said `schism` only after 22 s there.
 
 ## Cost
 
@@ -26,4 +32,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A second reader ran simulated splits like the profile's, and found the two delays above.

@@ -13,27 +13,29 @@ In one more run that ended in a schism, with a longer drain on a busy machine, a
 
 ## Cause
 
-Not traced. The bursts began just as the links stopped losing datagrams, which was also about a minute after the schism began. Either may have set them off.
+The messages had come, and were held back. One from a sender without a seat, under an epoch whose updates are lacking, waits a minute for them while any ledger is on its way. The other side's updates never come, and some ledger always was:
+each peer of that side offers its own, and those of people without a seat were put off for want of work. That ration was shared with the node's own chores, one of which took nearly all of it at each change of a disputed ledger.
 
-Both fit one thing. On a strained network messages yield while a node's keys are unsettled, for most of a minute, and in a schism they never seemed settled. Members of the other side spoke of other ledgers and better heads,
-every [unasked removal](bug-a-schism-removes-people-unasked.md) had everyone fetch every ledger again, and the ledgers of people without a seat wait for one ration of work. That is read from the code.
+This was traced in simulated splits of 40 nodes like the profile's, where a group that became one also showed messages 30 to 50 s after the last had been fetched. The first run's record can't show that it was the same, but its bursts came after a minute.
+
+Messages also yield to keys on a strained network, and the [unasked removals](bug-a-schism-removes-people-unasked.md) kept those unsettled.
 
 ## Fix
 
-The removals are gone. A node that says `schism` no longer puts keys first for the ledgers of the other side, or of those who are out, and follows up no head of someone who is parted.
+Such a message no longer waits for a ledger from the other side of a schism, nor for one that is put off. Chores have a ration of their own. A node that says `schism` no longer puts keys first for the other side, and follows up no head of someone who is parted.
 
-**What is left.** In a simulated schism of ten at 20% loss, the backlog took 20 to 31 s on six seeds, against 26 to 33 s with only the removals gone. What remains has not been traced, and nor has the minute been reproduced.
-After hundreds of updates, each node also judges the other side's ledger once for every peer who offers it, which takes seconds of work.
+**What is left.** In a simulated schism of ten at 20% loss, the backlog still takes over 15 s, and took up to 31 s before the later fixes. Messages yield to keys until both reader and holder say `schism`, and before that each fetches the other side's ledger from every peer who offers it.
 
 ## Cost
 
-If the other side of a schism can be joined after all, that does not go before messages.
+If the other side of a schism can be joined after all, that does not go before messages, and its messages are marked until their senders' joins have come. A node may do a second ration of work.
 
 ## Tests
 
-`camps::known_issue_what_is_owed_crosses_a_schism_in_fifteen_seconds_on_lossy_links`, which also demands that all has come within a minute. No test fails without this fix alone.
+`ledger::a_message_from_across_a_schism_does_not_wait_for_a_ledger_from_there` of the attacks, and the ledger's `chores_and_the_offers_of_those_without_a_seat_do_not_use_up_each_others_work`, failed before.
+What is left is `camps::known_issue_what_is_owed_crosses_a_schism_in_fifteen_seconds_on_lossy_links`, which also demands that all has come within a minute.
 `python3 outside/promises/check.py --profile schism --seed 401` first showed it. A seed does not fix the timing, and few runs end in a schism.
 
 ## Attempts to break it
 
-None yet.
+A second reader broke the first fix, which only let messages go before the other side's keys: they were then still held back for a minute. Nobody has tried to break the rest.

@@ -27,4 +27,4 @@ A new kind of notice. The thief of a renewed officer has what is left of all the
 
 ## Attempts to break it
 
-None yet.
+A second reader looked for a way for an officer to sign a renewal, for one to count twice, and for one to pass for a revocation or a ruling. They found none, by reading alone.

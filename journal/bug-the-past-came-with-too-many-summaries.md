@@ -24,4 +24,4 @@ A joiner of an old group has fewer marks just before its join, so it reads back 
 
 ## Attempts to break it
 
-None yet.
+A second reader read the change, and found nothing: a stretch is still no longer than its bound, and still begins at a mark. They ran no test of their own.

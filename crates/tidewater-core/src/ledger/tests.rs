@@ -449,3 +449,21 @@ fn offers_that_each_take_a_rebuilding_of_the_ledger_are_soon_put_off() {
     assert_eq!(book.take(records, start, me, cast.id(1), &pushed).len(), 1);
     assert!(book.theirs(start + std::time::Duration::from_secs(1), me, &offer).is_some());
 }
+
+#[test]
+fn chores_and_the_offers_of_those_without_a_seat_do_not_use_up_each_others_work() {
+    let (cast, now) = (Cast::new(3), Instant::default());
+    let join = cast.sign(0, &cast.founding, &[], cast.join(&[1]));
+    let history = cast.chain(1, &join, names(1000));
+    let ledger = cast.ledger([&join].into_iter().chain(&history));
+    let records = &mut Records::new(Box::new(crate::disk::tests::Rows::default()), 0);
+    let (me, stranger) = (cast.id(0), cast.id(2));
+    let mut book = book::Book::load(ledger.group, records);
+    book.take(records, now, me, stranger, &whole(&ledger, None));
+
+    let offer = Offer { heads: vec![history[990].id()], ..Offer::default() };
+    while book.theirs(now, me, &offer).is_some() {}
+    let steps = book.steps();
+    book.next_chore(now, me);
+    assert!(book.puts_off(now, me, stranger) && book.steps() > steps, "the chores have to wait");
+}

@@ -248,3 +248,46 @@ fn a_guest_is_refused_no_more_once_an_admin_has_added_it_although_whoever_refuse
     mesh.wait_for(secs(30), |mesh| mesh.agree(group, [0, 1, 3]));
     mesh.wait_for(secs(10), |mesh| mesh.standing(3, group) == Some(Standing::Member));
 }
+
+/// Node 1 is cut off, and has not heard that node 0 has made itself the admin.
+fn chosen_behind_its_back(members: u32) -> (Script, GroupId) {
+    let (mut mesh, group) = settled(5, members);
+    mesh.partition([NodeSet::from([0, 2, 3]), NodeSet::from([1, 4])]);
+    choose(&mut mesh, 0, group, &[0]);
+    mesh.run_for(secs(5));
+    (mesh, group)
+}
+
+#[test]
+fn a_leave_and_a_name_hold_though_they_follow_an_update_that_only_an_admin_may_make() {
+    for (invites, leaves) in [(true, true), (false, true), (true, false), (false, false)] {
+        let (mut mesh, group) = chosen_behind_its_back(4);
+        _ = if invites { mesh.add(1, group, 4) } else { mesh.remove(1, group, 2) };
+        mesh.run_for(secs(5));
+        mesh.command(1, |node, now| node.rename(now, group, "boats"));
+        let leave = leaves.then(|| mesh.remove(1, group, 1));
+        mesh.run_for(secs(10));
+
+        mesh.heal();
+        mesh.converge(group, NodeSet::from_iter((0..4).filter(|&it| it != 1 || !leaves)));
+        assert_eq!(mesh.group(0, group).unwrap().name, "boats");
+        if let Some(leave) = leave {
+            assert_eq!(mesh.standing(1, group), Some(Standing::Out));
+            assert_eq!(mesh.update(1, group, leave), UpdateState::Applied);
+            mesh.add(0, group, 1);
+            mesh.converge(group, 0..4);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "they are two groups")]
+fn known_issue_someone_who_removed_everyone_while_they_chose_admins_is_one_group_with_them_again() {
+    let (mut mesh, group) = chosen_behind_its_back(3);
+    [0, 2].into_iter().for_each(|whom| _ = mesh.remove(1, group, whom));
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    let seated = (0..3).filter(|&node| mesh.standing(node, group) != Some(Standing::Out));
+    assert!(mesh.agree(group, NodeSet::from_iter(seated)), "they are two groups");
+}
