@@ -11,7 +11,10 @@ use tidewater_drill::{
     sim::Script,
 };
 
-use crate::{held, ms, numbered, quick_link, save, secs, settled, settled_on};
+use crate::{
+    expiry::{GONE_S, expiring, keep},
+    has, held, ms, numbered, quick_link, save, secs, settled, settled_on,
+};
 
 #[test]
 fn a_node_that_has_declined_a_group_is_not_counted_as_a_holder() {
@@ -285,4 +288,43 @@ fn someone_who_is_still_owed_a_message_is_looked_for_however_many_have_left_sinc
 #[test]
 fn someone_who_is_among_the_last_to_leave_is_looked_for() {
     be_away_while_others_leave(50);
+}
+
+/// A message has expired once. Node 3 stays in reach, but has no room for one that is kept so long.
+fn delete_while_a_reader_has_no_room(keep_s: Option<u64>) -> (Script, GroupId) {
+    let (mut mesh, group) = expiring(4);
+    save(&mut mesh, 0, group, "short-lived");
+    keep(&mut mesh, 0, group, keep_s);
+    mesh.run_for(secs(GONE_S));
+    mesh.call(3, |node, _| node.set_spare_bytes(0));
+    save(&mut mesh, 0, group, "handover notes");
+    mesh.run_for(secs(20));
+    for node in 0..3 {
+        mesh.remove(node, group, node);
+        mesh.run_for(secs(2));
+    }
+    (0..3).for_each(|node| mesh.command(node, |node, now| node.delete(now, group)));
+    mesh.run_for(secs(60));
+    (0..3).for_each(|node| mesh.restart(node, NodeFault::Kill));
+    mesh.run_for(secs(800));
+    assert!(!has(&mesh, 3, group, "handover notes"));
+    assert!((0..3).all(|node| held(&mesh, node, group) == 1), "a copy has been erased");
+    (mesh, group)
+}
+
+fn hand_over_once_there_is_room(keep_s: Option<u64>) {
+    let (mut mesh, group) = delete_while_a_reader_has_no_room(keep_s);
+    mesh.call(3, |node, _| node.set_spare_bytes(u64::MAX));
+    mesh.wait_for(secs(900), |mesh| has(mesh, 3, group, "handover notes"));
+    mesh.wait_for(secs(1500), |mesh| (0..3).all(|node| is_erased(mesh, node, group)));
+}
+
+#[test]
+fn what_a_reader_lacks_is_not_written_off_with_what_has_expired() {
+    hand_over_once_there_is_room(None);
+}
+
+#[test]
+fn a_deleted_group_is_kept_for_a_reader_who_lacks_what_has_yet_to_expire() {
+    hand_over_once_there_is_room(Some(86_400));
 }
