@@ -328,3 +328,30 @@ fn what_a_reader_lacks_is_not_written_off_with_what_has_expired() {
 fn a_deleted_group_is_kept_for_a_reader_who_lacks_what_has_yet_to_expire() {
     hand_over_once_there_is_room(Some(86_400));
 }
+
+/// Only nodes 0 and 1 could read "first", and both erase it. Node 2 keeps "second", which follows it.
+#[test]
+fn nobody_waits_for_a_message_that_they_had_before_they_deleted_the_group() {
+    let (mut mesh, group) = settled(3, 2);
+    mesh.send(0, group, "first");
+    mesh.run_for(secs(5));
+    mesh.add(0, group, 2);
+    mesh.converge(group, 0..3);
+    save(&mut mesh, 0, group, "second");
+    let mut texts = vec!["second"];
+    for text in ["third", "fourth"] {
+        for node in 0..2 {
+            mesh.remove(node, group, node);
+            mesh.run_for(secs(5));
+        }
+        (0..2).for_each(|node| mesh.command(node, |node, now| node.delete(now, group)));
+        mesh.wait_for(secs(1500), |mesh| (0..2).all(|node| held(mesh, node, group) == 0));
+        mesh.restart(1, NodeFault::Kill);
+        (0..2).for_each(|node| _ = mesh.add(2, group, node));
+        mesh.run_for(secs(10));
+        save(&mut mesh, 0, group, text);
+        mesh.run_for(secs(30));
+        texts.push(text);
+        assert_eq!(mesh.inbox(1, group), texts);
+    }
+}
