@@ -410,3 +410,7 @@ The tests of `processes/machines` [take their port from another range](bug-a-tes
 ## What is owed across a schism
 
 `camps::known_issue_what_is_owed_crosses_a_schism_in_fifteen_seconds_on_lossy_links` tries 8 seeds in place of 1, which was close to the limit. It demands the same of each.
+
+## A leftover in a backup
+
+`order::a_leftover_in_a_backup_does_so_too_if_the_clock_was_set_back` was expected to fail, and [now passes](bug-a-leftover-passed-an-old-message-behind-a-gap.md) as it was written. The same with one more restart is still expected to fail.

@@ -2,13 +2,16 @@
 //!
 //! A new draft follows them all. But an earlier life may have sealed a leftover, and then some may be
 //! waiting for it. Were it to follow one of those, a reader without that first sealing could show neither.
+//!
+//! And a leftover in a backup may be older than all that another disk has sent since. No chain can say
+//! so, as that disk never knew of it. So it is sealed as one that readers have to judge by its date.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::twins::Place;
-use crate::ids::Run;
+use crate::{ids::Run, tuning};
 
 /// Those that have yet to join the chain.
 #[derive(Default, Serialize, Deserialize)]
@@ -16,12 +19,16 @@ pub struct Unchained {
     ends: Vec<LooseEnd>,
     /// The logical clock when this disk last turned out to be old. No other life has had a later draft.
     old_at_clock: u64,
+    /// By what that was when they came: the highest steady wall clock of other lives' messages.
+    returned: BTreeMap<u64, u64>,
+    /// Runs of other lives that members have told of, with what it was then. The latest is last.
+    heard: Vec<(Run, u64)>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct LooseEnd {
     own: Own,
-    /// What [`Unchained::old_at_clock`] was when it came.
+    /// What [`Unchained::old_at_clock`] was when it came, or its run was first heard of.
     old_at_clock: u64,
 }
 
@@ -53,10 +60,11 @@ impl Unchained {
             it.place == place || !it.is_accepted && stands_for(place, it.place)
         };
         own.runs.extend(self.ends.extract_if(.., is_spare).flat_map(|it| it.own.runs));
+        let old_at_clock = self.first_known_at(place.2.run);
         let last = self.ends.iter_mut().find(|it| stands_for(it.own.place, place));
         match last.filter(|_| !own.is_accepted) {
             Some(last) => last.own.runs.extend(own.runs),
-            None => self.ends.push(LooseEnd { own, old_at_clock: self.old_at_clock }),
+            None => self.ends.push(LooseEnd { own, old_at_clock }),
         }
     }
 
@@ -67,12 +75,52 @@ impl Unchained {
     /// The disk has turned out to be old. An image may have been taking messages since it was put back.
     pub fn on_old_disk(&mut self, clock: u64, is_image: bool) {
         self.old_at_clock = clock;
-        self.ends.iter_mut().filter(|_| is_image).for_each(|it| it.old_at_clock = clock);
+        if is_image {
+            self.ends.iter_mut().for_each(|it| it.old_at_clock = clock);
+            self.returned =
+                self.returned.values().max().map(|&it| (clock, it)).into_iter().collect();
+            self.heard.clear();
+        }
+    }
+
+    /// A member has shown that there was a run which this disk lacks. It had ended by now, so its
+    /// messages are older than any draft of this life, whenever they come. Says whether that is news.
+    pub fn on_lost_run(&mut self, run: Run) -> bool {
+        let is_news = self.heard.iter().all(|it| it.0 != run);
+        self.heard.extend(is_news.then_some((run, self.old_at_clock)));
+        self.heard.drain(..self.heard.len().saturating_sub(tuning::MOST_RUNS_SEEN));
+        is_news
+    }
+
+    /// A message has come back that this disk did not accept.
+    pub fn on_returned(&mut self, run: Run, steady_unix_s: u64) {
+        let highest = self.returned.entry(self.first_known_at(run)).or_default();
+        *highest = steady_unix_s.max(*highest);
+        if self.returned.len() > tuning::MOST_RUNS_SEEN
+            && let Some((_, oldest)) = self.returned.pop_first()
+            && let Some(next) = self.returned.values_mut().next()
+        {
+            *next = oldest.max(*next);
+        }
+    }
+
+    /// Whether a leftover was in a backup, and nothing shows that its clock had been set back.
+    pub fn goes_by_date(&self, Leftover { clocks: (steady_unix_s, clock), .. }: Leftover) -> bool {
+        clock <= self.old_at_clock && self.returned.range(..clock).all(|it| *it.1 <= steady_unix_s)
+    }
+
+    /// Whether it does, and a message with a later date has come back.
+    pub fn is_outdated(&self, leftover: Leftover) -> bool {
+        self.goes_by_date(leftover) && self.returned.values().any(|&it| it > leftover.clocks.0)
+    }
+
+    fn first_known_at(&self, run: Run) -> u64 {
+        self.heard.iter().find(|it| it.0 == run).map_or(self.old_at_clock, |it| it.1)
     }
 
     /// Takes out those that the next draft follows, oldest first.
     ///
-    /// Only where a leftover was in a backup, and a message came back after that was put back, does
+    /// Only where a leftover was in a backup, and a message was first heard of after that was put back, does
     /// nothing but the wall clock say which is the older.
     pub fn take_due(&mut self, leftover: Option<Leftover>) -> Vec<Place> {
         self.ends.sort_by_key(|it| it.own.clocks.1);

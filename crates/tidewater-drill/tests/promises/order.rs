@@ -1,8 +1,8 @@
 //! The order of a sender's messages, when it has lost a disk.
 
 use tidewater_core::{
-    GroupId,
-    api::{Content, DeliveryState, Standing},
+    GroupId, MessageId,
+    api::{Content, DeliveryState, Happening, Standing},
 };
 use tidewater_drill::{
     NodeIndex,
@@ -342,6 +342,16 @@ fn wipe_and_set_clock(mesh: &mut Script, group: GroupId, wrong_by_s: f64) {
 /// Nodes 1 and 2 have "first", and are passed over. Node 3 has only "second". The wiped sender writes
 /// "third", which the `fault` makes a leftover, and node 4 brings node 1 that alone.
 fn leave_over_behind_a_gap(fault: NodeFault, wrong_by_s: f64, is_back_before: bool) -> Vec<String> {
+    leave_over_after(|_| {}, fault, wrong_by_s, is_back_before)
+}
+
+/// The same, with something more before the wipe.
+fn leave_over_after(
+    act: fn(&mut Script),
+    fault: NodeFault,
+    wrong_by_s: f64,
+    is_back_before: bool,
+) -> Vec<String> {
     let (mut mesh, group) = settled(5, 3);
     save(&mut mesh, 0, group, "first");
     (1..3).for_each(|node| mesh.inflict(node, NodeFault::Kill));
@@ -350,6 +360,7 @@ fn leave_over_behind_a_gap(fault: NodeFault, wrong_by_s: f64, is_back_before: bo
     mesh.wait_for(secs(60), |mesh| has(mesh, 3, group, "second"));
     mesh.add(0, group, 4);
     mesh.wait_for(secs(60), |mesh| mesh.agree(group, [0, 3, 4]));
+    act(&mut mesh);
     if !is_back_before {
         split(&mut mesh, &[&[0, 4], &[1, 2, 3]]);
     }
@@ -390,11 +401,22 @@ fn a_leftover_in_a_backup_follows_an_older_message_that_comes_back_later() {
     assert_eq!(inbox, ["first", "second", "third"]);
 }
 
-/// The sender can't tell this from a run in which it is the newer, and its first sealing is in the gap.
+/// Node 4 has told the wiped life of the run before it.
+#[test]
+fn a_leftover_in_a_backup_does_so_too_if_the_clock_was_set_back() {
+    let inbox = leave_over_behind_a_gap(NodeFault::Restore, -3600.0, false);
+    assert_eq!(inbox, ["first", "second", "third"], "the order of sending");
+}
+
+/// Members keep only the last run of a disk, and that is no longer the one of "second".
 #[test]
 #[should_panic(expected = "the order of sending")]
-fn known_issue_a_leftover_in_a_backup_does_so_too_if_the_clock_was_set_back() {
-    let inbox = leave_over_behind_a_gap(NodeFault::Restore, -3600.0, false);
+fn known_issue_a_leftover_in_a_backup_does_so_too_if_its_life_never_heard_of_that_run() {
+    let restart = |mesh: &mut Script| {
+        mesh.restart(0, NodeFault::Kill);
+        mesh.run_for(secs(30));
+    };
+    let inbox = leave_over_after(restart, NodeFault::Restore, -3600.0, false);
     assert_eq!(inbox, ["first", "second", "third"], "the order of sending");
 }
 
@@ -425,4 +447,42 @@ fn a_leftover_does_not_follow_a_later_message_that_bears_an_earlier_time() {
     pass_over(&mut mesh, 0, group, &[1]);
     mesh.run_for(secs(60));
     assert_eq!(mesh.inbox(2, group), ["first", "second"]);
+}
+
+/// "cross" waits in a backup. A wiped life, which knows nothing of it, writes "do not cross".
+fn put_back_a_draft_after_a_wipe(wrong_by_s: f64) -> (Script, GroupId, MessageId) {
+    let (mut mesh, group) = settled(3, 3);
+    save(&mut mesh, 0, group, "zero");
+    mesh.partition([0..1, 1..3]);
+    mesh.restart(0, NodeFault::Kill);
+    let draft = mesh.send(0, group, "cross");
+    mesh.run_for(secs(2));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.inflict(0, NodeFault::Clock(wrong_by_s));
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.heal();
+    mesh.wait_for(secs(120), |mesh| mesh.standing(0, group) == Some(Standing::Member));
+    save(&mut mesh, 0, group, "do not cross");
+    mesh.restart(0, NodeFault::Restore);
+    save(&mut mesh, 0, group, "next");
+    mesh.run_for(secs(30));
+    (mesh, group, draft)
+}
+
+#[test]
+fn a_leftover_in_a_backup_is_late_after_what_another_disk_has_sent_since() {
+    let (mesh, group, draft) = put_back_a_draft_after_a_wipe(0.0);
+    assert_eq!(mesh.inbox(1, group), ["zero", "do not cross", "next"]);
+    assert_eq!(late(&mesh, 1, group), ["cross"]);
+    assert_eq!(mesh.delivery(0, group, draft).state, DeliveryState::Sent);
+    let is_lifted = |it: &Happening| matches!(it, Happening::Dated(it) if it.id == draft);
+    assert!(!mesh.events(0, group).iter().any(is_lifted), "its sender's app has it last");
+}
+
+/// Neither life knew of the other, so only their clocks say which came first.
+#[test]
+#[should_panic(expected = "the order of sending")]
+fn known_issue_a_leftover_in_a_backup_is_late_too_if_the_other_disks_clock_was_set_back() {
+    let (mesh, group, _) = put_back_a_draft_after_a_wipe(-3600.0);
+    assert_eq!(mesh.inbox(1, group), ["zero", "do not cross", "next"], "the order of sending");
 }
