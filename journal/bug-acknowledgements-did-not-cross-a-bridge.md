@@ -12,11 +12,12 @@ Both go straight between two members. A way through relays is found only for som
 
 ## Fix
 
-A roll call looks for each whom it asks and who is down. So does a reader for a sender to whom it owes an acknowledgement.
+A reader looks for a silent sender to whom it owes an acknowledgement, eagerly for the first two minutes. A roll call looks for each silent member through four others, drawn by lot, and first through those who are themselves beyond a relay.
+Without those guides it was still incomplete after 200 s on 4 seeds of 10. With them, on 20 fresh seeds, acknowledgements took 4 to 42 s and roll calls 10 to 30.
 
 ## Cost
 
-Probes for a sender who is off, from each who has acknowledged, at the pace for anyone who is missing. That was not measured. Beyond six relays neither crosses, as nothing but gossip does.
+Probes for a sender who is off, from each who has acknowledged, at the pace for anyone who is missing. That was not measured. Beyond six relays, where [the promises](../docs/promises.md) no longer call a network connected, neither crosses: in a chain of 12 the last four stayed awaited.
 
 ## Tests
 

@@ -1,7 +1,5 @@
 //! What a sender learns of whom a message has reached, and of who has acknowledged it.
 
-use std::ops::Range;
-
 use tidewater_core::{
     GroupId, MessageId, PersonId,
     api::{Acknowledgement, Addressees, Content, DeliveryState, Error, Happening, RollCall},
@@ -12,7 +10,10 @@ use tidewater_drill::{
     sim::Script,
 };
 
-use crate::{reference_link, secs, settled, settled_on};
+use crate::{
+    reference_link, secs, settled, settled_on,
+    ten_seconds::{cut, formed, link},
+};
 
 fn people(mesh: &Script, nodes: impl IntoIterator<Item = NodeIndex>) -> Vec<PersonId> {
     let mut people: Vec<_> = nodes.into_iter().map(|node| mesh.person(node)).collect();
@@ -138,20 +139,18 @@ fn in_a_crowd_each_acknowledgement_and_each_answer_costs_a_few_datagrams() {
     assert!(each < 4000, "{each} bytes for each member");
 }
 
-/// Two camps of this size, which one pair joins. Node 0 is not of that pair.
+/// Two camps of this size, which since 15 s ago only one pair joins. Node 0 is not of that pair.
 fn two_camps(seed: u64, size: NodeIndex) -> (Script, GroupId) {
-    let cut = |a: Range<NodeIndex>, b: Range<NodeIndex>| {
-        toml::from_str(&format!("a = '{a:?}'\nb = '{b:?}'\ncut = true")).unwrap()
-    };
-    let cuts = [cut(0..size - 1, size..2 * size), cut(size - 1..size, size + 1..2 * size)];
-    settled_on(Script::start_between(seed, 2 * size, reference_link(), &cuts), 2 * size)
+    let between = [cut(0..size, size..2 * size), link(size - 1, size)];
+    let (mut mesh, group) = formed(seed, 2 * size, 0.0, &between);
+    mesh.run_for(secs(15));
+    (mesh, group)
 }
 
 #[test]
 fn acknowledgements_cross_the_one_link_between_two_camps() {
     for seed in 1..=4 {
         let (mut mesh, group) = two_camps(seed, 12);
-        mesh.run_for(secs(120));
         let id = order(&mut mesh, group, &[]);
         mesh.run_for(secs(10));
         (1..24).for_each(|node| mesh.command(node, |node, now| node.acknowledge(now, group, id)));
@@ -164,7 +163,6 @@ fn acknowledgements_cross_the_one_link_between_two_camps() {
 fn so_does_a_roll_call() {
     for seed in 1..=4 {
         let (mut mesh, group) = two_camps(seed, 12);
-        mesh.run_for(secs(120));
         let id = mesh.send(0, group, "evacuate");
         assert_eq!(call_roll(&mut mesh, group, id, 60).reached.len(), 23, "seed {seed}");
     }

@@ -23,16 +23,16 @@ fn roomy(loss: f64) -> LinkKeys {
     }
 }
 
-fn cut(a: Range<NodeIndex>, b: Range<NodeIndex>) -> String {
+pub fn cut(a: Range<NodeIndex>, b: Range<NodeIndex>) -> String {
     format!("a = '{a:?}'\nb = '{b:?}'\ncut = true")
 }
 
-fn link(a: NodeIndex, b: NodeIndex) -> String {
+pub fn link(a: NodeIndex, b: NodeIndex) -> String {
     format!("a = '{a}'\nb = '{b}'\ncut = false")
 }
 
 /// A group of all nodes, formed while all heard all. The cuts and the loss have just begun.
-fn formed(seed: u64, nodes: NodeIndex, loss: f64, between: &[String]) -> (Script, GroupId) {
+pub fn formed(seed: u64, nodes: NodeIndex, loss: f64, between: &[String]) -> (Script, GroupId) {
     let between = between.iter().map(|entry| toml::from_str(entry).unwrap()).collect();
     let layout = Layout { between, ..Layout::flat(seed, nodes, roomy(loss)) };
     let mut mesh = Script::on(Mesh::new(layout, Hardware::FAST));
