@@ -17,7 +17,8 @@ each after judging a ledger of hundreds of updates once for every peer who offer
 Removing them unasked broke another promise. So would an epoch that leaves a person out on their own word: its roster would differ from what the applied updates imply.
 A person whom both sides list is in one epoch, so while the schism lasts one of those three promises gives way, or a user taps.
 
-The slow heals had a cause in common with [late messages](bug-messages-cross-a-schism-late.md): the node's own chores used up the work for giving way. That is mended.
+The node's own chores [could use up the work](bug-messages-cross-a-schism-late.md) that giving way takes. That is mended, and was not enough: afterwards the profile held on seed 942, agreed after 27 s on 943, and ended in two schisms on 941.
+The machine was again overloaded, and nodes waited 15 and 40 s for cores in those two. In 941 that made it too soon to judge five clauses that would have broken, `never_shown` and `untrue_word` among them.
 
 Left to try: judging a ledger once for all peers who offer it, and making the search for a merge cheaper, which takes up to half a second at each change of a disputed ledger.
 Someone who is out on one side and seated on the other can also go out and come back several times before they rest, which in one simulated run at 10% loss took 13 s. A member whom nobody of the other side greeted said `schism` only after 22 s there.
