@@ -26,6 +26,9 @@ Such a message no longer waits for a ledger from the other side of a schism, nor
 
 **What is left.** In a simulated schism of ten at 20% loss, the backlog still takes over 15 s, and took up to 31 s before the later fixes. Messages yield to keys until both reader and holder say `schism`, and before that each fetches the other side's ledger from every peer who offers it.
 
+On real processes it is worse, at least on an overloaded machine. After these fixes, seed 941 ended in two schisms. Messages were still being shown 105 s after the heal, when the run ended, and 287 readings were still owed.
+Seats went on changing in some nodes' ledgers until then, though nobody entered an epoch after 40 s. Nodes had waited 53 s for cores, so the check did not count it. That has not been traced.
+
 ## Cost
 
 If the other side of a schism can be joined after all, that does not go before messages, and its messages are marked until their senders' joins have come. A node may do a second ration of work.
