@@ -27,9 +27,9 @@ We counted the frames that crossed the pipe, second by second.
 ## What is left
 
 `scenarios/jams/small-pipe.toml` adds 24 guests to six small groups within five seconds, across half the pipe. Nothing there crosses twice without need, and the pipe is simply full: with acks and handshakes those groups
-offer it 490 kB in the time in which it carries 500, and 150 kB of that is hellos. It was late on SPLATE of seeds 1 to 8, where it had been on 12 of seeds 11 to 26.
+offer it 490 kB in the time in which it carries 500, and 150 kB of that is hellos. It was late on 7 of seeds 1 to 8, where it had been on 12 of seeds 11 to 26.
 
-These gained nothing, on six to ten seeds each: no brake at all; none on any frame about keys; a longer wait for answers in a jam; asking a member only once a second while listening; and no rounds across a jam while keys change.
+These gained nothing, on six to ten seeds each: no brake at all; none on any frame about keys; a longer wait for answers in a jam; asking a member only once a second while listening; no rounds across a jam while keys change; and fetching the leaves along with a merged ledger.
 **To try next.** Fewer hellos for each join. A member also fetches the same places again each time that its own keys change.
 
 ## Cost

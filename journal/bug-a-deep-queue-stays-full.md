@@ -42,8 +42,9 @@ sites, camps, channel and near-pipe kept every promise, in one run each. Nothing
 **What is left.**
 
 - After far-clinic's heal, 55 groups share the link with the backlog, which most members still fetch for themselves. It stays full for up to a minute, with a queue of 1 to 4 s.
-- Where the queue is short, a full link answers promptly or not at all, so the tries are given back. In `short-queues` the school's air is offered 130 to 150% for a minute, half of it acks and repeats.
-  With far-clinic's queue cut to 50 ms, the link is offered twice what it carries for as long.
+  In the first ten seconds a dozen pairs that are no bridges exchange the same ledger and epochs across it, and so does each guest, who has no map yet.
+- Where the queue is short, a full link answers promptly or not at all, so the tries are given back. [Most of that is mended](bug-a-short-queue-passes-for-distance.md), and the table above is from before.
+- **A single pair that joins two places of a large group can take minutes to find.** The sweep of another place is slow, since a quick one fills a thin link when that is mended.
 - On a bridged mesh the subnets say nothing. With a queue of seconds at slow-cell's access point, the p99 is 25 to 45 s.
 
 ## What was tried
@@ -59,14 +60,18 @@ One or two runs each, of far-clinic with 15 s to drain. Runs differ tenfold, so 
 | movers following their subnet, but five places | 9,124 and 9,260 |
 | both | 15 and 325 |
 
+These left far-clinic's heal where it was, at 9 to 28 s, on three to six seeds each: leaving keys across the link to the bridges for 5 s; leaving a far guest to its own subnet;
+putting keys first on every node that meets the queue, with no hellos or sweeps for groups whose keys have not changed; and slower tries behind a queue.
+Believing one late peer only up to a second of queue had the link offered twice what it carries after a move. Probing through relays when a subnet's tries are spent had those relays knock at it instead.
+
 Earlier, harsher settings of the brake at best halved what was left, and made `harsh.toml` collapse or a quarter of the small swarm seeds fail.
 Telling near peers of a jam was not tried, since one member's word would then slow the whole mesh.
 
 ## Cost
 
 No format changes. For a node that knows of over 36 people, a datagram that is lost between subnets is repeated later: by 0.8 s among 330, and by 1.4 s at most. A hello or an opening waits three times that.
-A peer there is found down, or missing, some seconds later, and a first message to a subnet waits for a handshake. Each node tries a silent subnet once in up to 5.4 s, so if a single pair is all that joins two subnets
-of a large group, that can take minutes to find. One member who answers a second late from another subnet is now taken for a jam, until someone else there answers promptly.
+A peer there is found down, or missing, some seconds later, and a first message to a subnet waits for a handshake. Each node tries a silent subnet once in up to 5.4 s, so a single pair
+that joins a small group across two subnets of a crowd takes longer to find. One member who answers a second late from another subnet is now taken for a jam, until someone else there answers promptly.
 
 ## Tests
 
@@ -74,8 +79,16 @@ of a large group, that can take minutes to find. One member who answers a second
 - `overlay`: `subnets_are_one_place_if_another_is_much_further`, `whoever_moves_to_a_subnet_that_lies_in_one_place_is_there_with_no_survey`, `a_silent_place_behind_a_thin_link_is_judged_by_a_few`,
   `a_gateway_does_not_survey_for_a_claim_that_only_says_who_is_missing`, `a_camp_is_far_though_the_nearer_trips_spread_over_several_access_points`.
 - `jams::a_thin_link_with_a_queue_of_seconds_drains` is the first case at half size.
-- What is left: `jams::known_issue_a_thin_link_with_a_queue_of_seconds_drains_in_ten`, `jams::known_issue_members_agree_in_ten_seconds_once_a_link_that_hundreds_share_is_mended`.
+- `jams::one_pair_joins_two_subnets_of_one_place`, `subnets::one_member_who_echoes_late_does_not_keep_hellos_from_the_rest_of_its_subnet`.
+- What is left: `jams::known_issue_one_pair_joins_two_places_of_a_large_group`, `jams::known_issue_a_thin_link_with_a_queue_of_seconds_drains_in_ten`, `jams::known_issue_members_agree_in_ten_seconds_once_a_link_that_hundreds_share_is_mended`.
 
 ## Attempts to break it
 
 A second reader found that `harsh.toml` took its lost acks for a deep queue, became patient with everyone, and missed the ten seconds again: 15.5 s on seed 1, against 8.4 without that rule.
+
+Two more attacks were real, and are mended.
+
+- One echo from a member who had slept for ten minutes kept hellos from its whole subnet, for twice as long. A queue now counts as 10 s at most, and after a single late peer the next try comes within 3 s.
+- The tries slowed the sweep between two subnets of one place. Among 120 members, a single pair was not found within 25 s on one seed of three. That sweep needs no tries now, and took 3.1 to 4.1 s on those seeds.
+
+A relay to a subnet whose tries are spent is still found, in 3 to 5 s in place of 2: `subnets::a_relay_to_another_subnet_is_found_though_the_tries_at_it_are_spent`.

@@ -55,6 +55,6 @@ may take a minute to be found. In a jam nobody is found down. A member can feign
 
 A second reader found that four members behind a satellite hop kept the brake on for good, which made the p99 11.5 s in place of 0.9. A peer's own round trips now count, and it is 0.9 s again.
 The same reader saw that one member can be both witnesses, from two ports. That is still so.
-And `near-pipe.toml` missed the ten seconds on seed 4102, with a p99 of 21 s, where it held without the brake. That is [still open](bug-a-backlog-crosses-a-thin-pipe-many-times.md).
+And `near-pipe.toml` missed the ten seconds on seed 4102, with a p99 of 21 s, where it held without the brake. That is [partly fixed](bug-a-backlog-crosses-a-thin-pipe-many-times.md).
 On seeds 4101 to 4106 near-pipe's p99 was 1.7 to 21 s with the brake, and 0.15 to 3.3 s without. On four of them it gained nothing to size a sign by the ack's own trip, and three were late when lost acks gave no signs.
 Among 110 members, four who lose 40% were not held back. Four who are 600 ms away each way still are: the p99 doubles, to 2.5 and 4.6 s. With two who answer 4 s late, a split of the others still healed within 2 s. Each of those ran on two seeds.

@@ -60,9 +60,7 @@ pub struct Brake {
     /// When an answer last met a queue, and until when the deepest may stand.
     queued_at: Option<Instant>,
     deep_until: Instant,
-    /// When one that was deep was last borne out.
-    deep_at: Option<Instant>,
-    /// When a round trip last took so long itself, with no lost ack to explain it.
+    /// When a round trip last took many times what most do, with no lost ack to explain it.
     slow_at: Option<Instant>,
     /// Where the last sign came from, and the last from anywhere else.
     witnesses: [Option<(SocketAddr, Instant)>; 2],
@@ -93,15 +91,16 @@ impl Brake {
         now < self.deep_until
     }
 
-    /// Whether that has been so in the last minutes.
+    /// Whether there has been a jam in the last minutes, with a queue far longer than the way.
     pub fn recalls_deep_queue(&self, now: Instant) -> bool {
         let is_recent = |at: Option<Instant>| at.is_some_and(|at| now - at < tuning::JAM_MEMORY);
-        is_recent(self.deep_at) && is_recent(self.slow_at)
+        is_recent(self.jammed_at) && is_recent(self.slow_at)
     }
 
     /// A round trip has been timed, where most take no less than the `floor`.
     pub fn on_trip(&mut self, now: Instant, trip: Duration, floor: Duration) {
-        if trip > tuning::DEEP_QUEUE + floor * tuning::DEEP_FLOORS {
+        let (least, floors) = tuning::DEEP_TRIP;
+        if trip > least + floor * floors {
             self.slow_at = Some(now);
         }
     }
@@ -187,9 +186,6 @@ impl Brake {
         // One peer who is slow, or makes out that it is, is no jam. Nor is loss with no queue.
         let has_queue = self.queued_at.is_some_and(|at| now - at < tuning::WITNESS_MEMORY);
         self.is_borne_out = self.note_witness(now, from) && has_queue;
-        if self.is_borne_out && late > tuning::DEEP_QUEUE {
-            self.deep_at = Some(now);
-        }
         let most = match self.is_borne_out {
             true => tuning::MOST_LEVEL,
             false if has_queue => tuning::LONE_LEVEL,
@@ -233,6 +229,7 @@ mod tests {
     fn late_answers_on_a_long_way_are_not_remembered_as_a_deep_queue() {
         let is_recalled = |floor_ms| {
             let (mut brake, now, second) = (Brake::default(), Instant(0), Duration::from_secs(1));
+            brake.set_crowd(300);
             for port in [1, 2] {
                 brake.on_trip(now, second, Duration::from_millis(floor_ms));
                 brake.on_sign(now, ([10, 0, 0, 1], port).into(), second);
@@ -240,5 +237,15 @@ mod tests {
             brake.recalls_deep_queue(now)
         };
         assert_eq!([4, 160].map(is_recalled), [true, false]);
+    }
+
+    #[test]
+    fn a_jam_behind_a_queue_of_many_short_ways_is() {
+        let (mut brake, now, ms) = (Brake::default(), Instant(0), Duration::from_millis);
+        brake.set_crowd(300);
+        brake.on_trip(now, ms(120), ms(4));
+        assert!(!brake.recalls_deep_queue(now));
+        [1, 2].into_iter().for_each(|it| brake.on_sign(now, ([10, 0, 0, 1], it).into(), ms(300)));
+        assert!(brake.recalls_deep_queue(now));
     }
 }

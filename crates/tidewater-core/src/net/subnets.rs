@@ -25,6 +25,8 @@ struct Record {
     floor: Option<Duration>,
     /// How much longer the last answer took, and when it came.
     excess: (Duration, Instant),
+    /// Who gave it, if it was late, and whether anyone else has been since the last prompt one.
+    witness: Option<(SocketAddr, bool)>,
 }
 
 impl Record {
@@ -65,11 +67,16 @@ impl Subnets {
         self.is_routed = self.records.iter().any(is_measured);
     }
 
+    /// Whether they are more than the few who fill no link.
+    pub fn is_crowd(&self) -> bool {
+        self.crowd > 0
+    }
+
     /// Whether there may be a thin link on the way. One large network is often many /24s.
     pub fn is_far(&self, subnet: Subnet) -> bool {
         let floor = |subnet| self.records.get(subnet)?.floor;
         let nearest = || self.home.iter().filter_map(floor).min().unwrap_or_default();
-        self.crowd > 0
+        self.is_crowd()
             && !self.home.is_empty()
             && !self.home.contains(&subnet)
             && floor(&subnet).is_none_or(|it| it > nearest() + tuning::FURTHER)
@@ -109,6 +116,10 @@ impl Subnets {
         let Some(record) = self.records.get(&subnet) else { return self.unheard_at };
         let Tries { count, last_at } = record.tries[bet as usize];
         if let Some((queue, until)) = record.queue(last_at) {
+            // One peer may only have been asleep, which the next answer will show.
+            let (is_lone, at) = (matches!(record.witness, Some((_, false))), record.excess.1);
+            let soon = (is_lone && last_at <= at).then_some(at + tuning::SECOND_WITNESS_WAIT);
+            let until = soon.map_or(until, |soon| soon.min(until));
             // All that meet a queue probably meet the same, and share the pace that it allows.
             let queued = self.records.values().filter(|it| it.queue(last_at).is_some()).count();
             return until.min(last_at + queue * tuning::QUEUES_PER_TRY * queued as u32);
@@ -132,14 +143,17 @@ impl Subnets {
     }
 
     /// Something has been answered from there, after this `trip` if that is known.
-    pub fn on_answer(&mut self, now: Instant, subnet: Subnet, bet: Bet, trip: Option<Duration>) {
+    pub fn on_answer(&mut self, now: Instant, from: SocketAddr, bet: Bet, trip: Option<Duration>) {
+        let subnet = Subnet::of(from);
         let is_far = self.is_far(subnet);
         let record = self.record(subnet);
         let count = &mut record.tries[bet as usize].count;
         *count = count.saturating_sub(1);
         let Some(trip) = trip else { return };
         let floor = record.floor.unwrap_or(tuning::LONGEST_UNMEASURED_TRIP).min(trip);
-        let excess = (trip - floor) * u32::from(is_far);
+        let excess = (trip - floor).min(tuning::DEEPEST_QUEUE) * u32::from(is_far);
+        let is_borne_out = record.witness.is_some_and(|(last, was)| was || last != from);
+        record.witness = (excess > tuning::LATE).then_some((from, is_borne_out));
         (record.floor, record.excess) = (Some(floor), (excess, now));
         if is_far && excess < tuning::LATE / 2 {
             (record.tries, self.unheard_at) = Default::default();

@@ -78,6 +78,8 @@ struct Member {
     has_moved: bool,
     /// Whether it was in this node's place when it was last not missing.
     was_at_home: bool,
+    /// Whether it had another label than this node when all was last calm.
+    was_apart: bool,
 }
 
 /// One group's places.
@@ -110,6 +112,24 @@ impl Places {
     /// Whether someone who is missing went missing from this node's own place.
     pub fn was_at_home(&self, person: PersonId) -> bool {
         self.members.get(&person).is_some_and(|member| member.was_at_home)
+    }
+
+    /// Whether someone was of another place when all was last calm, and nothing has changed that.
+    pub fn was_apart(&self, me: PersonId, person: PersonId) -> bool {
+        let is_apart = |it: &Member| it.was_apart && !it.has_moved && it.label != self.label(me);
+        self.members.get(&person).is_some_and(is_apart)
+    }
+
+    /// No partition or jam has had a part in the present labels.
+    pub fn note_calm(&mut self, me: PersonId) {
+        let own = self.label(me);
+        for member in self.members.values_mut() {
+            member.was_apart = own != UNCLAIMED && ![UNCLAIMED, own].contains(&member.label);
+        }
+    }
+
+    fn label(&self, person: PersonId) -> Label {
+        self.members.get(&person).map_or(UNCLAIMED, |member| member.label)
     }
 
     /// Everyone, in order of ID, with their place.
@@ -156,11 +176,10 @@ impl Places {
 
     /// The labels of those in a roster who have one.
     pub fn claims(&self, me: PersonId, roster: &Roster) -> Vec<Claim> {
-        let label = |person| self.members.get(&person).map_or(UNCLAIMED, |member| member.label);
         let mut labels = BTreeMap::<Label, Vec<u16>>::new();
         (0..)
             .zip(roster.iter())
-            .for_each(|(at, &it)| labels.entry(label(it)).or_default().push(at));
+            .for_each(|(at, &it)| labels.entry(self.label(it)).or_default().push(at));
         labels.remove(&UNCLAIMED);
         let claim = |(it, members): (Label, Vec<u16>)| {
             let missing = self.missing.iter().filter(|_| it == self.of(me));

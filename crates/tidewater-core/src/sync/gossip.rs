@@ -55,6 +55,8 @@ pub struct Gossip {
     interval: Duration,
     /// When there was last anything new to tell.
     pub news_at: Instant,
+    /// When that was last a change of keys.
+    pub keys_at: Option<Instant>,
     /// When a message last came.
     pub message_at: Option<Instant>,
     /// Whether some news of keys has been fetched, and is yet to be passed on.
@@ -73,6 +75,7 @@ impl Gossip {
             round_at: now,
             interval: Duration::ZERO,
             news_at: now,
+            keys_at: None,
             message_at: None,
             has_rumour: false,
             rumoured: Vec::new(),

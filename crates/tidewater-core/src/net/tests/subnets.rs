@@ -93,6 +93,51 @@ fn someone_who_has_moved_to_another_subnet_is_not_dialled_by_all_who_hear_of_it(
     assert_eq!(mesh.frames(0), [[7]]);
 }
 
+/// The first node is sounded from the other subnet, and sleeps so long before it echoes.
+fn after_a_late_echo(sleep: Duration) -> Mesh {
+    let (mut mesh, _) = routed(200);
+    mesh.nets[FAR].sound(mesh.ids[0], mesh.addresses[0], 0);
+    mesh.nets[FAR].tick(mesh.now);
+    let knock = mesh.nets[FAR].poll_transmit(mesh.now).unwrap();
+    mesh.run(sleep);
+    mesh.plan(mesh.now, Step::Arrive(FAR, 0, knock.bytes));
+    mesh.run(s(1));
+    mesh
+}
+
+#[test]
+fn one_member_who_echoes_late_does_not_keep_hellos_from_the_rest_of_its_subnet() {
+    for sleep in [s(20), s(600)] {
+        let mut mesh = after_a_late_echo(sleep);
+        let hello = || Outgoing { is_digest: true, ..outgoing(vec![7]) };
+        (1..=3).for_each(|node| mesh.send_with(FAR, node, hello()));
+        mesh.run(s(4));
+        assert!((1..=3).all(|node| mesh.frames(node) == [[7]]), "{sleep:?}");
+        assert!(mesh.nets[FAR].jam(mesh.now) != Jam::Present);
+    }
+}
+
+/// The seconds in which a node that is cut off from the other subnet finds a relay to someone there.
+fn time_to_find_a_relay(crowd: usize) -> Option<usize> {
+    let (mut mesh, _) = routed(200);
+    mesh.shared = None;
+    mesh.nets.iter_mut().for_each(|net| net.set_crowd(crowd));
+    mesh.cut(|from, to| crosses(from, to) && from.max(to) == FAR);
+    let is_found = |_| {
+        (0..FAR).for_each(|far| mesh.send(FAR, far, Class::Live, vec![1]));
+        mesh.seek(FAR, 0);
+        mesh.run(s(1));
+        !mesh.frames(0).is_empty()
+    };
+    (0..30).position(is_found)
+}
+
+#[test]
+fn a_relay_to_another_subnet_is_found_though_the_tries_at_it_are_spent() {
+    let times = [100, 300, 500].map(time_to_find_a_relay);
+    assert!(times.iter().all(|it| it.is_some_and(|it| it < 8)), "{times:?}");
+}
+
 impl Mesh {
     fn heard_within(&self, node: usize, peer: usize, time: Duration) -> bool {
         self.nets[node].heard_at(self.ids[peer]).is_some_and(|at| self.now - at < time)
