@@ -105,6 +105,7 @@ impl Whole {
             ledger: Offer { heads: self.heads(), ..Offer::default() }.digest(),
             leaves: [0; 16],
             refreshes: 0,
+            clock: 0,
             places: Default::default(),
             head: None,
             tally: Default::default(),

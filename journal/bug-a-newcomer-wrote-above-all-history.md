@@ -1,0 +1,35 @@
+# A newcomer's first messages stood above all of the history
+
+**Fixed.** Wrong answer. Found by a tester of the clients.
+
+## How it showed
+
+Base wrote 15 lines and added Boat 1, who wrote "We are taking water". On every older member's page, and in every export, that came first. It took no fault.
+Someone who was invited again wrote where they had left off.
+
+## Cause
+
+The logical clock rose only by messages that were shown, and nobody is shown those from before their join.
+
+## Fix
+
+A hello to a member bears its sender's clock. A node takes it over from a member if it has no seat or is a newcomer who still listens, or if the two have the same tally:
+the difference then comes of messages that it will never be shown. Otherwise it fetches those, which would all count as late above whatever its user wrote meanwhile.
+The clock in the hello that tells a joiner of the group waits until the ledger shows that its sender is a member.
+
+Hellos take a clock no further than 2^40. A member who lies can put it there once, and until that has spread, devices may order a few messages differently.
+A floor that each reader chose for itself would have done so without a liar.
+
+A message that is written before any hello has come under the new seat still has the old clock. Someone who is invited again can do that for a moment.
+
+## Cost
+
+A hello has one to three more bytes. No message changes.
+
+## Tests
+
+`newcomers::a_newcomer_who_writes_as_soon_as_it_has_a_seat_stands_below_the_history`, `so_does_one_who_has_started_again_since_with_nobody_in_reach` and `so_does_someone_who_is_invited_again`.
+
+## Attempts to break it
+
+None yet.
