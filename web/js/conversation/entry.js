@@ -48,6 +48,8 @@ function looks({ group, entry, continues, followsGap, startsUnread, found }) {
     who(group, message.sender),
     Boolean(verified),
     is_lost,
+    message.after_removal,
+    entry.quoted?.after_removal,
     entry.quoted && who(group, entry.quoted.sender),
     mentions.length > 0 && listOf(group, mentions),
     markOf(group, entry)?.short,

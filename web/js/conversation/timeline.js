@@ -16,12 +16,17 @@ import { Viewport } from "./viewport.js";
 
 /** How long an entry is in view before it counts as read. */
 const READ_AFTER_MS = 250;
-const END = { end: true };
+
+/** The end as it was at this arrival. The user can't have meant to skip what has come since. */
+const endAsOf = (since) => ({ since });
+
+const isNewSince = (since) => (entry) => entry.unread && !entry.late && entry.arrival > since;
+const firstNew = (page, since) => page.entries.find(isNewSince(since))?.place;
 
 export class Timeline extends Component {
   state = { page: null, found: null };
   scroller = createRef();
-  /** Where the user asked to go: `END`, `{ place, atTop }` or `{ message }`. */
+  /** Where the user asked to go: `{ since }`, `{ place }` or `{ message }`. */
   destination = null;
   /** The destination of the page that is about to be drawn. */
   arriving = null;
@@ -29,16 +34,19 @@ export class Timeline extends Component {
   following = false;
   /** Places that have been in view, for as long as the page still calls them unread. */
   seen = new Set();
+  /** Places of unread entries that landed above what was in view. The node is to call them late. */
+  missed = new Set();
+  /** The latest arrival that has been looked at for those. */
+  checkedAsOf = null;
 
-  constructor({ group, conversation }) {
+  constructor({ group }) {
     super();
     this.path = `/app/conversations/${group.id}`;
-    this.firstUnread = conversation.first_unread;
-    this.destination = this.firstUnread ? { place: this.firstUnread, atTop: true } : END;
+    this.destination = endAsOf(0);
     if (state.route.message) this.destination = { message: state.route.message };
   }
 
-  showEnd = () => this.travel(END);
+  showEnd = () => this.travel(endAsOf(this.state.page?.as_of ?? 0));
   showMessage = (message) => this.travel({ message });
 
   travel(destination) {
@@ -49,11 +57,15 @@ export class Timeline extends Component {
   load = coalesced(async () => {
     const { destination } = this;
     if (!destination && !this.viewport.isShown) return;
-    const { place, message } = destination ?? { place: this.viewport.middle?.dataset.place };
+    const { place, message, since } = destination ?? { place: this.viewport.middle?.dataset.place };
     const page = await api
-      .get(`${this.path}/entries`, { around: place, message })
+      .get(`${this.path}/entries`, { around: place, message, new_since: since?.toString() })
       .catch(() => null);
     if (!page || destination !== this.destination) return;
+    if (!this.state.page) {
+      this.firstUnread = message ? this.props.conversation.first_unread : firstNew(page, 0);
+      this.checkedAsOf = page.as_of;
+    }
     this.destination = null;
     this.arriving = destination;
     this.setState(destination ? { page, found: message } : { page });
@@ -84,15 +96,26 @@ export class Timeline extends Component {
     if (this.arriving) this.arrive(this.arriving);
     else if (this.following) this.follow();
     this.arriving = null;
+    this.noteMissed();
     this.look();
   }
 
-  arrive({ end, place, atTop, message }) {
-    const { entries } = this.state.page;
-    const target = place ?? entries.find((entry) => messageOf(entry)?.id === message)?.place;
-    if (end || !target) this.viewport.toEnd();
-    else if (atTop) this.viewport.toEnd(target);
-    else this.viewport.toRow(target);
+  arrive({ since, place, message }) {
+    const { page } = this.state;
+    if (since !== undefined) return this.viewport.toTop(firstNew(page, since));
+    const target = place ?? page.entries.find((entry) => messageOf(entry)?.id === message)?.place;
+    if (target) this.viewport.toRow(target);
+    else this.viewport.toEnd();
+  }
+
+  /** To see what is below an entry makes it read, unless it is late. So these must be. */
+  noteMissed() {
+    if (!this.viewport.isShown) return;
+    const { entries, as_of } = this.state.page;
+    for (const { place } of entries.filter(isNewSince(this.checkedAsOf))) {
+      if (this.viewport.isAbove(place)) this.missed.add(place);
+    }
+    this.checkedAsOf = as_of;
   }
 
   /** Moves towards the end, but never past something new that the user has not had in view. */
@@ -117,17 +140,18 @@ export class Timeline extends Component {
     const inView = viewport.places();
     const unread = page.entries.filter((entry) => entry.unread).map((entry) => entry.place);
     this.seen = new Set(unread.filter((place) => inView.has(place) || this.seen.has(place)));
-    if (this.seen.size > 0) this.readTimer ??= setTimeout(this.markRead, READ_AFTER_MS);
+    if (this.seen.size + this.missed.size > 0)
+      this.readTimer ??= setTimeout(this.markRead, READ_AFTER_MS);
   };
 
   markRead = async () => {
-    const marks = { seen: [...this.seen], as_of: this.state.page.as_of };
+    const marks = { seen: [...this.seen], missed: [...this.missed], as_of: this.checkedAsOf };
     try {
       await api.post(`${this.path}/read`, marks);
-
+      marks.missed.forEach((place) => this.missed.delete(place));
       await refresh();
     } catch {
-      // They stay in `seen`, and go with the next look.
+      // They stay where they are, and go with the next look.
     }
     this.readTimer = null;
   };

@@ -72,6 +72,11 @@ export class Viewport {
     this.box.scrollTop = Math.max(this.box.scrollTop, stop);
   }
 
+  /** The same from anywhere, and so perhaps upwards. */
+  toTop(place) {
+    this.box.scrollTop = this.row(place)?.offsetTop ?? this.box.scrollHeight;
+  }
+
   toRow(place) {
     this.box.scrollTop = this.row(place)?.offsetTop - this.box.clientHeight / 4;
   }

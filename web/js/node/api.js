@@ -122,9 +122,12 @@ async function send(method, path, body) {
     if ((await credential()) !== sentWith) return send(method, path, body);
   }
   const { error, message = response.statusText } = await response.json().catch(() => ({}));
-  const sentence = `${message.replace(/^./, (first) => first.toUpperCase())}.`;
-  throw new ApiError(response.status, t.errors[error] ?? sentence);
+  throw new ApiError(response.status, wordsFor({ error, message }));
 }
+
+/** What to tell the user of a problem that the node has named. */
+export const wordsFor = ({ error, message }) =>
+  t.errors[error] ?? `${message.replace(/^./, (first) => first.toUpperCase())}.`;
 
 async function call(method, path, body) {
   const response = await request(method, path, body);

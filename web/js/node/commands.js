@@ -3,7 +3,7 @@
 import { go } from "../state.js";
 import { messageOf } from "../words/entries.js";
 import { faceOf } from "../words/people.js";
-import { api, request } from "./api.js";
+import { api, request, wordsFor } from "./api.js";
 import { refreshAll } from "./follow.js";
 
 const EXTENSIONS = { text: "txt", csv: "csv", json: "jsonl" };
@@ -30,7 +30,10 @@ export async function inviteAgain(group, people) {
 }
 
 /** Brings back these of the people whom a lost device put out, and gives up on the others. */
-export const bringBack = (group, people) => api.post(`/groups/${group.id}/returns`, { people });
+export async function bringBack(group, people) {
+  const { refused } = await api.post(`/groups/${group.id}/returns`, { people });
+  if (refused) throw new Error(wordsFor(refused));
+}
 
 /** Saves a whole conversation as a file. */
 export async function exportConversation(group, format) {

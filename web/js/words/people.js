@@ -35,7 +35,17 @@ export const tagOf = (id) => state.lookalikes.people[id] ?? state.lookalikes.gro
 export const labelOf = ({ id, name }, tag = tagOf(id)) =>
   isolated(name) + (tag ? `\u00a0#${tag}` : "");
 
-export const nameOf = (group, id) => labelOf(personIn(group, id) ?? { id, name: id.slice(0, 8) });
+/** By group: those who were shown without a name, and whether the node has been asked for one. */
+export const unnamed = new Map();
+
+export function nameOf(group, id) {
+  const person = personIn(group, id) ?? state.longGone[id];
+  if (!person && group) {
+    if (!unnamed.has(group.id)) unnamed.set(group.id, new Map());
+    if (!unnamed.get(group.id).has(id)) unnamed.get(group.id).set(id, false);
+  }
+  return labelOf(person ?? { id, name: id.slice(0, 8) });
+}
 
 /** What my organisation says that someone does. */
 export const roleOf = ({ verified: { role, is_officer } }) =>

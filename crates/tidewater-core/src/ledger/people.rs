@@ -54,6 +54,13 @@ impl People {
         self.profiles.values()
     }
 
+    /// Those who have left, and are only on the disk.
+    pub fn long_gone(&self, records: &Records) -> Vec<Signed<Profile>> {
+        let rows: Vec<(Signed<Profile>, Seat)> = records.scan(&self.key("former"), usize::MAX);
+        let profiles = rows.into_iter().map(|(profile, _)| profile);
+        profiles.filter(|it| !self.told.contains_key(&it.person)).collect()
+    }
+
     pub fn strangers(&self) -> usize {
         self.strangers.len()
     }

@@ -17,7 +17,7 @@ use super::{
     index::{Entry, Place},
 };
 use crate::{
-    api::{Api, Path, Problem, Query, Routes, groups},
+    api::{Api, Path, Problem, Query, Routes, groups, people::long_gone_from},
     names::{Lookalikes, breaks_layout, one_line},
 };
 
@@ -56,8 +56,7 @@ struct Names {
 
 impl Names {
     fn of(&self, person: &PersonId) -> String {
-        let name = self.people.get(person).map_or("", String::as_str);
-        one_line(name)
+        self.people.get(person).map_or_else(|| format!("{person:?}"), |name| one_line(name))
     }
 }
 
@@ -75,7 +74,8 @@ async fn export(
     let all = api.node.read(groups::all).await?;
     let group = Lookalikes::among(&api.identity, &all, []).label(group);
     let people = group.members.into_iter().chain(group.former);
-    let people = people.map(|person| (person.id, person.name)).collect();
+    let long_gone = long_gone_from(&api, id).await?.into_iter().map(|it| (it.id, it.name));
+    let people = long_gone.chain(people.map(|person| (person.id, person.name))).collect();
     let names = Arc::new(Names { group: group.name, people });
     let chunks = stream::try_unfold(Place::START, move |after| {
         let (keeper, names) = (keeper.clone(), names.clone());

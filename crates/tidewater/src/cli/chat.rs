@@ -22,6 +22,7 @@ use crate::{
         groups::Done,
         messages::{Accepted, Draft},
         node::Me,
+        people::LongGone,
     },
     client::Client,
 };
@@ -108,8 +109,22 @@ pub fn events(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
 
 pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
     let (mut names, mut ahead) = (Names::default(), HashSet::new());
+    let mut unsealed = HashMap::new();
     each_event(args, client, |event| {
+        if let Happening::Accepted(it @ Message { epoch: None, .. }) = &event.what {
+            unsealed.insert(it.id, it.content.text.replace('\n', "\n    "));
+        }
         let (sender, line) = match &event.what {
+            Happening::Delivery(Delivery { id, state: DeliveryState::Unsent, .. }) => {
+                let text = unsealed.remove(id).unwrap_or_else(|| id.to_string());
+                (me(client)?, format!("(NOT SENT, SINCE YOU ARE NO MEMBER ANY MORE) {text}"))
+            }
+            Happening::Delivery(it) => {
+                if !matches!(it.state, DeliveryState::Waiting(_)) {
+                    unsealed.remove(&it.id);
+                }
+                return Ok(());
+            }
             Happening::Shown(it) | Happening::Accepted(it) if ahead.remove(&it.id) => {
                 (it.sender, format!("(again, now in its turn) {}", describe(it)))
             }
@@ -231,6 +246,10 @@ impl Names {
         if !self.groups.contains_key(&group) || !self.people.contains_key(&person) {
             let groups = lookup::groups(client)?;
             self.people.extend(lookup::everyone(&groups).map(|it| (it.id, it.name.clone())));
+            if !self.people.contains_key(&person) && groups.iter().any(|it| it.id == group) {
+                let gone: Vec<LongGone> = client.get(&format!("/v1/groups/{group}/long-gone"))?;
+                gone.into_iter().for_each(|it| _ = self.people.entry(it.id).or_insert(it.name));
+            }
             self.people.entry(person).or_insert_with(|| short(person));
             for group in groups {
                 let mark = if group.is_request { "A STRANGER'S REQUEST: " } else { "" };

@@ -20,6 +20,9 @@ use super::{
 /// Messages that cross in the air land this many ticks of the clock back, a line or two above
 /// the end. That is ordinary, and not worth calling late.
 pub(super) const CROSSING_TICKS: i64 = 1;
+/// But a crowd can answer in one tick. Up to this far back a page has the entry, and can tell
+/// whether it was in view.
+const MOST_CROSSED: i64 = window::HALF_PAGE as i64 / 2;
 
 /// A group, as the list of groups shows it.
 #[derive(Debug, Serialize, ToSchema)]
@@ -92,7 +95,31 @@ pub(super) fn conversation(db: &Index, group: GroupId) -> Result<Conversation> {
 /// Whether a message that arrives now lands where the user has already read.
 pub(super) fn is_late(db: &Index, conv: i64, place: Place) -> Result<bool> {
     let mut mark = db.sql("SELECT read_mark FROM conversation WHERE number = ?")?;
-    Ok(mark.query_one([conv], |row| row.get::<_, i64>(0))? - place.clock > CROSSING_TICKS)
+    let mark: i64 = mark.query_one([conv], |row| row.get(0))?;
+    let below = "SELECT 1 FROM entry INDEXED BY in_order
+        WHERE conv = ?1 AND clock BETWEEN ?2 AND ?3 AND (clock, turn) > (?2, ?4) AND NOT unread
+        LIMIT 1 OFFSET ?5";
+    Ok(mark - place.clock > CROSSING_TICKS
+        || place.clock <= mark
+            && db.sql(below)?.exists(params![conv, place.clock, mark, place.turn, MOST_CROSSED])?)
+}
+
+pub(super) fn mark_late(db: &Index, conv: i64, missed: &[Place]) -> Result<()> {
+    let mut one =
+        db.sql("UPDATE entry SET late = 1 WHERE conv = ? AND clock = ? AND turn = ? AND unread")?;
+    missed.iter().try_for_each(|it| one.execute(params![conv, it.clock, it.turn]).map(drop))
+}
+
+pub(super) fn first_new(db: &Index, conv: i64, as_of: i64) -> Result<Option<Place>> {
+    let sql = "SELECT clock, turn FROM entry INDEXED BY unread_on_time
+        WHERE conv = ? AND unread AND NOT late AND arrival > ? ORDER BY clock, turn LIMIT 1";
+    db.sql(sql)?.query_one([conv, as_of], Place::read).optional()
+}
+
+/// The user has read this far, or written.
+pub(super) fn raise(db: &Index, conv: i64, place: Place) -> Result<()> {
+    let sql = "UPDATE conversation SET read_mark = max(read_mark, ?) WHERE number = ?";
+    db.sql(sql)?.execute([place.clock, conv]).map(drop)
 }
 
 pub(super) fn count_unread(db: &Index, conv: i64, change: i64) -> Result<()> {
@@ -121,6 +148,5 @@ pub(super) fn mark(db: &Index, conv: i64, seen: &[Place], as_of: i64) -> Result<
         marked += one.execute(params![conv, place.clock, place.turn])?;
     }
     count_unread(db, conv, -(marked as i64))?;
-    let sql = "UPDATE conversation SET read_mark = max(read_mark, ?) WHERE number = ?";
-    db.sql(sql)?.execute([furthest.clock, conv]).map(drop)
+    raise(db, conv, *furthest)
 }

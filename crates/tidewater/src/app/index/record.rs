@@ -71,6 +71,10 @@ fn message(db: &Index, conv: i64, cursor: u64, message: &Message, unread: bool) 
         .sql("INSERT INTO entry (conv, clock, turn, what, unread, late) VALUES (?, ?, ?, ?, ?, ?)")?
         .insert(params![conv, place.clock, place.turn, what, unread, late])?;
     pins::note(db, arrival, message)?;
+    // One that has an epoch already has come back after a lost disk, with others' messages to follow.
+    if !unread && message.epoch.is_none() {
+        read_marks::raise(db, conv, place)?;
+    }
     read_marks::count_unread(db, conv, unread.into())
 }
 

@@ -12,7 +12,7 @@ CREATE TABLE conversation (
     number    INTEGER PRIMARY KEY,
     grp       BLOB NOT NULL UNIQUE,
     unread    INTEGER NOT NULL DEFAULT 0, -- counting 100,000 after every event would be the app's main cost
-    read_mark INTEGER NOT NULL DEFAULT 0  -- the clock of the furthest place that the user has read
+    read_mark INTEGER NOT NULL DEFAULT 0  -- the clock of the furthest place that the user has read or written
 );
 
 -- There is one for every message that the node holds, so each byte here counts.
@@ -30,6 +30,7 @@ CREATE TABLE entry (
     asks     INTEGER NOT NULL DEFAULT 0, -- anyone for acknowledgement
     for_me   INTEGER NOT NULL DEFAULT 0, -- it mentions or asks the user
     cleared  INTEGER NOT NULL DEFAULT 0, -- of the mark that its event has
+    answered INTEGER NOT NULL DEFAULT 0, -- the user has acknowledged it
     pin      TEXT,              -- JSON
     also     TEXT               -- JSON
 );

@@ -485,3 +485,32 @@ fn no_scrap_of_a_draft_is_left_in_the_files_once_it_is_empty_or_its_group_delete
         assert!(!has_scrap(n), "draft {n}");
     }
 }
+
+#[test]
+fn an_order_that_was_acknowledged_while_it_was_marked_is_not_pinned_once_it_is_cleared() {
+    let asking = Content { acknowledge: Some(Addressees::Everyone), ..Content::default() };
+    let order = saying(2, "order", asking);
+    for clear in [Happening::Cleared, Happening::Shown] {
+        let suspect = Happening::Ahead(Message { after_removal: true, ..order.clone() });
+        let acknowledged = Happening::Acknowledged(Acknowledgement { id: order.id, by: ME });
+        assert_eq!(Fixture::with([suspect, acknowledged, clear(order.clone())]).pinned(), [""; 0]);
+    }
+}
+
+#[test]
+fn what_lands_above_the_users_own_lines_is_late_unless_those_have_only_come_back() {
+    for (epoch, late) in [(None, 1), (Some(EpochId::default()), 0)] {
+        let mine = |clock| Happening::Accepted(Message { epoch, ..message(1, clock, "mine") });
+        let mut fixture = Fixture::with((1..=15).map(mine));
+        fixture.add([shown(2, 1, "taking water")]);
+        assert_eq!(fixture.unread_and_late(), (1, late));
+    }
+}
+
+#[test]
+fn what_lands_above_a_crowds_answers_is_late_although_all_have_one_clock() {
+    let mut fixture = Fixture::with((2..200).map(|team| shown(team, 2, "all fine")));
+    fixture.see(&fixture.end(), window::HALF_PAGE - 1);
+    fixture.add([shown(1, 2, "trapped")]);
+    assert_eq!(fixture.unread_and_late(), (1, 1));
+}

@@ -1,0 +1,49 @@
+//! What the app and the command line say of groups and people that are gone.
+
+use serde_json::{Value, json};
+use tidewater_core::api::{DeliveryState, Standing};
+
+use crate::harness::{Node, eventually, refusal};
+
+#[test]
+fn a_deleted_group_gives_no_entries_while_it_stays_on_the_disk_for_others() {
+    let [base, boat, mut medic] = [(); 3].map(|()| Node::start());
+    let group = base.found(&[&boat, &medic]);
+    boat.accept(group);
+    medic.kill();
+    base.send(group, "old secret");
+    boat.await_inbox(&["old secret"]);
+    boat.cli(&["group", "leave", "ops"]);
+    eventually("it is out", || boat.group(group).unwrap().standing == Standing::Out);
+    boat.cli(&["group", "delete", "ops"]);
+
+    let path = format!("/v1/app/conversations/{group}");
+    let seen = json!({ "seen": [], "as_of": 0 });
+    assert_eq!(refusal(boat.api.get::<Value>(&format!("{path}/entries"))), "404 unknown_group");
+    assert_eq!(refusal(boat.api.post::<Value>(&format!("{path}/read"), seen)), "404 unknown_group");
+}
+
+#[test]
+fn a_message_that_was_never_sent_does_not_read_like_one_that_was() {
+    let [mut base, mut boat] = [(); 2].map(|()| Node::start());
+    let group = base.found(&[&boat]);
+    boat.accept(group);
+    let person = boat.me().id.to_string();
+    boat.stop();
+    base.cli(&["group", "remove", "ops", &person]);
+    base.stop();
+    boat.start_again();
+    let id = boat.send(group, "help us");
+    base.start_again();
+    eventually("it is unsent", || boat.delivery(group, id).state == DeliveryState::Unsent);
+    assert!(boat.cli(&["read"]).ends_with("(NOT SENT, SINCE YOU ARE NO MEMBER ANY MORE) help us"));
+    assert!(boat.cli(&["roll-call", "ops", &id.to_string()]).starts_with("Not sent to 1"));
+}
+
+#[test]
+fn expiry_is_not_turned_off_by_a_body_that_names_no_time() {
+    let base = Node::start();
+    let path = format!("/v1/groups/{}/keep", base.found(&[]));
+    assert!(refusal(base.api.put::<Value>(&path, json!({}))).starts_with("4"));
+    base.api.put::<Value>(&path, json!({ "keep_s": null })).unwrap();
+}

@@ -1,0 +1,27 @@
+# Old messages lost their sender's name
+
+**Fixed.** Wrong answer. Found by a tester of the clients.
+
+## How it showed
+
+Someone wrote a message and left, and 400 others came and went. On a node that had been there all along, the CSV export then had an empty sender, Search did not find the name, and `tidewater read` gave an ID.
+
+## Cause
+
+All took names from a group's `members` and `former`, which has only the latest to have left. The others were on the disk, and nothing read them.
+
+## Fix
+
+`GET /v1/groups/{group}/long-gone` gives them. The page and the command line ask when they lack a name, and the export and Search always do. An export gives the start of the ID where there is no name.
+
+## Cost
+
+A search for words, and an export, read one row for everyone who has left.
+
+## Tests
+
+`web/tests/turnover.test.js`.
+
+## Attempts to break it
+
+None yet.
