@@ -6,6 +6,8 @@ import { api, coalesced, sleep } from "./api.js";
 import { hasTicket } from "./pass.js";
 
 const RETRY_MS = 1000;
+/** As a rule the node takes a message at once. One that it has not by now is shown, and stored. */
+const SLOW_MS = 1000;
 /** How often, and how many times at most, a message looks whether its sender's joiners are in. */
 const JOIN_LOOK_MS = 100;
 const MOST_JOIN_LOOKS = 30;
@@ -15,10 +17,20 @@ const STORED = "unsent-";
 
 export function send(group, content) {
   const key = crypto.getRandomValues(new BigUint64Array(2)).join("-");
-  change({ outbox: [...state.outbox, { key, group, content, at: Date.now(), error: null }] });
+  const item = { key, group, content, at: Date.now(), error: null };
+  change({ outbox: [...state.outbox, item] });
+  setTimeout(() => {
+    item.isSlow = true;
+    strand();
+    change({});
+  }, SLOW_MS);
   strand();
-  drain();
+  drain(group);
 }
+
+/** Whether the node is failing to take what is written in a group. */
+export const isStalled = (group) =>
+  state.outbox.some((item) => item.group === group && (item.error || item.isSlow));
 
 export function discard(item) {
   localStorage.removeItem(STORED + item.key);
@@ -27,34 +39,59 @@ export function discard(item) {
 
 /** A phone ends a page without a word. Only what the node is failing to take is stored. */
 function strand(isLeaving) {
-  if (hasTicket || (!isLeaving && !state.outbox.some((item) => item.error))) return;
-  for (const item of state.outbox) {
+  if (hasTicket) return;
+  for (const item of state.outbox.filter(({ group }) => isLeaving || isStalled(group))) {
     // What was turned down must not go out by itself some other day.
     const error = refused(item)
       ? { ...item.error, message: item.error.message, passing: false }
       : null;
-    localStorage.setItem(STORED + item.key, JSON.stringify({ ...item, error }));
+    localStorage.setItem(STORED + item.key, JSON.stringify({ ...item, error, isSlow: true }));
   }
 }
 
 /** Whether the node turned it down for good. It then stays until the user takes it back. */
 export const refused = (item) => item.error?.passing === false;
 
-// One at a time, so that the node gets messages in the order in which they were written.
-const drain = coalesced(async () => {
-  for (let item; (item = state.outbox.find((each) => !refused(each)));) {
-    try {
-      await letJoinersIn(item.group);
-      await api.post(`/groups/${item.group}/messages`, { ...item.content, retry_key: item.key });
-      discard(item);
-    } catch (error) {
-      item.error = error;
-      strand();
-      change({});
-      if (!refused(item)) await sleep(RETRY_MS);
+/** Whether the node is known not to have it. */
+export const mayTakeBack = (item) => refused(item) || item.error?.status === 429;
+
+/** Takes a message back, and says whether that was in time: a try may have been under way. */
+export async function takeBack(item) {
+  await tries.get(item);
+  const isInTime = state.outbox.includes(item) && mayTakeBack(item);
+  if (isInTime) discard(item);
+  return isInTime;
+}
+
+const drains = new Map();
+/** The latest try at sending each item. */
+const tries = new WeakMap();
+
+/** One at a time, so that a group gets them in the order written. No group waits for another. */
+function drain(group) {
+  const next = () => state.outbox.find((item) => item.group === group && !refused(item));
+  async function sendAll() {
+    for (let item; (item = next());) {
+      tries.set(item, tryToSend(item));
+      await tries.get(item);
+      if (item === next()) await sleep(RETRY_MS);
     }
   }
-}, 0);
+  if (!drains.has(group)) drains.set(group, coalesced(sendAll, 0));
+  drains.get(group)();
+}
+
+async function tryToSend(item) {
+  try {
+    await letJoinersIn(item.group);
+    await api.post(`/groups/${item.group}/messages`, { ...item.content, retry_key: item.key });
+    discard(item);
+  } catch (error) {
+    item.error = error;
+    strand();
+    change({});
+  }
+}
 
 /**
  * A joiner can read only what is sealed after the join's commit, which can take a moment. Whoever
@@ -71,6 +108,11 @@ async function letJoinersIn(group) {
 
 document.addEventListener("visibilitychange", () => strand(document.hidden));
 addEventListener("pagehide", () => strand(true));
+// Another tab has sent it, or its user has taken it back.
+addEventListener("storage", ({ key, newValue }) => {
+  const gone = newValue === null && state.outbox.find((item) => STORED + item.key === key);
+  if (gone) discard(gone);
+});
 addEventListener("beforeunload", (event) => {
   if (hasTicket && state.outbox.length > 0) event.preventDefault();
 });
@@ -78,4 +120,4 @@ addEventListener("beforeunload", (event) => {
 const stored = Object.keys(localStorage).filter((name) => name.startsWith(STORED));
 const outbox = stored.map((name) => JSON.parse(localStorage.getItem(name)));
 change({ outbox: outbox.sort((a, b) => a.at - b.at) });
-drain();
+outbox.forEach(({ group }) => drain(group));
