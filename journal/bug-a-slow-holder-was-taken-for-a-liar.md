@@ -27,4 +27,4 @@ That is left to [an image that nothing gives away](bug-image-that-nothing-gives-
 
 ## Attempts to break it
 
-A tester put an image back on real processes, with the holder at 6 to 1,000 kbit/s, up to 40% lost, and once restarted: 12 runs of 12 were in order. On a clean link of 4 kbit/s, 7 of 7 were not, even with a short message, since the holder was found down before any proof came. Nor was one of two at 8 kbit/s in which the image itself was restarted after 6 s.
+A tester put an image back on real processes, with the holder at 6 to 1,000 kbit/s, up to 40% lost, and once restarted: 12 runs of 12 were in order. On a clean link of 4 kbit/s, 7 of 7 were not, even with a short message, since the holder [was found down](bug-a-holder-who-was-heard-was-found-down.md) before any proof came. Nor was one of two at 8 kbit/s in which the image itself was restarted after 6 s.

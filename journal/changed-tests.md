@@ -416,3 +416,7 @@ The tests of `processes/machines` [take their port from another range](bug-a-tes
 ## A leftover in a backup
 
 `order::a_leftover_in_a_backup_does_so_too_if_the_clock_was_set_back` was expected to fail, and [now passes](bug-a-leftover-passed-an-old-message-behind-a-gap.md) as it was written. The same with one more restart is still expected to fail.
+
+## A restored node's token
+
+`web/tests/lost-disk.test.js` takes a node's link again after it is restored, since [a copy replaces its token](bug-a-backup-paired-a-stolen-phone-again.md). It demands the same.

@@ -12,6 +12,7 @@ async function restored(t, ...names) {
   await mesh.restore(nodes[0]);
   await mesh.restart(nodes[0]);
   await until("every group names someone", async () => {
+    await mesh.relink(nodes[0]).catch(() => {});
     const groups = await nodes[0].api("GET", "/groups").catch(() => []);
     return groups.filter(({ unheard }) => unheard.length === 1).length === names.length;
   });

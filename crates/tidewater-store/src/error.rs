@@ -35,6 +35,12 @@ pub enum Error {
          start with the identity file that created it, or use a new data folder"
     )]
     WrongKey,
+    /// A store that was open is not where it was. Nothing was made in its place.
+    #[error(
+        "the data in {0} is gone: mount its disk again or put the folder back; \
+         if it is lost for good, restart the node"
+    )]
+    Gone(PathBuf),
     /// There is no room to write.
     #[error("the disk that holds {0} is full: free some space")]
     Full(PathBuf),

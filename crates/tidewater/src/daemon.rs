@@ -20,7 +20,7 @@ use crate::{
     addresses, api, app,
     config::Settings,
     discovery::Discovery,
-    driver::{Driver, Recipe},
+    driver::{DiskNews, Driver, Recipe},
     folder::{Claim, Endpoint, Folder},
     identity::{IdentityFile, Passphrase, Secret},
     interfaces::Interfaces,
@@ -36,20 +36,20 @@ pub fn run(folder: Folder, flags: Settings) -> Result<()> {
     let settings = flags.or_config_of(&folder)?;
     crate::log::start(&settings)?;
     keep_secrets_off_the_disk();
-    let claim = folder.claim()?;
+    let claim = Arc::new(folder.claim()?);
     // The driver is the runtime's main future, so a panic in the node ends the process.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(serve(folder, &claim, &settings))
 }
 
-async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()> {
+async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Result<()> {
     let socket = addresses::bind_mesh(settings)?;
     let addresses::ApiSockets { main: listener, twin } = addresses::bind_api(settings).await?;
     let listen = socket.address();
     let interfaces = Interfaces::new(listen, settings.advertise);
     let on_card = interfaces.for_card();
     let api_at = listener.local_addr()?;
-    let endpoint = Endpoint {
+    let mut endpoint = Endpoint {
         url: format!("http://{api_at}"),
         ticket: Ticket::issue(api_at, api_at == addresses::wanted_for_api(settings)),
         token: claim.token()?,
@@ -62,7 +62,7 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
     let stop = stop_signal()?;
     let config = Config { is_identity_old: !file.is_new(), ..settings.for_core(on_card.clone()) };
     let recipe = Recipe { folder: folder.path().to_owned(), identity: identity.clone(), config };
-    let (driver, opened) = Driver::open(recipe, socket, settings.reserve_bytes())?;
+    let (mut driver, opened) = Driver::open(recipe, socket, settings.reserve_bytes())?;
     file.put_in_place()?;
     tracing::info!(id = %identity.id(), %listen, ?on_card, api = endpoint.url, "started");
 
@@ -71,7 +71,13 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
     let discovery =
         Discovery::spawn(node.clone(), interfaces.subscribe(), listen.port(), is_findable);
     tokio::spawn(interfaces.clone().follow(node.clone()));
-    let phones = Arc::new(Phones::load(folder.phones()));
+    let phones = Arc::new(Phones::of(&folder));
+    if opened.node.is_copy() && !folder.keeps_births() {
+        phones.unpair_all();
+        claim.distrust_token(&endpoint.token);
+        endpoint.token = claim.token()?;
+    }
+    driver.on_disk(follow_disk(claim.clone(), endpoint.clone(), phones.clone()));
     let disk_mark = opened.mark();
     let context = api::Context {
         node,
@@ -107,6 +113,22 @@ async fn serve(folder: Folder, claim: &Claim, settings: &Settings) -> Result<()>
     tokio::time::timeout(LAST_ANSWERS, join_all(servers)).await.ok();
     tracing::info!("stopped");
     outcome
+}
+
+/// Keeps the files beside the store in step with what the node finds out about its disk.
+fn follow_disk(claim: Arc<Claim>, endpoint: Endpoint, phones: Arc<Phones>) -> impl Fn(DiskNews) {
+    move |news| match news {
+        DiskNews::Reopened => {
+            if let Err(error) = claim.renew(&endpoint) {
+                tracing::warn!("commands may not find this node until it is restarted: {error:#}");
+            }
+        }
+        DiskNews::Image => {
+            phones.unpair_all();
+            claim.distrust_token(&endpoint.token);
+            tracing::warn!("the API's token may have been revoked since; a restart replaces it");
+        }
+    }
 }
 
 fn load_identity(folder: &Folder, file: &IdentityFile, settings: &Settings) -> Result<Identity> {

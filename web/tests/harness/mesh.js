@@ -60,6 +60,12 @@ export class Mesh {
   backUp = (node) => this.control("POST", `nodes/${node.index}/backup`);
   restore = (node) => this.control("POST", `nodes/${node.index}/restore`);
 
+  /** Takes the token that a node has now, if it runs. One that is restored has a new one. */
+  async relink(node) {
+    const now = (await this.control("GET", "mesh")).nodes.find(({ id }) => id === node.id);
+    if (now) Object.assign(node, { token: now.token, link: `${node.url}/#token=${now.token}` });
+  }
+
   async stop() {
     this.drill.kill("SIGINT");
     await this.exited;

@@ -66,6 +66,38 @@ fn an_image_writes_nothing_before_a_long_message_of_its_own_that_is_behind_a_thi
     }
 }
 
+/// The holder falls silent just after it was first heard, as it does when a start fills a thin link.
+#[test]
+fn an_image_waits_for_a_holder_who_was_heard_and_is_then_found_down() {
+    for cut_after_ms in (0..400).step_by(40) {
+        let (mut mesh, group) = settled(4, 4);
+        mesh.inflict(0, NodeFault::Backup);
+        mesh.partition([NodeSet::from([0, 3]), [1, 2].into()]);
+        mesh.send(0, group, "earlier");
+        mesh.run_for(secs(5));
+        mesh.restore_image(0);
+        mesh.inflict(0, NodeFault::Start);
+        mesh.send(0, group, "later");
+        let holder = mesh.person(3);
+        let is_heard = |mesh: &Script| {
+            let (node, now) = mesh.node(0).unwrap();
+            node.peers(now).iter().any(|it| it.id == holder && it.last_heard_ms_ago.is_some())
+        };
+        for _ in 0..5_000 {
+            if is_heard(&mesh) {
+                break;
+            }
+            mesh.run_for(ms(1));
+        }
+        mesh.run_for(ms(cut_after_ms));
+        mesh.partition([0..3, 3..4]);
+        mesh.run_for(secs(14));
+        mesh.heal();
+        mesh.wait_for(secs(60), |mesh| mesh.inbox(1, group).len() == 2);
+        assert_eq!(mesh.inbox(1, group), ["earlier", "later"], "cut after {cut_after_ms} ms");
+    }
+}
+
 #[test]
 fn an_image_is_found_out_by_an_update_that_was_signed_after_it() {
     for has_lost_a_disk in [false, true] {

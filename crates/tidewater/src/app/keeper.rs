@@ -44,6 +44,10 @@ impl IndexKeeper {
     ) -> Result<T, Problem> {
         // Waiting here, and not on a thread, keeps a hundred callers from taking a hundred threads.
         let mut file = self.file.clone().lock_owned().await;
+        if file.index.is_none() {
+            // While the disk is away, a new index would be made under its mount point.
+            self.node.read(|_, _| Ok(())).await?;
+        }
         let (node, runtime) = (self.node.clone(), Handle::current());
         let log = move |cursor| {
             runtime.block_on(node.read(move |node, _| node.events_after(cursor, EVENTS_PER_CALL)))

@@ -16,6 +16,7 @@ use std::{
     time::Instant,
 };
 
+use anyhow::Context;
 use axum::Router;
 use certificate::Certificates;
 use pairings::Pairings;
@@ -26,7 +27,10 @@ use server::Site;
 use time::OffsetDateTime;
 use tokio::sync::watch;
 
-use crate::{addresses, folder::write_private};
+use crate::{
+    addresses,
+    folder::{Folder, Origin, write_knowing_origin},
+};
 
 /// A small computer has no clock battery. One that says an earlier year has not been set.
 const EARLIEST_YEAR: i32 = 2026;
@@ -75,29 +79,56 @@ struct Saved {
     address: SocketAddr,
     certificates: Certificates,
     pairings: Pairings,
+    /// The file that this was written to. In any other, a phone may have been unpaired since.
+    origin: Option<Origin>,
 }
 
 /// A node's phones. Every change is on the disk before it counts.
 pub struct Phones {
     path: PathBuf,
+    folder: Option<Folder>,
     saved: Mutex<Option<Saved>>,
     site: watch::Sender<Option<Site>>,
 }
 
 impl Phones {
-    /// Reads the file at `path`. A damaged one admits no phone, and does not stop the node.
+    /// Reads the file at `path`. A damaged one admits no phone, and does not stop the node. Nor does a copy.
     pub fn load(path: PathBuf) -> Phones {
-        let phones = Phones { path, saved: Mutex::default(), site: watch::Sender::default() };
+        let phones =
+            Phones { path, folder: None, saved: Mutex::default(), site: watch::Sender::default() };
         let restore = || {
             let saved: Saved = serde_json::from_slice(&fs::read(&phones.path)?)?;
             phones.serve_if(!saved.pairings.phones.is_empty(), &saved)?;
-            anyhow::Ok(saved)
+            anyhow::Ok((saved.origin != Some(Origin::of(&phones.path.metadata()?)), saved))
         };
         match phones.path.exists().then(restore).transpose() {
-            Ok(saved) => *phones.saved() = saved,
+            Ok(None) => {}
+            Ok(Some((is_copy, saved))) => {
+                *phones.saved() = Some(saved);
+                is_copy.then(|| phones.unpair_all());
+            }
             Err(_) => tracing::warn!("phones.json can't be read, so phones must be paired anew"),
         }
         phones
+    }
+
+    /// Those of a folder that has been claimed. No change is made while its disk is away.
+    pub fn of(folder: &Folder) -> Phones {
+        Phones { folder: Some(folder.clone()), ..Phones::load(folder.phones()) }
+    }
+
+    /// For a disk that may have forgotten an unpairing. The certificate is kept.
+    pub fn unpair_all(&self) {
+        let mut saved = self.saved();
+        let Some(saved) = saved.as_mut().filter(|it| !it.pairings.phones.is_empty()) else {
+            return;
+        };
+        tracing::warn!("this data may be old, so every phone is unpaired: see `tidewater pair`");
+        saved.pairings = Pairings::default();
+        self.site.send_replace(None);
+        if self.write(saved).is_err() {
+            fs::remove_file(&self.path).ok();
+        }
     }
 
     /// The server, which answers phones with `router` until it is dropped.
@@ -137,7 +168,7 @@ impl Phones {
             None if now.year() < EARLIEST_YEAR => return Err(Refusal::Clock),
             None => {
                 let certificates = Certificates::issue(address.ip(), now)?;
-                Saved { address, certificates, pairings: Pairings::default() }
+                Saved { address, certificates, pairings: Pairings::default(), origin: None }
             }
         };
         self.write(&next)?;
@@ -186,7 +217,11 @@ impl Phones {
     }
 
     fn write(&self, saved: &Saved) -> anyhow::Result<()> {
-        write_private(&self.path, &serde_json::to_vec(saved)?)
+        let disk = self.folder.as_ref().map_or(Ok(()), Folder::require_disk);
+        disk.with_context(|| format!("can't write {}", self.path.display()))?;
+        write_knowing_origin(&self.path, |origin| {
+            Ok(serde_json::to_vec(&Saved { origin: Some(origin), ..saved.clone() })?)
+        })
     }
 
     fn saved(&self) -> MutexGuard<'_, Option<Saved>> {

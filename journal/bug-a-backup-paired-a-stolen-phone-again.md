@@ -1,0 +1,32 @@
+# A backup that was put back let an unpaired phone in again
+
+**Partly fixed.** Security. Found by a tester of the operator's tools, and by one of the clients.
+
+## How it showed
+
+A phone was paired, the folder was copied, and the phone was unpaired. Once the copy was put back the phone read new messages, wrote, and removed a member. An `api-token` that had been revoked came back in the same way.
+
+## Cause
+
+Only the store could tell that it was a copy. The two files beside it were believed.
+
+## Fix
+
+`phones.json` names the file that it was written to, by its inode and time of birth, and `api-token.origin` does so for the token. In any other file the pairings are dropped and the token is replaced, and the log says so. The certificate is kept.
+Where files have no time of birth, the same happens if the store is a copy. A store that is merely lost costs no pairing.
+
+An image of the whole disk has the very same files. As soon as a member gives it away the phones are unpaired, and the token is replaced at the next start. Until then both work.
+For [an image that nothing gives away](bug-image-that-nothing-gives-away.md) no fix is possible: the node meets just what it would after a plain restart, where its phones must get in.
+
+## Cost
+
+After a restore, or a move to another disk, each phone is paired again and the app needs a new link. So it is after each mount of a file system that does not keep the numbers of its inodes.
+
+## Tests
+
+In `copies`: `a_backup_brings_back_no_phone_that_was_unpaired_and_no_token_that_was_revoked`, `an_image_that_a_member_gives_away_drops_its_phones_and_renews_its_token_at_the_next_start`,
+and `known_issue_an_image_that_nothing_gives_away_brings_back_no_phone`. None runs on a file system without times of birth.
+
+## Attempts to break it
+
+None yet.
