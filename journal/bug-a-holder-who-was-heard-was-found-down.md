@@ -1,6 +1,6 @@
 # An image wrote before its own older message, since the holder was found down just after it was heard
 
-**Partly fixed.** Wrong answer. Found by a tester of recent fixes.
+**Fixed.** Wrong answer. Found by a tester of recent fixes.
 
 ## How it showed
 
@@ -14,15 +14,17 @@ The start filled the link, so the failure detector gave the holder up before its
 
 In a group of up to 36 others, a member who has been heard and has yet to answer is down only after 20 s of silence. So, in any group, is one who has said that it holds messages that the node lacks.
 
-A holder of whom nothing at all has come when the failure detector gives up, after about 2 s, looks just like a member who is switched off. That still happens at 4 kbit/s, and is left to [an image that nothing gives away](bug-image-that-nothing-gives-away.md) in time.
+With a short message the holder was given up after 2.2 s, just before its handshake ended. So in such a group a start lasts 4 s at least while any member has yet to answer.
+
+At 2 kbit/s it still happens. A holder of whom nothing has come in 4 s looks just like a member who is switched off, which is left to [an image that nothing gives away](bug-image-that-nothing-gives-away.md) in time.
 
 ## Cost
 
-If a member goes away just as a node starts, that node's messages wait up to 20 s in place of 4.
+After a start beside a member who is off, messages wait 4 s in place of about 2. If a member goes away just as a node starts, that node's messages wait up to 20 s in place of 4.
 
 ## Tests
 
-`images::an_image_waits_for_a_holder_who_was_heard_and_is_then_found_down`
+`images::an_image_waits_for_a_holder_who_was_heard_and_is_then_found_down` and `an_image_waits_for_a_holder_who_is_first_heard_after_three_seconds`.
 
 ## Attempts to break it
 

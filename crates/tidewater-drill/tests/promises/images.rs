@@ -98,6 +98,24 @@ fn an_image_waits_for_a_holder_who_was_heard_and_is_then_found_down() {
     }
 }
 
+/// On a thin link the holder's handshake ends just after the failure detector has given it up.
+#[test]
+fn an_image_waits_for_a_holder_who_is_first_heard_after_three_seconds() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.partition([NodeSet::from([0, 3]), [1, 2].into()]);
+    mesh.send(0, group, "earlier");
+    mesh.run_for(secs(5));
+    mesh.restore_image(0);
+    mesh.partition([0..3, 3..4]);
+    mesh.inflict(0, NodeFault::Start);
+    mesh.send(0, group, "later");
+    mesh.run_for(secs(3));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| mesh.inbox(1, group).len() == 2);
+    assert_eq!(mesh.inbox(1, group), ["earlier", "later"]);
+}
+
 #[test]
 fn an_image_is_found_out_by_an_update_that_was_signed_after_it() {
     for has_lost_a_disk in [false, true] {
