@@ -103,8 +103,6 @@ pub struct Lost {
     pub since: u64,
     /// Whether the diary goes back that far, and how well.
     pub witness: Witness,
-    /// From when this member was surely there, and took what came as it came.
-    pub there_since: u64,
 }
 
 /// What is to be undone.
@@ -154,17 +152,18 @@ enum Status {
 /// A member who was away takes rightful deeds late, and would think them the thief's. So once a
 /// witness has recorded a revocation, whomever that witness has left seated stays. That member may
 /// doubt the witness too, if the lost key let it in, so those who were here earlier also record it.
-/// And a witness whose clock may have been set overrules nobody who was there.
+/// And a witness whose clock may have been set overrules nobody who `was_there`, which says of a deed's time
+/// and a loss's whether this member then took what came as it came.
 pub fn reckon(
     ledger: &Ledger,
     (me, diary): (PersonId, &[(u64, Deed)]),
     lost: &BTreeMap<PersonId, Lost>,
-    horizon: u64,
+    (horizon, was_there): (u64, &dyn Fn(u64, u64) -> bool),
 ) -> Reckoning {
     let replay = |settled| {
         let (people, removed, witnessed, striker, found) = Default::default();
         let mut replay =
-            Replay { ledger, lost, settled, people, removed, witnessed, striker, found };
+            Replay { ledger, lost, was_there, settled, people, removed, witnessed, striker, found };
         diary.iter().for_each(|(at, deed)| replay.take(*at, deed, *at >= horizon));
         replay
     };
@@ -228,6 +227,7 @@ fn unattested(
 struct Replay<'a> {
     ledger: &'a Ledger,
     lost: &'a BTreeMap<PersonId, Lost>,
+    was_there: &'a dyn Fn(u64, u64) -> bool,
     /// The keys whose revocation a witness has recorded: by an earlier replay, and by this one.
     /// With each, whether that witness was sure.
     settled: BTreeMap<PersonId, bool>,
@@ -335,7 +335,7 @@ impl Replay<'_> {
 
     /// Whether one of these records outweighs this member's own date for a deed of a lost key.
     fn is_overruled(&self, records: &BTreeMap<PersonId, bool>, key: PersonId, at: u64) -> bool {
-        let was_there = self.lost.get(&key).is_some_and(|it| it.there_since <= at);
+        let was_there = self.lost.get(&key).is_some_and(|it| (self.was_there)(at, it.since));
         records.get(&key).is_some_and(|&is_sure| is_sure || !was_there)
     }
 

@@ -93,13 +93,13 @@ impl Theft {
 
     fn reckoning(&self, rules: &Rules, state: &State, me: Person) -> Reckoning {
         let (notice, witness) = (self.revocation.id(), self.witness(me));
-        let lost = (rules.ids[self.owner], Lost { notice, since: 1, witness, there_since: 1 });
+        let lost = (rules.ids[self.owner], Lost { notice, since: 1, witness });
         let lost = BTreeMap::from_iter(state.informed.contains(&me).then_some(lost));
         let mut it = reckon(
             rules.ledger(state.group.nodes[me].ledger),
             (rules.ids[me], &state.diaries[me]),
             &lost,
-            0,
+            (0, &|at, since| since <= at),
         );
         it.puppets.retain(|&puppet| puppet != rules.ids[me]);
         it.wronged.remove(&rules.ids[self.owner]);

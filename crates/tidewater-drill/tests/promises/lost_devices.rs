@@ -349,6 +349,47 @@ fn a_member_whose_clock_is_put_right_after_a_theft_keeps_no_puppet_in() {
 }
 
 #[test]
+fn nor_does_it_if_the_others_have_been_started_again_since() {
+    let (mut mesh, group) = after_clocks_are_set(&[1], &[]);
+    mesh.run_for(secs(5));
+    (2..4).for_each(|it| mesh.restart(it, NodeFault::Kill));
+    mesh.run_for(secs(5));
+    mesh.revoke(5, 0, 100);
+    goes_on(&mut mesh, group, 1..4, &[0, 4]);
+}
+
+/// Node 1's clock is so slow, and stays so. The notice of node 0's loss is ten minutes on its way.
+fn after_a_late_notice_to_a_slow_clock(slow_s: f64) -> (Script, GroupId) {
+    let mut mesh = Script::start(6);
+    mesh.inflict(1, NodeFault::Clock(-slow_s));
+    mesh.enrol(0..6, [5]);
+    let (mut mesh, group) = settled_on(mesh, 4);
+    mesh.run_for(secs(120));
+    mesh.add(0, group, 4);
+    mesh.converge(group, 0..5);
+    mesh.partition([0..5, 5..6]);
+    mesh.revoke(5, 0, 30);
+    mesh.run_for(secs(600));
+    mesh.heal();
+    mesh.wait_for(secs(600), |mesh| knows_of_a_loss(mesh, 1));
+    mesh.run_for(secs(20));
+    (mesh, group)
+}
+
+#[test]
+fn nor_does_one_whose_clock_stays_slow_when_the_notice_is_late() {
+    let (mut mesh, group) = after_a_late_notice_to_a_slow_clock(3600.0);
+    goes_on(&mut mesh, group, 1..4, &[0, 4]);
+}
+
+#[test]
+#[should_panic(expected = "the puppet stays")]
+fn known_issue_a_puppet_goes_although_a_clock_is_slow_by_less_than_the_notice_is_late() {
+    let (mesh, group) = after_a_late_notice_to_a_slow_clock(300.0);
+    assert!(!mesh.roster(2, group).contains(4), "the puppet stays");
+}
+
+#[test]
 #[should_panic(expected = "the puppet stays")]
 fn known_issue_a_puppet_goes_although_every_members_clock_is_put_forward_after_the_theft() {
     let (mut mesh, group) = after_clocks_are_set(&[1, 2, 3], &[]);

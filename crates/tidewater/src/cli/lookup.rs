@@ -53,7 +53,7 @@ pub fn person(client: &Client, typed: &str) -> Result<PersonId> {
 /// replaced already, since its owner's present device may be meant.
 pub fn device(client: &Client, typed: &str) -> Result<PersonId> {
     let id = person(client, typed)?;
-    if typed.len() >= SHORTEST_PREFIX && id.to_string().starts_with(&typed.to_lowercase()) {
+    if is_start_of(typed, id) {
         return Ok(id);
     }
     let mut colleagues: Vec<Colleague> = client.get("/v1/organisation/colleagues")?;
@@ -69,6 +69,11 @@ pub fn device(client: &Client, typed: &str) -> Result<PersonId> {
     });
     ensure!(devices.len() == 1, "{typed:?} has had several devices; use one of these IDs:\n{ids}");
     Ok(id)
+}
+
+/// Whether this is an ID, or enough of its start, and no name.
+pub fn is_start_of(typed: &str, id: PersonId) -> bool {
+    typed.len() >= SHORTEST_PREFIX && id.to_string().starts_with(&typed.to_lowercase())
 }
 
 /// The present and former members of these groups.

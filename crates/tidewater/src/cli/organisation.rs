@@ -1,6 +1,6 @@
 //! `tidewater org` and `tidewater lost`: what a running node does for its organisation.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tidewater_core::{
     PersonId,
     api::{Colleague, Group, LostDevice, Organisation, Verified},
@@ -68,14 +68,20 @@ pub fn run(command: OrgCommand, client: &Client, out: Output) -> Result<()> {
 /// An officer revokes the key. Anyone else can only remove it from the groups that the two share,
 /// which undoes nothing. So if they say since when it is lost, the node refuses.
 pub fn lost(
-    person: &str,
+    typed: &str,
     since: Option<u32>,
     retry: &Retry,
     client: &Client,
     out: Output,
 ) -> Result<()> {
-    let (person, Membership { organisation }) =
-        (lookup::device(client, person)?, client.get(ROOT)?);
+    let (person, Membership { organisation }) = (lookup::device(client, typed)?, client.get(ROOT)?);
+    // Its owner may have been enrolled again with nothing to say which device that replaces.
+    let is_known = organisation.iter().flat_map(|it| &it.lost).any(|it| it.person == person);
+    ensure!(
+        !is_known || lookup::is_start_of(typed, person),
+        "the device of {typed:?} was reported lost already. If they have a newer one, give its ID. \
+         To report this one again, give {person}"
+    );
     let is_enrolled = organisation.is_some();
     let is_officer = organisation.and_then(|it| it.verified).is_some_and(|it| it.is_officer);
     if let Some(age_s) = since.or(is_officer.then_some(USUAL_AGE_S)) {

@@ -85,6 +85,7 @@ fn a_name_does_not_revoke_the_old_device_again_when_its_replacement_is_lost() {
     let office = Office::open();
     let (_, [_ana, chief, deputy]) = office.kit("kit", ["Ana,medic,,", "Chief,,yes,", "Dep,,yes,"]);
     chief.cli(&["lost", "Ana"]);
+    fails_saying(tidewater(&chief.data).args(["lost", "Ana"]), "reported lost already");
     let (spare, guest) = (Node::start(), Node::start());
     chief.cli(&["org", "certify", &spare.me().card, "--name", "Ana", "--replaces", "Ana"]);
     chief.cli(&["org", "certify", &guest.me().card, "--name", "Eva", "--role", "pilot"]);
