@@ -29,4 +29,4 @@ What is left is `lost_devices::known_issue_a_puppet_goes_although_every_members_
 
 ## Attempts to break it
 
-None yet.
+A tester broke it on real processes: if the members with right clocks restart between the theft and the revocation, they no longer count as having been there, and the guest stays. Without that restart it held.

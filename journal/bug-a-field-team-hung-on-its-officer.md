@@ -24,4 +24,4 @@ The QR code is denser. An officer who knows no colleague can name none. Whoever 
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again on real processes, and the thief read nothing. Someone enrolled in this way also got the notice back after a restore, and after a wipe.

@@ -24,4 +24,4 @@ The officer's date is now believed unless the notice was signed before the diary
 
 ## Attempts to break it
 
-None yet.
+A tester found that it held on real processes with right clocks. But one member whose clock is slow counts back from when a late notice came, calls itself a sure witness, and so keeps the guest in for everyone.

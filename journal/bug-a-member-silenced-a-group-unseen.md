@@ -27,4 +27,4 @@ A new event.
 
 ## Attempts to break it
 
-None yet.
+A tester had two real nodes each make such a removal across a split. Every other member was told of both by name, also one who had been off, and a restart neither repeated that nor let a message through.

@@ -27,4 +27,4 @@ An ID has to be typed in that case. One small row for each person whom an office
 
 ## Attempts to break it
 
-None yet.
+A tester found that it held for a replacement under another name, and for an officer who had been wiped. But where the new device had been enrolled without `--replaces`, another officer's `lost NAME` revoked the old key again, and said "Revoked".

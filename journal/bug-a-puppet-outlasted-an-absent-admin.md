@@ -27,4 +27,4 @@ What is left: `lost_devices::known_issue_a_puppet_goes_although_one_enrolled_mem
 
 ## Attempts to break it
 
-None yet.
+A tester ran it on real processes with members who were not enrolled, off or wiped, and with a puppet who was made an admin and invited another. The puppet always went and read nothing, and an admin could invite it again. A member who had been away, and removed a rightful guest while alone, was refused by the others and could withdraw.

@@ -27,4 +27,4 @@ A wiped node has no contacts, so it waits only for the groups that it has been t
 
 ## Attempts to break it
 
-None yet.
+A tester restored or wiped a real node while those who held the notice were paused: also twice over, with a kill, with a colleague's disk lost too, and enrolled in the field. The thief read nothing in eight runs. A block on either side, or 50 missed notices, did not keep the node waiting, and an absent contact could be passed over.

@@ -24,4 +24,4 @@ Each takes one of the officer's 256 notices. If those run out, the earlier keys 
 
 ## Attempts to break it
 
-None yet.
+A tester had the first replacement confirmed in one group, and in another left out or merely added. The second was offered in both, and got the history that it was owed and no more. Where the first had merely been added, it took two confirmations.

@@ -24,4 +24,4 @@ One more update in each group, each time.
 
 ## Attempts to break it
 
-None yet.
+A tester ran it on real processes with a second revocation, a ruling, and the witness lost too. The rightful guest stayed each time.

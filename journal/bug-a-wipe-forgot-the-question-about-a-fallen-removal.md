@@ -29,4 +29,5 @@ The wiped node gets the question, but no second `removal_fell` event.
 
 ## Attempts to break it
 
-None yet. By reading, a member whose first join was overturned has had only one seat, so it is asked only while a recall that names it is in its ledger, and not behind a summary.
+A tester wiped the starter on real processes: once, twice, along with its inviter, and passing over the other side. It was asked again each time, and so was a member whose first join had been overturned. No summary was tried.
+By reading, a member whose first join was overturned has had only one seat, so it is asked only while a recall that names it is in its ledger, and not behind a summary.

@@ -25,4 +25,4 @@ A few small frames, once.
 
 ## Attempts to break it
 
-None yet.
+A tester wiped a real node that held 50 revocations. It had them all within 2 s.

@@ -24,4 +24,4 @@ One small row for each sender, in an organisation's groups.
 
 ## Attempts to break it
 
-None yet.
+A tester added a second replacement before it was confirmed, restarted it, and in one run wiped the holders. The older messages of both earlier devices came as late. Where it was confirmed for each of two earlier devices in turn, a message to the second came as late although nothing newer had been shown.

@@ -30,4 +30,5 @@ The tests in `lives.rs` go through each part, and `known_issue_nor_do_long_runs_
 
 ## Attempts to break it
 
-The first form had only the rule on short runs. A second reader broke it with an image that was made after a few short runs, and added the first part, which nobody else has tried to break.
+The first form had only the rule on short runs. A second reader broke it with an image that was made after a few short runs, and added the first part.
+A tester put back an image of a real node, with up to 60 kills as it started, and as many before the image was made. It was found out in all six runs, and an honest node that was killed as often was not taken for one.

@@ -25,4 +25,4 @@ The heir waits until a holder has heard every member, and has fetched the past. 
 
 ## Attempts to break it
 
-None yet.
+A tester wiped both holders in turn on real processes, and had a later joiner confirm the second replacement in a row. The heir got what its earlier devices had been owed, and nothing from before the first had joined, or from while none had a seat. Tampered devices were not tried.
