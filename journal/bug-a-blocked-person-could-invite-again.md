@@ -25,4 +25,4 @@ Two rows of the disk change. A group that was left and kept moves to the request
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester had a blocked person invite a user three times, once while the user was off, to a group that was kept and to one that was deleted. Each seat was given up, and the group stayed a request or hidden. What was written meanwhile is shown once somebody else invites the user.

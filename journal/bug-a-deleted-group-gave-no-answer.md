@@ -24,4 +24,4 @@ One more frame. Whoever knows a group's ID can learn that a node has deleted it.
 
 ## Attempts to break it
 
-None yet.
+A tester wiped, restored or invited again a member while a removed one had deleted the group, and it sent within 2 s in 6 runs of 6 on real processes. So it did where the other had declined an invitation, or had blocked it.

@@ -24,4 +24,4 @@ One row of the disk is 55 bytes longer.
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester had the guest off while it was invited anew. It became a member, and was shown what had been written meanwhile.

@@ -28,4 +28,4 @@ In such a group, a retry that the first overtakes has its `accepted` event read 
 
 ## Attempts to break it
 
-None yet.
+A tester retried orders among new ones after a wipe or a restore, before and after the first ones came back, across a second restart or restore, and with expiry: in 7 cases on real processes each kept its ID, was shown once, and kept its acknowledgements. With the only holder passed over, readers got it twice under one ID, and the app showed it once. A key whose message has expired is taken again after a wipe.

@@ -24,4 +24,4 @@ About 40 bytes in each summary of a group that has chosen a time, which changes 
 
 ## Attempts to break it
 
-None yet.
+A tester repeated it on real processes with a member who was off, wiped or newly invited, after 70 and after 1,000 updates. All six were shown the message and erased it.

@@ -24,4 +24,4 @@ A roll call that awaits someone has them repeat all that they have acknowledged 
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester wiped or restored the sender of 200 acknowledged orders, and one roll call brought back all 200. An acknowledgement also arrived from someone who had left and then restarted or been invited again, and did not from someone who had been removed.

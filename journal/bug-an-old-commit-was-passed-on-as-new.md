@@ -29,4 +29,4 @@ All three failed before. `expiry::members_who_write_in_turn_soon_stop_committing
 
 ## Attempts to break it
 
-None yet. By reading, a way that holds two commits of one line back for longer than messages are kept, and then lets them through 15 s or more apart, would still deceive a node. A member can do that on purpose: see [the threat model](../docs/threat-model.md).
+On real processes a tester repeated the first case, and held or delayed one site's commits for 140 s, also letting them go in two lots 17 s apart: nothing was lost in 6 runs. Nor was anything in groups of 40 and 100 that wrote through a split and a heal. There messages took up to 7.6 and 9.1 s after the time was chosen or the net healed, where the 40 had taken up to 3.9 s before the fix. By reading, a way that holds two commits of one line back for longer than messages are kept, and then lets them through 15 s or more apart, would still deceive a node. A member can do that on purpose: see [the threat model](../docs/threat-model.md).

@@ -24,4 +24,4 @@ No `expired` event tells of it, since that names an epoch. A message that still 
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester left 20 urgent orders unsent, and in a second case restarted their writer and invited it again. The texts went from the events and from the app, no pin was left, and a retry key was refused.
