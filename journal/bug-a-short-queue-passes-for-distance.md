@@ -25,7 +25,7 @@ All of it but the second point applies only to a node that knows of over 36 peop
 2. In a large group, a survey in a partition or after a jam takes in nobody who was of another place in the last calm. No sessions are opened ahead of need after a jam.
 3. In a jam keys go first, as they do on a strained link. A small group's commit passes the brake, and so does a hello about new keys to a small group, a bridge or a guest.
 
-On seeds that nothing was tuned on (31, 32, and from 5101), **no reading was left unshown in any run**:
+On seeds that nothing was tuned on (31, 32, and from 5101), no reading was left unshown in these runs:
 
 | scenario | runs | kept every promise | agreed after the heal, s | p99, s |
 |---|--:|--:|--:|--:|
@@ -35,9 +35,11 @@ On seeds that nothing was tuned on (31, 32, and from 5101), **no reading was lef
 | that, with other delays and queues | 2 | 0 | 11.0, 11.8 | 12, 21 |
 | slow-cell, slow-cell-heals, deep-cell-heals | 3 | 3 | 6.8, 8.0 | 6.5 to 22 |
 
-sites, camps, channel, bridged and rush kept every promise in one run each, and near-pipe in two. harsh missed the ten seconds by 0.5 s in one run of two. In the runs that it was tuned on, far-clinic gained nothing.
+sites, camps, channel, bridged, late and rush kept every promise in one run each, and near-pipe in two. harsh missed the ten seconds by 0.5 s in one run of two. In the runs that it was tuned on, far-clinic gained nothing.
 
-**What is left.** That air is still offered about 110% for twenty seconds after the heal. A few guests and members of small groups are then late.
+**What is left.** That air is still offered about 110% for twenty seconds after the heal. A few guests and members of small groups are then late, and a few readings take over half a minute.
+**A larger far-clinic still jams.** With 800 nodes, of which 70 are behind 450 kbit/s, and a group of 500, one run agreed 33 s after its load, and had 3 readings of 139,000 unshown a minute after it.
+Before the fix, that seed and another agreed after 19 and 15 s, and showed everything. So the fix may have made that network worse. Nothing was run on real processes.
 
 ## What was tried
 
@@ -63,7 +65,7 @@ In that time a peer who really is three times as far as the rest seems to be beh
 
 - `governor::tests::a_short_buffer_that_a_crowd_keeps_full_is_not_taken_for_distance`, `brake::tests::a_jam_behind_a_queue_of_many_short_ways_is`,
   `survey::tests::a_camp_is_not_taken_in_while_a_partition_or_a_jam_makes_everyone_seem_as_far`.
-- `jams::hundreds_behind_short_queues_are_shown_everything_half_a_minute_after_a_heal` is the first case, shortened. The third point and the sessions have no test of their own.
+- `jams::hundreds_behind_short_queues_agree_half_a_minute_after_a_heal_and_are_shown_everything` is the first case, shortened. The third point and the sessions have no test of their own.
 - What is left is in [the file on deep queues](bug-a-deep-queue-stays-full.md).
 
 ## Attempts to break it
