@@ -13,7 +13,7 @@ To have accepted a group outlived the seat, and the deletion too.
 ## Fix
 
 The node keeps which seat was accepted. A later one from someone who is blocked is given up at once. If the group had been deleted it stays hidden. If not, its messages stay, and it is listed as a request, so it is silent.
-A deleted group that anyone else brings back is a request like a new one. Its old messages come back with it, as they would from the members.
+A deleted group that anyone else brings back is a request like a new one. Its old messages come back with it, as they would from the members. So does what the blocked person wrote in the seats that were declined.
 
 ## Cost
 

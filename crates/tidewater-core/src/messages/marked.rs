@@ -142,7 +142,7 @@ fn judge(
     let Logged::Message(pointer) = records.logged(cursor)? else { return None };
     let mut message = log::Reader::new(records).event(cursor)?.what.message()?.clone();
     message.after_removal =
-        book.is_after_removal(records, (sender, generation, pointer.number), false);
+        book.is_after_removal(records, (sender, generation, pointer.number), (false, &[]));
     if !message.after_removal {
         let pointer = Pointer { marks: Some(Marks::of(&message)), ..pointer };
         let told = Told::Cleared;

@@ -191,3 +191,21 @@ fn it_is_marked_too_for_a_member_who_gets_it_only_after_that_invitation() {
         assert_eq!(marked(&mesh, reader, group), ["by a thief"]);
     }
 }
+
+#[test]
+fn a_member_who_is_back_is_not_marked_for_what_it_wrote_before_its_remover_joined() {
+    let (mut mesh, group) = settled_on(Script::start(5), 4);
+    mesh.send(1, group, "old");
+    mesh.run_for(secs(5));
+    mesh.add(0, group, 4);
+    mesh.converge(group, 0..5);
+    mesh.remove(4, group, 1);
+    mesh.run_for(secs(5));
+    mesh.add(0, group, 1);
+    mesh.converge(group, 0..5);
+    // A sender's own word for its message would not count.
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.restart(3, NodeFault::Wipe);
+    mesh.wait_for(secs(60), |mesh| has(mesh, 3, group, "old"));
+    assert_eq!(marked(&mesh, 3, group), [""; 0]);
+}
