@@ -451,6 +451,39 @@ fn and_those_of_members_to_whom_a_sleeper_passes_old_commits_on() {
     assert_eq!(Vec::from_iter(lost), []);
 }
 
+/// The commits of nodes 0 and 1 lie on the way until those have erased the last. Says whether they
+/// get what the rest, who have been awake, write then.
+fn crosses_after_old_commits(before_s: Option<u64>, refreshes: u32) -> bool {
+    let (mut mesh, group) = settled(5, 5);
+    keep(&mut mesh, 0, group, before_s);
+    mesh.hold(0..2);
+    mesh.command(0, |node, now| node.set(now, group, Setting::Keep(Some(KEEP_S as u32))));
+    for _ in 0..refreshes {
+        mesh.refresh(0, group);
+        mesh.run_for(ms(100));
+    }
+    mesh.run_for(ms(100));
+    mesh.send(0, group, "old");
+    mesh.partition([0..2, 2..5]);
+    mesh.run_for(secs(LIFE_S + 100));
+    mesh.release(0..2);
+    mesh.run_for(secs(6));
+    let texts = ["from 2", "from 3", "from 4"];
+    (2..).zip(texts).for_each(|(writer, text)| _ = mesh.send(writer, group, text));
+    mesh.run_for(secs(2));
+    mesh.heal();
+    mesh.run_for(secs(90));
+    texts.iter().all(|text| (0..2).all(|node| has(&mesh, node, group, text)))
+}
+
+#[test]
+fn and_those_of_members_who_are_awake_and_are_pushed_old_commits() {
+    let times = [None, Some(24 * 3600), Some(KEEP_S)];
+    let cases = times.into_iter().flat_map(|before_s| [0, 1, 3, 20].map(|it| (before_s, it)));
+    let lost = cases.filter(|&(before_s, it)| !crosses_after_old_commits(before_s, it));
+    assert_eq!(Vec::from_iter(lost), []);
+}
+
 #[test]
 fn members_who_write_in_turn_soon_stop_committing_for_it() {
     let (mut mesh, group) = settled(12, 12);

@@ -199,3 +199,35 @@ fn an_acknowledgement_arrives_although_its_giver_has_left_since() {
     let acknowledged = Happening::Acknowledged(Acknowledgement { id, by });
     mesh.wait_for(secs(150), |mesh| mesh.events(0, group).contains(&acknowledged));
 }
+
+/// The same on lossy links, with camps that have never heard each other. Node 0 is not of that pair.
+fn lossy_camps(seed: u64, size: NodeIndex) -> (Script, GroupId) {
+    let cut = |a: std::ops::Range<NodeIndex>, b: std::ops::Range<NodeIndex>| {
+        toml::from_str(&format!("a = '{a:?}'\nb = '{b:?}'\ncut = true")).unwrap()
+    };
+    let cuts = [cut(0..size - 1, size..2 * size), cut(size - 1..size, size + 1..2 * size)];
+    settled_on(Script::start_between(seed, 2 * size, reference_link(), &cuts), 2 * size)
+}
+
+#[test]
+fn acknowledgements_cross_between_camps_that_were_always_apart_on_lossy_links() {
+    for seed in 1..=4 {
+        let (mut mesh, group) = lossy_camps(seed, 12);
+        mesh.run_for(secs(120));
+        let id = order(&mut mesh, group, &[]);
+        mesh.run_for(secs(10));
+        (1..24).for_each(|node| mesh.command(node, |node, now| node.acknowledge(now, group, id)));
+        mesh.run_for(secs(60));
+        assert_eq!(known(&mut mesh, group, id).acknowledged.len(), 23, "seed {seed}");
+    }
+}
+
+#[test]
+fn so_does_a_roll_call_there() {
+    for seed in 1..=4 {
+        let (mut mesh, group) = lossy_camps(seed, 12);
+        mesh.run_for(secs(120));
+        let id = mesh.send(0, group, "evacuate");
+        assert_eq!(call_roll(&mut mesh, group, id, 60).reached.len(), 23, "seed {seed}");
+    }
+}
