@@ -26,4 +26,4 @@ All of `profiles`, which has copies and images, two groups that know different n
 
 ## Attempts to break it
 
-None yet.
+A tester ran 12 series of names, backups, restores, wipes and splits on real processes, among them a return to an earlier name, and a new name on an old disk. Every member ended with the last one chosen. Certificates were not tried.

@@ -29,4 +29,5 @@ and `known_issue_an_image_that_nothing_gives_away_brings_back_no_phone`. None ru
 
 ## Attempts to break it
 
-None yet.
+A tester put a folder back by copying, by copying over the present one, from an archive and by moving, and put back `phones.json` alone. The unpaired phone stayed out each time.
+It got in where the very same file came back: the original folder after a time on its copy, with no member to give it away, and a backup that held a hard link to that file.

@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A tester asked every route that can be read, but for the streams, for a hidden group's text, before and after a restart. Only `/v1/events` gave it, which keeps a group's events until it is erased.

@@ -27,4 +27,5 @@ Up to 16,000 counts stay on the disk for each deleted group. Beyond that, or if 
 
 ## Attempts to break it
 
-None yet.
+A tester tried it on real processes with two runs of the sender, a second deletion, a restart of both after the deletion, and a kill during the wait. All five cases were shown in order.
+A random load with deletes, splits and kills on four pools of six found nothing in 713 messages.

@@ -31,4 +31,5 @@ The inbox's row on the disk has two more short lists, and such a leftover has on
 
 ## Attempts to break it
 
-None yet.
+A tester put back two drafts on real processes after a wipe and after an older backup, with a reader who was away or wiped, with a kill before they were sealed, and twice over. In all six cases both were late, and the app had them in the order of writing.
+Where no other disk had written they were in the inbox.

@@ -24,4 +24,5 @@ Someone who leaves one side of a schism now leaves the other too, if it seats th
 
 ## Attempts to break it
 
-None yet.
+A tester tried a restart at the heal, a deleted group, and a backup from before the heal, on real processes. Each leave held, no later invitation was undone, and no backup brought an old name back. The restored node did call its leave refused, though its lost life had carried it out.
+A name that is signed again competes like any from across a split: it beat one later name, and lost to a series of four.

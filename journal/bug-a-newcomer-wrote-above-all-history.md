@@ -32,4 +32,5 @@ A hello has one to three more bytes. No message changes.
 
 ## Attempts to break it
 
-None yet.
+A tester had newcomers write at the first moment that the API allowed, on real processes: with 30% loss, after being off, with a wiped inviter, in a split, and invited again. All stood below the history.
+One whose own device had been wiped or restored before its first invitation still stood above it, in 4 runs of 4, unless it waited until its standing was `member`.

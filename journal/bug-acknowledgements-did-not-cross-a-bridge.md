@@ -25,4 +25,5 @@ Probes for a sender who is off, from each who has acknowledged, at the pace for 
 
 ## Attempts to break it
 
-None yet.
+A tester ran two camps of eight on real processes, also with a bridge that moved to another pair, and one that lost a quarter. All 15 acknowledgements came unasked within 28 s.
+After the sender had been off for 140 s, not all had come a minute after its start, and a roll call fetched the rest in 15 s.

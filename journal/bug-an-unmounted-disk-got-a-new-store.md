@@ -25,4 +25,4 @@ If `store` is deleted under a running node, it takes a restart to go on.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the case that showed it again, and one in which the folder is renamed under the node. Sends were refused with `disk_failing`, no folder was made, and all went on after a restart with the data back.

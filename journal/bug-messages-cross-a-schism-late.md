@@ -41,4 +41,5 @@ What is left is `camps::known_issue_what_is_owed_crosses_a_schism_in_fifteen_sec
 
 ## Attempts to break it
 
-A second reader broke the first fix, which only let messages go before the other side's keys: they were then still held back for a minute. Nobody has tried to break the rest.
+A second reader broke the first fix, which only let messages go before the other side's keys: they were then still held back for a minute.
+A tester sent a later joiner's message across a schism on real processes. It was shown 7 s after the heal, and 8 s with a fifth lost. An honest joiner on the reader's own side was not marked, with no loss or with 30%.

@@ -403,7 +403,7 @@ The tests of the ten seconds in `jams` now also fail if members still differ at 
 `brake::tests::late_answers_on_a_long_way_are_not_remembered_as_a_deep_queue` tells its brake of a crowd, without which there is no jam to remember. It asserts what it did.
 
 **One was eased.** As first written, `jams::hundreds_behind_short_queues_…` demanded that all be shown 20 s after the load. With other changes merged, three readings took longer, so the fix had never ensured that.
-It still demands agreement by then, which fails without the fix, and now gives the readings a minute. No second reader has checked this.
+It still demands agreement by then, which fails without the fix, and now gives the readings a minute. [A second reader](#a-second-reading-since-8fe3c99) did not pass this.
 
 `outside/promises/judge.py` [takes events that were never streamed only from a life's last reading](bug-the-check-dated-events-by-a-copy.md). A tester wrote that, and a second reader checked it: the events that it leaves out were
 never on the node's own disk, or are found again later, and the lost cursor of any earlier reading still breaks promise 22. The protocol's vectors have the envelope's `generation` and the body's `retry_tag`.
@@ -423,3 +423,20 @@ The tests of `processes/machines` [take their port from another range](bug-a-tes
 ## A restored node's token
 
 `web/tests/lost-disk.test.js` takes a node's link again after it is restored, since [a copy replaces its token](bug-a-backup-paired-a-stolen-phone-again.md). It demands the same.
+
+## A second reading since 8fe3c99
+
+A tester who had written none of it read every line that was removed or altered in a test, a checker, the verdict, the director or a scenario, from 8fe3c99 to dac7c58d, commit by commit too. These were laxer.
+
+| test | how it was laxer | what became of it |
+|---|---|---|
+| `jams::hundreds_behind_short_queues_…` | After it had failed, its readings were given 60 s in place of 20, and it looks at only one of the clauses on what is never delivered. | It is not as strict. The first form is a promise that is not kept. |
+| `early_updates::an_invitation_is_not_called_already_done_…` | It lost the case of a guest who had left, which passed. The fix for a waiting invitation that undid a leave gave that up. | It is a known issue. Its test stops at an earlier case, and so does not show it. |
+| `expiry::and_those_of_members_who_are_awake_…` | It was replaced by a test with no held link, and without a group that already kept for the short time. | It still passed, and is back beside the new one. |
+| The two tests of two camps in `roll_calls` | They moved to links with no loss and no cap, though with 15 s to settle in place of 120. | The first forms still passed, and are back too. |
+| `net::tests::subnets` | Its nodes now meet before the pipe is there, so no test begins in a jam. | The first form was not run again. |
+| `recruit_a_later_joiner`, and `camps::a_member_of_the_other_side_stays_removed_…` | The user's removal comes after the old limit, and gets 10 s and 1 s more. | The node must name that person within the old limit. |
+| `marks::a_joiner_who_is_marked_while_nobody_can_be_asked_…` | As a known issue it demanded no mark at all. It passes since a mark that is cleared no longer counts. | The joiner is still marked for a time. |
+
+The two known issues that try more seeds demand more of the system, and so fail more surely. A word beside a return, and the check's reading of a copy, each excuse one narrow case that was a false alarm.
+The rest is as strict or stricter. Not listed before, and only following the code: new fields in the forgers, models and vectors, `turn_at` in the test of a renewed pull, the clock in the model of losses, the tests of `images` that share `flicker`, and the kept folder, which is renewed with the format.
