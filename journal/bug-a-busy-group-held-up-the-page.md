@@ -24,4 +24,5 @@ The last in `web/tests/outbox.test.js`.
 
 ## Attempts to break it
 
-None yet.
+A tester filled a real node's group with 4,096 messages, and an urgent one in another group went out. A retry of one that the full group had taken got its ID, and not `busy`.
+With two tabs open and `busy` feigned, a message that was taken back in either was not sent, and the one behind it was.

@@ -24,4 +24,4 @@ The last two in `web/tests/unread.test.js`.
 
 ## Attempts to break it
 
-None yet.
+A tester cut a page off from its node while 30 messages came, and wrote, opened the group or did nothing. Each time, as many stayed unread as had not been in view.

@@ -26,4 +26,4 @@ The first two in `web/tests/unread.test.js`, `what_lands_above_the_users_own_lin
 
 ## Attempts to break it
 
-None yet.
+A tester ran both first cases again in a browser. Then a message landed out of view while the page was hidden, under the list of members, at the list of groups, and as the user wrote. Each time it was called late, or came into view.

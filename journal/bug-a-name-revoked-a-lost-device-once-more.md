@@ -24,4 +24,4 @@ To report a device a second time takes its ID.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again on real processes. The officer who knew only the old device was refused, and so was the one who knew both.

@@ -1,6 +1,6 @@
 # A newcomer's first messages stood above all of the history
 
-**Fixed.** Wrong answer. Found by a tester of the clients.
+**Partly fixed.** Wrong answer. Found by a tester of the clients.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ The clock in the hello that tells a joiner of the group waits until the ledger s
 Hellos take a clock no further than 2^40. A member who lies can put it there once, and until that has spread, devices may order a few messages differently.
 A floor that each reader chose for itself would have done so without a liar.
 
-A message that is written before any hello has come under the new seat still has the old clock. Someone who is invited again can do that for a moment.
+**What is left.** Someone who was away while they were removed and invited again, and who has messages to fetch, takes no clock from the first hellos. What they write in the seconds until the next still has the old clock.
 
 ## Cost
 
@@ -29,8 +29,10 @@ A hello has one to three more bytes. No message changes.
 ## Tests
 
 `newcomers::a_newcomer_who_writes_as_soon_as_it_has_a_seat_stands_below_the_history`, `so_does_one_who_has_started_again_since_with_nobody_in_reach` and `so_does_someone_who_is_invited_again`.
+What is left: `newcomers::known_issue_so_does_someone_who_was_away_for_the_removal_and_has_messages_to_fetch`.
 
 ## Attempts to break it
 
 A tester had newcomers write at the first moment that the API allowed, on real processes: with 30% loss, after being off, with a wiped inviter, in a split, and invited again. All stood below the history.
 One whose own device had been wiped or restored before its first invitation still stood above it, in 4 runs of 4, unless it waited until its standing was `member`.
+A second tester showed the case under "What is left" on real processes: the line stood above the history if it was written within 3 s, in 4 runs of 4, and last after 8 s.

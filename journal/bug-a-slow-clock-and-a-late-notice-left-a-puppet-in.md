@@ -29,4 +29,5 @@ What is left: `lost_devices::known_issue_a_puppet_goes_although_a_clock_is_slow_
 
 ## Attempts to break it
 
-None yet.
+A tester ran both cases again on real processes, and then with two slow clocks, with the slow member restarted, and with the others paused or off when it heard. The puppet went in all seven runs.
+But one member whose clock was 30 s fast put out a guest who had been rightly invited just before the loss, in 2 runs of 4, as an officer's slow clock does.

@@ -24,4 +24,4 @@ A byte for each entry of the index.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again on real processes, acknowledged twice more, and had the index built again. There was no pin.

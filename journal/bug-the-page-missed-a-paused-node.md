@@ -24,4 +24,4 @@ The first two in `web/tests/outbox.test.js`.
 
 ## Attempts to break it
 
-None yet.
+A tester sent five messages in two groups to a paused node, let it go on, and swapped the tab for a new one. Each arrived once, in its group's order, and none stayed in the browser's storage.

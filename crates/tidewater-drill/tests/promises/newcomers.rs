@@ -65,3 +65,22 @@ fn so_does_someone_who_is_invited_again() {
         assert_stands_last(&mut mesh, group, 1, "back again");
     }
 }
+
+#[test]
+#[should_panic(expected = "stands above")]
+fn known_issue_so_does_someone_who_was_away_for_the_removal_and_has_messages_to_fetch() {
+    for seed in 1..=10 {
+        let (mut mesh, group) = briefed(seed);
+        mesh.inflict(2, NodeFault::Kill);
+        brief(&mut mesh, group);
+        mesh.remove(0, group, 2);
+        mesh.run_for(secs(5));
+        brief(&mut mesh, group);
+        mesh.add(0, group, 2);
+        mesh.run_for(secs(5));
+        mesh.inflict(2, NodeFault::Start);
+        mesh.wait_for(secs(60), |mesh| mesh.agree(group, 0..3));
+        mesh.send(2, group, "back again");
+        assert_stands_last(&mut mesh, group, 1, "back again");
+    }
+}
