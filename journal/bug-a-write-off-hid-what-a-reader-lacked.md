@@ -29,4 +29,4 @@ A deleted group may stay until its own copies expire, for a reader who has both 
 ## Attempts to break it
 
 A tester ran it on real processes, with messages kept for good or for a day, over several epochs, with holders who restarted before or after deleting, and a reader who had missed the expired message. In each of the 10 runs that were followed to the end, the reader got all 30.
-Holders who restarted after deleting had not all erased the group four minutes later, which also happens where nothing has expired.
+Holders who restarted after deleting had not all erased the group four minutes later. Where nothing had expired, two of three still kept it after eight.
