@@ -16,14 +16,15 @@ A node lists those whom it has enrolled by the name and role that it signed, and
 `lost` and `--replaces` refuse a name that has had several devices, and give their IDs, since either may be meant.
 
 The organisation's key is offline, and can't know of a replacement that an officer has made. So `charter revoke NAME` still means the device in its register. It now says so, and `org take` and `org show` name a replacement that is still in use.
+Its folder lists the devices that the key has revoked, and it refuses a name that means one of those. It can't know of a device that only an officer has revoked, or another copy of the folder.
 
 ## Cost
 
-An ID has to be typed in that case. One small row for each person whom an officer enrols.
+An ID has to be typed in that case, and to revoke one device twice with the key, as for another `--since` or a `--rule`. One small row for each person whom an officer enrols.
 
 ## Tests
 
-`organisation::a_name_does_not_revoke_the_old_device_again_when_its_replacement_is_lost` failed before.
+`organisation::a_name_does_not_revoke_the_old_device_again_when_its_replacement_is_lost` and `organisation::the_key_refuses_a_name_whose_device_it_has_revoked_before_and_takes_its_id` failed before.
 
 ## Attempts to break it
 

@@ -1,10 +1,12 @@
 //! `tidewater charter`: an organisation's own key, which lives in a folder that is kept offline.
 //!
 //! The folder holds the key, locked with a passphrase; the organisation's name; and a register of
-//! everyone whom the key has enrolled, so that a later kit can name them as colleagues.
+//! everyone whom the key has enrolled, so that a later kit can name them as colleagues. It also
+//! lists the devices that the key has revoked.
 
 use std::{
     fs,
+    io::ErrorKind,
     path::{Path, PathBuf},
     time::{SystemTime, UNIX_EPOCH},
 };
@@ -93,6 +95,14 @@ impl Charter {
         write_private(&self.folder.join("register.csv"), &register.into_inner()?)
     }
 
+    /// The ID of each device that the key has revoked, one a line.
+    fn revoked(&self) -> Result<String> {
+        match fs::read_to_string(self.folder.join("revoked")) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
+            read => read.context("can't read which devices the key has revoked"),
+        }
+    }
+
     fn person(&self, typed: &str) -> Result<PersonId> {
         let known = self.register.iter().map(|entry| (entry.id, entry.name.as_str()));
         typed.parse().or_else(|_| lookup::the_one(typed, known, "person", "register.csv"))
@@ -127,18 +137,33 @@ pub fn run(
             let at_unix_s = unix_s()?;
             let order = Order::Revoke { at_unix_s, age_s, upheld: rule.then_some(upheld) };
             let lost = charter.person(&person)?;
+            let (is_by_name, revoked) = (person.parse::<PersonId>().is_err(), charter.revoked()?);
+            let is_again = revoked.lines().any(|it| it == lost.to_string());
+            ensure!(
+                !(is_by_name && is_again),
+                "this key has revoked the device {lost} already. To revoke one that has replaced \
+                 it, give that one's ID, which `tidewater org show` has. To revoke the same one \
+                 again, give its whole ID"
+            );
             if !rule && charter.register.iter().any(|it| it.id == lost && it.is_officer) {
                 eprintln!(
                     "That is an officer's device. Without --rule it can still revoke others."
                 );
             }
-            if person.parse::<PersonId>().is_err() {
+            if is_by_name {
                 eprintln!(
                     "This revokes the device {lost}. The register knows of none that an officer has \
                      replaced it with: for such a one, give its ID, which `tidewater org show` has."
                 );
             }
             let notice = charter.signatory.announce(lost, order)?.to_text();
+            // A folder that can't be written to must not hold up a revocation.
+            if !is_again
+                && let Err(error) =
+                    write_private(&folder.join("revoked"), format!("{revoked}{lost}\n").as_bytes())
+            {
+                eprintln!("The folder will not remember this revocation: {error:#}");
+            }
             out.show(json!({ "notice": notice }), |_| notice.clone())
         }
         CharterCommand::Renew { officer } => {

@@ -103,6 +103,18 @@ fn a_name_does_not_revoke_the_old_device_again_when_its_replacement_is_lost() {
 }
 
 #[test]
+fn the_key_refuses_a_name_whose_device_it_has_revoked_before_and_takes_its_id() {
+    let (office, ana) = (Office::open(), Node::start());
+    let (card, id) = (ana.cli(&["card"]), ana.me().id.to_string());
+    succeeds(&mut office.run(&["charter", "relief", "certify", &card, "--name", "Ana"]));
+    let revoke = |person| office.run(&["charter", "relief", "revoke", person]);
+    succeeds(&mut revoke("Ana"));
+    fails_saying(&mut revoke("Ana"), &format!("has revoked the device {id} already"));
+    succeeds(&mut revoke(&id));
+    fails_saying(&mut revoke("Ana"), "already");
+}
+
+#[test]
 fn a_later_kit_joins_the_earlier_and_the_key_rules_on_a_thief_who_was_an_officer() {
     let office = Office::open();
     let (made, [base, boat]) = office.kit("first", ["Base,,,all", "Boat,,yes,all"]);
