@@ -20,6 +20,9 @@ A person whom both sides list is in one epoch, so while the schism lasts one of 
 The node's own chores [could use up the work](bug-messages-cross-a-schism-late.md) that giving way takes. That is mended, and was not enough: afterwards the profile held on seed 942, agreed after 27 s on 943, and ended in two schisms on 941.
 The machine was again overloaded, and nodes waited 15 and 40 s for cores in those two. In 941 that made it too soon to judge five clauses that would have broken, `never_shown` and `untrue_word` among them.
 
+Its seven `untrue_word`s, a join and six removals, are this bug. Each starter ended on the smaller side, in whose ledger and epoch its word was true. The larger side still listed it, and the judge holds anyone whom that side lists to that side's members.
+So six removed people were members of an epoch that listed their remover. Every starter said `schism`.
+
 Left to try: judging a ledger once for all peers who offer it, and making the search for a merge cheaper, which takes up to half a second at each change of a disputed ledger.
 Someone who is out on one side and seated on the other can also go out and come back several times before they rest, which in one simulated run at 10% loss took 13 s. A member whom nobody of the other side greeted said `schism` only after 22 s there.
 
@@ -29,7 +32,7 @@ None.
 
 ## Tests
 
-`camps::known_issue_everyone_whom_a_side_lists_is_in_its_epoch_ten_seconds_after_the_heal`.
+`camps::known_issue_everyone_whom_a_side_lists_is_in_its_epoch_ten_seconds_after_the_heal`, and `camps::known_issue_a_removal_that_is_called_applied_holds_on_each_side_that_lists_its_starter`.
 
 ## Attempts to break it
 

@@ -27,7 +27,11 @@ Such a message no longer waits for a ledger from the other side of a schism, nor
 **What is left.** In a simulated schism of ten at 20% loss, the backlog still takes over 15 s, and took up to 31 s before the later fixes. Messages yield to keys until both reader and holder say `schism`, and before that each fetches the other side's ledger from every peer who offers it.
 
 On real processes it is worse, at least on an overloaded machine. After these fixes, seed 941 ended in two schisms. Messages were still being shown 105 s after the heal, when the run ended, and 287 readings were still owed.
-Seats went on changing in some nodes' ledgers until then, though nobody entered an epoch after 40 s. Nodes had waited 53 s for cores, so the check did not count it. That has not been traced.
+Seats went on changing in some nodes' ledgers until then, though nobody entered an epoch after 40 s. Nodes had waited 53 s for cores, so the check did not count it. Those readings have not been traced.
+
+Its one `never_sent` was a restored node's. That must hear everyone who may hold a removal, and 99 s after the heal it had yet to hear three, all of the other side and in reach. So had a wiped node.
+A member counts as heard once its ledger has been fetched and judged. In simulated schisms the wait grew with ledgers and members: 1 to 2 s for ten with short ledgers, 3 to 8 s after 600 updates, and 20 s for twenty after 1,500.
+It ended in each of those runs. The record can't show that it would have in 941. The message would then have waited for its user to answer 25 questions.
 
 ## Cost
 
@@ -37,6 +41,7 @@ If the other side of a schism can be joined after all, that does not go before m
 
 `ledger::a_message_from_across_a_schism_does_not_wait_for_a_ledger_from_there` of the attacks, and the ledger's `chores_and_the_offers_of_those_without_a_seat_do_not_use_up_each_others_work`, failed before.
 What is left is `camps::known_issue_what_is_owed_crosses_a_schism_in_fifteen_seconds_on_lossy_links`, which also demands that all has come within a minute.
+The wait after a lost disk is `camps::known_issue_it_does_so_in_ten_seconds_after_a_long_split`, and the test before it holds that it ends.
 `python3 outside/promises/check.py --profile schism --seed 401` first showed it. A seed does not fix the timing, and few runs end in a schism.
 
 ## Attempts to break it

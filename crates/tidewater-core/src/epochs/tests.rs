@@ -396,6 +396,17 @@ fn commits_that_may_have_lain_in_a_queue_are_not_sealed_under_until_pushes_have_
 }
 
 #[test]
+#[should_panic(expected = "it is an hour old")]
+fn known_issue_nor_are_two_old_commits_that_are_let_through_15_s_apart() {
+    let [mut author, mut reader] = group();
+    let [first, second] = [author.start(keep(60)), author.refresh()];
+    reader.now = reader.now + Duration::from_secs(3600);
+    assert!(!reader.takes_for_new(&mut author, &first), "one push proves nothing");
+    reader.now = reader.now + Duration::from_secs(15);
+    assert!(!reader.takes_for_new(&mut author, &second), "it is an hour old");
+}
+
+#[test]
 fn old_commits_of_a_higher_branch_are_not_sealed_under() {
     let [mut author, mut reader] = group();
     let commit = author.start(keep(60));

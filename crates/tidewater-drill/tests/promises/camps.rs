@@ -120,6 +120,67 @@ fn known_issue_everyone_whom_a_side_lists_is_in_its_epoch_ten_seconds_after_the_
     assert!(mesh.agree(group, mesh.roster(0, group)), "it lists someone who is in another epoch");
 }
 
+/// The same price: a user is told of a removal by their own side's ledger, and the other lists them.
+#[test]
+#[should_panic(expected = "the other side lists both")]
+fn known_issue_a_removal_that_is_called_applied_holds_on_each_side_that_lists_its_starter() {
+    let (mut mesh, group) = listed_on_both_sides();
+    let removal = mesh.remove(3, group, 2);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.update(3, group, removal), UpdateState::Applied);
+    assert!(!mesh.roster(3, group).contains(2));
+    let other = mesh.roster(0, group);
+    assert!(!(other.contains(3) && other.contains(2)), "the other side lists both");
+}
+
+/// Node 2 must hear node 3, whom its side lists, and who answers from the other.
+#[test]
+fn a_member_who_loses_its_disk_in_a_schism_hears_the_other_side_and_sends() {
+    let (mut mesh, group) = listed_on_both_sides();
+    mesh.restart(2, NodeFault::Wipe);
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, [0, 2]));
+    mesh.send(2, group, "after the wipe");
+    mesh.run_for(secs(10));
+    assert!(mesh.inbox(0, group).is_empty());
+    mesh.heal();
+    mesh.run_for(secs(60));
+    let (view, person) = (mesh.group(2, group).unwrap(), mesh.person(0));
+    assert_eq!((view.unheard, view.questions), (vec![], vec![person]));
+    mesh.command(2, |node, now| node.withdraw(now, group, person));
+    mesh.wait_for(secs(10), |mesh| mesh.inbox(0, group) == ["after the wipe"]);
+}
+
+/// Each of the other side is heard only once its long ledger has been fetched and judged.
+#[test]
+#[should_panic(expected = "is still listening")]
+fn known_issue_it_does_so_in_ten_seconds_after_a_long_split() {
+    for seed in 1..=3 {
+        let link = LinkKeys { loss: Some(0.05), ..crate::reference_link() };
+        let (mut mesh, group) = settled_on(Script::start_with(seed, 14, link), 2);
+        mesh.partition([0, 1].map(|side| NodeSet::from_iter((side..14).step_by(2))));
+        for (founder, other) in [(0, 1), (1, 0)] {
+            mesh.remove(founder, group, other);
+            (2..14).for_each(|guest| _ = mesh.add(founder, group, guest));
+        }
+        mesh.run_for(secs(30));
+        for count in 0..1200 {
+            mesh.command(count % 2, |node, now| node.rename(now, group, &format!("name {count}")));
+            mesh.run_for(secs(1) / 10);
+        }
+        mesh.restart(2, NodeFault::Wipe);
+        mesh.wait_for(secs(60), |mesh| mesh.agree(group, [0, 2]));
+        mesh.run_for(secs(10));
+
+        mesh.heal();
+        mesh.run_for(secs(10));
+        let is_heard = |mesh: &Script| !mesh.group(2, group).unwrap().is_in_doubt;
+        let is_in_time = is_heard(&mesh);
+        mesh.wait_for(secs(60), is_heard);
+        assert!(is_in_time, "node 2 is still listening");
+    }
+}
+
 /// Nobody answers. Each side goes on in an epoch of its own, and writes to all whom it lists.
 #[test]
 fn two_sides_that_list_each_others_people_come_to_rest_say_so_and_deliver_what_is_owed() {

@@ -448,3 +448,47 @@ fn a_fallen_removal_that_has_been_repeated_is_not_asked_about_after_a_wipe() {
         mesh.wait_for(secs(60), |mesh| mesh.inbox(3, group).len() == 1);
     }
 }
+
+/// Node 4's removal of node 3 falls with its join. It is invited again, asked, and wiped.
+fn wiped_after_an_overturned_join(renames: u32) {
+    let (mut mesh, group) = settled(5, 4);
+    mesh.partition([NodeSet::from([0, 4]), NodeSet::from([1]), NodeSet::from(2..4)]);
+    mesh.add(0, group, 4);
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, [0, 4]));
+    // Node 0 would drop the removal too, and say so.
+    mesh.partition([0..1, 1..2, 2..4, 4..5]);
+    mesh.remove(4, group, 3);
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(5));
+    mesh.partition([NodeSet::from([0]), NodeSet::from([1, 4]), NodeSet::from(2..4)]);
+    mesh.wait_for(secs(60), |mesh| mesh.standing(4, group) == Some(Standing::Out));
+    mesh.add(1, group, 4);
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, [1, 4]));
+    assert_eq!(mesh.group(4, group).unwrap().questions, [mesh.person(3)]);
+    mesh.run_for(secs(5));
+    mesh.inflict(4, NodeFault::Wipe);
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, 1..4));
+    for count in 0..renames {
+        mesh.command(1, |node, now| node.rename(now, group, &format!("name {count}")));
+        mesh.run_for(secs(1) / 20);
+    }
+    mesh.inflict(4, NodeFault::Start);
+    mesh.wait_for(secs(120), |mesh| mesh.agree(group, 1..5));
+    mesh.run_for(secs(60));
+    mesh.send(4, group, "not for node 3");
+    mesh.run_for(secs(10));
+    assert!(mesh.inbox(3, group).is_empty(), "node 3 has read it");
+    assert_eq!(mesh.group(4, group).unwrap().questions, [mesh.person(3)]);
+}
+
+#[test]
+fn the_question_outlasts_the_wipe_of_a_member_whose_first_join_was_overturned() {
+    wiped_after_an_overturned_join(0);
+}
+
+#[test]
+#[should_panic(expected = "node 3 has read it")]
+fn known_issue_it_does_so_too_if_a_summary_stands_for_the_recall() {
+    wiped_after_an_overturned_join(2000);
+}
