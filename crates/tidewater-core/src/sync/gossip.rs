@@ -260,6 +260,11 @@ impl Gossip {
         }
     }
 
+    /// Everyone of whom it keeps anything.
+    pub fn contacts(&self) -> impl Iterator<Item = PersonId> + '_ {
+        self.contacts.keys().copied()
+    }
+
     /// This person left long ago.
     pub fn drop_contact(&mut self, peer: PersonId) {
         self.contacts.remove(&peer);
