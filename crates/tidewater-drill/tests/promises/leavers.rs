@@ -355,3 +355,25 @@ fn nobody_waits_for_a_message_that_they_had_before_they_deleted_the_group() {
         assert_eq!(mesh.inbox(1, group), texts);
     }
 }
+
+#[test]
+fn a_deleted_group_is_erased_once_its_reader_has_all_though_its_holders_were_started_again() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(3, NodeFault::Kill);
+    save(&mut mesh, 0, group, "handover notes");
+    for node in 0..3 {
+        mesh.remove(node, group, node);
+        mesh.run_for(secs(2));
+    }
+    (0..3).for_each(|node| mesh.command(node, |node, now| node.delete(now, group)));
+    mesh.run_for(secs(10));
+    (0..3).for_each(|node| mesh.restart(node, NodeFault::Kill));
+    mesh.run_for(secs(5));
+    mesh.inflict(3, NodeFault::Start);
+    let is_erased = |mesh: &Script| (0..3).all(|it| mesh.events(it, group) == [Happening::Deleted]);
+    let t = (0..400).position(|_| {
+        mesh.run_for(secs(10));
+        is_erased(&mesh)
+    });
+    panic!("ZZ {t:?}");
+}

@@ -813,3 +813,24 @@ fn a_few_members_of_a_large_group_record_a_loss_and_not_all() {
     goes_on(&mut mesh, group, 0..59, &[59]);
     assert!(removals(&mesh) - before <= 6, "{} records", removals(&mesh) - before);
 }
+
+#[test]
+#[should_panic(expected = "the guest is put out")]
+fn known_issue_a_members_fast_clock_puts_out_no_earlier_guest() {
+    for fast in 1..3 {
+        let mut mesh = Script::start(6);
+        mesh.inflict(fast, NodeFault::Clock(600.0));
+        mesh.enrol(0..6, [5]);
+        let (mut mesh, group) = settled_on(mesh, 3);
+        mesh.add(0, group, 3);
+        mesh.run_for(secs(130));
+        mesh.add(0, group, 4);
+        mesh.converge(group, 0..5);
+        // The member with the right clock hears of it second.
+        mesh.inflict(3 - fast, NodeFault::Pause);
+        mesh.inflict(3, NodeFault::Pause);
+        mesh.revoke(5, 0, 30);
+        mesh.run_for(secs(20));
+        assert!(mesh.roster(fast, group).contains(3), "the guest is put out");
+    }
+}

@@ -36,7 +36,8 @@ fn a_message_that_was_never_sent_does_not_read_like_one_that_was() {
     let id = boat.send(group, "help us");
     base.start_again();
     eventually("it is unsent", || boat.delivery(group, id).state == DeliveryState::Unsent);
-    assert!(boat.cli(&["read"]).ends_with("(NOT SENT, SINCE YOU ARE NO MEMBER ANY MORE) help us"));
+    let read = boat.cli(&["read"]);
+    assert!(read.ends_with("(NOT SENT, SINCE YOU ARE NO MEMBER ANY MORE) help us"), "{read}");
     assert!(boat.cli(&["roll-call", "ops", &id.to_string()]).starts_with("Not sent to 1"));
 }
 
