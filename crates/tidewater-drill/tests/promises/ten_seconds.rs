@@ -7,11 +7,11 @@ use tidewater_drill::{
     NodeIndex,
     director::Runner,
     link::{Layout, LinkFault},
-    scenario::{LinkKeys, NodeFault, NodeSet},
+    scenario::{LinkKeys, NodeFault, NodeSet, Scenario},
     sim::{Hardware, Mesh, Script},
 };
 
-use crate::secs;
+use crate::{jams::play, secs};
 
 /// No caps and no queues.
 fn roomy(loss: f64) -> LinkKeys {
@@ -118,6 +118,24 @@ fn a_member_of_72_loses_all_links_but_one_while_it_and_another_refresh() {
         mesh.refresh(40, group);
         time_to_agree(&mut mesh, group, 72)
     }));
+}
+
+/// By then it has the others' map, on which it is missing and all of them are at home.
+#[test]
+fn the_commit_of_a_member_of_48_with_one_link_is_pushed_to_all() {
+    let text = "nodes = 48
+        duration_s = 5.01
+        link = { delay_ms = 20, jitter_ms = 10 }
+        between = [{ a = '0', b = '1..48', cut = true }, { a = '0', b = '7', cut = false }]
+        groups = [{ name = 'main', size = 48 }]
+        event = [
+            { at_s = 5, do = 'updates', group = 'main', count = 1, by = '0', mix = { refresh = 1 } },
+            { at_s = 0, do = 'updates', group = 'main', count = 1, by = '40', mix = { refresh = 1 } },
+        ]";
+    for seed in 1..=8 {
+        let agreed_ms = play(&Scenario { seed, ..text.parse().unwrap() }).agreed_for_good_ms;
+        assert!(agreed_ms.is_some_and(|it| it < 1500.0), "seed {seed}: {agreed_ms:?}");
+    }
 }
 
 /// A group whose first `length` nodes have just come to hear only those beside them.
