@@ -357,7 +357,7 @@ fn nobody_waits_for_a_message_that_they_had_before_they_deleted_the_group() {
 }
 
 #[test]
-fn a_deleted_group_is_erased_once_its_reader_has_all_though_its_holders_were_started_again() {
+fn a_deleted_group_is_erased_ten_minutes_after_its_holders_were_started_again() {
     let (mut mesh, group) = settled(4, 4);
     mesh.inflict(3, NodeFault::Kill);
     save(&mut mesh, 0, group, "handover notes");
@@ -371,9 +371,5 @@ fn a_deleted_group_is_erased_once_its_reader_has_all_though_its_holders_were_sta
     mesh.run_for(secs(5));
     mesh.inflict(3, NodeFault::Start);
     let is_erased = |mesh: &Script| (0..3).all(|it| mesh.events(it, group) == [Happening::Deleted]);
-    let t = (0..400).position(|_| {
-        mesh.run_for(secs(10));
-        is_erased(&mesh)
-    });
-    panic!("ZZ {t:?}");
+    mesh.wait_for(secs(630), is_erased);
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId, PersonId,
-    api::{Addressees, Content, Delivery, Position, RollCall},
+    api::{Addressees, Content, Delivery, DeliveryState, Position, RollCall},
 };
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -68,7 +68,12 @@ async fn send(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) ->
     params(("group" = GroupId, Path), ("id" = MessageId, Path)),
     responses((status = OK, body = Delivery)))]
 async fn delivery(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<Delivery> {
-    Ok(Json(api.node.read(move |node, _| node.delivery(group, id)).await?))
+    let delivery = api.node.read(move |node, _| node.delivery(group, id)).await?;
+    // A user acts on that word, so it has to be on the disk, and in the log, before it is given.
+    if delivery.state == DeliveryState::Unsent {
+        api.node.command(|_, _| Ok(())).await?;
+    }
+    Ok(Json(delivery))
 }
 
 /// Whom one of this node's messages is known to have reached, and who has acknowledged it.
