@@ -30,3 +30,4 @@ What is left is `lost_devices::known_issue_a_puppet_goes_although_every_members_
 ## Attempts to break it
 
 A tester broke it on real processes: if the members with right clocks restart between the theft and the revocation, they no longer count as having been there, and the guest stays. Without that restart it held.
+What that tester found has [a file of its own](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md).

@@ -25,3 +25,4 @@ The officer's date is now believed unless the notice was signed before the diary
 ## Attempts to break it
 
 A tester found that it held on real processes with right clocks. But one member whose clock is slow counts back from when a late notice came, calls itself a sure witness, and so keeps the guest in for everyone.
+What that tester found has [a file of its own](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md).

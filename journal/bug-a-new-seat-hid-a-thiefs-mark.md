@@ -25,3 +25,4 @@ The envelope is one byte longer. Someone who has been invited again sends no [br
 ## Attempts to break it
 
 On real processes a tester had a thief write in a first and in a second seat, and members who were away or wiped marked it. Honest messages of an earlier seat stayed unmarked after a leave, a summary, ten restarts, and their remover's own leave. They were marked for a wiped member if the remover had joined after they were written, although their sender had a seat again.
+What that tester found has [a file of its own](bug-an-old-message-of-a-member-who-is-back-was-marked.md).

@@ -25,3 +25,4 @@ The app's index has one more table, and is built anew once.
 ## Attempts to break it
 
 On real processes a tester tried a replacement that was added before it was confirmed, one that was wiped, and a second one. Roll calls and acknowledgements were right each time. The app of a second replacement, or of one that was wiped after a summary, did not pin the order that named the first device, and pinned that device's own.
+What that tester found has [a file of its own](bug-a-second-replacement-had-the-wrong-pins.md).

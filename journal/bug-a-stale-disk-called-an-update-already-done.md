@@ -31,3 +31,4 @@ What is left: `early_updates::known_issue_nor_is_it_if_another_member_has_remove
 ## Attempts to break it
 
 A tester gave six series of removals, invitations and reports of a loss just after a start or a restore, on real processes, and the last word held each time. But an invitation that waited undid a leave that came after it, even once another member's removal had been called already done.
+What that tester found has [a file of its own](bug-a-waiting-invitation-undid-a-leave.md).

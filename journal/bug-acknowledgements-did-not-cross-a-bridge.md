@@ -12,8 +12,8 @@ Both go straight between two members. A way through relays is found only for som
 
 ## Fix
 
-A reader looks for a silent sender to whom it owes an acknowledgement, eagerly for the first two minutes. A roll call looks for each silent member through four others, drawn by lot, and first through those who are themselves beyond a relay.
-Without those guides it was still incomplete after 200 s on 4 seeds of 10. With them, on 20 fresh seeds, acknowledgements took 4 to 42 s and roll calls 10 to 30.
+A reader looks for a silent sender to whom it owes an acknowledgement, eagerly for the first two minutes. A roll call looks for each silent member through four others, [by turns](bug-a-lot-missed-the-one-relay.md), and first through those who are themselves beyond a relay.
+Without those guides it was still incomplete after 200 s on 4 seeds of 10. With them, while they were still drawn by lot, on 20 fresh seeds acknowledgements took 4 to 42 s and roll calls 10 to 30.
 
 ## Cost
 

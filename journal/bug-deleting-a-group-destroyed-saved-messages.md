@@ -41,3 +41,4 @@ Another cut the power just after each loading and putting away, and restored a b
 But heavy requests that had been declined came back into memory in their turns, and so filled the room again for good, with their maker long gone. One is now loaded unasked only if half the room stays free (`strangers::requests_that_are_put_away_do_not_take_their_room_back_unasked`).
 By reading only: while strangers fill that room, a colleague's new invitation to a group that is put away can have to wait until some requests are declined.
 A tester had the last copy put away behind 200 requests on real processes, with a kill, a restore or neither. Each time it reached its reader ten minutes after 20 requests were declined, whose maker was gone.
+Holders who are started again keep the group for the ten minutes that any leave is given, though its reader has everything: `leavers::a_deleted_group_is_erased_ten_minutes_after_its_holders_were_started_again`.

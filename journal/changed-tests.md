@@ -440,3 +440,5 @@ A tester who had written none of it read every line that was removed or altered 
 
 The two known issues that try more seeds demand more of the system, and so fail more surely. A word beside a return, and the check's reading of a copy, each excuse one narrow case that was a false alarm.
 The rest is as strict or stricter. Not listed before, and only following the code: new fields in the forgers, models and vectors, `turn_at` in the test of a renewed pull, the clock in the model of losses, the tests of `images` that share `flicker`, and the kept folder, which is renewed with the format.
+
+Since that reading, the first form of the test of short queues is back as a known issue, on its seed and the next two, and the other refuses every clause on what is never delivered. The known issue about an invitation runs both of its cases.
