@@ -48,6 +48,24 @@ fn someone_behind_nat_who_knows_nobody_is_invited_through_a_node_on_their_router
 }
 
 #[test]
+fn a_card_keeps_naming_a_router_whose_bridge_port_speaks_ipv6() {
+    need!("nft");
+    let (router, pocket, host) = (Host::router(), Node::start(Host::router()), Host::new());
+    Wifi::new(&router, 1, Lease::Ipv4).pocket(&pocket.host).join(&host);
+    for (host, link) in [(&pocket.host, "p0-2"), (&host, "wlan0")] {
+        let usable = format!("ip -6 address show dev {link} -tentative");
+        eventually("the link has IPv6", || host.sh(&usable).contains("fe80"));
+    }
+    let hidden = Node::start(host);
+    let names_it = || Card::from_text(&hidden.card()).unwrap().router.is_some();
+    eventually("its card names the router", names_it);
+    for _ in 0..70 {
+        thread::sleep(Duration::from_millis(100));
+        assert!(names_it(), "its card no longer names the router");
+    }
+}
+
+#[test]
 fn an_invitation_that_waits_for_someone_behind_nat_arrives_once_they_take_the_inviters_card() {
     need!("nft");
     let (router, pocket) = (Host::router(), Host::router());
