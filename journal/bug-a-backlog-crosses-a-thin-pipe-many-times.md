@@ -1,6 +1,6 @@
 # After a heal a backlog crossed a thin pipe dozens of times, and a guest's keys waited for the brake
 
-**Partly fixed.** Lateness.
+**Partly fixed.** Lateness. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The count of messages to come fell to nothing while all were still to come
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by a developer.
 
 ## How it showed
 

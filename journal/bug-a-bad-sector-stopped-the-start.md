@@ -1,6 +1,6 @@
 # One bad sector in the tally or the journal kept a node from starting
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A browser test failed now and then, because it raced with a commit
 
-**Fixed.** Wrong answer, of a test.
+**Fixed.** Wrong answer, of a test. Found by a run of the tests.
 
 ## How it showed
 

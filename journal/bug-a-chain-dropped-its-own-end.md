@@ -1,6 +1,6 @@
 # Two messages of one run were shown out of order
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

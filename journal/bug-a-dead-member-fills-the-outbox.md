@@ -1,6 +1,6 @@
 # A group of three that lost a member refused every send after 23 hours
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 

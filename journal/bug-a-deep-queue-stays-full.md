@@ -1,6 +1,6 @@
 # A thin link with a queue of seconds stayed full for minutes, though every node braked
 
-**Partly fixed.** Hang.
+**Partly fixed.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 
@@ -79,7 +79,7 @@ that joins a small group across two subnets of a crowd takes longer to find. One
 - `overlay`: `subnets_are_one_place_if_another_is_much_further`, `whoever_moves_to_a_subnet_that_lies_in_one_place_is_there_with_no_survey`, `a_silent_place_behind_a_thin_link_is_judged_by_a_few`,
   `a_gateway_does_not_survey_for_a_claim_that_only_says_who_is_missing`, `a_camp_is_far_though_the_nearer_trips_spread_over_several_access_points`.
 - `jams::a_thin_link_with_a_queue_of_seconds_drains` is the first case at half size.
-- `jams::one_pair_joins_two_subnets_of_one_place`, `subnets::one_member_who_echoes_late_does_not_keep_hellos_from_the_rest_of_its_subnet`.
+- `jams::known_issue_one_pair_joins_two_subnets_of_one_place`, `subnets::one_member_who_echoes_late_does_not_keep_hellos_from_the_rest_of_its_subnet`.
 - What is left: `jams::known_issue_one_pair_joins_two_places_of_a_large_group`, `jams::known_issue_a_thin_link_with_a_queue_of_seconds_drains_in_ten`, `jams::known_issue_members_agree_in_ten_seconds_once_a_link_that_hundreds_share_is_mended`.
 
 ## Attempts to break it

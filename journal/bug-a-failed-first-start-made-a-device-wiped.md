@@ -1,6 +1,6 @@
 # A new device whose first start had failed was taken for a wiped one for good
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

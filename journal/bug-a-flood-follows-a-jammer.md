@@ -1,6 +1,6 @@
 # When a jammer stopped, each member of a large group passed every message to every other
 
-**Fixed.** Lateness.
+**Fixed.** Lateness. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A holder can lose its disk between its receipt and the word *saved*
 
-**No fix is possible.** Loss.
+**No fix is possible.** Loss. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # On a very lossy link, a joiner entered its epoch seconds after all the others
 
-**Open.** Lateness.
+**Open.** Lateness. Found by the check of the promises.
 
 ## How it showed
 

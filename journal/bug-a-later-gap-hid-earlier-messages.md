@@ -1,6 +1,6 @@
 # Giving up an expired message kept earlier ones, which were there, out of the inbox
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A leave stayed pending for good
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

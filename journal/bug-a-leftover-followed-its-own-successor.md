@@ -1,6 +1,6 @@
 # A restored sender made a cycle, and its messages never entered an inbox again
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A leftover was shown after its successor, if more than 16 runs lay between them
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A leftover was shown before its sender's older messages, which had come back behind a gap
 
-**Partly fixed.** Wrong answer.
+**Partly fixed.** Wrong answer. Found by a developer, in random scenarios.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A lying member could keep a restarted node from sending until its user acted
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by a developer.
 
 ## How it showed
 

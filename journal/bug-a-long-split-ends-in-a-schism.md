@@ -1,6 +1,6 @@
 # Two sides that have removed each other stay two groups
 
-**No fix is possible.** Hang.
+**No fix is possible.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # On a quick, clean link a lost datagram was repeated late, and is repeated only once
 
-**Partly fixed.** Lateness.
+**Partly fixed.** Lateness. Found by the review of cd740aa.
 
 ## How it showed
 

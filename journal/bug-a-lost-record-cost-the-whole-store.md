@@ -1,6 +1,6 @@
 # A disk that lost one record of the journal cost the whole store
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A member who had just lost all links but one agreed late, even at 10% loss
 
-**Partly fixed.** Lateness.
+**Partly fixed.** Lateness. Found by the check of the promises.
 
 ## How it showed
 

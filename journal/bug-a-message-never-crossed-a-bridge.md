@@ -1,6 +1,6 @@
 # A saved message never crossed a bridge that may not read it
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by the review of cd740aa.
 
 ## How it showed
 

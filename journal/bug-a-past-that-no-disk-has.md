@@ -1,6 +1,6 @@
 # A member is stranded if every disk with the updates that it missed is lost
 
-**No fix is possible.** Loss.
+**No fix is possible.** Loss. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A pause made a saved message expire at once
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A removal that was called already done was carried out from a backup, and ended a later seat
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A removal was called applied, and its person stayed in and read on
 
-**Fixed.** Security.
+**Fixed.** Security. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A peer that was restored while it listed its shelves had them written off
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by a developer.
 
 ## How it showed
 

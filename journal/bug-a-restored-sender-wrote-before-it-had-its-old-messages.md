@@ -1,6 +1,6 @@
 # A restored or wiped sender's messages were shown out of order, with every holder in reach
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # During a schism, nodes removed people whom no person asked them to
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the check of the promises.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A node that lost its disk again while in doubt stopped waiting for its witness
 
-**Fixed.** Security.
+**Fixed.** Security. Found by a developer.
 
 ## How it showed
 

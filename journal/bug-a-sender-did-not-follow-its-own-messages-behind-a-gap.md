@@ -1,6 +1,6 @@
 # A wiped sender's new messages did not follow the old ones that it had got back behind a gap
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by a developer.
 
 ## How it showed
 

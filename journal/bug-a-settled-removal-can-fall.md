@@ -1,6 +1,6 @@
 # A settled removal falls if all who hold it are removed first
 
-**No fix is possible.** Security.
+**No fix is possible.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

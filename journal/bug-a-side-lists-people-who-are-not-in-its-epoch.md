@@ -1,6 +1,6 @@
 # After a long split, a side lists people who are not in its epoch until a user removes them
 
-**Open.** Lateness.
+**Open.** Lateness. Found by the check of the promises.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # In a schism, a side whose admins are gone listed members of the other as its own
 
-**Partly fixed.** Wrong answer.
+**Partly fixed.** Wrong answer. Found by a developer, in random scenarios.
 
 ## How it showed
 

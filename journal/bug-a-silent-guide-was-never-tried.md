@@ -1,6 +1,6 @@
 # A wiped node never tried the one member who heard an outpost
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An honest member behind a thin link was taken for a liar, and messages were shown out of order
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

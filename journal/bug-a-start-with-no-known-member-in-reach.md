@@ -1,6 +1,6 @@
 # A node that starts with no known member in reach sends nothing, though others list someone who is
 
-**No fix is possible.** Hang.
+**No fix is possible.** Hang. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # One thin link that many shared stayed full of the nodes' own talk, and messages were never shown
 
-**Partly fixed.** Hang.
+**Partly fixed.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 

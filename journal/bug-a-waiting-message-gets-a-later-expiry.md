@@ -1,6 +1,6 @@
 # A message that waited while expiry was turned on expired, though it was written before
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by a developer.
 
 ## How it showed
 

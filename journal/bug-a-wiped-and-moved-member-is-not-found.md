@@ -1,6 +1,6 @@
 # A member that is wiped and moved at once does not get back by itself
 
-**No fix is possible.** Hang.
+**No fix is possible.** Hang. Found by a developer.
 
 ## How it showed
 

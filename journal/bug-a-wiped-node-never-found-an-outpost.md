@@ -1,6 +1,6 @@
 # A wiped node's message waited for minutes, since it could not find a member whom only one other heard
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by a developer, in random scenarios.
 
 ## How it showed
 

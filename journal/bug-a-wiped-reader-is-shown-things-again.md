@@ -1,6 +1,6 @@
 # A wiped or restored reader is shown its messages again
 
-**No fix is possible.** Wrong answer.
+**No fix is possible.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

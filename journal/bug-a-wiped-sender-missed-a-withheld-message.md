@@ -1,6 +1,6 @@
 # A wiped sender did not follow a message that its only holder was withholding
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

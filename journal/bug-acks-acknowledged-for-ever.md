@@ -1,6 +1,6 @@
 # Two nodes acknowledged each other's acks for ever
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 

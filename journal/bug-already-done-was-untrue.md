@@ -1,6 +1,6 @@
 # A removal was refused as already done, though its person had a seat
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An honest member's messages were marked as possibly a thief's
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An image that kept losing power as it started was rid of the marks that gave it away
 
-**Fixed.** Security.
+**Fixed.** Security. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Someone who was owed messages was not looked for once 64 more had left
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by the review of cd740aa.
 
 ## How it showed
 

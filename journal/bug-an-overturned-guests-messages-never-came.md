@@ -1,6 +1,6 @@
 # A message never came from someone whose join was overturned in the only ledger that named them
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by a developer, in random scenarios.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A draft that was called unsent came from an earlier life, and was shown after its successor
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by a developer, in random scenarios.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A message that was called unsent is sent, if every disk forgets its sender's removal
 
-**No fix is possible.** Wrong answer.
+**No fix is possible.** Wrong answer. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An update that was made beside a month of history was never taken
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Drafts, read marks, dismissals and `discovery off` were answered before a sync
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The API's document gave a number too small a format, and its fuzzer failed now and then
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by a run of the tests.
 
 ## How it showed
 

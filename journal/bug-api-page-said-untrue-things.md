@@ -1,6 +1,6 @@
 # The page on the API said things that were not so
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

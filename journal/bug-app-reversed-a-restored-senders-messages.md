@@ -1,6 +1,6 @@
 # The app reversed a restored sender's messages, though the inbox was right
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

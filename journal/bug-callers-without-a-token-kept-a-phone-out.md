@@ -1,6 +1,6 @@
 # Callers without a token filled the memory, and kept a phone out
 
-**Fixed.** Security and hang.
+**Fixed.** Security and hang. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A stranger took 2.5 GB of a node's memory with 2 MB, at every start
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 

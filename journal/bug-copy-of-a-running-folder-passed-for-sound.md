@@ -1,6 +1,6 @@
 # A copy of a running node's folder passed for sound, and lacked saved messages
 
-**Fixed.** Loss and wrong answer.
+**Fixed.** Loss and wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

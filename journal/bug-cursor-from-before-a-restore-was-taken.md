@@ -1,6 +1,6 @@
 # A cursor from before a restore could be taken for one of the new log
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by a developer.
 
 ## How it showed
 

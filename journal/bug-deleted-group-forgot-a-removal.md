@@ -1,6 +1,6 @@
 # A node that deleted a group and was invited again sealed for someone whom it had removed
 
-**Fixed.** Security.
+**Fixed.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Leaving and deleting a group destroyed saved messages
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Along a chain, each member found its neighbour only after the last had
 
-**Partly fixed.** Lateness.
+**Partly fixed.** Lateness. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A browser test now and then found English on a Spanish screen
 
-**Fixed.** Wrong answer, of a test.
+**Fixed.** Wrong answer, of a test. Found by the review of cd740aa.
 
 ## How it showed
 

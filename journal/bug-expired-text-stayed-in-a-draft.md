@@ -1,6 +1,6 @@
 # An expired message's text stayed on the disk, in its draft
 
-**Fixed.** Security.
+**Fixed.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # One failed read threw away a sound store
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by the review of cd740aa.
 
 ## How it showed
 

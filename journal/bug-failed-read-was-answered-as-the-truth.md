@@ -1,6 +1,6 @@
 # A failed read was answered as the truth, and took messages out of the app for good
 
-**Fixed.** Wrong answer and loss.
+**Fixed.** Wrong answer and loss. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Two lying members can make a message saved that they do not hold
 
-**No fix is possible.** Loss.
+**No fix is possible.** Loss. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A false summary captured a wiped node, which then wrote to someone whom it had removed
 
-**Fixed.** Security.
+**Fixed.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

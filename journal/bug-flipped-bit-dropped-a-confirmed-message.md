@@ -1,6 +1,6 @@
 # A flipped bit or a wiped page at the journal's end dropped confirmed messages
 
-**Partly fixed.** Loss.
+**Partly fixed.** Loss. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A stranger's hellos were kept whole, outside any bound
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An image from between two lost disks passed for a restart
 
-**Fixed.** Security.
+**Fixed.** Security. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An image of a running node passed for a restart, though members had seen what it did later
 
-**Fixed.** Security.
+**Fixed.** Security. Found by a developer.
 
 ## How it showed
 

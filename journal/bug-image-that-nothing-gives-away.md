@@ -1,6 +1,6 @@
 # An image that nothing gives away seals for someone whom it had removed
 
-**No fix is possible.** Security.
+**No fix is possible.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

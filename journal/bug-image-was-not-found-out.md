@@ -1,6 +1,6 @@
 # An image of a whole disk passed for a restart, though members had seen later runs of it
 
-**Fixed.** Security.
+**Fixed.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

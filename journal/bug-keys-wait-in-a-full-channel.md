@@ -1,6 +1,6 @@
 # After a heal the nodes fill the channel with their own talk, and keys wait in it
 
-**Partly fixed.** Lateness.
+**Partly fixed.** Lateness. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Holders who left and deleted a group each relied on the others, and all erased it
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

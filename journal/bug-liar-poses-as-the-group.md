@@ -1,6 +1,6 @@
 # A liar who lists no real member can pose as the group to a node with no ledger
 
-**No fix is possible.** Security.
+**No fix is possible.** Security. Found by a developer.
 
 ## How it showed
 

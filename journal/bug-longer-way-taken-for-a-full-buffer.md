@@ -1,6 +1,6 @@
 # A way that grew 20 ms longer was taken for a full buffer
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 

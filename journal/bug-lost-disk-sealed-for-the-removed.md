@@ -1,6 +1,6 @@
 # A wiped or restored node sealed for someone whom it had removed
 
-**Fixed.** Security. Five cases are left, each with a file of its own.
+**Fixed.** Security. Five cases are left, each with a file of its own. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A node that had lost its disk passed for a newcomer on the other side of a split
 
-**Fixed.** Security.
+**Fixed.** Security. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

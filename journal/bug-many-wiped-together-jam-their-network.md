@@ -1,6 +1,6 @@
 # Many nodes that are wiped together jam their own network
 
-**Partly fixed.** Lateness.
+**Partly fixed.** Lateness. Found by a developer, in random scenarios.
 
 ## How it showed
 

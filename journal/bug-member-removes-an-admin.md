@@ -1,6 +1,6 @@
 # One member who was no admin removed an admin
 
-**Fixed.** Security.
+**Fixed.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # With admins, members stayed in different epochs for good, and all said "member"
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A member signed merges without end
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Saved messages took over 90 s to reach a member on the other side of a schism
 
-**Partly fixed.** Hang.
+**Partly fixed.** Hang. Found by the check of the promises.
 
 ## How it showed
 

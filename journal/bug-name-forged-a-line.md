@@ -1,6 +1,6 @@
 # A name could forge a colleague's line at the command line
 
-**Fixed.** Security.
+**Fixed.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # At the end of a chain, a message that everyone had was never called saved
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

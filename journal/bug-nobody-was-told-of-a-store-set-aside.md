@@ -1,6 +1,6 @@
 # Nobody was told of a store that was set aside
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

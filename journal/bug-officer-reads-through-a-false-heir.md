@@ -1,6 +1,6 @@
 # An officer's key alone read a group, even after it was revoked
 
-**Fixed.** Security.
+**Fixed.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An officer who has signed 256 notices can revoke nobody
 
-**Partly fixed.** Security.
+**Partly fixed.** Security. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After a split, a single pair that came into reach took up to a minute
 
-**Partly fixed.** Lateness.
+**Partly fixed.** Lateness. Found by the review of cd740aa.
 
 ## How it showed
 

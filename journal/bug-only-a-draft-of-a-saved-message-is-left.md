@@ -1,6 +1,6 @@
 # A saved message does not reach all its readers if only a draft of it is left
 
-**No fix is possible.** Loss.
+**No fix is possible.** Loss. Found by a developer.
 
 ## How it showed
 

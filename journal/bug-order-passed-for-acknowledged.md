@@ -1,6 +1,6 @@
 # An order that nobody had tapped could pass for acknowledged
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by a developer.
 
 ## How it showed
 

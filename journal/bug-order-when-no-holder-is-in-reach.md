@@ -1,6 +1,6 @@
 # After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach
 
-**No fix is possible.** Wrong answer.
+**No fix is possible.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

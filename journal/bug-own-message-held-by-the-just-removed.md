@@ -1,6 +1,6 @@
 # A restored sender was shown out of order, when its one holder had just been removed
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by a developer, in random scenarios.
 
 ## How it showed
 

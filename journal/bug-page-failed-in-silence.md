@@ -1,6 +1,6 @@
 # The page failed in silence
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

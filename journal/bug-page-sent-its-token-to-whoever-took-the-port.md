@@ -1,6 +1,6 @@
 # The page gave its token to whoever took the node's port
 
-**Partly fixed.** Security.
+**Partly fixed.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Soundings kept a deep queue full for good
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 

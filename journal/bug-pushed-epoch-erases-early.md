@@ -1,6 +1,6 @@
 # A saved message was erased early, because its sender had been pushed an old epoch
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by the review of cd740aa.
 
 ## How it showed
 

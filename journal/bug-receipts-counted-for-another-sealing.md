@@ -1,6 +1,6 @@
 # A message was called saved on receipts for another sealing of it
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A restored node missed a removal that a dead witness had handed on
 
-**Fixed.** Security.
+**Fixed.** Security. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

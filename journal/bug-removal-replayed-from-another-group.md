@@ -1,6 +1,6 @@
 # An honest member was reported to have tried to remove someone
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

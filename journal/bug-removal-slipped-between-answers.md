@@ -1,6 +1,6 @@
 # A removal slipped past a restored node between two answers
 
-**Fixed.** Security.
+**Fixed.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A restarted node held back a removal for old messages
 
-**Fixed.** Lateness.
+**Fixed.** Lateness. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A removed member can remove others through one who has not heard
 
-**No fix is possible.** Security.
+**No fix is possible.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

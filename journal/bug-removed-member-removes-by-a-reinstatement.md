@@ -1,6 +1,6 @@
 # A removed member removed anyone, though all knew of its removal
 
-**Fixed.** Security.
+**Fixed.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

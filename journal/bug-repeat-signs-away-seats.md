@@ -1,6 +1,6 @@
 # A removed member had an honest one sign other people's seats away
 
-**Fixed.** Security.
+**Fixed.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

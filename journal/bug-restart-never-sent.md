@@ -1,6 +1,6 @@
 # After a plain restart, accepted messages were never sent
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A revocation misses, or hits a rightful guest, where no member in reach can know better
 
-**No fix is possible.** Security.
+**No fix is possible.** Security. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The thief of a revoked officer can revoke others, until the organisation's key rules
 
-**No fix is possible.** Security.
+**No fix is possible.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Setting the clocks erased saved messages on every node
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A past in short stretches made a node's requests and writes grow without bound
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Strangers' pages took a node's time beyond their ration
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Two dozen members on one thin channel with a short queue can jam for minutes
 
-**Partly fixed.** Hang.
+**Partly fixed.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A stranger hung any node for good with 4 KB
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 

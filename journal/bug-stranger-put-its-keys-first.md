@@ -1,6 +1,6 @@
 # A stranger held up the backlog of a node's real groups
 
-**Fixed.** Lateness.
+**Fixed.** Lateness. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

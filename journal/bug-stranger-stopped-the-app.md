@@ -1,6 +1,6 @@
 # Any stranger could stop the app, and take the node to 1.2 GB
 
-**Fixed.** Security and hang.
+**Fixed.** Security and hang. Found by the review of cd740aa.
 
 ## How it showed
 

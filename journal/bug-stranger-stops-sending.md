@@ -1,6 +1,6 @@
 # A stranger stopped a node from sending in all its groups, with 2 KB a second
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 

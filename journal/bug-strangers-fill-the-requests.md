@@ -1,6 +1,6 @@
 # A stranger can keep out another stranger's invitation
 
-**No fix is possible.** Hang.
+**No fix is possible.** Hang. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A stranger's group could pass for a colleague's
 
-**Fixed.** Security.
+**Fixed.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Strangers' groups took gigabytes, and kept out colleagues' invitations
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 

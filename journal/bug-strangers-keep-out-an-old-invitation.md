@@ -1,6 +1,6 @@
 # Strangers could keep out a colleague's invitation that a summary stood for
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by a reviewer who was trying to break another fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The swarm called a seed stuck that ended with a wrong answer
 
-**Fixed.** Wrong answer, of the checker.
+**Fixed.** Wrong answer, of the checker. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The 17th message that waited for one predecessor stayed *ahead*
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by a developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A ledger's past died out with joins and wipes, and members who had been away were stranded
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The mark *ahead* stays for good if an earlier message is lost with every disk
 
-**No fix is possible.** Wrong answer.
+**No fix is possible.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

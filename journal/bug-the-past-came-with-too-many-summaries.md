@@ -1,6 +1,6 @@
 # A joiner of a very old group fetched nearly the same summary again and again
 
-**Fixed.** Lateness.
+**Fixed.** Lateness. Found by a developer.
 
 ## How it showed
 

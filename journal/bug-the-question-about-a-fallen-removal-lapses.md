@@ -1,6 +1,6 @@
 # The question about a fallen removal lapsed, and its starter wrote to that person unasked
 
-**Fixed.** Security.
+**Fixed.** Security. Found by a developer.
 
 ## How it showed
 

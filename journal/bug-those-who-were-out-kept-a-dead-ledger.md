@@ -1,6 +1,6 @@
 # Those who were out kept a ledger that nobody went by, and said untrue things of their updates
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by a developer.
 
 ## How it showed
 

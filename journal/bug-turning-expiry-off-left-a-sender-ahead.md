@@ -1,6 +1,6 @@
 # Turning expiry off left a sender *ahead* for ever
 
-**Fixed.** Wrong answer.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 

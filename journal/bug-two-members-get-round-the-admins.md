@@ -1,6 +1,6 @@
 # Two members together can get round the admins
 
-**No fix is possible.** Security.
+**No fix is possible.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

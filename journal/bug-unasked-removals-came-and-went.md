@@ -1,6 +1,6 @@
 # After a long split, one removal was made and undone for minutes
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by the review of cd740aa.
 
 ## How it showed
 

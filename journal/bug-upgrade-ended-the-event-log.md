@@ -1,6 +1,6 @@
 # An upgrade within one disk format ended the event log
 
-**Fixed.** Loss.
+**Fixed.** Loss. Found by the review of cd740aa.
 
 ## How it showed
 

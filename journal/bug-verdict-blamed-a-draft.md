@@ -1,6 +1,6 @@
 # The verdict blamed a draft that was rightly sealed for someone who had joined again
 
-**Fixed.** Wrong answer, of the checker.
+**Fixed.** Wrong answer, of the checker. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The verdict excused a node that had lost its disk whenever its witness was out of reach
 
-**Fixed.** Wrong answer, of the checker.
+**Fixed.** Wrong answer, of the checker. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The verdict called a true answer false, from a node that was joining again
 
-**Fixed.** Wrong answer, of the checker.
+**Fixed.** Wrong answer, of the checker. Found by a developer, in random scenarios.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The verdict called a true word untrue, when its starter was back in the group within the same sync
 
-**Fixed.** Wrong answer, of the checker.
+**Fixed.** Wrong answer, of the checker. Found by a developer, in random scenarios.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The verdict held a sender to a removal that its user had withdrawn
 
-**Fixed.** Wrong answer, of the checker.
+**Fixed.** Wrong answer, of the checker. Found by the review of cd740aa.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The verdict took a new removal for one that had fallen
 
-**Fixed.** Wrong answer, of the checker.
+**Fixed.** Wrong answer, of the checker. Found by a developer, in random scenarios.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A wiped member of a large group listed shelves for ever, and fetched nothing
 
-**Fixed.** Hang.
+**Fixed.** Hang. Found by a developer.
 
 ## How it showed
 

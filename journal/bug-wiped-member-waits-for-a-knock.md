@@ -1,6 +1,6 @@
 # A wiped member waited for a knock that came once in many seconds
 
-**Fixed.** Lateness.
+**Fixed.** Lateness. Found by the review of cd740aa.
 
 ## How it showed
 

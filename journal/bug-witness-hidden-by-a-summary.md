@@ -1,6 +1,6 @@
 # A wiped node did not wait for a witness whose own removal a summary hid
 
-**Fixed.** Security.
+**Fixed.** Security. Found by a developer.
 
 ## How it showed
 

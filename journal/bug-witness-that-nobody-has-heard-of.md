@@ -1,6 +1,6 @@
 # A restored node does not wait for a witness of whom nobody in reach has heard
 
-**No fix is possible.** Security.
+**No fix is possible.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

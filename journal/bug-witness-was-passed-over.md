@@ -1,6 +1,6 @@
 # A user who passes over the only witness writes to the removed member
 
-**No fix is possible.** Security.
+**No fix is possible.** Security. Found by the review of cd740aa.
 
 ## How it showed
 

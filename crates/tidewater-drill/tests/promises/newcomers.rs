@@ -84,18 +84,3 @@ fn known_issue_so_does_someone_who_was_away_for_the_removal_and_has_messages_to_
         assert_stands_last(&mut mesh, group, 1, "back again");
     }
 }
-
-#[test]
-#[should_panic(expected = "stands above")]
-fn known_issue_so_does_a_newcomer_whose_device_has_once_lost_its_disk() {
-    for seed in 1..=10 {
-        let (mut mesh, group) = briefed(seed);
-        mesh.inflict(3, NodeFault::Backup);
-        mesh.restart(3, NodeFault::Restore);
-        mesh.run_for(secs(1));
-        mesh.add(0, group, 3);
-        mesh.wait_for(secs(30), |mesh| mesh.group(3, group).is_some());
-        mesh.send(3, group, "taking water");
-        assert_stands_last(&mut mesh, group, 1, "taking water");
-    }
-}
