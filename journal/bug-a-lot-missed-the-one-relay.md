@@ -25,4 +25,4 @@ In a large group, a node in doubt sends up to half as many probes again through 
 
 ## Attempts to break it
 
-None yet.
+A second reader ran nothing, and saw that a guide can still miss its turn: when several probes go between two draws, or a gateway takes the last place. It then waits for the next lap. That has not been mended.

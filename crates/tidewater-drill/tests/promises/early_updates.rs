@@ -104,7 +104,7 @@ fn known_issue_nor_is_it_if_another_member_has_removed_its_guest_meanwhile() {
         mesh.run_for(secs(10));
         mesh.update(0, group, join) == UpdateState::Applied
     };
-    assert!(is_applied(1) | is_applied(3), "the invitation came after the removal");
+    assert!(is_applied(1) & is_applied(3), "the invitation came after the removal");
 }
 
 #[test]
