@@ -14,6 +14,7 @@ cargo build --release -p tidewater && python3 outside/promises/check.py --profil
 | [7619206](#7619206) | 301 to 303 | 72 | 64 | 8 | 0 |
 | [8fe3c99](#8fe3c99) | 401 | 27 | 21 | 4 | 2 |
 | [276687e2](#276687e2) | 501 | 24 | 23 | 1, by the judge's own error | 0 |
+| [17a904a6](#17a904a6) | 601 | 22 | 19 | 1 | 2 |
 
 ## cd740aa
 
@@ -135,5 +136,27 @@ No run was unusable, and none was repeated.
 |---|---|
 | offered ahead, and then shown in turn | 6,628 |
 | the reader's key was revoked | 582 |
+| sealed for someone removed; out of order: after the user had passed over all who knew. That took 8 steps | 4; 8 |
+| everyone in the group was out | 1 |
+
+## 17a904a6
+
+Every profile was started once, on seed 601, on 26 cores. The pass was stopped for time after seven minutes, when 22 of the 24 had ended: 19 held, 1 broke, and 2 were unusable. None was repeated.
+Those 22 had 21,207 messages, 6,829 updates, 771 kills, 180 restores and 164 wipes. No promise about loss, secrecy or order broke, beyond the excuses below.
+
+| profile | result | what broke |
+|---|---|---|
+| `harsh` | **broke** 7 | At 35% loss, two groups agreed late five times in three heals, after 14.5 to 27.8 s. It looks like the [known issue](../README.md#known-issues) of very lossy channels, but is slower than the 20 s given there, and was not traced. Up to 17 members differed, so it is more than [a late joiner](bug-a-joiner-on-a-lossy-link-enters-late.md). The judge also marked the run unusable, for a sixth wait, of 11.4 s. Nodes waited at most 1.7 s for cores in a heal, which does not explain the five |
+| `storm` | **unusable** | A heal took 12.2 s, in which nodes waited 9.5 s for cores. So it says nothing of the ten seconds |
+| `schism` | **unusable** | Heals took 10.9 and 16.3 s, in which nodes waited 7.2 and 9.5 s for cores. So it says nothing of the ten seconds either |
+| `thin`, `expiry` | **not run** | They were stopped before their end, and not judged |
+| `small`, `large`, `late`, `catch-up`, `restore`, `restore-large`, `pass-over`, `order`, `split`, `dense`, `single`, `thread`, `absence`, `turnover`, `stale`, `leave`, `crash`, `disk`, `revocation` | held | The slowest agreement took 4.5 s, in `split`, and the slowest catch-up 3.5 s |
+
+| excused | times |
+|---|---|
+| offered ahead, and then shown in turn | 19,023 |
+| the reader's key was revoked; a revoked key was given what its thief's puppet held | 629; 7 |
+| stayed ahead behind a message that expired or whose every disk was taken, all in `dense` | 291 |
+| sealed for someone whose removal no disk held, all in `dense` | 6 |
 | sealed for someone removed; out of order: after the user had passed over all who knew. That took 8 steps | 4; 8 |
 | everyone in the group was out | 1 |
