@@ -79,7 +79,7 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 
 | kind | bug |
 |---|---|
-| wrong answer | [A removal was called applied in an epoch that still listed its person](bug-a-removal-was-applied-and-still-listed.md) |
+| wrong answer | [After long splits with much turnover, the word on an update or a roster can be wrong](bug-a-removal-was-applied-and-still-listed.md) |
 | lateness | [After a long split, a side lists people who are not in its epoch until a user removes them](bug-a-side-lists-people-who-are-not-in-its-epoch.md) |
 | lateness | [On a very lossy link, a joiner entered its epoch seconds after all the others](bug-a-joiner-on-a-lossy-link-enters-late.md) |
 | other | [An officer who is in no group is none after a lost disk](bug-a-wiped-officer-in-no-group-is-none.md) |

@@ -1,18 +1,25 @@
-# A removal was called applied in an epoch that still listed its person
+# After long splits with much turnover, the word on an update or a roster can be wrong
 
 **Open.** Wrong answer. Found by a developer, in a regression scenario.
 
 ## How it showed
 
-`scenarios/regressions/formers-owe-each-other.toml` broke `order/untrue_word` once, with changes to the network layer that have not been kept: node 27's removal of node 36 ended as applied, and that epoch still listed them.
+`scenarios/regressions/formers-owe-each-other.toml` passes on its own seed. With changes to the network layer that have not been kept, it called a removal applied in an epoch that still listed its person. So it was run on seeds 3 to 106:
+
+| seed | what broke |
+|---|---|
+| 43 | Two rosters lack a member, and a schism was late to settle |
+| 67 | A roster lists someone whose join was refused |
+| 104 | A removal was refused as already done, and its person still had a seat |
+| 18 | Only the ten seconds |
 
 ## Cause
 
-It has not been traced. Those changes touched nothing that decides a word, so the fault is probably in this code too, or else in the verdict.
+None of them has been traced, so any may be the verdict's error.
 
 ## Fix
 
-None has been tried. The next step is to run that file on other seeds until it shows.
+None has been tried.
 
 ## Cost
 
@@ -20,7 +27,7 @@ None.
 
 ## Tests
 
-None shows it: on this code that scenario passes.
+`known_issue_words_and_rosters_are_true_after_long_splits_with_much_turnover` in `simulated.rs`.
 
 ## Attempts to break it
 

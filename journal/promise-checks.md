@@ -14,7 +14,7 @@ cargo build --release -p tidewater && python3 outside/promises/check.py --profil
 | [7619206](#7619206) | 301 to 303 | 72 | 64 | 8 | 0 |
 | [8fe3c99](#8fe3c99) | 401 | 27 | 21 | 4 | 2 |
 | [276687e2](#276687e2) | 501 | 24 | 23 | 1, by the judge's own error | 0 |
-| [17a904a6](#17a904a6) | 601 | 22 | 19 | 1 | 2 |
+| [17a904a6](#17a904a6) | 601 | 24 | 20 | 2 | 2 |
 
 ## cd740aa
 
@@ -141,7 +141,7 @@ No run was unusable, and none was repeated.
 
 ## 17a904a6
 
-Every profile was started once, on seed 601, on 26 cores. The pass was stopped for time after seven minutes, when 22 of the 24 had ended: 19 held, 1 broke, and 2 were unusable. None was repeated.
+Every profile was started once, on seed 601, on 26 cores. The pass was stopped for time after seven minutes, when 22 of the 24 had ended: 19 held, 1 broke, and 2 were unusable. None of those was repeated.
 Those 22 had 21,207 messages, 6,829 updates, 771 kills, 180 restores and 164 wipes. No promise about loss, secrecy or order broke, beyond the excuses below.
 
 | profile | result | what broke |
@@ -149,7 +149,8 @@ Those 22 had 21,207 messages, 6,829 updates, 771 kills, 180 restores and 164 wip
 | `harsh` | **broke** 7 | At 35% loss, two groups agreed late five times in three heals, after 14.5 to 27.8 s. It looks like the [known issue](../README.md#known-issues) of very lossy channels, but is slower than the 20 s given there, and was not traced. Up to 17 members differed, so it is more than [a late joiner](bug-a-joiner-on-a-lossy-link-enters-late.md). The judge also marked the run unusable, for a sixth wait, of 11.4 s. Nodes waited at most 1.7 s for cores in a heal, which does not explain the five |
 | `storm` | **unusable** | A heal took 12.2 s, in which nodes waited 9.5 s for cores. So it says nothing of the ten seconds |
 | `schism` | **unusable** | Heals took 10.9 and 16.3 s, in which nodes waited 7.2 and 9.5 s for cores. So it says nothing of the ten seconds either |
-| `thin`, `expiry` | **not run** | They were stopped before their end, and not judged |
+| `thin` | **broke** 7 | It was stopped before its end, and then run once more, beside the tests. At 256 kbit/s [the channel jammed](bug-small-groups-jam-on-short-queues.md), and agreement took 20.8, 28.1 and 41.8 s |
+| `expiry` | held | It too was stopped, and run once more. These two are not in the other figures here |
 | `small`, `large`, `late`, `catch-up`, `restore`, `restore-large`, `pass-over`, `order`, `split`, `dense`, `single`, `thread`, `absence`, `turnover`, `stale`, `leave`, `crash`, `disk`, `revocation` | held | The slowest agreement took 4.5 s, in `split`, and the slowest catch-up 3.5 s |
 
 | excused | times |

@@ -192,3 +192,15 @@ fn the_nodes_kinds_of_datagram_add_up_to_the_air_that_the_drill_counts() {
         assert!(air.by_kind[kind].datagrams > 0, "no {kind} in {air:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a word or a roster is wrong")]
+fn known_issue_words_and_rosters_are_true_after_long_splits_with_much_turnover() {
+    let text = include_str!("../../../scenarios/regressions/formers-owe-each-other.toml");
+    let is_wrong = |&seed: &u64| {
+        let scenario = tidewater_drill::scenario::Scenario { seed, ..text.parse().unwrap() };
+        let failures = swarm::trial(&scenario).failures;
+        failures.iter().any(|it| it.kind == "UntrueWord" || it.kind == "WrongRoster")
+    };
+    assert!(![43, 67, 104].par_iter().any(is_wrong), "a word or a roster is wrong");
+}
