@@ -151,8 +151,12 @@ fn ends_listed(
         (report.state, report.by) == (SeatState::Removed, starter)
             && generations.contains(&report.generation)
     });
-    let takers: Vec<Node> = takers.map(|report| report.reporter).collect();
-    let has_taken_it = |camp: &&Camp| takers.iter().any(|taker| camp.nodes.contains(taker));
+    let takings: Vec<&SeatReport> = takers.collect();
+    let takers: Vec<Node> = takings.iter().map(|report| report.reporter).collect();
+    let has_taken_it = |camp: &&Camp| {
+        takers.iter().any(|taker| camp.nodes.contains(taker))
+            || takings.iter().any(|taking| is_inherited(case, camp, person, taking))
+    };
     let died_without = |&taker: &Node| {
         // Its very last view is the blank one that its end left.
         let last =
@@ -178,6 +182,27 @@ fn ends_listed(
         }
         _ => case.seats.prevailing.lists(person) && !lacking.iter().any(has_taken_it),
     }
+}
+
+/// Later joiners report nothing of what came before them. Such a side has a removal if one who had
+/// taken it committed the very epoch of that side's branch that drops the person.
+fn is_inherited(case: &Case, camp: &Camp, person: Node, taking: &SeatReport) -> bool {
+    let epochs = &case.group.epochs;
+    let lists = |id| epochs.get(id).is_some_and(|epoch| epoch.roster.lists(person));
+    let is_still_held = |until| {
+        !case.group.reports_on(person).iter().any(|report| {
+            report.reporter == taking.reporter
+                && report.state == SeatState::Standing
+                && (taking.said..until).contains(&report.said)
+        })
+    };
+    epochs.branch(camp.epoch).filter_map(|id| epochs.get(id)).any(|epoch| {
+        epoch.author == taking.reporter
+            && epoch.reported > taking.said
+            && is_still_held(epoch.reported)
+            && !lists(epoch.id)
+            && epochs.parent(epoch.id).is_some_and(lists)
+    })
 }
 
 /// Whether a member that the group ends with has had ten seconds on end to tell a node its news.
@@ -252,11 +277,20 @@ fn was_seated(case: &Case, update: &UpdateFacts, word: &Word, person: Node, seat
     let newest = case.seats.generation(person, started.at);
     // But the seat that the starter knew of may have ended while its removal waited to be signed.
     let is_own = |report: &&SeatReport| (report.reporter, report.life) == (starter, update.life);
-    let mut known = reports.iter().filter(is_own).filter(|report| report.said < word.said);
-    let is_forestalled = known.clone().next_back().is_some_and(|last| {
+    let known = reports.iter().filter(is_own).filter(|report| report.said < word.said);
+    // A seat that its own user has given since is not the one that was meant.
+    let is_given_since = |report: &&SeatReport| {
+        let mut joins = case.group.updates.iter().filter(|it| it.kind == UpdateKind::Join(person));
+        (report.state, report.by) == (SeatState::Standing, starter)
+            && joins.any(|it| it.starter == starter && (started..report.said).contains(&it.started))
+    };
+    let known: Vec<_> = known.filter(|report| !is_given_since(report)).collect();
+    // What it said before a seat last stood may be of a ledger that it has left.
+    let from = known.iter().rposition(|report| report.state == SeatState::Standing).unwrap_or(0);
+    let is_forestalled = known.last().is_some_and(|last| {
         last.state == SeatState::Removed
             && last.by != starter
-            && known.all(|report| report.generation <= last.generation)
+            && known[from..].iter().all(|report| report.generation <= last.generation)
             && !could_know_of_newer(case, update, word.said.at, person, last.generation)
     });
     own.is_some_and(|report| fits(report.state))
@@ -294,5 +328,25 @@ fn could_know_of_newer(
             && case.seats.is_member(witness, by)
             && (case.reach.longest(since..by, |r| r.joins(starter, witness)) >= SETTLE_US
                 || (Some(since) == first_ran && first_break().is_none()))
+            && !is_of_the_other_side(case, starter, by, person, report)
     })
+}
+
+/// Whether a report is of a seat that only the other side of a schism has given. Each side counts
+/// generations for itself, and refuses the other's.
+fn is_of_the_other_side(
+    case: &Case,
+    starter: Node,
+    at: Micros,
+    person: Node,
+    report: &SeatReport,
+) -> bool {
+    let Some(head) = case.group.view(starter, at).claim() else { return false };
+    let epochs = &case.group.epochs;
+    let lists = |id| epochs.get(id).is_some_and(|epoch| epoch.roster.lists(person));
+    let since = case.group.views_from(report.reporter, report.said.at).iter();
+    let mut entered = since.filter(|view| view.since <= at).filter_map(|view| view.claim());
+    !lists(head)
+        && case.camps(at).are_in_schism(starter, report.reporter)
+        && !entered.any(|id| lists(id) && epochs.descends(head, id))
 }

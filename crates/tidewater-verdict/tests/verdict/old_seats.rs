@@ -203,3 +203,79 @@ fn a_restored_starter_answers_for_a_new_seat_that_those_in_its_reach_know_of() {
         forestall(story).breaks(if is_apart { &[] } else { &[Clause::UntrueWord] });
     }
 }
+
+/// Node 3 has a second seat, from before the split or on the other side alone.
+#[test]
+fn a_seat_that_only_the_other_side_of_a_schism_has_given_is_not_one_that_a_starter_could_know_of() {
+    for is_before in [false, true] {
+        let mut story = Story::new();
+        if is_before {
+            story.remove(0, 3, &[1]);
+            story.join(0, (3, 1), &[1, 3]);
+            story.enter(&[2], story.epoch(0));
+        }
+        story.wait(1);
+        story.split(&[0, 1, 3], &[2]);
+        if !is_before {
+            story.remove(0, 3, &[1]);
+            story.wait(1);
+            story.join(0, (3, 1), &[1, 3]);
+        }
+        story.remove(0, 2, &[1, 3]);
+        story.join(2, (4, 0), &[4]);
+        story.remove(2, 0, &[4]);
+        story.remove(2, 1, &[4]);
+        story.fault(Fault::Heal);
+        (0..5).for_each(|node| story.tell(node, Happening::Standing(Standing::Schism)));
+        story.wait(1);
+        let removal = story.start(2, Command::Remove(3));
+        story.wait(100);
+        story.remove(4, 3, &[2]);
+        story.wait(10_000);
+        story.say(removal, UpdateState::Refused(Refusal::AlreadyDone));
+        let report = story.judge();
+        assert_eq!(report.diagnostics.broken.contains_key(&Clause::UntrueWord), is_before);
+    }
+}
+
+/// Nodes 0 and 1 have given node 3 a second seat, out of node 2's reach.
+fn seated_again_elsewhere() -> Story {
+    let mut story = Story::new();
+    story.split(&[0, 1, 3], &[2]);
+    story.remove(0, 3, &[1]);
+    story.wait(1);
+    story.join(0, (3, 1), &[1, 3]);
+    story.wait(1);
+    story
+}
+
+#[test]
+fn a_removal_is_already_done_by_the_ledger_that_its_starter_has_and_not_by_one_that_it_has_left() {
+    for has_left_it in [false, true] {
+        let mut story = seated_again_elsewhere();
+        story.seat(&[2], (3, 1), SeatState::Standing, 0);
+        if has_left_it {
+            story.seat(&[2], (3, 1), SeatState::Overturned, 0);
+            story.seat(&[2], (3, 0), SeatState::Standing, 0);
+        }
+        story.wait(1);
+        forestall(story).breaks(if has_left_it { &[] } else { &[Clause::UntrueWord] });
+    }
+}
+
+#[test]
+fn it_stays_so_if_its_own_user_then_invites_that_person_and_not_if_another_has() {
+    for inviter in [0, 2] {
+        let mut story = seated_again_elsewhere();
+        let removal = story.start(2, Command::Remove(3));
+        story.wait(100);
+        story.seat(&[2], (3, 0), SeatState::Removed, 0);
+        let join = (inviter == 2).then(|| story.start(2, Command::Join(3)));
+        story.seat(&[2], (3, 1), SeatState::Standing, inviter);
+        story.say(removal, UpdateState::Refused(Refusal::AlreadyDone));
+        story.fault(Fault::Heal);
+        story.enter(&[2], story.epoch(0));
+        join.into_iter().for_each(|join| story.say(join, UpdateState::Applied));
+        story.breaks(if inviter == 2 { &[] } else { &[Clause::UntrueWord] });
+    }
+}

@@ -283,6 +283,37 @@ fn a_schism_does_not_make_true_a_removal_that_came_to_neither_side() {
     }
 }
 
+/// Node 4 is all that is left of the smaller side, and joined after node 0 was dropped there.
+#[test]
+fn a_side_of_later_joiners_has_a_removal_only_if_one_who_took_it_dropped_its_person_there() {
+    for has_come in [false, true] {
+        let mut story = Story::new();
+        story.split(&[0, 1], &[2, 3, 4]);
+        story.remove(0, 2, &[1]);
+        story.remove(0, 3, &[1]);
+        let removal = story.start(3, Command::Remove(0));
+        story.seat(if has_come { &[2, 3] } else { &[3] }, (0, 0), SeatState::Removed, 3);
+        if !has_come {
+            story.seat(&[2], (0, 0), SeatState::Removed, 2);
+        }
+        let epoch = story.draft(2, &[1, 2, 3]);
+        story.enter_with(2, epoch, |epoch| epoch.author = 2);
+        story.remove(2, 1, &[]);
+        story.enter(&[3], story.epoch(2));
+        story.join(3, (4, 0), &[2, 4]);
+        story.remove(2, 3, &[4]);
+        story.remove(4, 2, &[]);
+        story.wait(100);
+        story.fault(Fault::Heal);
+        for node in [0, 1, 4] {
+            story.tell(node, Happening::Standing(Standing::Schism));
+        }
+        (2..4).for_each(|node| story.tell(node, Happening::Standing(Standing::Out)));
+        story.say(removal, UpdateState::Applied);
+        story.breaks(if has_come { &[] } else { &[Clause::UntrueWord] });
+    }
+}
+
 #[test]
 fn applied_is_untrue_of_a_join_repeated_by_a_starter_who_is_out_and_forgot_nothing() {
     let mut story = Story::new();
