@@ -13,25 +13,25 @@ A node took any epoch for new that it was pushed, [unless it had just woken itse
 
 ## Fix
 
-One push proves nothing. An epoch is new if the node made it, or if it descends from a head that was new less than a span ago, and whose span is no longer. Otherwise a writer commits first.
+No push proves anything. A node knows the age of an epoch that it made, and a descendant is no older. If that does not show its head to be under two spans old, a writer asks the author, under a random number, and counts the answer from when it asked.
+With no answer, or too great an age, it commits first.
 
-By that alone every member would have to commit for itself after a heal, and in a large group most of those commits would lose. So an epoch is also new if commits of its line have been pushed for 15 s, within one span:
-what has lain in a queue comes at once. And a node that has just woken passes on no commit of an epoch that expires.
+The first fix took an epoch for new if commits of its line had been pushed for 15 s, or if its parent had been new. Two old commits that were let through 15 s apart deceived it, and so did a line whose commits came ever later. It is gone, with its rule for a node that wakes.
 
-**What is left.** A way that holds two commits of one line back for longer than messages are kept, and then lets them through 15 s or more apart, still deceives a node. A member can do that on purpose.
-No other fix has been tried. Left to try: a writer always commits for itself, at the cost above, or asks the commit's author whether it is new.
+**What is left.** An author can lie, to a writer who has no other way to the group. Only a writer's own commit is proof against that, so it was tried: nobody asks, and each commits.
+A hundred simulated members then made 102 commits in a minute and a half of plain talk, not 4. They differed for 27% of the time, and messages took up to 7.5 s, not 0.3. With a short time such a group never comes to rest, which breaks the ten seconds with no liar at all. So it was not kept.
 
 ## Cost
 
-After a start or a heal, and when the time is first chosen or shortened, each writer commits before it writes, until one does so 15 s after the first. What a node is pushed as it wakes goes on by gossip.
+Two frames, which earlier releases ignore. A round trip for one message in a span at most, or up to 3 s and a commit if the author does not answer. In the run above the first fix made 25 commits, and messages took up to 6.7 s.
 
 ## Tests
 
 `expiry::and_those_of_members_to_whom_a_sleeper_passes_old_commits_on` is the case that showed it. In `epochs/tests.rs`, `commits_that_may_have_lain_in_a_queue_…` and `old_commits_of_a_higher_branch_…` push old commits with no sleeper.
-All three failed before. `expiry::members_who_write_in_turn_soon_stop_committing_for_it` bounds the cost.
-What is left is `known_issue_nor_are_two_old_commits_that_are_let_through_15_s_apart`, which shows that the node would seal under such an epoch.
+All three failed before the first fix, and `nor_are_two_old_commits_that_are_let_through_15_s_apart` after it. `expiry::also_if_those_come_in_two_lots` has whole nodes and an author who does not answer, but passed with the first fix too.
+`expiry::nobody_commits_for_it_while_the_heads_author_answers` bounds the cost. What is left is `known_issue_an_old_epoch_is_not_sealed_under_although_its_author_calls_it_new`.
 
 ## Attempts to break it
 
-On real processes a tester repeated the first case, and held or delayed one site's commits for 140 s, also letting them go in two lots 17 s apart: nothing was lost in 6 runs. Nor was anything in groups of 40 and 100 that wrote through a split and a heal. There messages took up to 7.6 and 9.1 s after the time was chosen or the net healed, where the 40 had taken up to 3.9 s before the fix.
-What is left was found by reading, and its test then showed it.
+With the first fix, on real processes, a tester repeated the first case, and held or delayed one site's commits for 140 s, also letting them go in two lots 17 s apart: nothing was lost in 6 runs. Nor was anything in groups of 40 and 100 that wrote through a split and a heal. There messages took up to 7.6 and 9.1 s after the time was chosen or the net healed, where the 40 had taken up to 3.9 s before the fix.
+Its two holes were found by reading. On the present fix: None yet.

@@ -452,3 +452,7 @@ another course. So what they demand was never sure. Neither failure has been tra
 
 The verdict's `untrue_word` no longer blames two kinds of true word: [a removal that a side of later joiners has](bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md), and [one that was already done on its own side](bug-verdict-counted-seats-across-a-split.md).
 None of its tests has changed, and each new one has the nearest lie too, which is still caught.
+## The age of an epoch
+
+`commits_that_may_have_lain_in_a_queue_…` in `epochs/tests.rs` ended by demanding that a node seal under an epoch once pushes had gone on for 15 s, which is [the rule that lost messages](bug-an-old-commit-was-passed-on-as-new.md).
+It now demands that the node does not, and that it does once the author has answered. The rest is the same. The known issue beside it passes, with one demand more.

@@ -14,7 +14,7 @@ the difference that erasing makes. The options below were weighed on paper, and 
 - **A shelf goes as a whole**, since its messages share a key. That needs epochs of bounded age, so such a group commits every three
   thirty-seconds of its time, also when it is silent.
 - A sender must not seal under an epoch that the others have erased. A timestamp in the header would tell, but a node with a wrong clock would then
-  commit before each of its messages. So an epoch counts as new only if this node saw it begin, [which one push does not show](bug-an-old-commit-was-passed-on-as-new.md), and otherwise the node commits before it writes.
+  commit before each of its messages. So a node goes by its own commits, or [asks the author](bug-an-old-commit-was-passed-on-as-new.md), and otherwise commits before it writes.
   Two devices that come out of a drawer together were the case that ruled out "new when entered".
 
 ## Whose clock

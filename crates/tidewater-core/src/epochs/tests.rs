@@ -10,6 +10,7 @@ use super::{
     keys::News,
     proof::{Commit, Missing, People, Proof},
     prover::Prover,
+    wear::Question,
 };
 use crate::{
     codec,
@@ -97,10 +98,14 @@ impl Member {
     }
 
     fn poll(&mut self) -> News {
+        self.poll_with(false)
+    }
+
+    fn poll_with(&mut self, has_message: bool) -> News {
         let situation = Situation {
             may_commit: true,
             is_fetching: false,
-            has_message: false,
+            has_message,
             is_lost: &|_| false,
             rank: &|| None,
         };
@@ -182,9 +187,7 @@ fn a_pushed_commit_is_all_that_it_takes_to_enter_and_fits_a_datagram_in_any_grou
         assert!(codec::encode(&(&commit, &key)).len() < 700);
 
         commit.updates.iter().for_each(|update| reader.keys.book.add(&mut reader.records, update));
-        assert!(
-            reader.with(|keys, local| keys.learn_commit(local, from, &commit, key, true)).is_ok()
-        );
+        assert!(reader.with(|keys, local| keys.learn_commit(local, from, &commit, key)).is_ok());
         assert!(reader.poll().commit.is_none());
         assert_eq!(reader.keys.sealing_epoch().map(|known| known.epoch.tag()), Some(tag));
     }
@@ -292,7 +295,7 @@ fn a_winner_whose_key_is_lost_is_committed_on_for_answers_and_never_for_silence(
     for is_answered in [false, true] {
         let [mut author, mut member, one, other] = group();
         let (commit, from, head) = (author.refresh(), author.id(), author.head());
-        _ = member.with(|keys, local| keys.learn_commit(local, from, &commit, None, true));
+        _ = member.with(|keys, local| keys.learn_commit(local, from, &commit, None));
         member.poll();
         member.now = member.now + tuning::KEY_DOUBT.at(TRIP);
         assert_eq!(member.keys.wants(member.now, TRIP)[0].holders.len(), 3);
@@ -330,7 +333,7 @@ fn refreshes_that_their_starter_commits_use_none_of_its_ration() {
     for _ in 0..100 {
         let commit = author.refresh();
         let key = author.with(|keys, local| keys.seal_for(local, commit.header.id().into(), to));
-        _ = reader.with(|keys, local| keys.learn_commit(local, from, &commit, key, true));
+        _ = reader.with(|keys, local| keys.learn_commit(local, from, &commit, key));
         reader.poll();
     }
     let is_taken = |_: &_| {
@@ -352,7 +355,7 @@ fn a_starter_whose_leaves_now_and_then_overtake_its_commits_is_no_flooder() {
             reader.take_leaves_of(&author);
         }
         let key = author.with(|keys, local| keys.seal_for(local, commit.header.id().into(), to));
-        _ = reader.with(|keys, local| keys.learn_commit(local, from, &commit, key, true));
+        _ = reader.with(|keys, local| keys.learn_commit(local, from, &commit, key));
         reader.poll();
     }
     assert_eq!(reader.keys.leaves.flooding(reader.now).count(), 0);
@@ -364,10 +367,25 @@ impl Member {
         let (from, to, tag) = (author.id(), self.id(), commit.header.id().into());
         let key = author.with(|keys, local| keys.seal_for(local, tag, to));
         commit.updates.iter().for_each(|update| self.keys.book.add(&mut self.records, update));
-        _ = self.with(|keys, local| keys.learn_commit(local, from, commit, key, true));
+        _ = self.with(|keys, local| keys.learn_commit(local, from, commit, key));
         self.poll();
         assert_eq!(self.head(), tag);
         self.keys.sealing_epoch().is_some()
+    }
+
+    /// What it asks when it has a message.
+    fn ask(&mut self) -> Question {
+        self.poll_with(true).question.expect("it can't tell its head's age")
+    }
+
+    fn age_s(&self, question: Question) -> Option<u64> {
+        self.keys.most_age_s(question.epoch, (self.now, 0))
+    }
+
+    fn seals_when_told(&mut self, question: Question, age_s: Option<u64>) -> bool {
+        self.keys.on_age(question.author, question.nonce, age_s);
+        self.poll();
+        self.keys.sealing_epoch().is_some_and(|it| it.epoch.tag() == question.epoch)
     }
 }
 
@@ -376,7 +394,7 @@ fn keep(keep_s: u32) -> Action {
 }
 
 #[test]
-fn commits_that_may_have_lain_in_a_queue_are_not_sealed_under_until_pushes_have_gone_on() {
+fn commits_that_may_have_lain_in_a_queue_are_not_sealed_under_until_their_author_has_dated_one() {
     for before_s in [None, Some(24 * 3600)] {
         let [mut author, mut reader] = group();
         if let Some(before_s) = before_s {
@@ -390,20 +408,61 @@ fn commits_that_may_have_lain_in_a_queue_are_not_sealed_under_until_pushes_have_
             assert!(!reader.takes_for_new(&mut author, commit), "it may be an hour old");
             reader.now = reader.now + Duration::from_secs(5);
         }
+        author.now = reader.now;
         let next = author.refresh();
-        assert!(reader.takes_for_new(&mut author, &next));
+        assert!(!reader.takes_for_new(&mut author, &next), "so may this");
+        let question = reader.ask();
+        assert!(reader.seals_when_told(question, author.age_s(question)));
     }
 }
 
 #[test]
-#[should_panic(expected = "it is an hour old")]
-fn known_issue_nor_are_two_old_commits_that_are_let_through_15_s_apart() {
+fn nor_are_two_old_commits_that_are_let_through_15_s_apart() {
     let [mut author, mut reader] = group();
     let [first, second] = [author.start(keep(60)), author.refresh()];
     reader.now = reader.now + Duration::from_secs(3600);
     assert!(!reader.takes_for_new(&mut author, &first), "one push proves nothing");
     reader.now = reader.now + Duration::from_secs(15);
     assert!(!reader.takes_for_new(&mut author, &second), "it is an hour old");
+    author.now = reader.now;
+    let question = reader.ask();
+    assert!(!reader.seals_when_told(question, author.age_s(question)), "its author says so");
+}
+
+#[test]
+fn nor_are_the_children_of_a_new_epoch_that_are_let_through_ever_later() {
+    let [mut author, mut reader] = group();
+    let commit = reader.start(keep(60));
+    author.takes_for_new(&mut reader, &commit);
+    let queue: Vec<_> = (0..8).map(|_| author.refresh()).collect();
+    for (age_s, commit) in (20..).step_by(20).zip(&queue) {
+        reader.now = reader.now + Duration::from_secs(20);
+        assert_eq!(reader.takes_for_new(&mut author, commit), age_s < 60, "at {age_s} s");
+    }
+}
+
+#[test]
+fn an_answer_counts_from_when_it_was_asked_for_and_only_for_that_question() {
+    let [mut author, mut reader] = group();
+    let commit = author.start(keep(60));
+    reader.takes_for_new(&mut author, &commit);
+    let question = reader.ask();
+    assert!(!reader.seals_when_told(Question { nonce: !question.nonce, ..question }, Some(0)));
+    assert!(!reader.seals_when_told(Question { author: reader.id(), ..question }, Some(0)));
+    reader.now = reader.now + Duration::from_secs(20);
+    assert!(!reader.seals_when_told(question, Some(40)), "it may be 60 s old by now");
+    assert!(reader.seals_when_told(question, Some(39)));
+}
+
+#[test]
+#[should_panic(expected = "it is an hour old")]
+fn known_issue_an_old_epoch_is_not_sealed_under_although_its_author_calls_it_new() {
+    let [mut author, mut reader] = group();
+    let commit = author.start(keep(60));
+    reader.now = reader.now + Duration::from_secs(3600);
+    reader.takes_for_new(&mut author, &commit);
+    let question = reader.ask();
+    assert!(!reader.seals_when_told(question, Some(0)), "it is an hour old");
 }
 
 #[test]

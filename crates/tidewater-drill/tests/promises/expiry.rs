@@ -484,6 +484,47 @@ fn and_those_of_members_who_are_awake_and_are_pushed_old_commits() {
     assert_eq!(Vec::from_iter(lost), []);
 }
 
+/// Node 0's commit is let through when node 1 has erased its child, and that child `gap_s` later.
+fn crosses_after_two_lots(gap_s: u64) -> bool {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.hold(0..2);
+    keep(&mut mesh, 0, group, Some(KEEP_S));
+    mesh.hold(1..2);
+    mesh.refresh(1, group);
+    mesh.run_for(ms(100));
+    mesh.send(1, group, "old");
+    mesh.partition([0..2, 2..5]);
+    mesh.run_for(secs(LIFE_S + 100));
+    mesh.release(0..2);
+    mesh.run_for(secs(gap_s));
+    mesh.release(1..2);
+    mesh.run_for(secs(6));
+    mesh.send(3, group, "fresh");
+    mesh.run_for(secs(5));
+    assert!(has(&mesh, 4, group, "fresh"), "an author out of reach holds nobody up for long");
+    mesh.heal();
+    mesh.run_for(secs(90));
+    (0..5).all(|node| has(&mesh, node, group, "fresh"))
+}
+
+#[test]
+fn also_if_those_come_in_two_lots() {
+    assert_eq!(
+        Vec::from_iter([5, 16, 30, 60].into_iter().filter(|&it| !crosses_after_two_lots(it))),
+        [0; 0]
+    );
+}
+
+#[test]
+fn nobody_commits_for_it_while_the_heads_author_answers() {
+    let (mut mesh, group) = settled(12, 12);
+    keep(&mut mesh, 0, group, Some(24 * 3600));
+    let epoch = mesh.converge(group, 0..12);
+    chat(&mut mesh, group, &Vec::from_iter(0..12), 20);
+    assert_eq!(mesh.converge(group, 0..12), epoch);
+    assert!((0..12).all(|node| has(&mesh, node, group, "chatter")));
+}
+
 #[test]
 fn members_who_write_in_turn_soon_stop_committing_for_it() {
     let (mut mesh, group) = settled(12, 12);
