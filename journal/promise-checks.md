@@ -15,6 +15,7 @@ cargo build --release -p tidewater && python3 outside/promises/check.py --profil
 | [8fe3c99](#8fe3c99) | 401 | 27 | 21 | 4 | 2 |
 | [276687e2](#276687e2) | 501 | 24 | 23 | 1, by the judge's own error | 0 |
 | [17a904a6](#17a904a6) | 601 | 24 | 20 | 2 | 2 |
+| [53993a9f](#53993a9f) | 701 | 24 | 20 | 3, one by the judge's own error | 1 |
 
 ## cd740aa
 
@@ -159,5 +160,27 @@ Those 22 had 21,207 messages, 6,829 updates, 771 kills, 180 restores and 164 wip
 | the reader's key was revoked; a revoked key was given what its thief's puppet held | 629; 7 |
 | stayed ahead behind a message that expired or whose every disk was taken, all in `dense` | 291 |
 | sealed for someone whose removal no disk held, all in `dense` | 6 |
+| sealed for someone removed; out of order: after the user had passed over all who knew. That took 8 steps | 4; 8 |
+| everyone in the group was out | 1 |
+
+## 53993a9f
+
+Every profile ran once, on seed 701, in 15 minutes on ten cores, and none was repeated. They had 21,486 messages, 8,050 updates, 770 kills, 185 restores and 168 wipes.
+For some minutes the cores were not fully available: one sample had 12 to 56% of their time stolen. No promise about loss, secrecy or order broke, beyond the excuses below.
+
+| profile | result | what broke |
+|---|---|---|
+| `harsh` | **broke** 7 | At 25% loss, after a one-way split, groups of 38 and 15 agreed after 15.2 and 21.6 s. No node waited for a core. In the smaller one, a removal from the side that was cut off was committed 10 s after the heal, and that commit took 11.6 s to reach everyone. It looks like the [known issue](../README.md#known-issues) of very lossy channels, and was not traced further. The judge also marked the run unusable, for two later heals of 15.6 and 11.8 s, in which nodes waited 6.0 and 6.4 s for cores |
+| `thin` | **broke** 7 | At 256 kbit/s [the channel jammed](bug-small-groups-jam-on-short-queues.md) after each of three bursts of talk, and agreement took 14.3, 12.1 and 10.8 s. This seed drew a queue of 2 s, so it does not take a short one |
+| `expiry` | **broke** 16, **by an error of the judge** | `never_settled` once. A group whose messages expire commits by the clock, here every 22 s. One such commit came 1.2 s after the run's end, while events were still being recorded. The judge allows for those commits only up to the end, and counts changes beyond it. No seat had changed, and all ten members entered that epoch within 0.2 s. Without that one epoch's events, the same record holds |
+| `split` | **unusable** | Heals took 10.1 and 16.9 s, in which nodes waited 5.8 and 8.5 s for cores. So it says nothing of the ten seconds. No other clause broke |
+| `schism` | held | This seed drew 6 updates a second. Nodes reported a schism, and both groups ended as one. The slowest agreement took 6.0 s |
+| `small`, `large`, `storm`, `late`, `catch-up`, `restore`, `restore-large`, `pass-over`, `order`, `dense`, `single`, `thread`, `absence`, `turnover`, `stale`, `leave`, `crash`, `disk`, `revocation` | held | The slowest agreement took 5.4 s, in `single`, and the slowest catch-up 4.0 s |
+
+| excused | times |
+|---|---|
+| offered ahead, and then shown in turn | 12,833 |
+| the reader's key was revoked; a revoked key was given what its thief's puppet held | 558; 4 |
+| out of order, when no disk held the earlier message. These are the readers of one in `dense`, which waited unsealed in a backup while its sender wrote on another disk. They were given it as `late` | 4 |
 | sealed for someone removed; out of order: after the user had passed over all who knew. That took 8 steps | 4; 8 |
 | everyone in the group was out | 1 |
