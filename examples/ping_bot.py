@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A radio check: answers "!ping WORDS" with "pong WORDS" in every group that its node is in.
+"""A radio check: answers "!ping WORDS" with "pong WORDS" in every group of its node's that is no request.
 
     python3 examples/ping_bot.py DATA_FOLDER
 
@@ -30,7 +30,9 @@ def answer(group, message):
         return
     reply = {"text": "pong" + text[5:], "reply_to": message["id"], "retry_key": message["id"]}
     try:
-        call(f"/v1/groups/{group}/messages", reply).close()
+        # To write in a request would accept it, for the user too.
+        if not json.load(call(f"/v1/groups/{group}"))["is_request"]:
+            call(f"/v1/groups/{group}/messages", reply).close()
     except urllib.error.HTTPError as error:
         if error.code in (429, 503):  # Busy, or the disk is failing: come back to this ping.
             raise

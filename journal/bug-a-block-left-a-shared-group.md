@@ -12,7 +12,7 @@ Both went by whether the user had done anything in the group, and to read it is 
 
 ## Fix
 
-Both go by `is_request`, as the client does. A block accepts the groups of that inviter's that were no requests.
+Both go by `is_request`, as the client does. A block spares the groups of that inviter's that were no requests.
 
 ## Cost
 
@@ -24,4 +24,4 @@ A colleague who has made many groups is not rid of by one block: each has to be 
 
 ## Attempts to break it
 
-None yet.
+Two testers broke it on real processes: a group [became a request again](bug-a-colleagues-group-became-a-request.md) when its inviter was a colleague no more. That is mended.

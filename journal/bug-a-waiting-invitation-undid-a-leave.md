@@ -24,4 +24,4 @@ Someone who had left before the request has to be invited a second time.
 
 ## Attempts to break it
 
-None yet.
+A tester found that a plain restart then [dropped the invitation](bug-a-restart-dropped-a-waiting-invitation.md). That is mended.

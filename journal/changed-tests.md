@@ -456,3 +456,11 @@ None of its tests has changed, and each new one has the nearest lie too, which i
 
 `commits_that_may_have_lain_in_a_queue_…` in `epochs/tests.rs` ended by demanding that a node seal under an epoch once pushes had gone on for 15 s, which is [the rule that lost messages](bug-an-old-commit-was-passed-on-as-new.md).
 It now demands that the node does not, and that it does once the author has answered. The rest is the same. The known issue beside it passes, with one demand more.
+
+## Requests, the example bot, and commits by the clock
+
+| test | change | why it is as strict |
+|---|---|---|
+| `requests::only_a_group_that_was_accepted_makes_colleagues_…` | It ended by demanding that a group become a request again, which was [the bug](bug-a-colleagues-group-became-a-request.md). It now demands that of a new invitation by the same person. | Someone who is a colleague no more still makes only requests. |
+| `technician::the_example_bot_answers_a_ping_once` | The bot founds the group, since it [no longer answers in a request](bug-a-bot-let-a-blocked-person-in.md). | The rest is the same, and a stranger's ping must now accept nothing. |
+| `never_settled`, in the check of the promises | It [leaves out commits after the end](bug-the-check-took-a-timed-commit-for-unrest.md), in a group whose messages expire. | Before the end each such commit already counted as a cause. Seats are judged as before. |

@@ -513,7 +513,9 @@ class Judge:
                     took = f"they agreed after {settled - begin:.1f} s" if settled < end else f"they still differed after {end - begin:.1f} s"
                     self.breaks("agreed_late", group, f"calm from {self.at(begin)} ({why}); {took}; {evidence}")
             seated = [self.lives[n][-1] for n, view in self.final[group].items() if view["standing"] in SEATED]  # Those who are out hear slowly.
-            flips = [t for life in seated for (g, _), seats in life.seats.items() if g == group for t, _ in seats] + list(self.commits[group].values())
+            flips = [t for life in seated for (g, _), seats in life.seats.items() if g == group for t, _ in seats]
+            # A commit by the clock is its own cause, and there are marks only for those before the end.
+            flips += [t for t in self.commits[group].values() if group not in self.keeps or t - SLACK_S < self.end]
             last = max(t for t, why in marks[:-1] if why not in ("withdraw", "link"))
             if max(flips, default=0) > max(self.end - 6, last + 5) and max(flips) > marks[-2][0] + 2:
                 self.breaks("never_settled", group, f"seats or epochs still change {max(flips) - last:.0f} s after the last update or fault, at {self.at(last)}; "

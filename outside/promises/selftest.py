@@ -140,6 +140,11 @@ def keeps(r):
     r.call(10, 0, "keep", keep_s=60)
 
 
+def commits_after_the_end(r):
+    for n in REST:
+        r.epoch(303, n, E3)
+
+
 def revokes(r, puppets=()):
     r.call(10, 0, "revoke", group=None, people=[3], puppets=list(puppets))
 
@@ -248,6 +253,12 @@ def main():
         forge(record := Record())
         if clause not in record.verdict()["broken"]:
             failures.append(f"{clause} was not caught")
+    for is_expiring in (False, True):
+        commits_after_the_end(record := Record())
+        if is_expiring:
+            keeps(record)
+        if ("never_settled" in record.verdict()["broken"]) == is_expiring:
+            failures.append(f"a commit after the end is misjudged {'with' if is_expiring else 'without'} expiry")
     failures += faults_with_passes()
-    print(*failures or [f"The five controls pass, and all {len(FORGERIES) + 2 * len(BAD_PASSES)} forgeries are caught."], sep="\n")
+    print(*failures or [f"The six controls pass, and all {len(FORGERIES) + 2 * len(BAD_PASSES) + 1} forgeries are caught."], sep="\n")
     return 1 if failures else 0

@@ -37,6 +37,10 @@ fn touched_key(group: GroupId) -> Key {
     Key::of(Table::Told, group).and("touched")
 }
 
+fn vouched_key(group: GroupId) -> Key {
+    Key::of(Table::Told, group).and("vouched")
+}
+
 fn written_key(group: GroupId) -> Key {
     Key::of(Table::Told, group).and("written")
 }
@@ -47,6 +51,8 @@ pub struct Quota {
     footing: Footing,
     /// The generation of the last seat in which the user has done something.
     accepted_seat: Option<u32>,
+    /// That of the last whose inviter has been a colleague while this node had it.
+    vouched_seat: Option<u32>,
     /// What it has had written as a request, and whether it has taken a message as one.
     written: (u64, bool),
     /// By author.
@@ -64,7 +70,8 @@ impl Quota {
         let written = records.get(&written_key(group)).unwrap_or_default();
         let [updates, chores] =
             [tuning::UPDATE_RATION, tuning::CHORE_RATION].map(|it| Rations::new(it.per_s));
-        Quota { group, footing, accepted_seat, written, updates, is_unasked: false, chores }
+        let (vouched_seat, is_unasked) = (records.get(&vouched_key(group)), false);
+        Quota { group, footing, accepted_seat, vouched_seat, written, updates, is_unasked, chores }
     }
 
     pub fn footing(&self) -> Footing {
@@ -81,6 +88,17 @@ impl Quota {
         if self.accepted_seat < Some(generation) {
             self.accepted_seat = Some(generation);
             records.put(&touched_key(self.group), &generation);
+        }
+    }
+
+    pub fn vouched_seat(&self) -> Option<u32> {
+        self.vouched_seat
+    }
+
+    /// A colleague has given it the seat of this generation.
+    pub fn vouch(&mut self, records: &mut Records, generation: u32) {
+        if self.vouched_seat.replace(generation) != Some(generation) {
+            records.put(&vouched_key(self.group), &generation);
         }
     }
 

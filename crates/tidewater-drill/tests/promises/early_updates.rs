@@ -1,8 +1,9 @@
-//! Joins and removals that are asked for just after a start, when the disk may be behind.
+//! Joins, removals and choices that are asked for just after a start, when the disk may be behind.
 
 use tidewater_core::{
     GroupId, UpdateId,
     api::{Refusal, UpdateState},
+    ledger::settings::Setting,
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
 
@@ -139,4 +140,96 @@ fn an_invitation_that_waits_in_a_backup_does_not_undo_a_later_removal() {
     mesh.restart(0, NodeFault::Restore);
     mesh.run_for(secs(20));
     mesh.converge(group, 0..3);
+}
+
+#[test]
+fn an_invitation_that_waits_outlasts_a_plain_restart() {
+    for is_restored in [false, true] {
+        let (mut mesh, group) = settled(4, 4);
+        mesh.run_for(secs(1));
+        if is_restored {
+            mesh.inflict(0, NodeFault::Backup);
+            mesh.remove(0, group, 3);
+            mesh.run_for(secs(5));
+        }
+        mesh.partition([0..1, 1..4]);
+        mesh.restart(0, if is_restored { NodeFault::Restore } else { NodeFault::Kill });
+        if !is_restored {
+            mesh.remove(0, group, 3);
+        }
+        let join = mesh.add(0, group, 3);
+        mesh.run_for(secs(1));
+        mesh.heal();
+        mesh.restart(0, NodeFault::Kill);
+        mesh.run_for(secs(20));
+        assert_eq!(mesh.update(0, group, join), UpdateState::Applied);
+        mesh.converge(group, 0..4);
+    }
+}
+
+fn choose(mesh: &mut Script, by: NodeIndex, group: GroupId, (name, keep_s, admins): Chosen) {
+    let admins = Vec::from_iter((0..admins).map(|it| mesh.person(it)));
+    mesh.command(by, |node, now| {
+        node.rename(now, group, name)?;
+        node.set(now, group, Setting::Keep(keep_s))?;
+        node.choose_admins(now, group, &admins)
+    });
+}
+
+/// A name, a time to keep messages, and how many of the first nodes are admins.
+type Chosen = (&'static str, Option<u32>, NodeIndex);
+const OLD: Chosen = ("old", Some(60), 3);
+const NEW: Chosen = ("new", None, 2);
+
+fn all_have(mesh: &Script, group: GroupId, (name, keep_s, admins): Chosen) -> bool {
+    let mut views = (0..4).map(|node| mesh.group(node, group).unwrap());
+    views.all(|it| {
+        (&*it.name, it.keep_s, it.authority.admins.len()) == (name, keep_s, admins as usize)
+    })
+}
+
+/// Node 0 is put back to before it chose, and chooses anew while it is cut off.
+fn chooses_on_an_old_disk() -> (Script, GroupId) {
+    let (mut mesh, group) = settled(4, 4);
+    choose(&mut mesh, 0, group, ("first", Some(3600), 4));
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Backup);
+    (0..2).for_each(|_| choose(&mut mesh, 0, group, OLD));
+    mesh.run_for(secs(5));
+    mesh.partition([0..1, 1..4]);
+    mesh.restart(0, NodeFault::Restore);
+    choose(&mut mesh, 0, group, NEW);
+    mesh.run_for(secs(30));
+    (mesh, group)
+}
+
+#[test]
+fn what_is_chosen_after_a_restore_is_not_beaten_by_what_was_chosen_before() {
+    for restarts in [false, true] {
+        let (mut mesh, group) = chooses_on_an_old_disk();
+        if restarts {
+            mesh.restart(0, NodeFault::Kill);
+        }
+        mesh.heal();
+        mesh.run_for(secs(20));
+        assert!(all_have(&mesh, group, NEW));
+    }
+}
+
+#[test]
+fn but_it_does_not_undo_what_is_chosen_in_knowledge_of_it() {
+    let (mut mesh, group) = chooses_on_an_old_disk();
+    mesh.inflict(0, NodeFault::Backup);
+    // Node 0 goes on listening for this one.
+    mesh.partition([0..3, 3..4]);
+    mesh.run_for(secs(30));
+    let last = ("last", Some(7200), 3);
+    choose(&mut mesh, 1, group, last);
+    mesh.run_for(secs(10));
+    mesh.heal();
+    mesh.run_for(secs(20));
+    assert!(all_have(&mesh, group, last));
+    mesh.restart(0, NodeFault::Restore);
+    mesh.run_for(secs(20));
+    assert!(all_have(&mesh, group, last), "nor does it from a backup");
 }

@@ -2,7 +2,7 @@
 
 use tidewater_core::{
     GroupId,
-    api::{Error, Happening, Standing},
+    api::{Content, Error, Happening, Standing},
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
 
@@ -48,7 +48,68 @@ fn only_a_group_that_was_accepted_makes_colleagues_whose_invitations_are_no_requ
 
     mesh.remove(1, first, 2);
     mesh.run_for(secs(5));
-    assert!(is_request(&mesh, 1, second));
+    let third = invite(&mut mesh, 2, 1);
+    assert!(is_request(&mesh, 1, third));
+}
+
+fn set_blocked(mesh: &mut Script, node: NodeIndex, whom: NodeIndex, is_blocked: bool) {
+    let person = mesh.person(whom);
+    mesh.command(node, |node, now| {
+        node.set_blocked(now, person, is_blocked);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_colleagues_group_stays_no_request_when_they_are_a_colleague_no_more() {
+    for (by, whom) in [(1, 2), (2, 2), (1, 1)] {
+        let (mut mesh, first) = settled(3, 3);
+        mesh.command(1, |node, now| node.accept(now, first));
+        let second = invite(&mut mesh, 2, 1);
+        mesh.remove(by, first, whom);
+        mesh.run_for(secs(60));
+        mesh.restart(1, NodeFault::Kill);
+        assert!(!is_request(&mesh, 1, second));
+        set_blocked(&mut mesh, 1, 2, true);
+        mesh.run_for(secs(30));
+        assert_eq!(mesh.standing(1, second), Some(Standing::Member));
+    }
+}
+
+#[test]
+fn a_block_in_a_backup_gives_up_no_seat_until_the_user_repeats_it() {
+    let mut mesh = Script::start(2);
+    mesh.create_group(0..2);
+    set_blocked(&mut mesh, 1, 0, true);
+    mesh.run_for(secs(30));
+    mesh.inflict(1, NodeFault::Backup);
+    set_blocked(&mut mesh, 1, 0, false);
+    let group = invite(&mut mesh, 0, 1);
+    mesh.send(1, group, "my report");
+    mesh.run_for(secs(5));
+    for fault in [NodeFault::Restore, NodeFault::Kill] {
+        mesh.restart(1, fault);
+        mesh.run_for(secs(120));
+        assert_eq!(mesh.standing(1, group), Some(Standing::Member));
+        assert!(is_request(&mesh, 1, group));
+    }
+    set_blocked(&mut mesh, 1, 0, true);
+    mesh.run_for(secs(30));
+    assert!(!mesh.roster(0, group).contains(1));
+}
+
+#[test]
+fn to_write_does_not_accept_a_seat_from_someone_who_is_blocked() {
+    let (mut mesh, group) = left_by_node_1();
+    set_blocked(&mut mesh, 1, 0, true);
+    mesh.add(0, group, 1);
+    for _ in 0..500 {
+        let content = Content { text: "pong".into(), ..Content::default() };
+        let sent = mesh.command(1, |node, now| Ok(node.send(now, group, content, None)));
+        assert_eq!(sent, Err(Error::NotAMember));
+        mesh.run_for(secs(1) / 50);
+    }
+    assert!(!mesh.roster(0, group).contains(1));
 }
 
 #[test]

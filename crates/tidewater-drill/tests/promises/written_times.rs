@@ -90,3 +90,21 @@ fn a_message_that_goes_on_waiting_causes_no_commits() {
     mesh.wait_for(secs(10), |it| it.delivery(0, group, second).state == DeliveryState::Saved);
     assert_eq!(mesh.inbox(1, group), ["0 has waited", "second"]);
 }
+
+#[test]
+fn a_message_that_waits_while_the_time_is_lengthened_or_turned_off_expires_all_the_same() {
+    for after_s in [None, Some(24 * 3600)] {
+        let (mut mesh, group) = settled(3, 3);
+        keep(&mut mesh, 1, group, Some(KEEP_S));
+        write_alone(&mut mesh, group, 1, 3);
+        keep(&mut mesh, 1, group, after_s);
+        mesh.heal();
+        mesh.wait_for(secs(60), |mesh| has(mesh, 1, group, "0 has waited"));
+        mesh.send(0, group, "later");
+        mesh.run_for(secs(KEEP_S));
+        assert!((0..3).all(|node| has(&mesh, node, group, "0 has waited")));
+        mesh.run_for(secs(GONE_S - KEEP_S));
+        assert!((1..3).all(|node| mesh.inbox(node, group) == ["later"]));
+        assert!(!has(&mesh, 0, group, "0 has waited"));
+    }
+}

@@ -188,8 +188,10 @@ fn the_example_config_names_every_setting() {
 
 #[test]
 fn the_example_bot_answers_a_ping_once() {
-    let (person, bot) = (Node::start(), Node::start());
-    let group = person.found(&[&bot]);
+    let (person, bot, stranger) = (Node::start(), Node::start(), Node::start());
+    let (group, request) = (bot.found(&[&person]), stranger.found(&[&bot]));
+    stranger.send(request, "!ping in");
+    bot.await_inbox(&["!ping in"]);
     let script = Path::new(REPOSITORY).join("examples/ping_bot.py");
     let start_bot =
         || Process(Command::new("python3").arg(&script).arg(&bot.data).spawn().unwrap());
@@ -201,4 +203,5 @@ fn the_example_bot_answers_a_ping_once() {
     person.send(group, "!ping two");
     let _running = start_bot();
     person.await_inbox(&["pong one", "pong two"]);
+    assert!(bot.group(request).unwrap().is_request, "it accepts no request");
 }

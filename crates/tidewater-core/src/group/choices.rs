@@ -1,0 +1,113 @@
+//! The name and the settings that the user chooses while this node is listening.
+//!
+//! Of two choices that were made without knowledge of each other the deeper holds, and a disk that is
+//! behind signs shallow ones. So until the listening ends, one that is beaten that way is made again.
+
+use super::{commands, common::Common};
+use crate::{
+    api::Error,
+    context::Context,
+    ids::{GroupId, UpdateId},
+    ledger::{book::Book, settings::Setting, update::Action},
+    records::{Key, Records, Table},
+};
+
+/// The latest of each kind, and the update that carries it.
+pub(crate) type Row = Vec<(UpdateId, Action)>;
+
+/// One group's.
+pub struct Choices {
+    group: GroupId,
+    row: Row,
+    /// How many at the front were on the disk at the start.
+    inherited: usize,
+}
+
+impl Choices {
+    pub fn load(group: GroupId, records: &Records) -> Choices {
+        let row: Row = records.get(&key(group)).unwrap_or_default();
+        Choices { group, inherited: row.len(), row }
+    }
+
+    pub fn note(&mut self, records: &mut Records, id: UpdateId, action: Action) {
+        if let Some(at) = self.row.iter().position(|it| is_same_kind(&it.1, &action)) {
+            self.remove(at);
+        }
+        self.row.push((id, action));
+        self.save(records);
+    }
+
+    /// What an old disk has may have been replaced since by its user.
+    pub fn on_old_disk(&mut self, records: &mut Records) {
+        if self.row.drain(..std::mem::take(&mut self.inherited)).len() > 0 {
+            self.save(records);
+        }
+    }
+
+    /// Makes again those that have been beaten, and says whether there were any. Those of an earlier
+    /// run wait while the node `expects_more`, since its disk may yet turn out to be an old one.
+    pub fn renew(&mut self, cx: &mut Context, common: &mut Common, expects_more: bool) -> bool {
+        let mut has_renewed = false;
+        for at in (if expects_more { self.inherited } else { 0 }..self.row.len()).rev() {
+            let (book, (id, action)) = (&common.keys.book, &self.row[at]);
+            if holds(book, action) {
+                continue;
+            }
+            let renewed = (!is_replaced(book, *id, action)).then(|| action.clone());
+            match renewed.map(|action| commands::choose(cx, common, action)) {
+                Some(Ok(id)) => (self.row[at].0, has_renewed) = (id, true),
+                Some(Err(Error::Busy)) => continue,
+                Some(Err(_)) | None => self.remove(at),
+            }
+            self.save(&mut cx.records);
+        }
+        has_renewed
+    }
+
+    /// The listening has ended.
+    pub fn end(&mut self, records: &mut Records) {
+        self.inherited = self.row.len();
+        self.on_old_disk(records);
+    }
+
+    fn remove(&mut self, at: usize) {
+        self.row.remove(at);
+        self.inherited -= usize::from(at < self.inherited);
+    }
+
+    fn save(&self, records: &mut Records) {
+        match self.row.is_empty() {
+            true => records.delete(&key(self.group)),
+            false => records.put(&key(self.group), &self.row),
+        }
+    }
+}
+
+fn holds(book: &Book, action: &Action) -> bool {
+    match action {
+        Action::Rename(name) => book.name() == name,
+        Action::Set(Setting::Claim(_)) => true,
+        Action::Set(setting) => book.settings().has(setting),
+        _ => true,
+    }
+}
+
+/// Whether someone has chosen otherwise in knowledge of it, or may have before a summary.
+fn is_replaced(book: &Book, id: UpdateId, action: &Action) -> bool {
+    let mut rivals = book.updates().filter(|it| is_same_kind(&it.action, action) && it.id() != id);
+    match book.holds(id) {
+        true => rivals.any(|rival| book.beyond(&[rival.id()]).all(|it| it.id() != id)),
+        false => book.has_counted(id),
+    }
+}
+
+fn is_same_kind(one: &Action, other: &Action) -> bool {
+    match (one, other) {
+        (Action::Set(one), Action::Set(other)) => one.kind() == other.kind(),
+        _ => matches!((one, other), (Action::Rename(_), Action::Rename(_))),
+    }
+}
+
+fn key(group: GroupId) -> Key {
+    Key::of(Table::Told, group).and("choices")
+}

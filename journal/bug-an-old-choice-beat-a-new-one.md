@@ -1,0 +1,29 @@
+# After a restore, a new name, time to keep or choice of admins lost to the user's older one
+
+**Fixed.** Wrong answer. Found by a tester of the core.
+
+## How it showed
+
+On real processes, a restored node was told to turn expiry off, to demote an admin, and to rename the group. It said yes to each. When it had caught up, everyone had what the same user had chosen before the restore, so messages went on being erased.
+
+## Cause
+
+Of two choices that know nothing of each other the deeper holds, and an old disk signs shallow ones.
+
+## Fix
+
+A node keeps what is chosen while it listens. Until that ends, it signs again any that has lost to a choice which was made without knowledge of it. Those in a backup are dropped.
+
+Two members who choose on two sides of a split are as before: all keep the same one, and are shown it.
+
+## Cost
+
+One new row, and one more update for each choice that was beaten.
+
+## Tests
+
+`early_updates::what_is_chosen_after_a_restore_is_not_beaten_by_what_was_chosen_before`. `but_it_does_not_undo_what_is_chosen_in_knowledge_of_it` guards the other way.
+
+## Attempts to break it
+
+None yet.
