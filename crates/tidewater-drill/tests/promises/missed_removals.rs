@@ -449,15 +449,23 @@ fn a_fallen_removal_that_has_been_repeated_is_not_asked_about_after_a_wipe() {
     }
 }
 
-/// Node 4's removal of node 3 falls with its join. It is invited again, asked, and wiped.
-fn wiped_after_an_overturned_join(renames: u32) {
+/// Node 4 holds a removal of node 3 `by` itself or its inviter, which falls with its join. It is invited
+/// again, asked, and wiped.
+fn wiped_after_an_overturned_join(by: NodeIndex, before: fn(&mut Script, GroupId), renames: u32) {
     let (mut mesh, group) = settled(5, 4);
     mesh.partition([NodeSet::from([0, 4]), NodeSet::from([1]), NodeSet::from(2..4)]);
     mesh.add(0, group, 4);
     mesh.wait_for(secs(60), |mesh| mesh.agree(group, [0, 4]));
+    if by == 0 {
+        mesh.remove(0, group, 3);
+        mesh.run_for(secs(5));
+    }
     // Node 0 would drop the removal too, and say so.
     mesh.partition([0..1, 1..2, 2..4, 4..5]);
-    mesh.remove(4, group, 3);
+    if by == 4 {
+        mesh.remove(4, group, 3);
+    }
+    before(&mut mesh, group);
     mesh.remove(1, group, 0);
     mesh.run_for(secs(5));
     mesh.partition([NodeSet::from([0]), NodeSet::from([1, 4]), NodeSet::from(2..4)]);
@@ -467,6 +475,9 @@ fn wiped_after_an_overturned_join(renames: u32) {
     assert_eq!(mesh.group(4, group).unwrap().questions, [mesh.person(3)]);
     mesh.run_for(secs(5));
     mesh.inflict(4, NodeFault::Wipe);
+    if by == 0 {
+        mesh.inflict(0, NodeFault::Destroy);
+    }
     mesh.heal();
     mesh.wait_for(secs(60), |mesh| mesh.agree(group, 1..4));
     for count in 0..renames {
@@ -484,11 +495,20 @@ fn wiped_after_an_overturned_join(renames: u32) {
 
 #[test]
 fn the_question_outlasts_the_wipe_of_a_member_whose_first_join_was_overturned() {
-    wiped_after_an_overturned_join(0);
+    wiped_after_an_overturned_join(4, |_, _| (), 0);
 }
 
 #[test]
-#[should_panic(expected = "node 3 has read it")]
-fn known_issue_it_does_so_too_if_a_summary_stands_for_the_recall() {
-    wiped_after_an_overturned_join(2000);
+fn it_does_so_too_if_a_summary_stands_for_the_recall() {
+    wiped_after_an_overturned_join(4, |_, _| (), 2000);
+}
+
+#[test]
+fn and_if_the_person_has_a_later_seat_as_well() {
+    wiped_after_an_overturned_join(4, seat_again, 2000);
+}
+
+#[test]
+fn and_if_the_recall_names_another_member() {
+    wiped_after_an_overturned_join(0, |_, _| (), 0);
 }
