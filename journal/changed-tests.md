@@ -464,3 +464,8 @@ It now demands that the node does not, and that it does once the author has answ
 | `requests::only_a_group_that_was_accepted_makes_colleagues_…` | It ended by demanding that a group become a request again, which was [the bug](bug-a-colleagues-group-became-a-request.md). It now demands that of a new invitation by the same person. | Someone who is a colleague no more still makes only requests. |
 | `technician::the_example_bot_answers_a_ping_once` | The bot founds the group, since it [no longer answers in a request](bug-a-bot-let-a-blocked-person-in.md). | The rest is the same, and a stranger's ping must now accept nothing. |
 | `never_settled`, in the check of the promises | It [leaves out commits after the end](bug-the-check-took-a-timed-commit-for-unrest.md), in a group whose messages expire. | Before the end each such commit already counted as a cause. Seats are judged as before. |
+## Puppets and fallen removals
+
+Three known issues pass as they were, and have lost only their marks: a summary that stands for a recall, one enrolled member with no admin in reach, and a clock that is slow by less than the notice is late.
+The one about every member's clock being put forward demanded that the puppet go unasked. Its successor, `lost_devices::a_puppet_reads_nothing_and_goes_at_one_tap_although_every_members_clock_is_put_forward`, demands that it read nothing,
+that each member be asked, and that it go at one tap. That is less in one way and more in another. The model of losses has a new field, set so that its rules are as they were.

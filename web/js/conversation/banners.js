@@ -97,11 +97,13 @@ function* decisions(group) {
     };
   }
   for (const person of group.questions) {
+    const isSuspect = group.suspects.includes(person);
+    const remove = isSuspect ? t.remove : t.removeAgain;
     yield {
       icon: "warning",
-      text: t.question(nameOf(group, person)),
+      text: (isSuspect ? t.suspect : t.question)(nameOf(group, person)),
       choices: [
-        [t.removeAgain, () => api.delete(`/groups/${group.id}/members/${person}`)],
+        [remove, () => api.delete(`/groups/${group.id}/members/${person}`)],
         [t.letStay, () => api.delete(`/groups/${group.id}/questions/${person}`)],
       ],
     };

@@ -281,6 +281,8 @@ export default {
     `${name} has told members different things in one message, which takes a tampered device. Trust nothing from it.`,
   question: (name) =>
     `${name} was removed, by you or another member, and is still in this group. Your messages wait until you choose.`,
+  suspect: (name) =>
+    `${name} came in by a device that is lost, perhaps after it was. Your messages wait until you choose.`,
   removeAgain: "Remove again",
   letStay: "Let them stay",
   cancelledNote: (names) =>

@@ -284,6 +284,8 @@ export default {
     `${name} ha dicho cosas distintas a los miembros en un mismo mensaje, y eso exige un equipo manipulado. No te fíes de nada que envíe.`,
   question: (name) =>
     `Tú u otro miembro quitó a ${name}, que sigue en este grupo. Tus mensajes esperan hasta que decidas.`,
+  suspect: (name) =>
+    `${name} entró por un dispositivo perdido, quizá después de perderse. Tus mensajes esperan hasta que decidas.`,
   removeAgain: "Quitar de nuevo",
   letStay: "Que se quede",
   cancelledNote: (names) =>

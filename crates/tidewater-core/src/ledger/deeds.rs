@@ -101,6 +101,8 @@ pub struct Lost {
     pub notice: NoticeId,
     /// When the device was lost, by the diary's clock.
     pub since: u64,
+    /// Until when a deed came well before the notice, by the same clock.
+    pub unaware_until: u64,
     /// Whether the diary goes back that far, and how well.
     pub witness: Witness,
 }
@@ -112,6 +114,8 @@ pub struct Reckoning {
     pub puppets: Vec<PersonId>,
     /// The same, whether they still stand or not.
     pub intruders: BTreeSet<PersonId>,
+    /// Those of them whom this member saw come, before any word of the loss.
+    pub seen_to_come: BTreeSet<PersonId>,
     /// Those who don't stand, and have only a thief to blame; each with the lost key behind it.
     pub wronged: BTreeMap<PersonId, PersonId>,
     /// Those whom a thief has removed, and nobody else has.
@@ -127,6 +131,8 @@ pub struct Reckoning {
     /// The lost keys whose records might not convince a member who was away: none is of the
     /// revocation in force, and by as good a witness who is not lost and has been here as long.
     pub unattested: BTreeSet<PersonId>,
+    /// The lost keys whose revocation a witness has recorded.
+    pub witnessed: BTreeSet<PersonId>,
 }
 
 impl Reckoning {
@@ -153,7 +159,8 @@ enum Status {
 /// witness has recorded a revocation, whomever that witness has left seated stays. That member may
 /// doubt the witness too, if the lost key let it in, so those who were here earlier also record it.
 /// And a witness whose clock may have been set overrules nobody who `was_there`, which says of a deed's time
-/// and a loss's whether this member then took what came as it came.
+/// and a loss's whether this member then took what came as it came. Nor does any witness, on a guest whom
+/// such a member had before the notice: a clock can be slow and show no sign of it.
 pub fn reckon(
     ledger: &Ledger,
     (me, diary): (PersonId, &[(u64, Deed)]),
@@ -167,10 +174,11 @@ pub fn reckon(
         diary.iter().for_each(|(at, deed)| replay.take(*at, deed, *at >= horizon));
         replay
     };
-    let Replay { people, removed, found: mut reckoning, .. } =
+    let Replay { people, removed, witnessed, found: mut reckoning, .. } =
         replay(replay(BTreeMap::new()).witnessed);
     reckoning.name.take_if(|it| it == ledger.name());
     reckoning.keep.take_if(|it| *it == Setting::Keep(ledger.settings().keep_s()));
+    reckoning.witnessed = witnessed.into_keys().collect();
     reckoning.unattested = unattested(me, diary, lost);
     reckoning.victims =
         removed.into_iter().filter(|(_, rightly)| !rightly).map(|it| it.0).collect();
@@ -250,10 +258,14 @@ impl Replay<'_> {
                     // A record says nothing of a join that comes after it, on a branch that lacks it.
                     let stays = |key| {
                         self.is_overruled(&self.settled, key, at)
+                            && !self.saw_it_first(key, at)
                             && !self.is_overruled(&self.witnessed, key, at)
                             && self.ledger.seats.stands(guest.0)
                     };
                     let thief = thief.filter(|&key| is_recent && !stays(key));
+                    if thief.is_some_and(|key| self.saw_it_first(key, at)) {
+                        self.found.seen_to_come.insert(guest.0);
+                    }
                     let status = self.status(guest);
                     *status = match (thief, *status) {
                         (None, _) => Status::Rightful,
@@ -337,6 +349,13 @@ impl Replay<'_> {
     fn is_overruled(&self, records: &BTreeMap<PersonId, bool>, key: PersonId, at: u64) -> bool {
         let was_there = self.lost.get(&key).is_some_and(|it| (self.was_there)(at, it.since));
         records.get(&key).is_some_and(|&is_sure| is_sure || !was_there)
+    }
+
+    /// Whether this member took a deed of a lost key as it came, and before any word of the loss.
+    fn saw_it_first(&self, key: PersonId, at: u64) -> bool {
+        self.lost
+            .get(&key)
+            .is_some_and(|it| at < it.unaware_until && (self.was_there)(at, it.since))
     }
 
     /// The key that makes a deed void, if any does.

@@ -102,7 +102,8 @@ pub struct Loss {
     /// The revocation.
     pub revocation: Notice,
     /// Whether the author was a member when the device was lost, and has by now removed everyone
-    /// whom it let in after that. So this is where the key's authority ended.
+    /// whom it let in after that. So this is where the key's authority ended. In the removal of a puppet
+    /// it says only whether the author saw that one come.
     pub witness: Witness,
 }
 

@@ -93,7 +93,7 @@ impl Theft {
 
     fn reckoning(&self, rules: &Rules, state: &State, me: Person) -> Reckoning {
         let (notice, witness) = (self.revocation.id(), self.witness(me));
-        let lost = (rules.ids[self.owner], Lost { notice, since: 1, witness });
+        let lost = (rules.ids[self.owner], Lost { notice, since: 1, unaware_until: 0, witness });
         let lost = BTreeMap::from_iter(state.informed.contains(&me).then_some(lost));
         let mut it = reckon(
             rules.ledger(state.group.nodes[me].ledger),

@@ -358,10 +358,14 @@ fn nor_does_it_if_the_others_have_been_started_again_since() {
     goes_on(&mut mesh, group, 1..4, &[0, 4]);
 }
 
-/// Node 1's clock is so slow, and stays so. The notice of node 0's loss is ten minutes on its way.
 fn after_a_late_notice_to_a_slow_clock(slow_s: f64) -> (Script, GroupId) {
+    after_a_late_notice(&[1], slow_s)
+}
+
+/// These clocks are so slow, and stay so. The notice of node 0's loss is ten minutes on its way.
+fn after_a_late_notice(slow: &[NodeIndex], slow_s: f64) -> (Script, GroupId) {
     let mut mesh = Script::start(6);
-    mesh.inflict(1, NodeFault::Clock(-slow_s));
+    slow.iter().for_each(|&it| mesh.inflict(it, NodeFault::Clock(-slow_s)));
     mesh.enrol(0..6, [5]);
     let (mut mesh, group) = settled_on(mesh, 4);
     mesh.run_for(secs(120));
@@ -383,19 +387,111 @@ fn nor_does_one_whose_clock_stays_slow_when_the_notice_is_late() {
 }
 
 #[test]
-#[should_panic(expected = "the puppet stays")]
-fn known_issue_a_puppet_goes_although_a_clock_is_slow_by_less_than_the_notice_is_late() {
+fn a_puppet_goes_although_a_clock_is_slow_by_less_than_the_notice_is_late() {
     let (mesh, group) = after_a_late_notice_to_a_slow_clock(300.0);
     assert!(!mesh.roster(2, group).contains(4), "the puppet stays");
 }
 
+/// These members write, the puppet reads none of it, and each is asked about it and nobody else.
+#[track_caller]
+fn check_asked_about(mesh: &mut Script, group: GroupId, members: &[NodeIndex], puppet: NodeIndex) {
+    members.iter().for_each(|&it| _ = mesh.send(it, group, "secret"));
+    mesh.run_for(secs(20));
+    assert!(mesh.inbox(puppet, group).is_empty(), "the puppet reads it");
+    for &member in members {
+        assert_eq!(mesh.group(member, group).unwrap().questions, [mesh.person(puppet)]);
+    }
+}
+
+#[test]
+fn a_puppet_reads_nothing_and_goes_at_one_tap_although_every_members_clock_is_put_forward() {
+    for is_set_while_off in [false, true] {
+        let (mut mesh, group) = after_clocks_are_set(&[1, 2, 3], &[]);
+        if is_set_while_off {
+            (1..4).for_each(|it| mesh.restart(it, NodeFault::Kill));
+        }
+        mesh.revoke(5, 0, 30);
+        mesh.run_for(secs(20));
+        mesh.restart(1, NodeFault::PowerLoss);
+        check_asked_about(&mut mesh, group, &[1, 2, 3], 4);
+        mesh.remove(2, group, 4);
+        goes_on(&mut mesh, group, 1..4, &[0, 4]);
+        assert!(mesh.inbox(4, group).is_empty() && mesh.inbox(1, group).contains(&"secret".into()));
+    }
+}
+
+/// Node 0 invites node 3, all run on for so long, and are off for an hour. Then node 0 is lost.
+fn lost_after_a_night(ran_s: u64) -> (Script, GroupId) {
+    let (mut mesh, group) = organised(5, 3);
+    mesh.run_for(secs(120));
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(ran_s));
+    (0..4).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.run_for(secs(3600));
+    (0..4).for_each(|it| mesh.inflict(it, NodeFault::Start));
+    mesh.run_for(secs(10));
+    mesh.revoke(4, 0, 60);
+    mesh.run_for(secs(20));
+    (mesh, group)
+}
+
+#[test]
+fn a_guest_of_the_evening_before_stays_for_all_at_one_members_tap() {
+    let (mut mesh, group) = lost_after_a_night(10);
+    check_asked_about(&mut mesh, group, &[1, 2], 3);
+    let guest = mesh.person(3);
+    mesh.command(2, |node, now| node.withdraw(now, group, guest));
+    mesh.run_for(secs(5));
+    goes_on(&mut mesh, group, 1..4, &[0]);
+}
+
+#[test]
+fn nobody_is_asked_about_a_guest_who_came_before_the_loss_by_running_time_alone() {
+    let (mut mesh, group) = lost_after_a_night(70);
+    goes_on(&mut mesh, group, 1..4, &[0]);
+}
+
+/// To the members this is a notice that comes at once, about a device that was lost after it had a guest.
 #[test]
 #[should_panic(expected = "the puppet stays")]
-fn known_issue_a_puppet_goes_although_every_members_clock_is_put_forward_after_the_theft() {
-    let (mut mesh, group) = after_clocks_are_set(&[1, 2, 3], &[]);
-    mesh.revoke(5, 0, 30);
+fn known_issue_a_puppet_goes_although_every_clock_is_as_slow_as_the_notice_is_late() {
+    let (mesh, group) = after_a_late_notice(&[1, 2, 3], 300.0);
+    assert!(!mesh.roster(2, group).contains(4), "the puppet stays");
+}
+
+/// Node 2 is no admin, and by its clock alone the lost admin's guest came after the loss. The other
+/// admin can't tell whose clock is wrong.
+fn doubted_by_one_who_may_not_remove() -> (Script, GroupId) {
+    let mut mesh = Script::start(5);
+    mesh.inflict(2, NodeFault::Clock(600.0));
+    mesh.enrol(0..5, [4]);
+    let (mut mesh, group) = settled_on(mesh, 3);
+    let admins = [0, 1].map(|it| mesh.person(it));
+    mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
+    mesh.run_for(secs(700));
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(130));
+    mesh.revoke(4, 0, 30);
     mesh.run_for(secs(20));
-    assert!(!mesh.roster(1, group).contains(4), "the puppet stays");
+    check_asked_about(&mut mesh, group, &[1, 2], 3);
+    (mesh, group)
+}
+
+#[test]
+fn members_whose_clocks_differ_on_a_guest_are_asked_and_an_admin_can_remove_it() {
+    let (mut mesh, group) = doubted_by_one_who_may_not_remove();
+    mesh.remove(1, group, 3);
+    goes_on(&mut mesh, group, 1..3, &[0, 3]);
+    assert!(mesh.inbox(3, group).is_empty());
+}
+
+#[test]
+fn or_they_can_let_it_stay() {
+    let (mut mesh, group) = doubted_by_one_who_may_not_remove();
+    let guest = mesh.person(3);
+    (1..3).for_each(|it| mesh.command(it, |node, now| node.withdraw(now, group, guest)));
+    mesh.wait_for(secs(10), |mesh| mesh.inbox(3, group) == ["secret"; 2]);
+    goes_on(&mut mesh, group, 1..4, &[0]);
 }
 
 #[test]
@@ -650,7 +746,7 @@ fn the_puppets_go_although_the_only_honest_admin_is_away() {
     }
 }
 
-/// Nodes 3 and 4 belong to no organisation, and can't tell node 2 from a member who oversteps.
+/// Nodes 3 and 4 belong to no organisation, and hear of the loss only from node 2.
 #[test]
 fn a_member_whom_nobody_in_reach_believes_writes_nothing_and_waits_quietly_for_an_admin() {
     let (mut mesh, group) = robbed_while_the_admin_is_off(&[0, 1, 2, 6]);
@@ -665,11 +761,53 @@ fn a_member_whom_nobody_in_reach_believes_writes_nothing_and_waits_quietly_for_a
 }
 
 #[test]
-#[should_panic(expected = "the puppet stays")]
-fn known_issue_a_puppet_goes_although_one_enrolled_member_and_no_admin_is_in_reach() {
+fn a_puppet_goes_although_one_enrolled_member_and_no_admin_is_in_reach() {
     let (mut mesh, group) = robbed_while_the_admin_is_off(&[0, 1, 2, 6]);
     mesh.run_for(secs(60));
     assert!(!mesh.roster(3, group).contains(5), "the puppet stays");
+}
+
+#[test]
+fn so_it_does_if_the_thief_has_made_it_the_only_admin() {
+    let mut mesh = Script::start(6);
+    mesh.enrol([0, 1, 5], [5]);
+    let (mut mesh, group) = settled_on(mesh, 4);
+    mesh.run_for(secs(60));
+    mesh.add(0, group, 4);
+    mesh.run_for(secs(3));
+    let admins = [mesh.person(4)];
+    mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
+    mesh.run_for(secs(3));
+    mesh.revoke(5, 0, 30);
+    mesh.wait_for(secs(5), |mesh| knows_of_a_loss(mesh, 1));
+    mesh.run_for(secs(3));
+    mesh.send(2, group, "secret");
+    goes_on(&mut mesh, group, 1..4, &[0, 4]);
+    assert!(mesh.inbox(4, group).is_empty(), "the puppet reads it");
+}
+
+/// Node 3 has come after the puppet. It can't tell node 2 from a member who oversteps.
+#[test]
+fn a_later_member_who_cannot_take_the_word_of_one_who_is_no_admin_is_asked() {
+    for enrolled in [&[0, 1, 2, 3, 5][..], &[0, 1, 2, 5]] {
+        let mut mesh = Script::start(6);
+        mesh.enrol(NodeSet::from_iter(enrolled.iter().copied()), [5]);
+        let (mut mesh, group) = settled_on(mesh, 3);
+        let admins = [0, 1].map(|it| mesh.person(it));
+        mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
+        mesh.run_for(secs(60));
+        mesh.add(0, group, 4);
+        mesh.run_for(secs(3));
+        mesh.add(1, group, 3);
+        mesh.converge(group, 0..5);
+        mesh.inflict(1, NodeFault::Kill);
+        mesh.revoke(5, 0, 30);
+        mesh.run_for(secs(20));
+        check_asked_about(&mut mesh, group, &[2, 3], 4);
+        mesh.inflict(1, NodeFault::Start);
+        goes_on(&mut mesh, group, 1..4, &[0, 4]);
+        assert!(mesh.inbox(1, group).contains(&"secret".into()) && mesh.inbox(4, group).is_empty());
+    }
 }
 
 /// Node 2 was away, and takes the lost admin's earlier guest for a puppet.

@@ -193,8 +193,11 @@ fn details(group: &Group, me: PersonId) -> String {
     );
     text.extend(describe_unheard(group));
     text.extend(group.questions.iter().map(|&person| {
-        let person = name(group, person);
-        format!("{person} was removed, and is still in. `group remove` or `group withdraw`?")
+        let doubt = match group.suspects.contains(&person) {
+            true => "may have been let in by the thief of a lost device",
+            false => "was removed, and is still in",
+        };
+        format!("{} {doubt}. `group remove` or `group withdraw`?", name(group, person))
     }));
     text.extend(group.parted.iter().map(|&person| {
         format!("{} is with the other side of the split. `group remove`?", name(group, person))
