@@ -12,7 +12,7 @@ use crate::{
     ids::{GroupId, PersonId, UpdateId},
     net::Class,
     organisation::{
-        self,
+        self, custody,
         notice::{Enrolment, Notice, Order},
         spread::Bulletin,
     },
@@ -36,6 +36,7 @@ impl Node {
         }
         cx.organisation.join(certificate.organisation)?;
         cx.own.enrol(&cx.identity, &mut cx.records, certificate, now.unix_s);
+        cx.spread.custodians.clear();
         colleagues.iter().for_each(|it| organisation::add_colleague(&mut cx.records, &it.profile));
         find_contacts(cx);
         self.groups.settle_all(cx);
@@ -252,6 +253,7 @@ fn save_callers(cx: &mut Context) {
     let Some(callers) = cx.spread.take_new_callers() else { return };
     let place = |&it: &PersonId| Some((it, *cx.transport.book().addresses(it)?.first()?));
     cx.records.put(&callers_key(), &Vec::from_iter(callers.iter().filter_map(place)));
+    custody::keep_only(&mut cx.records, &cx.spread.contacts);
 }
 
 fn callers_key() -> Key {
@@ -296,6 +298,30 @@ pub fn on_bulletin(cx: &mut Context, peer: PersonId, bulletin: &Bulletin) {
     if let Some(answer) = cx.spread.answer(cx.now, &cx.organisation, (peer, bulletin), gained) {
         send(cx, peer, answer);
     }
+    let profile = match bulletin.state {
+        None if cx.spread.contacts.contains(&peer) => custody::kept(&cx.records, peer),
+        Some((id, _)) if Some(id) == cx.organisation.id() && cx.spread.has_chosen(peer) => {
+            cx.spread.custodians.insert(peer).then(|| cx.own.profile().clone())
+        }
+        _ => None,
+    };
+    if let Some(profile) = profile {
+        cx.transport.send_now(peer, Class::Backlog, &Frame::Profile(profile));
+    }
+}
+
+/// Takes in a profile: see [`custody`]. Says whether this node has got its organisation back.
+pub fn on_profile(cx: &mut Context, peer: PersonId, profile: &Signed<Profile>) -> bool {
+    if profile.person == peer && cx.spread.contacts.contains(&peer) {
+        custody::keep(&mut cx.records, &cx.organisation, profile);
+    }
+    if profile.person != cx.me || cx.organisation.id().is_some() || !profile.is_sound() {
+        return false;
+    }
+    cx.own.recall(&cx.identity, &mut cx.records, profile);
+    let Some(id) = cx.own.profile().organisation() else { return false };
+    cx.spread.add_caller(peer);
+    cx.organisation.join(id).is_ok()
 }
 
 /// A new notice goes ahead of all else. A stranger can ask for the rest, so that waits its turn.

@@ -53,6 +53,8 @@ pub(crate) struct Spread {
     has_new_callers: bool,
     /// Until when each peer need not be told: it is level, or has just been.
     told: BTreeMap<PersonId, Instant>,
+    /// The contacts who have been given this node's present certificate in this run.
+    pub custodians: BTreeSet<PersonId>,
     round_at: Instant,
 }
 
@@ -149,7 +151,8 @@ impl Spread {
         self.contacts.push(peer);
     }
 
-    fn has_chosen(&self, peer: PersonId) -> bool {
+    /// Whether this contact comes from this node's kit.
+    pub fn has_chosen(&self, peer: PersonId) -> bool {
         self.contacts.contains(&peer) && !self.callers.contains(&peer)
     }
 

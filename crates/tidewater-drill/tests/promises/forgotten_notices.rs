@@ -80,10 +80,25 @@ fn with_every_colleague_in_reach_it_sends_in_a_few_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "it belongs to no organisation")]
-fn known_issue_an_officer_in_no_group_who_is_wiped_is_an_officer_again() {
+fn an_officer_in_no_group_who_is_wiped_is_an_officer_again() {
     let (mut mesh, _) = organised(4, 3);
     mesh.restart(3, NodeFault::Wipe);
     mesh.run_for(secs(3600));
     assert!(mesh.node(3).unwrap().0.organisation().is_some(), "it belongs to no organisation");
+}
+
+#[test]
+fn it_has_the_notices_again_and_can_revoke_though_everyone_has_been_started_again() {
+    let (mut mesh, group) = organised(5, 4);
+    mesh.revoke(4, 3, 0);
+    mesh.run_for(secs(120));
+    for _ in 0..2 {
+        mesh.restart(4, NodeFault::Wipe);
+        (0..3).for_each(|it| mesh.restart(it, NodeFault::PowerLoss));
+        mesh.wait_for(secs(120), |mesh| {
+            mesh.node(4).unwrap().0.organisation().is_some_and(|it| it.lost.len() == 1)
+        });
+    }
+    mesh.revoke(4, 2, 0);
+    mesh.converge(group, 0..2);
 }
