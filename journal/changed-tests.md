@@ -469,3 +469,6 @@ It now demands that the node does not, and that it does once the author has answ
 Three known issues pass as they were, and have lost only their marks: a summary that stands for a recall, one enrolled member with no admin in reach, and a clock that is slow by less than the notice is late.
 The one about every member's clock being put forward demanded that the puppet go unasked. Its successor, `lost_devices::a_puppet_reads_nothing_and_goes_at_one_tap_although_every_members_clock_is_put_forward`, demands that it read nothing,
 that each member be asked, and that it go at one tap. That is less in one way and more in another. The model of losses has a new field, set so that its rules are as they were.
+
+The known issue of the link that lasts made its own link with the token. No node prints such a link now, so its successor in `port.test.js` opens the one that a node at a fixed port does print.
+The two tests in `ticket.rs` went with the rule about accounts, and two others hold the stricter one. The known issue of the wiped officer passes as it was.

@@ -137,12 +137,24 @@ test("a link for one run can be reloaded while that lasts", async (t) => {
   await user.sees("2 of 2");
 });
 
-// The node can't tell that anyone else may run a program here, as a service that has been broken into.
-test("known_issue_nor_does_it_get_the_token_of_a_link_that_lasts", async (t) => {
-  const { node, user, origin } = await openAtAGroup(t, ({ link }) => link);
+// The node can't tell whether anyone else runs a program here, as a service that has been broken into.
+test("nor does it get the token at a port that the node has at every start", async (t) => {
+  const { nodes, open } = await beside(t, 1);
+  const [node] = nodes;
+  node.cli("stop");
+  await node.launch(new URL(node.url).host);
+  await node.found("River", []);
+  const link = printedLink(node);
+  const user = await open({ link });
+  await user.openGroup("River");
   const { heard } = await squat(t, node, thief);
-  await user.page.goto(`${origin}/any`);
-  const loot = await lootIn(heard);
-  const holds = async () => assert.ok(!loot.body.includes(node.token), "it has the token");
-  await assert.rejects(holds, /it has the token/);
+  await user.page.goto(`${new URL(link).origin}/any`);
+  assert.ok(!(await lootIn(heard)).body.includes(node.token), "it has the token");
+});
+
+test("at another loopback address, no link has the token", async (t) => {
+  const [node] = (await beside(t, 1)).nodes;
+  node.cli("stop");
+  const { url } = await node.launch("127.0.0.2:0");
+  assert.equal(printedLink(node), `${url}/`);
 });

@@ -60,7 +60,7 @@ pub struct ApiSockets {
 }
 
 /// The API's address, if that is free.
-pub fn wanted_for_api(settings: &Settings) -> SocketAddr {
+fn wanted_for_api(settings: &Settings) -> SocketAddr {
     settings.api.unwrap_or((Ipv4Addr::LOCALHOST, API_PORT).into())
 }
 

@@ -51,11 +51,15 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     let api_at = listener.local_addr()?;
     let mut endpoint = Endpoint {
         url: format!("http://{api_at}"),
-        ticket: Ticket::issue(api_at, api_at == addresses::wanted_for_api(settings)),
+        ticket: Ticket::issue(api_at),
         token: claim.token()?,
         listen,
         pid: std::process::id(),
     };
+
+    if !endpoint.has_app() {
+        tracing::warn!("the link has no token, since the app is safe only at 127.0.0.1 and ::1");
+    }
 
     let file = IdentityFile::at(settings.identity_in(&folder));
     let identity = load_identity(&folder, &file, settings)?;

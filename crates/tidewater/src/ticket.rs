@@ -1,6 +1,6 @@
-//! The link to the app on a computer that others use.
+//! The link to the app at a port that anyone can bind.
 //!
-//! Once a node has stopped, another user can take its port. A browser then runs their page as the app,
+//! Once a node has stopped, another user, or a service that has been broken into, can take its port. A browser then runs their page as the app,
 //! gives it all that the app has stored, and lets it leave a service worker behind, which would get any
 //! later link to that address. So each run has an address of its own, and a key that is of no use after it.
 
@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{addresses::LOCALHOST, random::random_bytes};
 
-/// Only the system can bind a port below this.
+/// Only the system can bind a port below this, unless it has been told otherwise,
 const FIRST_OPEN_PORT: u16 = 1024;
-/// The numbers that accounts get which are people's.
-const PEOPLES_ACCOUNTS: std::ops::Range<u32> = 1000..65534;
+/// here.
+const FIRST_OPEN_PORT_FILE: &str = "/proc/sys/net/ipv4/ip_unprivileged_port_start";
 
 /// One run's way into the app.
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,24 +26,19 @@ pub struct Ticket {
 }
 
 impl Ticket {
-    /// None if the app at this address is better served by a link that lasts. Where the system has chosen
-    /// the port, no link lasts anyway.
-    pub fn issue(address: SocketAddr, is_port_fixed: bool) -> Option<Ticket> {
-        let accounts = std::fs::read_to_string("/etc/passwd").unwrap_or_default();
-        let is_shared = has_others(&accounts, rustix::process::getuid().as_raw());
-        let is_wanted = address.port() >= FIRST_OPEN_PORT && (is_shared || !is_port_fixed);
-        (is_wanted && LOCALHOST.contains(&address.ip())).then(|| Ticket {
+    /// None if nobody else can take this port, so that a link may last, or if no such name leads to this address.
+    pub fn issue(address: SocketAddr) -> Option<Ticket> {
+        let setting = std::fs::read_to_string(FIRST_OPEN_PORT_FILE).unwrap_or_default();
+        let has_name = LOCALHOST.contains(&address.ip());
+        (has_name && is_open(address.port(), &setting)).then(|| Ticket {
             host: format!("{}.localhost", HEXLOWER.encode(&*random_bytes::<8>())),
             key: BASE64URL_NOPAD.encode(&*random_bytes::<24>()),
         })
     }
 }
 
-/// Whether anyone else has an account. If the user's own is not listed, they come from a directory.
-fn has_others(accounts: &str, me: u32) -> bool {
-    let numbers = || accounts.lines().filter_map(|line| line.split(':').nth(2)?.parse().ok());
-    numbers().all(|it: u32| it != me)
-        || numbers().any(|it| it != me && PEOPLES_ACCOUNTS.contains(&it))
+fn is_open(port: u16, setting: &str) -> bool {
+    port >= FIRST_OPEN_PORT || setting.trim().parse().is_ok_and(|first: u16| port >= first)
 }
 
 #[cfg(test)]
@@ -51,16 +46,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_computer_is_shared_if_another_person_may_have_an_account() {
-        let alone =
-            "root:x:0:0::/root:/bin/sh\nnobody:x:65534:65534::/:\nboat:x:1000:1000::/home/boat:";
-        let two = format!("{alone}\nbase:x:1001:1001::/home/base:");
-        let cases = [(alone, 1000), (&two, 1000), (alone, 0), (alone, 70_000)];
-        assert_eq!(cases.map(|(accounts, me)| has_others(accounts, me)), [false, true, true, true]);
+    fn the_usual_port_has_a_link_for_one_run_whoever_has_an_account() {
+        assert!(Ticket::issue(([127, 0, 0, 1], 4748).into()).is_some());
     }
 
     #[test]
-    fn a_port_that_no_user_can_take_keeps_its_link() {
-        assert!(Ticket::issue(([127, 0, 0, 1], 474).into(), false).is_none());
+    fn a_low_port_keeps_its_link_unless_the_system_lets_anyone_take_it() {
+        assert_eq!(["1024\n", "", "0\n"].map(|it| is_open(474, it)), [false, false, true]);
     }
 }

@@ -3,8 +3,8 @@
 // good only until that node stops.
 
 /**
- * Whether the page came by a link that is good for one run of the node, as on a computer that others
- * use. Whoever takes the port can run scripts at this address, in other tabs. So this page stores no
+ * Whether the page came by a link that is good for one run of the node, as at any port that others
+ * can bind. Whoever takes the port can run scripts at this address, in other tabs. So this page stores no
  * token and no text, has no service worker, and loads no script after its start.
  */
 export const hasTicket = location.hostname.endsWith(".localhost");

@@ -146,3 +146,19 @@ fn known_issue_an_image_that_nothing_gives_away_brings_back_no_phone() {
     unpair_and_put_back_an_image(&mut it, |_| {});
     assert!(!is_paired(&it.node), "the phone is paired again");
 }
+
+#[test]
+fn a_token_that_an_earlier_version_may_have_left_in_a_browser_is_replaced_once() {
+    let mut node = Node::start();
+    let (path, old) = (node.data.join("api-token.origin"), node.api.endpoint().token.clone());
+    node.stop();
+    let mut note: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    note.as_object_mut().unwrap().retain(|key, _| ["digest", "origin"].contains(&&key[..]));
+    fs::write(path, note.to_string()).unwrap();
+    let tokens = [(); 2].map(|()| {
+        node.start_again();
+        node.kill();
+        node.api.endpoint().token.clone()
+    });
+    assert!(tokens[0] != old && tokens[0] == tokens[1]);
+}
