@@ -96,7 +96,7 @@ fn holds(book: &Book, action: &Action) -> bool {
 fn is_replaced(book: &Book, id: UpdateId, action: &Action) -> bool {
     let mut rivals = book.updates().filter(|it| is_same_kind(&it.action, action) && it.id() != id);
     match book.holds(id) {
-        true => rivals.any(|rival| book.beyond(&[rival.id()]).all(|it| it.id() != id)),
+        true => rivals.any(|rival| book.follows(rival.id(), id)),
         false => book.has_counted(id),
     }
 }

@@ -5,7 +5,11 @@ use tidewater_core::{
     api::{Refusal, UpdateState},
     ledger::settings::Setting,
 };
-use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
 
 use crate::{secs, settled};
 
@@ -98,14 +102,85 @@ fn an_invitation_that_waits_does_not_undo_a_later_leave() {
 }
 
 #[test]
-#[should_panic(expected = "the invitation came after the removal")]
-fn known_issue_nor_is_it_if_another_member_has_removed_its_guest_meanwhile() {
+fn nor_is_it_if_another_member_has_removed_its_guest_meanwhile() {
     let is_applied = |remover| {
         let (mut mesh, group, join) = invites_unaware_of_a_removal_by(remover);
         mesh.run_for(secs(10));
+        mesh.converge(group, 0..4);
         mesh.update(0, group, join) == UpdateState::Applied
     };
     assert!(is_applied(1) & is_applied(3), "the invitation came after the removal");
+}
+
+/// Node 3 comes and leaves while node 0 is off, which then invites it, and is cut off for so long.
+fn is_seated_after_a_visit(cut_off_s: u64) -> bool {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.add(1, group, 3);
+    mesh.run_for(secs(10));
+    mesh.remove(3, group, 3);
+    mesh.run_for(secs(10));
+    mesh.partition([0..1, 1..4]);
+    mesh.inflict(0, NodeFault::Start);
+    let join = mesh.add(0, group, 3);
+    mesh.run_for(secs(cut_off_s));
+    mesh.heal();
+    mesh.run_for(secs(20));
+    assert_eq!(mesh.update(0, group, join), UpdateState::Applied);
+    mesh.roster(1, group).contains(3)
+}
+
+#[test]
+fn a_guest_who_came_and_left_while_their_inviter_was_off_gets_a_seat() {
+    assert!(is_seated_after_a_visit(0));
+}
+
+#[test]
+#[should_panic(expected = "the invitation came after the leave")]
+fn known_issue_so_they_do_if_their_inviter_starts_out_of_reach() {
+    assert!(is_seated_after_a_visit(60), "the invitation came after the leave");
+}
+
+#[test]
+fn an_early_invitation_does_not_undo_a_removal_that_has_seen_it() {
+    for remover in [0, 1] {
+        let (mut mesh, group) = settled(4, 3);
+        mesh.inflict(2, NodeFault::Pause);
+        mesh.restart(0, NodeFault::Kill);
+        mesh.add(0, group, 3);
+        let guest = mesh.person(3);
+        let lists =
+            |it: &Script| it.group(remover, group).unwrap().members.iter().any(|it| it.id == guest);
+        mesh.wait_for(secs(10), lists);
+        mesh.remove(remover, group, 3);
+        mesh.run_for(secs(10));
+        mesh.inflict(2, NodeFault::Resume);
+        mesh.run_for(secs(10));
+        mesh.converge(group, 0..3);
+    }
+}
+
+#[test]
+fn a_leave_from_an_old_disk_puts_out_none_of_its_guests() {
+    let (mut mesh, group) = settled(5, 3);
+    mesh.run_for(secs(1));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.partition([NodeSet::from([0, 1, 3, 4]), [2].into()]);
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(10));
+    mesh.add(3, group, 4);
+    mesh.run_for(secs(10));
+    mesh.partition([0..1, 1..2, 2..3, 3..5]);
+    mesh.restart(0, NodeFault::Restore);
+    let leave = mesh.remove(0, group, 0);
+    mesh.run_for(secs(30));
+    // Node 2 has never heard of the guests.
+    mesh.partition([NodeSet::from([0, 2]), [1, 3, 4].into()]);
+    mesh.run_for(secs(60));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.update(0, group, leave), UpdateState::Applied);
+    mesh.converge(group, 1..5);
 }
 
 #[test]
