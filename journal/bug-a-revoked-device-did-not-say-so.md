@@ -1,6 +1,6 @@
 # On a revoked device, `status` and `doctor` did not say so
 
-**Fixed.** Other. Found by a tester of the operator's tools.
+**Partly fixed.** Other. Found by a tester of the operator's tools.
 
 ## How it showed
 
@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+Two testers revoked a device that was running, off, paused or restored, on real processes, and it said so each time. But one that is wiped afterwards has no certificate, so it takes no notice and is never told. No fix for that has been tried: `lost_devices::known_issue_a_revoked_device_that_is_wiped_says_that_it_is_lost`.

@@ -195,6 +195,7 @@ impl Node {
         for (peer, bulletin) in cx.spread.on_news(cx.now, &cx.organisation, &news, peers) {
             send(cx, peer, bulletin);
         }
+        begin_walk(cx);
         self.groups.settle_all(cx);
     }
 
@@ -264,6 +265,14 @@ fn callers_key() -> Key {
 pub fn poll(cx: &mut Context) {
     if cx.spread.deadline().is_some_and(|at| at <= cx.now) {
         save_callers(cx);
+        // An officer may have been started in order to report a loss, and must know of the last.
+        if cx.spread.is_starting() && cx.signatory().is_ok() {
+            cx.spread.contacts.clone().into_iter().for_each(|contact| on_hello(cx, contact));
+            begin_walk(cx);
+        }
+    }
+    if cx.spread.walk.deadline().is_some_and(|at| at <= cx.now) {
+        walk_on(cx);
     }
     if let Some((contact, bulletin)) = cx.spread.poll(cx.now, &cx.organisation) {
         send(cx, contact, bulletin);
@@ -272,6 +281,24 @@ pub fn poll(cx: &mut Context) {
         let bulletin = cx.spread.open(cx.now, &cx.organisation, colleague, &[]);
         cx.transport.seek(colleague, false);
         send(cx, colleague, bulletin);
+    }
+}
+
+fn begin_walk(cx: &mut Context) {
+    if cx.signatory().is_ok() && cx.organisation.notices().next().is_some() {
+        cx.spread.walk.hasten(cx.now);
+    }
+}
+
+/// Tells the next colleague in an officer's kit, while its contacts can't be left to do that.
+fn walk_on(cx: &mut Context) {
+    let is_needed = cx.spread.has_a_gap(&cx.organisation) && !cx.transport.net.is_congested(cx.now);
+    let next = organisation::colleagues(&cx.records, cx.spread.walk.last().unwrap_or(cx.me), 1);
+    let Some(next) = next.first().filter(|_| is_needed) else { return cx.spread.walk.rest(cx.now) };
+    cx.forgotten.extend(cx.spread.walk.step(cx.now, next.person));
+    if next.person != cx.me && !cx.organisation.is_revoked(next.person) {
+        cx.transport.learn_address(next);
+        on_hello(cx, next.person);
     }
 }
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Organisation,
     notice::{Notice, NoticeId},
+    walk::Walk,
 };
 use crate::{ids::PersonId, time::Instant, tuning};
 
@@ -55,7 +56,10 @@ pub(crate) struct Spread {
     told: BTreeMap<PersonId, Instant>,
     /// The contacts who have been given this node's present certificate in this run.
     pub custodians: BTreeSet<PersonId>,
+    /// Those of them who have been told something, and have said nothing since.
+    silent: BTreeSet<PersonId>,
     round_at: Instant,
+    pub walk: Walk,
 }
 
 impl Spread {
@@ -74,6 +78,17 @@ impl Spread {
     /// When [`Spread::poll`] is next due.
     pub fn deadline(&self) -> Option<Instant> {
         (!self.contacts.is_empty()).then_some(self.round_at)
+    }
+
+    /// Whether one of the contacts from this node's kit does not answer, or is lost.
+    pub fn has_a_gap(&self, mine: &Organisation) -> bool {
+        let is_gap = |&it: &PersonId| self.silent.contains(&it) || mine.is_revoked(it);
+        self.contacts.iter().any(|it| self.has_chosen(*it) && is_gap(it))
+    }
+
+    /// Whether no contact has had a turn since the start.
+    pub fn is_starting(&self) -> bool {
+        self.round_at == Instant::default()
     }
 
     /// The next contact's turn. That is all that a node in no group has to go by after a partition.
@@ -118,6 +133,7 @@ impl Spread {
         (peer, theirs): (PersonId, &Bulletin),
         gained: bool,
     ) -> Option<Bulletin> {
+        self.silent.remove(&peer);
         let state = state(mine);
         let digests = state.zip(theirs.state).filter(|(a, b)| a.0 == b.0);
         let differs = digests.is_some_and(|(a, b)| a.1 != b.1);
@@ -166,6 +182,7 @@ impl Spread {
     ) -> Bulletin {
         self.note(peer, now + tuning::BULLETIN_WAIT);
         let (notices, is_contact) = (news.to_vec(), self.has_chosen(peer));
+        self.silent.extend(is_contact.then_some(peer));
         Bulletin { state: state(mine), notices, held: None, turns: TURNS, is_contact }
     }
 

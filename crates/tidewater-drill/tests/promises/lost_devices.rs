@@ -972,3 +972,68 @@ fn known_issue_a_members_fast_clock_puts_out_no_earlier_guest() {
         assert!(mesh.roster(fast, group).contains(3), "the guest is put out");
     }
 }
+
+/// Node 0 is an officer whose kit has everyone. Returns the others, its contacts first.
+fn with_a_whole_kit(nodes: NodeIndex) -> (Script, Vec<NodeIndex>) {
+    let mut mesh = Script::start_with(1, nodes, reference_link());
+    for node in 0..nodes {
+        let certificate =
+            Script::organisation().certify(mesh.person(node), ("Someone", ""), node == 0).unwrap();
+        let kit = (1..nodes).filter(|_| node == 0);
+        let colleagues = kit.map(|it| Card::from_text(&mesh.card(it)).unwrap()).collect();
+        mesh.enrol_with(node, &Enrolment { certificate, colleagues }.to_text());
+    }
+    let mut others = Vec::from_iter(1..nodes);
+    others.sort_by_key(|&it| (mesh.person(it) < mesh.person(0), mesh.person(it)));
+    (mesh, others)
+}
+
+#[test]
+fn a_revocation_reaches_an_officers_own_camp_though_none_of_its_contacts_is_there() {
+    for is_on_at_first in [true, false] {
+        let (mut mesh, others) = with_a_whole_kit(40);
+        let camp = [others[20], others[25], others[30]];
+        let group = mesh.create_group(camp);
+        let elsewhere = others.iter().filter(|it| !is_on_at_first || !camp.contains(it));
+        elsewhere.for_each(|&it| mesh.inflict(it, NodeFault::Kill));
+        mesh.revoke(0, camp[2], 0);
+        if !is_on_at_first {
+            mesh.run_for(secs(600));
+            camp.iter().for_each(|&it| mesh.inflict(it, NodeFault::Start));
+        }
+        let limit = secs(if is_on_at_first { 15 } else { 240 });
+        mesh.wait_for(limit, |mesh| mesh.roster(camp[0], group) == [camp[0], camp[1]].into());
+    }
+}
+
+#[test]
+fn an_officer_who_starts_hears_at_once_from_whichever_contact_is_on() {
+    for on in 0..6 {
+        let (mut mesh, others) = with_a_whole_kit(8);
+        mesh.run_for(secs(1));
+        mesh.inflict(0, NodeFault::Kill);
+        let order = Order::Revoke { at_unix_s: 0, age_s: 0, upheld: None };
+        let notice = Script::organisation().announce(mesh.person(others[6]), order).unwrap();
+        mesh.command(others[on], |node, now| node.take_notice(now, &notice.to_text()));
+        others
+            .iter()
+            .filter(|&&it| it != others[on])
+            .for_each(|&it| mesh.inflict(it, NodeFault::Kill));
+        mesh.run_for(secs(60));
+        mesh.inflict(0, NodeFault::Start);
+        mesh.run_for(secs(2));
+        assert!(knows_of_a_loss(&mesh, 0), "contact {on}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is never told")]
+fn known_issue_a_revoked_device_that_is_wiped_says_that_it_is_lost() {
+    let (mut mesh, _) = organised(5, 4);
+    mesh.revoke(4, 3, 0);
+    mesh.run_for(secs(60));
+    mesh.restart(3, NodeFault::Wipe);
+    mesh.run_for(secs(600));
+    let organisation = mesh.node(3).unwrap().0.organisation();
+    assert!(organisation.is_some_and(|it| it.is_lost), "it is never told");
+}

@@ -1,6 +1,6 @@
 //! `tidewater org` and `tidewater lost`: what a running node does for its organisation.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tidewater_core::{
     PersonId,
     api::{Colleague, Group, LostDevice, Organisation, Verified},
@@ -22,6 +22,8 @@ use crate::{
 
 const ROOT: &str = "/v1/organisation";
 const USUAL_AGE_S: u32 = 3600;
+/// For how long `lost NAME` waits to hear that the name means a newer device.
+const ANSWER_WAIT: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// What to tell the user if this very device has been revoked.
 pub fn revocation_warning(client: &Client) -> Result<Option<&'static str>> {
@@ -86,7 +88,22 @@ pub fn lost(
     let is_officer = organisation.and_then(|it| it.verified).is_some_and(|it| it.is_officer);
     if let Some(age_s) = since.or(is_officer.then_some(USUAL_AGE_S)) {
         let path = format!("{ROOT}/revocations{}", retry.query());
-        return out.show(client.post(&path, Revocation { person, age_s })?, |_: &Membership| {
+        let mut after: Membership = client.post(&path, Revocation { person, age_s })?;
+        if !lookup::is_start_of(typed, person) {
+            // Those who are told of it answer with the notices that this node has missed.
+            std::thread::sleep(ANSWER_WAIT);
+            after = client.get(ROOT)?;
+            let lost = after.organisation.iter().flat_map(|it| &it.lost);
+            if let Some(new) =
+                lost.filter(|it| it.person == person).find_map(|it| it.replacements.first())
+            {
+                bail!(
+                    "that device of {typed:?} had been replaced already, by {new}, which is STILL IN \
+                     USE. If that is the one that is lost, give its ID"
+                );
+            }
+        }
+        return out.show(after, |_: &Membership| {
             format!(
                 "Revoked. Every group puts that device out as soon as it hears, with whomever it \
                  invited in the last {} minutes.",
