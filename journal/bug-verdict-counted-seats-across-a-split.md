@@ -14,9 +14,12 @@ Each word was true. The removal waited to be signed, and another member of the s
 - once because the starter had gone by that side's ledger for 30 ms while it was out;
 - and once the starter's own user had invited the person again, in the moment of the word.
 
+One seed of the swarm in 9,000, on a build with changes to the network, was blamed because an applied removal "ended an old seat". The newer seat had fallen since the call, and the one that was listed had the same generation, by the starter's own later invitation.
+
 ## Fix
 
 Those three seats are not held against a removal that was forestalled. In the first case both sides must report the schism, the starter's epoch must lack the person, and the witness must have been in no epoch of the starter's branch that lists them since it knew of that seat.
+An applied removal is excused only if its starter has reported that fall, then the removal, and then its own invitation.
 
 ## Cost
 
@@ -24,7 +27,7 @@ None.
 
 ## Tests
 
-The verdict's `old_seats::a_seat_that_only_the_other_side_of_a_schism_has_given_is_not_one_that_a_starter_could_know_of` and the two after it. Each also has the nearest history that is a lie. The three histories now pass.
+The verdict's `old_seats::a_seat_that_only_the_other_side_of_a_schism_has_given_is_not_one_that_a_starter_could_know_of` and the three after it. Each also has the nearest history that is a lie. The first three histories now pass. The last was not kept.
 
 ## Attempts to break it
 

@@ -194,8 +194,7 @@ fn the_nodes_kinds_of_datagram_add_up_to_the_air_that_the_drill_counts() {
 }
 
 #[test]
-#[should_panic(expected = "a word or a roster is wrong")]
-fn known_issue_words_and_rosters_are_true_after_long_splits_with_much_turnover() {
+fn words_and_rosters_are_true_after_long_splits_with_much_turnover() {
     let text = include_str!("../../../scenarios/regressions/formers-owe-each-other.toml");
     let is_wrong = |&seed: &u64| {
         let scenario = tidewater_drill::scenario::Scenario { seed, ..text.parse().unwrap() };

@@ -15,6 +15,8 @@ use crate::{ids::PersonId, time::Instant, tuning};
 pub struct Backfill {
     /// The pages of the next stretch.
     pub gathering: Gathering,
+    /// Whether a member's ledger is apart for want of it, so that agreement waits for it.
+    pub is_pressing: bool,
     /// Those who had none of it. They may be fetching it too, so they are asked again, ever more seldom.
     lacking: BTreeSet<PersonId>,
     pause: Duration,
@@ -39,6 +41,11 @@ impl Backfill {
             (self.pause, self.paused_at) = ((2 * self.pause).clamp(least, most), now);
         }
         self.lacking.insert(peer);
+    }
+
+    /// A stretch has come, and anyone may have the next.
+    pub fn on_stretch(&mut self) {
+        *self = Backfill { is_pressing: self.is_pressing, ..Backfill::default() };
     }
 
     /// Forgets what is kept only for a while.

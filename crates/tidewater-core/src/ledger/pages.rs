@@ -26,7 +26,8 @@ pub struct Bookmark {
     pub landmarks: Vec<UpdateId>,
     /// The last update of the page before, if there was one.
     pub resume: Option<UpdateId>,
-    /// The depths of the first update that the asker has, and of its deepest.
+    /// The depths of the first update that the asker has, and of its deepest. A request for the past
+    /// has them only if agreement waits for it.
     pub depths: Option<(u32, u32)>,
     /// Whether it has no seat, and so may be sent a summary in place of a long history.
     pub is_out: bool,

@@ -6,11 +6,11 @@ use tidewater_core::{
 };
 use tidewater_drill::{
     NodeIndex,
-    scenario::{NodeFault, NodeSet},
+    scenario::{Between, LinkKeys, NodeFault, NodeSet},
     sim::Script,
 };
 
-use crate::{secs, settled};
+use crate::{secs, settled, settled_on};
 
 /// `by` makes this many updates that leave the members as they were.
 fn age(mesh: &mut Script, by: NodeIndex, group: GroupId, updates: usize) {
@@ -165,6 +165,60 @@ fn power_cuts_while_the_past_is_fetched_leave_no_hole_in_it() {
     mesh.restart(2, NodeFault::PowerLoss);
     mesh.inflict(0, NodeFault::Start);
     mesh.wait_for(secs(10), |mesh| mesh.agree(group, [0, 2]));
+}
+
+/// Nodes 0 and 1 remove each other, and node 2 goes by node 1. Node 3, whom node 0 invites, has only
+/// its last summary when node 0 hears of that, and drops all that it has done since.
+fn guest_of_a_fallen_side(mesh: Script, updates: usize) -> (Script, GroupId) {
+    let (mut mesh, group) = settled_on(mesh, 3);
+    age(&mut mesh, 1, group, 60);
+    mesh.partition([NodeSet::from([0, 3]), NodeSet::from(1..3)]);
+    mesh.remove(1, group, 0);
+    mesh.remove(0, group, 1);
+    age(&mut mesh, 0, group, updates);
+    mesh.add(0, group, 3);
+    mesh.wait_for(secs(10), |mesh| mesh.group(3, group).is_some());
+    mesh.partition([0..3, 3..4]);
+    mesh.wait_for(secs(60), |mesh| mesh.standing(0, group) == Some(Standing::Out));
+    mesh.run_for(secs(10));
+    (mesh, group)
+}
+
+#[test]
+fn a_guest_learns_that_its_side_has_fallen_although_all_have_dropped_its_past() {
+    for updates in [250, 1500] {
+        let (mut mesh, group) = guest_of_a_fallen_side(Script::start(4), updates);
+        mesh.restart(0, NodeFault::PowerLoss);
+        mesh.heal();
+        mesh.wait_for(secs(10), |mesh| mesh.standing(3, group) == Some(Standing::Out));
+        mesh.add(1, group, 3);
+        mesh.converge(group, 1..4);
+    }
+}
+
+/// Node 0 talks over a lossy link in another group, so all that can wait yields to keys there.
+#[test]
+fn a_past_that_agreement_waits_for_does_not_wait_for_agreement() {
+    for seed in 1..=3 {
+        let (a, b) = (NodeSet::from([0]), NodeSet::from([4]));
+        let lossy = Between { a, b, loss: Some(0.4), ..Between::default() };
+        let link = LinkKeys { delay_ms: Some(20.0), ..LinkKeys::default() };
+        let mut mesh = Script::start_between(seed, 5, link, &[lossy]);
+        let other = mesh.command(0, |node, now| node.create_group(now, "other"));
+        mesh.add(0, other, 4);
+        let (mut mesh, group) = guest_of_a_fallen_side(mesh, 250);
+        mesh.run_for(secs(30));
+        let talk = |mesh: &mut Script, tenths| {
+            for _ in 0..tenths {
+                mesh.send(0, other, "on a lossy link");
+                mesh.run_for(secs(1) / 10);
+            }
+        };
+        talk(&mut mesh, 100);
+        mesh.heal();
+        talk(&mut mesh, 35);
+        assert_eq!(mesh.standing(3, group), Some(Standing::Out), "with seed {seed}");
+    }
 }
 
 /// The only disk that has what node 0 missed is lost while the joiner is still joining.

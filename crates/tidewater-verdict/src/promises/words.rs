@@ -102,8 +102,28 @@ fn was_of_a_past_seat(
             && report.said > update.started
     });
     let by = taken.map_or(word.said, |report| report.said.min(word.said)).at;
-    case.seats.generation(person, update.started.at) > generation
+    // Unless that seat has fallen since, and the one that is listed is its own user's later wish.
+    let own = case.group.reports_on(person).iter().filter(|report| {
+        (report.reporter, report.life) == (update.starter, update.life)
+            && report.generation > generation
+            && (update.started..word.said).contains(&report.said)
+    });
+    let mut since_fall = own.skip_while(|report| report.state != SeatState::Overturned);
+    let is_asked_back = since_fall.any(|report| {
+        is_given_since(case, update, person, report)
+            && taken.is_some_and(|it| it.said < report.said)
+    });
+    !is_asked_back
+        && case.seats.generation(person, update.started.at) > generation
         && could_know_of_newer(case, update, by, person, generation)
+}
+
+/// Whether a report is of a seat that an update's starter has given by a later call.
+fn is_given_since(case: &Case, update: &UpdateFacts, person: Node, report: &SeatReport) -> bool {
+    let (starter, span) = (update.starter, update.started..report.said);
+    let mut joins = case.group.updates.iter().filter(|it| it.kind == UpdateKind::Join(person));
+    (report.state, report.by) == (SeatState::Standing, starter)
+        && joins.any(|join| join.starter == starter && span.contains(&join.started))
 }
 
 /// A restored starter may ask again for a join that it has forgotten. That takes no new epoch, and
@@ -279,12 +299,8 @@ fn was_seated(case: &Case, update: &UpdateFacts, word: &Word, person: Node, seat
     let is_own = |report: &&SeatReport| (report.reporter, report.life) == (starter, update.life);
     let known = reports.iter().filter(is_own).filter(|report| report.said < word.said);
     // A seat that its own user has given since is not the one that was meant.
-    let is_given_since = |report: &&SeatReport| {
-        let mut joins = case.group.updates.iter().filter(|it| it.kind == UpdateKind::Join(person));
-        (report.state, report.by) == (SeatState::Standing, starter)
-            && joins.any(|it| it.starter == starter && (started..report.said).contains(&it.started))
-    };
-    let known: Vec<_> = known.filter(|report| !is_given_since(report)).collect();
+    let known: Vec<_> =
+        known.filter(|report| !is_given_since(case, update, person, report)).collect();
     // What it said before a seat last stood may be of a ledger that it has left.
     let from = known.iter().rposition(|report| report.state == SeatState::Standing).unwrap_or(0);
     let is_forestalled = known.last().is_some_and(|last| {

@@ -279,3 +279,25 @@ fn it_stays_so_if_its_own_user_then_invites_that_person_and_not_if_another_has()
         story.breaks(if inviter == 2 { &[] } else { &[Clause::UntrueWord] });
     }
 }
+
+/// Node 2 ends the old seat, and its user invites node 3 again, before the word on the removal.
+#[test]
+fn a_removal_may_be_of_an_old_seat_if_the_new_one_has_fallen_since_the_call() {
+    for has_fallen in [false, true] {
+        let mut story = seated_again();
+        story.wait(10_000);
+        let removal = story.start(2, Command::Remove(3));
+        story.wait(100);
+        if has_fallen {
+            story.seat(&[2], (3, 1), SeatState::Overturned, 0);
+            story.seat(&[2], (3, 0), SeatState::Standing, 0);
+        }
+        story.seat(&[2], (3, 0), SeatState::Removed, 2);
+        let join = story.start(2, Command::Join(3));
+        story.seat(&[2], (3, 1), SeatState::Standing, 2);
+        let epoch = story.commit(2, &MEMBERS);
+        story.enter(&[0, 1, 3], epoch);
+        [removal, join].into_iter().for_each(|it| story.say(it, UpdateState::Applied));
+        story.breaks(if has_fallen { &[] } else { &[Clause::UntrueWord] });
+    }
+}
