@@ -24,4 +24,4 @@ A client that is generated from the document gets a wider type.
 
 ## Attempts to break it
 
-None yet.
+Two testers tried the values at the bounds, on real processes. It held.

@@ -24,4 +24,4 @@ A search for words, and an export, read one row for everyone who has left.
 
 ## Attempts to break it
 
-None yet.
+A tester had 600 people leave, on real processes, and read on nodes that had been away, wiped or restored. It held, but for mentions at the command line.

@@ -25,4 +25,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A tester made 28 runs on real processes, with witnesses who were cut off, had left or had been invited again, and found nothing more.

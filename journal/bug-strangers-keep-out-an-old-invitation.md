@@ -27,4 +27,4 @@ A byte in each hello. Members can see that a request has been accepted.
 
 ## Attempts to break it
 
-None yet.
+A tester tried it three times on real processes, with 200 requests, 1,500 leavers, kills, and the inviter off. It held.

@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A tester followed the advice with 700 messages, on real processes, with one program standing for both versions. It held.

@@ -24,4 +24,4 @@ That test, which demands what it did. Nothing forces the race.
 
 ## Attempts to break it
 
-None yet.
+A tester polled as fast as it could, on real processes. It held in 12 runs of 12.

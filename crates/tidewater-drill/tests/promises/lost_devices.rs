@@ -1010,6 +1010,8 @@ fn a_revocation_reaches_an_officers_own_camp_though_none_of_its_contacts_is_ther
 fn an_officer_who_starts_hears_at_once_from_whichever_contact_is_on() {
     for on in 0..6 {
         let (mut mesh, others) = with_a_whole_kit(8);
+        // That syncs the enrolment too.
+        mesh.create_group([0]);
         mesh.run_for(secs(1));
         mesh.inflict(0, NodeFault::Kill);
         let order = Order::Revoke { at_unix_s: 0, age_s: 0, upheld: None };
