@@ -25,3 +25,4 @@ None.
 ## Attempts to break it
 
 A tester asked every route that can be read, but for the streams, for a hidden group's text, before and after a restart. Only `/v1/events` gave it, which keeps a group's events until it is erased.
+That has [a file of its own](bug-a-deleted-group-gave-its-events.md).

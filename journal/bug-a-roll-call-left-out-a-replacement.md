@@ -26,3 +26,4 @@ The app's index has one more table, and is built anew once.
 
 On real processes a tester tried a replacement that was added before it was confirmed, one that was wiped, and a second one. Roll calls and acknowledgements were right each time. The app of a second replacement, or of one that was wiped after a summary, did not pin the order that named the first device, and pinned that device's own.
 What that tester found has [a file of its own](bug-a-second-replacement-had-the-wrong-pins.md).
+Its missing pin also made the app say ["You acknowledged"](bug-seven-more-untruths-in-the-clients.md) on a lost device's own orders, which is fixed.

@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+Two testers broke it with a second replacement that [was added before it was confirmed](bug-a-replacement-that-was-added-first-had-the-wrong-pins.md), which is fixed. One that was wiped, and a third, held.

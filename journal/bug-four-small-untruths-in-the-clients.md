@@ -30,4 +30,4 @@ The last two in `web/tests/trouble.test.js`, `app::a_message_that_was_never_sent
 
 ## Attempts to break it
 
-None yet.
+A tester broke the second with a restore: [`read` never took its word back](bug-read-never-took-back-not-sent.md). The third gave way to [the body `[null]`](bug-seven-more-untruths-in-the-clients.md). Both are fixed.

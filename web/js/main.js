@@ -1,6 +1,6 @@
 // Starts the app: draws the state whenever it changes, and keeps the state in step with the node.
 
-import { watchForAlerts } from "./alerts.js";
+import { ringForPins, watchForAlerts } from "./alerts.js";
 import { renewWakeLock, startWorker } from "./device.js";
 import { followNode } from "./node/follow.js";
 import { onChange } from "./state.js";
@@ -10,7 +10,7 @@ import { App } from "./views/app.js";
 
 document.documentElement.lang = language;
 onChange(() => render(html`<${App} />`, document.body));
-followNode(watchForAlerts);
+followNode(watchForAlerts, ringForPins);
 startWorker();
 renewWakeLock();
 document.addEventListener("visibilitychange", renewWakeLock);

@@ -146,3 +146,32 @@ test("a thief removes everyone, and a victim whom an officer allows brings back 
   await luis.sees("Came back with an officer's leave");
   assert.equal((await nodes[3].api("GET", `/groups/${group}`)).standing, "out");
 });
+
+test("a replacement is said to have acknowledged only what it has, and a lost device stays in the count", async (t) => {
+  const { mesh, nodes, openAt } = await relief(t, ["Base", "Ana", "Chief"], ["Spare"]);
+  const [base, ana, chief, spare] = nodes;
+  const group = await base.found("North sector", [ana, chief]);
+  const desk = await openAt(base, "North sector");
+  await ana.say(group, "Count the sandbags", { acknowledge: "everyone" });
+  await desk.reads("Count the sandbags");
+  await mesh.kill(ana);
+  await base.say(group, "Evacuate", { acknowledge: "mentioned", mentions: [ana.id] });
+  await chief.api("POST", "/organisation/revocations", { person: ana.id, age_s: 0 });
+  await desk.sees("The device of Ana is lost");
+  await desk.message("Evacuate").locator(".text").click();
+  await desk.lists("No longer a member, and has not acknowledged", ["Ana"]);
+
+  const applicant = { card: await spare.card(), name: "Ana", replaces: ana.id };
+  const { enrolment } = await chief.api("POST", "/organisation/certificates", applicant);
+  await spare.api("PUT", "/organisation", { enrolment });
+  const isOffered = async () => (await base.api("GET", `/groups/${group}`)).replacements.length;
+  await until("the replacement is offered", isOffered);
+  await base.api("PUT", `/groups/${group}/replacements/${spare.id}`);
+  await spare.joined(group);
+  await spare.api("POST", `/groups/${group}/accept`);
+  const heir = await openAt(spare, "North sector");
+  await heir.reads("Count the sandbags");
+  assert.doesNotMatch(await heir.message("Count the sandbags").innerText(), /You acknowledged/);
+  await heir.message("Evacuate").getByRole("button", { name: "Acknowledge" }).click();
+  await heir.reads("Evacuate", "You acknowledged");
+});

@@ -9,6 +9,7 @@ test("a message keeps its sender's name after hundreds of others have come and g
   for (const node of nodes) node.id = (await node.api("GET", "/me")).id;
   await early.api("PUT", "/me", { name: "Early Bird" });
   const group = await base.found("River", [early]);
+  await base.say(group, "Report", { mentions: [early.id] });
   await early.say(group, "The bridge is out");
   const found = async (text) => (await base.api("GET", `/app/search?text=${text}`)).entries.length;
   await until("it has come", () => found("bridge"));
@@ -31,6 +32,7 @@ test("a message keeps its sender's name after hundreds of others have come and g
   assert.match(await csv.text(), /"Early Bird","River","The bridge is out"/);
   assert.equal(await found("early"), 1);
   assert.match(base.cli("read"), /Early Bird: The bridge is out/);
+  assert.match(base.cli("read"), /@Early Bird: Report/);
   const reader = await open(base);
   await reader.openGroup("River");
   await reader.reads("The bridge is out", "Early Bird");

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { until } from "./harness/mesh.js";
 import { PHONE } from "./harness/responder.js";
 import { cast } from "./harness/scene.js";
@@ -67,3 +68,19 @@ for (const act of ["writes", "opens the group"])
     assert.ok((await conversation(nodes[0])).unread > 80, "they are marked read, unseen");
     await base.reads("News 0.");
   });
+
+test("what arrives behind a dialog stays unread until that is closed", async (t) => {
+  const { nodes, openAt } = await cast(t, "Base", "Boat 1");
+  const group = await nodes[0].found("River", [nodes[1]]);
+  const base = await openAt(nodes[0], "River", { viewport: PHONE });
+  await base.say("Report your position");
+  await base.message("Report your position").locator(".text").click();
+  await base.dialog.waitFor();
+  await nodes[1].say(group, "We need a medic", { mentions: [nodes[0].id] });
+  await base.text("We need a medic").waitFor();
+  await sleep(3000);
+  const { unread, for_me } = await conversation(nodes[0]);
+  assert.deepEqual([unread, for_me], [1, 1]);
+  await base.press("Close");
+  await unreadFalls(nodes[0], 0);
+});

@@ -44,6 +44,13 @@ test("a position is written in minutes and on the grid, and read back from eithe
   }
 });
 
+test("so is one on the 180th meridian", () => {
+  for (const place of [fromDegrees(-0.1514367, 180), fromDegrees(52.4906737, -180)]) {
+    const read = parsePosition(coordinates(place, "grid"));
+    assert.equal(read && wayTo(place, read), "Within 10 m");
+  }
+});
+
 test("a position is read as people type it, and never guessed at", () => {
   const monument = fromDegrees(38.88947, -77.03524);
   const typed = ["18suj23480648", "N38 53.368 W077 02.114", `38°53'22"N 77°2'7"O`];

@@ -58,6 +58,8 @@ function looks({ group, entry, continues, followsGap, startsUnread, found }) {
     new Date().getDate(),
     hasSeat(group),
     entry.pin,
+    entry.answered,
+    asksMe(group, message),
     continues,
     followsGap,
     startsUnread,
@@ -91,7 +93,7 @@ function Message({ group, entry, message, continues, onShow }) {
     !event.target.closest("button") && getSelection().isCollapsed && openMessage(entry);
   const urgent = content.urgent && !after_removal;
   const order = content.acknowledge && !after_removal;
-  const forMe = !after_removal && (asksMe(message) || content.mentions.some(isMe));
+  const forMe = !after_removal && (asksMe(group, message) || content.mentions.some(isMe));
   const unsent = entry.delivery?.state === "unsent";
   return html`
     <div
@@ -121,7 +123,7 @@ function Message({ group, entry, message, continues, onShow }) {
           ${message.left_out > 0 && html`<span class="tag">${t.notSentTo(message.left_out)}</span>`}
           <span>${sentAt(message.sent_at_unix_s)}</span>
           ${mark && html`<span class="mark"><${Icon} name=${mark.icon} />${mark.short}</span>`}
-          ${asksMe(message) && !entry.pin && html`<span class="mark"><${Icon} name="check" />${t.youAcknowledged}</span>`}
+          ${entry.answered && html`<span class="mark"><${Icon} name="check" />${t.youAcknowledged}</span>`}
         </p>
       </div>
       ${hasSeat(group) && html`<${IconButton} icon="reply" label=${t.reply} tabindex="-1" onClick=${() => replyTo(group.id, message)} />`}

@@ -91,6 +91,7 @@ export class Timeline extends Component {
 
   componentDidUpdate(previous, _, restore) {
     if (previous.revision !== this.props.revision) this.load();
+    if (!restore && previous.isCovered && !this.props.isCovered) this.look();
     if (!restore) return;
     restore();
     if (this.arriving) this.arrive(this.arriving);
@@ -136,7 +137,8 @@ export class Timeline extends Component {
     const following = viewport.atEnd && !page.more_after;
     if (following !== this.following) this.forceUpdate();
     this.following = following;
-    if (document.hidden) return;
+    // On a phone, a dialog can cover all of it.
+    if (document.hidden || this.props.isCovered) return;
     const inView = viewport.places();
     const unread = page.entries.filter((entry) => entry.unread).map((entry) => entry.place);
     this.seen = new Set(unread.filter((place) => inView.has(place) || this.seen.has(place)));

@@ -1,11 +1,12 @@
 // All that is known about one message, and what can be done with it.
 
+import { api } from "../node/api.js";
 import { settle, writeTo } from "../node/commands.js";
 import { replyTo } from "../node/drafts.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
 import { closeDialog, go, groupById, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
-import { html } from "../ui.js";
+import { html, useEffect } from "../ui.js";
 import { Dialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
 import { asksMe, gist, messageOf } from "../words/entries.js";
@@ -19,7 +20,21 @@ import { RollCall } from "./roll-call.js";
 export const openMessage = (entry) =>
   openDialog(() => groupById(entry.group) && html`<${MessageDialog} entry=${entry} />`);
 
+/** Closes the dialog once its message has expired. */
+function useExpiry(entry) {
+  const { id } = messageOf(entry);
+  useEffect(() => {
+    const self = state.dialog;
+    const isIt = (each) => messageOf(each)?.id === id;
+    api.get(`/app/conversations/${entry.group}/entries`, { message: id }).then(
+      ({ entries }) => !entries.some(isIt) && state.dialog === self && closeDialog(),
+      () => {}, // It is asked again when the node is back.
+    );
+  }, [state.erasures, state.link]);
+}
+
 function MessageDialog({ entry }) {
+  useExpiry(entry);
   const { run, busy, error } = useCommand();
   const group = groupById(entry.group);
   const message = messageOf(entry);
@@ -44,7 +59,7 @@ function MessageDialog({ entry }) {
       ${!mine && content.mentions.length > 0 && html`<b>${t.to(listOf(group, content.mentions, Infinity))}</b>`}
       ${mine && html`<${Delivery} group=${group} message=${message} known=${entry.delivery} />`}
       <${Facts} entry=${entry} message=${message} />
-      ${asksMe(message) && html`<p class="hint">${t.acknowledgeNote(nameOf(group, sender))}</p>`}
+      ${asksMe(group, message) && html`<p class="hint">${t.acknowledgeNote(nameOf(group, sender))}</p>`}
       <${Problem} error=${error} />
       <div class="buttons even">
         ${content.position && html`<button onClick=${openMyPosition}>${t.setMyPosition}</button>`}

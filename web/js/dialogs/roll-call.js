@@ -46,10 +46,12 @@ export function RollCall({ group, message: { id, content } }) {
     `,
   });
   const owes = (each) => awaited.includes(each);
+  const isGone = (each) => ![reached, missing, left_out].some((list) => list.includes(each));
   const rest = reached.filter((each) => !owes(each) && !acknowledged.includes(each));
   const sections = [
     section(t.roll.missing, missing, "bad"),
     section(t.roll.awaited, reached.filter(owes), "caution"),
+    section(t.roll.gone, awaited.filter(isGone), "bad"),
     section(t.roll.leftOut, left_out, "caution"),
     section(t.roll.acknowledged, acknowledged),
     section(t.roll.reached, rest),

@@ -7,7 +7,10 @@ import { hasTicket } from "./pass.js";
 
 const SAVE_EVERY_MS = 500;
 const RETRY_MS = 2000;
-const STRANDED = "stranded-drafts";
+/** In the browser's storage each group has an entry of its own, which any tab gives to the node. */
+const STRANDED = "stranded-draft-";
+/** Earlier versions had all in one. */
+const ALL_STRANDED = "stranded-drafts";
 
 export const EMPTY = {
   content: {
@@ -21,53 +24,127 @@ export const EMPTY = {
   quoted: null,
 };
 
-/** By group: what has been written on this page, and which of that the node lacks. */
-const written = new Map(Object.entries(JSON.parse(localStorage.getItem(STRANDED)) ?? {}));
-const unsaved = new Set(written.keys());
+/**
+ * By group: what only this page has, as `{ content, over, isLate }`. `over` has a digest of each
+ * text that it was written over. One that `isLate` could not be given to the node at once.
+ */
+const unsaved = new Map();
+/** By group, `{ content, at }`: what the node was last given, until the page has asked it again. */
+const saved = new Map();
+/** By group: the message that was picked to be answered. It is another's text, so it is never stored. */
+const quotes = new Map();
 
-/** `{ content, quoted }`. */
-export const draftOf = (group) => written.get(group) ?? state.conversations[group]?.draft ?? EMPTY;
+const storedText = (group) => (hasTicket ? null : localStorage.getItem(STRANDED + group));
+const pending = (group) => unsaved.get(group) ?? JSON.parse(storedText(group));
 
-export function setDraft(group, draft) {
-  written.set(group, draft);
-  unsaved.add(group);
+function strandedGroups() {
+  const names = hasTicket ? [] : Object.keys(localStorage);
+  return names.filter((it) => it.startsWith(STRANDED)).map((it) => it.slice(STRANDED.length));
+}
+
+const digest = (text) => [...text].reduce((sum, it) => (sum * 65599 + it.codePointAt(0)) | 0, 0);
+
+/** `{ content, quoted }`. Once the node has a draft its word counts, since another device may write too. */
+export function draftOf(group) {
+  const kept = state.conversations[group]?.draft ?? EMPTY;
+  if (saved.get(group)?.at < state.conversationsAskedAt) saved.delete(group);
+  const { content } = pending(group) ?? saved.get(group) ?? {};
+  if (!content) return kept;
+  const quoted = [quotes.get(group), kept.quoted].find((it) => it && it.id === content.reply_to);
+  return { content, quoted: quoted ?? null };
+}
+
+export function setDraft(group, { content }, replaced = draftOf(group).content) {
+  const { over = [], isLate } = pending(group) ?? {};
+  unsaved.set(group, { content, over: [...over, digest(replaced.text)], isLate });
   change({});
   save();
 }
 
 export function replyTo(group, quoted) {
-  setDraft(group, { content: { ...draftOf(group).content, reply_to: quoted?.id ?? null }, quoted });
+  quotes.set(group, quoted);
+  setDraft(group, { content: { ...draftOf(group).content, reply_to: quoted?.id ?? null } });
+}
+
+/** Lets go of what the node has erased. */
+export function onErased({ group, what }) {
+  quotes.delete(group);
+  if (what !== "deleted") return;
+  unsaved.delete(group);
+  localStorage.removeItem(STRANDED + group);
 }
 
 function strand() {
-  if (hasTicket) return;
-  const drafts = Object.fromEntries([...unsaved].map((group) => [group, written.get(group)]));
-  if (unsaved.size > 0) localStorage.setItem(STRANDED, JSON.stringify(drafts));
-  else localStorage.removeItem(STRANDED);
+  for (const [group, draft] of unsaved) {
+    draft.isLate = true;
+    if (hasTicket) continue;
+    localStorage.setItem(STRANDED + group, JSON.stringify(draft));
+    unsaved.delete(group);
+  }
 }
 
-const save = coalesced(async () => {
-  for (const group of [...unsaved]) {
-    const draft = written.get(group);
-    const content = { ...draft.content, text: draft.content.text.toWellFormed() };
-    try {
-      await api.put(`/app/conversations/${group}/draft`, content);
-    } catch (error) {
-      if (error.passing || error.status === 401) {
-        strand();
-        sleep(RETRY_MS).then(save);
-        return;
-      }
-    }
-    if (written.get(group) === draft) unsaved.delete(group);
+/** Keeps what has been written on another device while this draft waited. */
+async function takeInOthers(group) {
+  const all = await api.get("/app/conversations");
+  const theirs = all.find((each) => each.group === group)?.draft?.content;
+  const { content, over } = pending(group) ?? {};
+  if (!content || !theirs?.text || over.includes(digest(theirs.text))) return;
+  const text = content.text.toWellFormed();
+  if (theirs.text === text) return;
+  const mentions = [...new Set([...theirs.mentions, ...content.mentions])];
+  const both = { ...content, text: `${theirs.text}\n${text}`, mentions };
+  setDraft(group, { content: theirs.text.includes(text) ? theirs : both }, theirs);
+}
+
+async function give(group) {
+  if (pending(group)?.isLate) await takeInOthers(group);
+  const [draft, stored] = [pending(group), storedText(group)];
+  if (!draft) return;
+  const content = { ...draft.content, text: draft.content.text.toWellFormed() };
+  try {
+    await api.put(`/app/conversations/${group}/draft`, content);
+  } catch (error) {
+    // A group may come back, as after a lost disk. Only an empty draft is not worth the wait.
+    if (error.status !== 404 || content.text || content.position) throw error;
   }
-  if (localStorage.getItem(STRANDED)) strand();
+  saved.set(group, { content, at: performance.now() });
+  if (unsaved.get(group) === draft) unsaved.delete(group);
+  if (storedText(group) === stored) localStorage.removeItem(STRANDED + group);
+}
+
+const retry = coalesced(() => sleep(RETRY_MS).then(() => void save()), 0);
+
+const save = coalesced(async () => {
+  for (const group of new Set([...unsaved.keys(), ...strandedGroups()])) {
+    await give(group).catch(() => {
+      strand();
+      retry();
+    });
+  }
 }, SAVE_EVERY_MS);
 
 // A phone ends a page that is out of sight without another word.
-document.addEventListener("visibilitychange", () => document.hidden && strand());
-addEventListener("pagehide", strand);
+document.addEventListener("visibilitychange", () => document.hidden && strandAndSave());
+addEventListener("pagehide", strandAndSave);
 addEventListener("beforeunload", (event) => {
   if (hasTicket && unsaved.size > 0) event.preventDefault();
 });
-save();
+addEventListener("storage", ({ key, oldValue, newValue }) => {
+  if (hasTicket || !key?.startsWith(STRANDED)) return;
+  // Another tab has given it to the node.
+  if (newValue === null)
+    saved.set(key.slice(STRANDED.length), { ...JSON.parse(oldValue), at: performance.now() });
+  change({});
+  save();
+});
+
+function strandAndSave() {
+  strand();
+  save();
+}
+
+const earlier = hasTicket ? null : JSON.parse(localStorage.getItem(ALL_STRANDED));
+for (const [group, { content }] of Object.entries(earlier ?? {}))
+  unsaved.set(group, { content, over: [] });
+strandAndSave();
+localStorage.removeItem(ALL_STRANDED);

@@ -1,7 +1,9 @@
 // Holds what the user has sent until the node has it on disk. Each message has a retry key, so
-// trying again after a lost answer can't send it twice, and nor can a second tab.
+// trying again after a lost answer can't send it twice, and nor can a second tab. Every tab tries
+// all that is stored, since the one that stored it may be closed at any time.
 
 import { change, state } from "../state.js";
+import { t } from "../strings/index.js";
 import { api, coalesced, sleep } from "./api.js";
 import { hasTicket } from "./pass.js";
 
@@ -17,7 +19,10 @@ const STORED = "unsent-";
 
 export function send(group, content) {
   const key = crypto.getRandomValues(new BigUint64Array(2)).join("-");
-  const item = { key, group, content, at: Date.now(), error: null };
+  takeStored();
+  // The clock may have been set back.
+  const at = Math.max(Date.now(), ...state.outbox.map((each) => each.at + 1));
+  const item = { key, group, content, at, error: null };
   change({ outbox: [...state.outbox, item] });
   setTimeout(() => {
     item.isSlow = true;
@@ -40,7 +45,9 @@ export function discard(item) {
 /** A phone ends a page without a word. Only what the node is failing to take is stored. */
 function strand(isLeaving) {
   if (hasTicket) return;
+  takeStored();
   for (const item of state.outbox.filter(({ group }) => isLeaving || isStalled(group))) {
+    item.isStored = true;
     // What was turned down must not go out by itself some other day.
     const error = refused(item)
       ? { ...item.error, message: item.error.message, passing: false }
@@ -49,31 +56,50 @@ function strand(isLeaving) {
   }
 }
 
+/** Takes up what other pages have stored, and lets go of what they have sent or taken back. */
+function takeStored() {
+  if (hasTicket) return;
+  const names = Object.keys(localStorage).filter((name) => name.startsWith(STORED));
+  const outbox = state.outbox.filter((it) => !it.isStored || names.includes(STORED + it.key));
+  for (const stored of names.flatMap((name) => JSON.parse(localStorage.getItem(name)) ?? [])) {
+    const known = outbox.find(({ key }) => key === stored.key);
+    if (known && refused(stored)) known.error = stored.error;
+    if (known) continue;
+    outbox.push({ ...stored, isStored: true });
+    drain(stored.group);
+  }
+  change({ outbox: outbox.sort((a, b) => a.at - b.at) });
+}
+
 /** Whether the node turned it down for good. It then stays until the user takes it back. */
 export const refused = (item) => item.error?.passing === false;
 
 /** Whether the node is known not to have it. */
-export const mayTakeBack = (item) => refused(item) || item.error?.status === 429;
+export const mayTakeBack = (item) => refused(item) || [404, 429].includes(item.error?.status);
+
+/** Runs `work` on an item unless it has gone. Any tabs may try it at once, but none takes it back then. */
+const holding = (item, mode, work) =>
+  navigator.locks.request(STORED + item.key, { mode }, () => {
+    takeStored();
+    return state.outbox.includes(item) && work();
+  });
 
 /** Takes a message back, and says whether that was in time: a try may have been under way. */
-export async function takeBack(item) {
-  await tries.get(item);
-  const isInTime = state.outbox.includes(item) && mayTakeBack(item);
-  if (isInTime) discard(item);
-  return isInTime;
-}
+export const takeBack = (item) =>
+  holding(item, "exclusive", () => {
+    const isInTime = mayTakeBack(item);
+    if (isInTime) discard(item);
+    return isInTime;
+  });
 
 const drains = new Map();
-/** The latest try at sending each item. */
-const tries = new WeakMap();
 
 /** One at a time, so that a group gets them in the order written. No group waits for another. */
 function drain(group) {
   const next = () => state.outbox.find((item) => item.group === group && !refused(item));
   async function sendAll() {
     for (let item; (item = next());) {
-      tries.set(item, tryToSend(item));
-      await tries.get(item);
+      await holding(item, "shared", () => item === next() && tryToSend(item));
       if (item === next()) await sleep(RETRY_MS);
     }
   }
@@ -81,13 +107,21 @@ function drain(group) {
   drains.get(group)();
 }
 
+const notBack = () => ({ status: 404, message: t.groupNotBack, passing: true });
+
 async function tryToSend(item) {
   try {
+    // A node that has lost its disk gets its groups back as requests, on anyone's word. To send
+    // would accept one, and so give the message to members whom the user has not looked over.
+    const hasWaited = item.error || item.isSlow;
+    if (hasWaited && (await api.get(`/groups/${item.group}`)).is_request) throw notBack();
     await letJoinersIn(item.group);
     await api.post(`/groups/${item.group}/messages`, { ...item.content, retry_key: item.key });
     discard(item);
   } catch (error) {
-    item.error = error;
+    // A phone that its node has forgotten can be paired again.
+    if (error.status === 401) item.error = { status: 0, passing: true };
+    else item.error = error.status === 404 ? notBack() : error;
     strand();
     change({});
   }
@@ -108,16 +142,8 @@ async function letJoinersIn(group) {
 
 document.addEventListener("visibilitychange", () => strand(document.hidden));
 addEventListener("pagehide", () => strand(true));
-// Another tab has sent it, or its user has taken it back.
-addEventListener("storage", ({ key, newValue }) => {
-  const gone = newValue === null && state.outbox.find((item) => STORED + item.key === key);
-  if (gone) discard(gone);
-});
+addEventListener("storage", takeStored);
 addEventListener("beforeunload", (event) => {
   if (hasTicket && state.outbox.length > 0) event.preventDefault();
 });
-
-const stored = Object.keys(localStorage).filter((name) => name.startsWith(STORED));
-const outbox = stored.map((name) => JSON.parse(localStorage.getItem(name)));
-change({ outbox: outbox.sort((a, b) => a.at - b.at) });
-outbox.forEach(({ group }) => drain(group));
+takeStored();

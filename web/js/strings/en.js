@@ -113,6 +113,7 @@ export default {
     acknowledged: "Acknowledged",
     reached: "On their device",
     leftOut: "Joined too late to read it",
+    gone: "No longer a member, and has not acknowledged",
   },
   waitingMark: (why) => `Waiting: ${why}`,
   onlyHere: "Only on this device.",
@@ -306,6 +307,7 @@ export default {
   leaveThisOut: "Leave this out",
   tooLong: (n) => `This is ${number(n)} bytes too long. Send it in several parts.`,
   onlyOnPage: "Only on this page. It is sent once the page is open and connected.",
+  groupNotBack: "This device has lost its group. It is sent once that is back and you accept it.",
   edit: "Edit",
 
   // One message.

@@ -113,6 +113,7 @@ export default {
     acknowledged: "Ha dado el enterado",
     reached: "Está en su equipo",
     leftOut: "Entró tarde para leerlo",
+    gone: "Ya no es miembro, y no ha dado el enterado",
   },
   waitingMark: (why) => `En espera: ${why}`,
   onlyHere: "Solo está en este equipo.",
@@ -309,6 +310,7 @@ export default {
   leaveThisOut: "Quitar esto",
   tooLong: (n) => `Sobran ${number(n)} bytes. Envíalo en varias partes.`,
   onlyOnPage: "Solo en esta página. Se enviará cuando esté abierta y conectada.",
+  groupNotBack: "Este equipo ha perdido su grupo. Se enviará cuando vuelva y lo aceptes.",
   edit: "Editar",
 
   // One message.

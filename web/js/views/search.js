@@ -1,7 +1,7 @@
 // The panel that finds messages, in one group or in all: by their words, their sender or their kind.
 
 import { api } from "../node/api.js";
-import { go, groupById } from "../state.js";
+import { go, groupById, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html, useEffect, useState } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
@@ -44,7 +44,7 @@ export function SearchPanel({ group, onPick }) {
     };
   }
 
-  const query = JSON.stringify([text, only, everywhere]);
+  const query = JSON.stringify([text, only, everywhere, state.erasures]);
   const { entries, more, error } = found;
   const isReading = more && !error && entries.length < wanted;
   useEffect(() => {

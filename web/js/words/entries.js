@@ -3,7 +3,7 @@
 import { state } from "../state.js";
 import { t } from "../strings/index.js";
 import { updateSentence } from "./network.js";
-import { doer, isMe, listOf, officerName, partnerIn, who, whom } from "./people.js";
+import { doer, isMe, isMine, listOf, officerName, partnerIn, who, whom } from "./people.js";
 import { coordinates } from "./position.js";
 import { isolated, span } from "./text.js";
 
@@ -13,10 +13,11 @@ const GIST_LENGTH = 160;
 export const messageOf = ({ what }) => what.shown ?? what.ahead ?? what.late ?? what.accepted;
 
 /** Whether a message asks the user for acknowledgement. A thief with a removed device can't. */
-export const asksMe = ({ sender, after_removal, content: { acknowledge, mentions } }) =>
-  !isMe(sender) &&
+export const asksMe = (group, { sender, after_removal, content: { acknowledge, mentions } }) =>
+  Boolean(acknowledge) &&
+  !isMine(group, sender) &&
   !after_removal &&
-  (acknowledge === "everyone" || (acknowledge === "mentioned" && mentions.some(isMe)));
+  (acknowledge === "everyone" || mentions.some((id) => isMine(group, id)));
 
 /** A position in the notation that the user has chosen. */
 export const placeName = (position) => coordinates(position, state.notation);

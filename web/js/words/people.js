@@ -29,6 +29,13 @@ export function personIn(group, id) {
   return directories.get(group).get(id);
 }
 
+/** Whether a key is the user's: this device's, or that of a lost one which it replaces. */
+export function isMine(group, id) {
+  const line = new Set([state.me?.id]);
+  for (const key of line) line.add(personIn(group, key)?.replaces ?? key);
+  return line.has(id);
+}
+
 /** The tag of a person or a group whose name looks like another's. */
 export const tagOf = (id) => state.lookalikes.people[id] ?? state.lookalikes.groups[id];
 

@@ -53,7 +53,8 @@ function readGrid(text) {
     const isInBand = lat > south - 0.02 && lat < south + (band === "X" ? 12 : 8) + 0.02;
     // Some zones are wider around Norway and Svalbard.
     const isInZone = Math.abs(lon - (zone * 6 - 183)) < ("VX".includes(band) ? 6.1 : 3.1);
-    return isInBand && isInZone ? [lat, lon] : null;
+    // The middle of a square can lie across the 180th meridian.
+    return isInBand && isInZone ? [lat, lon - 360 * Math.sign(lon) * (Math.abs(lon) > 180)] : null;
   } catch {
     return null;
   }

@@ -231,3 +231,19 @@ fn so_does_a_roll_call_there() {
         assert_eq!(call_roll(&mut mesh, group, id, 60).reached.len(), 23, "seed {seed}");
     }
 }
+
+#[test]
+fn those_whom_an_order_names_stay_in_its_roll_call_when_they_are_removed() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(1, NodeFault::Kill);
+    let id = order(&mut mesh, group, &[1, 2]);
+    mesh.run_for(secs(2));
+    mesh.command(2, |node, now| node.acknowledge(now, group, id));
+    mesh.run_for(secs(5));
+    for node in [1, 2] {
+        mesh.remove(3, group, node);
+    }
+    mesh.run_for(secs(10));
+    let RollCall { acknowledged, awaited, .. } = call_roll(&mut mesh, group, id, 2);
+    assert_eq!((acknowledged, awaited), (people(&mesh, [2]), people(&mesh, [1])));
+}

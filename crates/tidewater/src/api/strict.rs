@@ -4,7 +4,7 @@
 //! refuse unknown fields themselves. This does the same for queries, and for a body that is sent
 //! to a route which takes none, by what the OpenAPI document says of each route.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, fmt, marker::PhantomData, sync::Arc};
 
 use axum::{
     body::{Body, to_bytes},
@@ -12,6 +12,10 @@ use axum::{
     http::{Method, StatusCode},
     middleware::Next,
     response::Response,
+};
+use serde::{
+    Deserialize, Deserializer,
+    de::{MapAccess, Visitor, value::MapAccessDeserializer},
 };
 use serde_json::Value;
 
@@ -71,6 +75,29 @@ pub(super) async fn refuse_extras(
         }
     }
     Ok(next.run(request).await)
+}
+
+/// A body that names its fields. Serde would also take an array of their values.
+pub(super) struct Object<T>(pub T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Object<T>, D::Error> {
+        deserializer.deserialize_map(Fields(PhantomData)).map(Object)
+    }
+}
+
+struct Fields<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for Fields<T> {
+    type Value = T;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, fields: A) -> Result<T, A::Error> {
+        T::deserialize(MapAccessDeserializer::new(fields))
+    }
 }
 
 #[cfg(test)]

@@ -109,21 +109,15 @@ pub fn events(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
 
 pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
     let (mut names, mut ahead) = (Names::default(), HashSet::new());
-    let mut unsealed = HashMap::new();
+    let mut unsealed = Unsealed::default();
     each_event(args, client, |event| {
         if let Happening::Accepted(it @ Message { epoch: None, .. }) = &event.what {
-            unsealed.insert(it.id, it.content.text.replace('\n', "\n    "));
+            unsealed.waiting.insert(it.id, it.content.text.replace('\n', "\n    "));
         }
         let (sender, line) = match &event.what {
-            Happening::Delivery(Delivery { id, state: DeliveryState::Unsent, .. }) => {
-                let text = unsealed.remove(id).unwrap_or_else(|| id.to_string());
-                (me(client)?, format!("(NOT SENT, SINCE YOU ARE NO MEMBER ANY MORE) {text}"))
-            }
             Happening::Delivery(it) => {
-                if !matches!(it.state, DeliveryState::Waiting(_)) {
-                    unsealed.remove(&it.id);
-                }
-                return Ok(());
+                let Some(line) = unsealed.line_for(it.id, it.state) else { return Ok(()) };
+                (me(client)?, line)
             }
             Happening::Shown(it) | Happening::Accepted(it) if ahead.remove(&it.id) => {
                 (it.sender, format!("(again, now in its turn) {}", describe(it)))
@@ -139,14 +133,13 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
             }
             Happening::Unreadable(sender) => (*sender, "(A MESSAGE THAT CAN'T BE OPENED)".into()),
             Happening::RemovalFell(it) | Happening::RemovalMissed(it) => {
-                names.learn(client, event.group, it.by)?;
-                let by = &names.people[&it.by];
+                let by = names.of(client, &event, it.by)?;
                 (it.person, format!("(STILL A MEMBER, THOUGH {by} HAD REMOVED THEM)"))
             }
             Happening::Seat(it) if it.is_without_admin => {
-                names.learn(client, event.group, it.by)?;
+                let by = names.of(client, &event, it.by)?;
                 let deed = if it.state == SeatState::Removed { "REMOVED" } else { "ADDED" };
-                (it.person, format!("({deed} BY {}, WHO IS NO ADMIN)", names.people[&it.by]))
+                (it.person, format!("({deed} BY {by}, WHO IS NO ADMIN)"))
             }
             Happening::Keeping(it) => {
                 let line = format!("(NEW MESSAGES ARE {})", KeepTime(it.keep_s)).to_uppercase();
@@ -159,20 +152,41 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
             Happening::Lost(it) => (it.person, "(THIS DEVICE HAS BEEN REPORTED LOST)".into()),
             Happening::Replaced(it) => (it.new, "(A NEW DEVICE, IN PLACE OF A LOST ONE)".into()),
             Happening::Twins(twins) => (twins.sender, describe_twins(twins)),
-            other => {
-                if matches!(other, Happening::Named(_)) {
-                    names.groups.remove(&event.group);
-                }
-                return Ok(());
-            }
+            _ => return Ok(()),
         };
-        names.learn(client, event.group, sender)?;
+        let mut people = names.of(client, &event, sender)?;
+        for &person in event.what.message().map_or(&[][..], |it| &it.content.mentions) {
+            people += &format!(" @{}", names.of(client, &event, person)?);
+        }
         // A group that has been declined or deleted stays in the log until it is erased.
         let Some(group) = names.groups.get(&event.group) else { return Ok(()) };
-        let mentions = event.what.message().map_or(&[][..], |it| &it.content.mentions);
-        let to: String = mentions.iter().map(|id| format!(" @{}", names.of(*id))).collect();
-        out.show(&event, |_| format!("[{group}] {}{to}: {line}", names.of(sender)))
+        out.show(&event, |_| format!("[{group}] {people}: {line}"))
     })
+}
+
+/// The texts of the user's own messages that have not gone out.
+#[derive(Default)]
+struct Unsealed {
+    waiting: HashMap<MessageId, String>,
+    unsent: HashMap<MessageId, String>,
+}
+
+impl Unsealed {
+    /// What has to be said of a message that has come into this state.
+    fn line_for(&mut self, id: MessageId, state: DeliveryState) -> Option<String> {
+        match state {
+            DeliveryState::Waiting(_) => None,
+            DeliveryState::Unsent => {
+                let text = self.waiting.remove(&id).unwrap_or_else(|| id.to_string());
+                let text = self.unsent.entry(id).or_insert(text);
+                Some(format!("(NOT SENT, SINCE YOU ARE NO MEMBER ANY MORE) {text}"))
+            }
+            DeliveryState::Sent | DeliveryState::Saved => {
+                self.waiting.remove(&id);
+                self.unsent.remove(&id).map(|text| format!("(IT HAD GONE OUT AFTER ALL) {text}"))
+            }
+        }
+    }
 }
 
 fn me(client: &Client) -> Result<PersonId> {
@@ -234,39 +248,60 @@ fn describe_twins(twins: &Twins) -> String {
     format!("(TOLD MEMBERS DIFFERENT THINGS) {}{rest}", texts.join(" or "))
 }
 
-/// What groups and people are called, fetched when one is first met.
+/// What groups and people are called. No event tells of a person's new name, so all are fetched
+/// again for any event that is newer than they are.
 #[derive(Default)]
 struct Names {
+    as_of: u64,
     groups: HashMap<GroupId, String>,
     people: HashMap<PersonId, String>,
+    /// The groups that have been asked since then about those who are long gone.
+    asked: HashSet<GroupId>,
 }
 
 impl Names {
-    fn learn(&mut self, client: &Client, group: GroupId, person: PersonId) -> Result<()> {
-        if !self.groups.contains_key(&group) || !self.people.contains_key(&person) {
-            let groups = lookup::groups(client)?;
-            self.people.extend(lookup::everyone(&groups).map(|it| (it.id, it.name.clone())));
-            if !self.people.contains_key(&person) && groups.iter().any(|it| it.id == group) {
-                let gone: Vec<LongGone> = client.get(&format!("/v1/groups/{group}/long-gone"))?;
-                gone.into_iter().for_each(|it| _ = self.people.entry(it.id).or_insert(it.name));
-            }
-            self.people.entry(person).or_insert_with(|| short(person));
-            for group in groups {
-                let mark = if group.is_request { "A STRANGER'S REQUEST: " } else { "" };
-                self.groups.insert(group.id, format!("{mark}{}", group.name));
-            }
+    fn of(&mut self, client: &Client, event: &Event, person: PersonId) -> Result<String> {
+        let &Event { cursor, group, .. } = event;
+        if cursor > self.as_of {
+            self.fetch(client)?;
         }
-        Ok(())
+        let is_unknown = !self.people.contains_key(&person);
+        if is_unknown && self.groups.contains_key(&group) && self.asked.insert(group) {
+            let gone: Vec<LongGone> = client.get(&format!("/v1/groups/{group}/long-gone"))?;
+            gone.into_iter().for_each(|it| _ = self.people.entry(it.id).or_insert(it.name));
+        }
+        Ok(self.people.get(&person).cloned().unwrap_or_else(|| short(person)))
     }
 
-    fn of(&self, person: PersonId) -> String {
-        self.people.get(&person).cloned().unwrap_or_else(|| short(person))
+    fn fetch(&mut self, client: &Client) -> Result<()> {
+        self.as_of = client.get::<String>("/v1/app/cursor")?.parse()?;
+        let groups = lookup::groups(client)?;
+        self.people.extend(lookup::everyone(&groups).map(|it| (it.id, it.name.clone())));
+        self.asked.clear();
+        self.groups.clear();
+        for group in groups {
+            let mark = if group.is_request { "A STRANGER'S REQUEST: " } else { "" };
+            self.groups.insert(group.id, format!("{mark}{}", group.name));
+        }
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_message_that_was_called_unsent_is_put_right_once_if_it_had_gone_out() {
+        let id = MessageId([1; _]);
+        let mut unsealed = Unsealed::default();
+        unsealed.waiting.insert(id, "send the boat".to_owned());
+        let states = [DeliveryState::Unsent, DeliveryState::Sent, DeliveryState::Saved];
+        let [unsent, sent, saved] = states.map(|state| unsealed.line_for(id, state));
+        assert!(unsent.unwrap().starts_with("(NOT SENT"));
+        assert_eq!(sent.as_deref(), Some("(IT HAD GONE OUT AFTER ALL) send the boat"));
+        assert_eq!(saved, None);
+    }
 
     #[test]
     fn a_delivery_is_told_in_plain_words_and_saved_does_not_pass_for_delivered() {

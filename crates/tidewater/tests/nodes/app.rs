@@ -1,9 +1,14 @@
 //! What the app and the command line say of groups and people that are gone.
 
+use std::{
+    io::{BufRead, BufReader},
+    process::Stdio,
+};
+
 use serde_json::{Value, json};
 use tidewater_core::api::{DeliveryState, Standing};
 
-use crate::harness::{Node, eventually, refusal};
+use crate::harness::{Node, eventually, refusal, tidewater};
 
 #[test]
 fn a_deleted_group_gives_no_entries_while_it_stays_on_the_disk_for_others() {
@@ -21,6 +26,13 @@ fn a_deleted_group_gives_no_entries_while_it_stays_on_the_disk_for_others() {
     let seen = json!({ "seen": [], "as_of": 0 });
     assert_eq!(refusal(boat.api.get::<Value>(&format!("{path}/entries"))), "404 unknown_group");
     assert_eq!(refusal(boat.api.post::<Value>(&format!("{path}/read"), seen)), "404 unknown_group");
+
+    assert_eq!(boat.inbox(), [""; 0]);
+    let own = boat.found(&[]);
+    boat.send(own, "news");
+    let mut stream = boat.api.follow(0).unwrap();
+    let first = stream.find_map(|it| it.unwrap().what.message().cloned()).unwrap();
+    assert_eq!(first.content.text, "news");
 }
 
 #[test]
@@ -46,5 +58,25 @@ fn expiry_is_not_turned_off_by_a_body_that_names_no_time() {
     let base = Node::start();
     let path = format!("/v1/groups/{}/keep", base.found(&[]));
     assert!(refusal(base.api.put::<Value>(&path, json!({}))).starts_with("4"));
+    assert!(refusal(base.api.put::<Value>(&path, json!([null]))).starts_with("4"));
     base.api.put::<Value>(&path, json!({ "keep_s": null })).unwrap();
+}
+
+#[test]
+fn a_reader_who_follows_is_given_the_names_of_now() {
+    let [base, boat] = [(); 2].map(|()| Node::start());
+    boat.cli(&["name", "Boat 1"]);
+    let group = base.found(&[&boat]);
+    let mut reader =
+        tidewater(&base.data).args(["read", "--follow"]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(reader.stdout.take().unwrap()).lines().map(Result::unwrap);
+    boat.send(group, "one");
+    let first = lines.next();
+    boat.cli(&["name", "Boat 2"]);
+    let is_renamed = || base.group(group).unwrap().members.iter().any(|it| it.name == "Boat 2");
+    eventually("the base has the new name", is_renamed);
+    boat.send(group, "two");
+    let second = lines.next();
+    reader.kill().and_then(|()| reader.wait()).unwrap();
+    assert_eq!([first, second].map(Option::unwrap), ["[ops] Boat 1: one", "[ops] Boat 2: two"]);
 }

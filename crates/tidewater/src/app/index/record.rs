@@ -33,7 +33,7 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
             Happening::Seat(change) => seat(db, conv, cursor, change)?,
             Happening::Expired(it) => expire(db, conv, cursor, it)?,
             Happening::Replaced(it) => {
-                pins::on_replaced(db, it)?;
+                pins::on_replaced(db, conv, it)?;
                 notice(db, conv, cursor, None)?
             }
             Happening::Deleted => forget(db, conv)?,

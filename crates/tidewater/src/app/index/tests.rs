@@ -282,8 +282,11 @@ fn a_replacement_is_asked_what_the_lost_device_was_and_not_by_that_devices_own_o
     let order = saying(1, "order", asking(Addressees::Mentioned, vec![old]));
     let own = Message { sender: old, ..saying(2, "own", asking(Addressees::Everyone, vec![])) };
     let replaced = Succession { old, new: ME, officer: String::new(), by: PersonId([1; 32]) };
-    let events = [Happening::Replaced(replaced), Happening::Shown(order), Happening::Shown(own)];
-    assert_eq!(Fixture::with(events).pinned(), ["order"]);
+    let mut events =
+        [Happening::Replaced(replaced), Happening::Shown(order), Happening::Shown(own)];
+    assert_eq!(Fixture::with(events.clone()).pinned(), ["order"]);
+    events.rotate_left(1);
+    assert_eq!(Fixture::with(events).pinned(), ["order"], "it was confirmed after they came");
 }
 
 #[test]

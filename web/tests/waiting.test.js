@@ -1,0 +1,157 @@
+// What is written while the node is away outlasts other tabs, other devices and a lost disk.
+
+import assert from "node:assert/strict";
+import { readFileSync, rmSync } from "node:fs";
+import { test } from "node:test";
+import { inspect } from "./harness/inspect.js";
+import { until } from "./harness/mesh.js";
+import { Responder } from "./harness/responder.js";
+import { beside, cast } from "./harness/scene.js";
+
+const box = ({ page }) => page.locator(".composer textarea");
+const boxHas = (responder, text) =>
+  until(`the box has "${text}"`, async () => (await box(responder).inputValue()) === text);
+const nodeHas = (node, text) =>
+  until(`the node has the draft "${text}"`, async () => {
+    const [{ draft }] = await node.api("GET", "/app/conversations");
+    return (draft?.content.text ?? "") === text;
+  });
+const storage = ({ page }) => page.evaluate(() => JSON.stringify(localStorage));
+const stores = (responder, text) =>
+  until(`"${text}" is stored`, async () => (await storage(responder)).includes(text));
+
+async function atRiver(t) {
+  const { mesh, nodes, openAt } = await cast(t, "Base", "Boat 1");
+  const group = await nodes[0].found("River", [nodes[1]]);
+  const open = (node = nodes[0]) => openAt(node, "River", { serviceWorkers: "block" });
+  const base = await open();
+  await base.sees("2 of 2");
+  async function newTab() {
+    const faults = [];
+    t.after(() => assert.deepEqual(faults, []));
+    const tab = await Responder.openIn(base.page.context(), nodes[0].link, faults);
+    await tab.openGroup("River");
+    return tab;
+  }
+  return { mesh, nodes, group, base, open, newTab };
+}
+
+const walkAway = ({ page }) => page.route("**/v1/**", (route) => route.abort());
+
+test("a tab sends what another has left behind, before what is written later", async (t) => {
+  const { mesh, nodes, base, open, newTab } = await atRiver(t);
+  const other = await newTab();
+  await mesh.kill(nodes[0]);
+  await base.say("Cross the bridge");
+  await stores(base, "Cross the bridge");
+  await base.page.close();
+  await other.sees("Only on this page");
+  await other.say("Wait for the boat");
+  await mesh.restart(nodes[0]);
+  const boat = await open(nodes[1]);
+  await boat.reads("Wait for the boat");
+  assert.deepEqual(await boat.transcript(), ["Cross the bridge", "Wait for the boat"]);
+});
+
+test("what is taken back in one tab is not sent by another", async (t) => {
+  const { group, base, newTab } = await atRiver(t);
+  const other = await newTab();
+  const busy = { status: 429, json: { error: "busy", message: "wait" } };
+  const context = base.page.context();
+  await context.route(`**/groups/${group}/messages`, (route) => route.fulfill(busy));
+  await base.say("Cross the bridge");
+  await other.sees("Too much of what you sent is still on its way");
+  await base.press("Edit");
+  await other.stopsSeeing("Too much of what you sent is still on its way");
+  await context.unrouteAll();
+  await other.say("Wait for the boat");
+  await other.reads("Wait for the boat");
+  assert.deepEqual(await other.transcript(), ["Wait for the boat"]);
+});
+
+test("a tab that is closed leaves another's draft alone", async (t) => {
+  const { mesh, nodes, base, newTab } = await atRiver(t);
+  const other = await newTab();
+  await mesh.kill(nodes[0]);
+  await box(base).fill("A long report");
+  await stores(other, "A long report");
+  await base.page.close();
+  await other.page.goto("about:blank");
+  await mesh.restart(nodes[0]);
+  const answers = () => nodes[0].api("GET", "/me").catch(() => null);
+  await until("the node is back", answers);
+  await boxHas(await newTab(), "A long report");
+});
+
+test("a draft from another device is shown on a page that has been written on", async (t) => {
+  const { nodes, base, open } = await atRiver(t);
+  await box(base).fill("Hello");
+  await nodeHas(nodes[0], "Hello");
+  await box(base).press("Enter");
+  await nodeHas(nodes[0], "");
+  await box(await open()).fill("A long report");
+  await boxHas(base, "A long report");
+});
+
+test("a draft that has waited does not replace one that was written elsewhere meanwhile", async (t) => {
+  const { nodes, base, open } = await atRiver(t);
+  await walkAway(base);
+  await box(base).fill("Two injured");
+  await stores(base, "Two injured");
+  await box(await open()).fill("A long report");
+  await nodeHas(nodes[0], "A long report");
+  await base.page.unrouteAll();
+  await nodeHas(nodes[0], "A long report\nTwo injured");
+});
+
+test("the browser does not store the message that a draft answers", async (t) => {
+  const { nodes, group, base } = await atRiver(t);
+  await nodes[1].say(group, "The patient is called Ana");
+  await base.message("The patient is called Ana").locator(".text").click();
+  await base.press("Reply");
+  await base.sees("Replying to");
+  await walkAway(base);
+  await box(base).fill("On my way");
+  await stores(base, "On my way");
+  assert.doesNotMatch(await storage(base), /patient/);
+});
+
+test("a message and a draft wait in sight for a group that the node has lost", async (t) => {
+  const { nodes, open } = await beside(t, 3);
+  const group = await nodes[1].found("River", [nodes[0], nodes[2]]);
+  const base = await open(nodes[0]);
+  await base.openGroup("River");
+  await base.say("First");
+  await base.reads("First", "Saved");
+  const [own, ...others] = nodes.map(({ data }) => JSON.parse(readFileSync(`${data}/api.json`)));
+  others.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
+  process.kill(own.pid, "SIGKILL");
+  await base.sees("Not connected");
+  await base.say("Send the ambulance");
+  await box(base).fill("A long report");
+  await stores(base, "A long report");
+  rmSync(`${nodes[0].data}/store`, { recursive: true });
+  const ports = ["--listen", own.listen, "--api", new URL(own.url).host];
+  nodes[0].spawn("node", ...ports, "--no-discovery", "--log", "error");
+  await base.sees("This device has lost its group");
+  await inspect(base, "group-lost");
+
+  others.forEach(({ pid }) => process.kill(pid, "SIGCONT"));
+  await nodes[0].joined(group);
+  await nodes[0].api("PUT", "/me", { name: "Boat 1" });
+  await base.sees("Send the ambulance");
+  await base.press("Accept");
+  await base.reads("Send the ambulance", "Saved");
+  await boxHas(base, "A long report");
+});
+
+test("a message waits for a phone to be paired again", async (t) => {
+  const { group, base } = await atRiver(t);
+  const refusal = { status: 401, json: { error: "bad_token", message: "no" } };
+  await base.page.route(`**/groups/${group}/messages`, (route) => route.fulfill(refusal));
+  const refused = base.page.waitForResponse(`**/groups/${group}/messages`);
+  await base.say("Send the ambulance");
+  await refused;
+  await base.page.unrouteAll();
+  await base.reads("Send the ambulance", "Reached Boat 1");
+});
