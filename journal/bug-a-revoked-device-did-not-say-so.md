@@ -25,3 +25,5 @@ None.
 ## Attempts to break it
 
 Two testers revoked a device that was running, off, paused or restored, on real processes, and it said so each time. But one that is wiped afterwards has no certificate, so it takes no notice and is never told. No fix for that has been tried: `lost_devices::known_issue_a_revoked_device_that_is_wiped_says_that_it_is_lost`.
+On real processes, `tidewater send` still gave an ID without a word, and the message was `waiting` for the keys for good. It now gives the same warning, on stderr.
+The API answers 200 as before, for the reasons above: a client learns of the revocation from `is_lost`.

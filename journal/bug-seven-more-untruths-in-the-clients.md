@@ -38,7 +38,7 @@ An order that names someone who has gone is never done. `read --follow` makes a 
 
 ## Tests
 
-The last in `web/tests/organisation.test.js` (1, 2), `roll_calls::those_whom_an_order_names_stay_in_its_roll_call_when_they_are_removed` (2), the second in `web/tests/keeping.test.js` and the sixth in `web/tests/waiting.test.js` (3),
+The last in `web/tests/organisation.test.js` (1, 2), `roll_calls::those_whom_an_order_names_stay_in_its_roll_call_when_they_are_removed` (2), the first in `web/tests/keeping.test.js` and the sixth in `web/tests/waiting.test.js` (3),
 `app::a_reader_who_follows_is_given_the_names_of_now` (4), `web/tests/turnover.test.js` (5), `app::expiry_is_not_turned_off_by_a_body_that_names_no_time` (6), and "so is one on the 180th meridian" in `web/tests/words.test.js` (7).
 
 ## Attempts to break it

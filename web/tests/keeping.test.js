@@ -31,30 +31,22 @@ test("everyone is shown how long a group keeps its messages, and they then go fr
   assert.match(nodes[2].cli("group", "keep", "River", "1m"), /messages are erased after 1 minute/);
   await nodes[2].say(group, "The patient is called Ana");
   await english.reads("The patient is called Ana");
+  // A reply, a search and a dialog each show it too.
+  const desk = await open(nodes[2]);
+  await desk.openGroup("River");
+  const openIt = () => desk.message("The patient is called Ana").locator(".text").click();
+  await openIt();
+  await desk.press("Reply", "Search");
+  await desk.page.getByRole("searchbox").fill("patient");
+  await desk.page.locator(".excerpt").waitFor();
+  await openIt();
+  await desk.dialog.waitFor();
   // It is due two minutes after it was written.
   await english.text("The patient is called Ana").waitFor({ state: "detached", timeout: 240_000 });
   assert.deepEqual(await english.transcript(), ["The bridge is out"]);
   await until("it is gone everywhere", () => nodes.every((it) => !/Ana/.test(it.cli("read"))));
   assert.deepEqual((await nodes[0].api("GET", "/app/search?text=Ana")).entries, []);
-});
-
-test("an expired message also goes from a reply, a search and a dialog", async (t) => {
-  const { nodes, open } = await beside(t, 2);
-  await nodes[0].found("River", [nodes[1]]);
-  nodes[0].cli("group", "keep", "River", "1m");
-  const base = await open(nodes[0]);
-  await base.openGroup("River");
-  await base.say("The patient is called Ana");
-  const openIt = () => base.message("The patient is called Ana").locator(".text").click();
-  await openIt();
-  await base.press("Reply", "Search");
-  await base.page.getByRole("searchbox").fill("patient");
-  await base.page.locator(".excerpt").waitFor();
-  await openIt();
-  await base.dialog.waitFor();
-  // It is due two minutes after it was written.
-  await base.message("called Ana").waitFor({ state: "detached", timeout: 240_000 });
-  await base.stopsSeeing("called Ana");
+  await desk.stopsSeeing("called Ana");
 });
 
 test("a disk that is filling is announced on every screen, with what to do", async (t) => {

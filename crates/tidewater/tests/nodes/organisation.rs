@@ -247,6 +247,9 @@ fn a_revoked_device_says_so_in_its_status_and_to_the_doctor() {
     assert!(!ana.cli(&["status"]).contains("reported lost"));
     chief.cli(&["lost", "Ana", "--since", "0s"]);
     says(&ana, &["status"], "WARNING  this device has been reported lost");
+    let sent = tidewater(&ana.data).args(["send", "all", "help"]).output().unwrap();
+    let said = String::from_utf8_lossy(&sent.stderr);
+    assert!(sent.status.success() && said.contains("has been reported lost"), "{said}");
     let found = tidewater(&ana.data).arg("doctor").output().unwrap().stdout;
     assert!(
         String::from_utf8_lossy(&found).contains("PROBLEM  this device has been reported lost")
