@@ -159,7 +159,7 @@ test("a replacement is said to have acknowledged only what it has, and a lost de
   await chief.api("POST", "/organisation/revocations", { person: ana.id, age_s: 0 });
   await desk.sees("The device of Ana is lost");
   await desk.message("Evacuate").locator(".text").click();
-  await desk.lists("No longer a member, and has not acknowledged", ["Ana"]);
+  await desk.section("No longer a member, and has not acknowledged").getByText("Ana").waitFor();
 
   const applicant = { card: await spare.card(), name: "Ana", replaces: ana.id };
   const { enrolment } = await chief.api("POST", "/organisation/certificates", applicant);

@@ -1,6 +1,9 @@
 //! Sending and reading messages at the command line.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    io::{self, Write},
+};
 
 use anyhow::{Result, bail};
 use tidewater_core::{
@@ -15,6 +18,7 @@ use super::{
     disk::KeepTime,
     groups::{name, why_waiting},
     lookup,
+    organisation::revocation_warning,
     output::{Output, short},
 };
 use crate::{
@@ -34,9 +38,13 @@ pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
     let path = format!("/v1/groups/{}/messages", lookup::group(client, &group)?);
     let text = match text {
         Some(text) => text,
-        None => std::io::read_to_string(std::io::stdin())?.trim_end_matches('\n').to_owned(),
+        None => io::read_to_string(io::stdin())?.trim_end_matches('\n').to_owned(),
     };
     let draft = Draft { text, reply_to, position, urgent, mentions, acknowledge, retry_key };
+    // It is still taken, since a ruling may take the revocation back.
+    if let Some(warning) = revocation_warning(client)? {
+        writeln!(io::stderr(), "WARNING  {warning}").ok();
+    }
     out.show(client.post(&path, draft)?, |Accepted { id }| id.to_string())
 }
 
