@@ -60,10 +60,18 @@ impl Secret {
         read().with_context(|| format!("can't use the identity file {}", path.display()))
     }
 
-    /// Like [`Secret::load`], but a missing file is created. A passphrase file locks the new one.
+    /// Like [`Secret::load`], but a missing file is created. A passphrase file locks the new one,
+    /// and one that was plain, as a kit's is.
     pub fn load_or_create(path: &Path, passphrase: Passphrase) -> Result<Secret> {
         if !matches!(fs::exists(path), Ok(false)) {
-            return Secret::load(path, passphrase);
+            let secret = Secret::load(path, passphrase)?;
+            if passphrase.0.is_some() && !is_locked(path) {
+                let lock = || secret.save(path, Some(&passphrase.choose()?));
+                lock()
+                    .context("can't lock the identity; to run unlocked, give no passphrase file")?;
+                tracing::warn!(path = %path.display(), "the identity was not locked, and now is");
+            }
+            return Ok(secret);
         }
         let lock = passphrase.0.map(|_| passphrase.choose()).transpose()?;
         let secret = Secret::generate();
@@ -72,9 +80,11 @@ impl Secret {
         Ok(secret)
     }
 
-    /// Writes an identity file, locked if a passphrase is given.
+    /// Writes an identity file, locked if a passphrase is given. A link stays, and its target is replaced.
     pub fn save(&self, path: &Path, passphrase: Option<&str>) -> Result<()> {
-        write_private(path, self.encode(passphrase).as_bytes())
+        let target = if path.is_symlink() { fs::canonicalize(path) } else { Ok(path.to_owned()) };
+        let target = target.with_context(|| format!("{} is a link to nothing", path.display()))?;
+        write_private(&target, self.encode(passphrase).as_bytes())
     }
 
     fn encode(&self, passphrase: Option<&str>) -> Zeroizing<String> {
@@ -223,6 +233,29 @@ mod tests {
         let text = secret.encode(Some("high water"));
         assert_eq!(decode(&text, "high water"), Ok(*secret.0));
         assert_eq!(decode(&text, "low water"), Err("wrong passphrase".to_owned()));
+    }
+
+    #[test]
+    fn a_start_with_a_passphrase_file_locks_a_plain_identity() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, words) = (dir.path().join("identity"), dir.path().join("words"));
+        fs::write(&words, "high water").unwrap();
+        let plain = Secret::load_or_create(&path, Passphrase(None)).unwrap();
+        for _ in 0..2 {
+            let secret = Secret::load_or_create(&path, Passphrase(Some(&words))).unwrap();
+            assert!(is_locked(&path) && *secret.0 == *plain.0);
+        }
+    }
+
+    #[test]
+    fn locking_an_identity_that_is_a_link_locks_the_file_behind_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let (link, stick) = (dir.path().join("identity"), dir.path().join("stick"));
+        let secret = Secret::generate();
+        secret.save(&stick, None).unwrap();
+        std::os::unix::fs::symlink("stick", &link).unwrap();
+        secret.save(&link, Some("high water")).unwrap();
+        assert!(link.is_symlink() && is_locked(&stick));
     }
 
     #[test]
