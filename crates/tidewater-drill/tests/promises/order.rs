@@ -486,3 +486,30 @@ fn known_issue_a_leftover_in_a_backup_is_late_too_if_the_other_disks_clock_was_s
     let (mesh, group, _) = put_back_a_draft_after_a_wipe(-3600.0);
     assert_eq!(mesh.inbox(1, group), ["zero", "do not cross", "next"], "the order of sending");
 }
+
+/// Only node 3 holds "one" when it is revoked. Node 2 is not enrolled, and node 4 is the officer.
+#[test]
+fn a_revoked_device_hands_no_message_that_was_written_off_to_a_member_who_is_not_enrolled() {
+    for seed in 1..=3 {
+        let mut mesh = Script::start_with(seed, 5, quick_link());
+        mesh.enrol([0, 1, 3, 4], [4]);
+        let (mut mesh, group) = settled_on(mesh, 4);
+        save(&mut mesh, 1, group, "zero");
+        mesh.partition([NodeSet::from([1, 3]), NodeSet::from([0, 2, 4])]);
+        mesh.send(1, group, "one");
+        mesh.run_for(secs(2));
+        mesh.revoke(4, 3, 1);
+        mesh.run_for(secs(3));
+        mesh.inflict(1, NodeFault::Kill);
+        mesh.partition([NodeSet::from([3]), NodeSet::from([0, 1, 2, 4])]);
+        mesh.restart(1, NodeFault::Wipe);
+        mesh.wait_for(secs(60), |mesh| mesh.standing(1, group) == Some(Standing::Member));
+        mesh.send(1, group, "two");
+        mesh.wait_for(secs(60), |mesh| has(mesh, 2, group, "two"));
+        mesh.heal();
+        mesh.run_for(secs(120));
+        for reader in [0, 2] {
+            assert_eq!(mesh.inbox(reader, group), ["zero", "two"], "seed {seed}");
+        }
+    }
+}
