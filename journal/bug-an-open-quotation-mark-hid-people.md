@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A tester found that a single open mark in a row is refused, and that a true note of two lines passes. But [three other sheets](bug-a-quotation-mark-still-hid-people.md) still lost people.

@@ -1,0 +1,27 @@
+# `provision` still left people out after a quotation mark
+
+**Fixed.** Other. Found by a tester of the operator's tools.
+
+## How it showed
+
+With an open mark in the headings, two ditto marks, or an open mark and a later inch mark, it made too few folders and no complaint.
+
+## Cause
+
+[The first fix](bug-an-open-quotation-mark-hid-people.md) did not look at the headings, and the other two are legal CSV.
+
+## Fix
+
+The headings are checked too. A cell of several lines is refused if it has enough delimiters to hold a row.
+
+## Cost
+
+A true note of several lines with that many commas has to be put on one line.
+
+## Tests
+
+`organisation::nor_does_one_in_the_headings_or_one_that_a_later_row_seems_to_close_hide_any`.
+
+## Attempts to break it
+
+None yet.
