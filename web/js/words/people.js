@@ -90,8 +90,10 @@ export function fitting(words) {
 
 /** The other person, if this is a direct conversation. */
 export function partnerIn({ name, members, former }) {
-  const isDirect = name === DIRECT && members.length + former.length === 2;
-  return isDirect ? [...members, ...former].find(({ id }) => !isMe(id)) : undefined;
+  if (name !== DIRECT) return undefined;
+  const all = [...members, ...former];
+  const people = all.filter(({ id }) => !all.some(({ replaces }) => replaces === id));
+  return people.length === 2 ? people.find(({ id }) => !isMe(id)) : undefined;
 }
 
 /** The `{ id, name }` that stands for a group. */

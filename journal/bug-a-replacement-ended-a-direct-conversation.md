@@ -1,0 +1,27 @@
+# A replacement ended a direct conversation
+
+**Fixed.** Other. Found by a tester of the operator's tools.
+
+## How it showed
+
+After a replacement was confirmed in one, `direct` on either side made a second, empty one.
+
+## Cause
+
+The lost key counted as a third person.
+
+## Fix
+
+The node and the app leave out keys that have been replaced.
+
+## Cost
+
+None.
+
+## Tests
+
+`organisation::a_direct_conversation_stays_one_when_a_device_in_it_is_replaced`. The app's part has none.
+
+## Attempts to break it
+
+None yet.
