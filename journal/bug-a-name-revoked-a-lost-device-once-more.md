@@ -25,3 +25,5 @@ To report a device a second time takes its ID.
 ## Attempts to break it
 
 A tester ran the first case again on real processes. The officer who knew only the old device was refused, and so was the one who knew both.
+
+A later tester found that [the names of `--uphold`](bug-upholding-a-name-let-a-second-thief-in.md) had no such guard.

@@ -30,3 +30,5 @@ An ID has to be typed in that case, and to revoke one device twice with the key,
 
 A tester found that it held for a replacement under another name, and for an officer who had been wiped. But where the new device had been enrolled without `--replaces`, another officer's `lost NAME` revoked the old key again, and said "Revoked".
 What that tester found has [a file of its own](bug-a-name-revoked-a-lost-device-once-more.md).
+
+A later tester found that [the names of `--uphold`](bug-upholding-a-name-let-a-second-thief-in.md) had no such guard.

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Ledger,
+    mistakes::{FalseLoss, Mistake},
     settings::Setting,
     update::{Action, SignedUpdate, Witness},
 };
@@ -164,14 +165,22 @@ enum Status {
 pub fn reckon(
     ledger: &Ledger,
     (me, diary): (PersonId, &[(u64, Deed)]),
-    lost: &BTreeMap<PersonId, Lost>,
+    (lost, taken_back): (&BTreeMap<PersonId, Lost>, &[FalseLoss]),
     (horizon, was_there): (u64, &dyn Fn(u64, u64) -> bool),
 ) -> Reckoning {
     let replay = |settled| {
         let (people, removed, witnessed, striker, found) = Default::default();
         let mut replay =
             Replay { ledger, lost, was_there, settled, people, removed, witnessed, striker, found };
-        diary.iter().for_each(|(at, deed)| replay.take(*at, deed, *at >= horizon));
+        let mut mistakes =
+            Vec::from_iter(taken_back.iter().map(|&it| Mistake::new(it, ledger, me, diary)));
+        for (place, entry @ (at, deed)) in diary.iter().enumerate() {
+            let (later, is_thief) =
+                (&diary[place + 1..], |it| replay.thief_behind(it, *at).is_some());
+            let misled_by =
+                mistakes.iter_mut().filter_map(|it| it.take(entry, later, is_thief)).min();
+            replay.take(*at, deed, *at >= horizon, misled_by);
+        }
         replay
     };
     let Replay { people, removed, witnessed, found: mut reckoning, .. } =
@@ -250,7 +259,8 @@ struct Replay<'a> {
 }
 
 impl Replay<'_> {
-    fn take(&mut self, at: u64, deed: &Deed, is_recent: bool) {
+    /// An honest member may have been `misled_by` an officer's thief.
+    fn take(&mut self, at: u64, deed: &Deed, is_recent: bool, misled_by: Option<PersonId>) {
         match deed {
             Deed::Invited { by, guests } => {
                 let thief = self.thief_behind(*by, at);
@@ -279,7 +289,8 @@ impl Replay<'_> {
                 if was_lost && *self.status(whom) == Status::Rightful {
                     self.found.forestalled.insert(whom.0);
                 }
-                self.striker = self.thief_behind(by, at);
+                let is_puppet = matches!(self.status(whom), Status::Puppet(_));
+                self.striker = self.thief_behind(by, at).or(misled_by.filter(|_| !is_puppet));
                 *self.removed.entry(whom.0).or_default() |= self.striker.is_none();
                 self.put_out(whom, false);
             }
@@ -302,11 +313,12 @@ impl Replay<'_> {
             Deed::Fell(people) => people.iter().for_each(|&it| self.put_out((it, true), true)),
             Deed::Renamed { by, from } => {
                 let earliest = self.found.name.take().unwrap_or_else(|| from.clone());
-                self.found.name = self.is_void(*by, at).then_some(earliest);
+                self.found.name =
+                    (misled_by.is_some() || self.is_void(*by, at)).then_some(earliest);
             }
             &Deed::Retimed { by, from } => {
                 let earliest = self.found.keep.take().unwrap_or(Setting::Keep(from));
-                self.found.keep = self.is_void(by, at).then_some(earliest);
+                self.found.keep = (misled_by.is_some() || self.is_void(by, at)).then_some(earliest);
             }
             &Deed::Appointed { by } => self.found.is_usurped = self.is_void(by, at),
             // A warrant gives back only what a thief took. A member who came after the loss may

@@ -12,7 +12,7 @@ use crate::{
     ids::{GroupId, PersonId, UpdateId},
     net::Class,
     organisation::{
-        self, custody,
+        self, Rulings, custody,
         notice::{Enrolment, Notice, Order},
         spread::Bulletin,
     },
@@ -67,6 +67,28 @@ impl Node {
             is_lost: organisation.is_revoked(self.cx.me),
             lost: lost.collect(),
         })
+    }
+
+    /// Every revocation that it holds, in force or not, in the order in which they claim to have been signed.
+    pub fn revocations(&self) -> Vec<api::SignedRevocation> {
+        let notices = self.cx.organisation.notices();
+        let rulings = Rulings::of(notices.clone());
+        let describe = |notice: &Notice| {
+            let Order::Revoke { at_unix_s, .. } = notice.order else { return None };
+            Some(api::SignedRevocation {
+                person: notice.lost,
+                name: self.profile_of(notice.lost).map(|it| self.cx.name_of(&it).to_owned()),
+                signer: notice.signer,
+                reported_by: notice.signer_name().to_owned(),
+                signed_at_unix_s: at_unix_s,
+                age_s: notice.age_s(),
+                is_taken_back: rulings.take_back(notice),
+                notice: notice.to_text(),
+            })
+        };
+        let mut all = Vec::from_iter(notices.filter_map(describe));
+        all.sort_by_key(|it| it.signed_at_unix_s);
+        all
     }
 
     /// Those of its organisation whom its kit lists, whom it has enrolled, or who replace a lost device.

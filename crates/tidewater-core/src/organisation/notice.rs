@@ -42,7 +42,8 @@ pub enum Order {
         /// How long before that its owner last had it.
         age_s: u32,
         /// A *ruling*, which only the organisation's key can make: of the revocations that the
-        /// lost key has signed as an officer, only those of these people stand.
+        /// lost key has signed as an officer, only those with these [fingerprints](Notice::fingerprint)
+        /// stand. A ruling from before wire format 9 has the keys that they revoke instead.
         upheld: Option<Vec<PersonId>>,
     },
     /// A replacement: its owner has this key now. Each group has to confirm that.
@@ -94,6 +95,11 @@ impl Notice {
     /// Its ID.
     pub fn id(&self) -> NoticeId {
         codec::hash::<8, Announcement>("notice id", self)
+    }
+
+    /// What a ruling upholds it by. Its ID is too short, since the thief can sign more.
+    pub fn fingerprint(&self) -> PersonId {
+        PersonId(codec::hash::<32, Announcement>("notice fingerprint", self))
     }
 
     /// Whether it is a revocation of this key.

@@ -107,3 +107,16 @@ fn the_colleagues_in_a_kit_put_everyone_within_a_few_steps_of_everyone() {
         assert!(steps <= 24, "{steps} steps among {count}");
     }
 }
+
+#[test]
+fn a_ruling_that_names_a_revocation_narrows_an_old_one_that_names_its_person() {
+    let by_officer = |age_s| {
+        let order = Order::Revoke { at_unix_s: 9, age_s, upheld: None };
+        officer(1).announce(key(2).id(), order).unwrap()
+    };
+    let upheld = Some(vec![by_officer(0).fingerprint()]);
+    let ruling = root().announce(key(1).id(), Order::Revoke { at_unix_s: 9, age_s: 0, upheld });
+    let all = [by_officer(0), by_officer(5), revocation(&root(), 1, Some(&[2])), ruling.unwrap()];
+    let age_s = |notices: &[Notice]| revocations(notices.iter())[&key(2).id()].age_s();
+    assert_eq!((age_s(&all[..3]), age_s(&all)), (5, 0));
+}

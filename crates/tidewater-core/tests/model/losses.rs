@@ -98,7 +98,7 @@ impl Theft {
         let mut it = reckon(
             rules.ledger(state.group.nodes[me].ledger),
             (rules.ids[me], &state.diaries[me]),
-            &lost,
+            (&lost, &[]),
             (0, &|at, since| since <= at),
         );
         it.puppets.retain(|&puppet| puppet != rules.ids[me]);

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, Node, Now, PersonId, UpdateId,
-    api::{Colleague, Error, Group, Organisation, Standing},
+    api::{Colleague, Error, Group, Organisation, SignedRevocation, Standing},
 };
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -19,7 +19,7 @@ pub(super) fn routes() -> Routes {
         .with(|| routes!(membership, enrol))
         .with(|| routes!(colleagues))
         .with(|| routes!(certify))
-        .with(|| routes!(revoke))
+        .with(|| routes!(revocations, revoke))
         .with(|| routes!(deputise))
         .with(|| routes!(take_notice))
         .with(|| routes!(bring_back))
@@ -133,6 +133,13 @@ async fn certify(api: Api, Json(body): Json<Applicant>) -> Reply<Enrolment> {
     let made =
         api.node.command(move |node, now| node.certify(now, &card, (&name, &role), replaces));
     Ok(Json(Enrolment { enrolment: made.await? }))
+}
+
+/// Every revocation that this node holds, in force or not, for a ruling to choose from.
+#[utoipa::path(get, path = "/v1/organisation/revocations", tag = "organisation",
+    responses((status = OK, body = [SignedRevocation])))]
+async fn revocations(api: Api) -> Reply<Vec<SignedRevocation>> {
+    Ok(Json(api.node.read(|node, _| Ok(node.revocations())).await?))
 }
 
 /// As an officer, revokes a key: every group puts it out, and no node gives it anything more.

@@ -243,6 +243,8 @@ pub enum OrgCommand {
     },
     /// List the people in your kit. An officer's has everyone
     People,
+    /// List every revocation, with the notice that `tidewater charter` needs to uphold it
+    Revocations,
     /// As an officer, sign someone's name and role, and print their enrolment
     Certify {
         /// The card of their device
@@ -318,8 +320,8 @@ pub enum CharterCommand {
         /// Also take back every revocation that this device has signed as an officer's
         #[arg(long)]
         rule: bool,
-        /// But not that of this person. It can be given several times
-        #[arg(long, value_name = "PERSON", requires = "rule")]
+        /// But not this one, as `tidewater org revocations` prints it. It can be given several times
+        #[arg(long, value_name = "NOTICE", requires = "rule")]
         uphold: Vec<String>,
     },
     /// Print a notice that lets an officer sign 256 more, for `tidewater org take` on their node

@@ -18,7 +18,7 @@ use tidewater_core::{
     PersonId,
     api::MAX_NAME_BYTES,
     identity::Card,
-    organisation::notice::{Enrolment, Order, Signatory, kit_colleagues},
+    organisation::notice::{Enrolment, Notice, Order, Signatory, kit_colleagues},
 };
 
 use super::{
@@ -132,11 +132,11 @@ pub fn run(
         }
         CharterCommand::Revoke { person, since: age_s, rule, uphold } => {
             let charter = Charter::open(&folder, passphrase)?;
+            let lost = charter.person(&person)?;
             let upheld: Vec<_> =
-                uphold.iter().map(|it| charter.person(it)).collect::<Result<_>>()?;
+                uphold.iter().map(|it| fingerprint(it, lost)).collect::<Result<_>>()?;
             let at_unix_s = unix_s()?;
             let order = Order::Revoke { at_unix_s, age_s, upheld: rule.then_some(upheld) };
-            let lost = charter.person(&person)?;
             let (is_by_name, revoked) = (person.parse::<PersonId>().is_err(), charter.revoked()?);
             let is_again = revoked.lines().any(|it| it == lost.to_string());
             ensure!(
@@ -173,6 +173,21 @@ pub fn run(
             out.show(json!({ "notice": notice }), |_| notice.clone())
         }
     }
+}
+
+/// What upholds one of an officer's revocations. A person would not do: they may have lost several
+/// devices, and the thief can revoke any of those again, with an earlier date.
+fn fingerprint(typed: &str, officer: PersonId) -> Result<PersonId> {
+    let notice = Notice::from_text(typed).ok().context(
+        "--uphold takes a revocation itself, not a person: copy it whole from what `tidewater org \
+         revocations` prints on any node",
+    )?;
+    ensure!(
+        notice.signer == officer && notice.revokes(notice.lost),
+        "the notice about {} is no revocation by that officer",
+        notice.lost
+    );
+    Ok(notice.fingerprint())
 }
 
 fn unix_s() -> Result<u64> {

@@ -1,15 +1,17 @@
 //! `tidewater org` and `tidewater lost`: what a running node does for its organisation.
 
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use anyhow::{Result, bail, ensure};
 use tidewater_core::{
     PersonId,
-    api::{Colleague, Group, LostDevice, Organisation, Verified},
+    api::{Colleague, Group, LostDevice, Organisation, SignedRevocation, Verified},
 };
 
 use super::{
     args::{OrgCommand, Retry},
     lookup,
-    output::{Output, short},
+    output::{Output, ago, short},
 };
 use crate::{
     api::{
@@ -48,6 +50,10 @@ pub fn run(command: OrgCommand, client: &Client, out: Output) -> Result<()> {
                 |it: &Colleague| one_line(&format!("{}  {}  {}", short(it.id), it.name, it.role));
             out.list(client.get(&format!("{ROOT}/colleagues"))?, "The kit lists nobody.", line)
         }
+        OrgCommand::Revocations => {
+            let line = |it: &SignedRevocation| format!("{}\n  {}", report(it), it.notice);
+            out.list(client.get(&format!("{ROOT}/revocations"))?, "No device is revoked.", line)
+        }
         OrgCommand::Certify { card, name, role, replaces } => {
             let replaces = replaces.map(|it| lookup::device(client, &it)).transpose()?;
             let applicant = Applicant { card, name, role, replaces };
@@ -62,9 +68,33 @@ pub fn run(command: OrgCommand, client: &Client, out: Output) -> Result<()> {
             )
         }
         OrgCommand::Take { notice } => {
-            show(client.post(&format!("{ROOT}/notices"), Notice { notice })?)
+            let all = || client.get::<Vec<SignedRevocation>>(&format!("{ROOT}/revocations"));
+            let before = all()?;
+            let membership = client.post(&format!("{ROOT}/notices"), Notice { notice })?;
+            let fallen = all()?.into_iter().filter(|it| it.is_taken_back && !before.contains(it));
+            let mut fallen: String = fallen.map(|it| format!("\n{}", report(&it))).collect();
+            if !fallen.is_empty() {
+                fallen += "\nIf one of these was rightful, rule again and uphold it, before \
+                           anyone is brought back.";
+            }
+            out.show(membership, |it| describe(it) + &fallen)
         }
     }
+}
+
+fn report(it: &SignedRevocation) -> String {
+    let by = if it.reported_by.is_empty() { "the organisation's key" } else { &it.reported_by };
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    let since = |at: u64| ago(now.saturating_sub(at).saturating_mul(1000));
+    one_line(&format!(
+        "{}{}  {}, lost {}, said {by} ({}) {}",
+        if it.is_taken_back { "TAKEN BACK  " } else { "" },
+        short(it.person),
+        it.name.as_deref().unwrap_or("(unknown)"),
+        since(it.signed_at_unix_s.saturating_sub(it.age_s)),
+        short(it.signer),
+        since(it.signed_at_unix_s),
+    ))
 }
 
 /// An officer revokes the key. Anyone else can only remove it from the groups that the two share,

@@ -269,3 +269,70 @@ fn a_sheet_in_which_an_open_quotation_mark_hides_rows_is_refused() {
     }
     assert!(succeeds(&mut provision(["\"two\n\"\"lines\"\"\"", "6\" pipe"])).contains("Made 3"));
 }
+
+#[test]
+fn a_ruling_upholds_revocations_and_not_names_and_its_taker_is_told_which_fall() {
+    let office = Office::open();
+    let (_, [ana, chief, base]) = office.kit("kit", ["Ana,,,", "Chief,,yes,", "Base,,yes,"]);
+    let (spare, old) = (Node::start(), ana.me().id.to_string());
+    let new = spare.me().id.to_string();
+    chief.cli(&["lost", "Ana"]);
+    chief.cli(&["org", "certify", &spare.me().card, "--name", "Ana", "--replaces", "Ana"]);
+    chief.cli(&["lost", &new]);
+    [&old, &new].iter().for_each(|id| says(&base, &["org", "revocations"], &id[..8]));
+    let listed = base.cli(&["org", "revocations"]);
+    let notice =
+        |id: &str| listed.lines().skip_while(|it| !it.starts_with(&id[..8])).nth(1).unwrap();
+    let rule = |officer: &Node, upheld: &str| {
+        let officer = officer.me().id.to_string();
+        office.run(&["charter", "relief", "revoke", &officer, "--rule", "--uphold", upheld.trim()])
+    };
+    for person in ["Ana", &old] {
+        fails_saying(&mut rule(&chief, person), "not a person");
+    }
+    fails_saying(&mut rule(&base, notice(&old)), "no revocation by that officer");
+
+    let told = base.cli(&["org", "take", &succeeds(&mut rule(&chief, notice(&old)))]);
+    assert!(told.contains(&format!("TAKEN BACK  {}", &new[..8])), "{told}");
+    assert!(told.contains(&format!("lost     {}", &old[..8])), "{told}");
+    let told = base.cli(&["org", "take", &succeeds(&mut rule(&chief, notice(&new)))]);
+    assert!(told.contains(&format!("lost     {}", &new[..8])) && !told.contains("TAKEN BACK"));
+}
+
+#[test]
+fn a_direct_conversation_stays_one_when_a_device_in_it_is_replaced() {
+    let office = Office::open();
+    let (made, [base, mut ana, chief]) =
+        office.kit("kit", ["Base,,,all", "Ana,,,all", "Chief,,yes,"]);
+    ana.await_membership(made["groups"][0]["id"].as_str().unwrap().parse().unwrap());
+    let direct = |from: &Node, to: &Node| -> GroupId {
+        let made: Value = from.api.post(&format!("/v1/people/{}/direct", to.me().id), ()).unwrap();
+        made["id"].as_str().unwrap().parse().unwrap()
+    };
+    let (group, spare) = (direct(&base, &ana), Node::start());
+    ana.await_membership(group);
+    ana.kill();
+    chief.cli(&["lost", "Ana", "--since", "0s"]);
+    let certify = ["org", "certify", &spare.me().card, "--name", "Ana", "--replaces", "Ana"];
+    spare.cli(&["org", "enrol", &chief.cli(&certify)]);
+    eventually("it is offered", || !base.group(group).unwrap().replacements.is_empty());
+    base.cli(&["group", "confirm", &group.to_string(), &spare.me().id.to_string()]);
+    spare.await_membership(group);
+    assert_eq!([direct(&base, &spare), direct(&spare, &base)], [group; 2]);
+}
+
+#[test]
+fn nor_does_one_in_the_headings_or_one_that_a_later_row_seems_to_close_hide_any() {
+    let office = Office::open();
+    for (sheet, row) in [
+        ("name,groups,\"notes\nAna,G,x\nBen,G,\"y\"\nCy,G,", 1),
+        ("name,groups,notes\nAna,G,x\nBen,G,\"\nCy,G,\"\nDee,G,", 3),
+        ("name,groups,notes\nAna,G,\"boat\nBen,G,\nCy,G,pipe 6\"\nDee,G,", 2),
+        ("name,notes,groups\nAna,\",G\nBen,\",G\nCy,,G", 2),
+    ] {
+        fs::write(office.0.path().join("people.csv"), sheet).unwrap();
+        let mut provision =
+            office.run(&["provision", "people.csv", "--out", "kit", "--charter", "relief"]);
+        fails_saying(&mut provision, &format!("row {row}: a quotation mark"));
+    }
+}
