@@ -481,3 +481,6 @@ Three tests only assert more. `a_replacement_is_asked_what_the_lost_device_was_a
 `app::a_deleted_group_gives_no_entries_while_it_stays_on_the_disk_for_others` also reads the events, and `app::expiry_is_not_turned_off_by_a_body_that_names_no_time` also sends an array.
 `web/tests/turnover.test.js` has one more message, which mentions the one who goes. The first test in `web/tests/keeping.test.js` has a third page, from which the expired text has to go too.
 `organisation::a_revoked_device_says_so_in_its_status_and_to_the_doctor` also sends.
+## A returning member's clock
+
+`newcomers::so_does_someone_who_was_away_for_the_removal_and_has_messages_to_fetch` was a known issue. It passes as it was, and has lost only its mark.

@@ -67,8 +67,21 @@ fn so_does_someone_who_is_invited_again() {
 }
 
 #[test]
-#[should_panic(expected = "stands above")]
-fn known_issue_so_does_someone_who_was_away_for_the_removal_and_has_messages_to_fetch() {
+fn so_does_a_newcomer_whose_device_has_lost_its_disk_since_it_gave_its_card() {
+    for seed in 1..=10 {
+        let (mut mesh, group) = briefed(seed);
+        let card = mesh.card(3).parse().unwrap();
+        mesh.restart(3, NodeFault::Wipe);
+        mesh.run_for(secs(1));
+        mesh.command(0, |node, now| node.add(now, group, &[card]));
+        mesh.wait_for(secs(30), |mesh| mesh.group(3, group).is_some());
+        mesh.send(3, group, "taking water");
+        assert_stands_last(&mut mesh, group, 1, "taking water");
+    }
+}
+
+#[test]
+fn so_does_someone_who_was_away_for_the_removal_and_has_messages_to_fetch() {
     for seed in 1..=10 {
         let (mut mesh, group) = briefed(seed);
         mesh.inflict(2, NodeFault::Kill);
