@@ -25,3 +25,4 @@ A search for words, and an export, read one row for everyone who has left.
 ## Attempts to break it
 
 A tester had 600 people leave, on real processes, and read on nodes that had been away, wiped or restored. It held, but for mentions at the command line.
+A tester found that [a wiped member had no such names](bug-a-wiped-member-marked-an-old-leaver.md), which is fixed.

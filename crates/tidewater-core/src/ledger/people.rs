@@ -56,9 +56,26 @@ impl People {
 
     /// Those who have left, and are only on the disk.
     pub fn long_gone(&self, records: &Records) -> Vec<Signed<Profile>> {
+        let named: Vec<Signed<Profile>> = records.scan(&self.key("named"), usize::MAX);
         let rows: Vec<(Signed<Profile>, Seat)> = records.scan(&self.key("former"), usize::MAX);
-        let profiles = rows.into_iter().map(|(profile, _)| profile);
-        profiles.filter(|it| !self.told.contains_key(&it.person)).collect()
+        let profiles = named.into_iter().chain(rows.into_iter().map(|(profile, _)| profile));
+        let gone = profiles.filter(|it| !self.told.contains_key(&it.person));
+        BTreeMap::from_iter(gone.map(|it| (it.person, it))).into_values().collect()
+    }
+
+    /// Keeps the names of those who went in a `stretch` of the past, for the sake of their messages.
+    pub fn keep_names(&self, records: &mut Records, ledger: &Ledger, stretch: &Ledger) {
+        let has_gone = |person| {
+            !stretch.seats.stands(person)
+                && !ledger.seats.names(person)
+                && ledger.seats.get(person).is_some()
+        };
+        for profile in stretch.named().filter(|it| has_gone(it.person)) {
+            let key = self.key("named").and(profile.person.0);
+            if records.get(&key).is_none_or(|it: Signed<Profile>| it.version < profile.version) {
+                records.put(&key, profile);
+            }
+        }
     }
 
     pub fn strangers(&self) -> usize {

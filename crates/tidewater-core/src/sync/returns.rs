@@ -41,6 +41,10 @@ impl Returns {
             ends.iter().copied().take(tuning::LATEST_RUNS).collect();
     }
 
+    pub fn has_answered(&self, peer: PersonId) -> bool {
+        self.holders.contains_key(&peer)
+    }
+
     /// A pull from this peer has come to its end. One that was given up for silence has not.
     pub fn on_pulled(&mut self, peer: PersonId) {
         self.holders.entry(peer).and_modify(|it| it.pulls = it.pulls.saturating_add(1));

@@ -10,7 +10,7 @@ use tidewater_drill::{
     sim::Script,
 };
 
-use crate::{has, held, ms, numbered, quick_link, secs, settled_on};
+use crate::{has, held, member, ms, numbered, quick_link, save, secs, settled_on, shown};
 
 /// Those that have been given with the mark, and not cleared since.
 fn marked(mesh: &Script, node: NodeIndex, group: GroupId) -> Vec<String> {
@@ -208,4 +208,134 @@ fn a_member_who_is_back_is_not_marked_for_what_it_wrote_before_its_remover_joine
     mesh.restart(3, NodeFault::Wipe);
     mesh.wait_for(secs(60), |mesh| has(mesh, 3, group, "old"));
     assert_eq!(marked(&mesh, 3, group), [""; 0]);
+}
+
+/// Node 1 writes thirty messages, and starts again after the first few. Node 3 is off.
+fn write_in_runs(seed: u64, restarts: usize) -> (Script, GroupId) {
+    let (mut mesh, group) = settled_on(Script::start_with(seed, 4, quick_link()), 4);
+    mesh.inflict(3, NodeFault::Kill);
+    for count in 0..30 {
+        save(&mut mesh, 1, group, &count.to_string());
+        if count < restarts {
+            mesh.restart(1, NodeFault::Kill);
+        }
+    }
+    mesh.run_for(secs(5));
+    (mesh, group)
+}
+
+#[test]
+fn nothing_is_marked_that_was_written_in_time_however_often_its_sender_had_started() {
+    for (remover, is_back) in [(0, false), (0, true), (1, false)] {
+        let (mut mesh, group) = write_in_runs(1, 30);
+        mesh.remove(remover, group, 1);
+        mesh.run_for(secs(5));
+        if is_back {
+            mesh.add(0, group, 1);
+            mesh.run_for(secs(5));
+        }
+        mesh.inflict(1, NodeFault::Kill);
+        mesh.inflict(3, NodeFault::Start);
+        mesh.wait_for(secs(60), |mesh| mesh.inbox(3, group).len() == 30);
+        assert_eq!(marked(&mesh, 3, group), [""; 0]);
+    }
+}
+
+/// Node 2 has not heard of the removal, and takes the thief's message in good faith.
+#[test]
+fn a_thief_who_has_started_as_often_is_marked_all_the_same() {
+    let (mut mesh, group) = write_in_runs(1, 30);
+    mesh.partition([0..1, 1..4]);
+    mesh.remove(0, group, 1);
+    mesh.restart(1, NodeFault::Kill);
+    mesh.send(1, group, "by a thief");
+    mesh.wait_for(secs(60), |mesh| has(mesh, 2, group, "by a thief"));
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| has(mesh, 0, group, "by a thief"));
+    mesh.restart(3, NodeFault::Wipe);
+    mesh.wait_for(secs(60), |mesh| has(mesh, 3, group, "by a thief"));
+    for reader in [0, 3] {
+        assert_eq!(marked(&mesh, reader, group), ["by a thief"]);
+    }
+}
+
+#[test]
+fn a_leavers_messages_are_taken_from_a_member_in_reach_rather_than_from_the_leaver() {
+    let is_marked = |&seed: &u64| {
+        let (mut mesh, group) = write_in_runs(seed, 0);
+        mesh.remove(1, group, 1);
+        mesh.run_for(secs(5));
+        mesh.hold([0, 2]);
+        mesh.restart(3, if seed % 2 == 0 { NodeFault::Wipe } else { NodeFault::Kill });
+        mesh.run_for(secs(2));
+        mesh.release([0, 2]);
+        mesh.wait_for(secs(60), |mesh| mesh.inbox(3, group).len() == 30);
+        !marked(&mesh, 3, group).is_empty()
+    };
+    assert_eq!(Vec::from_iter((0..10).filter(is_marked)), [0; 0], "seeds with marks");
+}
+
+/// Node 3 is back, and reaches only the leaver.
+fn meet_only_the_leaver() -> (Script, GroupId) {
+    let (mut mesh, group) = write_in_runs(1, 0);
+    mesh.remove(1, group, 1);
+    mesh.run_for(secs(5));
+    [0, 2].into_iter().for_each(|member| mesh.inflict(member, NodeFault::Kill));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.wait_for(secs(30), |mesh| mesh.inbox(3, group).len() == 30);
+    (mesh, group)
+}
+
+#[test]
+fn with_no_member_in_reach_they_are_taken_from_the_leaver() {
+    meet_only_the_leaver();
+}
+
+#[test]
+#[should_panic(expected = "members had them in time")]
+fn known_issue_what_came_from_the_leaver_is_cleared_once_a_member_is_in_reach() {
+    let (mut mesh, group) = meet_only_the_leaver();
+    [0, 2].into_iter().for_each(|member| mesh.inflict(member, NodeFault::Start));
+    mesh.run_for(secs(120));
+    assert_eq!(marked(&mesh, 3, group), [""; 0], "members had them in time");
+}
+
+/// Node 1 writes, and is out and gone. Node 3 is wiped long afterwards.
+fn wipe_long_after(remover: NodeIndex, link: LinkKeys) -> (Script, GroupId) {
+    let (mut mesh, group) = settled_on(Script::start_summarising(4, 8), 4);
+    (0..10).for_each(|_| _ = save(&mut mesh, 1, group, "old"));
+    mesh.run_for(secs(2));
+    mesh.remove(remover, group, 1);
+    mesh.run_for(secs(5));
+    mesh.inflict(1, NodeFault::Destroy);
+    for count in 0..1500 {
+        mesh.command(3, |node, now| node.rename(now, group, &numbered(count, 60)));
+        mesh.run_for(secs(1));
+    }
+    mesh.send(3, group, "since");
+    mesh.run_for(secs(5));
+    mesh.set_link(link);
+    mesh.restart(3, NodeFault::Wipe);
+    mesh.wait_for(secs(600), |mesh| shown(mesh, 3, group, "old").len() == 10);
+    mesh.run_for(secs(120));
+    (mesh, group)
+}
+
+#[test]
+fn a_wiped_member_marks_nothing_of_someone_who_went_long_ago() {
+    let thin = LinkKeys { node_kbit_s: Some(32.0), ..quick_link() };
+    for (remover, link) in [(1, quick_link()), (1, thin), (0, thin)] {
+        let (mesh, group) = wipe_long_after(remover, link);
+        assert_eq!(marked(&mesh, 3, group), [""; 0]);
+    }
+}
+
+#[test]
+fn and_it_has_their_name() {
+    let (mut mesh, group) = wipe_long_after(1, quick_link());
+    let (name, view) = (member(&mesh, 0, group, 1).name, mesh.group(3, group).unwrap());
+    let mut names = mesh.command(3, |node, _| node.long_gone(group));
+    names.extend(view.former.into_iter().map(|it| (it.id, it.name)));
+    assert_eq!(names, [(mesh.person(1), name)]);
 }

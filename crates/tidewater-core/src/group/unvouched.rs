@@ -1,0 +1,91 @@
+//! Fetched messages that are better had from a member.
+//!
+//! Nobody's word counts for their own messages, nor that of someone who is out. So what a leaver has
+//! written in time would be marked `after_removal` for good, if it were taken from whoever speaks first.
+//! It is left for a member to bring, but only for a while, since the peer may have the last copy.
+
+use std::collections::BTreeMap;
+
+use super::common::Common;
+use crate::{
+    api::MAX_MEMBERS,
+    context::Context,
+    epochs::keyring::Known,
+    ids::PersonId,
+    messages::{Arrival, sealed::Sealed},
+    rations::Source,
+    sync::Topic,
+    time::Instant,
+    tuning,
+};
+
+/// Those of one group.
+#[derive(Default)]
+pub struct Unvouched {
+    /// By sender: since when their messages have been left.
+    since: BTreeMap<PersonId, Instant>,
+    /// A page of them, each with who gave it and may not do so again. The rest are asked for anew.
+    kept: Vec<(PersonId, Sealed)>,
+    due_at: Option<Instant>,
+}
+
+impl Unvouched {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.due_at
+    }
+
+    /// About how many bytes they take.
+    pub fn weight(&self) -> usize {
+        self.kept.iter().map(|(_, sealed)| sealed.bytes()).sum()
+    }
+
+    /// Whether to leave a message that this peer has given.
+    pub fn leaves(
+        &mut self,
+        cx: &Context,
+        common: &Common,
+        peer: PersonId,
+        (known, sealed): (&Known, &Sealed),
+    ) -> bool {
+        let (Common { keys, mail, sync, .. }, roster) = (common, &known.epoch.roster);
+        let Some(&sender) = roster.get(usize::from(sealed.envelope.sender)) else { return false };
+        let may_bring_it = |it: PersonId| it != cx.me && it != sender && common.seats(it);
+        if common.source(peer).is_another_member(sender)
+            || !mail.needs_a_members_word(&cx.records, keys, (sender, roster), sealed)
+            || !roster.iter().copied().any(may_bring_it)
+            || self.since.len() >= MAX_MEMBERS && !self.since.contains_key(&sender)
+        {
+            return false;
+        }
+        let (least, most) = tuning::MEMBERS_WORD_PATIENCE;
+        let is_fetching = sync.sources(&cx.transport, &[Topic::Messages]).any(may_bring_it);
+        let since = *self.since.entry(sender).or_insert(cx.now);
+        if cx.now - since >= if is_fetching { most } else { least } {
+            return false;
+        }
+        let is_new = |(_, it): &(_, Sealed)| it.envelope.place() != sealed.envelope.place();
+        if self.weight() < tuning::PAGE_BYTES && self.kept.iter().all(is_new) {
+            self.kept.push((peer, sealed.clone()));
+            self.due_at.get_or_insert(cx.now + least);
+        }
+        true
+    }
+
+    /// Takes those that no member has brought in its time.
+    pub fn poll(&mut self, cx: &mut Context, common: &mut Common) {
+        if self.due_at.take_if(|at| *at <= cx.now).is_none() {
+            return;
+        }
+        for (peer, sealed) in std::mem::take(&mut self.kept) {
+            let known = common.keys.keyring.get(&cx.records, cx.now, sealed.envelope.epoch);
+            let Some(known) = known.filter(|_| common.quota.takes_messages(cx)) else { continue };
+            if self.leaves(cx, common, peer, (&known, &sealed)) {
+                continue;
+            }
+            let (Common { keys, mail, .. }, source) = (&mut *common, Source::Unvouched);
+            if mail.receive(&mut cx.records, cx.now, keys, known, &sealed, source) == Arrival::New {
+                common.on_message(cx);
+            }
+        }
+    }
+}
