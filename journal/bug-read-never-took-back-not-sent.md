@@ -12,15 +12,15 @@ It passed over every `delivery` event but the one that says `unsent`.
 
 ## Fix
 
-It prints the message again, with "IT HAD GONE OUT AFTER ALL". That takes both events, so a `read --after` that begins between them prints neither line.
+It prints the message again, with "IT HAD GONE OUT AFTER ALL". A `read --after` that meets the end of an earlier wait looks up its beginning.
 
 ## Cost
 
-None.
+Such a `read --after` reads the earlier log once.
 
 ## Tests
 
-`a_message_that_was_called_unsent_is_put_right_once_if_it_had_gone_out` in `cli/chat.rs`.
+`a_message_that_was_called_unsent_is_put_right_once_if_it_had_gone_out` in `cli/chat.rs`, and `app::a_message_that_was_never_sent_does_not_read_like_one_that_was` for `--after`.
 
 ## Attempts to break it
 

@@ -119,11 +119,12 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
     let (mut names, mut ahead) = (Names::default(), HashSet::new());
     let mut unsealed = Unsealed::default();
     each_event(args, client, |event| {
-        if let Happening::Accepted(it @ Message { epoch: None, .. }) = &event.what {
-            unsealed.waiting.insert(it.id, it.content.text.replace('\n', "\n    "));
-        }
+        unsealed.note(&event.what);
         let (sender, line) = match &event.what {
             Happening::Delivery(it) => {
+                if unsealed.needs_past(it) {
+                    unsealed.recall(client, args.after)?;
+                }
                 let Some(line) = unsealed.line_for(it.id, it.state) else { return Ok(()) };
                 (me(client)?, line)
             }
@@ -177,9 +178,40 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
 struct Unsealed {
     waiting: HashMap<MessageId, String>,
     unsent: HashMap<MessageId, String>,
+    has_recalled: bool,
 }
 
 impl Unsealed {
+    fn note(&mut self, what: &Happening) {
+        if let Happening::Accepted(it @ Message { epoch: None, .. }) = what {
+            self.waiting.insert(it.id, it.content.text.replace('\n', "\n    "));
+        }
+    }
+
+    /// Whether this ends a wait that began before the first event that was read.
+    fn needs_past(&self, Delivery { id, state, holders, .. }: &Delivery) -> bool {
+        let is_end = matches!(state, DeliveryState::Sent | DeliveryState::Unsent);
+        let is_known = self.waiting.contains_key(id) || self.unsent.contains_key(id);
+        is_end && holders.is_empty() && !is_known && !self.has_recalled
+    }
+
+    /// Learns what had not gone out by this cursor.
+    fn recall(&mut self, client: &Client, until: u64) -> Result<()> {
+        self.has_recalled = true;
+        let mut cursor = 0;
+        while cursor < until {
+            let page: Vec<Event> = client.get(&format!("/v1/events?after={cursor}"))?;
+            cursor = page.last().map_or(until, |event| event.cursor);
+            for event in page.iter().filter(|event| event.cursor <= until) {
+                self.note(&event.what);
+                if let Happening::Delivery(it) = &event.what {
+                    self.line_for(it.id, it.state);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// What has to be said of a message that has come into this state.
     fn line_for(&mut self, id: MessageId, state: DeliveryState) -> Option<String> {
         match state {

@@ -50,6 +50,9 @@ fn a_message_that_was_never_sent_does_not_read_like_one_that_was() {
     eventually("it is unsent", || boat.delivery(group, id).state == DeliveryState::Unsent);
     let read = boat.cli(&["read"]);
     assert!(read.ends_with("(NOT SENT, SINCE YOU ARE NO MEMBER ANY MORE) help us"), "{read}");
+    let accepted = boat.events().into_iter().find(|it| it.what.message().is_some()).unwrap();
+    let rest = boat.cli(&["read", "--after", &accepted.cursor.to_string()]);
+    assert!(rest.ends_with("MEMBER ANY MORE) help us"), "{rest}");
     assert!(boat.cli(&["roll-call", "ops", &id.to_string()]).starts_with("Not sent to 1"));
 }
 
