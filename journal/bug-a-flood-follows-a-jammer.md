@@ -31,4 +31,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A tester ran it with 44 real processes. It held in 4 runs of 4.

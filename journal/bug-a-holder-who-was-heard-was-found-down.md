@@ -28,4 +28,4 @@ After a start beside a member who is off, messages wait 4 s in place of about 2.
 
 ## Attempts to break it
 
-None yet.
+A tester had holders on thin and slow links, and paused, on real processes. It held in 9 runs of 9.

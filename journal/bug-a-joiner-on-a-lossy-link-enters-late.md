@@ -30,4 +30,4 @@ The nearest is `known_issue_the_promises_hold_for_three_hundred_small_seeds_of_t
 
 ## Attempts to break it
 
-None yet.
+A tester had 32 joins at 25% loss, on real processes, and none was late.

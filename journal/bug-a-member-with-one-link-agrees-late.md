@@ -54,4 +54,4 @@ On a link with much jitter, a queue has to be a third longer before the brake be
 
 ## Attempts to break it
 
-None yet.
+A tester made 10 runs at 10% loss, on real processes. Two were late, at 10.7 and 12.0 s.

@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A tester delayed a link by 3 to 35 s, on real processes. It recovered in 5 runs of 5, but from 16 s on the nodes sent 25 to 31 datagrams a second meanwhile.

@@ -24,4 +24,4 @@ A buffer that is truly so short, and stays full, is taken for distance after 30 
 
 ## Attempts to break it
 
-None yet.
+A tester made a lossy way longer, once, on real processes. It held.

@@ -24,4 +24,4 @@ Under congestion a heal, or a wiped member, is found later.
 
 ## Attempts to break it
 
-None yet.
+A tester tried a queue of 10 s, once, on real processes. It held.

@@ -13,7 +13,7 @@ use crate::{
     api::{Error, Shortage},
     context::Context,
     epochs::Keys,
-    ids::{GroupId, PersonId},
+    ids::{GroupId, PersonId, UpdateId},
     ledger::{
         Ledger, Offer,
         book::Book,
@@ -212,6 +212,7 @@ impl Quota {
             _ => None,
         };
         let last_removal = offer.updates.iter().rposition(|update| removes(update).is_some());
+        let is_history = built_on_by_others(book, &offer.updates);
         let (mut added, mut by_author, mut ended) = (0, BTreeMap::new(), BTreeSet::new());
         let mut is_admitted = |at: usize, update: &SignedUpdate| {
             let ends_a_seat = removes(update).is_some_and(|(person, generation)| {
@@ -223,13 +224,15 @@ impl Quota {
             let has_room = book.weight() + added < tuning::MOST_LEDGER_WEIGHT + spare;
             let used: &mut u64 = by_author.entry(update.author).or_default();
             let ration = tuning::UPDATE_RATION.at_once.saturating_sub(*used);
-            let is_rationed = source.is_rationed(update.author) && update.author != cx.me;
+            let is_rationed =
+                source.is_rationed(update.author) && update.author != cx.me && !is_history[at];
             let is_admitted = !self.is_crowded_out(cx, added, spare)
                 && (ends_a_seat
                     || has_room
                         && (!is_rationed || self.updates.allows(cx.now, update.author, ration)));
             if is_admitted {
-                (added, *used) = (added + update.weight(), *used + update.weight());
+                added += update.weight();
+                *used += if is_history[at] { 0 } else { update.weight() };
             }
             is_admitted
         };
@@ -239,10 +242,14 @@ impl Quota {
         Offer { updates, heads: offer.heads.clone(), seat: offer.seat, start: None }
     }
 
-    /// Charges updates to their authors. The history that a joiner fetches is nobody's flood.
+    /// Charges updates to their authors. The history that a joiner fetches is nobody's flood, nor is
+    /// what a member has missed of the others' common work.
     pub fn charge(&mut self, now: Instant, keys: &Keys, new: &[SignedUpdate]) {
-        for update in new.iter().filter(|_| keys.head.epoch().is_some()) {
-            self.updates.charge(now, update.author, keys.book.weight_of(update.id()));
+        let is_history = built_on_by_others(&keys.book, new);
+        for (update, is_history) in new.iter().zip(is_history) {
+            if !is_history && keys.head.epoch().is_some() {
+                self.updates.charge(now, update.author, keys.book.weight_of(update.id()));
+            }
         }
     }
 
@@ -274,4 +281,28 @@ impl Quota {
     fn load_of_room(&self, cx: &Context) -> Option<Load> {
         cx.rooms.of(self.footing).map(|room| room.load)
     }
+}
+
+/// For each of these updates, whether another member's among them comes after it. That member has then
+/// taken it, within a ration of its own.
+fn built_on_by_others(book: &Book, updates: &[SignedUpdate]) -> Vec<bool> {
+    // Two of the members who have built on each, of whom one at least is not its author.
+    let mut builders = BTreeMap::<UpdateId, Vec<PersonId>>::new();
+    let is_built_on = |update: &SignedUpdate| {
+        let mut later = builders.remove(&update.id()).unwrap_or_default();
+        let is_built_on = later.iter().any(|&it| it != update.author);
+        later.extend(
+            book.seats().stands_under(update.author, update.under).then_some(update.author),
+        );
+        for id in update.predecessors() {
+            let known = builders.entry(id).or_default();
+            for member in &later {
+                known.extend((known.len() < 2 && !known.contains(member)).then_some(member));
+            }
+        }
+        is_built_on
+    };
+    let mut found = Vec::from_iter(updates.iter().rev().map(is_built_on));
+    found.reverse();
+    found
 }

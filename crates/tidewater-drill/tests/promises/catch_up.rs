@@ -168,3 +168,49 @@ fn a_flurry_of_commits_before_a_dead_node_is_missed_is_not_replayed() {
         assert!(processed <= 16, "{processed} commits with seed {seed}");
     }
 }
+
+/// Node 3 is off while the three others make so many updates, some `at_once`. It renames the group as it
+/// starts, and so is beside all of those.
+fn returns_after(updates: u32, at_once: u32, guests: u32) {
+    let (mut mesh, group) = settled(4 + guests, 4);
+    mesh.inflict(AWAY, NodeFault::Kill);
+    for step in 0..updates / at_once {
+        // Now and then one writes alone.
+        let writers = if step % 7 == 0 { 1 } else { at_once };
+        for by in (step / 50..).take(writers as usize).map(|it| it % 3) {
+            mesh.command(by, |node, now| node.rename(now, group, &format!("{step}")));
+        }
+        if step % 10 == 0 && guests > 0 {
+            let guest = 4 + step / 20 % guests;
+            _ = if step % 20 == 0 {
+                mesh.add(0, group, guest)
+            } else {
+                mesh.remove(1, group, guest)
+            };
+        }
+        mesh.run_for(secs(2));
+    }
+    mesh.run_for(secs(10));
+    mesh.inflict(AWAY, NodeFault::Start);
+    mesh.command(AWAY, |node, now| node.rename(now, group, "stale"));
+    mesh.send(AWAY, group, "back");
+    mesh.wait_for(secs(10), |it| it.agree(group, 0..4) && it.inbox(0, group) == ["back"]);
+    for by in 0..4 {
+        mesh.command(by, |node, now| node.rename(now, group, "all"));
+        mesh.refresh(by, group);
+    }
+    mesh.converge(group, 0..4);
+    for view in (0..4).map(|node| mesh.group(node, group).unwrap()) {
+        assert_eq!((view.flooding, view.shortage), (Vec::new(), None));
+    }
+}
+
+#[test]
+fn a_member_who_was_off_for_a_week_of_updates_is_back_in_seconds_and_blames_nobody() {
+    returns_after(7200, 1, 3);
+}
+
+#[test]
+fn so_it_is_if_the_others_made_them_all_at_once() {
+    returns_after(3600, 3, 0);
+}

@@ -1,0 +1,31 @@
+# A member who had been off for a week did not get back, and said that the others were flooding
+
+**Fixed.** Hang. Found by a tester of the core.
+
+## How it showed
+
+On real processes and clean links, a member was off for 7,200 updates, or for 3,600 that six made at once. It was not back 100 s after its start, could not send, and named up to six honest members as flooding.
+
+## Cause
+
+Two things. It checked each summary against all of the history before it, and that work counts as weight. So the weight grew by the square of the length, and far faster if the node had an update of its own beside them all.
+
+And it charged all of that to the authors' rations, as if they had just written it. Each peer was an author, so each had its offer cut short.
+
+## Fix
+
+A summary in a long ledger is checked from the latest one that is a waist of its past, as those who were there checked it. Only if that fails is it checked in full.
+
+An update on which another member's has built, in the same offer, is neither charged nor refused for its author's ration. That member has taken it.
+
+## Cost
+
+Two members who flood together are no longer shown as flooding for what they build on each other. No ration stopped them before either. In one simulated run each, a member was back in 4 s after 7,200 updates, in 8 s after 20,000, and in 17 s after 50,000, by when its ledger was full.
+
+## Tests
+
+`catch_up::a_member_who_was_off_for_a_week_of_updates_is_back_in_seconds_and_blames_nobody`, `catch_up::so_it_is_if_the_others_made_them_all_at_once`
+
+## Attempts to break it
+
+None yet.
