@@ -1,6 +1,6 @@
 # After a lost disk, a sender was shown out of order if the holders of its last message had left
 
-**Fixed.** Wrong answer. Found by a tester of the core.
+**Partly fixed.** Wrong answer. Found by a tester of the core.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ One who is silent is given up like a member after a plain restart, since a saved
 
 Where the sender goes on without the holder, the reader can now tell, if that holder's seat had ended: the old message is sealed for someone whose removal the new one's epoch has. It gives the old one as *late*.
 
-Those are the limits. A wiped node looks for such people only in the four stretches before the ledger's summary, and there only for those who left or whom it had removed. Beyond that, and with a single holder who is away, the message is late and not in the inbox.
+**Still open.** A wiped node looks for such people only in the four stretches before the ledger's summary, and there only for those who left or whom it had removed. Beyond that, and with a single holder who is away, the message is late and not in the inbox.
 The dates must agree too, so under a clock that was set back it is then [shown out of order](bug-order-when-no-holder-is-in-reach.md).
 
 A leave could instead name the messages that its author holds. That would spare the tap in most cases, but needs a new format and up to 500 numbers in each leave.
@@ -29,7 +29,8 @@ After a lost disk, a former member who is gone costs up to 20 s, and two cost on
 
 ## Tests
 
-`former_holders::` has leavers, the removed, a summary that hides them, a deleted group, a single holder and the tap. Those six failed before. Two more show who is not waited for.
+`former_holders::` has leavers, the removed, a summary that hides them, a deleted group, a single holder and the tap. All of those failed before. Two more show who is not waited for.
+What is left: `former_holders::known_issue_a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back`.
 
 ## Attempts to break it
 

@@ -103,8 +103,8 @@ fn so_does_one_who_has_deleted_the_group_and_is_back() {
     assert_in_order(&mut mesh, group);
 }
 
-#[test]
-fn it_waits_a_while_for_a_single_one() {
+/// Only node 1 gets "first", which is therefore not saved, and leaves.
+fn lose_a_single_holder() -> (Script, GroupId) {
     let (mut mesh, group) = settled(5, 4);
     save(&mut mesh, 0, group, "zero");
     mesh.remove(2, group, 2);
@@ -116,6 +116,25 @@ fn it_waits_a_while_for_a_single_one() {
     mesh.run_for(secs(5));
     mesh.remove(1, group, 1);
     mesh.run_for(secs(5));
+    (mesh, group)
+}
+
+#[test]
+#[should_panic(expected = "the order of sending")]
+fn known_issue_a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back() {
+    let (mut mesh, group) = lose_a_single_holder();
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.inflict(0, NodeFault::Clock(-3600.0));
+    write_after(&mut mesh, group, NodeFault::Wipe);
+    mesh.run_for(secs(60));
+    mesh.inflict(1, NodeFault::Start);
+    mesh.wait_for(secs(120), |it| ["first", "second"].iter().all(|t| has(it, READER, group, t)));
+    assert_ne!(mesh.inbox(READER, group), ["zero", "second", "first"], "the order of sending");
+}
+
+#[test]
+fn it_waits_a_while_for_a_single_one() {
+    let (mut mesh, group) = lose_a_single_holder();
     mesh.hold([1]);
     write_after(&mut mesh, group, NodeFault::Wipe);
     mesh.run_for(secs(2));
