@@ -120,10 +120,8 @@ fn known_issue_everyone_whom_a_side_lists_is_in_its_epoch_ten_seconds_after_the_
     assert!(mesh.agree(group, mesh.roster(0, group)), "it lists someone who is in another epoch");
 }
 
-/// The same price: a user is told of a removal by their own side's ledger, and the other lists them.
 #[test]
-#[should_panic(expected = "the other side lists both")]
-fn known_issue_a_removal_that_is_called_applied_holds_on_each_side_that_lists_its_starter() {
+fn a_removal_that_is_called_applied_holds_on_each_side_that_lists_its_starter() {
     let (mut mesh, group) = listed_on_both_sides();
     let removal = mesh.remove(3, group, 2);
     mesh.heal();
@@ -132,6 +130,106 @@ fn known_issue_a_removal_that_is_called_applied_holds_on_each_side_that_lists_it
     assert!(!mesh.roster(3, group).contains(2));
     let other = mesh.roster(0, group);
     assert!(!(other.contains(3) && other.contains(2)), "the other side lists both");
+}
+
+/// The other side's ledger is long and changes all the while, and node 3 has restarted since.
+#[test]
+fn it_does_so_within_ten_seconds_on_a_busy_side_and_lossy_links() {
+    for seed in 1..=4 {
+        let (mut mesh, group) = settled_on(Script::start_with(seed, 4, crate::reference_link()), 2);
+        mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
+        for (founder, other) in [(0, 1), (1, 0)] {
+            mesh.remove(founder, group, other);
+            (2..4).for_each(|guest| _ = mesh.add(founder, group, guest));
+        }
+        mesh.run_for(secs(20));
+        mesh.remove(3, group, 2);
+        let rename = |mesh: &mut Script, by, count| {
+            mesh.command(by, |node, now| node.rename(now, group, &format!("name {count}")));
+            mesh.run_for(secs(1) / 2);
+        };
+        (0..500).for_each(|count| rename(&mut mesh, count % 2, count));
+        mesh.restart(3, NodeFault::PowerLoss);
+        mesh.run_for(secs(30));
+        mesh.heal();
+        (0..20).for_each(|count| rename(&mut mesh, 0, count));
+        assert_eq!(mesh.roster(0, group), NodeSet::from([0, 3]), "with seed {seed}");
+    }
+}
+
+/// Nodes 3 and 5 are with node 1, and node 0's side lists them and writes to them.
+#[test]
+fn so_does_one_that_is_asked_for_during_the_schism() {
+    let (mut mesh, group) = settled(6, 2);
+    mesh.partition([NodeSet::from([0, 2, 4]), NodeSet::from([1, 3, 5])]);
+    for (founder, other) in [(0, 1), (1, 0)] {
+        mesh.remove(founder, group, other);
+        (2..6).for_each(|guest| _ = mesh.add(founder, group, guest));
+    }
+    mesh.run_for(secs(20));
+    mesh.remove(3, group, 2);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    mesh.remove(3, group, 5);
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.roster(0, group), NodeSet::from([0, 3, 4]));
+}
+
+/// It would put people out of the side that they are with.
+#[test]
+fn a_removal_of_someone_who_is_named_as_with_the_other_side_is_not_carried_there() {
+    let (mut mesh, group) = listed_on_both_sides();
+    mesh.heal();
+    mesh.wait_for(secs(10), |mesh| parted(mesh, 3, group).contains(2));
+    mesh.remove(3, group, 2);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.roster(0, group), NodeSet::from([0, 2, 3]));
+}
+
+#[test]
+fn nor_is_one_of_someone_who_has_been_invited_again() {
+    let (mut mesh, group) = listed_on_both_sides();
+    mesh.remove(3, group, 2);
+    mesh.run_for(secs(5));
+    mesh.add(1, group, 2);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.roster(0, group), NodeSet::from([0, 2, 3]));
+}
+
+/// Node 3's own side is then gone, and it goes over to the other.
+#[test]
+fn a_removal_that_has_been_carried_over_is_still_applied_when_its_own_side_falls() {
+    let (mut mesh, group) = listed_on_both_sides();
+    let removal = mesh.remove(3, group, 2);
+    mesh.heal();
+    mesh.wait_for(secs(10), |mesh| !mesh.roster(0, group).contains(2));
+    mesh.remove(0, group, 3);
+    mesh.remove(1, group, 3);
+    mesh.run_for(secs(1));
+    mesh.inflict(1, NodeFault::Destroy);
+    mesh.add(0, group, 3);
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, [0, 3]));
+    assert_eq!(mesh.update(3, group, removal), UpdateState::Applied);
+}
+
+/// A guest would read what that side writes, and be one more whom it lists and who is elsewhere.
+#[test]
+#[should_panic(expected = "the other side lacks the guest")]
+fn known_issue_a_join_that_is_called_applied_holds_on_each_side_that_lists_its_starter() {
+    let (mut mesh, group) = settled(4, 2);
+    mesh.partition([NodeSet::from([0]), NodeSet::from(1..4)]);
+    for (founder, other) in [(0, 1), (1, 0)] {
+        mesh.remove(founder, group, other);
+        mesh.add(founder, group, 3);
+    }
+    mesh.run_for(secs(20));
+    let join = mesh.add(3, group, 2);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.update(3, group, join), UpdateState::Applied);
+    let other = mesh.roster(0, group);
+    assert!(!other.contains(3) || other.contains(2), "the other side lacks the guest");
 }
 
 /// Node 2 must hear node 3, whom its side lists, and who answers from the other.
