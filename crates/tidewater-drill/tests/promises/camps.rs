@@ -356,6 +356,24 @@ fn someone_who_is_out_does_not_keep_to_the_ledger_of_a_side_that_is_gone() {
     }
 }
 
+/// Each of nodes 1 and 2 has been removed on both sides, and has heard of that on its own. What one
+/// has last heard of its side, and the beginning of the other's, would seat both.
+#[test]
+fn two_who_are_out_do_not_make_a_third_side_of_their_stale_ledgers() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
+    mesh.remove(2, group, 1);
+    mesh.add(2, group, 1);
+    [0, 1].into_iter().for_each(|whom| _ = mesh.remove(3, group, whom));
+    mesh.run_for(secs(10));
+    (1..4).rev().for_each(|whom| _ = mesh.remove(0, group, whom));
+    mesh.run_for(secs(10));
+    mesh.partition([0..1, 1..3, 3..4]);
+    mesh.remove(3, group, 2);
+    mesh.run_for(secs(120));
+    assert_eq!([1, 2].map(|node| mesh.standing(node, group)), [Some(Standing::Out); 2]);
+}
+
 /// So much loss makes messages yield to keys, and each side takes a while to give up on the other's.
 #[test]
 #[should_panic(expected = "is still owed messages")]
