@@ -34,3 +34,4 @@ The wiped node gets the question, but no second `removal_fell` event.
 
 A tester wiped the starter on real processes: once, twice, along with its inviter, and passing over the other side. It was asked again each time, and so was a member whose first join had been overturned. No summary was tried.
 The case with a summary was found by reading. Nobody else has tried to break its fix yet.
+With it, scenarios that are built around one lost disk broke no promise on 6,000 small new seeds and 200 large.

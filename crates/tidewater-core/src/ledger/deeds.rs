@@ -134,6 +134,8 @@ pub struct Reckoning {
     pub unattested: BTreeSet<PersonId>,
     /// The lost keys whose revocation a witness has recorded.
     pub witnessed: BTreeSet<PersonId>,
+    /// Those about whose guests some member has said that its user is asked.
+    pub asking: BTreeSet<PersonId>,
 }
 
 impl Reckoning {
@@ -298,7 +300,8 @@ impl Replay<'_> {
                 let lost = self.lost.get(&whom.0);
                 let is_credible =
                     self.thief_behind(by, at).is_none() && !self.lost.contains_key(&by);
-                if witness != Witness::No
+                self.found.asking.extend((witness == Witness::Asking).then_some(whom.0));
+                if matches!(witness, Witness::Sure | Witness::Unsure)
                     && is_credible
                     && lost.is_some_and(|it| it.notice == notice)
                 {

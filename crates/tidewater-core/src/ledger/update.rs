@@ -116,6 +116,8 @@ pub enum Witness {
     Sure,
     /// By a wall clock that may have been set since, as it has been off or asleep, or seems to have.
     Unsure,
+    /// Not until its user has answered about some guests. Those who came later are to wait for that.
+    Asking,
 }
 
 /// The grounds on which someone takes back a seat.

@@ -420,6 +420,49 @@ fn a_puppet_reads_nothing_and_goes_at_one_tap_although_every_members_clock_is_pu
     }
 }
 
+#[test]
+fn so_it_does_if_it_is_the_only_admin() {
+    let (mut mesh, group) = after_clocks_are_set(&[1, 2, 3], &[]);
+    let admins = [mesh.person(4)];
+    mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
+    mesh.run_for(secs(1));
+    (1..4).for_each(|it| mesh.restart(it, NodeFault::Kill));
+    mesh.revoke(5, 0, 30);
+    mesh.run_for(secs(20));
+    check_asked_about(&mut mesh, group, &[1, 2, 3], 4);
+    mesh.remove(2, group, 4);
+    goes_on(&mut mesh, group, 1..4, &[0, 4]);
+    assert!(mesh.inbox(4, group).is_empty());
+}
+
+/// Node 4 has come after the suspect, and has no date for it.
+#[test]
+fn a_later_member_waits_too_while_an_earlier_one_is_asked() {
+    for stays in [false, true] {
+        let mut mesh = Script::start(6);
+        (1..5).for_each(|it| mesh.inflict(it, NodeFault::Clock(-86_400.0)));
+        mesh.enrol(0..6, [5]);
+        let (mut mesh, group) = settled_on(mesh, 3);
+        mesh.run_for(secs(120));
+        mesh.add(0, group, 3);
+        mesh.run_for(secs(3));
+        mesh.add(1, group, 4);
+        mesh.converge(group, 0..5);
+        (1..5).for_each(|it| mesh.inflict(it, NodeFault::Clock(0.0)));
+        mesh.revoke(5, 0, 30);
+        mesh.run_for(secs(20));
+        check_asked_about(&mut mesh, group, &[1, 2, 4], 3);
+        let suspect = mesh.person(3);
+        match stays {
+            true => mesh.command(2, |node, now| node.withdraw(now, group, suspect)),
+            false => _ = mesh.remove(2, group, 3),
+        }
+        mesh.wait_for(secs(10), |mesh| mesh.inbox(2, group).len() == 2);
+        mesh.run_for(secs(3));
+        assert_eq!(mesh.inbox(3, group).len(), if stays { 3 } else { 0 });
+    }
+}
+
 /// Node 0 invites node 3, all run on for so long, and are off for an hour. Then node 0 is lost.
 fn lost_after_a_night(ran_s: u64) -> (Script, GroupId) {
     let (mut mesh, group) = organised(5, 3);
@@ -483,6 +526,28 @@ fn members_whose_clocks_differ_on_a_guest_are_asked_and_an_admin_can_remove_it()
     mesh.remove(1, group, 3);
     goes_on(&mut mesh, group, 1..3, &[0, 3]);
     assert!(mesh.inbox(3, group).is_empty());
+}
+
+/// No witness speaks, since the admin is of no organisation.
+#[test]
+fn one_answer_from_each_is_enough_though_no_witness_has_spoken() {
+    let mut mesh = Script::start(5);
+    mesh.inflict(2, NodeFault::Clock(600.0));
+    mesh.enrol([0, 2, 4], [4]);
+    let (mut mesh, group) = settled_on(mesh, 3);
+    let admins = [0, 1].map(|it| mesh.person(it));
+    mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
+    mesh.run_for(secs(700));
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(130));
+    mesh.revoke(4, 0, 30);
+    mesh.run_for(secs(20));
+    check_asked_about(&mut mesh, group, &[1, 2], 3);
+    let guest = mesh.person(3);
+    (1..3).for_each(|it| mesh.command(it, |node, now| node.withdraw(now, group, guest)));
+    mesh.run_for(secs(20));
+    assert!((1..3).all(|it| mesh.group(it, group).unwrap().questions.is_empty()), "asked again");
+    assert_eq!(mesh.inbox(3, group), ["secret"; 2]);
 }
 
 #[test]
