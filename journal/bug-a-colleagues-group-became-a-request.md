@@ -24,4 +24,4 @@ One new row. The groups that a colleague's thief has made have to be left one by
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester had the blocked colleague remove the user and add them again, which hid the group and its messages. The fix had caused that, and it is mended: `requests::someone_who_is_blocked_cannot_hide_a_shared_group_by_giving_a_new_seat_in_it`.

@@ -24,4 +24,4 @@ One new row. After a restore someone who is blocked can put silent requests in t
 
 ## Attempts to break it
 
-None yet.
+A tester tried a restore, a restart and a second block, on real processes. It held.

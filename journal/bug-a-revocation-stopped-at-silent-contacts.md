@@ -24,4 +24,4 @@ Openings to devices that are off, for as long as a contact is. By arithmetic the
 
 ## Attempts to break it
 
-None yet.
+A tester ran a kit of 60 twice, on real processes. The thief was out in 12 s.

@@ -24,4 +24,4 @@ Two commits for each such sender. What is written on a device that still shows a
 
 ## Attempts to break it
 
-None yet.
+A tester tried restarts, restores and an absent reader, on real processes. It held.

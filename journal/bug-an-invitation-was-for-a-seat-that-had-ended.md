@@ -27,4 +27,4 @@ A removal by another member within those few seconds is undone, as it would be b
 
 ## Attempts to break it
 
-None yet.
+A tester gave eight series of commands on real processes. In one, a removal that had been asked for first ended the new seat. That is mended: `early_updates::a_removal_and_then_an_invitation_leave_someone_in_whom_another_had_removed`.

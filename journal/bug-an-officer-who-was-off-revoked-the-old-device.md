@@ -24,4 +24,4 @@ Two seconds for `lost NAME`, and up to 38 sessions when an officer starts.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again, once, and the name was refused.

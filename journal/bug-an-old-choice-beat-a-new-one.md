@@ -12,7 +12,7 @@ Of two choices that know nothing of each other the deeper holds, and an old disk
 
 ## Fix
 
-A node keeps what is chosen while it listens. Until that ends, it signs again any that has lost to a choice which was made without knowledge of it. Those in a backup are dropped.
+A node keeps what is chosen while it listens. Until that ends, it signs again any that has lost to an earlier one of its own. Those in a backup are dropped.
 
 Two members who choose on two sides of a split are as before: all keep the same one, and are shown it.
 
@@ -26,4 +26,4 @@ One new row, and one more update for each choice that was beaten.
 
 ## Attempts to break it
 
-None yet.
+The first fix signed again after any rival that had not seen it. On real processes a tester so had an old choice, by a device that had started out of reach, beat another member's later one. That is mended: `early_updates::nor_another_members_later_choice`.

@@ -34,4 +34,5 @@ All three failed before the first fix, and `nor_are_two_old_commits_that_are_let
 ## Attempts to break it
 
 With the first fix, on real processes, a tester repeated the first case, and held or delayed one site's commits for 140 s, also letting them go in two lots 17 s apart: nothing was lost in 6 runs. Nor was anything in groups of 40 and 100 that wrote through a split and a heal. There messages took up to 7.6 and 9.1 s after the time was chosen or the net healed, where the 40 had taken up to 3.9 s before the fix.
-Its two holes were found by reading. On the present fix: None yet.
+Its two holes were found by reading.
+With the present fix a tester found that members who only read were told for good that messages wait. That is mended: `expiry::a_member_who_only_reads_is_not_told_that_messages_wait`.

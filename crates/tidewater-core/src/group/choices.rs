@@ -1,13 +1,14 @@
 //! The name and the settings that the user chooses while this node is listening.
 //!
 //! Of two choices that were made without knowledge of each other the deeper holds, and a disk that is
-//! behind signs shallow ones. So until the listening ends, one that is beaten that way is made again.
+//! behind signs shallow ones. So until the listening ends, one that is beaten by an earlier one of this
+//! node's own is made again. Another member's may be the later.
 
 use super::{commands, common::Common};
 use crate::{
     api::Error,
     context::Context,
-    ids::{GroupId, UpdateId},
+    ids::{GroupId, PersonId, UpdateId},
     ledger::{book::Book, settings::Setting, update::Action},
     records::{Key, Records, Table},
 };
@@ -50,14 +51,13 @@ impl Choices {
         let mut has_renewed = false;
         for at in (if expects_more { self.inherited } else { 0 }..self.row.len()).rev() {
             let (book, (id, action)) = (&common.keys.book, &self.row[at]);
-            if holds(book, action) {
+            if holds(book, action) || !has_lost_to_own(book, cx.me, *id, action) {
                 continue;
             }
-            let renewed = (!is_replaced(book, *id, action)).then(|| action.clone());
-            match renewed.map(|action| commands::choose(cx, common, action)) {
-                Some(Ok(id)) => (self.row[at].0, has_renewed) = (id, true),
-                Some(Err(Error::Busy)) => continue,
-                Some(Err(_)) | None => self.remove(at),
+            match commands::choose(cx, common, action.clone()) {
+                Ok(id) => (self.row[at].0, has_renewed) = (id, true),
+                Err(Error::Busy) => continue,
+                Err(_) => self.remove(at),
             }
             self.save(&mut cx.records);
         }
@@ -92,13 +92,12 @@ fn holds(book: &Book, action: &Action) -> bool {
     }
 }
 
-/// Whether someone has chosen otherwise in knowledge of it, or may have before a summary.
-fn is_replaced(book: &Book, id: UpdateId, action: &Action) -> bool {
-    let mut rivals = book.updates().filter(|it| is_same_kind(&it.action, action) && it.id() != id);
-    match book.holds(id) {
-        true => rivals.any(|rival| book.follows(rival.id(), id)),
-        false => book.has_counted(id),
-    }
+/// Whether what holds instead is this node's own choice, and nobody has chosen in knowledge of this one.
+fn has_lost_to_own(book: &Book, me: PersonId, id: UpdateId, action: &Action) -> bool {
+    let rivals = || book.updates().filter(|it| is_same_kind(&it.action, action) && it.id() != id);
+    !book.has_counted(id)
+        && rivals().any(|it| it.author == me && holds(book, &it.action))
+        && !rivals().any(|it| book.follows(it.id(), id))
 }
 
 fn is_same_kind(one: &Action, other: &Action) -> bool {

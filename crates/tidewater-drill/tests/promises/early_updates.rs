@@ -160,27 +160,50 @@ fn an_early_invitation_does_not_undo_a_removal_that_has_seen_it() {
     }
 }
 
-#[test]
-fn a_leave_from_an_old_disk_puts_out_none_of_its_guests() {
+/// Node 1 loses its disk, and gives up its seat in reach only of a member who has never heard of its
+/// guests. Says who is left.
+fn leaves_after(fault: NodeFault, declines: bool) -> NodeSet {
     let (mut mesh, group) = settled(5, 3);
     mesh.run_for(secs(1));
-    mesh.inflict(0, NodeFault::Backup);
+    mesh.inflict(1, NodeFault::Backup);
     mesh.partition([NodeSet::from([0, 1, 3, 4]), [2].into()]);
-    mesh.add(0, group, 3);
+    mesh.add(1, group, 3);
     mesh.run_for(secs(10));
     mesh.add(3, group, 4);
     mesh.run_for(secs(10));
     mesh.partition([0..1, 1..2, 2..3, 3..5]);
-    mesh.restart(0, NodeFault::Restore);
-    let leave = mesh.remove(0, group, 0);
+    mesh.restart(1, fault);
+    let early = mesh.group(1, group).is_some().then(|| mesh.remove(1, group, 1));
     mesh.run_for(secs(30));
-    // Node 2 has never heard of the guests.
-    mesh.partition([NodeSet::from([0, 2]), [1, 3, 4].into()]);
+    mesh.partition([NodeSet::from([1, 2]), [0, 3, 4].into()]);
+    mesh.wait_for(secs(300), |mesh| mesh.group(1, group).is_some());
+    if declines {
+        mesh.command(1, |node, now| node.delete(now, group));
+    }
+    let leave = early.or_else(|| (!declines).then(|| mesh.remove(1, group, 1)));
     mesh.run_for(secs(60));
     mesh.heal();
     mesh.run_for(secs(30));
-    assert_eq!(mesh.update(0, group, leave), UpdateState::Applied);
-    mesh.converge(group, 1..5);
+    assert!(leave.is_none_or(|it| mesh.update(1, group, it) == UpdateState::Applied));
+    let left = mesh.roster(0, group);
+    mesh.converge(group, left.clone());
+    left
+}
+
+#[test]
+fn a_leave_from_an_old_disk_puts_out_none_of_its_guests() {
+    assert_eq!(leaves_after(NodeFault::Restore, false), [0, 2, 3, 4].into());
+}
+
+#[test]
+fn nor_does_one_from_an_empty_disk() {
+    assert_eq!(leaves_after(NodeFault::Wipe, false), [0, 2, 3, 4].into());
+}
+
+#[test]
+#[should_panic(expected = "its guests are out")]
+fn known_issue_nor_does_it_to_decline_the_group_there() {
+    assert_eq!(leaves_after(NodeFault::Wipe, true), [0, 2, 3, 4].into(), "its guests are out");
 }
 
 #[test]
@@ -307,4 +330,38 @@ fn but_it_does_not_undo_what_is_chosen_in_knowledge_of_it() {
     mesh.restart(0, NodeFault::Restore);
     mesh.run_for(secs(20));
     assert!(all_have(&mesh, group, last), "nor does it from a backup");
+}
+
+#[test]
+fn nor_another_members_later_choice() {
+    for fault in [NodeFault::Kill, NodeFault::Restore] {
+        let (mut mesh, group) = settled(4, 4);
+        choose(&mut mesh, 0, group, ("first", Some(3600), 4));
+        mesh.run_for(secs(5));
+        mesh.inflict(0, NodeFault::Backup);
+        mesh.partition([0..1, 1..4]);
+        mesh.restart(0, fault);
+        choose(&mut mesh, 0, group, OLD);
+        mesh.run_for(secs(20));
+        (0..2).for_each(|_| choose(&mut mesh, 1, group, NEW));
+        mesh.heal();
+        mesh.run_for(secs(20));
+        assert!(all_have(&mesh, group, NEW));
+    }
+}
+
+#[test]
+fn a_removal_and_then_an_invitation_leave_someone_in_whom_another_had_removed() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.run_for(secs(1));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.remove(1, group, 3);
+    mesh.run_for(secs(5));
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.inflict(0, NodeFault::Start);
+    mesh.remove(0, group, 3);
+    let join = mesh.add(0, group, 3);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.update(0, group, join), UpdateState::Applied);
+    mesh.converge(group, [0, 1, 3]);
 }

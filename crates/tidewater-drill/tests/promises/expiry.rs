@@ -685,3 +685,12 @@ fn under_load_and_faults_everyone_in_reach_gets_every_saved_message_and_none_is_
         |&seed: &u64| std::panic::catch_unwind(|| expiry_holds_through_faults(seed)).is_err();
     assert_eq!(Vec::from_iter(0..seeds).into_par_iter().filter(fails).collect::<Vec<_>>(), [0; 0]);
 }
+
+#[test]
+fn a_member_who_only_reads_is_not_told_that_messages_wait() {
+    let (mut mesh, group) = expiring(4);
+    for _ in 0..40 {
+        mesh.run_for(secs(10));
+        assert!((0..4).all(|node| mesh.group(node, group).unwrap().waiting.is_none()));
+    }
+}

@@ -307,3 +307,19 @@ fn someone_who_has_deleted_a_group_gets_what_is_owed_for_a_later_seat_that_they_
     mesh.inflict(3, NodeFault::Start);
     mesh.wait_for(secs(150), |mesh| mesh.inbox(3, group) == ["while you were off"]);
 }
+
+#[test]
+fn someone_who_is_blocked_cannot_hide_a_shared_group_by_giving_a_new_seat_in_it() {
+    let (mut mesh, first) = settled(3, 3);
+    mesh.command(1, |node, now| node.accept(now, first));
+    let second = invite(&mut mesh, 0, 1);
+    mesh.send(0, second, "the plan");
+    set_blocked(&mut mesh, 1, 0, true);
+    mesh.run_for(secs(5));
+    mesh.remove(0, second, 1);
+    mesh.run_for(secs(5));
+    mesh.add(0, second, 1);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.standing(1, second), Some(Standing::Out));
+    assert_eq!(mesh.inbox(1, second), ["the plan"]);
+}
