@@ -486,3 +486,7 @@ Three tests only assert more. `a_replacement_is_asked_what_the_lost_device_was_a
 `newcomers::so_does_someone_who_was_away_for_the_removal_and_has_messages_to_fetch` was a known issue. It passes as it was, and has lost only its mark.
 `organisation::a_revoked_device_says_so_in_its_status_and_to_the_doctor` also sends, and `app::a_message_that_was_never_sent_does_not_read_like_one_that_was` also reads from a cursor.
 `camps::a_removal_that_is_called_applied_holds_on_each_side_that_lists_its_starter` [does too](bug-a-removal-held-only-on-one-side.md).
+
+## A refused guest
+
+`admins::a_guest_is_refused_no_more_once_an_admin_has_added_it_although_whoever_refused_it_is_gone` took a moment's agreement, and so [hid a bug](bug-a-refused-guest-put-out-the-admin.md). It also demands that the three agree 30 s later.

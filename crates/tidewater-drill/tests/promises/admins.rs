@@ -247,6 +247,32 @@ fn a_guest_is_refused_no_more_once_an_admin_has_added_it_although_whoever_refuse
     mesh.add(0, group, 3);
     mesh.wait_for(secs(30), |mesh| mesh.agree(group, [0, 1, 3]));
     mesh.wait_for(secs(10), |mesh| mesh.standing(3, group) == Some(Standing::Member));
+    mesh.run_for(secs(30));
+    assert!(mesh.agree(group, [0, 1, 3]));
+    assert_eq!(mesh.standing(0, group), Some(Standing::Member));
+}
+
+/// Node 3 still holds node 1's removal of the admin, which nobody else would take.
+#[test]
+fn an_admin_who_invites_a_refused_guest_is_not_put_out_by_what_it_had_refused() {
+    for is_removal_first in [false, true] {
+        let (mut mesh, group) = settled(4, 3);
+        mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
+        choose(&mut mesh, 0, group, &[0]);
+        is_removal_first.then(|| mesh.remove(1, group, 0));
+        mesh.add(1, group, 3);
+        (!is_removal_first).then(|| mesh.remove(1, group, 0));
+        mesh.run_for(secs(10));
+        mesh.partition([0..1, 1..4]);
+        mesh.wait_for(secs(30), |mesh| mesh.standing(3, group) == Some(Standing::Refused));
+        mesh.heal();
+        mesh.run_for(secs(30));
+        mesh.add(0, group, 3);
+        mesh.converge(group, 0..4);
+        mesh.run_for(secs(30));
+        mesh.converge(group, 0..4);
+        assert_eq!(mesh.standing(3, group), Some(Standing::Member));
+    }
 }
 
 /// Node 1 is cut off, and has not heard that node 0 has made itself the admin.
