@@ -363,5 +363,6 @@ fn a_removal_and_then_an_invitation_leave_someone_in_whom_another_had_removed() 
     let join = mesh.add(0, group, 3);
     mesh.run_for(secs(60));
     assert_eq!(mesh.update(0, group, join), UpdateState::Applied);
-    mesh.converge(group, [0, 1, 3]);
+    mesh.inflict(2, NodeFault::Start);
+    mesh.converge(group, 0..4);
 }
