@@ -73,6 +73,8 @@ impl<'a> Mistake<'a> {
                 && (*at <= believed_until && !self.awaits_record && !self.is_over
                     || recorders(&self.loss, later).any(|it| it == *by))
         };
+        // A later ruling may yet uphold the revocation, so the victim has to have been brought back.
+        let is_mine_to_mend = |by: &PersonId| *by == self.me && self.ledger.seats().stands(key);
         let is_mistake = match deed {
             Deed::Invited { by, guests } => {
                 if seems_thief(by) {
@@ -103,7 +105,7 @@ impl<'a> Mistake<'a> {
                 if !is_undoing {
                     self.name = seems_thief(by).then_some(self.name.unwrap_or(from));
                 }
-                is_undoing && (*by == self.me || from == to)
+                is_undoing && (is_mine_to_mend(by) || from == to)
             }
             Deed::Retimed { by, from } => {
                 let next = later.iter().find_map(|it| match it.1 {
@@ -115,7 +117,8 @@ impl<'a> Mistake<'a> {
                 if !is_undoing {
                     self.keep_s = seems_thief(by).then_some(self.keep_s.unwrap_or(*from));
                 }
-                is_undoing && (*by == self.me || to.unwrap_or(u32::MAX) <= from.unwrap_or(u32::MAX))
+                is_undoing
+                    && (is_mine_to_mend(by) || to.unwrap_or(u32::MAX) <= from.unwrap_or(u32::MAX))
             }
             Deed::Fell(_) | Deed::Reinstated { .. } | Deed::Appointed { .. } => false,
         };

@@ -179,6 +179,21 @@ fn a_victims_time_comes_back_at_once_if_it_is_longer_and_else_with_whoever_undid
     }
 }
 
+#[test]
+fn a_ruling_that_is_corrected_leaves_no_name_or_expiry_of_a_real_thiefs() {
+    let (mut mesh, group) = with_a_guest(1);
+    let name = mesh.group(0, group).unwrap().name;
+    mesh.run_for(secs(120));
+    keep(&mut mesh, 3, group, Some(60));
+    mesh.command(3, |node, now| node.rename(now, group, "thief"));
+    revoke(&mut mesh, 20);
+    let rightful = revocations(&mesh);
+    rule(&mut mesh, &[]);
+    rule(&mut mesh, &rightful);
+    let view = mesh.group(0, group).unwrap();
+    assert_eq!((view.keep_s, view.name), (None, name));
+}
+
 /// Node 2 takes the removal and the revocation at once, and node 0 has signed the one and recorded the other.
 #[test]
 #[should_panic(expected = "someone who was rightly removed is offered")]
