@@ -15,10 +15,10 @@ A restored node did the same with the invitation of someone whom it had since re
 
 While a node listens, a removal waits whatever the disk says, and a lost device is to be removed from each such group, even one that it was never known to be in. That device is told nothing.
 An invitation of someone who is listed waits too. It is made as soon as their seat turns out to have been ended by this node alone. A later removal by the same user closes it.
-If the ledgers in reach come within ten seconds, [it is made](bug-an-invitation-was-for-a-seat-that-had-ended.md) whoever has ended that seat.
 
-**What is left.** If they come later, and another member has removed that person, or they have left, the invitation is still called already done, and they stay out. The node can't tell whether that removal came before the request or after it, and to invite
+**What is left.** If another member has removed that person, or they have left, the invitation is still called already done, and they stay out. The node can't tell whether that removal came before the request or after it, and to invite
 them might let a thief back in. A refusal of its own would be true, but [the scenarios' rules](../scenarios/FORMAT.md) allow no other reason.
+To make it anew in the first ten seconds [was tried, and undone](bug-an-invitation-was-for-a-seat-that-had-ended.md).
 
 ## Cost
 
@@ -27,7 +27,7 @@ Such a word comes only when the listening ends. A lost device that is reported j
 ## Tests
 
 `early_updates::a_removal_is_not_called_already_done_from_a_disk_that_is_behind`, and the others in that file.
-What is left: `early_updates::known_issue_so_they_do_if_their_inviter_starts_out_of_reach`.
+What is left: `early_updates::known_issue_nor_is_it_if_another_member_has_removed_its_guest_meanwhile`.
 
 ## Attempts to break it
 

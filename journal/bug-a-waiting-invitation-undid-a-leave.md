@@ -20,7 +20,7 @@ Someone who had left before the request has to be invited a second time.
 
 ## Tests
 
-`early_updates::an_invitation_that_waits_does_not_undo_a_later_leave`. The case of an earlier leave has [since been mended](bug-an-invitation-was-for-a-seat-that-had-ended.md).
+`early_updates::an_invitation_that_waits_does_not_undo_a_later_leave`. The case of an earlier leave has moved to that file's known issue.
 
 ## Attempts to break it
 

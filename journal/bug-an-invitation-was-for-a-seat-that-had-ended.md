@@ -1,6 +1,6 @@
 # An invitation was called applied, though its guest had had that seat and left
 
-**Partly fixed.** Wrong answer. Found by a tester of the core.
+**Open.** Wrong answer. Found by a tester of the core.
 
 ## How it showed
 
@@ -12,19 +12,20 @@ The join was for the first seat, as far as that disk knew. A join whose seat has
 
 ## Fix
 
-The word on an invitation waits until the ledgers in reach have come. If that is within ten seconds, and they show its guest to be out by a removal that has not seen it, it is made anew.
+One was tried, and undone. If the ledgers in reach came within ten seconds, and showed the guest to be out by a removal that had not seen the invitation, that was made anew. It mended the first case, on real processes too.
+But no ledger says which of the two came first. In a simulated run it undid a settled removal that had been asked for 67 ms after the invitation, and that is worse than a second tap.
 
-**What is left.** If the inviter is out of reach for longer, the guest stays out, as after any split in which one side invites someone whom the other invites and removes. No ledger says which came first.
-To make the invitation anew however long it has waited [was tried](bug-a-waiting-invitation-undid-a-leave.md), and let in a device that had since been lost. So the secret is kept, for a second tap.
+Left to try: ask a member for how long it has held that removal, by its own running time.
 
 ## Cost
 
-A removal by another member within those few seconds is undone, as it would be by an invitation a moment later.
+None.
 
 ## Tests
 
-`early_updates::a_guest_who_came_and_left_while_their_inviter_was_off_gets_a_seat`. `an_early_invitation_does_not_undo_a_removal_that_has_seen_it` guards the other way. What is left: `early_updates::known_issue_so_they_do_if_their_inviter_starts_out_of_reach`.
+`early_updates::known_issue_a_guest_who_came_and_left_while_their_inviter_was_off_gets_a_seat`. `an_early_invitation_does_not_undo_a_later_removal_that_has_not_seen_it` keeps that attempt from coming back.
 
 ## Attempts to break it
 
-A tester gave eight series of commands on real processes. In one, a removal that had been asked for first ended the new seat. That is mended: `early_updates::a_removal_and_then_an_invitation_leave_someone_in_whom_another_had_removed`.
+With the attempt, a tester gave eight series of commands on real processes. In one, a removal that had been asked for first ended the new seat. An invitation that waits after a restore had that flaw too, and is mended:
+`early_updates::a_removal_and_then_an_invitation_leave_someone_in_whom_a_lost_life_had_removed`.

@@ -472,8 +472,6 @@ that each member be asked, and that it go at one tap. That is less in one way an
 
 The known issue of the link that lasts made its own link with the token. No node prints such a link now, so its successor in `port.test.js` opens the one that a node at a fixed port does print.
 The two tests in `ticket.rs` went with the rule about accounts, and two others hold the stricter one. The known issue of the wiped officer passes as it was.
-
-`early_updates::nor_is_it_if_another_member_has_removed_its_guest_meanwhile` was a known issue. It passes, and now also demands that all four agree.
 `simulated::words_and_rosters_are_true_after_long_splits_with_much_turnover` was expected to fail, and [now passes](bug-a-removal-was-applied-and-still-listed.md) as it was written.
 ## Pins, deleted groups and bodies
 

@@ -102,43 +102,42 @@ fn an_invitation_that_waits_does_not_undo_a_later_leave() {
 }
 
 #[test]
-fn nor_is_it_if_another_member_has_removed_its_guest_meanwhile() {
+#[should_panic(expected = "the invitation came after the removal")]
+fn known_issue_nor_is_it_if_another_member_has_removed_its_guest_meanwhile() {
     let is_applied = |remover| {
         let (mut mesh, group, join) = invites_unaware_of_a_removal_by(remover);
         mesh.run_for(secs(10));
-        mesh.converge(group, 0..4);
         mesh.update(0, group, join) == UpdateState::Applied
     };
     assert!(is_applied(1) & is_applied(3), "the invitation came after the removal");
 }
 
-/// Node 3 comes and leaves while node 0 is off, which then invites it, and is cut off for so long.
-fn is_seated_after_a_visit(cut_off_s: u64) -> bool {
+#[test]
+#[should_panic(expected = "the invitation came after the leave")]
+fn known_issue_a_guest_who_came_and_left_while_their_inviter_was_off_gets_a_seat() {
     let (mut mesh, group) = settled(4, 3);
     mesh.inflict(0, NodeFault::Kill);
     mesh.add(1, group, 3);
     mesh.run_for(secs(10));
     mesh.remove(3, group, 3);
     mesh.run_for(secs(10));
-    mesh.partition([0..1, 1..4]);
     mesh.inflict(0, NodeFault::Start);
-    let join = mesh.add(0, group, 3);
-    mesh.run_for(secs(cut_off_s));
-    mesh.heal();
+    mesh.add(0, group, 3);
     mesh.run_for(secs(20));
-    assert_eq!(mesh.update(0, group, join), UpdateState::Applied);
-    mesh.roster(1, group).contains(3)
+    assert!(mesh.roster(1, group).contains(3), "the invitation came after the leave");
 }
 
 #[test]
-fn a_guest_who_came_and_left_while_their_inviter_was_off_gets_a_seat() {
-    assert!(is_seated_after_a_visit(0));
-}
-
-#[test]
-#[should_panic(expected = "the invitation came after the leave")]
-fn known_issue_so_they_do_if_their_inviter_starts_out_of_reach() {
-    assert!(is_seated_after_a_visit(60), "the invitation came after the leave");
+fn an_early_invitation_does_not_undo_a_later_removal_that_has_not_seen_it() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.add(1, group, 3);
+    mesh.run_for(secs(10));
+    mesh.inflict(0, NodeFault::Start);
+    mesh.add(0, group, 3);
+    mesh.remove(1, group, 3);
+    mesh.run_for(secs(20));
+    mesh.converge(group, 0..3);
 }
 
 #[test]
@@ -351,14 +350,14 @@ fn nor_another_members_later_choice() {
 }
 
 #[test]
-fn a_removal_and_then_an_invitation_leave_someone_in_whom_another_had_removed() {
+fn a_removal_and_then_an_invitation_leave_someone_in_whom_a_lost_life_had_removed() {
     let (mut mesh, group) = settled(4, 4);
     mesh.run_for(secs(1));
-    mesh.inflict(0, NodeFault::Kill);
-    mesh.remove(1, group, 3);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.remove(0, group, 3);
     mesh.run_for(secs(5));
     mesh.inflict(2, NodeFault::Kill);
-    mesh.inflict(0, NodeFault::Start);
+    mesh.restart(0, NodeFault::Restore);
     mesh.remove(0, group, 3);
     let join = mesh.add(0, group, 3);
     mesh.run_for(secs(60));
