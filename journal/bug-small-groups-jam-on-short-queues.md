@@ -47,6 +47,25 @@ Some fifty changes were then switched on and off at random in about 2,500 runs, 
 
 Timeouts that double made it 9% worse. What is left to try is less talk by design: shorter hellos, and fewer steps from a hello to the messages.
 
+### A later look
+
+Two causes were found in the worst of 4,000 more seeds, in which most of two dozen members had just started behind a deep queue. Neither is fixed.
+
+- **All dial all, before any has measured anything.** The answer to a repeated opening gives no round trip, so a node spends its whole budget, which is ten seconds of its share. In seed 71002057, openings and their answers were half of all bytes in the ten seconds.
+- **Soundings answer each other.** A node at the edge sounds back twice whoever knocks before its echo has come, and behind a deep queue every knock does. Only the lanes slow probes, and a node with no session has nothing in those. That seed had 21,700 probes in the next 30 s.
+
+The rest is spread thin. In the ten seconds of 37 late seeds, a listener's questions and their answers were 25% of the bytes sent, fetches of keys 28%, other hellos 13%, commits 10%, messages 8% and probes 5%.
+With half as much capacity again, two thirds of the late runs are in time. Most stuck seeds have members in doubt, who must each hear everyone twice, often through lossy relays.
+
+Some sixty changes were switched on and off at random in 6,800 runs, with an error of about 2% each. Only a slow pace for openings, until the way has been seen to have room, gained clearly: 10% of the time to agree, where members restart.
+With that, a dozen smaller changes and precedence for commits and repeats of keys, 1,105 fresh seeds on thin or lossy networks had 34 late and 14 stuck, in place of 45 and 18. Those runs had a cheap stand-in for the cryptography.
+It was not kept, since `ten_seconds::so_does_one_whose_links_lose_a_quarter_of_all_datagrams` and a regression scenario then failed. These gained nothing:
+
+- a pace for all but fetches while keys go first, which made the drain 10% longer; hellos with news as fetches; telling the tree of keys that came by the push;
+- committing sooner after a start, which was 7% worse, or later; one hello for both a question and an answer; fewer hellos to former members;
+- sending each relayed datagram twice on a lossy link, which helped long chains as much as it harmed full channels; more tries through relays;
+- pacing only the repeats of openings; a smaller first budget, lead or express; a lower limit on what is taken for distance.
+
 ## Cost
 
 No format changes. A very lossy link that is not full is sometimes throttled: 200 such seeds agreed after 1.1 s in the mean, in place of 0.9, and 5 failed in place of 3.
