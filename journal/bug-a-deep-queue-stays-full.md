@@ -79,7 +79,7 @@ that joins a small group across two subnets of a crowd takes longer to find. One
 - `overlay`: `subnets_are_one_place_if_another_is_much_further`, `whoever_moves_to_a_subnet_that_lies_in_one_place_is_there_with_no_survey`, `a_silent_place_behind_a_thin_link_is_judged_by_a_few`,
   `a_gateway_does_not_survey_for_a_claim_that_only_says_who_is_missing`, `a_camp_is_far_though_the_nearer_trips_spread_over_several_access_points`.
 - `jams::a_thin_link_with_a_queue_of_seconds_drains` is the first case at half size.
-- `jams::known_issue_one_pair_joins_two_subnets_of_one_place`, `subnets::one_member_who_echoes_late_does_not_keep_hellos_from_the_rest_of_its_subnet`.
+- `jams::one_pair_joins_two_subnets_of_one_place`, `subnets::one_member_who_echoes_late_does_not_keep_hellos_from_the_rest_of_its_subnet`.
 - What is left: `jams::known_issue_one_pair_joins_two_places_of_a_large_group`, `jams::known_issue_a_thin_link_with_a_queue_of_seconds_drains_in_ten`, `jams::known_issue_members_agree_in_ten_seconds_once_a_link_that_hundreds_share_is_mended`.
 
 ## Attempts to break it
@@ -92,4 +92,4 @@ Two more attacks were real, and are mended.
 - The tries slowed the sweep between two subnets of one place. Among 120 members, a single pair was not found within 25 s on one seed of three. That sweep needs no tries now, and took 3.1 to 4.1 s on those seeds.
 
 A relay to a subnet whose tries are spent is still found, in 3 to 5 s in place of 2: `subnets::a_relay_to_another_subnet_is_found_though_the_tries_at_it_are_spent`.
-On seeds 1 and 2 one pair between two subnets of one place has since failed again, and that test is now expected to fail.
+On seeds 1 and 2 one pair between two subnets of one place has since failed again, and that test was expected to fail until [the next fix](bug-thousands-jam-a-link-that-each-hardly-uses.md).

@@ -448,6 +448,11 @@ Since that reading, the first form of the test of short queues is back as a know
 `jams::known_issue_one_pair_joins_two_subnets_of_one_place` and `jams::known_issue_hundreds_on_thin_and_lossy_radios_agree_in_ten_seconds` passed at ecafcaec, and fail since later fixes, none of them meant for the network, gave their seeds
 another course. So what they demand was never sure. Neither failure has been traced. They are now expected to fail, with the same seeds, workloads and limits. Until they pass, nothing shows it if these cases get worse. A second reader found the seeds, workloads and limits the same, and noted that the first seed to fail hides the next.
 
+The first of those [passes again](bug-thousands-jam-a-link-that-each-hardly-uses.md), with the same seeds, workload and limits, as `jams::one_pair_joins_two_subnets_of_one_place`. So did seeds 3 to 29.
+The second passed on its two seeds too, though it is as open as it was. So it now has ten more, and fails if any of them is late.
+The known issue of hundreds behind short queues now failed on only about one seed in ten, which no test can rest on. It gives them 19 s less to be shown everything, and is still expected to fail:
+`jams::known_issue_hundreds_behind_short_queues_are_shown_everything_twenty_seconds_after_a_heal`.
+
 ## Words after a long split
 
 The verdict's `untrue_word` no longer blames two kinds of true word: [a removal that a side of later joiners has](bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md), and [one that was already done on its own side](bug-verdict-counted-seats-across-a-split.md).

@@ -20,6 +20,7 @@ use crate::{
     epochs::roster::Roster,
     ids::{PersonId, Subnet},
     positions::Positions,
+    tuning,
 };
 
 /// Names a place: a serial, and then the start of its gateway's ID.
@@ -74,7 +75,7 @@ struct Member {
     /// Its label, if that has a gateway.
     place: Label,
     subnet: u32,
-    /// Whether it has changed its subnet since it was given its label.
+    /// Whether it has changed its subnet since it was given its label, or has come since the map was made.
     has_moved: bool,
     /// Whether it was in this node's place when it was last not missing.
     was_at_home: bool,
@@ -118,6 +119,17 @@ impl Places {
     pub fn was_apart(&self, me: PersonId, person: PersonId) -> bool {
         let is_apart = |it: &Member| it.was_apart && !it.has_moved && it.label != self.label(me);
         self.members.get(&person).is_some_and(is_apart)
+    }
+
+    /// Whether someone has come, or changed its subnet, since it was given its label.
+    pub fn has_moved(&self, person: PersonId) -> bool {
+        self.members.get(&person).is_some_and(|member| member.has_moved)
+    }
+
+    /// Whether anyone of this node's place is on the subnet of an address.
+    pub fn has_at_home(&self, me: PersonId, address: SocketAddr) -> bool {
+        let (home, subnet) = (self.of(me), subnet(address));
+        self.members.values().any(|it| (it.place, it.subnet) == (home, subnet))
     }
 
     /// No partition or jam has had a part in the present labels.
@@ -222,10 +234,14 @@ impl Places {
         members: impl Iterator<Item = (PersonId, Option<SocketAddr>)>,
     ) -> usize {
         let (before, mut changed) = (std::mem::take(&mut self.members), 0);
+        // A few on one subnet say nothing of where a newcomer is, and a survey of them costs little.
+        let subnets = BTreeSet::from_iter(before.values().map(|it| it.subnet));
+        let is_telling = subnets.len() > 1 || before.len() > tuning::DIRECT_COPIES;
+        let is_mapped = is_telling && !self.gateways.is_empty();
         for (person, address) in members {
             let (old, subnet) = (before.get(&person), address.map_or(0, subnet));
             changed += usize::from(old.is_none_or(|old| old.subnet != subnet));
-            let has_moved = old.is_some_and(|old| old.has_moved || old.subnet != subnet);
+            let has_moved = old.map_or(is_mapped, |old| old.has_moved || old.subnet != subnet);
             let old = old.copied().unwrap_or_default();
             self.members.insert(person, Member { subnet, has_moved, ..old });
         }
@@ -233,7 +249,7 @@ impl Places {
         changed
     }
 
-    /// Whoever has moved to a subnet that lies in one place is there too. A survey would show that only
+    /// Whoever has come to a subnet that lies in one place is there too. A survey would show that only
     /// after all of its old place had dialled it across the link, which may then be too full for one.
     fn follow_moves(&mut self) {
         let mut places = BTreeMap::<u32, BTreeSet<Label>>::new();
@@ -347,5 +363,15 @@ pub(super) mod tests {
         places.merge(person(0), &roster(6), &camps);
         places.on_members(person(0), at([0, 0, 2, 1, 1, 1]));
         assert_eq!([2, 3].map(|it| places.of(person(it))), camps.map(|it| it.label));
+    }
+
+    #[test]
+    fn so_is_a_newcomer() {
+        let at = |count| (0..count).map(|it| (person(it), Some(([10, 0, it / 4, it], 1).into())));
+        let (mut places, camps) = (Places::default(), [claim(1, 0, 0..4), claim(2, 4, 4..6)]);
+        places.on_members(person(0), at(6));
+        places.merge(person(0), &roster(6), &camps);
+        places.on_members(person(0), at(7));
+        assert_eq!(places.of(person(6)), camps[1].label);
     }
 }

@@ -55,7 +55,7 @@ pub struct Gossip {
     interval: Duration,
     /// When there was last anything new to tell.
     pub news_at: Instant,
-    /// When that was last a change of keys.
+    /// When that was last a change of keys, or someone who may lack one was last out of reach.
     pub keys_at: Option<Instant>,
     /// When a message last came.
     pub message_at: Option<Instant>,
@@ -120,6 +120,11 @@ impl Gossip {
             self.backlog_at = ((last_at + wait).max(now), wait);
         }
         self.backlog_at.0
+    }
+
+    /// Whether the keys have changed so lately that some member may not have been told.
+    pub fn has_new_keys(&self, now: Instant) -> bool {
+        self.keys_at.is_some_and(|at| now - at < tuning::FRESH_KEYS)
     }
 
     pub fn is_round_due(&self, now: Instant) -> bool {

@@ -7,6 +7,7 @@ use super::{
     jams::{FAR, NODES, crosses, talk},
     *,
 };
+use crate::net::subnets::Subnets;
 
 /// The first few are on a subnet of their own behind a pipe. Also counts the datagrams offered to that.
 fn routed(pipe_kbit_s: u64) -> (Mesh, Rc<Cell<usize>>) {
@@ -91,6 +92,75 @@ fn someone_who_has_moved_to_another_subnet_is_not_dialled_by_all_who_hear_of_it(
     mesh.send(FAR, 0, Class::Live, vec![7]);
     mesh.run(s(1));
     assert_eq!(mesh.frames(0), [[7]]);
+}
+
+/// The longest queue in the last third of a minute's talk across a pipe that is far too thin for it.
+fn standing_queue(mesh: &mut Mesh) -> Duration {
+    mesh.shared.as_mut().unwrap().0.kbit_s = 48;
+    talk(mesh, 40);
+    let queue = |_| {
+        talk(mesh, 1);
+        mesh.shared.as_ref().unwrap().0.free_at - mesh.now
+    };
+    (0..20).map(queue).max().unwrap()
+}
+
+#[test]
+fn a_queue_drains_though_each_who_fills_it_knows_of_only_a_few() {
+    let (mut mesh, _) = routed(200);
+    mesh.nets.iter_mut().for_each(|net| net.set_crowd(10));
+    let deepest = standing_queue(&mut mesh);
+    assert!(deepest < s(2), "{deepest:?}");
+}
+
+#[test]
+fn a_subnet_is_far_though_the_first_answers_from_it_and_from_home_were_all_late() {
+    let (mut mesh, _) = routed(200);
+    mesh.nets[0].set_home(&[mesh.addresses[0]]);
+    for peer in [1, FAR] {
+        let subnets = &mut mesh.nets[0].table.governor.subnets;
+        subnets.on_answer(mesh.now, mesh.addresses[peer], Bet::Frame, Some(s(1)));
+    }
+    assert!(mesh.nets[0].is_far(mesh.addresses[FAR]));
+}
+
+#[test]
+fn a_node_behind_a_silent_link_tries_many_subnets_no_more_often_than_one() {
+    let tries_in_a_minute = |count: u8| {
+        let (mut subnets, mut tries) = (in_a_crowd(), 0);
+        for now in (1..=600).map(|tenth| Instant(0) + ms(100) * tenth) {
+            for subnet in (1..=count).map(|it| Subnet::of(([10, 0, it, 1], 1).into())) {
+                if subnets.allows_at(subnet, Try::Frame, 2) <= now {
+                    subnets.on_try(now, subnet, Try::Frame, 2);
+                    tries += 1;
+                }
+            }
+        }
+        tries
+    };
+    let [one, many] = [1, 40].map(tries_in_a_minute);
+    assert!(many < 2 * one, "{one}, {many}");
+}
+
+#[test]
+fn a_thin_link_that_falls_silent_is_tried_ever_more_seldom_but_for_keys() {
+    let (mut subnets, there) = (in_a_crowd(), SocketAddr::from(([10, 0, 1, 1], 1)));
+    for at in [s(1), s(2)] {
+        subnets.on_answer(Instant(0) + at, there, Bet::Frame, Some(s(1)));
+    }
+    let (subnet, now) = (Subnet::of(there), Instant(0) + s(60));
+    let [keys, others] = [Try::Keys, Try::Frame].map(|kind| {
+        (0..10).for_each(|_| subnets.on_try(now, subnet, kind, 2));
+        subnets.allows_at(subnet, kind, 2) - now
+    });
+    assert!(keys < s(3) && others > s(15), "{keys:?}, {others:?}");
+}
+
+fn in_a_crowd() -> Subnets {
+    let mut subnets = Subnets::default();
+    subnets.set_home(&[([10, 0, 0, 1], 1).into()]);
+    subnets.set_crowd(500);
+    subnets
 }
 
 /// The first node is sounded from the other subnet, and sleeps so long before it echoes.
