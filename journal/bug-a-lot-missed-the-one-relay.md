@@ -25,4 +25,5 @@ In a large group, a node in doubt sends up to half as many probes again through 
 
 ## Attempts to break it
 
-A second reader ran nothing, and saw that a guide can still miss its turn: when several probes go between two draws, or a gateway takes the last place. It then waits for the next lap. That has not been mended.
+A second reader ran nothing, and saw that a guide can still miss its turn: when several probes go between two draws, or a gateway takes the last place. It then waits for the next lap. Both were real, and are mended: a turn now ends with its first probe, and the gateway takes no place of theirs.
+`paths::no_guide_is_passed_over_however_many_probes_go_between_two_draws` fails without that.

@@ -100,6 +100,8 @@ pub struct Path {
     pub relays: Vec<PersonId>,
     /// Those who may hear this peer, and until when that is believed.
     pub guides: (Vec<PersonId>, Instant),
+    /// How many guides have had their turn, and how many more will have with the next probe.
+    pub guide_turns: (usize, usize),
     /// Since the last handshake: whether there has been a sign that a direct way works, and how
     /// often a direct hint has ended a silence.
     is_hinted: bool,

@@ -220,3 +220,20 @@ fn peers_who_have_lost_their_sessions_are_dialled_though_retries_have_spent_the_
     mesh.run(s(15));
     assert!((1..10).all(|to| !mesh.frames(to).is_empty()));
 }
+
+#[test]
+fn no_guide_is_passed_over_however_many_probes_go_between_two_draws() {
+    let mut mesh = Mesh::acquainted(14);
+    mesh.cut(|from, to| from == 1 || to == 1);
+    mesh.send(0, 1, Class::Live, vec![1]);
+    mesh.run(s(5));
+    let (sought, mut untried) = (mesh.ids[1], mesh.ids[2..].to_vec());
+    for _ in 0..4 {
+        let guides = mesh.nets[0].next_guides(sought, &mesh.ids[2..], (0, 3));
+        untried.retain(|it| !guides.contains(it));
+        mesh.nets[0].set_guides(mesh.now, sought, guides);
+        mesh.seek(0, 1);
+        mesh.run(s(4));
+    }
+    assert_eq!(untried, []);
+}
