@@ -514,8 +514,9 @@ class Judge:
                     self.breaks("agreed_late", group, f"calm from {self.at(begin)} ({why}); {took}; {evidence}")
             seated = [self.lives[n][-1] for n, view in self.final[group].items() if view["standing"] in SEATED]  # Those who are out hear slowly.
             flips = [t for life in seated for (g, _), seats in life.seats.items() if g == group for t, _ in seats]
-            # A commit by the clock is its own cause, and there are marks only for those before the end.
-            flips += [t for t in self.commits[group].values() if group not in self.keeps or t - SLACK_S < self.end]
+            # A commit by the clock is its own cause, and there are marks only for those before the end. It does not come soon after another.
+            commits = self.commits[group].values()
+            flips += [t for t in commits if group not in self.keeps or t - SLACK_S < self.end or any(3 < t - it < 10 for it in commits)]
             last = max(t for t, why in marks[:-1] if why not in ("withdraw", "link"))
             if max(flips, default=0) > max(self.end - 6, last + 5) and max(flips) > marks[-2][0] + 2:
                 self.breaks("never_settled", group, f"seats or epochs still change {max(flips) - last:.0f} s after the last update or fault, at {self.at(last)}; "

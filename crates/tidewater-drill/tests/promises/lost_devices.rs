@@ -404,6 +404,15 @@ fn check_asked_about(mesh: &mut Script, group: GroupId, members: &[NodeIndex], p
 }
 
 #[test]
+#[should_panic(expected = "the puppet stays")]
+fn known_issue_a_puppet_goes_although_every_members_clock_is_put_forward_after_the_theft() {
+    let (mut mesh, group) = after_clocks_are_set(&[1, 2, 3], &[]);
+    mesh.revoke(5, 0, 30);
+    mesh.run_for(secs(20));
+    assert!(!mesh.roster(1, group).contains(4), "the puppet stays");
+}
+
+#[test]
 fn a_puppet_reads_nothing_and_goes_at_one_tap_although_every_members_clock_is_put_forward() {
     for is_set_while_off in [false, true] {
         let (mut mesh, group) = after_clocks_are_set(&[1, 2, 3], &[]);

@@ -303,10 +303,15 @@ fn was_seated(case: &Case, update: &UpdateFacts, word: &Word, person: Node, seat
         known.filter(|report| !is_given_since(case, update, person, report)).collect();
     // What it said before a seat last stood may be of a ledger that it has left.
     let from = known.iter().rposition(|report| report.state == SeatState::Standing).unwrap_or(0);
+    let has_ended = |at: usize| {
+        let mut later = known[at..].iter().filter(|it| it.generation == known[at].generation);
+        later.any(|it| it.state != SeatState::Standing)
+    };
     let is_forestalled = known.last().is_some_and(|last| {
         last.state == SeatState::Removed
             && last.by != starter
             && known[from..].iter().all(|report| report.generation <= last.generation)
+            && (0..from).all(|at| known[at].generation <= last.generation || has_ended(at))
             && !could_know_of_newer(case, update, word.said.at, person, last.generation)
     });
     own.is_some_and(|report| fits(report.state))

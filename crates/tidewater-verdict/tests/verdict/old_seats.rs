@@ -264,6 +264,15 @@ fn a_removal_is_already_done_by_the_ledger_that_its_starter_has_and_not_by_one_t
 }
 
 #[test]
+fn a_ledger_is_not_left_while_its_later_seat_stands() {
+    let mut story = seated_again_elsewhere();
+    story.seat(&[2], (3, 1), SeatState::Standing, 0);
+    story.seat(&[2], (3, 0), SeatState::Standing, 0);
+    story.wait(1);
+    forestall(story).breaks(&[Clause::UntrueWord]);
+}
+
+#[test]
 fn it_stays_so_if_its_own_user_then_invites_that_person_and_not_if_another_has() {
     for inviter in [0, 2] {
         let mut story = seated_again_elsewhere();
