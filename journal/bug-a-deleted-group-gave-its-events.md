@@ -1,6 +1,6 @@
 # A deleted group still gave its messages as events
 
-**Fixed.** Security. Found by a tester of the clients.
+**Open.** Security. Found by a tester of the clients.
 
 ## How it showed
 
@@ -12,16 +12,17 @@ The log keeps a group's events until the group is erased.
 
 ## Fix
 
-Both leave out the events that have a text, for as long as their group is hidden. The app's index still reads them, since a new invitation brings the group back.
+One was tried, and undone: both left out the events that have a text, for as long as their group was hidden. Only the node's own user can read them, so that was the lesser bug.
+Left to try: leave out for good only what was logged before the group was deleted.
 
 ## Cost
 
-A client that passes such events is not given them later if the group comes back. It has to read from an earlier cursor.
+None.
 
 ## Tests
 
-`app::a_deleted_group_gives_no_entries_while_it_stays_on_the_disk_for_others`.
+`app::known_issue_nor_does_it_give_its_events`
 
 ## Attempts to break it
 
-None yet.
+With that attempt, on real processes, a tester had a client follow the stream while a hidden group fetched saved messages and was then brought back. It never got those, in 4 runs of 14, and random load hit that too.

@@ -1,6 +1,6 @@
 # A member who had been off for a week did not get back, and said that the others were flooding
 
-**Fixed.** Hang. Found by a tester of the core.
+**Partly fixed.** Hang. Found by a tester of the core.
 
 ## How it showed
 
@@ -24,8 +24,9 @@ Two members who flood together are no longer shown as flooding for what they bui
 
 ## Tests
 
-`catch_up::a_member_who_was_off_for_a_week_of_updates_is_back_in_seconds_and_blames_nobody`, `catch_up::so_it_is_if_the_others_made_them_all_at_once`
+`catch_up::a_member_who_was_off_for_a_week_of_updates_is_back_in_seconds_and_blames_nobody`, `catch_up::so_it_is_if_the_others_made_them_all_at_once`. No test shows what is left, since simulated storms did not.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again on real processes. The member was back in 3 s after 3,600 updates in turn, and in 6 to 11 s after as many at once, though once in 20 to 50 s under heavier load. It blamed nobody.
+But a storm of 100 updates a second has no waists. After 3,600 such the member's ledger was full in 10 runs of 10, and in 3 of 4 it still refused a new name 40 to 60 s later.

@@ -480,8 +480,8 @@ The two tests in `ticket.rs` went with the rule about accounts, and two others h
 `simulated::words_and_rosters_are_true_after_long_splits_with_much_turnover` was expected to fail, and [now passes](bug-a-removal-was-applied-and-still-listed.md) as it was written.
 ## Pins, deleted groups and bodies
 
-Three tests only assert more. `a_replacement_is_asked_what_the_lost_device_was_and_not_by_that_devices_own_orders` also has the confirmation come last,
-`app::a_deleted_group_gives_no_entries_while_it_stays_on_the_disk_for_others` also reads the events, and `app::expiry_is_not_turned_off_by_a_body_that_names_no_time` also sends an array.
+Two tests only assert more. `a_replacement_is_asked_what_the_lost_device_was_and_not_by_that_devices_own_orders` also has the confirmation come last,
+and `app::expiry_is_not_turned_off_by_a_body_that_names_no_time` also sends an array.
 `web/tests/turnover.test.js` has one more message, which mentions the one who goes. The first test in `web/tests/keeping.test.js` has a third page, from which the expired text has to go too.
 `organisation::a_revoked_device_says_so_in_its_status_and_to_the_doctor` also sends.
 ## A returning member's clock
