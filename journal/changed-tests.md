@@ -320,6 +320,7 @@ The same reader found the gate's new argument and the changed `stalling` test as
 ## A word beside a return
 
 The verdict's `had_no_epoch` now also holds for a word with no epoch whose starter [came back in the same sync](bug-verdict-misread-a-word-beside-a-return.md). Such a word was always called untrue. It is now held to the rule for starters who are out.
+
 ## A second reading of the rest
 
 Someone who had written none of them compared every change above that nobody had read with the old test, up to 8fe3c99. Five were looser, and are no longer. Another reader has read these tightenings, and found each stricter than what it replaced.
@@ -344,6 +345,7 @@ These are as strict as they say:
 - `outside/promises`, against the checker as it was frozen. The user's step is its one new excuse, and no limit, clause or older profile has changed.
 
 One change had not been listed. The outside check now also waits for check 15 before its drain ends, within the same limit, since word of a fall takes time to spread.
+
 ## A journal that has lost a record
 
 `damage::a_journal_whose_last_pages_are_wiped_or_cut_off_is_set_aside` and `damage::a_flipped_bit_in_both_copies_of_an_earlier_record_sets_the_journal_aside` (once `…_the_store_aside`) demanded an empty store, which was [the bug](bug-a-lost-record-cost-the-whole-store.md).
@@ -368,6 +370,7 @@ The simulator now tells a node whose disk it has replaced that its identity is o
 
 A second reader found that both turn round or keep what they asserted, and that the other old tests of these fixes only gained a field or lost their `known_issue_`.
 That reader then [shortened the proof](bug-a-slow-holder-was-taken-for-a-liar.md), so `stalling::` and the fuzzer give a message's stub where they gave the message, and the two messages among the vectors have new signatures.
+
 ## Every member is asked about a missed removal
 
 `missed_removals::a_removal_that_is_withdrawn_leaves_the_later_seat_and_is_not_asked_about_again` demanded that the inviter is asked nothing, which was the hole. It now demands that all four are asked, and that none is asked again.
@@ -409,9 +412,11 @@ It still demands agreement by then, which fails without the fix, and now gives t
 never on the node's own disk, or are found again later, and the lost cursor of any earlier reading still breaks promise 22. The protocol's vectors have the envelope's `generation` and the body's `retry_tag`.
 
 The tests of `processes/machines` [take their port from another range](bug-a-test-lost-its-port.md). They assert what they did.
+
 ## The advice for a refused folder
 
 `formats::a_folder_of_an_earlier_format_is_refused_untouched_and_the_advice_works` also demands that the message says to save the history first.
+
 ## What is owed across a schism
 
 `camps::known_issue_what_is_owed_crosses_a_schism_in_fifteen_seconds_on_lossy_links` tries 8 seeds in place of 1, which was close to the limit. It demands the same of each.
@@ -457,6 +462,7 @@ The known issue of hundreds behind short queues now failed on only about one see
 
 The verdict's `untrue_word` no longer blames two kinds of true word: [a removal that a side of later joiners has](bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md), and [one that was already done on its own side](bug-verdict-counted-seats-across-a-split.md).
 None of its tests has changed, and each new one has the nearest lie too, which is still caught.
+
 ## The age of an epoch
 
 `commits_that_may_have_lain_in_a_queue_…` in `epochs/tests.rs` ended by demanding that a node seal under an epoch once pushes had gone on for 15 s, which is [the rule that lost messages](bug-an-old-commit-was-passed-on-as-new.md).
@@ -469,6 +475,7 @@ It now demands that the node does not, and that it does once the author has answ
 | `requests::only_a_group_that_was_accepted_makes_colleagues_…` | It ended by demanding that a group become a request again, which was [the bug](bug-a-colleagues-group-became-a-request.md). It now demands that of a new invitation by the same person. | Someone who is a colleague no more still makes only requests. |
 | `technician::the_example_bot_answers_a_ping_once` | The bot founds the group, since it [no longer answers in a request](bug-a-bot-let-a-blocked-person-in.md). | The rest is the same, and a stranger's ping must now accept nothing. |
 | `never_settled`, in the check of the promises | It [leaves out commits after the end](bug-the-check-took-a-timed-commit-for-unrest.md), in a group whose messages expire. | Before the end each such commit already counted as a cause. Seats are judged as before. |
+
 ## Puppets and fallen removals
 
 Three known issues pass as they were, and have lost only their marks: a summary that stands for a recall, one enrolled member with no admin in reach, and a clock that is slow by less than the notice is late.
@@ -478,12 +485,14 @@ that each member be asked, and that it go at one tap. That is less in one way an
 The known issue of the link that lasts made its own link with the token. No node prints such a link now, so its successor in `port.test.js` opens the one that a node at a fixed port does print.
 The two tests in `ticket.rs` went with the rule about accounts, and two others hold the stricter one. The known issue of the wiped officer passes as it was.
 `simulated::words_and_rosters_are_true_after_long_splits_with_much_turnover` was expected to fail, and [now passes](bug-a-removal-was-applied-and-still-listed.md) as it was written.
+
 ## Pins, deleted groups and bodies
 
 Two tests only assert more. `a_replacement_is_asked_what_the_lost_device_was_and_not_by_that_devices_own_orders` also has the confirmation come last,
 and `app::expiry_is_not_turned_off_by_a_body_that_names_no_time` also sends an array.
 `web/tests/turnover.test.js` has one more message, which mentions the one who goes. The first test in `web/tests/keeping.test.js` has a third page, from which the expired text has to go too.
 `organisation::a_revoked_device_says_so_in_its_status_and_to_the_doctor` also sends.
+
 ## A returning member's clock
 
 `newcomers::so_does_someone_who_was_away_for_the_removal_and_has_messages_to_fetch` was a known issue. It passes as it was, and has lost only its mark.
@@ -493,3 +502,28 @@ and `app::expiry_is_not_turned_off_by_a_body_that_names_no_time` also sends an a
 ## A refused guest
 
 `admins::a_guest_is_refused_no_more_once_an_admin_has_added_it_although_whoever_refused_it_is_gone` took a moment's agreement, and so [hid a bug](bug-a-refused-guest-put-out-the-admin.md). It also demands that the three agree 30 s later.
+
+## A second reading of the changes since 53993a9f
+
+A second reader, who wrote none of them, read each old test and rule that was changed or removed. Only the check of the promises was run, on forged records. The rest is by reading.
+
+**Not as strict, and mended.**
+
+| what | what it let through | what was done |
+|---|---|---|
+| The verdict, on a ledger that the starter has left | It never asked whether the starter had left it. Late news of an old seat made a removal already done, though the newer seat stood. | The starter must have reported that seat's end: `old_seats::a_ledger_is_not_left_while_its_later_seat_stands`. |
+| `never_settled` | With expiry, a commit every second for 20 s after the end. The old rule caught that. | A commit counts again if it comes 3 to 10 s after another. No forgery in the self-test holds that. Unrest that stops by the end passes in such a group, as it did before. |
+| The known issue of clocks that are put forward | Its successor needs a tap, so nothing showed that the puppet stays without one. | The old test is back beside it, as it was. |
+| The fuzzer's bulletins, which were not listed | Every bulletin from a contact that had no state became a profile. | Only some do. |
+
+**Not as strict, and open.** Two known issues in `jams.rs` were changed so that they would go on failing, and a test that is expected to fail shows less the more it demands.
+That of short queues has another limit, so no test holds its half minute, though that is still missed on about one seed in ten. That of thin and lossy radios has its old seeds last, where an earlier failure hides them.
+
+**As strict.** The known issues that lost their marks have the same seeds, workloads and limits. The one of long splits passes on seed 104 because the verdict changed, and not the nodes.
+The tests of an epoch's age, of requests, of the bot and of the link demand as much of the new behaviour as they did of the old. A link with the token is still printed, but only at a port that nobody else can take.
+No lie was found that the verdict's rules for later joiners or for the other side of a schism newly excuse.
+Its two rules for a seat that the starter's own user has given since ask only that such a call was made. The one for an applied removal takes the starter's word for the fall, and does not check that this came before the removal,
+as [its account](bug-verdict-counted-seats-across-a-split.md) says it must. Either way the person is listed by that user's last wish. The history that led to that rule was not kept, so it could not be checked.
+
+**Not listed, and harmless.** The unit tests of epochs and of wear lost an argument. Helpers in `missed_removals.rs` and `lost_devices.rs` take more, and the old cases pass what they had. The fuzzer has the new frame, talks and kind of witness.
+The rule for the other side of a schism also holds for an applied removal. The test of a low port in `ticket.rs` now asks only the rule, and no longer for a ticket.
