@@ -244,3 +244,27 @@ fn a_joiner_whom_only_a_removed_node_lists_is_no_member() {
     story.tell(3, Happening::Standing(Standing::Out));
     story.holds();
 }
+
+/// Node 5 invites node 3 back across a split. No member lists node 5, and nobody in node 3's reach
+/// can know of that.
+#[test]
+#[should_panic(expected = "after ten calm seconds")]
+fn known_issue_a_guest_who_is_listed_only_beyond_a_split_is_not_late() {
+    let mut story = Story::new();
+    story.remove(1, 3, &[0, 2]);
+    story.tell(3, Happening::Standing(Standing::Out));
+    story.split(&[0, 5], &[1, 2, 3]);
+    let first = story.join(0, (5, 0), &[5]);
+    story.remove(1, 0, &[2]);
+    let second = story.join(5, (3, 1), &[0]);
+    story.wait(11_000);
+    story.fault(Fault::Heal);
+    story.seat(&[0, 5], (0, 0), SeatState::Removed, 1);
+    story.seat(&[0, 5], (5, 0), SeatState::Overturned, 0);
+    story.seat(&[0, 5], (3, 1), SeatState::Overturned, 5);
+    for join in [first, second] {
+        story.say(join, UpdateState::Refused(Refusal::StarterLostSeat));
+        story.tell(join.node, Happening::Standing(Standing::Out));
+    }
+    story.holds();
+}

@@ -259,6 +259,55 @@ fn a_starter_that_is_out_may_speak_of_a_side_whose_address_it_need_not_know() {
     }
 }
 
+/// Node 3 removes node 0, which is cut off and removes everyone. Then node 3 is removed too, and
+/// gives its last word. The heal comes after `meanwhile`, which says who the larger side are.
+fn applied_before_a_schism(meanwhile: impl Fn(&mut Story) -> [Node; 2]) -> Story {
+    let mut story = Story::new();
+    story.split(&[0], &[1, 2, 3, 4, 5]);
+    let removal = story.remove(3, 0, &[1, 2]);
+    story.remove(1, 3, &[2]);
+    story.tell(3, Happening::Standing(Standing::Out));
+    story.say(removal, UpdateState::Applied);
+    for other in 1..4 {
+        story.remove(0, other, &[]);
+    }
+    story.wait(1);
+    let [a, b] = meanwhile(&mut story);
+    story.wait(1);
+    story.fault(Fault::Heal);
+    [0, a, b].into_iter().for_each(|node| story.tell(node, Happening::Standing(Standing::Schism)));
+    story
+}
+
+#[test]
+fn a_removal_that_the_larger_side_of_a_schism_has_carried_out_is_applied() {
+    applied_before_a_schism(|_| [1, 2]).holds();
+}
+
+#[test]
+#[should_panic(expected = "that epoch lists the member")]
+fn known_issue_a_removal_stays_applied_if_its_starter_and_its_side_have_new_addresses() {
+    let story = applied_before_a_schism(|story| {
+        story.fault(Fault::Roam { nodes: vec![1, 2, 3], to: 0, new_address: true });
+        [1, 2]
+    });
+    story.holds();
+}
+
+#[test]
+#[should_panic(expected = "that epoch lists the member")]
+fn known_issue_a_removal_stays_applied_if_its_starter_has_met_nobody_who_is_left_on_its_side() {
+    let story = applied_before_a_schism(|story| {
+        story.join(1, (4, 0), &[2, 4]);
+        story.join(1, (5, 0), &[2, 4, 5]);
+        story.remove(4, 2, &[1, 5]);
+        story.remove(4, 1, &[5]);
+        [1, 2].into_iter().for_each(|node| story.tell(node, Happening::Standing(Standing::Out)));
+        [4, 5]
+    });
+    story.holds();
+}
+
 #[test]
 fn a_schism_does_not_make_true_a_removal_that_came_to_neither_side() {
     for has_come in [false, true] {

@@ -1,0 +1,33 @@
+# The verdict calls a group calm in the middle of a split
+
+**Open.** Wrong answer, of the checker. Found by a developer.
+
+## How it showed
+
+About one long split in 200 broke `different_when_calm` before its heal: a member was in its epoch, and another node of the same side was out.
+One was `formers-owe-each-other.toml` on seed 18, at 254.5 s. Any change of timing moves it to other seeds.
+
+## Cause
+
+The node that was out was rightly so. In seed 18, node 0 had just been removed on its own side. Only node 43 still listed it, beyond the split, and no other member listed node 43.
+
+The verdict takes those whom the applied updates imply, and then drops, in one pass, any whom no other of them lists (`running_members`). So node 43 was dropped, and yet its list kept node 0 in.
+All who were left were on one side, so the group counted as calm, and node 0 was held to a seat that nobody in its reach could know of. No node could have done better.
+
+Two smaller random splits were traced too. In both, a former member had been invited back from beyond the split, by a side of which the verdict counted nobody.
+
+## Fix
+
+None yet. The list of someone who is dropped should count only for those in their reach. That makes the verdict accept more, so someone else has to check it first.
+
+## Cost
+
+None.
+
+## Tests
+
+The verdict's `calm::known_issue_a_guest_who_is_listed_only_beyond_a_split_is_not_late`.
+
+## Attempts to break it
+
+None yet.
