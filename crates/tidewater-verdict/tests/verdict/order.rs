@@ -300,6 +300,7 @@ fn known_issue_a_removal_stays_applied_if_its_starter_has_met_nobody_who_is_left
     let story = applied_before_a_schism(|story| {
         story.join(1, (4, 0), &[2, 4]);
         story.join(1, (5, 0), &[2, 4, 5]);
+        story.seat(&[4], (0, 0), SeatState::Removed, 3);
         story.remove(4, 2, &[1, 5]);
         story.remove(4, 1, &[5]);
         [1, 2].into_iter().for_each(|node| story.tell(node, Happening::Standing(Standing::Out)));
