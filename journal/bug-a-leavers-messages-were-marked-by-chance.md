@@ -27,4 +27,4 @@ What is left: `marks::known_issue_what_came_from_the_leaver_is_cleared_once_a_me
 
 ## Attempts to break it
 
-None yet.
+A tester ran it 15 times on real processes, and with a second invitation and slow links. It held while a member was in reach.

@@ -25,4 +25,4 @@ A removal reads a row for each run of its target. A thief with a tampered device
 
 ## Attempts to break it
 
-None yet.
+A tester ran it six times on real processes. It held.

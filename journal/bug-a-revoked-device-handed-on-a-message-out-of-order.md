@@ -24,4 +24,4 @@ A message that only a revoked device still holds is lost, as it already was wher
 
 ## Attempts to break it
 
-None yet.
+A tester had the key reinstated, twice, on real processes, and a member who is not enrolled heard it again.

@@ -26,4 +26,4 @@ The first three in `web/tests/waiting.test.js`.
 
 ## Attempts to break it
 
-None yet.
+A tester typed through restarts in a browser, and it held. With the node down, a script that typed in a second tab just after a send had the sent text repeated there. That was not traced.

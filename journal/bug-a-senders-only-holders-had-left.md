@@ -34,4 +34,4 @@ What is left: `former_holders::known_issue_a_single_one_who_is_away_leaves_no_di
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case ten times on real processes, and 17 others on who is waited for. All went as is said here.

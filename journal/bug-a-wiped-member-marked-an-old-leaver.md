@@ -26,4 +26,4 @@ One row for each who left while a wiped node was a member. A node that has alrea
 
 ## Attempts to break it
 
-None yet.
+A tester ran it again on real processes. All 60 messages were unmarked, and had their sender's name.

@@ -27,4 +27,4 @@ A new frame, so the wire format is 9. It is sent to six contacts after each star
 
 ## Attempts to break it
 
-None yet.
+A tester wiped an officer, on real processes. It was one again within 20 s of a contact's restart, and without that not in 150 s.

@@ -24,4 +24,4 @@ Such a node needs its passphrase from then on, and does not start if it can't lo
 
 ## Attempts to break it
 
-None yet.
+A tester tried a plain file, a link, a file that is read only, a bad passphrase file and a running node. It held.

@@ -25,4 +25,4 @@ A thief who first removes its remover, and reaches a member who has not heard, i
 
 ## Attempts to break it
 
-None yet.
+A tester had twelve members come back, on real processes, and it held. But [30 restarts](bug-a-removal-spoke-for-sixteen-random-runs.md) had messages marked all the same, which is mended.

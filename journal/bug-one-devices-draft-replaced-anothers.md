@@ -24,4 +24,4 @@ The fourth and fifth in `web/tests/waiting.test.js`.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again in a browser, and nothing more. It held.

@@ -25,4 +25,4 @@ An operator who leaves a rightful one out, and passes over that list, can still 
 
 ## Attempts to break it
 
-None yet.
+A tester ruled twice, on real processes. The second ruling withdrew the offer to bring the thief back, but [left its settings](bug-a-ruling-left-what-a-false-revocation-had-undone.md), which is mended.

@@ -27,4 +27,4 @@ The last two in `web/tests/waiting.test.js`.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again in a browser, and nothing more. It held.

@@ -214,3 +214,21 @@ fn a_member_who_was_off_for_a_week_of_updates_is_back_in_seconds_and_blames_nobo
 fn so_it_is_if_the_others_made_them_all_at_once() {
     returns_after(3600, 3, 0);
 }
+
+#[test]
+#[should_panic(expected = "its ledger is full")]
+fn known_issue_a_storm_without_a_pause_leaves_room_in_its_ledger() {
+    let link = LinkKeys { delay_ms: Some(10.0), ..LinkKeys::default() };
+    let (mut mesh, group) = settled_on(Script::start_with(1, 7, link), 7);
+    mesh.inflict(AWAY, NodeFault::Kill);
+    for step in 0..600 {
+        for by in (0..7).filter(|&it| it != AWAY) {
+            mesh.command(by, |node, now| Ok(node.rename(now, group, &format!("{step}")).is_ok()));
+            mesh.run_for(Duration::from_millis(6));
+        }
+    }
+    mesh.run_for(secs(10));
+    mesh.inflict(AWAY, NodeFault::Start);
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.group(AWAY, group).unwrap().shortage, None, "its ledger is full");
+}
