@@ -79,34 +79,40 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 
 | kind | bug |
 |---|---|
-| wrong answer | [After long splits with much turnover, the word on an update or a roster can be wrong](bug-a-removal-was-applied-and-still-listed.md) |
+| security | [A deleted group still gave its messages as events](bug-a-deleted-group-gave-its-events.md) |
+| wrong answer | [An invitation was called applied, though its guest had had that seat and left](bug-an-invitation-was-for-a-seat-that-had-ended.md) |
 | lateness | [After a long split, a side lists people who are not in its epoch until a user removes them](bug-a-side-lists-people-who-are-not-in-its-epoch.md) |
 | lateness | [On a very lossy link, a joiner entered its epoch seconds after all the others](bug-a-joiner-on-a-lossy-link-enters-late.md) |
-| other | [An officer who is in no group is none after a lost disk](bug-a-wiped-officer-in-no-group-is-none.md) |
+| other | [A member who was wiped after a theft is not offered its victims, nor some replacements](bug-a-wiped-member-is-offered-nobody.md) |
+| wrong answer, of the checker | [The verdict calls a group calm in the middle of a split](bug-verdict-calls-a-split-group-calm.md) |
+| wrong answer, of the checker | [The verdict judges a removal by the one side whose address its starter must know](bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md) |
 
 ### Partly fixed
 
 | kind | bug |
 |---|---|
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
-| security | [A thief's guest stayed, and nobody could send, while the other admin was away](bug-a-puppet-outlasted-an-absent-admin.md) |
-| security | [A wipe forgot the question about a fallen removal](bug-a-wipe-forgot-the-question-about-a-fallen-removal.md) |
 | security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
 | security | [One member's clock was put right after a theft, and the thief's guest stayed in for everyone](bug-a-clock-that-was-set-left-a-puppet-in.md) |
 | security | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
-| security | [The page gave its token to whoever took the node's port](bug-page-sent-its-token-to-whoever-took-the-port.md) |
 | loss | [A flipped bit or a wiped page at the journal's end dropped confirmed messages](bug-flipped-bit-dropped-a-confirmed-message.md) |
+| loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
 | loss | [An old commit was passed on as new, and saved messages never reached the other site](bug-an-old-commit-was-passed-on-as-new.md) |
 | loss | [The advice for a refused folder could cost a group its history](bug-the-advice-for-an-upgrade-lost-the-history.md) |
 | wrong answer | [A draft from a backup was shown after what its sender had since written on another disk](bug-a-draft-from-a-backup-was-shown-last.md) |
+| wrong answer | [A leaver's messages were marked if a reader happened to fetch them from the leaver](bug-a-leavers-messages-were-marked-by-chance.md) |
 | wrong answer | [A leftover was shown before its sender's older messages, which had come back behind a gap](bug-a-leftover-passed-an-old-message-behind-a-gap.md) |
-| wrong answer | [A newcomer's first messages stood above all of the history](bug-a-newcomer-wrote-above-all-history.md) |
 | wrong answer | [A node that had just started called a removal or an invitation already done, from a disk that was behind](bug-a-stale-disk-called-an-update-already-done.md) |
+| wrong answer | [A restored node's leave put out everyone whom it had invited since the backup](bug-a-leave-from-a-backup-put-out-its-guests.md) |
+| wrong answer | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
+| wrong answer | [In a schism, a removal was called applied, and the other side listed both its starter and its person](bug-a-removal-held-only-on-one-side.md) |
 | wrong answer | [In a schism, a side whose admins are gone listed members of the other as its own](bug-a-side-without-its-admins-lists-the-other.md) |
 | hang | [A crowd kept a short queue full for a minute, because some took it for distance and let go of the brake](bug-a-short-queue-passes-for-distance.md) |
+| hang | [A member who had been off for a week did not get back, and said that the others were flooding](bug-a-long-absence-passed-for-a-flood.md) |
 | hang | [A thin link with a queue of seconds stayed full for minutes, though every node braked](bug-a-deep-queue-stays-full.md) |
 | hang | [One thin link that many shared stayed full of the nodes' own talk, and messages were never shown](bug-a-thin-link-stayed-jammed.md) |
 | hang | [Saved messages took over 90 s to reach a member on the other side of a schism](bug-messages-cross-a-schism-late.md) |
+| hang | [Thousands kept a thin link full for good, since most of them knew of no crowd](bug-thousands-jam-a-link-that-each-hardly-uses.md) |
 | hang | [Two dozen members on one thin channel with a short queue can jam for minutes](bug-small-groups-jam-on-short-queues.md) |
 | lateness | [A member who had just lost all links but one agreed late, even at 10% loss](bug-a-member-with-one-link-agrees-late.md) |
 | lateness | [After a heal a backlog crossed a thin pipe dozens of times, and a guest's keys waited for the brake](bug-a-backlog-crosses-a-thin-pipe-many-times.md) |
@@ -115,6 +121,7 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | lateness | [Along a chain, each member found its neighbour only after the last had](bug-each-hop-of-a-chain-waits.md) |
 | lateness | [Many nodes that are wiped together jam their own network](bug-many-wiped-together-jam-their-network.md) |
 | lateness | [On a quick, clean link a lost datagram was repeated late, and is repeated only once](bug-a-lost-datagram-is-repeated-late-and-once.md) |
+| other | [On a revoked device, `status` and `doctor` did not say so](bug-a-revoked-device-did-not-say-so.md) |
 
 ### Fixed
 
@@ -123,6 +130,7 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | security | [A deleted group still gave its messages to the app](bug-a-deleted-group-gave-its-entries.md) |
 | security | [A false summary captured a wiped node, which then wrote to someone whom it had removed](bug-false-summary-captures-a-wiped-node.md) |
 | security | [A longer time since the loss left the thief's guest in, if the notice came late](bug-a-late-notice-left-a-puppet-in.md) |
+| security | [A message that waited while expiry was turned off was kept for good](bug-a-waiting-message-outlived-its-time.md) |
 | security | [A name could forge a colleague's line at the command line](bug-name-forged-a-line.md) |
 | security | [A name revoked an old device once more, if the new one had been enrolled as no replacement](bug-a-name-revoked-a-lost-device-once-more.md) |
 | security | [A node that deleted a group and was invited again sealed for someone whom it had removed](bug-deleted-group-forgot-a-removal.md) |
@@ -134,28 +142,38 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | security | [A removed member removed anyone, though all knew of its removal](bug-removed-member-removes-by-a-reinstatement.md) |
 | security | [A restored node missed a removal that a dead witness had handed on](bug-removal-outlived-a-witness-who-was-passed-over.md) |
 | security | [A restored node wrote to a revoked device](bug-a-restored-node-forgot-a-revocation.md) |
+| security | [A revocation reached no group in the officer's own camp](bug-a-revocation-stopped-at-silent-contacts.md) |
 | security | [A stranger's group could pass for a colleague's](bug-strangers-group-is-no-request.md) |
 | security | [A summary hid the time to keep, and expired messages were kept for good](bug-a-summary-hid-the-time-to-keep.md) |
+| security | [A thief's guest stayed, and nobody could send, while the other admin was away](bug-a-puppet-outlasted-an-absent-admin.md) |
 | security | [A thief's message was unmarked for whoever got it after that device had been invited again](bug-a-new-seat-hid-a-thiefs-mark.md) |
+| security | [A wipe forgot the question about a fallen removal](bug-a-wipe-forgot-the-question-about-a-fallen-removal.md) |
 | security | [A wiped node did not wait for a witness whose own removal a summary hid](bug-witness-hidden-by-a-summary.md) |
 | security | [A wiped node went without its organisation's revocations](bug-a-wiped-node-lacked-the-revocations.md) |
 | security | [A wiped or restored node sealed for someone whom it had removed](bug-lost-disk-sealed-for-the-removed.md) |
+| security | [After a ruling, an officer's thief could still put out members, by dating an upheld loss earlier](bug-a-thief-dated-an-upheld-loss-earlier.md) |
 | security | [An expired message's text stayed on the disk, in its draft](bug-expired-text-stayed-in-a-draft.md) |
+| security | [An identity stayed unlocked in a kit, and behind a link](bug-an-identity-stayed-unlocked.md) |
 | security | [An image from between two lost disks passed for a restart](bug-image-from-between-two-losses.md) |
 | security | [An image of a running node passed for a restart, though members had seen what it did later](bug-image-of-a-running-node-was-not-found-out.md) |
 | security | [An image of a whole disk passed for a restart, though members had seen later runs of it](bug-image-was-not-found-out.md) |
 | security | [An image that kept losing power as it started was rid of the marks that gave it away](bug-an-image-that-kept-losing-power-hid-itself.md) |
 | security | [An invitation that waited after a restore undid a later leave](bug-a-waiting-invitation-undid-a-leave.md) |
+| security | [An officer who had been off revoked a person's old device by name, and the new one read on](bug-an-officer-who-was-off-revoked-the-old-device.md) |
 | security | [An officer's key alone read a group, even after it was revoked](bug-officer-reads-through-a-false-heir.md) |
 | security | [One member could hold up everyone's messages again and again, and nobody could tell who](bug-a-member-silenced-a-group-unseen.md) |
 | security | [One member who was no admin removed an admin](bug-member-removes-an-admin.md) |
 | security | [People who were enrolled in the field heard of no revocation once their officer was gone](bug-a-field-team-hung-on-its-officer.md) |
 | security | [Someone who was blocked could put a user back in a group that they had left](bug-a-blocked-person-could-invite-again.md) |
+| security | [The example bot accepted any group for its user, even a blocked person's](bug-a-bot-let-a-blocked-person-in.md) |
+| security | [The page gave its token to whoever took the node's port](bug-page-sent-its-token-to-whoever-took-the-port.md) |
 | security | [The question about a fallen removal lapsed, and its starter wrote to that person unasked](bug-the-question-about-a-fallen-removal-lapses.md) |
 | security | [The text of an unsent message never expired](bug-an-unsent-text-never-expired.md) |
+| security | [Upholding a name took back the revocation of that person's second device](bug-upholding-a-name-let-a-second-thief-in.md) |
 | security | [`tidewater lost NAME` said "Revoked", and left that person's present device in](bug-a-name-revoked-the-old-device-again.md) |
 | security and hang | [Any stranger could stop the app, and take the node to 1.2 GB](bug-stranger-stopped-the-app.md) |
 | security and hang | [Callers without a token filled the memory, and kept a phone out](bug-callers-without-a-token-kept-a-phone-out.md) |
+| loss | [A colleague's group turned into a silent request, and a block then erased it](bug-a-colleagues-group-became-a-request.md) |
 | loss | [A disk that lost one record of the journal cost the whole store](bug-a-lost-record-cost-the-whole-store.md) |
 | loss | [A ledger's past died out with joins and wipes, and members who had been away were stranded](bug-the-ledgers-past-died-out.md) |
 | loss | [A message never came from someone whose join was overturned in the only ledger that named them](bug-an-overturned-guests-messages-never-came.md) |
@@ -165,6 +183,7 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | loss | [A pause made a saved message expire at once](bug-a-pause-made-a-message-expire-at-once.md) |
 | loss | [A peer that was restored while it listed its shelves had them written off](bug-a-restore-between-two-pages-hid-messages.md) |
 | loss | [A replacement got no history from members who had once been wiped](bug-wiped-holders-gave-an-heir-no-history.md) |
+| loss | [A restored node left a group, for a block that its user had lifted](bug-a-lifted-block-left-a-group.md) |
 | loss | [A saved message never crossed a bridge that may not read it](bug-a-message-never-crossed-a-bridge.md) |
 | loss | [A saved message was erased early, because its sender had been pushed an old epoch](bug-pushed-epoch-erases-early.md) |
 | loss | [An upgrade within one disk format ended the event log](bug-upgrade-ended-the-event-log.md) |
@@ -172,10 +191,13 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | loss | [Holders erased saved messages that a member lacked, once any message of the group had expired](bug-a-write-off-hid-what-a-reader-lacked.md) |
 | loss | [Holders who left and deleted a group each relied on the others, and all erased it](bug-leavers-relied-on-each-other.md) |
 | loss | [Leaving and deleting a group destroyed saved messages](bug-deleting-a-group-destroyed-saved-messages.md) |
+| loss | [One device's draft replaced another's unseen](bug-one-devices-draft-replaced-anothers.md) |
 | loss | [One failed read threw away a sound store](bug-failed-read-threw-away-a-sound-store.md) |
 | loss | [Setting the clocks erased saved messages on every node](bug-setting-the-clocks-erased-saved-messages.md) |
 | loss | [Someone who was owed messages was not looked for once 64 more had left](bug-an-old-leaver-was-not-looked-for.md) |
 | loss | [To block a colleague left and deleted a group that had been no request](bug-a-block-left-a-shared-group.md) |
+| loss | [What waited on the page was given up when its node came back without its store](bug-what-waited-on-the-page-was-lost-with-the-store.md) |
+| loss | [With two tabs, a waiting message went out after newer ones, and a draft was erased](bug-a-second-tab-lost-what-waited.md) |
 | loss and wrong answer | [A copy of a running node's folder passed for sound, and lacked saved messages](bug-copy-of-a-running-folder-passed-for-sound.md) |
 | wrong answer | [A backup that was put back overwrote a newer name or certificate in every group](bug-a-backup-overwrote-a-newer-certificate.md) |
 | wrong answer | [A cursor from before a restore could be taken for one of the new log](bug-cursor-from-before-a-restore-was-taken.md) |
@@ -184,21 +206,30 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | wrong answer | [A jump to the end skipped what arrived after the user had asked for it](bug-a-jump-skipped-what-came-later.md) |
 | wrong answer | [A leave stayed pending for good](bug-a-leave-stayed-pending.md) |
 | wrong answer | [A leftover was shown after its successor, if more than 16 runs lay between them](bug-a-leftover-from-over-16-runs-ago.md) |
+| wrong answer | [A message that had been called unsent, and had gone out, was never called saved](bug-an-unsent-message-that-had-gone-out-was-never-saved.md) |
 | wrong answer | [A message that landed out of view was marked read unseen](bug-a-late-message-was-read-unseen.md) |
 | wrong answer | [A message was called unsent before the log had that](bug-unsent-was-said-before-the-log-had-it.md) |
+| wrong answer | [A name or a certificate that fell with a seat was never given to the group again](bug-a-fallen-name-was-not-given-again.md) |
+| wrong answer | [A newcomer's first messages stood above all of the history](bug-a-newcomer-wrote-above-all-history.md) |
+| wrong answer | [A plain restart had an invitation that waited called already done](bug-a-restart-dropped-a-waiting-invitation.md) |
 | wrong answer | [A removal that was called already done was carried out from a backup, and ended a later seat](bug-a-removal-in-a-backup-ends-a-later-seat.md) |
 | wrong answer | [A removal was refused as already done, though its person had a seat](bug-already-done-was-untrue.md) |
+| wrong answer | [A replacement that was added before it was confirmed had the wrong pins, and could not acknowledge](bug-a-replacement-that-was-added-first-had-the-wrong-pins.md) |
 | wrong answer | [A replacement that was added first was shown old messages after new ones](bug-an-heir-was-shown-old-messages-after-new.md) |
 | wrong answer | [A restored or wiped sender's messages were shown out of order, with every holder in reach](bug-a-restored-sender-wrote-before-it-had-its-old-messages.md) |
 | wrong answer | [A restored sender made a cycle, and its messages never entered an inbox again](bug-a-leftover-followed-its-own-successor.md) |
 | wrong answer | [A restored sender was shown out of order, when its one holder had just been removed](bug-own-message-held-by-the-just-removed.md) |
 | wrong answer | [A retry key was forgotten with a lost disk or an expiry, and the message went out twice](bug-a-retry-key-was-forgotten.md) |
+| wrong answer | [A revoked device handed on a message that was then shown out of order](bug-a-revoked-device-handed-on-a-message-out-of-order.md) |
 | wrong answer | [A roll call said that a replacement could never read an order which it had been shown](bug-a-roll-call-left-out-a-replacement.md) |
 | wrong answer | [A second replacement, or one that was wiped after a summary, had the wrong orders pinned](bug-a-second-replacement-had-the-wrong-pins.md) |
 | wrong answer | [A wiped sender did not follow a message that its only holder was withholding](bug-a-wiped-sender-missed-a-withheld-message.md) |
 | wrong answer | [A wiped sender's new messages did not follow the old ones that it had got back behind a gap](bug-a-sender-did-not-follow-its-own-messages-behind-a-gap.md) |
+| wrong answer | [After a restore, a new name, time to keep or choice of admins lost to the user's older one](bug-an-old-choice-beat-a-new-one.md) |
 | wrong answer | [After a second revocation, a member who had been away removed rightful guests](bug-a-second-revocation-put-out-rightful-guests.md) |
 | wrong answer | [After two people had deleted a group and come back, nothing that one wrote entered the other's inbox](bug-a-deleted-message-was-waited-for.md) |
+| wrong answer | [An admin who invited a refused guest was put out by a removal that it had refused](bug-a-refused-guest-put-out-the-admin.md) |
+| wrong answer | [An honest former member's messages were marked, if their device had been started over 16 times](bug-a-removal-spoke-for-sixteen-random-runs.md) |
 | wrong answer | [An honest member behind a thin link was taken for a liar, and messages were shown out of order](bug-a-slow-holder-was-taken-for-a-liar.md) |
 | wrong answer | [An honest member was reported to have tried to remove someone](bug-removal-replayed-from-another-group.md) |
 | wrong answer | [An honest member's messages were marked as possibly a thief's](bug-an-honest-member-was-marked.md) |
@@ -211,8 +242,10 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | wrong answer | [During a schism, nodes removed people whom no person asked them to](bug-a-schism-removes-people-unasked.md) |
 | wrong answer | [Four small untruths in the clients](bug-four-small-untruths-in-the-clients.md) |
 | wrong answer | [Giving up an expired message kept earlier ones, which were there, out of the inbox](bug-a-later-gap-hid-earlier-messages.md) |
+| wrong answer | [In an old group, a wiped member marked all messages of someone who had left long ago, and had no name for them](bug-a-wiped-member-marked-an-old-leaver.md) |
 | wrong answer | [Nobody was told of a store that was set aside](bug-nobody-was-told-of-a-store-set-aside.md) |
 | wrong answer | [Old messages lost their sender's name](bug-old-messages-lost-their-senders-name.md) |
+| wrong answer | [Seven more small untruths in the clients](bug-seven-more-untruths-in-the-clients.md) |
 | wrong answer | [Someone who had left was put back for good, and a new name was lost, if admins were chosen meanwhile](bug-a-leave-was-undone-by-admins.md) |
 | wrong answer | [The 17th message that waited for one predecessor stayed *ahead*](bug-the-17th-follower-stayed-ahead.md) |
 | wrong answer | [The API's document gave a number too small a format, and its fuzzer failed now and then](bug-api-document-gave-too-small-a-format.md) |
@@ -221,10 +254,14 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | wrong answer | [The page did not notice a paused node, and what was sent vanished from it](bug-the-page-missed-a-paused-node.md) |
 | wrong answer | [The page failed in silence](bug-page-failed-in-silence.md) |
 | wrong answer | [The page on the API said things that were not so](bug-api-page-said-untrue-things.md) |
+| wrong answer | [Those who joined a side as it fell stayed in it for good, and their rosters and words were wrong](bug-a-removal-was-applied-and-still-listed.md) |
 | wrong answer | [Those who were out kept a ledger that nobody went by, and said untrue things of their updates](bug-those-who-were-out-kept-a-dead-ledger.md) |
 | wrong answer | [Turning expiry off left a sender *ahead* for ever](bug-turning-expiry-off-left-a-sender-ahead.md) |
 | wrong answer | [Two messages of one run were shown out of order](bug-a-chain-dropped-its-own-end.md) |
+| wrong answer | [Two who had been removed made a third side of their stale ledgers](bug-two-who-were-out-made-a-third-side.md) |
+| wrong answer | [What arrived behind a dialog was marked read](bug-what-arrived-behind-a-dialog-was-read.md) |
 | wrong answer | [With admins, members stayed in different epochs for good, and all said "member"](bug-members-stayed-apart-with-admins.md) |
+| wrong answer | [`tidewater read` never took back its word that a message was not sent](bug-read-never-took-back-not-sent.md) |
 | wrong answer and loss | [A failed read was answered as the truth, and took messages out of the app for good](bug-failed-read-was-answered-as-the-truth.md) |
 | hang | [A card named the router only for a moment](bug-a-card-forgot-the-router.md) |
 | hang | [A group of three that lost a member refused every send after 23 hours](bug-a-dead-member-fills-the-outbox.md) |
@@ -258,10 +295,15 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | lateness | [A restarted node held back a removal for old messages](bug-removal-waits-for-old-messages.md) |
 | lateness | [A stranger held up the backlog of a node's real groups](bug-stranger-put-its-keys-first.md) |
 | lateness | [A wiped member waited for a knock that came once in many seconds](bug-wiped-member-waits-for-a-knock.md) |
+| lateness | [The fetch of a ledger's past waited for keys that only it could settle](bug-the-past-waited-for-the-keys-that-waited-for-it.md) |
 | lateness | [When a jammer stopped, each member of a large group passed every message to every other](bug-a-flood-follows-a-jammer.md) |
-| other | [On a revoked device, `status` and `doctor` did not say so](bug-a-revoked-device-did-not-say-so.md) |
+| other | [A replacement ended a direct conversation](bug-a-replacement-ended-a-direct-conversation.md) |
+| other | [An officer who is in no group is none after a lost disk](bug-a-wiped-officer-in-no-group-is-none.md) |
+| other | [An urgent message did not ring if it came before the page had found its place in a new log](bug-an-urgent-message-did-not-ring-after-a-lost-disk.md) |
+| other | [The check of the promises took a commit by the clock for unrest](bug-the-check-took-a-timed-commit-for-unrest.md) |
 | other | [The replacement of an unconfirmed replacement was not offered](bug-a-second-replacement-was-not-offered.md) |
 | other | [`provision` left people out after an open quotation mark](bug-an-open-quotation-mark-hid-people.md) |
+| other | [`provision` still left people out after a quotation mark](bug-a-quotation-mark-still-hid-people.md) |
 | wrong answer, of a test | [A browser test failed now and then, because it raced with a commit](bug-a-browser-test-raced-with-a-commit.md) |
 | wrong answer, of a test | [A browser test now and then found English on a Spanish screen](bug-english-on-a-spanish-screen.md) |
 | wrong answer, of a test | [A test of the drill failed now and then, because its port was taken](bug-a-test-lost-its-port.md) |
@@ -272,6 +314,8 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | wrong answer, of the checker | [The verdict called a true word untrue, when its starter was back in the group within the same sync](bug-verdict-misread-a-word-beside-a-return.md) |
 | wrong answer, of the checker | [The verdict excused a node that had lost its disk whenever its witness was out of reach](bug-verdict-excused-a-lost-disk.md) |
 | wrong answer, of the checker | [The verdict held a sender to a removal that its user had withdrawn](bug-verdict-missed-a-withdrawal.md) |
+| wrong answer, of the checker | [The verdict held one side of a split to the seats of the other](bug-verdict-counted-seats-across-a-split.md) |
+| wrong answer, of the checker | [The verdict missed a removal on a side that had only later joiners left](bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md) |
 | wrong answer, of the checker | [The verdict took a new removal for one that had fallen](bug-verdict-took-a-new-removal-for-the-old.md) |
 
 ### No fix is possible

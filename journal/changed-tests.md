@@ -518,6 +518,7 @@ A second reader, who wrote none of them, read each old test and rule that was ch
 
 **Not as strict, and open.** Two known issues in `jams.rs` were changed so that they would go on failing, and a test that is expected to fail shows less the more it demands.
 That of short queues has another limit, so no test holds its half minute, though that is still missed on about one seed in ten. That of thin and lossy radios has its old seeds last, where an earlier failure hides them.
+Since that reading both old forms are back as ordinary tests, with their seeds and limits, and pass.
 
 **As strict.** The known issues that lost their marks have the same seeds, workloads and limits. The one of long splits passes on seed 104 because the verdict changed, and not the nodes.
 The tests of an epoch's age, of requests, of the bot and of the link demand as much of the new behaviour as they did of the old. A link with the token is still printed, but only at a port that nobody else can take.
