@@ -16,6 +16,7 @@ cargo build --release -p tidewater && python3 outside/promises/check.py --profil
 | [276687e2](#276687e2) | 501 | 24 | 23 | 1, by the judge's own error | 0 |
 | [17a904a6](#17a904a6) | 601 | 24 | 20 | 2 | 2 |
 | [53993a9f](#53993a9f) | 701 | 24 | 20 | 3, one by the judge's own error | 1 |
+| [03c35f61](#03c35f61) | 801 | 24 | 22 | 2 | 0 |
 
 ## cd740aa
 
@@ -182,5 +183,26 @@ For some minutes the cores were not fully available: one sample had 12 to 56% of
 | offered ahead, and then shown in turn | 12,833 |
 | the reader's key was revoked; a revoked key was given what its thief's puppet held | 558; 4 |
 | out of order, when no disk held the earlier message. These are the readers of one in `dense`, which waited unsealed in a backup while its sender wrote on another disk. They were given it as `late` | 4 |
+| sealed for someone removed; out of order: after the user had passed over all who knew. That took 8 steps | 4; 8 |
+| everyone in the group was out | 1 |
+
+## 03c35f61
+
+Every profile ran once, on seed 801, in 14 minutes on ten cores. They had 22,243 messages, 10,376 updates, 873 kills, 253 restores and 180 wipes.
+No run was unusable, and none was repeated. No promise about loss, secrecy or order broke, beyond the excuses below.
+
+| profile | result | what broke |
+|---|---|---|
+| `harsh` | **broke** 7 | At 25% loss, after a one-way split, a group of 38 agreed after 10.9 s. The last winning commit came 4.6 s after the heal, and all but one had it by 7.0 s. That one stayed in an epoch from the split, though it was running. Nodes waited at most 0.4 s for cores. It looks like the [known issue](../README.md#known-issues) of very lossy channels, and was not traced further |
+| `dense` | **broke** 7 | A group of seven [ended as two](bug-a-long-split-ends-in-a-schism.md), of 4 and 3. **That split lasted only 8.6 s**, so it does not take a long one. Users asked for eight removals in it, and each of the two groups lists all of the other as removed. All seven said `schism` within 3.1 s of the heal |
+| `thin` | held | This seed drew 1,000 kbit/s and a queue of 2 s. So it says nothing of the jam at 256 |
+| `catch-up` | held | Narrowly: the slowest catch-up took 9.3 s of the ten, where the last pass had 4.0 s. Nodes hardly waited for cores in its heals. That was not traced |
+| `schism` | held | One node reported a schism, and no group ended as two. The slowest agreement took 4.0 s |
+| `small`, `large`, `storm`, `late`, `restore`, `restore-large`, `pass-over`, `order`, `split`, `single`, `thread`, `absence`, `turnover`, `stale`, `leave`, `crash`, `disk`, `expiry`, `revocation` | held | The slowest agreement took 7.7 s, in `storm`, where nodes waited up to 4.8 s for cores in a heal |
+
+| excused | times |
+|---|---|
+| offered ahead, and then shown in turn | 9,706 |
+| the reader's key was revoked | 533 |
 | sealed for someone removed; out of order: after the user had passed over all who knew. That took 8 steps | 4; 8 |
 | everyone in the group was out | 1 |
