@@ -82,6 +82,7 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | security | [A deleted group still gave its messages as events](bug-a-deleted-group-gave-its-events.md) |
 | wrong answer | [An invitation was called applied, though its guest had had that seat and left](bug-an-invitation-was-for-a-seat-that-had-ended.md) |
 | lateness | [After a long split, a side lists people who are not in its epoch until a user removes them](bug-a-side-lists-people-who-are-not-in-its-epoch.md) |
+| lateness | [After a storm of updates, a removal by someone who took part reached nobody for over a minute](bug-a-removal-waited-behind-a-storm.md) |
 | lateness | [On a very lossy link, a joiner entered its epoch seconds after all the others](bug-a-joiner-on-a-lossy-link-enters-late.md) |
 | other | [A member who was wiped after a theft is not offered its victims, nor some replacements](bug-a-wiped-member-is-offered-nobody.md) |
 | wrong answer, of the checker | [The verdict calls a group calm in the middle of a split](bug-verdict-calls-a-split-group-calm.md) |

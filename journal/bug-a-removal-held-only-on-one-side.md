@@ -33,4 +33,4 @@ An update and a commit on the other side for each such removal. Someone who was 
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester restarted a member who had been told who is with the other side, and removed that person at once. The names are not on the disk, so the removal was carried over. That came with the fix, and is open: `camps::known_issue_nor_is_it_just_after_a_restart`.

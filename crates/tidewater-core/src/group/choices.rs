@@ -92,11 +92,13 @@ fn holds(book: &Book, action: &Action) -> bool {
     }
 }
 
-/// Whether what holds instead is this node's own choice, and nobody has chosen in knowledge of this one.
+/// Whether what holds instead is a choice of this node's own that this one had not seen, and nobody has
+/// chosen in knowledge of this one.
 fn has_lost_to_own(book: &Book, me: PersonId, id: UpdateId, action: &Action) -> bool {
     let rivals = || book.updates().filter(|it| is_same_kind(&it.action, action) && it.id() != id);
     !book.has_counted(id)
-        && rivals().any(|it| it.author == me && holds(book, &it.action))
+        && rivals()
+            .any(|it| it.author == me && holds(book, &it.action) && !book.follows(id, it.id()))
         && !rivals().any(|it| book.follows(it.id(), id))
 }
 

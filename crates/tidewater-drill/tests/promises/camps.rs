@@ -187,6 +187,18 @@ fn a_removal_of_someone_who_is_named_as_with_the_other_side_is_not_carried_there
 }
 
 #[test]
+#[should_panic(expected = "it was carried over")]
+fn known_issue_nor_is_it_just_after_a_restart() {
+    let (mut mesh, group) = listed_on_both_sides();
+    mesh.heal();
+    mesh.wait_for(secs(10), |mesh| parted(mesh, 3, group).contains(2));
+    mesh.restart(3, NodeFault::Kill);
+    mesh.remove(3, group, 2);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.roster(0, group), NodeSet::from([0, 2, 3]), "it was carried over");
+}
+
+#[test]
 fn nor_is_one_of_someone_who_has_been_invited_again() {
     let (mut mesh, group) = listed_on_both_sides();
     mesh.remove(3, group, 2);

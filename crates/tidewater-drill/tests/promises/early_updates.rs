@@ -365,3 +365,19 @@ fn a_removal_and_then_an_invitation_leave_someone_in_whom_a_lost_life_had_remove
     mesh.inflict(2, NodeFault::Start);
     mesh.converge(group, 0..4);
 }
+
+#[test]
+fn even_if_that_is_what_this_node_had_once_chosen() {
+    let (mut mesh, group) = settled(4, 4);
+    choose(&mut mesh, 0, group, NEW);
+    choose(&mut mesh, 0, group, ("first", Some(3600), 4));
+    mesh.run_for(secs(5));
+    mesh.partition([0..1, 1..4]);
+    mesh.restart(0, NodeFault::Kill);
+    choose(&mut mesh, 0, group, OLD);
+    mesh.run_for(secs(20));
+    (0..2).for_each(|_| choose(&mut mesh, 1, group, NEW));
+    mesh.heal();
+    mesh.run_for(secs(20));
+    assert!(all_have(&mesh, group, NEW));
+}
