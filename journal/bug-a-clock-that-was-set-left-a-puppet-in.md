@@ -43,3 +43,4 @@ With every clock put forward it still takes a tap: `known_issue_a_puppet_goes_al
 A tester broke it on real processes: if the members with right clocks restart between the theft and the revocation, they no longer count as having been there, and the guest stays. Without that restart it held.
 What that tester found has [a file of its own](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md). Nobody else has tried the suspects yet.
 In 1,000 new simulated thefts, with clocks, enrolment, admins, restarts and late notices drawn at random, the puppet went, and read nothing that was written 25 s after the notice. No test repeats those.
+With the question to the users, a tester tried a suspect who is the only admin, a later member, and restarts, on real processes. It held in 3 runs.

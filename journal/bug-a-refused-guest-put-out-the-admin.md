@@ -25,3 +25,4 @@ Someone whom both sides of such a split have invited no longer brings in what th
 ## Attempts to break it
 
 A first version also barred members from before the admins whom the other side had invited again. In 1 of 500 seeds of `churn --split --admins` that left a deadlock, between whose sides a guest went to and fro without end.
+A tester tried both orders on real processes, one with a restart. It held.

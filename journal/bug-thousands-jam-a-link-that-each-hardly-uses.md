@@ -64,4 +64,4 @@ A member behind such a link who has lost its disk is found later, if nobody besi
 
 ## Attempts to break it
 
-None yet.
+A tester tried only eight real processes, on two subnets 1.5 s apart and with a cut. In two runs they agreed within a second. No crowd has been run on real processes with this fix.

@@ -28,4 +28,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A tester ran its case once on real processes, with a restart. It held.
