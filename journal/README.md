@@ -298,6 +298,7 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | lateness | [A wiped member waited for a knock that came once in many seconds](bug-wiped-member-waits-for-a-knock.md) |
 | lateness | [The fetch of a ledger's past waited for keys that only it could settle](bug-the-past-waited-for-the-keys-that-waited-for-it.md) |
 | lateness | [When a jammer stopped, each member of a large group passed every message to every other](bug-a-flood-follows-a-jammer.md) |
+| other | [A browser test failed now and then, because the fault that it set never happened](bug-a-test-lost-its-hold-on-the-page.md) |
 | other | [A replacement ended a direct conversation](bug-a-replacement-ended-a-direct-conversation.md) |
 | other | [An officer who is in no group is none after a lost disk](bug-a-wiped-officer-in-no-group-is-none.md) |
 | other | [An urgent message did not ring if it came before the page had found its place in a new log](bug-an-urgent-message-did-not-ring-after-a-lost-disk.md) |

@@ -528,3 +528,5 @@ as [its account](bug-verdict-counted-seats-across-a-split.md) says it must. Eith
 
 **Not listed, and harmless.** The unit tests of epochs and of wear lost an argument. Helpers in `missed_removals.rs` and `lost_devices.rs` take more, and the old cases pass what they had. The fuzzer has the new frame, talks and kind of witness.
 The rule for the other side of a schism also holds for an applied removal. The test of a low port in `ticket.rs` now asks only the rule, and no longer for a ticket.
+
+After that reading, and so with no second reader, the browser tests that tamper with requests in `trouble`, `restart` and `screens` [lost the service worker](bug-a-test-lost-its-hold-on-the-page.md). Nothing else in them has changed.

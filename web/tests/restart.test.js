@@ -37,7 +37,7 @@ test("the page outlives its node, and nothing written meanwhile is lost", async 
 test("a message whose answer was lost is not sent twice", async (t) => {
   const { nodes, openAt } = await cast(t, "Base", "Medic 2");
   await nodes[0].found("North sector", [nodes[1]]);
-  const base = await openAt(nodes[0], "North sector");
+  const base = await openAt(nodes[0], "North sector", { serviceWorkers: "block" });
   const loseAnswer = (route) => route.fetch().then(() => route.abort());
   await base.page.route("**/messages", loseAnswer, { times: 1 });
   await base.say("Once");

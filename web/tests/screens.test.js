@@ -194,7 +194,7 @@ for (const [viewport, code] of ROUNDS) {
 test("a name's tag is not taken for English, and a word beside it is", async (t) => {
   const { nodes, open } = await beside(t, 2);
   const group = await nodes[0].found("River at", [nodes[1]]);
-  const medic = await open(nodes[1], { locale: "es" });
+  const medic = await open(nodes[1], { locale: "es", serviceWorkers: "block" });
   const json = { people: {}, groups: { [group]: "7THE" } };
   await medic.page.route("**/v1/lookalikes", (route) => route.fulfill({ json }));
   await nodes[0].api("PUT", `/groups/${group}/name`, { name: "Ferry at" });
