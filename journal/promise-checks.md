@@ -17,6 +17,7 @@ cargo build --release -p tidewater && python3 outside/promises/check.py --profil
 | [17a904a6](#17a904a6) | 601 | 24 | 20 | 2 | 2 |
 | [53993a9f](#53993a9f) | 701 | 24 | 20 | 3, one by the judge's own error | 1 |
 | [03c35f61](#03c35f61) | 801 | 24 | 22 | 2 | 0 |
+| [3e502de3](#3e502de3) | 901 | 24 | 22 | 2 | 0 |
 
 ## cd740aa
 
@@ -204,5 +205,27 @@ No run was unusable, and none was repeated. No promise about loss, secrecy or or
 |---|---|
 | offered ahead, and then shown in turn | 9,706 |
 | the reader's key was revoked | 533 |
+| sealed for someone removed; out of order: after the user had passed over all who knew. That took 8 steps | 4; 8 |
+| everyone in the group was out | 1 |
+
+## 3e502de3
+
+Every profile ran once, on seed 901, in 14 minutes on ten cores. They had 21,758 messages, 8,941 updates, 840 kills, 215 restores and 179 wipes.
+No run was unusable, and none was repeated. No promise about the loss, secrecy or order of messages broke, beyond the excuses below. Each finding is the system's, not the judge's.
+
+| profile | result | what broke |
+|---|---|---|
+| `schism` | **broke** 15 | `settled_removal_lost` once, after a split of 114 s at 3 updates a second. Node 11 removed node 1, was told that it was settled, and was then restored. After the heal node 1 is a member on node 11's side, by an earlier invitation from across the split. **Nobody was given `removal_fell` or `removal_missed` for it.** Of the 28 others in that epoch, 16 had a question about node 1, among them all who had logged the removal. The other 12 had none. The cause was not traced |
+| | **broke** 7 and 14 | The same group [ended as two](bug-a-long-split-ends-in-a-schism.md), of 29 and 6, and both said `schism`. The larger still lists three of the smaller. That gave `schism`, `never_agreed`, and `agreed_late` twice. Three removals and a join by one of those three are called applied, and do not hold in the larger: `untrue_word` four times. These are [known issues](../README.md#known-issues) |
+| | **broke** 7 | The run's other group agreed 20.1 s after the heal. Its last epoch was made by 4.7 s, but members were still learning that they were out. Nodes waited up to 7.0 s for cores in a heal. That was not traced further |
+| `harsh` | **broke** 7 | At 25% loss, with no split, eight updates at once took a group of 38 11.9 s to agree on. The last winning commit came after 6.6 s, and took 5.4 s to reach everyone. Nodes waited at most 0.3 s for cores. It looks like the [known issue](../README.md#known-issues) of very lossy channels |
+| `thin` | held | The slowest agreement took 8.6 s. This seed drew 512 kbit/s and a queue of 0.2 s. So it says nothing of the jam at 256 |
+| `catch-up` | held | The slowest catch-up took 5.8 s, where the last pass had 9.3 s |
+| `small`, `large`, `storm`, `late`, `restore`, `restore-large`, `pass-over`, `order`, `split`, `dense`, `single`, `thread`, `absence`, `turnover`, `stale`, `leave`, `crash`, `disk`, `expiry`, `revocation` | held | The slowest agreement took 7.1 s, in `storm`, where nodes waited up to 3.7 s for cores in a heal |
+
+| excused | times |
+|---|---|
+| offered ahead, and then shown in turn | 10,910 |
+| the reader's key was revoked | 596 |
 | sealed for someone removed; out of order: after the user had passed over all who knew. That took 8 steps | 4; 8 |
 | everyone in the group was out | 1 |
