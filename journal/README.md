@@ -80,6 +80,7 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | kind | bug |
 |---|---|
 | security | [A deleted group still gave its messages as events](bug-a-deleted-group-gave-its-events.md) |
+| security | [In a schism, a settled removal fell after its starter's restore, and not every member was asked](bug-a-settled-removal-fell-in-a-schism.md) |
 | wrong answer | [An invitation was called applied, though its guest had had that seat and left](bug-an-invitation-was-for-a-seat-that-had-ended.md) |
 | lateness | [After a long split, a side lists people who are not in its epoch until a user removes them](bug-a-side-lists-people-who-are-not-in-its-epoch.md) |
 | lateness | [After a storm of updates, a removal by someone who took part reached nobody for over a minute](bug-a-removal-waited-behind-a-storm.md) |
