@@ -24,4 +24,5 @@ A bot's groups have to be accepted, unless a colleague made the invitation.
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester pinged the bot 60 times from a stranger or from someone who was blocked, also in a deleted group, after a restore and between kills. It never answered, and it answered 10 of 10 in an accepted group.
+All 2,554 sends that raced the blocked person's invitations were refused.

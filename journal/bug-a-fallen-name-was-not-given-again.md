@@ -24,4 +24,4 @@ One pass over the ledger in memory for each change.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again on real processes, twice. All four nodes showed the replacement named and verified, also after its restart, and after a wipe it still had its organisation.

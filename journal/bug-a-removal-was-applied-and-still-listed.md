@@ -38,4 +38,5 @@ A dropped branch is read whole for each page of 64 KB, on the asker's ration of 
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester let two guests join a side as it fell, after 250 or 1,500 updates, with and without kills. In 5 runs of 5 they knew within a second of the heal that they were out.
+In 7 more the one node that had their past was off or wiped, and they kept their old roster. In 6 of those they reported a schism, and in one they had not after 40 s. They were out as soon as that node was started again, in 3 of 3.

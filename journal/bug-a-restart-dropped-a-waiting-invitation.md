@@ -24,4 +24,5 @@ None.
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester tried 12 sequences of removals, invitations and kills on a node that had started out of reach. In 10 the user's last word held.
+In the other two the invitation was called already done, as is meant: the folder had been copied, or another member had removed the person too.

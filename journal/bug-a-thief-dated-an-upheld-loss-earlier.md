@@ -28,4 +28,5 @@ A ruling that was signed earlier keeps its meaning, and so this hole, until the 
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester had the thief date the upheld loss earlier, before and after the ruling, in 5 runs. Where all members had the ruling first the guest stayed, also after a kill and a wipe.
+In the 3 runs in which some had the thief's notice first, the guest was put out, was offered back once they had the ruling, and then stayed.

@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester had 55 such messages in 6 runs, with expiry, with kills, with a new seat, and with one holder back before the other. All were called saved, none was shown twice, and a retry key gave the same ID.

@@ -24,4 +24,4 @@ What was pinned before the page was opened, and still is, rings then too.
 
 ## Attempts to break it
 
-None yet.
+A tester wiped a real node under an open page, and kept the page offline until the node had caught up. An urgent message and an order each rang once. Nothing rang with no message, or for a stranger's urgent request: 4 runs in all.

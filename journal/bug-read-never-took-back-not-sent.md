@@ -24,4 +24,4 @@ Such a `read --after` reads the earlier log once.
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester had 55 such messages in 6 runs, some with kills in between. `read` took back its word once for each, and so did `read --after`.

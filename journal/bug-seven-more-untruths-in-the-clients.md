@@ -43,4 +43,5 @@ The last in `web/tests/organisation.test.js` (1, 2), `roll_calls::those_whom_an_
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester removed and revoked people whom an order named, who stayed awaited after a kill and a wipe of its sender, and `read --follow` gave each of three new names (2 runs). All 3,544 grid references, most of them at the 180th meridian, could be typed back in.
+Five wrong shapes for `keep` were refused, though an array is still taken for a `position`. The first, third and fifth were not tried.

@@ -25,4 +25,4 @@ Such a past can share the air with keys.
 
 ## Attempts to break it
 
-None yet.
+On real processes, guests of a fallen side had its past of 250 or 1,500 updates within a second of the heal, in 5 runs of 5 by a tester. The links were clean, so a giver that has to yield was not tried.

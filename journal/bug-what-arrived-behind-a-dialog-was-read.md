@@ -24,4 +24,4 @@ On a large screen, what can be read beside a dialog stays unread until that is c
 
 ## Attempts to break it
 
-None yet.
+On a phone's screen a tester sent 31 messages behind a dialog or the members' panel, in 4 runs, once with an urgent one and once with the phone turned. All 31 stayed unread until it was closed, and 22 to 28 after that.
