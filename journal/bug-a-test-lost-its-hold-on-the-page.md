@@ -24,4 +24,5 @@ That test's first steps then passed in 120 runs of 120, on a machine at least as
 
 ## Attempts to break it
 
-None yet.
+A second reader read the worker and the tests, and found them as strict. The worker answers only for the app's own files, and never for the API. The page needs it only to notify and to look for an upgrade,
+and waits for neither. None of these tests may notify, and `phone.test.js` has that, and a node that is out of reach, with the worker. Why the driver missed the requests was not traced.

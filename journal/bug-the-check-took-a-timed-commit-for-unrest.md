@@ -12,7 +12,7 @@ A group whose messages expire commits by the clock, and the judge counts each su
 
 ## Fix
 
-In such a group, a commit after the end is left out.
+In such a group, a commit after the end is left out. But one that comes 3 to 10 s after another is not by the clock, whose spans are 30 s at least. It counts as unrest, and as no cause.
 
 ## Cost
 
@@ -20,8 +20,9 @@ None.
 
 ## Tests
 
-The check's self-test has that record with expiry, which must pass, and without, which must not.
+The check's self-test has that record with expiry, which must pass, and without, which must not. With expiry it also has a commit every 22 s, which must pass, and three kinds of unrest.
 
 ## Attempts to break it
 
-None yet.
+A second reader forged unrest in such a group. A commit every second after the end was caught, and so was one every 8 s across it. One every second for the last 100 s was not, and had not been before the fix,
+since each was taken for its own cause. That is mended, and the record of seed 701 still passes.

@@ -25,4 +25,6 @@ The verdict's `removal::a_copy_that_was_never_reported_is_rightly_open_to_someon
 
 ## Attempts to break it
 
-None yet.
+A second reader wrote two leaks: a copy under an epoch that lacks the person, and one for someone who had joined again and been removed once more. Both are caught
+(`removal::it_is_not_if_its_epoch_lacks_them_or_they_had_been_removed_once_more`). If the life that took the call has reported a sealing, the verdict goes by that time and not by the call's.
+It can't know when an unreported copy was sealed, so it does not hold that against a removal which came later than either.

@@ -18,7 +18,9 @@ Two smaller random splits were traced too. In both, a former member had been inv
 
 ## Fix
 
-None yet. The list of someone who is dropped should count only for those in their reach. That makes the verdict accept more, so someone else has to check it first.
+One was tried, and not kept: the list of someone who is dropped counted only for those in their reach. That ended the false alarm, but it also let a real fault pass.
+A member lists a wiped one who is in its reach, and leaves it without an epoch for 30 s. If only someone beyond the split lists that member, it was dropped too, and nobody was left to differ from.
+FORMAT.md counts such a member, since another lists it. So a cure has to keep it, or change that definition.
 
 ## Cost
 
@@ -27,7 +29,8 @@ None.
 ## Tests
 
 The verdict's `calm::known_issue_a_guest_who_is_listed_only_beyond_a_split_is_not_late`.
+A cure must also pass `calm::a_member_who_is_listed_only_beyond_a_split_still_has_to_bring_in_those_whom_it_lists`, which that one failed.
 
 ## Attempts to break it
 
-None yet.
+A second reader broke the cure that was tried, with that story.

@@ -31,4 +31,5 @@ The verdict's `old_seats::a_seat_that_only_the_other_side_of_a_schism_has_given_
 
 ## Attempts to break it
 
-None yet.
+A second reader found that the verdict did not ask for that order: a fall that was reported after the removal excused it too. Now it must come first, as it does in a node's log
+(`old_seats::a_fall_that_comes_after_the_removal_of_an_old_seat_does_not_excuse_it`). The fall is still the starter's own word, like all that the verdict knows of a ledger.

@@ -20,7 +20,9 @@ The second was seen in the verdict, on the run's history. Of the first only a tr
 
 ## Fix
 
-None yet. Such a side should count whoever else is in reach. That makes the verdict accept more, so someone else has to check it first.
+One was tried, and not kept: such a side counted whoever else was in reach. That ended both false alarms, but it also let a lie pass.
+The only node that took a removal has itself been removed, has not heard, and has lost the others' addresses. Its old epoch then made *applied* true, though no member on either side of a schism had that removal,
+and the starter had been in their reach for ten seconds. A cure may count only a side that has a member.
 
 ## Cost
 
@@ -30,7 +32,8 @@ None.
 
 The verdict's `order::known_issue_a_removal_stays_applied_if_its_starter_and_its_side_have_new_addresses` and `order::known_issue_a_removal_stays_applied_if_its_starter_has_met_nobody_who_is_left_on_its_side`.
 The same story holds while all addresses are known: `order::a_removal_that_the_larger_side_of_a_schism_has_carried_out_is_applied`.
+A cure must also pass `order::a_removed_node_whose_address_is_lost_does_not_make_a_removal_true`, which that one failed.
 
 ## Attempts to break it
 
-None yet.
+A second reader broke the cure that was tried, with that story.

@@ -25,4 +25,5 @@ The verdict's `order::a_side_of_later_joiners_has_a_removal_only_if_one_who_took
 
 ## Attempts to break it
 
-None yet.
+A second reader wrote two lies. One whose author had dropped the removal before that commit was caught. One whose author had been wiped in between, and dropped the person by a removal of its own, passed.
+The author's disk must now still have the removal (`order::nor_has_it_if_that_one_had_dropped_the_removal_or_lost_it_with_its_disk`).

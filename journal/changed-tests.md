@@ -530,3 +530,18 @@ as [its account](bug-verdict-counted-seats-across-a-split.md) says it must. Eith
 The rule for the other side of a schism also holds for an applied removal. The test of a low port in `ticket.rs` now asks only the rule, and no longer for a ticket.
 
 After that reading, and so with no second reader, the browser tests that tamper with requests in `trouble`, `restart` and `screens` [lost the service worker](bug-a-test-lost-its-hold-on-the-page.md). Nothing else in them has changed.
+
+## A reading of the last changes to the checks
+
+Someone who wrote none of them tried each with forged histories. The browser tests were only read.
+
+| what | found |
+|---|---|
+| The browser tests without the service worker | [As strict](bug-a-test-lost-its-hold-on-the-page.md#attempts-to-break-it). |
+| The verdict, on a copy that no life reported | [As strict](bug-verdict-blamed-a-draft.md#attempts-to-break-it), for two more leaks. |
+| The verdict, on a side of later joiners | It believed an author who had [lost the removal with its disk](bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md#attempts-to-break-it). Mended. That rule's old test now shares its story with the new one, and demands the same. |
+| The verdict, on a removal of an old seat | The fall must now come before the removal, as [its account](bug-verdict-counted-seats-across-a-split.md) says. |
+| `never_settled` | With expiry it [missed unrest that stops by the end](bug-the-check-took-a-timed-commit-for-unrest.md#attempts-to-break-it). Mended, and the self-test has three such forgeries. |
+| Two cures for false alarms, [in a split](bug-verdict-calls-a-split-group-calm.md#fix) and [for want of an address](bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md#fix) | Each let a real fault pass, so neither was kept. Those faults are now tests. |
+
+The three mendings only accept less, and have had no second reader.

@@ -516,9 +516,12 @@ class Judge:
             flips = [t for life in seated for (g, _), seats in life.seats.items() if g == group for t, _ in seats]
             # A commit by the clock is its own cause, and there are marks only for those before the end. It does not come soon after another.
             commits = self.commits[group].values()
-            flips += [t for t in commits if group not in self.keeps or t - SLACK_S < self.end or any(3 < t - it < 10 for it in commits)]
-            last = max(t for t, why in marks[:-1] if why not in ("withdraw", "link"))
-            if max(flips, default=0) > max(self.end - 6, last + 5) and max(flips) > marks[-2][0] + 2:
+            hasty = {t for t in commits if any(3 < t - it < 10 for it in commits)}
+            flips += [t for t in commits if group not in self.keeps or t - SLACK_S < self.end or t in hasty]
+            uncaused = {(t - SLACK_S, "commit") for t in hasty}
+            causes = [mark for mark in marks[:-1] if mark not in uncaused]
+            last = max(t for t, why in causes if why not in ("withdraw", "link"))
+            if max(flips, default=0) > max(self.end - 6, last + 5) and max(flips) > causes[-1][0] + 2:
                 self.breaks("never_settled", group, f"seats or epochs still change {max(flips) - last:.0f} s after the last update or fault, at {self.at(last)}; "
                                                     f"{sum(t > last for t in self.commits[group].values())} commits have followed it")
             apply(self.end)

@@ -145,6 +145,14 @@ def commits_after_the_end(r):
         r.epoch(303, n, E3)
 
 
+def commits_every(r, step, first, last):
+    """In a group whose messages expire."""
+    keeps(r)
+    for height, t in enumerate(range(first, last + 1, step), 3):
+        for n in REST:
+            r.epoch(t, n, f"{height}:dd")
+
+
 def revokes(r, puppets=()):
     r.call(10, 0, "revoke", group=None, people=[3], puppets=list(puppets))
 
@@ -218,6 +226,13 @@ FORGERIES = {
     "heir_lacks_history": lambda r: r.call(50, 0, "confirm", people=[5], old=4),
 }
 
+# Commits that no clock calls for: the seconds between them, the first and the last. The run ends at 300.5.
+UNREST = {
+    "unrest after the end": (1, 301, 320),
+    "unrest up to the end": (1, 200, 300),
+    "slow unrest across the end": (8, 205, 301),
+}
+
 # What the user's step must not excuse, and whether the step itself is against the rule.
 BAD_PASSES = {
     "a holder is not passed over": ({"people": (1, 2)}, False),
@@ -259,6 +274,10 @@ def main():
             keeps(record)
         if ("never_settled" in record.verdict()["broken"]) == is_expiring:
             failures.append(f"a commit after the end is misjudged {'with' if is_expiring else 'without'} expiry")
+    for name, times in {"": (22, 81, 301), **UNREST}.items():
+        commits_every(record := Record(), *times)
+        if ("never_settled" in record.verdict()["broken"]) != bool(name):
+            failures.append(f"with expiry, {name or 'a commit in each span'} is misjudged")
     failures += faults_with_passes()
-    print(*failures or [f"The six controls pass, and all {len(FORGERIES) + 2 * len(BAD_PASSES) + 1} forgeries are caught."], sep="\n")
+    print(*failures or [f"The seven controls pass, and all {len(FORGERIES) + 2 * len(BAD_PASSES) + len(UNREST) + 1} forgeries are caught."], sep="\n")
     return 1 if failures else 0

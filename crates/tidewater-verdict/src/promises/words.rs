@@ -108,10 +108,11 @@ fn was_of_a_past_seat(
             && report.generation > generation
             && (update.started..word.said).contains(&report.said)
     });
-    let mut since_fall = own.skip_while(|report| report.state != SeatState::Overturned);
-    let is_asked_back = since_fall.any(|report| {
-        is_given_since(case, update, person, report)
-            && taken.is_some_and(|it| it.said < report.said)
+    let is_asked_back = taken.is_some_and(|taken| {
+        let (before, after): (Vec<&SeatReport>, _) =
+            own.partition(|report| report.said < taken.said);
+        before.iter().any(|report| report.state == SeatState::Overturned)
+            && after.iter().any(|report| is_given_since(case, update, person, report))
     });
     !is_asked_back
         && case.seats.generation(person, update.started.at) > generation
@@ -209,12 +210,13 @@ fn ends_listed(
 fn is_inherited(case: &Case, camp: &Camp, person: Node, taking: &SeatReport) -> bool {
     let epochs = &case.group.epochs;
     let lists = |id| epochs.get(id).is_some_and(|epoch| epoch.roster.lists(person));
-    let is_still_held = |until| {
-        !case.group.reports_on(person).iter().any(|report| {
-            report.reporter == taking.reporter
-                && report.state == SeatState::Standing
-                && (taking.said..until).contains(&report.said)
-        })
+    let is_still_held = |until: Moment| {
+        case.run.node(taking.reporter).last_disk_has((taking.life, taking.said.at), until.at)
+            && !case.group.reports_on(person).iter().any(|report| {
+                report.reporter == taking.reporter
+                    && report.state == SeatState::Standing
+                    && (taking.said..until).contains(&report.said)
+            })
     };
     epochs.branch(camp.epoch).filter_map(|id| epochs.get(id)).any(|epoch| {
         epoch.author == taking.reporter

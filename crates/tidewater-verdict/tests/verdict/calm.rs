@@ -268,3 +268,19 @@ fn known_issue_a_guest_who_is_listed_only_beyond_a_split_is_not_late() {
     }
     story.holds();
 }
+
+/// Node 0 lists node 1, which is in its reach and is left without an epoch. Only node 5 lists node 0.
+#[test]
+fn a_member_who_is_listed_only_beyond_a_split_still_has_to_bring_in_those_whom_it_lists() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[1, 2]);
+    story.tell(3, Happening::Standing(Standing::Out));
+    story.split(&[0, 1], &[2, 5]);
+    story.join(2, (5, 0), &[5]);
+    story.fault(Fault::Destroy(vec![2]));
+    story.wipe(1);
+    story.wait(30_000);
+    story.fault(Fault::Heal);
+    story.enter(&[0, 1], story.epoch(5));
+    story.breaks(LATE);
+}

@@ -310,3 +310,20 @@ fn a_removal_may_be_of_an_old_seat_if_the_new_one_has_fallen_since_the_call() {
         story.breaks(if has_fallen { &[] } else { &[Clause::UntrueWord] });
     }
 }
+
+#[test]
+fn a_fall_that_comes_after_the_removal_of_an_old_seat_does_not_excuse_it() {
+    let mut story = seated_again();
+    story.wait(10_000);
+    let removal = story.start(2, Command::Remove(3));
+    story.wait(100);
+    story.seat(&[2], (3, 0), SeatState::Removed, 2);
+    story.wait(100);
+    story.seat(&[2], (3, 1), SeatState::Overturned, 0);
+    let join = story.start(2, Command::Join(3));
+    story.seat(&[2], (3, 1), SeatState::Standing, 2);
+    let epoch = story.commit(2, &MEMBERS);
+    story.enter(&[0, 1, 3], epoch);
+    [removal, join].into_iter().for_each(|it| story.say(it, UpdateState::Applied));
+    story.breaks(&[Clause::UntrueWord]);
+}
