@@ -545,3 +545,5 @@ Someone who wrote none of them tried each with forged histories. The browser tes
 | Two cures for false alarms, [in a split](bug-verdict-calls-a-split-group-calm.md#fix) and [for want of an address](bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md#fix) | Each let a real fault pass, so neither was kept. Those faults are now tests. |
 
 The three mendings only accept less, and have had no second reader.
+
+That reader also wrote one change that accepts more: `sealed_for_removed_witness_away` no longer counts the holders of [a removal that was first made after the loss](bug-the-check-took-a-later-removal-for-a-lost-one.md). It has had no second reader.

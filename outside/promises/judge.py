@@ -657,6 +657,16 @@ class Judge:
         epochs = {x["ep"] for life, began in since.items() for t, _, g, kind, x, _ in life.events if kind == "epoch" and g == group and t >= began}
         return {epoch for epoch in epochs | {self.winners[group]["ep"]} if person not in self.rosters_of[group, epoch]}
 
+    def _was_ended_only_later(self, group, person, generation, life):
+        """Whether all that other nodes ever knew of that seat's end came of removals that were first made after this life began."""
+        ends = [(other, t, x["by"]) for other in self.all_lives for t, x in other.seats.get((group, person), ()) if x["st"] == "removed" and x["gen"] == generation]
+        earlier = {by for _, t, by in ends if t <= life.start} | {c["n"] for c in self.asked.get((group, "remove", person), ()) if c["t"] <= life.start and c["gen"] == generation}
+        starters = {by for other, _, by in ends if other.n != life.n}
+        without = self._epochs_without(group, person, generation)
+        is_carried_out = any(kind == "epoch" and g == group and t <= life.start and x["ep"] in without
+                             for other in self.all_lives if other.n != life.n for t, _, g, kind, x, _ in other.events)
+        return bool(starters) and not starters & earlier and not is_carried_out
+
     def removal(self):
         readers = defaultdict(list)
         for life in self.all_lives:
@@ -717,7 +727,7 @@ class Judge:
                                 self.breaks("sealed_for_removed_after_lost_disk", group, f"{what}, with {len(near)} witnesses running and linked")
                             elif witnesses and self.were_passed_over(witnesses, life, group, moment):
                                 self.excused["sealed for someone removed, when the user had passed over every witness"] += 1
-                            elif witnesses:
+                            elif witnesses and not self._was_ended_only_later(group, person, generation, life):
                                 self.breaks("sealed_for_removed_witness_away", group, f"{what}, with all {len(witnesses)} witnesses paused, down or cut off")
                             else:
                                 self.excused["sealed for someone whose removal no disk held"] += 1

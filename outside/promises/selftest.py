@@ -120,6 +120,26 @@ def forgets_removal(r):
     r.message(51, 0, "d", E1, ALL)
 
 
+def removed_again(r, asked=50.5, logged=50.6, holds_the_first=False, follows=False):
+    """Node 0 removes node 3, tells nobody, and is wiped. Out of its reach, node 1 removes node 3 too. Node 0 writes to node 3."""
+    r.call(45, 0, "remove", ["s"], people=[3], gen=0, key="s")
+    r.event(45.1, 0, "seat", p=3, gen=0, st="removed", by=0, undone=False)
+    r.epoch(45.2, 0, "3:dd", rem=[3])
+    if holds_the_first:
+        r.event(50.7, 2, "seat", p=3, gen=0, st="removed", by=0, undone=False)
+    if follows:
+        r.epoch(46, 2, "3:dd", rem=[3])
+    r.wipe(50, 0)
+    r.net(44, cut={"a": [0], "b": [1, 2, 3], "cut": True})
+    r.call(asked, 1, "remove", ["t"], people=[3], gen=0, key="t")
+    r.event(logged, 1, "seat", p=3, gen=0, st="removed", by=1, undone=False)
+    r.message(60, 0, "d", E2, [0, 3])
+    r.net(65)
+    for n in (0, 1, 2):
+        r.epoch(66, n, E3, rem=[] if follows and n == 2 else [3])
+        r.views[n].update(ep=E3, roster=[0, 1, 2], key="key of " + E3, members=[[m, 0] for m in (0, 1, 2)])
+
+
 def forgets_message(r):
     r.wipe(50, 0)
     r.message(51, 0, "d", E1, ALL)
@@ -233,6 +253,14 @@ UNREST = {
     "slow unrest across the end": (8, 205, 301),
 }
 
+# What a second removal of the seat must not excuse.
+NOT_ONLY_LATER = {
+    "it was made before the wipe": {"asked": 48, "logged": 48.1},
+    "it was asked for before the wipe": {"asked": 48},
+    "a member holds the first": {"holds_the_first": True},
+    "a member was in the epoch of the first": {"follows": True},
+}
+
 # What the user's step must not excuse, and whether the step itself is against the rule.
 BAD_PASSES = {
     "a holder is not passed over": ({"people": (1, 2)}, False),
@@ -278,6 +306,12 @@ def main():
         commits_every(record := Record(), *times)
         if ("never_settled" in record.verdict()["broken"]) != bool(name):
             failures.append(f"with expiry, {name or 'a commit in each span'} is misjudged")
+    for name, changes in {"": {}, **NOT_ONLY_LATER}.items():
+        removed_again(record := Record(), **changes)
+        report = record.verdict()
+        is_counted = "sealed for someone whose removal no disk held" in report["excused"]
+        if ("sealed_for_removed_witness_away" in report["broken"], is_counted) != (bool(name), not name):
+            failures.append(f"a second removal is misjudged when {name or 'it came after the wipe'}")
     failures += faults_with_passes()
-    print(*failures or [f"The seven controls pass, and all {len(FORGERIES) + 2 * len(BAD_PASSES) + len(UNREST) + 1} forgeries are caught."], sep="\n")
+    print(*failures or [f"The eight controls pass, and all {len(FORGERIES) + 2 * len(BAD_PASSES) + len(UNREST) + len(NOT_ONLY_LATER) + 1} forgeries are caught."], sep="\n")
     return 1 if failures else 0
