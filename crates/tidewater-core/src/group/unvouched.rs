@@ -1,8 +1,9 @@
 //! Fetched messages that are better had from a member.
 //!
 //! Nobody's word counts for their own messages, nor that of someone who is out. So what a leaver has
-//! written in time would be marked `after_removal` for good, if it were taken from whoever speaks first.
+//! written in time would be marked `after_removal`, if it were taken from whoever speaks first.
 //! It is left for a member to bring, but only for a while, since the peer may have the last copy.
+//! After that it is taken, and members are [asked for their word](crate::messages::appeals) as they come.
 
 use std::collections::BTreeMap;
 
@@ -12,11 +13,12 @@ use crate::{
     context::Context,
     epochs::keyring::Known,
     ids::PersonId,
-    messages::{Arrival, sealed::Sealed},
+    messages::{Arrival, sealed::Sealed, twins::Place},
     rations::Source,
     sync::Topic,
     time::Instant,
     tuning,
+    wire::Batch,
 };
 
 /// Those of one group.
@@ -88,4 +90,46 @@ impl Unvouched {
             }
         }
     }
+}
+
+/// Whether a member is to be asked about any marked message `after` a place. That is moved past the
+/// shelves which do not list them.
+pub fn has_more_to_ask(
+    cx: &Context,
+    common: &mut Common,
+    member: PersonId,
+    after: &mut Option<Place>,
+) -> bool {
+    if !common.seats(member) || !common.mail.inbox.appeals.awaits(member) {
+        return false;
+    }
+    if after.is_none() {
+        common.mail.inbox.appeals.on_begun(member);
+    }
+    while let Some(&last) = common.mail.inbox.appeals.page(&cx.records, *after).last() {
+        let shelf = common.mail.archive.shelf(&cx.records, last.0);
+        if shelf.is_some_and(|it| it.lists(&cx.records, &common.keys.keyring, member)) {
+            return true;
+        }
+        *after = Some(last);
+    }
+    common.mail.inbox.appeals.on_heard(&cx.records, member);
+    false
+}
+
+/// Takes in the answer about those `after` one place and `until` another. Says where to go on from.
+pub fn on_copies(
+    cx: &mut Context,
+    common: &mut Common,
+    peer: PersonId,
+    (after, until): (Option<Place>, Option<Place>),
+    batch: &Batch,
+) -> Option<Place> {
+    let page = common.mail.inbox.appeals.page(&cx.records, after);
+    if common.seats(peer) {
+        let Common { keys, mail, .. } = common;
+        mail.on_copies(&mut cx.records, cx.now, keys, (peer, &batch.messages));
+    }
+    let mut places = batch.messages.iter().rev().map(|it| it.envelope.place());
+    places.find(|it| batch.finished == 0 && page.contains(it)).or(until)
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{inbox::Desk, log};
+use super::{appeals, inbox::Desk, log};
 use crate::{
     epochs::{header::EpochTag, keyring::Known},
     ids::{GroupId, PersonId},
@@ -126,31 +126,42 @@ fn judge_all(desk: &mut Desk, sender: PersonId, list: &Key, may_clear: bool) -> 
         };
         desk.records.delete(&list.clone().and(cursor.to_be_bytes()));
         if may_clear {
-            judge(desk.records, &desk.keys.book, (sender, generation), cursor);
+            judge(desk.records, &desk.keys.book, (sender, generation), (false, &[]), cursor);
         }
     }
     false
 }
 
-/// Tells the client if the mark is off. The first event keeps it, since the log reads the same every time.
-fn judge(
+/// Tells the client if the mark is off, and says so. The first event keeps it, since the log reads the same
+/// every time. `word` is whether a member says that it was in time, and its readers.
+pub(super) fn judge(
     records: &mut Records,
     book: &Book,
     (sender, generation): (PersonId, u32),
+    word: (bool, &[PersonId]),
     cursor: u64,
 ) -> Option<()> {
     let Logged::Message(pointer) = records.logged(cursor)? else { return None };
     let mut message = log::Reader::new(records).event(cursor)?.what.message()?.clone();
     message.after_removal =
-        book.is_after_removal(records, (sender, generation, pointer.number), (false, &[]));
-    if !message.after_removal {
-        let pointer = Pointer { marks: Some(Marks::of(&message)), ..pointer };
-        let told = Told::Cleared;
-        records.emit_as(book.group(), told.of(message), |_| {
-            Logged::Message(Pointer { told, ..pointer })
-        });
-    }
+        book.is_after_removal(records, (sender, generation, pointer.number), word);
+    (!message.after_removal).then_some(())?;
+    appeals::forget(records, book.group(), (message.epoch?.into(), pointer.sender, pointer.number));
+    let pointer = Pointer { marks: Some(Marks::of(&message)), ..pointer };
+    let told = Told::Cleared;
+    records
+        .emit_as(book.group(), told.of(message), |_| Logged::Message(Pointer { told, ..pointer }));
     Some(())
+}
+
+/// An event's mark has been taken off on other grounds.
+pub(super) fn forget(
+    records: &mut Records,
+    group: GroupId,
+    (sender, epoch): (PersonId, EpochTag),
+    cursor: u64,
+) {
+    records.delete(&cursors_key(group, sender, epoch).and(cursor.to_be_bytes()));
 }
 
 fn generation_of(ledger: &Ledger, person: PersonId) -> Option<u32> {

@@ -293,12 +293,53 @@ fn with_no_member_in_reach_they_are_taken_from_the_leaver() {
 }
 
 #[test]
-#[should_panic(expected = "members had them in time")]
-fn known_issue_what_came_from_the_leaver_is_cleared_once_a_member_is_in_reach() {
+fn what_came_from_the_leaver_is_cleared_once_a_member_is_in_reach() {
     let (mut mesh, group) = meet_only_the_leaver();
     [0, 2].into_iter().for_each(|member| mesh.inflict(member, NodeFault::Start));
     mesh.run_for(secs(120));
     assert_eq!(marked(&mesh, 3, group), [""; 0], "members had them in time");
+}
+
+#[test]
+fn so_are_many_long_ones_of_several_epochs_and_each_once_even_after_a_power_cut() {
+    let (mut mesh, group) = settled_on(Script::start(4), 4);
+    mesh.inflict(3, NodeFault::Kill);
+    for count in 0..400 {
+        save(&mut mesh, 1, group, &numbered(count, if count < 100 { 1000 } else { 10 }));
+        if count % 150 == 149 {
+            mesh.command(0, |node, now| node.refresh(now, group));
+        }
+    }
+    mesh.remove(1, group, 1);
+    mesh.run_for(secs(5));
+    [0, 2].into_iter().for_each(|member| mesh.inflict(member, NodeFault::Kill));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.wait_for(secs(600), |mesh| mesh.inbox(3, group).len() == 400);
+    assert_eq!(marked(&mesh, 3, group).len(), 400);
+    mesh.restart(3, NodeFault::PowerLoss);
+    [0, 2].into_iter().for_each(|member| mesh.inflict(member, NodeFault::Start));
+    mesh.run_for(secs(30));
+    let events = mesh.events(3, group);
+    let cleared = events.iter().filter(|it| matches!(it, Happening::Cleared(_))).count();
+    assert_eq!((cleared, marked(&mesh, 3, group).len()), (400, 0));
+
+    // Its own word is then as good as theirs.
+    (1..3).for_each(|node| mesh.inflict(node, NodeFault::Kill));
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.wait_for(secs(120), |mesh| mesh.inbox(0, group).len() == 400);
+    assert_eq!(marked(&mesh, 0, group), [""; 0]);
+}
+
+#[test]
+fn but_not_on_the_word_of_a_member_who_had_them_from_the_leaver_too() {
+    let (mut mesh, group) = meet_only_the_leaver();
+    mesh.restart(2, NodeFault::Wipe);
+    mesh.wait_for(secs(120), |mesh| mesh.inbox(2, group).len() == 30);
+    mesh.run_for(secs(120));
+    assert_eq!([2, 3].map(|reader| marked(&mesh, reader, group).len()), [30; 2]);
+    mesh.inflict(0, NodeFault::Start);
+    mesh.run_for(secs(120));
+    assert_eq!([2, 3].map(|reader| marked(&mesh, reader, group).len()), [0; 2]);
 }
 
 /// Node 1 writes, and is out and gone. Node 3 is wiped long afterwards.
