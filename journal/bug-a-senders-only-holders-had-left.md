@@ -17,9 +17,13 @@ A node in doubt also asks the former members whose seats ended after its last me
 One who is silent is given up like a member after a plain restart, since a saved message has a second holder. Two or more are named, and waited for until the user passes them over. Their answers raise no questions about removals.
 
 Where the sender goes on without the holder, the reader can now tell, if that holder's seat had ended: the old message is sealed for someone whose removal the new one's epoch has. It gives the old one as *late*.
+An image that nothing gives away may seal for the removed too, so the reader needs a second sign. Either the dates agree, or the new run's first message names one of the old run, which had then ended. That needs no clock.
 
 **Still open.** A wiped node looks for such people only in the four stretches before the ledger's summary, and there only for those who left or whom it had removed. Beyond that, and with a single holder who is away, the message is late and not in the inbox.
-The dates must agree too, so under a clock that was set back it is then [shown out of order](bug-order-when-no-holder-is-in-reach.md).
+If nothing of its run is known to the reader, and the clock was set back, it is [shown out of order](bug-order-when-no-holder-is-in-reach.md): the reader then has just what it would have from such an image, whose message is the newer.
+
+To wait for a single holder until the user passes it over was tried, and undone. It mended the case, but a restored node then sent nothing without a tap whenever one person whom it had lately removed was off,
+and `lost_disks::a_restored_sender_that_is_all_alone_seals_nothing_for_someone_whom_it_had_removed` missed its ten seconds. To wait so only for one who has left was not tried, and would leave the case of one who was removed.
 
 A leave could instead name the messages that its author holds. That would spare the tap in most cases, but needs a new format and up to 500 numbers in each leave.
 
@@ -30,8 +34,8 @@ After a lost disk, a former member who is gone costs up to 20 s, and two cost on
 ## Tests
 
 `former_holders::` has leavers, the removed, a summary that hides them, a deleted group, a single holder and the tap. All of those failed before. Two more show who is not waited for.
-What is left: `former_holders::known_issue_a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back`.
+`a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back` was the known issue. What is left: `former_holders::known_issue_nor_does_one_who_alone_has_a_whole_run`.
 
 ## Attempts to break it
 
-A tester ran the first case ten times on real processes, and 17 others on who is waited for. All went as is said here.
+A tester ran the first case ten times on real processes, and 17 others on who is waited for. All went as is said here. None yet on the sign that needs no clock.

@@ -105,10 +105,18 @@ fn so_does_one_who_has_deleted_the_group_and_is_back() {
 
 /// Only node 1 gets "first", which is therefore not saved, and leaves.
 fn lose_a_single_holder() -> (Script, GroupId) {
+    lose_a_single_holder_of(false)
+}
+
+fn lose_a_single_holder_of(a_whole_run: bool) -> (Script, GroupId) {
     let (mut mesh, group) = settled(5, 4);
     save(&mut mesh, 0, group, "zero");
     mesh.remove(2, group, 2);
     mesh.run_for(secs(5));
+    if a_whole_run {
+        mesh.restart(0, NodeFault::Kill);
+        mesh.run_for(secs(10));
+    }
     mesh.inflict(READER, NodeFault::Kill);
     mesh.send(0, group, "first");
     mesh.run_for(secs(2));
@@ -120,9 +128,19 @@ fn lose_a_single_holder() -> (Script, GroupId) {
 }
 
 #[test]
+fn a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back() {
+    let (mesh, group) = set_the_clock_back(lose_a_single_holder());
+    assert_eq!(mesh.inbox(READER, group), ["zero", "second"]);
+    assert_eq!(late(&mesh, READER, group), ["first"]);
+}
+
+#[test]
 #[should_panic(expected = "the order of sending")]
-fn known_issue_a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back() {
-    let (mut mesh, group) = lose_a_single_holder();
+fn known_issue_nor_does_one_who_alone_has_a_whole_run() {
+    set_the_clock_back(lose_a_single_holder_of(true));
+}
+
+fn set_the_clock_back((mut mesh, group): (Script, GroupId)) -> (Script, GroupId) {
     mesh.inflict(1, NodeFault::Kill);
     mesh.inflict(0, NodeFault::Clock(-3600.0));
     write_after(&mut mesh, group, NodeFault::Wipe);
@@ -130,6 +148,7 @@ fn known_issue_a_single_one_who_is_away_leaves_no_disorder_although_the_clock_wa
     mesh.inflict(1, NodeFault::Start);
     mesh.wait_for(secs(120), |it| ["first", "second"].iter().all(|t| has(it, READER, group, t)));
     assert_ne!(mesh.inbox(READER, group), ["zero", "second", "first"], "the order of sending");
+    (mesh, group)
 }
 
 #[test]
