@@ -14,16 +14,21 @@ A leave overturns the leaver's joins that it has not seen. It waited only four s
 
 After a lost disk a leave is signed when every member has answered or been passed over, as a message is sealed.
 
-**What is left.** A group that is declined is hidden, so nobody can be passed over in it, and to wait for all would keep its seat for good. One answer does there, and that member may not know of a guest.
+A group that is declined is hidden, so nobody can be passed over in it. At first one answer did there. Now its leave waits for all members too, for an hour of running time, and the group is not erased meanwhile unless its room is needed.
+A seat that was given only to this disk's card waits for one answer as before, since no earlier life has had it.
+
+**What is left.** After that hour one answer does, and that member may not know of a guest. No wait can mend that: a member who is away for longer looks like one who is gone, and to wait for that one would keep the seat for good, while the others write to someone who does not read.
+Nor can a leave spare the joins that it has not seen, or a thief could let people in after leaving.
 
 ## Cost
 
-Such a leave can wait for an absent member, or a tap. Whoever goes on without all who know of a guest still puts that guest out. Any member can invite them again.
+Such a leave can wait for an absent member, or a tap. Someone who declines an old group stays listed for up to an hour while a member is absent, and a restart begins that hour again. Whoever goes on without all who know of a guest still puts that guest out. Any member can invite them again.
 
 ## Tests
 
-`early_updates::a_leave_from_an_old_disk_puts_out_none_of_its_guests`, `nor_does_one_from_an_empty_disk`. What is left: `early_updates::known_issue_nor_does_it_to_decline_the_group_there`.
+`early_updates::a_leave_from_an_old_disk_puts_out_none_of_its_guests`, `nor_does_one_from_an_empty_disk`. `nor_does_it_to_decline_the_group_there` was the known issue, and `a_declined_group_is_left_though_a_member_is_gone_and_at_once_if_the_seat_is_new` shows that the wait ends.
+What is left: `early_updates::known_issue_nor_if_it_lasts_for_over_an_hour`.
 
 ## Attempts to break it
 
-On real processes a tester found that after a wipe, when every group is a request, a plain leave still took one answer. That is mended.
+On real processes a tester found that after a wipe, when every group is a request, a plain leave still took one answer. That is mended. None yet on the hour.

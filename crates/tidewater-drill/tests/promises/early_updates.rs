@@ -162,6 +162,10 @@ fn an_early_invitation_does_not_undo_a_removal_that_has_seen_it() {
 /// Node 1 loses its disk, and gives up its seat in reach only of a member who has never heard of its
 /// guests. Says who is left.
 fn leaves_after(fault: NodeFault, declines: bool) -> NodeSet {
+    leaves_in_a_split(fault, declines, 60)
+}
+
+fn leaves_in_a_split(fault: NodeFault, declines: bool, split_s: u64) -> NodeSet {
     let (mut mesh, group) = settled(5, 3);
     mesh.run_for(secs(1));
     mesh.inflict(1, NodeFault::Backup);
@@ -180,7 +184,7 @@ fn leaves_after(fault: NodeFault, declines: bool) -> NodeSet {
         mesh.command(1, |node, now| node.delete(now, group));
     }
     let leave = early.or_else(|| (!declines).then(|| mesh.remove(1, group, 1)));
-    mesh.run_for(secs(60));
+    mesh.run_for(secs(split_s));
     mesh.heal();
     mesh.run_for(secs(30));
     assert!(leave.is_none_or(|it| mesh.update(1, group, it) == UpdateState::Applied));
@@ -200,9 +204,40 @@ fn nor_does_one_from_an_empty_disk() {
 }
 
 #[test]
-#[should_panic(expected = "its guests are out")]
-fn known_issue_nor_does_it_to_decline_the_group_there() {
+fn nor_does_it_to_decline_the_group_there() {
     assert_eq!(leaves_after(NodeFault::Wipe, true), [0, 2, 3, 4].into(), "its guests are out");
+}
+
+#[test]
+fn nor_if_the_split_outlasts_the_time_for_which_a_deleted_group_is_kept() {
+    assert_eq!(leaves_in_a_split(NodeFault::Wipe, true, 3000), [0, 2, 3, 4].into());
+}
+
+#[test]
+#[should_panic(expected = "its guests are out")]
+fn known_issue_nor_if_it_lasts_for_over_an_hour() {
+    let left = leaves_in_a_split(NodeFault::Wipe, true, 4000);
+    assert_eq!(left, [0, 2, 3, 4].into(), "its guests are out");
+}
+
+#[test]
+fn a_declined_group_is_left_though_a_member_is_gone_and_at_once_if_the_seat_is_new() {
+    for is_old in [true, false] {
+        let (mut mesh, group) = settled(4, if is_old { 4 } else { 3 });
+        let other = mesh.create_group([2, 3]);
+        mesh.converge(other, 2..4);
+        mesh.inflict(1, NodeFault::Destroy);
+        mesh.restart(3, NodeFault::Wipe);
+        mesh.wait_for(secs(300), |mesh| mesh.group(3, other).is_some());
+        if !is_old {
+            mesh.add(0, group, 3);
+        }
+        mesh.wait_for(secs(300), |mesh| mesh.group(3, group).is_some());
+        assert!(mesh.group(3, group).unwrap().is_in_doubt);
+        mesh.command(3, |node, now| node.delete(now, group));
+        mesh.run_for(secs(if is_old { 3630 } else { 20 }));
+        assert_eq!(mesh.roster(0, group), (0..3).into());
+    }
 }
 
 #[test]
