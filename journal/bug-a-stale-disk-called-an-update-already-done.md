@@ -16,9 +16,9 @@ A restored node did the same with the invitation of someone whom it had since re
 While a node listens, a removal waits whatever the disk says, and a lost device is to be removed from each such group, even one that it was never known to be in. That device is told nothing.
 An invitation of someone who is listed waits too. It is made as soon as their seat turns out to have been ended by this node alone. A later removal by the same user closes it.
 
-**What is left.** If another member has removed that person, or they have left, the invitation is still called already done, and they stay out. The node can't tell whether that removal came before the request or after it, and to invite
+**What is left.** If another member has removed that person, or they have left, the API still calls the invitation already done, and they stay out. The app and the command line say that they have left or been removed. The node can't tell whether that removal came before the request or after it, and to invite
 them might let a thief back in. A refusal of its own would be true, but [the scenarios' rules](../scenarios/FORMAT.md) allow no other reason.
-To make it anew in the first ten seconds [was tried, and undone](bug-an-invitation-was-for-a-seat-that-had-ended.md).
+To make it anew in the first ten seconds [was tried, and undone](bug-an-invitation-was-for-a-seat-that-had-ended.md). That file shows why no rule for seating them is always right.
 
 ## Cost
 

@@ -547,3 +547,7 @@ Someone who wrote none of them tried each with forged histories. The browser tes
 The three mendings only accept less, and have had no second reader.
 
 That reader also wrote one change that accepts more: `sealed_for_removed_witness_away` no longer counts the holders of [a removal that was first made after the loss](bug-the-check-took-a-later-removal-for-a-lost-one.md). It has had no second reader.
+## A declined group, a leaver's marks and a single holder
+
+Three known issues in `early_updates.rs`, `marks.rs` and `former_holders.rs` pass, and have lost their marks. Their seeds, workloads and limits are the same, and the last also asserts which message is late.
+Two helpers take one more argument, and the old cases pass what they had.

@@ -90,6 +90,17 @@ test("a removal that was undone and is carried out once more says so", async (t)
   assert.match(sentence, /^Your removal of .?Ferry.? was applied again\.$/);
 });
 
+test("an invitation is not called done if its guest had left beyond a split", async (t) => {
+  const { mesh, nodes, openAt } = await cast(t, "Base", "Boat 1", "Radio");
+  const group = await nodes[0].found("North sector", nodes.slice(1));
+  const base = await openAt(nodes[0], "North sector");
+  await mesh.split(nodes[0]);
+  await nodes[2].api("POST", `/groups/${group}/leave`);
+  await nodes[0].api("POST", `/groups/${group}/members`, { cards: [await nodes[2].card()] });
+  await mesh.heal();
+  await base.sees("Your invitation of Radio does not hold, because they have left");
+});
+
 test("someone whose invitation is overturned can be invited again in one step", async (t) => {
   const { mesh, nodes, open, openAt } = await cast(t, "Base", "Boat 1", "Radio", "Drone 1");
   const group = await nodes[0].found("North sector", [nodes[1], nodes[2]]);

@@ -249,6 +249,7 @@ export default {
     not_an_admin: "only admins may do that now",
   },
   changeRefused: (what, why) => `${what} was refused, because ${why}.`,
+  changeOutlived: (what) => `${what} does not hold, because they have left or been removed.`,
   changePending: (what, again) => `${what} is being applied${again ? " again" : ""}.`,
   changeUnsettled: (what) => `${what} has reached no other member yet.`,
   changeApplied: (what, again) => `${what} ${again ? "was applied again" : "is applied"}.`,

@@ -251,6 +251,7 @@ export default {
     not_an_admin: "ahora solo pueden hacerlo quienes administran",
   },
   changeRefused: (what, why) => `${what} fue rechazada, porque ${why}.`,
+  changeOutlived: (what) => `${what} no tiene efecto, porque salió o se le dio de baja.`,
   changePending: (what, again) => `${what} se está aplicando${again ? " de nuevo" : ""}.`,
   changeUnsettled: (what) => `${what} aún no ha llegado a ningún otro miembro.`,
   changeApplied: (what, again) => `${what} ${again ? "se aplicó de nuevo" : "está aplicada"}.`,

@@ -50,6 +50,10 @@ export function updateSentence(group, { kind, state, settled }, again) {
   const what = subject(group, kind);
   // A leave loses its own starter's seat, so that reason only means that nobody has heard of it.
   if (state.refused === "starter_lost_seat" && isMe(kind.remove)) return t.changeUnsettled(what);
+  // The word on a join is about one seat, which may have ended before this device knew.
+  const isDone = state === "applied" || state.refused === "already_done";
+  if (isDone && kind.join && group.members.every(({ id }) => id !== kind.join))
+    return t.changeOutlived(what);
   if (state.refused) return t.changeRefused(what, t.refusal[state.refused]);
   if (state === "pending") return t.changePending(what, again);
   return kind.remove && !settled ? t.changeUnsettled(what) : t.changeApplied(what, again);

@@ -127,6 +127,45 @@ fn known_issue_a_guest_who_came_and_left_while_their_inviter_was_off_gets_a_seat
     assert!(mesh.roster(1, group).contains(3), "the invitation came after the leave");
 }
 
+/// Node 0 is put back to before node 3 was ever in. It has removed them since, and invites them at once.
+fn invites_whom_it_had_let_in_and_removed() -> (Script, GroupId, UpdateId) {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.run_for(secs(1));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.add(1, group, 3);
+    mesh.converge(group, 0..4);
+    mesh.remove(0, group, 3);
+    mesh.converge(group, 0..3);
+    mesh.partition([0..1, 1..4]);
+    mesh.restart(0, NodeFault::Restore);
+    let join = mesh.add(0, group, 3);
+    (mesh, group, join)
+}
+
+#[test]
+fn a_guest_gets_a_seat_whom_only_the_inviters_lost_life_had_removed() {
+    for split_s in [0, 60] {
+        let (mut mesh, group, join) = invites_whom_it_had_let_in_and_removed();
+        mesh.run_for(secs(split_s));
+        mesh.heal();
+        mesh.run_for(secs(20));
+        assert_eq!(mesh.update(0, group, join), UpdateState::Applied);
+        mesh.converge(group, 0..4);
+    }
+}
+
+#[test]
+fn but_not_if_the_inviter_has_removed_them_again() {
+    for split_s in [0, 60] {
+        let (mut mesh, group, _) = invites_whom_it_had_let_in_and_removed();
+        mesh.run_for(secs(split_s));
+        mesh.remove(0, group, 3);
+        mesh.heal();
+        mesh.run_for(secs(20));
+        mesh.converge(group, 0..3);
+    }
+}
+
 #[test]
 fn an_early_invitation_does_not_undo_a_later_removal_that_has_not_seen_it() {
     let (mut mesh, group) = settled(4, 3);

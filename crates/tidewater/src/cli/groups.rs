@@ -249,7 +249,13 @@ fn describe_update(group: &Group, update: &UpdateReport) -> String {
         UpdateKind::Remove(person) => format!("remove {}", name(group, person)),
         UpdateKind::Refresh => "refresh".to_owned(),
     };
+    // The word on a join is about one seat, which may have ended before this device knew.
+    let is_guest_out = matches!(update.kind, UpdateKind::Join(guest)
+        if group.members.iter().all(|member| member.id != guest));
     let state = match update.state {
+        UpdateState::Applied | UpdateState::Refused(Refusal::AlreadyDone) if is_guest_out => {
+            "they are not in the group, because they have left or been removed"
+        }
         UpdateState::Pending => "being applied",
         UpdateState::Applied if update.settled => "applied",
         UpdateState::Applied => "applied here, but it has reached no other member yet",

@@ -44,6 +44,27 @@ fn two_people_chat_from_the_command_line_by_names() {
 }
 
 #[test]
+fn an_invitation_is_not_called_done_if_its_guest_had_gone_while_the_inviter_was_off() {
+    for was_listed in [true, false] {
+        let [mut base, boat, medic] = [(); 3].map(|()| Node::start());
+        let group = if was_listed { base.found(&[&boat, &medic]) } else { base.found(&[&boat]) };
+        let (id, card) = (group.to_string(), medic.cli(&["card"]));
+        base.kill();
+        boat.cli(&["group", "add", &id, &card]);
+        medic.await_membership(group);
+        medic.cli(&["group", "leave", &id]);
+        eventually("the medic is out", || boat.group(group).unwrap().members.len() == 2);
+        let mut others = [boat, medic];
+        others.iter_mut().for_each(Node::kill);
+        base.start_again();
+        base.cli(&["group", "add", &id, &card]);
+        others.iter_mut().for_each(Node::start_again);
+        let word = || base.cli(&["group", "updates", &id]).lines().last().unwrap().to_owned();
+        eventually("the inviter is told", || word().contains("they are not in the group"));
+    }
+}
+
+#[test]
 fn a_group_chooses_admins_and_a_member_is_told_why_it_cannot_add_or_remove() {
     let [base, boat, medic] = [(); 3].map(|()| Node::start());
     base.cli(&["name", "Base"]);
