@@ -33,4 +33,5 @@ An update and a commit on the other side for each such removal. Someone who was 
 
 ## Attempts to break it
 
-On real processes a tester restarted a member who had been told who is with the other side, and removed that person at once. The names are not on the disk, so the removal was carried over. That came with the fix, and is open: `camps::known_issue_nor_is_it_just_after_a_restart`.
+On real processes a tester restarted a member who had been told who is with the other side, and removed that person at once. The names were not on the disk, so the removal was carried over. That came with the fix, and is fixed: the names are now kept, and count until that member has been judged anew or has lost its seat.
+`camps::nor_is_it_just_after_a_restart` failed before, and `camps::that_is_forgotten_with_their_seat` holds the limit. A disk that is wiped, or is from before the naming, has no names. Nobody has tried to break this yet.

@@ -551,3 +551,4 @@ That reader also wrote one change that accepts more: `sealed_for_removed_witness
 
 Three known issues in `early_updates.rs`, `marks.rs` and `former_holders.rs` pass, and have lost their marks. Their seeds, workloads and limits are the same, and the last also asserts which message is late.
 Two helpers take one more argument, and the old cases pass what they had.
+`camps::nor_is_it_just_after_a_restart` was a known issue, and has lost its mark [with the fix](bug-a-removal-held-only-on-one-side.md#attempts-to-break-it). Nothing else in it has changed.

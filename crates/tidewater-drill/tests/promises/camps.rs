@@ -187,8 +187,7 @@ fn a_removal_of_someone_who_is_named_as_with_the_other_side_is_not_carried_there
 }
 
 #[test]
-#[should_panic(expected = "it was carried over")]
-fn known_issue_nor_is_it_just_after_a_restart() {
+fn nor_is_it_just_after_a_restart() {
     let (mut mesh, group) = listed_on_both_sides();
     mesh.heal();
     mesh.wait_for(secs(10), |mesh| parted(mesh, 3, group).contains(2));
@@ -196,6 +195,28 @@ fn known_issue_nor_is_it_just_after_a_restart() {
     mesh.remove(3, group, 2);
     mesh.run_for(secs(60));
     assert_eq!(mesh.roster(0, group), NodeSet::from([0, 2, 3]), "it was carried over");
+}
+
+/// What was known of one person before the restart is not taken for true of the next seat.
+#[test]
+fn that_is_forgotten_with_their_seat() {
+    let (mut mesh, group) = listed_on_both_sides();
+    mesh.heal();
+    mesh.wait_for(secs(10), |mesh| parted(mesh, 3, group).contains(2));
+    mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
+    mesh.restart(3, NodeFault::Kill);
+    for founder in 0..2 {
+        mesh.remove(founder, group, 2);
+        mesh.run_for(secs(5));
+        mesh.add(founder, group, 2);
+    }
+    mesh.run_for(secs(20));
+    mesh.restart(3, NodeFault::Kill);
+    mesh.remove(3, group, 2);
+    mesh.run_for(secs(20));
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.roster(0, group), NodeSet::from([0, 3]));
 }
 
 #[test]
