@@ -1,6 +1,9 @@
 //! Nodes that are out: whose ledger they go by, and what they say of their updates.
 
-use tidewater_core::api::{FallenRemoval, Happening, Refusal, Standing, UpdateState};
+use tidewater_core::{
+    GroupId, PersonId,
+    api::{FallenRemoval, Happening, Refusal, Standing, UpdateState},
+};
 use tidewater_drill::{
     NodeIndex,
     scenario::{NodeFault, NodeSet},
@@ -153,6 +156,106 @@ fn every_member_is_told_once_when_a_settled_removal_falls() {
     }
     let is_back = |what: &Happening| matches!(what, Happening::Seat(it) if it.is_undone && it.person == mesh.person(4));
     assert!(mesh.events(3, group).iter().any(is_back), "nobody has added node 4 anew");
+}
+
+/// By whom a node has been told that this person's fallen removals were.
+fn fell(mesh: &Script, node: NodeIndex, group: GroupId, whom: NodeIndex) -> Vec<PersonId> {
+    let by = |what| match what {
+        Happening::RemovalFell(it) if it.person == mesh.person(whom) => Some(it.by),
+        _ => None,
+    };
+    mesh.events(node, group).into_iter().filter_map(by).collect()
+}
+
+/// A member removes someone and invites them again, so many times.
+fn reseat(mesh: &mut Script, by: NodeIndex, group: GroupId, whom: NodeIndex, times: usize) {
+    for _ in 0..times {
+        mesh.remove(by, group, whom);
+        mesh.add(by, group, whom);
+        mesh.run_for(secs(1));
+    }
+}
+
+/// Node 2 removes node 4, who is away, and whom each side has given so many new seats. Nodes 2 and 3
+/// then learn that they are out, or that they have been invited again, and all of their side falls.
+fn a_side_falls(seats: [usize; 2], later: usize, is_back: bool) -> (Script, GroupId) {
+    let (mut mesh, group) = settled(6, 6);
+    mesh.partition([0..2, 2..4, 4..6]);
+    reseat(&mut mesh, 0, group, 4, seats[0]);
+    reseat(&mut mesh, 3, group, 4, seats[1]);
+    mesh.remove(2, group, 4);
+    mesh.run_for(secs(5));
+    assert!(mesh.node(2).unwrap().0.updates(group).unwrap()[0].settled);
+    reseat(&mut mesh, 3, group, 5, later);
+    (2..4).for_each(|whom| _ = mesh.remove(0, group, whom));
+    (2..4).filter(|_| is_back).for_each(|guest| _ = mesh.add(0, group, guest));
+    mesh.run_for(secs(5));
+    mesh.partition([0..4, 4..6]);
+    mesh.run_for(secs(20));
+    assert!(mesh.roster(0, group).contains(4));
+    (mesh, group)
+}
+
+#[test]
+fn so_it_is_if_the_two_sides_have_counted_that_persons_seats_differently() {
+    for (seats, is_back) in [([3, 1], true), ([1, 3], false), ([1, 3], true)] {
+        let (mesh, group) = a_side_falls(seats, 0, is_back);
+        for member in 0..2 {
+            let told = fell(&mesh, member, group, 4);
+            assert_eq!(told, [mesh.person(2)], "with {seats:?} and {is_back}");
+        }
+    }
+}
+
+#[test]
+fn so_it_is_if_very_many_later_removals_fall_with_it() {
+    for (seats, is_back) in [([0, 0], false), ([0, 0], true), ([1, 3], false), ([1, 3], true)] {
+        let (mesh, group) = a_side_falls(seats, 70, is_back);
+        for member in 0..2 {
+            let told = fell(&mesh, member, group, 4);
+            assert_eq!(told, [mesh.person(2)], "with {seats:?} and {is_back}");
+        }
+    }
+}
+
+#[test]
+fn it_is_not_told_again_of_each_seat_that_they_are_given_afterwards() {
+    for is_back in [false, true] {
+        let (mut mesh, group) = a_side_falls([1, 3], 70, is_back);
+        (2..4).for_each(|holder| mesh.restart(holder, NodeFault::PowerLoss));
+        for _ in 0..3 {
+            reseat(&mut mesh, 0, group, 4, 1);
+            mesh.run_for(secs(20));
+        }
+        assert_eq!(fell(&mesh, 1, group, 4), [mesh.person(2)]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "is not asked")]
+fn known_issue_whoever_is_told_of_it_is_asked_before_writing_to_that_person() {
+    let (mesh, group) = a_side_falls([1, 3], 0, true);
+    assert_eq!(fell(&mesh, 1, group, 4), [mesh.person(2)]);
+    assert!(mesh.group(1, group).unwrap().questions.contains(&mesh.person(4)), "it is not asked");
+}
+
+/// Node 2 has its seat from the side that falls, and so on back. The rest know none of those joins.
+#[test]
+fn it_is_told_if_its_starter_is_gone_and_had_a_seat_that_no_member_has_heard_of() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.partition([0..2, 2..4, 4..5]);
+    for (by, whom) in [(3, 2), (2, 3), (3, 2)] {
+        reseat(&mut mesh, by, group, whom, 1);
+        mesh.run_for(secs(5));
+    }
+    mesh.remove(2, group, 4);
+    (2..4).for_each(|whom| _ = mesh.remove(0, group, whom));
+    mesh.run_for(secs(5));
+    mesh.inflict(2, NodeFault::Destroy);
+    mesh.partition([0..4, 4..5]);
+    mesh.run_for(secs(30));
+    assert!(mesh.roster(1, group).contains(4));
+    assert_eq!(fell(&mesh, 1, group, 4), [mesh.person(2)], "nobody was told");
 }
 
 /// Node 3 took a removal from node 2 before it heard that node 2 was out. Node 5 joined after that,

@@ -413,6 +413,20 @@ fn a_removed_member_removes_nobody_by_showing_a_reinstatement_from_another_group
     [false, true].into_iter().for_each(removed_member_offers_removals);
 }
 
+/// Nor do the other group's joins make it so, which come with it.
+#[test]
+fn a_removal_in_one_group_is_not_tied_to_another_by_its_own_joins() {
+    let mut siege = Siege::start(4, 4);
+    let (id, other) = (siege.id, siege.create_group(0..4));
+    siege.remove(2, other, 1);
+    siege.run_for(SETTLE);
+    let updates = forensics::ledger(siege.disk(3), other).updates().cloned().collect();
+    let mut culprit = siege.expel(3);
+    culprit.talk(siege.person(0), Talk::Untold(updates));
+    siege.pass(SETTLE, &mut [&mut culprit]);
+    assert!(!siege.events(1, id).iter().any(|it| matches!(it, Happening::RemovalFell(_))));
+}
+
 /// Updates name no group, and all four share two.
 #[test]
 fn a_removal_in_one_group_is_not_reported_as_an_attempt_in_another() {
