@@ -2,7 +2,8 @@
 //!
 //! Of two choices that were made without knowledge of each other the deeper holds, and a disk that is
 //! behind signs shallow ones. So until the listening ends, one that is beaten by an earlier one of this
-//! node's own is made again. Another member's may be the later.
+//! node's own is made again. Another member's may be the later, and nothing shows whether it is. So after
+//! a lost disk only a longer time to keep messages is made again over one of those: that erases nothing.
 
 use super::{commands, common::Common};
 use crate::{
@@ -51,7 +52,9 @@ impl Choices {
         let mut has_renewed = false;
         for at in (if expects_more { self.inherited } else { 0 }..self.row.len()).rev() {
             let (book, (id, action)) = (&common.keys.book, &self.row[at]);
-            if holds(book, action) || !has_lost_to_own(book, cx.me, *id, action) {
+            let is_safe = common.is_in_doubt() && keeps_longer(book, action);
+            let yields = |author| author == cx.me || is_safe;
+            if holds(book, action) || !has_lost(book, *id, action, yields) {
                 continue;
             }
             match commands::choose(cx, common, action.clone()) {
@@ -92,13 +95,17 @@ fn holds(book: &Book, action: &Action) -> bool {
     }
 }
 
-/// Whether what holds instead is a choice of this node's own that this one had not seen, and nobody has
-/// chosen in knowledge of this one.
-fn has_lost_to_own(book: &Book, me: PersonId, id: UpdateId, action: &Action) -> bool {
+fn keeps_longer(book: &Book, action: &Action) -> bool {
+    let Action::Set(Setting::Keep(keep_s)) = action else { return false };
+    book.settings().keep_s().is_some_and(|now| keep_s.is_none_or(|it| it > now))
+}
+
+/// Whether what holds instead is a choice that this one had not seen, by an author who `yields`, and
+/// nobody has chosen in knowledge of this one.
+fn has_lost(book: &Book, id: UpdateId, action: &Action, yields: impl Fn(PersonId) -> bool) -> bool {
     let rivals = || book.updates().filter(|it| is_same_kind(&it.action, action) && it.id() != id);
     !book.has_counted(id)
-        && rivals()
-            .any(|it| it.author == me && holds(book, &it.action) && !book.follows(id, it.id()))
+        && rivals().any(|it| yields(it.author) && book.prevails(it) && !book.follows(id, it.id()))
         && !rivals().any(|it| book.follows(it.id(), id))
 }
 

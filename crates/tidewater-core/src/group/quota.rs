@@ -244,11 +244,17 @@ impl Quota {
 
     /// Charges updates to their authors. The history that a joiner fetches is nobody's flood, nor is
     /// what a member has missed of the others' common work.
+    ///
+    /// An author can't know how much work its update makes for others, so an honest one would overdraw
+    /// its ration unawares, for hours. That work is therefore charged only once the ledger is heavy.
     pub fn charge(&mut self, now: Instant, keys: &Keys, new: &[SignedUpdate]) {
         let is_history = built_on_by_others(&keys.book, new);
+        let is_heavy = keys.book.weight() >= tuning::HEAVY_LEDGER;
         for (update, is_history) in new.iter().zip(is_history) {
             if !is_history && keys.head.epoch().is_some() {
-                self.updates.charge(now, update.author, keys.book.weight_of(update.id()));
+                let weight = keys.book.weight_of(update.id());
+                let weight = if is_heavy { weight } else { weight.min(update.weight()) };
+                self.updates.charge(now, update.author, weight);
             }
         }
     }

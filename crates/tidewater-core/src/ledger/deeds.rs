@@ -170,10 +170,21 @@ pub fn reckon(
     (lost, taken_back): (&BTreeMap<PersonId, Lost>, &[FalseLoss]),
     (horizon, was_there): (u64, &dyn Fn(u64, u64) -> bool),
 ) -> Reckoning {
-    let replay = |settled| {
-        let (people, removed, witnessed, striker, found) = Default::default();
-        let mut replay =
-            Replay { ledger, lost, was_there, settled, people, removed, witnessed, striker, found };
+    let replay = |settled, left_seated| {
+        let (people, removed, witnessed, outlasted, striker, found) = Default::default();
+        let mut replay = Replay {
+            ledger,
+            lost,
+            was_there,
+            settled,
+            witnessed,
+            left_seated,
+            outlasted,
+            people,
+            removed,
+            striker,
+            found,
+        };
         let mut mistakes =
             Vec::from_iter(taken_back.iter().map(|&it| Mistake::new(it, ledger, me, diary)));
         for (place, entry @ (at, deed)) in diary.iter().enumerate() {
@@ -185,8 +196,9 @@ pub fn reckon(
         }
         replay
     };
+    let first = replay(BTreeMap::new(), BTreeSet::new());
     let Replay { people, removed, witnessed, found: mut reckoning, .. } =
-        replay(replay(BTreeMap::new()).witnessed);
+        replay(first.witnessed, first.outlasted);
     reckoning.name.take_if(|it| it == ledger.name());
     reckoning.keep.take_if(|it| *it == Setting::Keep(ledger.settings().keep_s()));
     reckoning.witnessed = witnessed.into_keys().collect();
@@ -251,6 +263,9 @@ struct Replay<'a> {
     /// With each, whether that witness was sure.
     settled: BTreeMap<PersonId, bool>,
     witnessed: BTreeMap<PersonId, bool>,
+    /// Each such key with those who were removed only after that record, likewise by the two replays.
+    left_seated: BTreeSet<(PersonId, PersonId)>,
+    outlasted: BTreeSet<(PersonId, PersonId)>,
     people: BTreeMap<PersonId, Status>,
     /// Who has been removed, and whether ever rightly.
     removed: BTreeMap<PersonId, bool>,
@@ -263,6 +278,11 @@ struct Replay<'a> {
 impl Replay<'_> {
     /// An honest member may have been `misled_by` an officer's thief.
     fn take(&mut self, at: u64, deed: &Deed, is_recent: bool, misled_by: Option<PersonId>) {
+        if let Deed::Removed { whom: (person, true), .. }
+        | Deed::Recorded { whom: (person, true), .. } = *deed
+        {
+            self.outlasted.extend(self.witnessed.keys().map(|&key| (key, person)));
+        }
         match deed {
             Deed::Invited { by, guests } => {
                 let thief = self.thief_behind(*by, at);
@@ -272,7 +292,8 @@ impl Replay<'_> {
                         self.is_overruled(&self.settled, key, at)
                             && !self.saw_it_first(key, at)
                             && !self.is_overruled(&self.witnessed, key, at)
-                            && self.ledger.seats.stands(guest.0)
+                            && (self.ledger.seats.stands(guest.0)
+                                || self.left_seated.contains(&(key, guest.0)))
                     };
                     let thief = thief.filter(|&key| is_recent && !stays(key));
                     if thief.is_some_and(|key| self.saw_it_first(key, at)) {

@@ -74,6 +74,13 @@ impl Script {
         Script::start_on(Layout::flat(1, nodes, link), hardware)
     }
 
+    /// Starts nodes whose disks take this long for a sync.
+    pub fn start_on_slow_disks(nodes: NodeIndex, sync_time: Duration) -> Script {
+        let link = LinkKeys { delay_ms: Some(20.0), ..LinkKeys::default() };
+        let hardware = Hardware { sync_time: sync_time.as_micros() as u64, ..Hardware::FAST };
+        Script::start_on(Layout::flat(1, nodes, link), hardware)
+    }
+
     fn start_on(layout: Layout, hardware: Hardware) -> Script {
         super::trace_if_asked();
         let mut mesh = Mesh::new(layout, hardware);

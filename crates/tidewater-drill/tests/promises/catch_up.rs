@@ -234,8 +234,7 @@ fn known_issue_a_storm_without_a_pause_leaves_room_in_its_ledger() {
 }
 
 #[test]
-#[should_panic(expected = "the removal waits for its author's ration")]
-fn known_issue_a_removal_by_someone_who_took_part_in_a_storm_spreads_in_ten_seconds() {
+fn a_removal_by_someone_who_took_part_in_a_storm_spreads_in_ten_seconds() {
     let link = LinkKeys { delay_ms: Some(10.0), ..LinkKeys::default() };
     let (mut mesh, group) = settled_on(Script::start_with(1, 6, link), 6);
     for step in 0..1200 {
@@ -248,4 +247,6 @@ fn known_issue_a_removal_by_someone_who_took_part_in_a_storm_spreads_in_ten_seco
     (0..2).for_each(|by| _ = mesh.remove(by, group, 4 + by));
     mesh.run_for(secs(10));
     assert_eq!(mesh.roster(2, group), (0..4).into(), "the removal waits for its author's ration");
+    assert!(mesh.agree(group, 0..4));
+    assert!((0..4).all(|node| mesh.group(node, group).unwrap().flooding.is_empty()));
 }

@@ -423,6 +423,52 @@ fn nor_another_members_later_choice() {
     }
 }
 
+/// The same, where it had seen the choices of node 1.
+fn chooses_on_a_disk_that_lacks_anothers_choice() -> tidewater_core::api::Group {
+    let (mut mesh, group) = settled(4, 4);
+    choose(&mut mesh, 0, group, ("first", Some(3600), 4));
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Backup);
+    (0..2).for_each(|_| choose(&mut mesh, 1, group, OLD));
+    mesh.run_for(secs(5));
+    mesh.partition([0..1, 1..4]);
+    mesh.restart(0, NodeFault::Restore);
+    choose(&mut mesh, 0, group, NEW);
+    mesh.run_for(secs(30));
+    mesh.heal();
+    mesh.run_for(secs(20));
+    mesh.group(2, group).unwrap()
+}
+
+#[test]
+fn a_longer_time_to_keep_after_a_restore_is_not_beaten_by_another_members_earlier_choice() {
+    assert_eq!(chooses_on_a_disk_that_lacks_anothers_choice().keep_s, None);
+}
+
+#[test]
+#[should_panic(expected = "the earlier name holds")]
+fn known_issue_nor_is_a_name() {
+    assert_eq!(
+        chooses_on_a_disk_that_lacks_anothers_choice().name,
+        "new",
+        "the earlier name holds"
+    );
+}
+
+#[test]
+#[should_panic(expected = "it is kept for good")]
+fn known_issue_a_message_that_is_written_on_an_old_disk_expires_as_was_chosen_since() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.run_for(secs(1));
+    mesh.inflict(0, NodeFault::Backup);
+    choose(&mut mesh, 0, group, OLD);
+    mesh.run_for(secs(5));
+    mesh.restart(0, NodeFault::Restore);
+    mesh.send(0, group, "the address");
+    mesh.run_for(secs(600));
+    assert_eq!(mesh.inbox(1, group), [""; 0], "it is kept for good");
+}
+
 #[test]
 fn a_removal_and_then_an_invitation_leave_someone_in_whom_a_lost_life_had_removed() {
     let (mut mesh, group) = settled(4, 4);
@@ -454,4 +500,23 @@ fn even_if_that_is_what_this_node_had_once_chosen() {
     mesh.heal();
     mesh.run_for(secs(20));
     assert!(all_have(&mesh, group, NEW));
+}
+
+#[test]
+fn or_if_that_is_what_its_lost_life_had_chosen() {
+    let (mut mesh, group) = settled(4, 4);
+    choose(&mut mesh, 0, group, ("first", Some(3600), 4));
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Backup);
+    let last = ("last", None, 4);
+    (0..2).for_each(|_| choose(&mut mesh, 0, group, last));
+    mesh.run_for(secs(5));
+    mesh.partition([0..1, 1..4]);
+    mesh.restart(0, NodeFault::Restore);
+    choose(&mut mesh, 0, group, ("old", Some(60), 4));
+    mesh.run_for(secs(20));
+    [("between", Some(7200), 4), last].into_iter().for_each(|it| choose(&mut mesh, 1, group, it));
+    mesh.heal();
+    mesh.run_for(secs(20));
+    assert!(all_have(&mesh, group, last));
 }

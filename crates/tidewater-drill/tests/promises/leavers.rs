@@ -7,7 +7,7 @@ use tidewater_core::{
 };
 use tidewater_drill::{
     NodeIndex,
-    scenario::{LinkKeys, NodeFault},
+    scenario::{LinkKeys, NodeFault, NodeSet},
     sim::Script,
 };
 
@@ -53,6 +53,29 @@ fn leave_while_a_reader_is_away(deletes: bool) {
 #[test]
 fn holders_who_leave_and_delete_do_not_destroy_what_a_member_is_still_owed() {
     leave_while_a_reader_is_away(true);
+}
+
+#[test]
+fn nor_on_the_word_of_a_reader_who_has_yet_to_sync_it() {
+    let (mut mesh, group) = settled_on(Script::start_on_slow_disks(5, secs(2)), 4);
+    mesh.partition([vec![0, 1, 2, 4], vec![3]].map(NodeSet::from_iter));
+    mesh.send(0, group, "handover notes");
+    mesh.add(0, group, 4);
+    mesh.run_for(secs(60));
+    for node in 0..3 {
+        mesh.remove(node, group, node);
+        mesh.run_for(secs(30));
+        mesh.command(node, |node, now| node.delete(now, group));
+    }
+    mesh.heal();
+    // It loses power just before the message would be on its disk.
+    mesh.wait_for(secs(120), |mesh| held(mesh, 3, group) > 0);
+    mesh.run_for(ms(1900));
+    mesh.inflict(3, NodeFault::PowerLoss);
+    mesh.run_for(secs(600));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.run_for(secs(600));
+    assert_eq!(mesh.inbox(3, group), ["handover notes"], "no disk has failed");
 }
 
 #[test]

@@ -637,6 +637,25 @@ fn so_it_does_if_every_witness_has_been_off_since_the_loss() {
     });
 }
 
+#[test]
+fn nor_does_it_put_out_that_guests_own_guests_when_that_one_leaves() {
+    let (mut mesh, group) = organised(7, 3);
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(120));
+    mesh.revoke(6, 0, 10);
+    mesh.run_for(secs(10));
+    mesh.inflict(2, NodeFault::Start);
+    mesh.run_for(secs(30));
+    for guest in 4..6 {
+        mesh.add(guest - 1, group, guest);
+        mesh.converge(group, 1..guest + 1);
+    }
+    mesh.remove(3, group, 3);
+    mesh.run_for(secs(30));
+    goes_on(&mut mesh, group, [1, 2, 4, 5], &[0, 3]);
+}
+
 /// Node 2 takes the join of node 3 only after the loss, and can't tell it from a puppet's.
 #[test]
 fn a_member_who_was_away_puts_out_nobody_whom_another_held_before_the_loss() {

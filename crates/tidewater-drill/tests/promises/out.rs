@@ -10,7 +10,7 @@ use tidewater_drill::{
     sim::Script,
 };
 
-use crate::{secs, settled};
+use crate::{secs, settled, settled_on};
 
 const LOST_SEAT: UpdateState = UpdateState::Refused(Refusal::StarterLostSeat);
 
@@ -433,4 +433,36 @@ fn a_guest_is_told_that_its_join_was_refused_if_it_follows_what_nobody_will_take
     mesh.run_for(secs(60));
     assert!(!mesh.roster(0, group).contains(6));
     assert_eq!(mesh.standing(6, group), Some(Standing::Refused));
+}
+
+fn is_settled(mesh: &Script, node: NodeIndex, group: GroupId) -> bool {
+    mesh.node(node).unwrap().0.updates(group).unwrap().last().unwrap().settled
+}
+
+#[test]
+fn a_removal_is_not_settled_until_its_witness_has_synced_it() {
+    let (mut mesh, group) = settled_on(Script::start_on_slow_disks(4, secs(3)), 4);
+    mesh.partition([0..2, 2..4]);
+    mesh.run_for(secs(20));
+    mesh.remove(0, group, 3);
+    mesh.wait_for(secs(60), |mesh| is_settled(mesh, 0, group));
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.restart(1, NodeFault::PowerLoss);
+    mesh.heal();
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.standing(3, group), Some(Standing::Out));
+}
+
+#[test]
+fn the_removal_of_the_last_other_member_is_settled_only_once_a_later_one_holds_it() {
+    let (mut mesh, group) = settled(3, 2);
+    mesh.inflict(1, NodeFault::Kill);
+    let removal = mesh.remove(0, group, 1);
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
+    assert!(!is_settled(&mesh, 0, group));
+
+    mesh.add(0, group, 2);
+    mesh.run_for(secs(10));
+    assert!(mesh.node(0).unwrap().0.updates(group).unwrap().iter().all(|it| it.settled));
 }

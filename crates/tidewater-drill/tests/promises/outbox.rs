@@ -2,7 +2,7 @@
 
 use tidewater_core::{
     GroupId, MessageId,
-    api::{Content, DeliveryState, Error, Happening},
+    api::{Content, DeliveryState, Error, Happening, UpdateState},
     forensics::unsaved_messages,
     ledger::settings::Setting,
 };
@@ -219,4 +219,56 @@ fn nor_after_its_message_has_expired() {
     mesh.run_for(secs(300));
     assert!(mesh.inbox(1, group).is_empty());
     assert_eq!(send_once(&mut mesh, group, "two boats"), Err(Error::BadRetryKey));
+}
+
+fn starts_in_a_seat_that_it_does_not_know_of(is_restored: bool) -> (Script, GroupId) {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.run_for(secs(1));
+    mesh.inflict(3, if is_restored { NodeFault::Backup } else { NodeFault::Kill });
+    mesh.remove(0, group, 3);
+    mesh.run_for(secs(10));
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(10));
+    mesh.restart(3, if is_restored { NodeFault::Restore } else { NodeFault::Kill });
+    (mesh, group)
+}
+
+#[test]
+fn what_is_written_at_a_start_goes_out_in_a_seat_that_the_disk_did_not_know_of() {
+    for is_restored in [true, false] {
+        let (mut mesh, group) = starts_in_a_seat_that_it_does_not_know_of(is_restored);
+        let id = mesh.send(3, group, "help");
+        mesh.run_for(secs(20));
+        assert_eq!(mesh.delivery(3, group, id).state, DeliveryState::Saved);
+        assert_eq!(mesh.inbox(0, group), ["help"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is refused for a seat that was lost long before")]
+fn known_issue_so_does_a_removal() {
+    let (mut mesh, group) = starts_in_a_seat_that_it_does_not_know_of(true);
+    let id = mesh.remove(3, group, 2);
+    mesh.run_for(secs(20));
+    let state = mesh.update(3, group, id);
+    assert_eq!(state, UpdateState::Applied, "it is refused for a seat that was lost long before");
+}
+
+#[test]
+fn after_a_lost_disk_a_retry_key_fits_no_other_text_and_a_retry_needs_no_seat() {
+    for fault in [NodeFault::Restore, NodeFault::Wipe] {
+        let (mut mesh, group) = settled(3, 3);
+        mesh.run_for(secs(1));
+        mesh.inflict(0, NodeFault::Backup);
+        let id = send_once(&mut mesh, group, "two boats").unwrap();
+        mesh.run_for(secs(5));
+        mesh.restart(0, fault);
+        mesh.run_for(secs(20));
+        assert_eq!(mesh.delivery(0, group, id).state, DeliveryState::Sent);
+        assert_eq!(send_once(&mut mesh, group, "no boats"), Err(Error::BadRetryKey));
+        mesh.remove(1, group, 0);
+        mesh.run_for(secs(10));
+        assert_eq!(send_once(&mut mesh, group, "two boats"), Ok(id));
+        assert_eq!(mesh.inbox(1, group), ["two boats"]);
+    }
 }

@@ -76,8 +76,8 @@ fn a_colleagues_group_stays_no_request_when_they_are_a_colleague_no_more() {
     }
 }
 
-#[test]
-fn a_block_in_a_backup_gives_up_no_seat_until_the_user_repeats_it() {
+/// Says whether the seat outlasts the repeated block.
+fn block_in_a_backup(has_written: bool) -> bool {
     let mut mesh = Script::start(2);
     mesh.create_group(0..2);
     set_blocked(&mut mesh, 1, 0, true);
@@ -85,7 +85,8 @@ fn a_block_in_a_backup_gives_up_no_seat_until_the_user_repeats_it() {
     mesh.inflict(1, NodeFault::Backup);
     set_blocked(&mut mesh, 1, 0, false);
     let group = invite(&mut mesh, 0, 1);
-    mesh.send(1, group, "my report");
+    mesh.command(1, |node, now| node.accept(now, group));
+    has_written.then(|| mesh.send(1, group, "my report"));
     mesh.run_for(secs(5));
     for fault in [NodeFault::Restore, NodeFault::Kill] {
         mesh.restart(1, fault);
@@ -95,7 +96,13 @@ fn a_block_in_a_backup_gives_up_no_seat_until_the_user_repeats_it() {
     }
     set_blocked(&mut mesh, 1, 0, true);
     mesh.run_for(secs(30));
-    assert!(!mesh.roster(0, group).contains(1));
+    mesh.roster(0, group).contains(1)
+}
+
+#[test]
+fn a_block_in_a_backup_gives_up_no_seat_until_the_user_repeats_it() {
+    assert!(!block_in_a_backup(false));
+    assert!(block_in_a_backup(true), "nor then one in which the user has written");
 }
 
 #[test]
@@ -322,4 +329,76 @@ fn someone_who_is_blocked_cannot_hide_a_shared_group_by_giving_a_new_seat_in_it(
     mesh.run_for(secs(60));
     assert_eq!(mesh.standing(1, second), Some(Standing::Out));
     assert_eq!(mesh.inbox(1, second), ["the plan"]);
+}
+
+#[test]
+fn a_message_that_is_refused_accepts_no_request() {
+    let mut mesh = Script::start(2);
+    let group = invite(&mut mesh, 0, 1);
+    mesh.remove(0, group, 1);
+    mesh.run_for(secs(5));
+    let content = Content { text: "who are you?".into(), ..Content::default() };
+    let refusal = mesh.command(1, |node, now| Ok(node.send(now, group, content, None)));
+    assert_eq!((refusal, is_request(&mesh, 1, group)), (Err(Error::NotAMember), true));
+}
+
+#[test]
+#[should_panic(expected = "its own node has left")]
+fn known_issue_an_invitation_is_heard_by_someone_who_deleted_the_group_in_a_second_fallen_seat() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.partition([[0, 1], [2, 3]]);
+    mesh.remove(0, group, 2);
+    for _ in 0..2 {
+        mesh.add(2, group, 3);
+        mesh.run_for(secs(10));
+        mesh.remove(2, group, 3);
+        mesh.run_for(secs(10));
+    }
+    mesh.command(3, |node, now| node.delete(now, group));
+    mesh.heal();
+    mesh.run_for(secs(600));
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.standing(3, group), Some(Standing::Member), "its own node has left");
+}
+
+#[test]
+#[should_panic(expected = "its text is given")]
+fn known_issue_nothing_that_arrives_for_a_declined_group_is_given_as_an_event() {
+    let (mut mesh, group) = settled(4, 4);
+    [1, 3].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.partition([0..2, 2..4]);
+    mesh.send(0, group, "evacuate");
+    mesh.command(2, |node, now| node.delete(now, group));
+    mesh.run_for(secs(1));
+    mesh.heal();
+    mesh.run_for(secs(10));
+    let node = mesh.node(2).unwrap().0;
+    let mut events = node.events_after(0, usize::MAX).unwrap().into_iter();
+    assert!(events.all(|it| it.what.message().is_none() || node.hides(&it)), "its text is given");
+}
+
+/// Node 1 has accepted node 0's group. It is wiped, gets that back, and blocks node 0.
+fn blocks_after_a_wipe(has_written: bool) {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.command(1, |node, now| node.accept(now, group));
+    has_written.then(|| mesh.send(1, group, "here"));
+    mesh.run_for(secs(5));
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.run_for(secs(30));
+    let inviter = mesh.person(0);
+    mesh.call(1, |node, now| node.set_blocked(now, inviter, true));
+    mesh.run_for(secs(30));
+    assert!(mesh.roster(2, group).contains(1), "it has left");
+}
+
+#[test]
+fn a_block_after_a_wipe_leaves_no_group_in_which_the_user_has_written() {
+    blocks_after_a_wipe(true);
+}
+
+#[test]
+#[should_panic(expected = "it has left")]
+fn known_issue_nor_one_in_which_they_have_only_read() {
+    blocks_after_a_wipe(false);
 }

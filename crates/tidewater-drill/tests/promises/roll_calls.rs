@@ -200,6 +200,24 @@ fn an_acknowledgement_arrives_although_its_giver_has_left_since() {
     mesh.wait_for(secs(150), |mesh| mesh.events(0, group).contains(&acknowledged));
 }
 
+#[test]
+fn so_it_does_if_the_group_was_deleted_too_which_is_then_erased() {
+    let (mut mesh, group) = settled(4, 4);
+    let id = order(&mut mesh, group, &[1]);
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.command(1, |node, now| node.acknowledge(now, group, id));
+    mesh.remove(1, group, 1);
+    mesh.run_for(secs(20));
+    mesh.command(1, |node, now| node.delete(now, group));
+    mesh.run_for(secs(600));
+    mesh.inflict(0, NodeFault::Start);
+    let acknowledged = Happening::Acknowledged(Acknowledgement { id, by: mesh.person(1) });
+    mesh.wait_for(secs(150), |mesh| mesh.events(0, group).contains(&acknowledged));
+    mesh.run_for(secs(600));
+    assert_eq!(mesh.events(1, group), [Happening::Deleted]);
+}
+
 /// The same on lossy links, with camps that have never heard each other. Node 0 is not of that pair.
 fn lossy_camps(seed: u64, size: NodeIndex) -> (Script, GroupId) {
     let cut = |a: std::ops::Range<NodeIndex>, b: std::ops::Range<NodeIndex>| {

@@ -34,10 +34,16 @@ fn a_deleted_group_gives_no_entries_while_it_stays_on_the_disk_for_others() {
 }
 
 #[test]
-#[should_panic(expected = "the log still gives its texts")]
-fn known_issue_nor_does_it_give_its_events() {
-    let ([_base, boat], _) = with_a_hidden_group();
+fn nor_does_it_give_its_events() {
+    let ([_base, mut boat], _) = with_a_hidden_group();
     assert_eq!(boat.inbox(), [""; 0], "the log still gives its texts");
+    boat.stop();
+    boat.start_again();
+    let own = boat.found(&[]);
+    boat.send(own, "news");
+    let mut stream = boat.api.follow(0).unwrap();
+    let first = stream.find_map(|it| it.unwrap().what.message().cloned()).unwrap();
+    assert_eq!(first.content.text, "news");
 }
 
 #[test]

@@ -5,6 +5,8 @@ use std::{
     io::{BufRead, BufReader},
     ops::Range,
     process::Stdio,
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
 };
 
 use rustix::io::Errno;
@@ -210,4 +212,24 @@ fn a_node_whose_disk_lied_about_its_last_syncs_keeps_the_rest_and_doubts_itself(
     node.delivery(group, kept);
     assert!(node.group(group).unwrap().is_in_doubt);
     assert!(node.cli(&["status"]).contains("lost its latest writes"));
+}
+
+#[test]
+fn no_view_has_a_removal_that_a_hanging_disk_lacks() {
+    let (base, medic, boat) = (Node::start(), Node::start(), Shimmed::start());
+    let group = base.found(&[&medic, &boat.node]);
+    boat.node.accept(group);
+    boat.control("hang", 1);
+    base.cli(&["group", "remove", "ops", &medic.me().id.to_string()]);
+    let is_synced = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| {
+            eventually("it is removed", || boat.node.group(group).unwrap().members.len() == 2);
+            is_synced.load(Ordering::SeqCst)
+        });
+        std::thread::sleep(Duration::from_secs(2));
+        is_synced.store(true, Ordering::SeqCst);
+        boat.control("hang", 0);
+        assert!(reader.join().unwrap(), "it was shown while the disk hung");
+    });
 }

@@ -4,6 +4,7 @@
 //   flaky-NAME  The same, but it stays, and so it happens again and again.
 //   bad-NAME    "OFFSET": every read of the file NAME fails that covers this byte, as on a bad sector.
 //   clock       Seconds to add to the wall clock.
+//   hang        "1": no sync ends until it is "0".
 //   syncs       Gets the path of each file or folder that is synced.
 
 #define _GNU_SOURCE
@@ -89,6 +90,7 @@ int fsync(int fd) {
     int log = open(control(path, "syncs"), O_WRONLY | O_CREAT | O_APPEND, 0600);
     dprintf(log, "%s\n", path_of(fd, path));
     close(log);
+    for (long hangs = 0; read_control("hang", &hangs, &hangs) && hangs;) usleep(10000);
     return REAL(fsync)(fd);
 }
 

@@ -1,4 +1,4 @@
-//! Nodes under `shim.c`, which fails reads, moves the wall clock and notes syncs.
+//! Nodes under `shim.c`, which fails reads, moves the wall clock and notes or holds up syncs.
 
 use std::{
     fs,
