@@ -7,6 +7,7 @@ It keeps no state. Each start reads the node's events from the beginning, and th
 makes sure that no ping is answered twice.
 """
 
+import fcntl
 import json
 import sys
 import time
@@ -17,7 +18,18 @@ from pathlib import Path
 direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
+def check_that_it_runs():
+    """A killed node leaves its api.json, and whoever takes its port must not be sent the token."""
+    with Path(sys.argv[1], "node.lock").open() as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return
+    raise ConnectionError("the node is not running")
+
+
 def call(path, body=None):
+    check_that_it_runs()
     node = json.loads(Path(sys.argv[1], "api.json").read_text())
     headers = {"Authorization": "Bearer " + node["token"], "Content-Type": "application/json"}
     data = None if body is None else json.dumps(body).encode()

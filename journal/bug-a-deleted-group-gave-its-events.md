@@ -1,6 +1,6 @@
 # A deleted group still gave its messages as events
 
-**Open.** Security. Found by a tester of the clients.
+**Partly fixed.** Security. Found by a tester of the clients.
 
 ## How it showed
 
@@ -12,17 +12,18 @@ The log keeps a group's events until the group is erased.
 
 ## Fix
 
-One was tried, and undone: both left out the events that have a text, for as long as their group was hidden. Only the node's own user can read them, so that was the lesser bug.
-Left to try: leave out for good only what was logged before the group was deleted.
+The node notes where the log stood when the group was deleted, and leaves out the texts up to there for as long as it is hidden.
+
+**What is left:** texts that arrive after the deletion are given. The first fix left those out too, and was undone, since a stream then missed saved messages if the group came back. Only the node's own user can read them, so that is the lesser bug.
 
 ## Cost
 
-None.
+One row for each such group.
 
 ## Tests
 
-`app::known_issue_nor_does_it_give_its_events`
+`app::nor_does_it_give_its_events`. What is left: `requests::known_issue_nothing_that_arrives_for_a_declined_group_is_given_as_an_event`.
 
 ## Attempts to break it
 
-With that attempt, on real processes, a tester had a client follow the stream while a hidden group fetched saved messages and was then brought back. It never got those, in 4 runs of 14, and random load hit that too.
+With the first fix, on real processes, a tester had a client follow the stream while a hidden group fetched saved messages and was then brought back. It never got those, in 4 runs of 14, and random load hit that too.

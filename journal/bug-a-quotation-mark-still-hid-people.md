@@ -26,3 +26,4 @@ A true note of several lines with that many commas has to be put on one line.
 
 A tester gave `provision` 500 random sheets with one to three stray marks. It refused 317 and made everyone's folder from 167, but from 16 it still left people out in silence.
 The plainest has two ditto marks in rows that omit their empty last cells.
+A row is now measured against its own width too, which refuses that one.

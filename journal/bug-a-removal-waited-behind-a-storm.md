@@ -1,6 +1,6 @@
 # After a storm of updates, a removal by someone who took part reached nobody for over a minute
 
-**Open.** Lateness. Found by a tester of recent fixes.
+**Fixed.** Lateness. Found by a tester of recent fixes.
 
 ## How it showed
 
@@ -8,19 +8,22 @@ On real processes, six members made 6,000 or 7,200 renames at once. One of them 
 
 ## Cause
 
-By reading: the others had the remover over its ration. That lets a removal pass, but not the renames that lead up to it.
+An update weighs more the more work it takes to check, and in a storm that is far more for others than for its author. So an author who kept to half of its ration by its own count was up to 5 MB over it by theirs, which takes hours to pay back.
+They turned its updates away, those beside them then weighed more still, and the ledgers stayed apart. A removal passes a ration, but what leads up to it does not.
 
 ## Fix
 
-None has been tried. What leads up to a removal could get more ration, as it gets more room, but a flooder would get that too.
+That work is charged to the author only once the ledger is half full. Below that every node counts an update as its author does.
+
+First, what leads up to a removal was lent a second ration. One removal of two then got through, and the ledgers stayed apart, so that was dropped.
 
 ## Cost
 
-None.
+A member who makes costly updates on purpose is held back at about 20 MB of the ledger, and not at 4. It is full at 32.
 
 ## Tests
 
-`catch_up::known_issue_a_removal_by_someone_who_took_part_in_a_storm_spreads_in_ten_seconds`
+`catch_up::a_removal_by_someone_who_took_part_in_a_storm_spreads_in_ten_seconds`, which now also demands that all agree and blame nobody.
 
 ## Attempts to break it
 

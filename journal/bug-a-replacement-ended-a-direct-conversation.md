@@ -26,3 +26,4 @@ None.
 
 On real processes a tester replaced one side twice, with a kill, a wipe, or the first replacement never confirmed. Both sides kept the one conversation, in 5 runs of 5.
 But the fix also left out replaced keys that are members. So a stranger with an organisation of its own had its group of three pass for the direct conversation of two others, and read it, in 3 runs of 3.
+[That is mended](bug-a-stranger-sat-in-a-direct-conversation.md).

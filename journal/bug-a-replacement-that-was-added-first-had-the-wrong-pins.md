@@ -28,3 +28,4 @@ A small row on the disk for each order that asks only others.
 
 On real processes a tester added a second replacement before confirming it, with a kill, a wipe, or while it was off. In 5 runs of 5 just the five orders that were meant for it were pinned, and could be acknowledged.
 But the index had one list of forebears for all groups. So an order was pinned, and could not be acknowledged, where the replacement was not confirmed (2 of 2), and a stranger's group could take the pins off a colleague's orders (3 of 3).
+[That is mended](bug-a-replacement-counted-in-every-group.md).

@@ -29,3 +29,4 @@ One new row, and one more update for each choice that was beaten.
 The first fix signed again after any rival that had not seen it. On real processes a tester so had an old choice, by a device that had started out of reach, beat another member's later one. That is mended: `early_updates::nor_another_members_later_choice`.
 Another found that it still did if the later choice had a value which that device had once chosen. That is mended too: `even_if_that_is_what_this_node_had_once_chosen`.
 A third tried 17 sequences on real processes. The last choice held in 14. In 3 it lost, where it was another member's and had a value that the restored device had chosen since its backup.
+The node now asks whether the update that holds is its own, and not the value: `or_if_that_is_what_its_lost_life_had_chosen`. [Another member's earlier choice](bug-anothers-old-choice-beat-a-new-one.md) can still win.

@@ -552,3 +552,7 @@ That reader also wrote one change that accepts more: `sealed_for_removed_witness
 Three known issues in `early_updates.rs`, `marks.rs` and `former_holders.rs` pass, and have lost their marks. Their seeds, workloads and limits are the same, and the last also asserts which message is late.
 Two helpers take one more argument, and the old cases pass what they had.
 `camps::nor_is_it_just_after_a_restart` was a known issue, and has lost its mark [with the fix](bug-a-removal-held-only-on-one-side.md#attempts-to-break-it). Nothing else in it has changed.
+Two known issues have lost their marks, with the same workloads and limits, and demand more: `app::nor_does_it_give_its_events` and `catch_up::a_removal_by_someone_who_took_part_in_a_storm_spreads_in_ten_seconds`.
+
+`requests::a_block_in_a_backup_gives_up_no_seat_until_the_user_repeats_it` demanded that a repeated block give up a seat in which the user had written, which is [a bug](bug-a-block-after-a-wipe-left-old-groups.md).
+It now demands that of a seat in which they have only read, and the opposite of the other. All before the repeat is as it was, for both.

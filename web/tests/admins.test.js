@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { inspect } from "./harness/inspect.js";
+import { until } from "./harness/mesh.js";
 import { PHONE } from "./harness/responder.js";
 import { cast } from "./harness/scene.js";
 
@@ -53,4 +54,28 @@ test("only admins are offered adding and removing, and everyone is shown who the
   await base.press("Members and settings", "Let anyone add and remove");
   await base.confirm("Let anyone");
   await radio.sees("Any member can add and remove now.");
+});
+
+test("a dialog that has been open for long makes no admin again of someone who was unmade", async (t) => {
+  const { nodes, openAt } = await cast(t, "Base", "Ana", "Carl", "Dora");
+  const [base, ana, carl, dora] = nodes;
+  const group = await base.found("River", [ana]);
+  for (const node of [carl, dora]) {
+    await base.api("POST", `/groups/${group}/members`, { cards: [await node.card()] });
+    await node.joined(group);
+  }
+  const adminsAt = async (node) => (await node.api("GET", `/groups/${group}`)).authority.admins;
+  async function choose(...admins) {
+    await base.api("PUT", `/groups/${group}/admins`, { admins: admins.map(({ id }) => id) });
+    await until("Ana has heard", async () => (await adminsAt(ana)).length === admins.length);
+  }
+  await choose(base, ana, carl);
+  const page = await openAt(ana, "River");
+  await page.press("Members and settings");
+  await page.openPerson("Dora");
+  await page.press("Make admin");
+  await choose(base, ana);
+  await page.confirm("Make admin");
+  await until("Dora is an admin", async () => (await adminsAt(base)).includes(dora.id));
+  assert.deepEqual(await adminsAt(base), [base.id, ana.id, dora.id]);
 });

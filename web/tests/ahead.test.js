@@ -25,6 +25,7 @@ test("a message behind a missing one is shown under a mark, until that one takes
     .locator(".urgent-alert")
     .getByText(/So take the ford/)
     .waitFor();
+  assert.match(await reader.pinned.innerText(), /An earlier message is missing/);
 
   await mesh.heal();
   await reader.reads("The bridge is out");

@@ -137,3 +137,15 @@ test("the browser itself would refuse to turn a string into markup", async (t) =
     /TrustedHTML/,
   );
 });
+
+test("a member's new name is shown though their group is not open", async (t) => {
+  const { nodes, openAt } = await cast(t, "Base", "Boat 1", "Radio");
+  const river = await nodes[0].found("River", [nodes[1]]);
+  await nodes[0].found("Staff", [nodes[2]]);
+  const base = await openAt(nodes[0], "Staff");
+  await nodes[1].say(river, "We are sinking", { urgent: true });
+  const bar = async () => (await base.pinned.innerText()).replace(/[\u2068\u2069]/g, "");
+  await until("it is pinned", async () => (await bar()).includes("Boat 1"));
+  await nodes[1].api("PUT", "/me", { name: "Boat 2" });
+  await until("it has the new name", async () => (await bar()).includes("Boat 2"));
+});

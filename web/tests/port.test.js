@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { createHmac } from "node:crypto";
 import { once } from "node:events";
+import { rmSync } from "node:fs";
 import { createServer } from "node:http";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
@@ -129,6 +130,18 @@ test("nor does a tab or a worker that it leaves behind, once the node is back", 
   const seen = await lurker.evaluate("seen");
   assert.ok(seen.length > 0 && !/Bearer|token=/.test(JSON.stringify(seen)), JSON.stringify(seen));
   assert.notEqual(new URL(link).hostname, new URL(origin).hostname);
+});
+
+test("a page that needs a new link shows what it has yet to send", async (t) => {
+  const { node, user } = await openAtAGroup(t);
+  node.cli("stop");
+  await user.sees("Tidewater has stopped on this device");
+  await user.say("Send the medic");
+  await user.page.locator(".composer textarea").fill("Half a report");
+  rmSync(`${node.data}/api-token`);
+  await node.launch(new URL(node.url).host);
+  for (const text of ["Copy it before you open the new link", "Send the medic", "Half a report"])
+    await user.sees(text);
 });
 
 test("a link for one run can be reloaded while that lasts", async (t) => {

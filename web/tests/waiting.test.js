@@ -145,6 +145,35 @@ test("a message and a draft wait in sight for a group that the node has lost", a
   await boxHas(base, "A long report");
 });
 
+test("a message that the node had taken, and that has expired since, is not called unsent", async (t) => {
+  const { group, base } = await atRiver(t);
+  const refusal = { status: 400, json: { error: "bad_retry_key", message: "use a new one" } };
+  await base.page.route(`**/groups/${group}/messages`, (route) => route.fulfill(refusal));
+  const refused = base.page.waitForResponse(`**/groups/${group}/messages`);
+  await base.say("Open the sluice");
+  await refused;
+  await base.page.unrouteAll();
+  await base.say("Close it");
+  await base.reads("Close it", "Reached Boat 1");
+  assert.equal(await base.text("Open the sluice").count(), 0);
+});
+
+test("what was written for one node is not given to another at the same address", async (t) => {
+  const { nodes, base } = await atRiver(t);
+  await walkAway(base);
+  await base.say("I am hurt");
+  await box(base).fill("A private draft");
+  for (const text of ["I am hurt", "A private draft"]) await stores(base, text);
+  const other = await nodes[1].api("GET", "/me");
+  await base.page.route("**/v1/me", (route) => route.fulfill({ json: other }));
+  await base.page.unroute("**/v1/**");
+  await base.page.reload();
+  await base.sees("It was written while this page was connected to another device");
+  await boxHas(base, "");
+  await nodeHas(nodes[0], "");
+  assert.ok(!JSON.stringify(await nodes[0].api("GET", "/events")).includes("I am hurt"));
+});
+
 test("a message waits for a phone to be paired again", async (t) => {
   const { group, base } = await atRiver(t);
   const refusal = { status: 401, json: { error: "bad_token", message: "no" } };
@@ -154,4 +183,21 @@ test("a message waits for a phone to be paired again", async (t) => {
   await refused;
   await base.page.unrouteAll();
   await base.reads("Send the ambulance", "Reached Boat 1");
+});
+
+test("seven tabs hold few streams, and each is shown what comes, also when those are closed", async (t) => {
+  const { nodes, group, base, newTab } = await atRiver(t);
+  const [tabs, streaming] = [[base], new Set([base.page])];
+  base.page.context().on("request", (request) => {
+    if (request.url().includes("/events/stream")) streaming.add(request.frame().page());
+  });
+  while (tabs.length < 7) tabs.push(await newTab());
+  assert.equal(streaming.size, 3, "a browser has only six connections to a host");
+  await nodes[1].say(group, "The river is rising");
+  for (const tab of tabs) await tab.sees("The river is rising");
+
+  for (const tab of tabs.splice(1, 2)) await tab.page.close();
+  await until("two others have taken over", () => streaming.size === 5);
+  await nodes[1].say(group, "It has reached the bridge");
+  for (const tab of tabs) await tab.sees("It has reached the bridge");
 });

@@ -9,6 +9,13 @@ import { confirm } from "./group.js";
 
 const choose = (group, admins) => () => api.put(`/groups/${group.id}/admins`, { admins });
 
+/** The list is made from the node's at the last moment, since a dialog may have been open for long. */
+const amend = (group, change) => async () => {
+  const { admins } = (await api.get(`/groups/${group.id}`)).authority;
+  if (!admins.some(isMe)) throw new Error(t.admins.noLonger);
+  return choose(group, change(admins))();
+};
+
 function open(words, command) {
   confirm({ title: words.title, verb: words.verb, command }, html`<p>${words.note}</p>`);
 }
@@ -28,10 +35,11 @@ export function AdminButton({ group, id }) {
   const { admins } = group.authority;
   const mine = admins.findIndex(isMe);
   if (mine < 0 || admins.slice(0, mine).includes(id)) return null;
-  const [words, chosen] = isAdmin(group, id)
-    ? [t.admins.unmake, admins.filter((each) => each !== id)]
-    : [t.admins.make, [...admins, id]];
+  const others = (all) => all.filter((each) => each !== id);
+  const [words, change] = isAdmin(group, id)
+    ? [t.admins.unmake, others]
+    : [t.admins.make, (all) => [...others(all), id]];
   const title = words.title(nameOf(group, id));
-  const onClick = () => open({ ...words, title }, choose(group, chosen));
+  const onClick = () => open({ ...words, title }, amend(group, change));
   return html`<button onClick=${onClick}>${words.verb}</button>`;
 }

@@ -3,7 +3,7 @@
 
 import { api } from "../node/api.js";
 import { useAnswer } from "../node/hooks.js";
-import { acceptedGroups, openDialog, state } from "../state.js";
+import { acceptedGroups, latest, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html, useRef, useState } from "../ui.js";
 import { Avatar } from "../widgets/avatar.js";
@@ -18,7 +18,7 @@ import { DiscoverySwitch } from "./my-card.js";
 
 const CARDS = /tidewater:[\w-]+/g;
 
-export const openInvite = (group) => openDialog(() => html`<${Invite} group=${group} />`);
+export const openInvite = (group) => openDialog(() => html`<${Invite} group=${latest(group)} />`);
 
 function Invite({ group }) {
   const picker = useRef();

@@ -3,7 +3,7 @@
 import { api } from "../node/api.js";
 import { inviteAgain, writeTo } from "../node/commands.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
-import { acceptedGroups, closeDialog, isOfficer, openDialog, state } from "../state.js";
+import { acceptedGroups, closeDialog, isOfficer, latest, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Seal } from "../widgets/credentials.js";
@@ -27,7 +27,7 @@ import { openMyCard } from "./my-card.js";
 import { openRevoke } from "./organisation.js";
 
 export const openPerson = (group, id) =>
-  isMe(id) ? openMyCard() : openDialog(() => html`<${Person} group=${group} id=${id} />`);
+  isMe(id) ? openMyCard() : openDialog(() => html`<${Person} group=${latest(group)} id=${id} />`);
 
 const isIn = (group, id) => hasSeat(group) && group.members.some((member) => member.id === id);
 

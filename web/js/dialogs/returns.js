@@ -1,7 +1,7 @@
 // Choosing whom to bring back, of those whom a lost device put out of a group.
 
 import { bringBack } from "../node/commands.js";
-import { openDialog } from "../state.js";
+import { latest, openDialog } from "../state.js";
 import { t } from "../strings/index.js";
 import { html, useState } from "../ui.js";
 import { Avatar } from "../widgets/avatar.js";
@@ -9,7 +9,7 @@ import { CommandDialog } from "../widgets/dialog.js";
 import { PeopleList } from "../widgets/people-list.js";
 import { isMe, labelOf, personIn } from "../words/people.js";
 
-export const openReturns = (group) => openDialog(() => html`<${Returns} group=${group} />`);
+export const openReturns = (group) => openDialog(() => html`<${Returns} group=${latest(group)} />`);
 
 function Returns({ group }) {
   const [chosen, setChosen] = useState(group.wronged);

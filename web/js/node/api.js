@@ -6,9 +6,10 @@ import { forgetPort, hasTicket, isOverheard, passFor } from "./pass.js";
 
 /** The node said no (`status` is HTTP's), or did not answer (`status` is 0). */
 export class ApiError extends Error {
-  constructor(status, message) {
+  constructor(status, message, code) {
     super(message);
     this.status = status;
+    this.code = code;
   }
 
   /** Whether the same call may work a moment later. */
@@ -59,7 +60,7 @@ export async function pair(code) {
   ({ token } = await (await send("POST", "/pair", { code })).json());
   localStorage.setItem("token", token);
   history.replaceState(history.state, "", location.pathname);
-  change({ link: "starting" });
+  change({ link: "starting", me: null });
 }
 
 const noAnswer = () => new ApiError(0, onPhone ? t.errors.out_of_reach : t.errors.no_answer);
@@ -122,7 +123,7 @@ async function send(method, path, body) {
     if ((await credential()) !== sentWith) return send(method, path, body);
   }
   const { error, message = response.statusText } = await response.json().catch(() => ({}));
-  throw new ApiError(response.status, wordsFor({ error, message }));
+  throw new ApiError(response.status, wordsFor({ error, message }), error);
 }
 
 /** What to tell the user of a problem that the node has named. */

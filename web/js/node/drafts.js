@@ -1,7 +1,7 @@
 // What the user has written and not sent. The node keeps it, because its disk is encrypted and the
 // browser's storage is not. That is used only for what the node could not be given.
 
-import { change, state } from "../state.js";
+import { change, onChange, state } from "../state.js";
 import { api, coalesced, sleep } from "./api.js";
 import { hasTicket } from "./pass.js";
 
@@ -25,7 +25,7 @@ export const EMPTY = {
 };
 
 /**
- * By group: what only this page has, as `{ content, over, isLate }`. `over` has a digest of each
+ * By group: what only this page has, as `{ content, over, isLate, owner }`. `over` has a digest of each
  * text that it was written over. One that `isLate` could not be given to the node at once.
  */
 const unsaved = new Map();
@@ -34,7 +34,13 @@ const saved = new Map();
 /** By group: the message that was picked to be answered. It is another's text, so it is never stored. */
 const quotes = new Map();
 
-const storedText = (group) => (hasTicket ? null : localStorage.getItem(STRANDED + group));
+/** To a browser, any two nodes at one address are the same. So a stored draft says whose it is. */
+function storedText(group) {
+  const text = hasTicket ? null : localStorage.getItem(STRANDED + group);
+  const owner = JSON.parse(text)?.owner;
+  return !owner || owner === state.me?.id ? text : null;
+}
+
 const pending = (group) => unsaved.get(group) ?? JSON.parse(storedText(group));
 
 function strandedGroups() {
@@ -54,9 +60,17 @@ export function draftOf(group) {
   return { content, quoted: quoted ?? null };
 }
 
+/** The texts that only this page has. */
+export const unsavedTexts = () => [...unsaved.values()].map(({ content }) => content.text);
+
 export function setDraft(group, { content }, replaced = draftOf(group).content) {
   const { over = [], isLate } = pending(group) ?? {};
-  unsaved.set(group, { content, over: [...over, digest(replaced.text)], isLate });
+  unsaved.set(group, {
+    content,
+    over: [...over, digest(replaced.text)],
+    isLate,
+    owner: state.me?.id,
+  });
   change({});
   save();
 }
@@ -109,7 +123,7 @@ async function give(group) {
   }
   saved.set(group, { content, at: performance.now() });
   if (unsaved.get(group) === draft) unsaved.delete(group);
-  if (storedText(group) === stored) localStorage.removeItem(STRANDED + group);
+  if (stored && storedText(group) === stored) localStorage.removeItem(STRANDED + group);
 }
 
 const retry = coalesced(() => sleep(RETRY_MS).then(() => void save()), 0);
@@ -135,6 +149,13 @@ addEventListener("storage", ({ key, oldValue, newValue }) => {
   if (newValue === null)
     saved.set(key.slice(STRANDED.length), { ...JSON.parse(oldValue), at: performance.now() });
   change({});
+  save();
+});
+
+let owner;
+onChange(() => {
+  if (owner === state.me?.id) return;
+  owner = state.me?.id;
   save();
 });
 

@@ -22,7 +22,7 @@ export function send(group, content) {
   takeStored();
   // The clock may have been set back.
   const at = Math.max(Date.now(), ...state.outbox.map((each) => each.at + 1));
-  const item = { key, group, content, at, error: null };
+  const item = { key, group, content, at, error: null, owner: state.me.id };
   change({ outbox: [...state.outbox, item] });
   setTimeout(() => {
     item.isSlow = true;
@@ -108,17 +108,22 @@ function drain(group) {
 }
 
 const notBack = () => ({ status: 404, message: t.groupNotBack, passing: true });
+const notTheirs = () => ({ status: 409, message: t.writtenForAnother, passing: false });
 
 async function tryToSend(item) {
   try {
     // A node that has lost its disk gets its groups back as requests, on anyone's word. To send
     // would accept one, and so give the message to members whom the user has not looked over.
     const hasWaited = item.error || item.isSlow;
+    // To a browser, any two nodes at one address are the same.
+    if (hasWaited && item.owner && (await api.get("/me")).id !== item.owner) throw notTheirs();
     if (hasWaited && (await api.get(`/groups/${item.group}`)).is_request) throw notBack();
     await letJoinersIn(item.group);
     await api.post(`/groups/${item.group}/messages`, { ...item.content, retry_key: item.key });
     discard(item);
   } catch (error) {
+    // Its key has never stood for anything else. So the node had taken it, and it has expired since.
+    if (error.code === "bad_retry_key") return discard(item);
     // A phone that its node has forgotten can be paired again.
     if (error.status === 401) item.error = { status: 0, passing: true };
     else item.error = error.status === 404 ? notBack() : error;

@@ -36,6 +36,9 @@ export default {
   needsLink: "This page needs its link",
   needsLinkNote:
     "Open the link that Tidewater printed when it started. It ends in “#token=…”, which keeps other programs away from your messages.",
+  writtenForAnother: "It was written while this page was connected to another device.",
+  leftBehind:
+    "What you wrote below is only on this page, and will not be sent from here. Copy it before you open the new link.",
   notPaired: "This phone is not paired",
   notPairedNote: "Run “tidewater pair” on your Tidewater device, and scan its second code.",
   pairNote: "Once it is paired, whoever can unlock this phone can read and write as you.",
@@ -533,6 +536,7 @@ export default {
     hint: "In this group only admins add and remove.",
     are: (names) => `Only admins add and remove now: ${names}.`,
     none: "Any member can add and remove now.",
+    noLonger: "You are no longer an admin here.",
     bypassed: "No admin did this. An admin should check that it was meant.",
     claimed: (name) => `${name} said that the admins are gone.`,
     myClaim:

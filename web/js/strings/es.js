@@ -36,6 +36,9 @@ export default {
   needsLink: "Esta página necesita su enlace",
   needsLinkNote:
     "Abre el enlace que Tidewater mostró al arrancar. Termina en «#token=…», y eso impide que otros programas lean tus mensajes.",
+  writtenForAnother: "Se escribió cuando esta página estaba conectada a otro equipo.",
+  leftBehind:
+    "Lo que escribiste abajo solo está en esta página y no se enviará desde aquí. Cópialo antes de abrir el nuevo enlace.",
   notPaired: "Este teléfono no está vinculado",
   notPairedNote: "Ejecuta «tidewater pair» en tu equipo Tidewater y escanea su segundo código.",
   pairNote:
@@ -540,6 +543,7 @@ export default {
     hint: "En este grupo solo añaden y quitan quienes administran.",
     are: (names) => `Ahora solo añaden y quitan quienes administran: ${names}.`,
     none: "Ahora cualquier miembro puede añadir y quitar.",
+    noLonger: "Ya no administras este grupo.",
     bypassed: "No lo hizo un administrador. Uno debería comprobar que fue a propósito.",
     claimed: (name) => `${name} avisó de que ya no está nadie de quienes administran.`,
     myClaim:

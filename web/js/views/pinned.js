@@ -72,6 +72,8 @@ function Pinned({ entry, more, order }) {
           <span class=${isLong ? "excerpt" : "wraps"}
             >${nameOf(group, sender)}: ${gist(content)}</span
           >
+          ${entry.what.ahead && html`<b class="wraps">${t.gapTitle}</b>`}
+          ${entry.what.late && html`<b class="wraps">${t.arrivedLate}</b>`}
           ${content.text && content.position && html`<span>${placeName(content.position)}</span>`}
         </span>
       </button>

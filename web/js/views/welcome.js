@@ -3,7 +3,9 @@
 import { openMyCard } from "../dialogs/my-card.js";
 import { openNewGroup, setMyName } from "../dialogs/names.js";
 import { onPhone } from "../node/api.js";
+import { unsavedTexts } from "../node/drafts.js";
 import { useCommand } from "../node/hooks.js";
+import { hasTicket } from "../node/pass.js";
 import { state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
@@ -31,13 +33,20 @@ export function Welcome() {
   `;
 }
 
-export const Locked = () => html`
-  <main class="splash">
-    <${Logo} />
-    <h1>${t.needsLink}</h1>
-    <p>${t.needsLinkNote}</p>
-  </main>
-`;
+/** A new link may be of another origin, and then nothing that waits here goes along. */
+export function Locked() {
+  const waiting = [...state.outbox.map(({ content }) => content.text), ...unsavedTexts()];
+  const texts = hasTicket ? waiting.filter(Boolean) : [];
+  return html`
+    <main class="splash">
+      <${Logo} />
+      <h1>${t.needsLink}</h1>
+      <p>${t.needsLinkNote}</p>
+      ${texts.length > 0 && html`<p class="problem">${t.leftBehind}</p>`}
+      ${texts.map((text) => html`<p class="wraps" dir="auto">${text}</p>`)}
+    </main>
+  `;
+}
 
 /** The app has opened from the browser's copy, and its node has not answered. */
 export const Unreached = () => html`

@@ -89,10 +89,13 @@ export function fitting(words) {
 }
 
 /** The other person, if this is a direct conversation. */
-export function partnerIn({ name, members, former }) {
+export function partnerIn({ name, members, former, organisation }) {
   if (name !== DIRECT) return undefined;
   const all = [...members, ...former];
-  const people = all.filter(({ id }) => !all.some(({ replaces }) => replaces === id));
+  // The node's own rule: a stranger's organisation can say who replaces whom.
+  const isOurs = Boolean(organisation) && organisation === state.organisation?.id;
+  const isReplaced = ({ id }) => isOurs && all.some(({ replaces }) => replaces === id);
+  const people = [...members, ...former.filter((person) => !isReplaced(person))];
   return people.length === 2 ? people.find(({ id }) => !isMe(id)) : undefined;
 }
 

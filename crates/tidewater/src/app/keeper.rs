@@ -396,6 +396,21 @@ mod tests {
     }
 
     #[test]
+    fn so_does_an_index_of_the_last_layout() {
+        let (folder, log) = (tempfile::tempdir().unwrap(), Log::new(1, 300));
+        let (mut file, draft) =
+            (file_in(&folder), api::Content { text: "A report".into(), ..Default::default() });
+        ask(&mut file, &log, |it| it.keep_draft(GROUP, &draft));
+        mark_read(&mut file, &log);
+        let unread = ask(&mut file, &log, |it| it.conversation(GROUP)).unread;
+        file.index = None;
+        let old = "DROP TABLE forebear; CREATE TABLE forebear (id BLOB); PRAGMA user_version = 10";
+        open_encrypted(&file.path, &file.key).unwrap().execute_batch(old).unwrap();
+        let it = ask(&mut file, &log, |it| it.conversation(GROUP));
+        assert_eq!((it.unread, it.draft.map(|it| it.content)), (unread, Some(draft)));
+    }
+
+    #[test]
     fn the_files_log_stays_short_though_the_user_does_nothing() {
         // A folder's name need not be text.
         let folder = tempfile::TempDir::with_prefix(OsStr::from_bytes(b"caf\xe9")).unwrap();

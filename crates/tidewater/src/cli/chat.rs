@@ -35,7 +35,7 @@ pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
     let SendArgs { group, text, urgent, mention, acknowledge, reply_to, position, retry_key } =
         args;
     let mentions = mention.iter().map(|it| lookup::person(client, it)).collect::<Result<_>>()?;
-    let path = format!("/v1/groups/{}/messages", lookup::group(client, &group)?);
+    let path = format!("/v1/groups/{}/messages", lookup::group_to_write_in(client, &group)?);
     let text = match text {
         Some(text) => text,
         None => io::read_to_string(io::stdin())?.trim_end_matches('\n').to_owned(),
@@ -169,7 +169,7 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
         }
         // A group that has been declined or deleted stays in the log until it is erased.
         let Some(group) = names.groups.get(&event.group) else { return Ok(()) };
-        out.show(&event, |_| format!("[{group}] {people}: {line}"))
+        out.show(&event, |_| format!("[{}] {people}: {line}", set_off(group, ']')))
     })
 }
 
@@ -282,6 +282,11 @@ fn describe(message: &Message) -> String {
     parts.join(" ")
 }
 
+/// A name, in quotes if it has the mark that would `end` it, and so could pass for another's.
+fn set_off(name: &str, end: char) -> String {
+    if name.contains(end) { format!("{name:?}") } else { name.to_owned() }
+}
+
 fn describe_twins(twins: &Twins) -> String {
     let texts: Vec<_> = twins.contents.iter().map(|it| format!("{:?}", it.text)).collect();
     let rest = if texts.len() == 1 { " or nothing" } else { "" };
@@ -310,7 +315,7 @@ impl Names {
             let gone: Vec<LongGone> = client.get(&format!("/v1/groups/{group}/long-gone"))?;
             gone.into_iter().for_each(|it| _ = self.people.entry(it.id).or_insert(it.name));
         }
-        Ok(self.people.get(&person).cloned().unwrap_or_else(|| short(person)))
+        Ok(self.people.get(&person).map_or_else(|| short(person), |name| set_off(name, ':')))
     }
 
     fn fetch(&mut self, client: &Client) -> Result<()> {

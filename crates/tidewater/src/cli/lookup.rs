@@ -37,6 +37,22 @@ pub fn group(client: &Client, typed: &str) -> Result<GroupId> {
     the_one(typed, known, "group", "tidewater group list")
 }
 
+/// The group to write in. Writing accepts a request, and a stranger can give one the name that a real
+/// group has had. So a name will not do for one, unless the user has no other kind.
+pub fn group_to_write_in(client: &Client, typed: &str) -> Result<GroupId> {
+    let id = group(client, typed)?;
+    if !is_start_of(typed, id) {
+        let groups: Vec<Group> = client.get("/v1/groups")?;
+        ensure!(
+            groups.iter().all(|it| it.is_request)
+                || !groups.iter().any(|it| it.id == id && it.is_request),
+            "{typed:?} is a request, and anyone can give one any name. Look over its members with \
+             `tidewater group show {id}`, and then accept it"
+        );
+    }
+    Ok(id)
+}
+
 pub fn person(client: &Client, typed: &str) -> Result<PersonId> {
     if let Ok(id) = typed.parse() {
         return Ok(id);
@@ -57,13 +73,26 @@ pub fn device(client: &Client, typed: &str) -> Result<PersonId> {
         return Ok(id);
     }
     let mut colleagues: Vec<Colleague> = client.get("/v1/organisation/colleagues")?;
+    let Membership { organisation } = client.get("/v1/organisation")?;
+    let is_lost = |id| organisation.iter().flat_map(|it| &it.lost).any(|it| it.person == id);
+    // A thief can give the device another name, and its owner's to a guest.
+    let is_vouched = is_lost(id)
+        || colleagues.iter().any(|it| it.id == id && likeness(&it.name) == likeness(typed))
+        || everyone(&groups(client)?).any(|it| it.id == id && it.verified.is_some());
+    let is_officer = organisation.iter().flat_map(|it| &it.verified).any(|it| it.is_officer);
+    let namesakes = colleagues.iter().filter(|it| likeness(&it.name) == likeness(typed));
+    let namesakes =
+        String::from_iter(namesakes.map(|it| format!("\n  {}  enrolled by that name", it.id)));
+    ensure!(
+        is_vouched || !is_officer && namesakes.is_empty(),
+        "the device that goes by {typed:?} chose that name itself, as a thief's guest could; use an \
+         ID:\n  {id}  not verified{namesakes}"
+    );
     let mut devices = vec![id];
     let is_next = |it: &Colleague, all: &[_]| it.replaces.is_some_and(|old| all.contains(&old));
     while let Some(at) = colleagues.iter().position(|it| is_next(it, &devices)) {
         devices.push(colleagues.swap_remove(at).id);
     }
-    let Membership { organisation } = client.get("/v1/organisation")?;
-    let is_lost = |id| organisation.iter().flat_map(|it| &it.lost).any(|it| it.person == id);
     let ids = super::output::lines(&devices, |&id| {
         format!("  {id}  {}", if is_lost(id) { "reported lost already" } else { "in use" })
     });
@@ -72,7 +101,7 @@ pub fn device(client: &Client, typed: &str) -> Result<PersonId> {
 }
 
 /// Whether this is an ID, or enough of its start, and no name.
-pub fn is_start_of(typed: &str, id: PersonId) -> bool {
+pub fn is_start_of(typed: &str, id: impl Display) -> bool {
     typed.len() >= SHORTEST_PREFIX && id.to_string().starts_with(&typed.to_lowercase())
 }
 

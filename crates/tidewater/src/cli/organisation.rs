@@ -136,8 +136,9 @@ pub fn lost(
         return out.show(after, |_: &Membership| {
             format!(
                 "Revoked. Every group puts that device out as soon as it hears, with whomever it \
-                 invited in the last {} minutes.",
-                age_s / 60
+                 invited in the last {} minutes.\nThat is the device {}.",
+                age_s / 60,
+                short(person)
             )
         });
     }
@@ -147,8 +148,10 @@ pub fn lost(
             |&id| format!("\nTHEY ARE STILL IN {}: only an admin can remove them.", short(id));
         format!(
             "Groups that they are being removed from: {}. A removal is settled once another \
-             member holds it; see `tidewater group updates`.{}{}",
+             member holds it; see `tidewater group updates`.\nThat is the device {}. A thief can change its name, \
+             so look over the members.{}{}",
             updates.len(),
+            short(person),
             for_admins.iter().map(tell).collect::<String>(),
             if is_enrolled { "\nTell an officer, who can shut it out of all others." } else { "" }
         )

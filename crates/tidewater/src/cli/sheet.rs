@@ -39,7 +39,9 @@ pub fn read(bytes: &[u8]) -> Vec<Row> {
         let cells: Vec<String> = record.iter().map(|cell| cell.trim().to_owned()).collect();
         if cells.iter().any(|cell| !cell.is_empty()) {
             let is_unclosed = is_unclosed(&text.as_bytes()[start..], delimiter);
-            let width = rows.first().map_or(cells.len(), |headings: &Row| headings.cells.len());
+            // Rows may leave out their empty last cells.
+            let headings = rows.first().map_or(usize::MAX, |it: &Row| it.cells.len());
+            let width = cells.len().min(headings);
             let has_a_row = |cell: &str| {
                 let mut lines = cell.split('\n');
                 let parts = |line: &str| line.split(char::from(delimiter)).count();

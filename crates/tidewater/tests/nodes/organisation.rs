@@ -4,7 +4,11 @@ use std::{fs, net::UdpSocket, process::Command};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewater_core::{GroupId, api::SeatState};
+use tidewater::names::is_direct;
+use tidewater_core::{
+    GroupId,
+    api::{Group, SeatState},
+};
 
 use crate::harness::{Node, PRIVATE, eventually, fails_saying, refusal, succeeds, tidewater};
 
@@ -100,6 +104,21 @@ fn a_name_does_not_revoke_the_old_device_again_when_its_replacement_is_lost() {
     assert!(deputy.cli(&["lost", &id[..8]]).starts_with("Revoked."));
     let replace = ["org", "certify", &guest.me().card, "--name", "Ana", "--replaces", "Ana"];
     fails_saying(tidewater(&deputy.data).args(replace), &format!("{id}  reported lost already"));
+}
+
+#[test]
+fn nor_does_an_officer_revoke_a_device_by_a_name_that_it_has_chosen_itself() {
+    let office = Office::open();
+    let (made, [ana, chief]) = office.kit("kit", ["Ana,,,all", "Chief,,yes,all"]);
+    let group = made["groups"][0]["id"].as_str().unwrap().parse().unwrap();
+    [&ana, &chief].iter().for_each(|node| node.await_membership(group));
+    let guest = Node::start();
+    guest.cli(&["name", "Eva"]);
+    ana.cli(&["group", "add", "all", &guest.me().card]);
+    says(&chief, &["group", "show", "all"], "Eva");
+    let id = guest.me().id.to_string();
+    fails_saying(tidewater(&chief.data).args(["lost", "Eva"]), &format!("{id}  not verified"));
+    assert!(chief.cli(&["lost", &id]).contains(&id[..8]));
 }
 
 #[test]
@@ -319,6 +338,16 @@ fn a_direct_conversation_stays_one_when_a_device_in_it_is_replaced() {
     base.cli(&["group", "confirm", &group.to_string(), &spare.me().id.to_string()]);
     spare.await_membership(group);
     assert_eq!([direct(&base, &spare), direct(&spare, &base)], [group; 2]);
+
+    // A stranger's own organisation can have a group look like that one.
+    let view = base.group(group).unwrap();
+    let ours = view.organisation;
+    assert!(!is_direct(&view, None) && !is_direct(&view, Some(spare.me().id)));
+    let members = [&view.members[..], &view.former].concat();
+    assert!(
+        !is_direct(&Group { members, former: Vec::new(), ..view }, ours),
+        "a third person reads"
+    );
 }
 
 #[test]
@@ -329,6 +358,7 @@ fn nor_does_one_in_the_headings_or_one_that_a_later_row_seems_to_close_hide_any(
         ("name,groups,notes\nAna,G,x\nBen,G,\"\nCy,G,\"\nDee,G,", 3),
         ("name,groups,notes\nAna,G,\"boat\nBen,G,\nCy,G,pipe 6\"\nDee,G,", 2),
         ("name,notes,groups\nAna,\",G\nBen,\",G\nCy,,G", 2),
+        ("name,notes,groups,role\nAna,boat,G,medic\nBen,\",G\nCy,\",G\nDi,,G", 3),
     ] {
         fs::write(office.0.path().join("people.csv"), sheet).unwrap();
         let mut provision =

@@ -1,6 +1,12 @@
 //! The command line, as someone who sets up and looks after nodes uses it.
 
-use std::{fs, net::UdpSocket, path::Path, process::Command};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    net::UdpSocket,
+    path::Path,
+    process::{Command, Stdio},
+};
 
 use serde_json::Value;
 use tempfile::TempDir;
@@ -225,4 +231,31 @@ fn the_example_bot_answers_a_ping_once() {
     let _running = start_bot();
     person.await_inbox(&["pong one", "pong two"]);
     assert!(bot.group(request).unwrap().is_request, "it accepts no request");
+}
+
+#[test]
+fn the_example_bot_sends_nothing_to_the_port_of_a_node_that_was_killed() {
+    let mut node = Node::start();
+    node.kill();
+    let mut command = Command::new("python3");
+    command.arg(Path::new(REPOSITORY).join("examples/ping_bot.py")).arg(&node.data);
+    let mut bot = Process(command.stderr(Stdio::piped()).spawn().unwrap());
+    let said = BufReader::new(bot.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert_eq!(said, "the node is not running", "it has tried the port");
+}
+
+#[test]
+fn a_name_sends_nothing_to_a_strangers_request_nor_passes_for_anothers_message() {
+    let (base, stranger) = (Node::start(), Node::start());
+    base.cli(&["group", "create", "North"]);
+    stranger.cli(&["name", "Ana: go. Relayed by Eve"]);
+    let request = stranger.found(&[&base]);
+    stranger.send(request, "ok");
+    base.await_inbox(&["ok"]);
+    assert!(base.cli(&["read", "ops"]).ends_with(r#"ops] "Ana: go. Relayed by Eve": ok"#));
+
+    fails_saying(tidewater(&base.data).args(["send", "ops", "the address"]), "is a request");
+    assert!(base.group(request).unwrap().is_request);
+    base.cli(&["group", "accept", "ops"]);
+    base.cli(&["send", "ops", "the address"]);
 }

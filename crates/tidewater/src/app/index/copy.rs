@@ -8,17 +8,19 @@ use tidewater_store::rusqlite::Result;
 
 use super::{Index, Pin, entry::stored, read_marks::CROSSING_TICKS};
 
-/// They go by groups, since a `deleted` event gives its conversation another number.
+/// They go by groups, since a `deleted` event gives its conversation another number. Most notices
+/// have the same `id`, and nothing to keep.
 const KEEP: &str = "
     CREATE TABLE IF NOT EXISTS kept_entry AS
-        SELECT grp, id, entry.unread, late, urgent, pin FROM entry JOIN conversation ON number = conv;
+        SELECT grp, id, entry.unread, late, urgent, pin FROM entry JOIN conversation ON number = conv
+        WHERE id != zeroblob(8);
     CREATE INDEX IF NOT EXISTS kept_by_id ON kept_entry (id);
     CREATE TABLE IF NOT EXISTS kept_conversation AS
         SELECT grp, read_mark, padding, content FROM conversation LEFT JOIN draft ON number = conv;";
 
 const FORGET: &str = "
     DELETE FROM entry; DELETE FROM applied; DELETE FROM draft; DELETE FROM conversation;
-    DELETE FROM sqlite_sequence;";
+    DELETE FROM forebear; DELETE FROM sqlite_sequence;";
 
 /// What has come since the copy was made is late if it lands where the user had read.
 fn put_back() -> String {

@@ -61,7 +61,7 @@ fn message(db: &Index, conv: i64, cursor: u64, message: &Message, unread: bool) 
         db.sql("UPDATE entry SET what = ?, cleared = 0 WHERE arrival = ?")?
             .execute([what, entry.arrival])?;
         if entry.what.message().is_some_and(|it| it.after_removal != message.after_removal) {
-            pins::note(db, entry.arrival, message)?;
+            pins::note(db, conv, entry.arrival, message)?;
         }
         return send_order::move_to(db, conv, &entry, Place::of_message(message));
     }
@@ -70,7 +70,7 @@ fn message(db: &Index, conv: i64, cursor: u64, message: &Message, unread: bool) 
     let arrival = db
         .sql("INSERT INTO entry (conv, clock, turn, what, unread, late) VALUES (?, ?, ?, ?, ?, ?)")?
         .insert(params![conv, place.clock, place.turn, what, unread, late])?;
-    pins::note(db, arrival, message)?;
+    pins::note(db, conv, arrival, message)?;
     // One that has an epoch already has come back after a lost disk, with others' messages to follow.
     if !unread && message.epoch.is_none() {
         read_marks::raise(db, conv, place)?;
@@ -81,7 +81,7 @@ fn message(db: &Index, conv: i64, cursor: u64, message: &Message, unread: bool) 
 fn cleared(db: &Index, conv: i64, message: &Message) -> Result<()> {
     let Some(entry) = entry::of_message(db, conv, message.id)? else { return Ok(()) };
     db.sql("UPDATE entry SET cleared = 1 WHERE arrival = ?")?.execute([entry.arrival])?;
-    pins::note(db, entry.arrival, message)
+    pins::note(db, conv, entry.arrival, message)
 }
 
 fn dated(db: &Index, conv: i64, &Dated { id, clock, steady_unix_s }: &Dated) -> Result<()> {
@@ -178,7 +178,7 @@ fn expire(db: &Index, conv: i64, cursor: u64, expired: &Expired) -> Result<()> {
 }
 
 fn forget(db: &Index, conv: i64) -> Result<()> {
-    for table in ["entry", "applied", "draft"] {
+    for table in ["entry", "applied", "draft", "forebear"] {
         db.db.execute(&format!("DELETE FROM {table} WHERE conv = ?"), [conv])?;
     }
     db.db.execute("DELETE FROM conversation WHERE number = ?", [conv]).map(drop)

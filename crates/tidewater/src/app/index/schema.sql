@@ -51,5 +51,5 @@ CREATE TABLE draft (conv INTEGER PRIMARY KEY, padding BLOB NOT NULL, content TEX
 -- This node's updates that have been applied at some time, and whether they are pending again.
 CREATE TABLE applied (conv INTEGER, id BLOB, pending INTEGER NOT NULL, PRIMARY KEY (conv, id)) WITHOUT ROWID;
 
--- The lost devices that this one replaces. What was meant for them is meant for the user.
-CREATE TABLE forebear (id BLOB PRIMARY KEY) WITHOUT ROWID;
+-- The lost devices that this one replaces in each group. What was meant for them there is meant for the user.
+CREATE TABLE forebear (conv INTEGER, id BLOB, PRIMARY KEY (conv, id)) WITHOUT ROWID;

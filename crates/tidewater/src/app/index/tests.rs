@@ -290,6 +290,17 @@ fn a_replacement_is_asked_what_the_lost_device_was_and_not_by_that_devices_own_o
 }
 
 #[test]
+fn a_replacement_in_one_group_silences_nobody_in_another() {
+    let old = PersonId([2; 32]);
+    let replaced = Succession { old, new: ME, officer: String::new(), by: PersonId([1; 32]) };
+    let urgent = saying(2, "flood", Content { urgent: true, ..Content::default() });
+    let mut fixture = Fixture::with([]);
+    fixture.add_in(GroupId([2; _]), [Happening::Replaced(replaced)]);
+    fixture.add([Happening::Shown(Message { sender: old, ..urgent })]);
+    assert_eq!(fixture.pinned(), ["flood"]);
+}
+
+#[test]
 fn a_deleted_group_leaves_no_entry_word_or_draft() {
     let mut fixture = Fixture::with([shown(1, 1, "sandbags")]);
     fixture.index.keep_draft(GROUP, &message(1, 1, "half a").content).unwrap();

@@ -1,0 +1,29 @@
+# After a wipe, blocking someone again left every group to which they had once invited the user
+
+**Partly fixed.** Wrong answer. Found by a tester of the core.
+
+## How it showed
+
+On real processes. The node left that group, and erased it.
+
+## Cause
+
+After a wipe every group is a request again, and a block declines its person's requests.
+
+## Fix
+
+A seat in which one of the user's own messages was written is spared, once that has come back.
+
+**What is left:** nothing outside the lost disk shows that a group was accepted in which the user has only read. The same goes for one that has yet to come back.
+
+## Cost
+
+One row for each such group.
+
+## Tests
+
+`requests::a_block_after_a_wipe_leaves_no_group_in_which_the_user_has_written`. What is left: `requests::known_issue_nor_one_in_which_they_have_only_read`.
+
+## Attempts to break it
+
+None yet.

@@ -1,0 +1,32 @@
+# A hello spoke of what was not on the disk yet, so a saved message and a settled removal were lost
+
+**Fixed.** Loss. Found by a tester of the core.
+
+## How it showed
+
+On real processes, with a disk that hung in a sync, and a node that was then killed. No disk was lost in the first and third case.
+
+1. A reader fetched a saved message from three holders who had left and deleted the group. They erased it within 3 s, and the reader never got it.
+2. A removal was called settled on that node's word. After its starter was restored, the removed person read on, and nobody was told.
+3. That node's view showed a removal. After its restart it wrote to that person.
+
+## Cause
+
+Receipts and events wait for the sync. A hello has the tally and the ledger in memory, and so has a view.
+
+## Fix
+
+A hello waits for the sync if its peer would rely on it: if the peer has made a removal that is not synced here, or if one of the two is out and the tally is news.
+`/v1/groups` and a group's view and updates are answered only once every removal is synced.
+
+## Cost
+
+Such a hello, and all that its group says meanwhile, waits for one sync. While a disk hangs with a removal unsynced, those routes hang too, and the app and `status` with them.
+
+## Tests
+
+`leavers::nor_on_the_word_of_a_reader_who_has_yet_to_sync_it`, `out::a_removal_is_not_settled_until_its_witness_has_synced_it` and `disks::no_view_has_a_removal_that_a_hanging_disk_lacks`.
+
+## Attempts to break it
+
+None yet.

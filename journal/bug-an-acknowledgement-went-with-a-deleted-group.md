@@ -1,0 +1,27 @@
+# An acknowledgement was lost when its giver left and deleted the group
+
+**Fixed.** Loss. Found by a tester of the core.
+
+## How it showed
+
+The sender of an order was off. A member acknowledged it, left, and deleted the group. The sender awaited them for good.
+
+## Cause
+
+A hidden group sent no receipt of any kind, and was kept only for messages.
+
+## Fix
+
+It sends acknowledgements, and stays on the disk until those are noted, if the user left by their own word and the sender still has a seat.
+
+## Cost
+
+It stays, hidden, for as long as that sender is away.
+
+## Tests
+
+`roll_calls::so_it_does_if_the_group_was_deleted_too_which_is_then_erased`
+
+## Attempts to break it
+
+None yet.

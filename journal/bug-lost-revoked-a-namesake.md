@@ -1,0 +1,28 @@
+# `tidewater lost NAME` revoked a thief's guest, and the thief stayed
+
+**Fixed.** Security. Found by a tester of the operator's tools.
+
+## How it showed
+
+A thief added a guest under the owner's name, and gave the stolen device another, by a certificate of its own making. The officer's `lost Ana` said "Revoked.", and the thief read on.
+
+## Cause
+
+A member's own choice of name took the place of the one that it was enrolled by, and the command did not say whom it had hit.
+
+## Fix
+
+A name that nobody has verified is refused if the user is an officer, or if someone else was enrolled by it. The IDs are listed. The command says which device it has put out.
+Without an organisation every name is its bearer's own choice, and the command says so.
+
+## Cost
+
+An officer needs the ID to revoke a guest who was never enrolled.
+
+## Tests
+
+`organisation::nor_does_an_officer_revoke_a_device_by_a_name_that_it_has_chosen_itself`
+
+## Attempts to break it
+
+None yet.

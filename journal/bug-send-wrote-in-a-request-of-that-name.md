@@ -1,0 +1,27 @@
+# `tidewater send NAME` wrote in a stranger's request of that name
+
+**Fixed.** Security. Found by a tester of the clients.
+
+## How it showed
+
+With no fault. A removed member founded a group under the old name. Once the real one was renamed, a message to that name went to the removed member, and accepted the request.
+
+## Cause
+
+Names were looked up among requests too.
+
+## Fix
+
+A name does not do for a request if the user has any other group. A device that has only requests has nothing else to mean, or is shown two of one name.
+
+## Cost
+
+Such a request has to be accepted first, or named by its ID.
+
+## Tests
+
+`technician::a_name_sends_nothing_to_a_strangers_request_nor_passes_for_anothers_message`
+
+## Attempts to break it
+
+None yet.
