@@ -192,6 +192,7 @@ pub fn reckon(
                 (&diary[place + 1..], |it| replay.thief_behind(it, *at).is_some());
             let misled_by =
                 mistakes.iter_mut().filter_map(|it| it.take(entry, later, is_thief)).min();
+            replay.note_outlasted(deed);
             replay.take(*at, deed, *at >= horizon, misled_by);
         }
         replay
@@ -278,11 +279,6 @@ struct Replay<'a> {
 impl Replay<'_> {
     /// An honest member may have been `misled_by` an officer's thief.
     fn take(&mut self, at: u64, deed: &Deed, is_recent: bool, misled_by: Option<PersonId>) {
-        if let Deed::Removed { whom: (person, true), .. }
-        | Deed::Recorded { whom: (person, true), .. } = *deed
-        {
-            self.outlasted.extend(self.witnessed.keys().map(|&key| (key, person)));
-        }
         match deed {
             Deed::Invited { by, guests } => {
                 let thief = self.thief_behind(*by, at);
@@ -292,8 +288,7 @@ impl Replay<'_> {
                         self.is_overruled(&self.settled, key, at)
                             && !self.saw_it_first(key, at)
                             && !self.is_overruled(&self.witnessed, key, at)
-                            && (self.ledger.seats.stands(guest.0)
-                                || self.left_seated.contains(&(key, guest.0)))
+                            && self.is_left_seated(key, guest.0)
                     };
                     let thief = thief.filter(|&key| is_recent && !stays(key));
                     if thief.is_some_and(|key| self.saw_it_first(key, at)) {
@@ -357,6 +352,19 @@ impl Replay<'_> {
                     *status = if is_doubted { Status::Puppet(who.0) } else { Status::Rightful };
                 }
             }
+        }
+    }
+
+    fn is_left_seated(&self, key: PersonId, guest: PersonId) -> bool {
+        self.ledger.seats.stands(guest) || self.left_seated.contains(&(key, guest))
+    }
+
+    /// Notes a removal that comes after a witness's record.
+    fn note_outlasted(&mut self, deed: &Deed) {
+        if let Deed::Removed { whom: (person, true), .. }
+        | Deed::Recorded { whom: (person, true), .. } = *deed
+        {
+            self.outlasted.extend(self.witnessed.keys().map(|&key| (key, person)));
         }
     }
 
