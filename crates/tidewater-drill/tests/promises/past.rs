@@ -235,3 +235,42 @@ fn known_issue_a_member_gets_back_although_every_disk_with_what_it_missed_is_los
     mesh.run_for(secs(60));
     assert!(mesh.agree(group, [0, 2]), "node 0 is {:?}", mesh.standing(0, group));
 }
+
+/// Nodes 0 and 1 take turns, slowly enough for their rations, and then begin a new epoch.
+fn rename_often(mesh: &mut Script, group: GroupId, count: u32) {
+    for step in 0..count {
+        mesh.command(step % 2, |node, now| node.rename(now, group, &format!("{step:x<80}")));
+        mesh.run_for(secs(3));
+    }
+    mesh.commit(0, group, 1);
+}
+
+/// It fetches every update that it has missed before it enters the epoch.
+#[test]
+#[should_panic(expected = "it is still fetching")]
+fn known_issue_a_member_who_missed_two_thousand_updates_agrees_in_ten_seconds_on_a_thin_radio() {
+    let link = LinkKeys { node_kbit_s: Some(256.0), ..LinkKeys::default() };
+    let (mut mesh, group) = settled_on(Script::start_with(1, 3, link), 3);
+    mesh.inflict(2, NodeFault::Kill);
+    rename_often(&mut mesh, group, 2000);
+    mesh.inflict(2, NodeFault::Start);
+    mesh.run_for(secs(10));
+    let is_in_time = mesh.agree(group, 0..3);
+    mesh.wait_for(secs(120), |mesh| mesh.agree(group, 0..3));
+    assert!(is_in_time, "it is still fetching");
+}
+
+/// Node 2's one update lies beside all the others, so it can fold none of them away.
+#[test]
+#[should_panic(expected = "its ledger is full")]
+fn known_issue_a_split_of_seventy_thousand_updates_heals() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.partition([0..2, 2..3]);
+    mesh.command(2, |node, now| node.rename(now, group, "apart"));
+    rename_often(&mut mesh, group, 70_000);
+    mesh.heal();
+    mesh.run_for(secs(120));
+    let shortage = mesh.group(2, group).unwrap().shortage;
+    assert!(mesh.agree(group, 0..3) || shortage.is_none(), "its ledger is full");
+    mesh.converge(group, 0..3);
+}
